@@ -1,0 +1,3 @@
+//! The `panorelay` command.
+
+fn main() {}

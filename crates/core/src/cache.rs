@@ -1,0 +1,146 @@
+//! The recent units of one take, from which any viewer can be given a chain into any track.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use crate::quantity::Span;
+use crate::take::Take;
+use crate::unit::{Frame, Header, MAX_CHAIN_FRAMES, Track, Unit, UnitId};
+
+/// How far behind the newest frame a viewer can still be showing. Chains are kept for that long.
+const REACH: Span = Span::ms(700);
+/// However odd a camera's frame rate or numbering, no track spans more frames than this.
+const MAX_FRAMES: Frame = 2 * MAX_CHAIN_FRAMES;
+/// However large a camera's units, the cache holds no more than this much of its declared rate.
+const MAX_CONTENT: Span = Span::ms(12_000);
+
+/// One track's units, by frame. Units arrive out of order, so there may be holes.
+#[derive(Debug, Default)]
+struct Shelf {
+    first: Frame,
+    units: VecDeque<Option<Arc<Unit>>>,
+    /// Mean bytes a frame, over about the last two chains.
+    mean_bytes: f32,
+    counted: u32,
+}
+
+/// Each track of a take, back to the keyframe before the oldest frame that anyone may be showing.
+#[derive(Debug)]
+pub struct Cache {
+    take: Take,
+    shelves: Vec<Shelf>,
+    newest: Option<Frame>,
+    bytes: usize,
+}
+
+impl Cache {
+    /// An empty cache for a valid take.
+    pub fn new(take: Take) -> Self {
+        let shelves = (0..take.track_count()).map(|_| Shelf::default()).collect();
+        Self { take, shelves, newest: None, bytes: 0 }
+    }
+
+    /// The take that it holds.
+    pub fn take(&self) -> &Take {
+        &self.take
+    }
+
+    /// The newest frame of the base.
+    pub fn newest(&self) -> Option<Frame> {
+        self.newest
+    }
+
+    /// The size of all that it holds.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Keeps a unit. False if it is held already, too old, over the limit or not of this take.
+    pub fn insert(&mut self, unit: Arc<Unit>) -> bool {
+        let Header { take, track, frame, size, .. } = unit.header;
+        if take != self.take.id || track.index() >= self.shelves.len() || frame == Frame::MAX {
+            return false;
+        }
+        if track == Track::BASE && self.newest.is_none_or(|newest| frame > newest) {
+            self.newest = Some(frame);
+        }
+        let reach = ((REACH / self.take.frame_span()) as Frame).clamp(2, MAX_CHAIN_FRAMES);
+        let oldest_shown = self.newest.unwrap_or(0).saturating_sub(reach);
+        let shelf = &mut self.shelves[track.index()];
+        self.bytes -= shelf.trim(oldest_shown, frame);
+        // Tiles stop at the limit; the base may go on to twice that.
+        let limit = self.take.full_rate().bytes_in(MAX_CONTENT) << u32::from(track.is_essential());
+        if self.bytes + size as usize > limit || !shelf.put(unit) {
+            return false;
+        }
+        self.bytes += size as usize;
+        true
+    }
+
+    /// One unit, if held.
+    pub fn get(&self, id: UnitId) -> Option<&Arc<Unit>> {
+        self.shelves.get(id.track.index())?.get(id.frame)
+    }
+
+    /// A unit and its ancestors, newest first. It ends early, on a unit that has a parent, where
+    /// the chain is not all held.
+    pub fn chain(&self, id: UnitId) -> impl Iterator<Item = &Arc<Unit>> {
+        std::iter::successors(self.get(id), move |unit| {
+            self.get(UnitId { track: id.track, frame: unit.header.parent? })
+        })
+    }
+
+    /// Every unit held of a track, oldest first.
+    pub fn units(&self, track: Track) -> impl DoubleEndedIterator<Item = &Arc<Unit>> {
+        self.shelves.get(track.index()).into_iter().flat_map(|shelf| shelf.units.iter().flatten())
+    }
+
+    /// What a track has lately cost, in bytes a frame.
+    pub fn mean_bytes(&self, track: Track) -> f32 {
+        self.shelves.get(track.index()).map_or(0.0, |shelf| shelf.mean_bytes)
+    }
+}
+
+impl Shelf {
+    fn get(&self, frame: Frame) -> Option<&Arc<Unit>> {
+        self.units.get(frame.checked_sub(self.first)? as usize)?.as_ref()
+    }
+
+    fn put(&mut self, unit: Arc<Unit>) -> bool {
+        let Header { frame, size, .. } = unit.header;
+        if self.units.is_empty() {
+            self.first = frame;
+        }
+        if (self.first + self.units.len() as Frame).saturating_sub(frame) > MAX_FRAMES {
+            return false;
+        }
+        while frame < self.first {
+            self.units.push_front(None);
+            self.first -= 1;
+        }
+        let index = (frame - self.first) as usize;
+        if index >= self.units.len() {
+            self.units.resize(index + 1, None);
+        }
+        if self.units[index].is_some() {
+            return false;
+        }
+        self.units[index] = Some(unit);
+        self.counted = (self.counted + 1).min(MAX_CHAIN_FRAMES);
+        self.mean_bytes += (size as f32 - self.mean_bytes) / self.counted as f32;
+        true
+    }
+
+    /// Drops what no chain from `oldest_shown` on can need, and makes room for `incoming`.
+    /// Returns the bytes freed.
+    fn trim(&mut self, oldest_shown: Frame, incoming: Frame) -> usize {
+        let is_keyframe = |frame| self.get(frame).is_some_and(|unit| unit.header.parent.is_none());
+        // Looking at a few frames is enough, as this runs for every unit that arrives.
+        let recent = oldest_shown.saturating_sub(3)..=oldest_shown;
+        let keyframe = recent.rev().find(|&frame| is_keyframe(frame)).unwrap_or(0);
+        let keep_from = keyframe.max(incoming.saturating_sub(MAX_FRAMES - 1));
+        let surplus = (keep_from.saturating_sub(self.first) as usize).min(self.units.len());
+        self.first += surplus as Frame;
+        self.units.drain(..surplus).flatten().map(|unit| unit.header.size as usize).sum()
+    }
+}

@@ -1,0 +1,67 @@
+//! The integers that datagrams are made of.
+
+use super::Malformed;
+
+/// No integer on the wire reaches this, so that sums of them cannot overflow, and JavaScript's
+/// numbers hold them.
+const LIMIT: u64 = 1 << 53;
+
+/// Appends an unsigned LEB128.
+pub(super) fn put(out: &mut Vec<u8>, mut value: u64) {
+    while value >= 0x80 {
+        out.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    out.push(value as u8);
+}
+
+/// How many bytes [`put`] appends.
+pub(super) fn width(value: u64) -> usize {
+    (value | 1).ilog2() as usize / 7 + 1
+}
+
+/// Maps 0, -1, 1, -2 and so on to 0, 1, 2, 3.
+pub(super) fn zigzag(value: i64) -> u64 {
+    ((value << 1) ^ (value >> 63)) as u64
+}
+
+/// Undoes [`zigzag`].
+pub(super) fn unzigzag(value: u64) -> i64 {
+    (value >> 1) as i64 ^ -((value & 1) as i64)
+}
+
+/// The bytes not yet read.
+pub(super) struct Reader<'a>(pub &'a [u8]);
+
+impl<'a> Reader<'a> {
+    pub fn bytes(&mut self, count: usize) -> Result<&'a [u8], Malformed> {
+        self.0.split_off(..count).ok_or(Malformed("length"))
+    }
+
+    pub fn byte(&mut self) -> Result<u8, Malformed> {
+        self.0.split_off_first().copied().ok_or(Malformed("length"))
+    }
+
+    pub fn fixed_u32(&mut self) -> Result<u32, Malformed> {
+        Ok(self.bytes(4)?.iter().fold(0, |value, &byte| value << 8 | u32::from(byte)))
+    }
+
+    pub fn unsigned<T: TryFrom<u64>>(&mut self) -> Result<T, Malformed> {
+        let mut value = 0;
+        for shift in (0..56).step_by(7) {
+            let byte = self.byte()?;
+            value |= u64::from(byte & 0x7f) << shift;
+            if byte < 0x80 && value < LIMIT {
+                return T::try_from(value).map_err(|_| Malformed("integer"));
+            }
+            if byte < 0x80 {
+                break;
+            }
+        }
+        Err(Malformed("integer"))
+    }
+
+    pub fn signed(&mut self) -> Result<i64, Malformed> {
+        self.unsigned().map(unzigzag)
+    }
+}

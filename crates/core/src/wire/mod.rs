@@ -1,0 +1,18 @@
+//! What parties say to each other, and its bytes. `docs/protocol.md` is the specification.
+//!
+//! Media and feedback travel as [`Datagram`]s. Everything rare travels as a [`Message`] on one
+//! ordered stream.
+
+mod bytes;
+mod datagram;
+mod message;
+mod report;
+
+pub use datagram::{Datagram, Fragment, Media};
+pub use message::{MAX_MESSAGE_BYTES, Message, VERSION};
+pub use report::{Arrivals, Due, Report, Start, View};
+
+/// Bytes that are not what the protocol says. They end the connection that carried them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed {0}")]
+pub struct Malformed(pub &'static str);

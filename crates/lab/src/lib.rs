@@ -1,0 +1,1 @@
+//! The measuring instrument: scenarios, simulator, load driver, judge and report.

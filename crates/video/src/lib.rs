@@ -1,0 +1,1 @@
+//! Real pictures to units and back.
