@@ -1,1 +1,3 @@
 //! The measuring instrument: scenarios, simulator, load driver, judge and report.
+
+pub mod source;

@@ -1,0 +1,316 @@
+//! The synthetic source: units with the sizes that a real encoder would give, and no pictures.
+
+use bytes::Bytes;
+use fastrand::Rng;
+use panorelay_core::quantity::{Rate, Time};
+use panorelay_core::sphere::Layout;
+use panorelay_core::take::Take;
+use panorelay_core::unit::{
+    Frame, Header, Level, MAX_CHAIN_FRAMES, MAX_UNIT_BYTES, TakeId, Track, Unit, UnitId,
+};
+use serde::{Deserialize, Serialize};
+
+/// Each level's nominal rate as a share of the top level's, lowest first.
+const LEVEL_SHARES: [f64; 3] = [0.16, 0.373, 1.0];
+/// The base's nominal rate as a share of the top level's.
+const BASE_SHARE: f64 = 1.0 / 60.0;
+/// The keyframe spacing at which a track without layers has exactly its nominal rate.
+const NOMINAL_SPACING: Frame = 32;
+/// The standard deviation of the logarithm of a unit's size.
+const SPREAD: f64 = 0.2;
+
+/// How much the footage moves, which decides how dear a keyframe is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Motion {
+    /// A camera on a tripod.
+    Still,
+    /// A camera carried at walking pace.
+    #[default]
+    Walk,
+    /// Everything moves.
+    Busy,
+}
+
+impl Motion {
+    /// A keyframe's size over a plain predicted frame's. The base has no level.
+    fn keyframe_ratio(self, level: Option<Level>) -> f64 {
+        let top = match self {
+            Self::Still => 30.0,
+            Self::Walk => 9.0,
+            Self::Busy => 2.0,
+        };
+        if level == Some(Level::Top) { top } else { top * 1.3 }
+    }
+}
+
+/// What is filmed.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Footage {
+    /// How the sphere is tiled.
+    pub layout: Layout,
+    /// Frames a second.
+    pub fps: f64,
+    /// The whole sphere's nominal rate at the top level.
+    pub top_rate: Rate,
+    /// How much it moves.
+    pub motion: Motion,
+}
+
+impl Footage {
+    /// What a camera declares when it begins a take of this footage.
+    pub fn take(&self, id: TakeId) -> Take {
+        Take {
+            id,
+            layout: self.layout,
+            fps: self.fps,
+            base_rate: self.top_rate * BASE_SHARE,
+            level_rates: LEVEL_SHARES.map(|share| self.top_rate * share),
+            pictures: None,
+            sound: false,
+        }
+    }
+}
+
+/// Which frame is predicted from which.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Structure {
+    /// Three temporal layers, or each frame predicted from the one before.
+    pub layers: bool,
+    /// Frames from one keyframe of the base to the next: from 1 to [`MAX_CHAIN_FRAMES`].
+    pub base_spacing: Frame,
+    /// The same for the tiles of each level, lowest first.
+    pub level_spacings: [Frame; 3],
+}
+
+impl Default for Structure {
+    fn default() -> Self {
+        Self { layers: true, base_spacing: NOMINAL_SPACING, level_spacings: [NOMINAL_SPACING; 3] }
+    }
+}
+
+/// What is inside a unit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Payload {
+    /// Nothing: it has only a size. For the simulator.
+    Hollow,
+    /// Random bytes of its own.
+    Random,
+}
+
+/// One track's place in its structure.
+#[derive(Debug)]
+struct Encoder {
+    track: Track,
+    /// The mean size of a predicted frame without layers.
+    plain_bytes: f64,
+    keyframe_ratio: f64,
+    spacing: Frame,
+    /// Periodic keyframes fall on frames that leave this remainder.
+    phase: Frame,
+    /// The last keyframe; none when the next frame must be one.
+    keyframe: Option<Frame>,
+}
+
+impl Encoder {
+    /// The frame's parent and its mean size.
+    fn encode(&mut self, frame: Frame, layers: bool) -> (Option<Frame>, f64) {
+        let Some(keyframe) = self.keyframe.filter(|_| frame % self.spacing != self.phase) else {
+            self.keyframe = Some(frame);
+            return (None, self.plain_bytes * self.keyframe_ratio * if layers { 1.2 } else { 1.0 });
+        };
+        let (back, size) = match (frame - keyframe) % 4 {
+            _ if !layers => (1, 1.0),
+            0 => (4, 2.0),
+            2 => (2, 0.9),
+            _ => (1, 0.45),
+        };
+        (Some(frame - back), self.plain_bytes * size)
+    }
+}
+
+/// One take of synthetic footage, a frame at a time.
+#[derive(Debug)]
+pub struct Source {
+    take: Take,
+    layers: bool,
+    payload: Payload,
+    encoders: Vec<Encoder>,
+    next_frame: Frame,
+    rng: Rng,
+}
+
+impl Source {
+    /// Begins a take. One seed gives the same sizes with either payload.
+    pub fn new(
+        id: TakeId,
+        footage: Footage,
+        structure: Structure,
+        payload: Payload,
+        seed: u64,
+    ) -> Self {
+        let take = footage.take(id);
+        let mut rng = Rng::with_seed(seed);
+        let weights = weights(footage.layout.tile_count(), &mut rng);
+        let stagger = stagger(footage.layout);
+        let encoder = |track: Track| {
+            let (rate, spacing, turn) = match track.tile() {
+                None => (take.base_rate, structure.base_spacing, 0.0),
+                Some((tile, level)) => (
+                    take.tile_rate(level) * weights[tile.index()],
+                    structure.level_spacings[level.index()],
+                    stagger[tile.index()],
+                ),
+            };
+            let spacing = spacing.clamp(1, MAX_CHAIN_FRAMES);
+            let keyframe_ratio = footage.motion.keyframe_ratio(track.tile().map(|tile| tile.1));
+            let frames = f64::from(NOMINAL_SPACING);
+            let run_bytes = rate.0 as f64 / 8.0 / footage.fps * frames;
+            let plain_bytes = run_bytes / (keyframe_ratio + frames - 1.0);
+            let phase = (turn * f64::from(spacing)) as Frame;
+            Encoder { track, plain_bytes, keyframe_ratio, spacing, phase, keyframe: None }
+        };
+        let encoders = take.tracks().map(encoder).collect();
+        Self { take, layers: structure.layers, payload, encoders, next_frame: 0, rng }
+    }
+
+    /// What the camera declares.
+    pub fn take(&self) -> &Take {
+        &self.take
+    }
+
+    /// The number that the next frame will have.
+    pub fn next_frame(&self) -> Frame {
+        self.next_frame
+    }
+
+    /// Makes a track's next unit a keyframe. Periodic keyframes keep their places, so requests
+    /// cannot undo the stagger.
+    pub fn request_keyframe(&mut self, track: Track) {
+        if let Some(encoder) = self.encoders.iter_mut().find(|encoder| encoder.track == track) {
+            encoder.keyframe = None;
+        }
+    }
+
+    /// The next frame's unit of every track, the base first.
+    pub fn capture(&mut self, captured: Time) -> Vec<Unit> {
+        let (take, frame) = (self.take.id, self.next_frame);
+        self.next_frame += 1;
+        let unit = |encoder: &mut Encoder| {
+            let (track, (parent, mean_bytes)) = (encoder.track, encoder.encode(frame, self.layers));
+            let size = ((mean_bytes * log_normal(&mut self.rng)) as u32).clamp(1, MAX_UNIT_BYTES);
+            let mut content = self.rng.fork();
+            match self.payload {
+                Payload::Hollow => {
+                    let checksum = content.u32(..);
+                    Unit::hollow(Header { take, track, frame, parent, captured, size, checksum })
+                }
+                Payload::Random => {
+                    let mut bytes = vec![0; size as usize];
+                    content.fill(&mut bytes);
+                    Unit::seal(take, UnitId { track, frame }, parent, captured, Bytes::from(bytes))
+                }
+            }
+        };
+        self.encoders.iter_mut().map(unit).collect()
+    }
+}
+
+/// Lasting weights between 0.6 and 1.4 whose mean is exactly 1.
+fn weights(tiles: usize, rng: &mut Rng) -> Vec<f64> {
+    let weight = |rank: usize| 0.6 + 0.8 * (rank as f64 + 0.5) / tiles as f64;
+    let mut weights: Vec<f64> = (0..tiles).map(weight).collect();
+    rng.shuffle(&mut weights);
+    weights
+}
+
+/// Where in the keyframe period each tile's keyframe falls, from 0 to 1.
+///
+/// Even spacing keeps the uplink smooth. Keeping neighbours far apart, by the two-dimensional
+/// golden ratio, does the same for the few tiles that one viewer gets.
+fn stagger(layout: Layout) -> Vec<f64> {
+    let (tiles, columns) = (layout.tile_count(), usize::from(layout.columns));
+    let key = |tile: usize| {
+        ((tile % columns) as f64 * 0.754_877_666 + (tile / columns) as f64 * 0.569_840_291).fract()
+    };
+    let rank = |tile: usize| (0..tiles).filter(|&other| key(other) < key(tile)).count();
+    (0..tiles).map(|tile| rank(tile) as f64 / tiles as f64).collect()
+}
+
+/// A factor with a mean of 1.
+fn log_normal(rng: &mut Rng) -> f64 {
+    let radius = (-2.0 * (1.0 - rng.f64()).ln()).sqrt();
+    let normal = radius * (std::f64::consts::TAU * rng.f64()).cos();
+    (SPREAD * normal - SPREAD * SPREAD / 2.0).exp()
+}
+
+#[cfg(test)]
+mod tests {
+    use panorelay_core::sphere::{Projection, Tile};
+    use panorelay_core::unit::checksum;
+
+    use super::*;
+
+    fn source(structure: Structure, payload: Payload) -> Source {
+        let layout = Layout { projection: Projection::Erp, columns: 8, rows: 4 };
+        let footage =
+            Footage { layout, fps: 30.0, top_rate: Rate::mbps(60.0), motion: Motion::Walk };
+        Source::new(TakeId(1), footage, structure, payload, 7)
+    }
+
+    /// The top level's rate over whole periods, after the first.
+    fn top_mbps(structure: Structure) -> f64 {
+        let mut source = source(structure, Payload::Hollow);
+        let units = (0..128 * 6).flat_map(|_| source.capture(Time(0))).map(|unit| unit.header);
+        let top = units.filter(|unit| matches!(unit.track.tile(), Some((_, Level::Top))));
+        let bytes: u32 = top.filter(|unit| unit.frame >= 128).map(|unit| unit.size).sum();
+        f64::from(bytes) * 8e-6 * 30.0 / (128.0 * 5.0)
+    }
+
+    #[test]
+    fn each_structure_costs_what_its_definition_says() {
+        let plain = Structure { layers: false, ..Structure::default() };
+        let sparse = Structure { level_spacings: [128; 3], ..plain };
+        let layered = 60.0 * (1.2 * 9.0 + 7.0 * 2.0 + 8.0 * 0.9 + 16.0 * 0.45) / 40.0;
+        let cases =
+            [(plain, 60.0), (Structure::default(), layered), (sparse, 60.0 * 136.0 / 160.0)];
+        for (structure, mbps) in cases {
+            assert!((top_mbps(structure) / mbps - 1.0).abs() < 0.01, "{structure:?}");
+        }
+    }
+
+    #[test]
+    fn one_tile_of_a_level_has_a_keyframe_in_each_frame() {
+        let mut source = source(Structure::default(), Payload::Hollow);
+        assert!(source.capture(Time(0)).iter().all(|unit| unit.header.parent.is_none()));
+        for _ in 0..70 {
+            let tiles = source.capture(Time(0)).into_iter().skip(1);
+            assert_eq!(tiles.filter(|unit| unit.header.parent.is_none()).count(), 3);
+        }
+    }
+
+    #[test]
+    fn layers_start_again_from_a_requested_keyframe() {
+        let mut source = source(Structure::default(), Payload::Hollow);
+        let track = Track::of(Tile(0), Level::Low);
+        let mut parents = Vec::new();
+        for frame in 0..11 {
+            if frame == 6 {
+                source.request_keyframe(track);
+            }
+            parents.push(source.capture(Time(0))[1].header.parent.map_or(-1, i64::from));
+        }
+        assert_eq!(parents, [-1, 0, 0, 2, 0, 4, -1, 6, 6, 8, 6]);
+    }
+
+    #[test]
+    fn random_payloads_differ_and_have_the_sizes_of_hollow_ones() {
+        let [hollow, random] = [Payload::Hollow, Payload::Random]
+            .map(|payload| source(Structure::default(), payload).capture(Time(0)));
+        for (hollow, random) in hollow.iter().zip(&random) {
+            assert_eq!(hollow.header.size as usize, random.bytes.len());
+            assert_eq!(random.header.checksum, checksum(&random.bytes));
+        }
+        assert!(random.windows(2).all(|pair| pair[0].bytes[..8] != pair[1].bytes[..8]));
+    }
+}
