@@ -3,10 +3,17 @@
 //! Nothing here touches a socket, a clock or a disk, so the same code runs in a relay process and
 //! in the simulator. `ARCHITECTURE.md` follows one unit through these modules.
 
+pub mod access;
+pub mod admission;
 pub mod cache;
+pub mod call;
+pub mod camera;
 pub mod machine;
+pub mod member;
 pub mod quantity;
+pub mod relay;
 pub mod sphere;
 pub mod take;
 pub mod unit;
+pub mod viewer;
 pub mod wire;

@@ -3,7 +3,12 @@
 use serde::{Deserialize, Serialize};
 
 use super::Malformed;
+use crate::access::Ticket;
+use crate::admission::Load;
+use crate::call::{CallName, Homes};
+use crate::member::{Place, RelayId};
 use crate::take::Take;
+use crate::unit::{TakeId, Track};
 
 /// The protocol's version. The first message of every connection states it.
 pub const VERSION: u32 = 1;
@@ -15,8 +20,220 @@ pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
 pub enum Message {
-    /// The take that media on this connection belongs to from now on.
+    /// A viewer's first message. Without a ticket it asks to be admitted, and is answered by
+    /// `Seats`, `Waiting` or `Refused`. With one it is answered by `Welcome`, and may send reports.
+    Join {
+        /// Who asks.
+        #[serde(flatten)]
+        hello: Hello,
+        /// From `Seats` or `Ticket`.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        ticket: Option<Ticket>,
+    },
+    /// A camera's first message. It is answered by `Candidates`, then by `Welcome` if this is the
+    /// shard where the call would live, and by `Leave` if it is not or the relay is busy.
+    Publish {
+        /// Who asks.
+        #[serde(flatten)]
+        hello: Hello,
+        /// Whether even a busy relay should take the call.
+        #[serde(default)]
+        insist: bool,
+        /// From `Ticket`. It stands in for a token that has expired in mid-call.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        ticket: Option<Ticket>,
+    },
+    /// A relay's first message to another. The connection then serves one call.
+    Link {
+        /// Who asks.
+        #[serde(flatten)]
+        hello: Hello,
+        /// Which relay it is.
+        relay: RelayId,
+    },
+    /// What [`Self::decode`] makes of a first message of another version, whatever its shape.
+    OtherVersion {
+        /// The version that it stated.
+        version: u32,
+    },
+
+    /// To a viewer or a camera: this relay will serve it.
+    Welcome {
+        /// Which relay this is.
+        relay: RelayId,
+    },
+    /// To anyone: no. The connection then closes.
+    Refused(Refusal),
+    /// To a viewer or a camera: find another relay. One that was welcomed is served until it has.
+    Leave,
+    /// To a viewer or a camera: a fresh ticket, to replace the last.
+    Ticket {
+        /// It.
+        ticket: Ticket,
+    },
+
+    /// To a viewer: where to connect. The first place is its edge, the second its standby. The
+    /// answer to `Move` has at most as many as were asked for.
+    Seats {
+        /// Up to two places, on different relays.
+        places: Vec<Place>,
+        /// What admits it there.
+        ticket: Ticket,
+        /// The call's take, if it has one.
+        take: Option<Take>,
+    },
+    /// To a viewer: the take that media on this connection belongs to from now on.
     Take(Take),
+    /// To a viewer: the call has no camera at the moment. It should stay connected.
+    Waiting,
+    /// To a viewer: the camera has finished. If it stays connected, it gets any later take.
+    Ended,
+    /// From a viewer with a ticket: it wants more places. Answered by `Seats`.
+    Move(Wish),
+    /// From a viewer, to its standby: which relay is its edge, so that room is kept for it.
+    Standby {
+        /// The edge.
+        beside: RelayId,
+    },
+    /// From a viewer: how long its latest turns took to become sharp, for the relay's metrics.
+    Turns {
+        /// Each turn's time in milliseconds; 9,999 if it never became sharp.
+        sharp_ms: Vec<u16>,
+    },
+
+    /// To a camera: where its call should live, best first. Sent again when that changes.
+    Candidates {
+        /// Some may be dead.
+        places: Vec<Place>,
+    },
+    /// From a camera to its homes, and from relay to relay: where the call lives.
+    Homes(Box<Homes>),
+    /// From relay to relay, and from the ingest to the camera: the tracks that viewers are being
+    /// sent, which go first when a link is short.
+    Watched {
+        /// In ascending order.
+        tracks: Vec<Track>,
+    },
+
+    /// From relay to relay, twice a second or more: how busy the sender is.
+    Load(Load),
+    /// From the relay that dialled: what to send it from now on.
+    Pull {
+        /// Of which take.
+        take: TakeId,
+        /// Which tracks.
+        want: Want,
+    },
+    /// To a home: a viewer needs seats. Answered by `Seated`.
+    Seat {
+        /// Matches the answer to the question.
+        ask: u64,
+        /// Whether the viewer has yet to be admitted.
+        newcomer: bool,
+        /// What it needs.
+        wish: Wish,
+    },
+    /// From a home: seats for a viewer. None, for a newcomer, means that the cluster is full.
+    Seated {
+        /// From the question.
+        ask: u64,
+        /// The seats.
+        places: Vec<Place>,
+    },
+}
+
+/// What every first message carries.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    /// [`VERSION`].
+    pub version: u32,
+    /// The call's name, not yet checked.
+    pub call: String,
+    /// What gives the right. Empty will do for a cluster without keys.
+    #[serde(default)]
+    pub token: String,
+}
+
+impl Hello {
+    /// A greeting in this version.
+    pub fn new(call: &CallName, token: &str) -> Self {
+        Self { version: VERSION, call: call.to_string(), token: token.to_owned() }
+    }
+}
+
+impl std::fmt::Debug for Hello {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(out, "Hello({:?}, version {})", self.call, self.version)
+    }
+}
+
+/// The seats that a viewer needs.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wish {
+    /// The edge that it is keeping: it needs only a standby. If none, it needs both.
+    #[serde(default)]
+    pub edge: Option<RelayId>,
+    /// Relays that have failed it lately: at most [`Self::MAX_AVOIDED`].
+    #[serde(default)]
+    pub avoid: Vec<RelayId>,
+}
+
+impl Wish {
+    /// The most relays that a viewer may rule out.
+    pub const MAX_AVOIDED: usize = 4;
+}
+
+/// Which tracks one relay pulls from another. Each includes the one before.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Want {
+    /// None.
+    #[default]
+    Nothing,
+    /// The base and the sound.
+    Base,
+    /// Those, and the top level.
+    Recorded,
+    /// Every track.
+    All,
+}
+
+/// Why a relay says no.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{detail}")]
+pub struct Refusal {
+    /// For programs.
+    pub reason: Reason,
+    /// For people.
+    pub detail: String,
+    /// When to try again; none if that would not help.
+    #[serde(default)]
+    pub retry_ms: Option<u32>,
+}
+
+impl Refusal {
+    /// A refusal that trying again would not change.
+    pub fn new(reason: Reason, detail: impl ToString) -> Self {
+        Self { reason, detail: detail.to_string(), retry_ms: None }
+    }
+}
+
+/// The kinds of [`Refusal`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reason {
+    /// The peer speaks another version of the protocol.
+    Version,
+    /// The call's name is not one.
+    BadCall,
+    /// The token or the ticket does not give the right.
+    Denied,
+    /// One more viewer would put the others' base at risk.
+    Full,
+    /// The call has a camera with a later take.
+    Superseded,
+    /// The peer broke the protocol, or sent too much.
+    Misbehaved,
 }
 
 impl Message {
@@ -35,7 +252,40 @@ impl Message {
             return Err(Malformed("length of message"));
         }
         let Some(json) = rest.get(..len) else { return Ok(None) };
-        let message = serde_json::from_slice(json).map_err(|_| Malformed("message"))?;
-        Ok(Some((message, 4 + len)))
+        let message = serde_json::from_slice(json).ok().or_else(|| Self::other_version(json));
+        Ok(Some((message.ok_or(Malformed("message"))?, 4 + len)))
+    }
+
+    fn other_version(json: &[u8]) -> Option<Self> {
+        #[derive(Deserialize)]
+        struct Versioned {
+            version: u32,
+        }
+        let Versioned { version } = serde_json::from_slice(json).ok()?;
+        (version != VERSION).then_some(Self::OtherVersion { version })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read(json: &str) -> Result<Message, Malformed> {
+        let bytes = [&(json.len() as u32).to_be_bytes(), json.as_bytes()].concat();
+        Message::decode(&bytes).map(|message| message.expect("all of it has come").0)
+    }
+
+    #[test]
+    fn a_join_is_flat_json_and_needs_no_ticket() {
+        let hello = Hello::new(&"hall".parse().unwrap(), "t");
+        let json = r#"{"type":"join","version":1,"call":"hall","token":"t"}"#;
+        assert_eq!(read(json), Ok(Message::Join { hello, ticket: None }));
+    }
+
+    #[test]
+    fn another_version_is_recognised_whatever_its_shape() {
+        let json = r#"{"type":"greet","version":7,"rooms":[1]}"#;
+        assert_eq!(read(json), Ok(Message::OtherVersion { version: 7 }));
+        assert_eq!(read(r#"{"type":"greet","version":1}"#), Err(Malformed("message")));
     }
 }

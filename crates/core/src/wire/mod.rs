@@ -9,7 +9,7 @@ mod message;
 mod report;
 
 pub use datagram::{Datagram, Fragment, Media};
-pub use message::{MAX_MESSAGE_BYTES, Message, VERSION};
+pub use message::{Hello, MAX_MESSAGE_BYTES, Message, Reason, Refusal, VERSION, Want, Wish};
 pub use report::{Arrivals, Due, Report, Start, View};
 
 /// Bytes that are not what the protocol says. They end the connection that carried them.

@@ -1,0 +1,109 @@
+//! A call's name, and where the call lives.
+
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::member::{Place, RelayId};
+use crate::take::Take;
+use crate::unit::TakeId;
+
+/// A call's name. It is safe as it stands in a file name, a URL and a log line.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct CallName(Arc<str>);
+
+/// Text that cannot name a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a call's name is 1 to 64 letters, digits, '-' and '_', and starts with a letter or digit")]
+pub struct BadCallName;
+
+impl CallName {
+    /// The name as text.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl FromStr for CallName {
+    type Err = BadCallName;
+
+    fn from_str(text: &str) -> Result<Self, BadCallName> {
+        let starts_well = text.starts_with(|first: char| first.is_ascii_alphanumeric());
+        let plain = text.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
+        (starts_well && plain && text.len() <= 64).then(|| Self(text.into())).ok_or(BadCallName)
+    }
+}
+
+impl TryFrom<String> for CallName {
+    type Error = BadCallName;
+
+    fn try_from(text: String) -> Result<Self, BadCallName> {
+        text.parse()
+    }
+}
+
+impl From<CallName> for String {
+    fn from(name: CallName) -> Self {
+        name.as_str().to_owned()
+    }
+}
+
+impl fmt::Display for CallName {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.pad(&self.0)
+    }
+}
+
+/// Where a call lives. Only its camera writes this, and relays pass on the newest they have seen,
+/// so two parties cannot stay in disagreement.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Homes {
+    /// The camera's take.
+    pub take: Take,
+    /// Counts the camera's changes of mind within the take.
+    pub epoch: u32,
+    /// The home to which the camera sends every track.
+    pub ingest: Place,
+    /// The home to which it sends the base alone, and the recorder of a recorded call. None while
+    /// only one relay answers.
+    pub second: Option<Place>,
+    /// Whether the take is recorded.
+    pub record: bool,
+    /// Whether the camera has finished.
+    pub ended: bool,
+}
+
+impl Homes {
+    /// Orders the versions of this record: the greatest is the truth.
+    pub fn stamp(&self) -> (TakeId, u32) {
+        (self.take.id, self.epoch)
+    }
+
+    /// The homes, the ingest first.
+    pub fn places(&self) -> impl Iterator<Item = &Place> {
+        std::iter::once(&self.ingest).chain(&self.second)
+    }
+
+    /// Whether a relay is one of them.
+    pub fn include(&self, relay: RelayId) -> bool {
+        self.places().any(|place| place.relay == relay)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_is_never_a_path() {
+        let long = "a".repeat(65);
+        for bad in ["", ".", "..", "../x", "a/b", "a\\b", "a.b", "-rf", "a b", "a\0", "é", &long] {
+            assert_eq!(bad.parse::<CallName>(), Err(BadCallName), "{bad:?}");
+        }
+        assert_eq!("Hall-3_east".parse::<CallName>().unwrap().as_str(), "Hall-3_east");
+        assert!(serde_json::from_str::<CallName>("\"../x\"").is_err());
+    }
+}

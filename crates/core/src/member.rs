@@ -1,0 +1,80 @@
+//! The relays of a cluster, and how to reach them.
+
+use std::fmt;
+use std::net::{IpAddr, SocketAddr};
+
+use serde::{Deserialize, Serialize};
+
+use crate::quantity::Rate;
+
+/// A relay's number. It outlives restarts, because recordings name their holders by it.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct RelayId(pub u32);
+
+impl fmt::Display for RelayId {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(out)
+    }
+}
+
+/// One relay, as the member list describes it. Being listed does not mean being alive.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// Its number.
+    pub id: RelayId,
+    /// Where cameras, viewers and other relays reach it.
+    pub host: IpAddr,
+    /// The UDP port of each of its shards.
+    pub ports: Vec<u16>,
+    /// Its egress limit, traffic to other relays included.
+    pub capacity: Rate,
+    /// Relays that may fail together share a zone.
+    #[serde(default)]
+    pub zone: String,
+    /// Whether it is sending its cameras and viewers away.
+    #[serde(default)]
+    pub draining: bool,
+    /// What a browser needs besides.
+    #[serde(default)]
+    pub web: Option<Web>,
+}
+
+impl Member {
+    /// A relay in no particular zone, which serves no browsers.
+    pub fn new(id: RelayId, host: IpAddr, ports: Vec<u16>, capacity: Rate) -> Self {
+        Self { id, host, ports, capacity, zone: String::new(), draining: false, web: None }
+    }
+
+    /// One of its shards, counting round. It must have one.
+    pub fn place(&self, shard: usize) -> Place {
+        let address = SocketAddr::new(self.host, self.ports[shard % self.ports.len()]);
+        Place { relay: self.id, address, web: self.web.clone() }
+    }
+}
+
+/// What a browser needs to reach a relay.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Web {
+    /// The name on its certificate, to dial in place of its address.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub name: Option<String>,
+    /// The SHA-256 of its certificate in hexadecimal, if no authority has signed that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub certificate_hash: Option<String>,
+    /// The TCP port of its page and its WebSocket fallback.
+    pub http_port: u16,
+}
+
+/// One shard of one relay: somewhere to connect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    /// The relay.
+    pub relay: RelayId,
+    /// The shard's UDP address.
+    pub address: SocketAddr,
+    /// What a browser needs besides.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub web: Option<Web>,
+}
