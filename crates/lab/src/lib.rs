@@ -1,3 +1,10 @@
 //! The measuring instrument: scenarios, simulator, load driver, judge and report.
 
+pub mod cast;
+pub mod head;
+pub mod histogram;
+pub mod history;
+pub mod link;
+pub mod scenario;
 pub mod source;
+pub mod trace;

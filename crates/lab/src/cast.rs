@@ -1,0 +1,240 @@
+//! Who takes part in a run, and when: a scenario and its seed, expanded.
+//!
+//! Each party draws from a stream of its own, so its head and link can be made when it joins, on
+//! any thread or machine, and adding a call to a scenario changes nobody in the calls before it.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+
+use fastrand::Rng;
+use panorelay_core::quantity::{Span, Time};
+
+use crate::head::Head;
+use crate::link::Link;
+use crate::scenario::{self, BadInput, Calls, Scenario, moment};
+use crate::trace::Trace;
+
+const DEFAULT_LINK_MBPS: f64 = 25.0;
+const DEFAULT_UPLINK_MBPS: f64 = 150.0;
+
+/// The independent stream of draws for one purpose and one party of a run.
+pub fn stream(seed: u64, purpose: &str, party: u64) -> Rng {
+    // SplitMix64's finaliser: neighbouring inputs give unrelated outputs.
+    let mix = |state: u64, word: u64| {
+        let x = (state ^ word).wrapping_add(0x9e37_79b9_7f4a_7c15);
+        let x = (x ^ (x >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        let x = (x ^ (x >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+        x ^ (x >> 31)
+    };
+    Rng::with_seed(purpose.bytes().map(u64::from).chain([party]).fold(mix(0, seed), mix))
+}
+
+/// Everyone in a run.
+#[derive(Debug)]
+pub struct Cast {
+    /// What it was made from.
+    pub scenario: Scenario,
+    /// By their numbers.
+    pub calls: Vec<Call>,
+    /// By their numbers: call by call, and within a call in the order of joining.
+    pub viewers: Vec<Viewer>,
+    heads: Folders<2>,
+    links: Folders<1>,
+}
+
+/// One call and its camera, which runs from `start` to the end.
+#[derive(Clone, Debug)]
+pub struct Call {
+    /// Which of the scenario's `[[calls]]` it is one of.
+    pub group: usize,
+    /// When its camera starts.
+    pub start: Time,
+    /// How many viewers it has at a time.
+    pub seats: usize,
+    /// The numbers of all who ever join it.
+    pub viewers: std::ops::Range<usize>,
+}
+
+/// One viewer's stay.
+#[derive(Clone, Copy, Debug)]
+pub struct Viewer {
+    /// Its call's number.
+    pub call: usize,
+    /// Its place in [`Scenario::cohorts`].
+    pub cohort: usize,
+    /// When it first asks to join.
+    pub join: Time,
+    /// When it leaves; the run's end if it stays.
+    pub leave: Time,
+}
+
+impl Cast {
+    /// Expands a scenario. `traces` is the folder under which its traces lie, if it names any.
+    pub fn new(scenario: Scenario, traces: Option<&Path>) -> Result<Self, BadInput> {
+        scenario.check()?;
+        let cohorts = || scenario.cohorts();
+        let heads = Folders::load(traces, cohorts().map(|(_, cohort)| &cohort.head.traces))?;
+        let links = cohorts().flat_map(|(calls, cohort)| [&calls.camera.uplink, &cohort.link]);
+        let links = Folders::load(traces, links.map(|link| &link.traces))?;
+        let (mut calls, mut viewers, mut first_cohort) = (Vec::new(), Vec::new(), 0);
+        for (group, spec) in scenario.calls.iter().enumerate() {
+            for _ in 0..spec.count {
+                let (call, first) = (calls.len(), viewers.len());
+                let rng = &mut stream(scenario.seed, "call", call as u64);
+                let seats = draw_seats(spec, rng);
+                let stays = draw_stays(spec, seats, scenario.end(), rng);
+                viewers.extend(stays.into_iter().map(|(join, leave, cohort)| Viewer {
+                    call,
+                    cohort: first_cohort + cohort,
+                    join,
+                    leave,
+                }));
+                let (start, viewers) = (moment(spec.start_s), first..viewers.len());
+                calls.push(Call { group, start, seats, viewers });
+            }
+            first_cohort += spec.audience.len();
+        }
+        Ok(Self { scenario, calls, viewers, heads, links })
+    }
+
+    /// What the scenario says of a call.
+    pub fn spec(&self, call: usize) -> &Calls {
+        &self.scenario.calls[self.calls[call].group]
+    }
+
+    /// What the scenario says of a viewer.
+    pub fn cohort(&self, viewer: usize) -> &scenario::Cohort {
+        let cohort = self.scenario.cohorts().nth(self.viewers[viewer].cohort);
+        cohort.expect("the cast was made from these cohorts").1
+    }
+
+    /// Makes a viewer's head: the same each time.
+    pub fn head(&self, viewer: usize) -> Head {
+        let Viewer { call, join, leave, .. } = self.viewers[viewer];
+        let chosen = &mut stream(self.scenario.seed, "storm", viewer as u64);
+        let storms = self.scenario.storms().filter(|(_, storm)| storm.call == call);
+        let mut storms: Vec<_> = storms.filter(|(_, storm)| chosen.f64() < storm.share).collect();
+        storms.sort_by_key(|&(at, _)| at);
+        let spec = &self.cohort(viewer).head;
+        let rng = &mut stream(self.scenario.seed, "head", viewer as u64);
+        Head::draw(spec, self.heads.get(&spec.traces), [join, leave], &storms, rng)
+    }
+
+    /// Makes a viewer's link: the same each time.
+    pub fn link(&self, viewer: usize) -> Link {
+        let (Viewer { join, leave, .. }, spec) = (self.viewers[viewer], &self.cohort(viewer).link);
+        let rng = &mut stream(self.scenario.seed, "link", viewer as u64);
+        Link::draw(spec, DEFAULT_LINK_MBPS, self.links.get(&spec.traces), [join, leave], rng)
+    }
+
+    /// Makes a camera's uplink: the same each time.
+    pub fn uplink(&self, call: usize) -> Link {
+        let spec = &self.spec(call).camera.uplink;
+        let stay = [self.calls[call].start, self.scenario.end()];
+        let rng = &mut stream(self.scenario.seed, "uplink", call as u64);
+        Link::draw(spec, DEFAULT_UPLINK_MBPS, self.links.get(&spec.traces), stay, rng)
+    }
+}
+
+/// The size of a call. With an exponent, the k-th size of the range has the weight k^-exponent.
+fn draw_seats(spec: &Calls, rng: &mut Rng) -> usize {
+    let (low, high) = (spec.viewers.low as usize, spec.viewers.high as usize);
+    let Some(exponent) = spec.viewers_zipf else {
+        return rng.u64(low as u64..=high as u64) as usize;
+    };
+    let weights = (low..=high).map(|seats| ((seats - low + 1) as f64).powf(-exponent));
+    low + pick(weights, rng.f64())
+}
+
+/// Each viewer's join, leave and cohort, in the order of joining.
+fn draw_stays(spec: &Calls, seats: usize, end: Time, rng: &mut Rng) -> Vec<(Time, Time, usize)> {
+    let (mut stays, phase) = (Vec::new(), rng.f64());
+    for seat in 0..seats {
+        // Seats are dealt out evenly, so that even a small call has its cohorts' shares.
+        let shares = spec.audience.iter().map(|cohort| cohort.share);
+        let cohort = pick(shares, (seat as f64 + phase) / seats as f64);
+        let mut join = moment(spec.start_s + spec.join_over_s * rng.f64());
+        while join < end {
+            let leave = spec.stay_s.map_or(end, |s| end.min(join + Span::secs(s.draw(rng))));
+            stays.push((join, leave, cohort));
+            join = leave;
+        }
+    }
+    stays.sort();
+    stays
+}
+
+/// The weight in which a point falls, given as a share of them all.
+fn pick(weights: impl Iterator<Item = f64> + Clone, share: f64) -> usize {
+    let mut left = share * weights.clone().sum::<f64>();
+    let last = weights.clone().count() - 1;
+    let passed = |weight: &f64| {
+        left -= weight;
+        left >= 0.0
+    };
+    weights.take_while(passed).count().min(last)
+}
+
+/// The folders of traces that a scenario names.
+#[derive(Debug)]
+struct Folders<const N: usize>(BTreeMap<String, Vec<Arc<Trace<N>>>>);
+
+impl<const N: usize> Folders<N> {
+    fn load<'a>(
+        root: Option<&Path>,
+        names: impl Iterator<Item = &'a Option<String>>,
+    ) -> Result<Self, BadInput> {
+        let mut folders = BTreeMap::new();
+        for name in names.flatten() {
+            let missing = || BadInput(format!("the scenario plays {name}: pass --traces DIR"));
+            if !folders.contains_key(name) {
+                let traces = Trace::load_folder(&root.ok_or_else(missing)?.join(name))?;
+                folders.insert(name.clone(), traces);
+            }
+        }
+        Ok(Self(folders))
+    }
+
+    fn get(&self, name: &Option<String>) -> &[Arc<Trace<N>>] {
+        name.as_ref().map_or(&[], |name| &self.0[name])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn cast(calls: &str) -> Cast {
+        let text = format!("name = 'x'\nduration_s = 60\n[[calls]]\n{calls}");
+        Cast::new(Scenario::parse(&text).unwrap(), None).unwrap()
+    }
+
+    #[test]
+    fn churn_keeps_every_seat_filled_and_every_cohort_at_its_share() {
+        let cast =
+            cast("viewers = 40\nstay_s = [5, 9]\naudience = [{share = 0.75}, {share = 0.25}]");
+        let at = moment(31.0);
+        let present =
+            cast.viewers.iter().filter(|viewer| (viewer.join..viewer.leave).contains(&at));
+        let cohorts: Vec<_> = present.map(|viewer| viewer.cohort).collect();
+        assert_eq!((cohorts.len(), cohorts.iter().sum()), (40, 10));
+        assert!(cast.viewers.len() > 300);
+    }
+
+    #[test]
+    fn zipf_skews_sizes_toward_the_low_end() {
+        let mean = |cast: Cast| cast.viewers.len() as f64 / cast.calls.len() as f64;
+        assert!((mean(cast("count = 3000\nviewers = [4, 40]")) - 22.0).abs() < 0.6);
+        assert!(mean(cast("count = 3000\nviewers = [4, 40]\nviewers_zipf = 1.1")) < 12.0);
+    }
+
+    #[test]
+    fn a_viewer_is_drawn_the_same_each_time_and_unlike_its_neighbour() {
+        let cast = cast("[[calls.audience]]\nlink = { mbps = [3, 25], swing_s = [2, 5] }");
+        let at = moment(20.0);
+        let facts = |viewer| (cast.head(viewer).gaze(at), cast.link(viewer).rate.at(at));
+        assert_eq!(facts(1), facts(1));
+        assert!(facts(1).0 != facts(2).0 && facts(1).1 != facts(2).1);
+    }
+}

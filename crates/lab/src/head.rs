@@ -1,0 +1,184 @@
+//! Where a viewer truly looks, at any moment.
+
+use std::sync::Arc;
+
+use fastrand::Rng;
+use panorelay_core::quantity::{Span, Time};
+use panorelay_core::sphere::{Gaze, wrap_deg};
+
+use crate::scenario::{self, Model, Range, Storm};
+use crate::trace::Trace;
+
+/// A made-up turn ends within this of the horizon.
+const PITCH_DEG: Range = Range { low: -20.0, high: 20.0 };
+const ANY_YAW_DEG: Range = Range { low: -180.0, high: 180.0 };
+/// A quick glance, unless the scenario says otherwise.
+const SNAP_MS: Range = Range::exactly(240.0);
+/// Slow enough that a wandering head is mostly under 100 degrees a second, and so is judged.
+const WANDER_MS: Range = Range::exactly(2500.0);
+/// After a storm, a recorded head takes this long to return to its own pitch.
+const SETTLE: Span = Span::ms(2000);
+
+/// One head, for the whole of a viewer's stay.
+#[derive(Clone, Debug)]
+pub struct Head {
+    /// Each lasts until the next starts.
+    moves: Vec<(Time, Move)>,
+    storms: Vec<[Time; 2]>,
+}
+
+#[derive(Clone, Debug)]
+enum Move {
+    /// Turns by so much, and then rests.
+    Turn { from: Gaze, by_deg: [f32; 2], takes: Span },
+    /// Plays a trace to and fro. The offset in pitch fades.
+    Play { trace: Arc<Trace<2>>, from: Span, offset_deg: [f32; 2] },
+}
+
+impl Head {
+    /// Draws a head for `stay`. It plays one of `traces` if there are any, and takes part in
+    /// `storms`, which are in order of time.
+    pub fn draw(
+        spec: &scenario::Head,
+        traces: &[Arc<Trace<2>>],
+        [join, leave]: [Time; 2],
+        storms: &[(Time, &Storm)],
+        rng: &mut Rng,
+    ) -> Self {
+        let mut head = Self { moves: Vec::new(), storms: Vec::new() };
+        let start = Gaze::new(ANY_YAW_DEG.draw(rng) as f32, PITCH_DEG.draw(rng) as f32);
+        head.moves.push((join, Move::Turn { from: start, by_deg: [0.0; 2], takes: Span(1) }));
+        let trace = rng.choice(traces).map(|trace| (trace, Span(rng.i64(0..2 * trace.end().0))));
+        let carry_on = |head: &mut Self, at: Time, rng: &mut Rng| match trace {
+            Some((trace, from)) => head.play(trace, from + (at - join), at),
+            None => head.make_up(spec, [at, leave], rng),
+        };
+        carry_on(&mut head, join, rng);
+        for &(at, storm) in storms {
+            let takes = Span::secs(spec.turn_ms.unwrap_or(SNAP_MS).draw(rng) / 1e3);
+            let arrives = at + Span::secs(storm.within_ms * rng.f64() / 1e3);
+            if (join..leave).contains(&(arrives - takes)) {
+                head.join_storm([arrives - takes, arrives], storm);
+                carry_on(&mut head, arrives + Span::secs(storm.hold_s), rng);
+            }
+        }
+        head
+    }
+
+    /// Where it points.
+    pub fn gaze(&self, at: Time) -> Gaze {
+        let index = self.moves.partition_point(|&(start, _)| start <= at).saturating_sub(1);
+        let (start, current) = &self.moves[index];
+        let elapsed = (at - *start).max(Span::ZERO);
+        match current {
+            Move::Turn { from, by_deg: [yaw, pitch], takes } => {
+                let done = minimum_jerk(elapsed / *takes);
+                Gaze::new(from.yaw_deg + yaw * done, from.pitch_deg + pitch * done)
+            }
+            Move::Play { trace, from, offset_deg } => {
+                let [yaw, pitch] = to_and_fro(trace, *from + elapsed);
+                let left = 1.0 - minimum_jerk(elapsed / SETTLE);
+                Gaze::new(yaw + offset_deg[0], pitch + offset_deg[1] * left)
+            }
+        }
+    }
+
+    /// When each of its turns in a storm begins and ends.
+    pub fn storm_turns(&self) -> &[[Time; 2]] {
+        &self.storms
+    }
+
+    fn play(&mut self, trace: &Arc<Trace<2>>, from: Span, at: Time) {
+        let (gaze, [yaw, pitch]) = (self.gaze(at), to_and_fro(trace, from));
+        let pitch = if self.storms.is_empty() { 0.0 } else { gaze.pitch_deg - pitch };
+        let offset_deg = [gaze.yaw_deg - yaw, pitch];
+        self.moves.push((at, Move::Play { trace: trace.clone(), from, offset_deg }));
+    }
+
+    fn make_up(&mut self, spec: &scenario::Head, [mut at, until]: [Time; 2], rng: &mut Rng) {
+        let (rests, turn_ms) = match spec.model.unwrap_or(Model::Snap) {
+            Model::Snap => (1.0, SNAP_MS),
+            Model::Wander => (0.0, WANDER_MS),
+            Model::Still => return,
+        };
+        while at < until {
+            at += Span::secs(rests * spec.every_s.draw(rng) * (0.5 + rng.f64()));
+            let from = self.gaze(at);
+            let yaw = spec.turn_deg.draw(rng) as f32 * if rng.bool() { 1.0 } else { -1.0 };
+            let by_deg = [yaw, PITCH_DEG.draw(rng) as f32 - from.pitch_deg];
+            let takes = Span::secs(spec.turn_ms.unwrap_or(turn_ms).draw(rng) / 1e3);
+            self.moves.push((at, Move::Turn { from, by_deg, takes }));
+            at += takes;
+        }
+    }
+
+    fn join_storm(&mut self, [begins, arrives]: [Time; 2], storm: &Storm) {
+        let from = self.gaze(begins);
+        let by_deg = [wrap_deg(storm.yaw_deg - from.yaw_deg), storm.pitch_deg - from.pitch_deg];
+        self.moves.retain(|&(start, _)| start <= begins);
+        self.moves.push((begins, Move::Turn { from, by_deg, takes: arrives - begins }));
+        self.storms.push([begins, arrives]);
+    }
+}
+
+/// How much of a smooth movement is done after a share of its time.
+fn minimum_jerk(share: f64) -> f32 {
+    let t = share.min(1.0) as f32;
+    t * t * t * (10.0 - 15.0 * t + 6.0 * t * t)
+}
+
+fn to_and_fro(trace: &Trace<2>, played: Span) -> [f32; 2] {
+    let end = trace.end().0;
+    let at = Time(end - (played.0 % (2 * end) - end).abs());
+    let row = trace.row_at(at).min(trace.rows.len() - 2);
+    let share = ((at - trace.times[row]) / (trace.times[row + 1] - trace.times[row])) as f32;
+    let ([yaw, pitch], [next_yaw, next_pitch]) = (trace.rows[row], trace.rows[row + 1]);
+    [yaw + wrap_deg(next_yaw - yaw) * share, pitch + (next_pitch - pitch) * share]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::scenario::moment;
+
+    const STAY: [Time; 2] = [Time(0), Time(30_000_000)];
+
+    fn greatest_step_deg(head: &Head) -> f32 {
+        let direction = |ms: i64| head.gaze(Time(ms * 1000)).direction();
+        let step = |ms| direction(ms).distance(direction(ms + 1)).to_degrees();
+        (0..30_000).map(step).fold(0.0, f32::max)
+    }
+
+    #[test]
+    fn a_snap_peaks_at_the_speed_of_a_minimum_jerk_curve() {
+        let spec = scenario::Head { turn_deg: Range::exactly(120.0), ..Default::default() };
+        let head = Head::draw(&spec, &[], STAY, &[], &mut Rng::with_seed(1));
+        assert!((greatest_step_deg(&head) - 1.875 * 120.0 / 240.0).abs() < 0.05);
+        assert_eq!(head.gaze(moment(0.0)), head.gaze(moment(1.25)));
+    }
+
+    #[test]
+    fn a_trace_crosses_the_seam_and_plays_back() {
+        let trace = Trace::parse("t,yaw,pitch\n0,170,0\n1000,-170,10").unwrap();
+        assert_eq!(to_and_fro(&trace, Span::ms(750)), [185.0, 7.5]);
+        assert_eq!(to_and_fro(&trace, Span::ms(1750)), [175.0, 2.5]);
+    }
+
+    #[test]
+    fn every_kind_of_head_arrives_holds_and_never_jumps_in_a_storm() {
+        let trace = [Arc::new(Trace::parse("t,yaw,pitch\n0,0,0\n4000,90,-30").unwrap())];
+        let storm = Storm { yaw_deg: 170.0, pitch_deg: 30.0, ..Default::default() };
+        let kinds = [None, Some(Model::Snap), Some(Model::Wander), Some(Model::Still)];
+        for (seed, model) in (0..20).zip(kinds.into_iter().cycle()) {
+            let spec = scenario::Head { model, ..Default::default() };
+            let traces = &trace[..usize::from(model.is_none())];
+            let storms = [(moment(10.0), &storm)];
+            let head = Head::draw(&spec, traces, STAY, &storms, &mut Rng::with_seed(seed));
+            for secs in [10.2, 13.0] {
+                let Gaze { yaw_deg, pitch_deg } = head.gaze(moment(secs));
+                assert!((yaw_deg - 170.0).abs() + (pitch_deg - 30.0).abs() < 0.01, "{model:?}");
+            }
+            assert!(greatest_step_deg(&head) < 1.6, "{model:?}");
+        }
+    }
+}

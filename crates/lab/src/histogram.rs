@@ -1,0 +1,86 @@
+//! Many spans of time, kept to three digits.
+
+use panorelay_core::quantity::Span;
+use serde::{Deserialize, Serialize};
+
+/// Counts spans, each rounded up to three decimal digits.
+///
+/// So a round limit such as 150 ms is compared exactly, and the order of merging changes nothing.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Histogram(Vec<u64>);
+
+impl Histogram {
+    /// Counts one span. A negative one counts as zero.
+    pub fn record(&mut self, span: Span) {
+        self.record_many(span, 1);
+    }
+
+    /// Counts a span several times.
+    pub fn record_many(&mut self, span: Span, times: u64) {
+        let (mut digits, mut decades) = (span.0.max(0) as usize, 0);
+        while digits > 1000 {
+            (digits, decades) = (digits.div_ceil(10), decades + 1);
+        }
+        let bucket = digits + 900 * decades;
+        self.0.resize(self.0.len().max(bucket + 1), 0);
+        self.0[bucket] += times;
+    }
+
+    /// Counts all that another has counted.
+    pub fn merge(&mut self, other: &Self) {
+        self.0.resize(self.0.len().max(other.0.len()), 0);
+        self.0.iter_mut().zip(&other.0).for_each(|(count, more)| *count += more);
+    }
+
+    /// How many it has counted.
+    pub fn count(&self) -> u64 {
+        self.0.iter().sum()
+    }
+
+    /// How many were no longer than `limit`.
+    pub fn count_within(&self, limit: Span) -> u64 {
+        self.spans().take_while(|&(span, _)| span <= limit).map(|(_, count)| count).sum()
+    }
+
+    /// The least span that so many percent are no longer than; zero if it is empty.
+    pub fn percentile(&self, percent: u64) -> Span {
+        let (rank, mut seen) = ((self.count() * percent).div_ceil(100), 0);
+        let reached = self.spans().find(|&(_, count)| {
+            seen += count;
+            seen >= rank
+        });
+        reached.map_or(Span::ZERO, |(span, _)| span)
+    }
+
+    /// Each span that was seen, shortest first, with how often.
+    pub fn spans(&self) -> impl Iterator<Item = (Span, u64)> {
+        self.0.iter().enumerate().filter(|&(_, &count)| count > 0).map(|(bucket, &count)| {
+            let decades = bucket.saturating_sub(101) / 900;
+            let scale = 10_i64.saturating_pow(decades as u32);
+            (Span(scale.saturating_mul((bucket - 900 * decades) as i64)), count)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn spans_round_up_to_three_digits() {
+        let cases = [(-5, 0), (1000, 1000), (1001, 1010), (150_000, 150_000), (150_001, 151_000)];
+        for (us, kept) in cases {
+            let mut histogram = Histogram::default();
+            histogram.record(Span(us));
+            assert_eq!(histogram.percentile(50), Span(kept));
+        }
+    }
+
+    #[test]
+    fn a_percentile_is_the_nearest_rank() {
+        let mut histogram = Histogram::default();
+        (1..=200).for_each(|ms| histogram.record(Span::ms(ms)));
+        assert_eq!([50, 99].map(|p| histogram.percentile(p)), [Span::ms(100), Span::ms(198)]);
+        assert_eq!(histogram.count_within(Span::ms(150)), 150);
+    }
+}

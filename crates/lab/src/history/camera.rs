@@ -1,0 +1,153 @@
+//! What one call's camera made, sent and was told, and what became of its recording.
+
+use std::ops::Range;
+
+use panorelay_core::quantity::{Span, Time};
+use panorelay_core::unit::{self, Frame, Header, TakeId, Track, Unit, UnitId};
+use serde::{Deserialize, Serialize};
+
+use super::Meter;
+use crate::cast::Cast;
+
+/// Records one call.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CameraLog {
+    /// The call's number.
+    pub call: usize,
+    /// Which of the scenario's `[[calls]]` it is one of.
+    pub group: usize,
+    /// How many viewers it has at a time.
+    pub seats: usize,
+    /// The uplink's round trip when nothing is queued.
+    pub rtt: Span,
+    /// All that the camera made.
+    pub takes: Vec<TakeLog>,
+    /// The bytes that it offered its uplink.
+    pub sent: Meter,
+    /// The relays that it sent to, from each moment on.
+    pub homes: Vec<(Time, Vec<usize>)>,
+    /// How many keyframes it was asked for.
+    pub keyframe_requests: u64,
+    /// What it was told is saved.
+    pub saved: Vec<Saved>,
+    /// When which relay's disk was seen to have synced which unit.
+    pub synced: Vec<(Time, usize, Kept)>,
+    /// The recording as it was read afterwards. Without one, every saved frame counts as lost.
+    pub read_back: Option<ReadBack>,
+}
+
+/// All that a camera made in one take.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TakeLog {
+    /// Its number.
+    pub take: TakeId,
+    /// When each frame was captured, by frame number.
+    pub captured: Vec<Time>,
+    /// Each frame's units, by frame number and then by track.
+    pub units: Vec<Vec<Made>>,
+}
+
+/// A unit as it was made: frames back to its parent (0 for a keyframe), size and checksum.
+/// The size is 0 where there is no unit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Made(pub u32, pub u32, pub u32);
+
+impl Made {
+    /// From a unit's frame, parent, size and checksum.
+    pub fn new(frame: Frame, parent: Option<Frame>, size: u32, checksum: u32) -> Self {
+        Self(parent.map_or(0, |parent| frame.wrapping_sub(parent)), size, checksum)
+    }
+
+    /// The parent of this unit, given its own frame.
+    pub fn parent(self, frame: Frame) -> Option<Frame> {
+        frame.checked_sub(self.0).filter(|&parent| parent < frame)
+    }
+}
+
+/// The camera came to count some frames as saved.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Saved {
+    /// When.
+    pub at: Time,
+    /// Their take.
+    pub take: TakeId,
+    /// Which.
+    pub frames: Range<Frame>,
+    /// The relays said to hold them.
+    pub holders: [usize; 2],
+}
+
+/// A unit found on a disk or in a recording.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Kept(pub TakeId, pub Track, pub Frame, pub Made);
+
+impl Kept {
+    /// A unit known by its header alone.
+    pub fn of_header(header: &Header) -> Self {
+        let made = Made::new(header.frame, header.parent, header.size, header.checksum);
+        Self(header.take, header.track, header.frame, made)
+    }
+
+    /// Unless the unit is hollow, its checksum is worked out anew.
+    pub fn of(Unit { header, bytes }: &Unit) -> Self {
+        let checksum = if bytes.is_empty() { header.checksum } else { unit::checksum(bytes) };
+        Self::of_header(&Header { checksum, ..*header })
+    }
+}
+
+/// A recording, read through the cluster after the run.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ReadBack {
+    /// When. A relay whose fault had not ended by then was down.
+    pub at: Time,
+    /// In the order in which they came.
+    pub units: Vec<Kept>,
+}
+
+impl CameraLog {
+    /// An empty log for a call of the cast.
+    pub fn new(cast: &Cast, call: usize) -> Self {
+        let crate::cast::Call { group, seats, .. } = cast.calls[call];
+        Self { call, group, seats, rtt: cast.uplink(call).rtt, ..Self::default() }
+    }
+
+    /// The camera made a unit, of a frame that was truly captured at `captured`.
+    pub fn made(&mut self, captured: Time, header: &Header) {
+        if self.takes.last().is_none_or(|take| take.take != header.take) {
+            self.takes.push(TakeLog { take: header.take, ..TakeLog::default() });
+        }
+        let last = self.takes.len() - 1;
+        let (take, frame) = (&mut self.takes[last], header.frame as usize);
+        if take.captured.len() <= frame {
+            let tracks = take.units.last().map_or(0, Vec::len);
+            take.captured.resize(frame + 1, captured);
+            take.units.resize_with(frame + 1, || Vec::with_capacity(tracks));
+        }
+        let units = &mut take.units[frame];
+        units.resize(units.len().max(header.track.index() + 1), Made::default());
+        units[header.track.index()] = Kept::of_header(header).3;
+    }
+
+    /// The camera now sends to these relays.
+    pub fn uses(&mut self, now: Time, homes: &[usize]) {
+        if self.homes.last().is_none_or(|(_, last)| last != homes) {
+            self.homes.push((now, homes.to_vec()));
+        }
+    }
+
+    /// A take's log.
+    pub fn take(&self, take: TakeId) -> Option<&TakeLog> {
+        self.takes.iter().find(|log| log.take == take)
+    }
+
+    /// A unit as the camera made it, if it did.
+    pub fn unit(&self, take: TakeId, UnitId { track, frame }: UnitId) -> Option<Made> {
+        let made = self.take(take)?.units.get(frame as usize)?.get(track.index())?;
+        Some(*made).filter(|made| made.1 > 0)
+    }
+
+    /// When a frame was captured, if it was.
+    pub fn captured(&self, take: TakeId, frame: Frame) -> Option<Time> {
+        self.take(take)?.captured.get(frame as usize).copied()
+    }
+}

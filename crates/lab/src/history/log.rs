@@ -1,0 +1,206 @@
+//! A viewer's history as it is being made, packed so that 200,000 of them fit in memory.
+
+use panorelay_core::quantity::{Rate, Span, Time};
+use panorelay_core::sphere::Tile;
+use panorelay_core::unit::{self, Frame, Level, TakeId, Track, Unit};
+use serde::{Deserialize, Serialize};
+
+use super::{Note, Received, Shown, Strain, ViewerHistory};
+use crate::cast::Cast;
+use crate::link::Dropped;
+
+/// A log grows by this much at a time, so it is never copied and wastes little.
+const CHUNK_BYTES: usize = 8 << 10;
+/// A shorter wait is a burst passing, not a queue, and is not worth the memory.
+const NOTABLE_WAIT: Span = Span::ms(30);
+/// Estimates are only plotted and compared roughly.
+const ESTIMATE_EVERY: Span = Span::ms(50);
+
+/// Records one viewer. Each unit takes about 13 bytes. `now` never goes back.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ViewerLog {
+    viewer: usize,
+    warm: Time,
+    notes: Vec<(Time, Note)>,
+    reports: u64,
+    /// Entries, each after the time since the one before.
+    chunks: Vec<Vec<u8>>,
+    last_entry: Time,
+    take: TakeId,
+    next_estimate: Time,
+    strain: Strain,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Entry {
+    /// The take of the entries that follow.
+    Take(TakeId),
+    /// Track, frame, frames back to the parent, size and checksum.
+    Received(Track, Frame, Option<Frame>, u32, [u8; 4]),
+    /// The frame, and each tile's track.
+    Shown(Frame, Vec<Track>),
+    Estimate(Rate),
+    Strain(Strain),
+}
+
+impl ViewerLog {
+    /// An empty log for a viewer of the cast.
+    pub fn new(cast: &Cast, viewer: usize) -> Self {
+        Self { viewer, warm: cast.scenario.warm(), ..Self::default() }
+    }
+
+    /// The viewer's number in the cast.
+    pub fn viewer(&self) -> usize {
+        self.viewer
+    }
+
+    /// When it was first let in, if it was.
+    pub fn admitted(&self) -> Option<Time> {
+        self.notes.iter().find(|(_, note)| *note == Note::Admitted).map(|&(at, _)| at)
+    }
+
+    /// Something befell it.
+    pub fn note(&mut self, now: Time, note: Note) {
+        self.notes.push((now, note));
+    }
+
+    /// A unit arrived whole. Unless it is hollow, its checksum is worked out anew.
+    pub fn received(&mut self, now: Time, Unit { header, bytes }: &Unit) {
+        let checksum = if bytes.is_empty() { header.checksum } else { unit::checksum(bytes) };
+        let back = header.parent.map(|parent| header.frame.wrapping_sub(parent));
+        let (track, frame, size) = (header.track, header.frame, header.size);
+        self.enter(now, header.take);
+        self.push(now, Entry::Received(track, frame, back, size, checksum.to_le_bytes()));
+    }
+
+    /// A frame was displayed: its base, and over that each tile at its level, if it has one.
+    ///
+    /// The judge looks for each of those units, with its chain, among the ones received.
+    pub fn shown(&mut self, now: Time, take: TakeId, frame: Frame, levels: &[Option<Level>]) {
+        let track =
+            |(tile, level): (usize, &Option<Level>)| Some(Track::of(Tile(tile as u8), (*level)?));
+        self.enter(now, take);
+        self.push(now, Entry::Shown(frame, levels.iter().enumerate().filter_map(track).collect()));
+    }
+
+    /// It sent a report of its gaze to the relay that serves it.
+    pub fn reported(&mut self, now: Time) {
+        self.reports += u64::from(now >= self.warm);
+    }
+
+    /// Optional: what its relay takes the link's rate to be. May be called as often as is handy.
+    pub fn estimated(&mut self, now: Time, rate: Rate) {
+        if now >= self.next_estimate {
+            self.next_estimate = now + ESTIMATE_EVERY;
+            self.push(now, Entry::Estimate(rate));
+        }
+    }
+
+    /// Optional: a packet for it entered its link, where it waited so long or was dropped.
+    pub fn shaped(&mut self, now: Time, fate: Result<Span, Dropped>) {
+        if fate.is_ok_and(|wait| wait < NOTABLE_WAIT) {
+            return;
+        }
+        if now >= self.strain.at + Strain::SPAN {
+            let at = Time(now.0 - now.0 % Strain::SPAN.0);
+            let past = std::mem::replace(&mut self.strain, Strain { at, ..Strain::default() });
+            self.push(now, Entry::Strain(past));
+        }
+        match fate {
+            Ok(wait) => self.strain.wait = self.strain.wait.max(wait),
+            Err(Dropped::Overflow) => self.strain.overflowed += 1,
+            Err(Dropped::Loss) => self.strain.lost += 1,
+        }
+    }
+
+    fn enter(&mut self, now: Time, take: TakeId) {
+        if std::mem::replace(&mut self.take, take) != take {
+            self.push(now, Entry::Take(take));
+        }
+    }
+
+    fn push(&mut self, now: Time, entry: Entry) {
+        // Larger than any entry: a picture of 256 tiles takes some 530 bytes.
+        let mut buffer = [0; 640];
+        let since = (now - self.last_entry).max(Span::ZERO);
+        self.last_entry += since;
+        let bytes = postcard::to_slice(&(since.0 as u64, entry), &mut buffer).expect("entries fit");
+        match self.chunks.last_mut() {
+            Some(chunk) if chunk.len() + bytes.len() <= CHUNK_BYTES => chunk.extend(&*bytes),
+            _ => {
+                let mut chunk = Vec::with_capacity(CHUNK_BYTES);
+                chunk.extend(&*bytes);
+                self.chunks.push(chunk);
+            }
+        }
+    }
+
+    fn entries(&self) -> impl Iterator<Item = (u64, Entry)> {
+        self.chunks.iter().flat_map(|chunk| {
+            let mut rest = &chunk[..];
+            std::iter::from_fn(move || {
+                let entry;
+                (entry, rest) = postcard::take_from_bytes(rest).ok()?;
+                Some(entry)
+            })
+        })
+    }
+
+    /// Lays the log out beside the viewer's true gaze and link.
+    pub fn unpack(&self, cast: &Cast) -> ViewerHistory {
+        let mut history = truth(cast, self.viewer);
+        (history.notes, history.reports) = (self.notes.clone(), self.reports);
+        let (mut at, mut take) = (Time(0), TakeId::default());
+        for (since, entry) in self.entries() {
+            at += Span(since as i64);
+            match entry {
+                Entry::Take(next) => take = next,
+                Entry::Received(track, frame, back, size, checksum) => {
+                    let parent = back.map(|back| frame.wrapping_sub(back));
+                    let checksum = u32::from_le_bytes(checksum);
+                    history.received.push(Received {
+                        at,
+                        take,
+                        track,
+                        frame,
+                        parent,
+                        size,
+                        checksum,
+                    });
+                }
+                Entry::Shown(frame, tiles) => {
+                    let tracks = [Track::BASE].into_iter().chain(tiles);
+                    let units = tracks.map(|track| (track, frame)).collect();
+                    history.shown.push(Shown { at, take, frame, units });
+                }
+                Entry::Estimate(rate) => history.estimates.push((at, rate)),
+                Entry::Strain(strain) => history.strains.push(strain),
+            }
+        }
+        history.strains.push(self.strain);
+        history.strains.retain(|strain| *strain != Strain::default());
+        history
+    }
+}
+
+/// What is true of a viewer whatever the relays do.
+fn truth(cast: &Cast, viewer: usize) -> ViewerHistory {
+    let crate::cast::Viewer { call, cohort, join, leave } = cast.viewers[viewer];
+    let (head, link) = (cast.head(viewer), cast.link(viewer));
+    let gaze = (join.0..=leave.0).step_by(ViewerHistory::GAZE_STEP.0 as usize).map(|at| {
+        let gaze = head.gaze(Time(at));
+        [gaze.yaw_deg, gaze.pitch_deg].map(|angle| (angle * 100.0).round() as i16)
+    });
+    ViewerHistory {
+        viewer,
+        call,
+        cohort,
+        join,
+        leave,
+        rtt: link.rtt,
+        gaze: gaze.collect(),
+        storms: head.storm_turns().to_vec(),
+        link: link.rate.steps([join, leave]),
+        ..ViewerHistory::default()
+    }
+}

@@ -1,0 +1,15 @@
+//! What happened in a run, as its drivers saw it.
+//!
+//! A driver keeps one [`ViewerLog`] for each viewer and one [`Run`], which holds a [`CameraLog`]
+//! for each call, and hands them to the judge. Every time is true time since the run's start,
+//! whatever a party's own clock says. Relays are named by their index.
+
+mod camera;
+mod log;
+mod run;
+mod viewer;
+
+pub use self::camera::{CameraLog, Kept, Made, ReadBack, Saved, TakeLog};
+pub use self::log::ViewerLog;
+pub use self::run::{Cost, Crowd, Meter, Run, Struck};
+pub use self::viewer::{Note, Received, Shown, Strain, ViewerHistory};

@@ -1,0 +1,140 @@
+//! What is true of a run as a whole.
+
+use panorelay_core::quantity::{Rate, Span, Time};
+use serde::{Deserialize, Serialize};
+
+use super::{CameraLog, ViewerLog};
+use crate::cast::Cast;
+use crate::histogram::Histogram;
+use crate::scenario::{FaultKind, Scenario};
+
+/// All of a history but its viewers.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Run {
+    /// The scenario, with the seed that was used.
+    pub scenario: Scenario,
+    /// What ran it, in a few words for the report's heading: "sim", "bench, keyframe baseline".
+    pub driver: String,
+    /// One for each call, by its number. They are stored apart.
+    #[serde(skip)]
+    pub cameras: Vec<CameraLog>,
+    /// Every fault, in order of time.
+    pub faults: Vec<Struck>,
+    /// What the relays used, by the operating system's account.
+    pub cost: Cost,
+    /// How late the load driver did what it did. It stays empty in a simulation.
+    pub lateness: Histogram,
+    /// From each report's sending to its use, less the link's delay.
+    pub gaze_lag: Histogram,
+    /// The bytes that relays sent each other, if the driver can see them.
+    pub between_relays: Option<Meter>,
+    /// Who was watching in each [`Crowd::SPAN`], as [`Self::count_in`] found.
+    pub crowd: Vec<Crowd>,
+}
+
+/// A fault, as it struck.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Struck {
+    /// When.
+    pub at: Time,
+    /// What.
+    pub kind: FaultKind,
+    /// Which relay.
+    pub relay: usize,
+    /// When the relay came back, if it did.
+    pub until: Option<Time>,
+}
+
+impl Struck {
+    /// Whether the relay was out of service at a moment.
+    pub fn is_down(&self, at: Time) -> bool {
+        self.at <= at && self.until.is_none_or(|until| at < until)
+    }
+}
+
+/// What the relays used. Zero where nothing was measured, as in a simulation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Cost {
+    /// User and system time of all relay processes, from the warm-up to the end.
+    pub relay_cpu_s: f64,
+    /// The most resident memory that any one relay had.
+    pub relay_peak_mib: u64,
+}
+
+/// All admitted viewers at one moment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Crowd {
+    /// The sum of their links' true rates.
+    pub links: Rate,
+    /// The sum of their bases' nominal rates.
+    pub bases: Rate,
+}
+
+impl Crowd {
+    /// The crowd is counted this often.
+    pub const SPAN: Span = Span::ms(100);
+}
+
+impl Run {
+    /// A run in which nothing has happened yet.
+    pub fn new(cast: &Cast, driver: &str) -> Self {
+        Self {
+            scenario: cast.scenario.clone(),
+            driver: driver.into(),
+            cameras: (0..cast.calls.len()).map(|call| CameraLog::new(cast, call)).collect(),
+            faults: Vec::new(),
+            cost: Cost::default(),
+            lateness: Histogram::default(),
+            gaze_lag: Histogram::default(),
+            between_relays: None,
+            crowd: Vec::new(),
+        }
+    }
+
+    /// Adds viewers to the crowd. Every viewer is counted in, once, before any is judged.
+    pub fn count_in(&mut self, cast: &Cast, logs: &[ViewerLog]) {
+        let slot = |at: Time| (at.0.max(0) as usize).div_ceil(Crowd::SPAN.0 as usize);
+        self.crowd.resize(slot(self.scenario.end()), Crowd::default());
+        for log in logs {
+            let Some(admitted) = log.admitted() else { continue };
+            let (viewer, link) = (cast.viewers[log.viewer()], cast.link(log.viewer()));
+            let base = cast.spec(viewer.call).camera.base_rate();
+            for slot in slot(admitted)..slot(viewer.leave) {
+                self.crowd[slot].links += link.rate.at(Time(slot as i64 * Crowd::SPAN.0)).0;
+                self.crowd[slot].bases += base;
+            }
+        }
+    }
+}
+
+/// Bytes over time, in slots of [`Meter::SLOT`] from the run's start.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Meter(pub Vec<u64>);
+
+impl Meter {
+    /// A tenth of the shortest window over which a rate is judged.
+    pub const SLOT: Span = Span::ms(10);
+
+    /// So many bytes passed.
+    pub fn add(&mut self, now: Time, bytes: usize) {
+        let slot = Self::slot(now);
+        self.0.resize(self.0.len().max(slot + 1), 0);
+        self.0[slot] += bytes as u64;
+    }
+
+    /// Adds all that another has counted.
+    pub fn merge(&mut self, other: &Self) {
+        self.0.resize(self.0.len().max(other.0.len()), 0);
+        self.0.iter_mut().zip(&other.0).for_each(|(bytes, more)| *bytes += more);
+    }
+
+    /// The mean rate over `span`, from a moment.
+    pub fn rate(&self, from: Time, span: Span) -> Rate {
+        let bytes: u64 = self.0.iter().take(Self::slot(from + span)).skip(Self::slot(from)).sum();
+        Rate::of(bytes as usize, span)
+    }
+
+    fn slot(at: Time) -> usize {
+        (at.0.max(0) / Self::SLOT.0) as usize
+    }
+}

@@ -1,0 +1,109 @@
+//! One viewer's history, laid out for the judge and for readers in other languages.
+
+use panorelay_core::quantity::{Rate, Span, Time};
+use panorelay_core::unit::{Frame, TakeId, Track};
+use serde::{Deserialize, Serialize};
+
+/// All that is true of one viewer, and all that it saw. Every list is in order of time.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ViewerHistory {
+    /// Its number in the cast.
+    pub viewer: usize,
+    /// Its call's number.
+    pub call: usize,
+    /// Its cohort's number.
+    pub cohort: usize,
+    /// When it first asked to join.
+    pub join: Time,
+    /// When it left by the script, or the run ended.
+    pub leave: Time,
+    /// Its link's round trip when nothing is queued.
+    pub rtt: Span,
+    /// Its true yaw and pitch in hundredths of a degree, each [`Self::GAZE_STEP`] from `join`.
+    pub gaze: Vec<[i16; 2]>,
+    /// When each of its turns in a storm began and ended.
+    pub storms: Vec<[Time; 2]>,
+    /// Its link's true rate, from each moment on.
+    pub link: Vec<(Time, Rate)>,
+    /// What befell it.
+    pub notes: Vec<(Time, Note)>,
+    /// Every unit that arrived whole.
+    pub received: Vec<Received>,
+    /// Every frame displayed.
+    pub shown: Vec<Shown>,
+    /// How many reports it sent after the warm-up.
+    pub reports: u64,
+    /// Only to explain late turns: what its relay took the link's rate to be.
+    pub estimates: Vec<(Time, Rate)>,
+    /// Only to explain late turns: how its link fared in each [`Strain::SPAN`] of trouble.
+    pub strains: Vec<Strain>,
+}
+
+impl ViewerHistory {
+    /// The gaze is kept, and judged, this finely.
+    pub const GAZE_STEP: Span = Span::ms(5);
+}
+
+/// Something that befell a viewer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Note {
+    /// From now on it asks to join at this relay, or takes its media from it. Not its standby.
+    Relay(usize),
+    /// A relay let it in.
+    Admitted,
+    /// A relay turned it away. After an admission, that is an eviction.
+    Refused,
+    /// The cluster put it out, or it gave up.
+    Dropped,
+}
+
+/// A unit that arrived whole.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Received {
+    /// When its last byte came.
+    pub at: Time,
+    /// Its take.
+    pub take: TakeId,
+    /// Its track.
+    pub track: Track,
+    /// Its frame.
+    pub frame: Frame,
+    /// The frame it is predicted from; none for a keyframe.
+    pub parent: Option<Frame>,
+    /// How many bytes it has.
+    pub size: u32,
+    /// The CRC-32C of the bytes that came.
+    pub checksum: u32,
+}
+
+/// A frame as it was displayed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shown {
+    /// When.
+    pub at: Time,
+    /// Its take.
+    pub take: TakeId,
+    /// The source frame that it claims to be.
+    pub frame: Frame,
+    /// The track and frame of each unit in it. A tile without one shows the base.
+    pub units: Vec<(Track, Frame)>,
+}
+
+/// How a link fared over a short while.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Strain {
+    /// When the while began.
+    pub at: Time,
+    /// The longest that a packet waited in the queue.
+    pub wait: Span,
+    /// Packets that found the buffer full.
+    pub overflowed: u32,
+    /// Packets lost on the way.
+    pub lost: u32,
+}
+
+impl Strain {
+    /// How long a while is.
+    pub const SPAN: Span = Span::ms(50);
+}

@@ -1,0 +1,380 @@
+//! A scenario file: the cluster, the calls, their audiences, and what befalls them.
+//!
+//! `docs/measuring.md` lists every key with its default.
+
+mod check;
+mod values;
+
+use std::path::Path;
+
+use panorelay_core::quantity::{Rate, Span, Time};
+use panorelay_core::sphere::{Layout, Projection};
+use serde::{Deserialize, Serialize};
+
+pub use self::values::{Range, Target};
+
+/// What is wrong with a scenario or its traces, in one line.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct BadInput(pub String);
+
+/// The moment so many seconds into a run. Every run starts at `Time(0)`.
+pub fn moment(secs: f64) -> Time {
+    Time((secs * 1e6).round() as i64)
+}
+
+/// One whole run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    /// Heads the report.
+    pub name: String,
+    /// Every draw follows from it.
+    #[serde(default = "first_seed")]
+    pub seed: u64,
+    /// How long the run lasts.
+    pub duration_s: f64,
+    /// Promises are judged from the start, figures from here.
+    #[serde(default)]
+    pub warmup_s: f64,
+    /// The relays.
+    #[serde(default)]
+    pub cluster: Cluster,
+    /// Groups of like calls.
+    pub calls: Vec<Calls>,
+    /// Storms and faults.
+    #[serde(default)]
+    pub events: Vec<Event>,
+}
+
+fn first_seed() -> u64 {
+    1
+}
+
+impl Scenario {
+    /// Reads and checks a file.
+    pub fn load(path: &Path) -> Result<Self, BadInput> {
+        let blame = |why: &dyn std::fmt::Display| BadInput(format!("{}: {why}", path.display()));
+        let text = std::fs::read_to_string(path).map_err(|error| blame(&error))?;
+        Self::parse(&text).map_err(|error| blame(&error))
+    }
+
+    /// Reads and checks a file's text.
+    pub fn parse(text: &str) -> Result<Self, BadInput> {
+        let scenario: Self = toml::from_str(text).map_err(|error| {
+            let before = text.bytes().take(error.span().map_or(0, |span| span.start));
+            let line = 1 + before.filter(|&byte| byte == b'\n').count();
+            BadInput(format!("line {line}: {}", error.message().trim().replace('\n', "; ")))
+        })?;
+        scenario.check()?;
+        Ok(scenario)
+    }
+
+    /// When figures begin to count.
+    pub fn warm(&self) -> Time {
+        moment(self.warmup_s)
+    }
+
+    /// When the run ends.
+    pub fn end(&self) -> Time {
+        moment(self.duration_s)
+    }
+
+    /// Every cohort with the calls it watches, in the order of their numbers.
+    pub fn cohorts(&self) -> impl Iterator<Item = (&Calls, &Cohort)> {
+        self.calls.iter().flat_map(|calls| calls.audience.iter().map(move |cohort| (calls, cohort)))
+    }
+
+    /// Every storm with its moment, in the file's order.
+    pub fn storms(&self) -> impl Iterator<Item = (Time, &Storm)> {
+        self.events.iter().filter_map(|event| Some((moment(event.at_s), event.storm.as_ref()?)))
+    }
+
+    /// Every fault with its moment, in the file's order.
+    pub fn faults(&self) -> impl Iterator<Item = (Time, &Fault)> {
+        self.events.iter().filter_map(|event| Some((moment(event.at_s), event.fault.as_ref()?)))
+    }
+}
+
+/// The relays, all alike.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Cluster {
+    /// How many.
+    pub relays: usize,
+    /// Shards in each.
+    pub threads: usize,
+    /// Each relay's limit, traffic to other relays included.
+    pub egress_mbps: f64,
+}
+
+impl Default for Cluster {
+    fn default() -> Self {
+        Self { relays: 4, threads: 2, egress_mbps: 2000.0 }
+    }
+}
+
+/// A group of like calls.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Calls {
+    /// How many.
+    pub count: usize,
+    /// How many viewers each has at a time.
+    pub viewers: Range,
+    /// The exponent that skews `viewers` toward its low end; uniform without it.
+    pub viewers_zipf: Option<f64>,
+    /// Whether they are recorded.
+    pub record: bool,
+    /// When their cameras start.
+    pub start_s: f64,
+    /// Viewers arrive over so long from then.
+    pub join_over_s: f64,
+    /// After so long a viewer leaves and a new one joins; all stay without it.
+    pub stay_s: Option<Range>,
+    /// Each call's camera.
+    pub camera: Camera,
+    /// The kinds of viewer.
+    pub audience: Vec<Cohort>,
+}
+
+impl Default for Calls {
+    fn default() -> Self {
+        Self {
+            count: 1,
+            viewers: Range::exactly(4.0),
+            viewers_zipf: None,
+            record: false,
+            start_s: 0.0,
+            join_over_s: 3.0,
+            stay_s: None,
+            camera: Camera::default(),
+            audience: vec![Cohort::default()],
+        }
+    }
+}
+
+/// A synthetic camera.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Camera {
+    /// How the sphere is flattened.
+    pub projection: Projection,
+    /// Tiles across and down.
+    pub grid: [u16; 2],
+    /// Frames a second.
+    pub fps: f64,
+    /// The whole sphere's nominal rate at the top level.
+    pub top_mbps: f64,
+    /// The kind of footage.
+    pub motion: Motion,
+    /// The link that all of its connections share.
+    pub uplink: Link,
+}
+
+impl Default for Camera {
+    fn default() -> Self {
+        Self {
+            projection: Projection::Erp,
+            grid: [8, 4],
+            fps: 30.0,
+            top_mbps: 60.0,
+            motion: Motion::Walk,
+            uplink: Link::default(),
+        }
+    }
+}
+
+impl Camera {
+    /// How its sphere is tiled.
+    pub fn layout(&self) -> Layout {
+        Layout { projection: self.projection, columns: self.grid[0], rows: self.grid[1] }
+    }
+
+    /// The time from one frame to the next.
+    pub fn frame_span(&self) -> Span {
+        Span::secs(1.0 / self.fps)
+    }
+
+    /// The base's nominal rate.
+    pub fn base_rate(&self) -> Rate {
+        Rate::mbps(self.top_mbps / 60.0)
+    }
+
+    /// The whole sphere's nominal rate at each level, lowest first.
+    pub fn level_rates(&self) -> [Rate; 3] {
+        [0.16, 0.373, 1.0].map(|share| Rate::mbps(self.top_mbps * share))
+    }
+}
+
+/// How much the footage moves, which sets the size of a keyframe against other frames.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Motion {
+    /// A camera on a tripod.
+    Still,
+    /// A camera carried along.
+    Walk,
+    /// Everything moves.
+    Busy,
+}
+
+/// One kind of viewer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Cohort {
+    /// Its weight among the call's cohorts.
+    pub share: f64,
+    /// The viewport's width and height.
+    pub fov_deg: [f32; 2],
+    /// Reports a second.
+    pub gaze_hz: f64,
+    /// How its heads move.
+    pub head: Head,
+    /// The link that all of a viewer's connections share.
+    pub link: Link,
+}
+
+impl Default for Cohort {
+    fn default() -> Self {
+        let (head, link) = (Head::default(), Link::default());
+        Self { share: 1.0, fov_deg: [90.0, 90.0], gaze_hz: 60.0, head, link }
+    }
+}
+
+/// Recorded heads, or a model of one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Head {
+    /// A folder of traces, under `--traces`.
+    pub traces: Option<String>,
+    /// [`Model::Snap`] if there are no traces either.
+    pub model: Option<Model>,
+    /// The mean rest between turns.
+    pub every_s: Range,
+    /// How far a turn goes.
+    pub turn_deg: Range,
+    /// How long a turn takes.
+    pub turn_ms: Option<Range>,
+}
+
+impl Default for Head {
+    fn default() -> Self {
+        let (every_s, turn_deg) = (Range::exactly(2.5), Range { low: 70.0, high: 150.0 });
+        Self { traces: None, model: None, every_s, turn_deg, turn_ms: None }
+    }
+}
+
+/// A made-up head.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Model {
+    /// Rests, then turns.
+    Snap,
+    /// Turns without resting.
+    Wander,
+    /// Never moves, but in a storm.
+    Still,
+}
+
+/// A viewer's link or a camera's uplink.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Link {
+    /// A folder of traces, under `--traces`.
+    pub traces: Option<String>,
+    /// The rate is drawn from it, or the trace is clamped to it.
+    pub mbps: Option<Range>,
+    /// The rate is drawn anew after so long; once without it.
+    pub swing_s: Option<Range>,
+    /// The round trip when nothing is queued.
+    pub rtt_ms: Range,
+    /// Each way, a packet takes up to so much longer.
+    pub jitter_ms: Range,
+    /// The share of packets lost each way.
+    pub loss: Range,
+    /// The mean run of lost packets.
+    pub loss_burst: Range,
+    /// A packet that finds this much queue is dropped.
+    pub buffer_ms: Range,
+}
+
+impl Default for Link {
+    fn default() -> Self {
+        Self {
+            traces: None,
+            mbps: None,
+            swing_s: None,
+            rtt_ms: Range::exactly(20.0),
+            jitter_ms: Range::exactly(0.0),
+            loss: Range::exactly(0.0),
+            loss_burst: Range::exactly(1.0),
+            buffer_ms: Range::exactly(200.0),
+        }
+    }
+}
+
+/// A storm, a fault, or both at once.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Event {
+    /// When.
+    pub at_s: f64,
+    /// Many heads turn.
+    pub storm: Option<Storm>,
+    /// A relay fails.
+    pub fault: Option<Fault>,
+}
+
+/// Many heads of one call turn to the same place.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Storm {
+    /// The call's number.
+    pub call: usize,
+    /// The share of its viewers that turn.
+    pub share: f64,
+    /// Where to.
+    pub yaw_deg: f32,
+    /// Where to.
+    pub pitch_deg: f32,
+    /// They all arrive within so long of the event.
+    pub within_ms: f64,
+    /// They stay for so long.
+    pub hold_s: f64,
+}
+
+impl Default for Storm {
+    fn default() -> Self {
+        Self { call: 0, share: 1.0, yaw_deg: 170.0, pitch_deg: 0.0, within_ms: 200.0, hold_s: 3.0 }
+    }
+}
+
+/// Something done to a relay.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    /// What.
+    pub kind: FaultKind,
+    /// To which.
+    #[serde(default)]
+    pub relay: Target,
+    /// It comes back after so long; never without it.
+    pub for_s: Option<f64>,
+}
+
+/// The ways in which a relay fails.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum FaultKind {
+    /// It dies, and nobody is told.
+    Kill,
+    /// It stops, and later goes on where it was.
+    Pause,
+    /// It lives, and all its packets are lost.
+    Isolate,
+    /// It dies, and its disk is erased.
+    Wipe,
+    /// It is asked to hand over its work and leave.
+    Drain,
+}

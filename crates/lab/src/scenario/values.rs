@@ -1,0 +1,98 @@
+//! The values that a scenario may write in more than one way.
+
+use fastrand::Rng;
+use serde::{Deserialize, Serialize};
+
+/// A number, or `[low, high]` to draw one from.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(from = "WrittenRange", into = "WrittenRange")]
+pub struct Range {
+    /// The least.
+    pub low: f64,
+    /// The most.
+    pub high: f64,
+}
+
+impl Range {
+    /// Always this.
+    pub const fn exactly(value: f64) -> Self {
+        Self { low: value, high: value }
+    }
+
+    /// A uniform draw.
+    pub fn draw(self, rng: &mut Rng) -> f64 {
+        self.low + (self.high - self.low) * rng.f64()
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged, expecting = "expected a number or [low, high]")]
+enum WrittenRange {
+    One(f64),
+    Two([f64; 2]),
+}
+
+impl From<WrittenRange> for Range {
+    fn from(written: WrittenRange) -> Self {
+        match written {
+            WrittenRange::One(value) => Self::exactly(value),
+            WrittenRange::Two([low, high]) => Self { low, high },
+        }
+    }
+}
+
+impl From<Range> for WrittenRange {
+    fn from(Range { low, high }: Range) -> Self {
+        if low == high { Self::One(low) } else { Self::Two([low, high]) }
+    }
+}
+
+/// The relay that a fault strikes, found when it strikes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "WrittenTarget", into = "WrittenTarget")]
+pub enum Target {
+    /// The relay of this number.
+    Index(usize),
+    /// The one with the most viewers.
+    #[default]
+    Busiest,
+    /// The home to which this call's camera sends all its tracks.
+    Ingest(usize),
+    /// The holder of this call's recording that is not its ingest.
+    Recorder(usize),
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged, expecting = "expected a relay's number or name")]
+enum WrittenTarget {
+    Index(usize),
+    Name(String),
+}
+
+impl TryFrom<WrittenTarget> for Target {
+    type Error = &'static str;
+
+    fn try_from(written: WrittenTarget) -> Result<Self, Self::Error> {
+        let name = match written {
+            WrittenTarget::Index(index) => return Ok(Self::Index(index)),
+            WrittenTarget::Name(name) => name,
+        };
+        match name.split_once(':').map(|(role, call)| (role, call.parse())) {
+            None if name == "busiest" => Ok(Self::Busiest),
+            Some(("ingest", Ok(call))) => Ok(Self::Ingest(call)),
+            Some(("recorder", Ok(call))) => Ok(Self::Recorder(call)),
+            _ => Err(r#"expected a relay's number, "busiest", "ingest:CALL" or "recorder:CALL""#),
+        }
+    }
+}
+
+impl From<Target> for WrittenTarget {
+    fn from(target: Target) -> Self {
+        match target {
+            Target::Index(index) => Self::Index(index),
+            Target::Busiest => Self::Name("busiest".into()),
+            Target::Ingest(call) => Self::Name(format!("ingest:{call}")),
+            Target::Recorder(call) => Self::Name(format!("recorder:{call}")),
+        }
+    }
+}
