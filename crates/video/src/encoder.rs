@@ -1,0 +1,118 @@
+//! A frame of a source, as one unit for every track of a take.
+
+use panorelay_core::quantity::Time;
+use panorelay_core::sphere::Tile;
+use panorelay_core::take::Take;
+use panorelay_core::unit::{Frame, Level, MAX_CHAIN_FRAMES, TakeId, Track, Unit, UnitId};
+use rayon::prelude::*;
+
+use crate::track::TrackEncoder;
+use crate::{Error, Format, Picture, Source, sound, stamp};
+
+/// Multiples of this spread evenly from 0 to 1, and so do those of any few neighbouring tiles.
+const GOLDEN_RATIO: f64 = 0.618_033_988_749_895;
+
+/// A track, with the picture that it encodes next.
+struct Lane {
+    track: Track,
+    picture: Picture,
+    encoder: TrackEncoder,
+}
+
+/// Encodes one take, on all cores.
+pub struct Encoder {
+    take: Take,
+    base: Lane,
+    /// Each tile's levels, lowest first, and its cell of the base.
+    tiles: Vec<([Lane; 3], Picture)>,
+    sound: Option<sound::Encoder>,
+    stamped: bool,
+    next: Frame,
+}
+
+impl Encoder {
+    /// Begins a take of `source`. With `stamped`, every picture carries a [`stamp`].
+    pub fn new(
+        id: TakeId,
+        format: &Format,
+        source: &mut dyn Source,
+        stamped: bool,
+    ) -> Result<Self, Error> {
+        format.check()?;
+        source.prepare(format);
+        let take = format.take(id, source.has_sound());
+        let lane = |track, size, rate, phase: f64| -> Result<Lane, Error> {
+            let encoder = TrackEncoder::new(size, format.fps, rate, phase.fract())?;
+            Ok(Lane { track, picture: Picture::new(size), encoder })
+        };
+        let tiles = format.layout.tiles().collect::<Vec<_>>().into_par_iter().map(|tile| {
+            let phase = (tile.index() + 1) as f64 * GOLDEN_RATIO;
+            let [low, middle, top] = Level::ALL.map(|level| {
+                let size = format.tile_at(Some(level));
+                lane(Track::of(tile, level), size, take.tile_rate(level), phase)
+            });
+            Ok(([low?, middle?, top?], Picture::new(format.tile_at(None))))
+        });
+        Ok(Self {
+            tiles: tiles.collect::<Result<_, Error>>()?,
+            base: lane(Track::BASE, format.whole(None), take.base_rate, 0.0)?,
+            sound: take.sound.then(sound::Encoder::new),
+            take,
+            stamped,
+            next: 0,
+        })
+    }
+
+    /// What the camera declares.
+    pub fn take(&self) -> &Take {
+        &self.take
+    }
+
+    /// Encodes the source's present frame, with a keyframe every `spacing` frames on each track.
+    /// The units come in the order of their tracks.
+    pub fn encode(
+        &mut self,
+        source: &dyn Source,
+        captured: Time,
+        spacing: Frame,
+    ) -> Result<Vec<Unit>, Error> {
+        let (take, frame, spacing) = (self.take.id, self.next, spacing.clamp(1, MAX_CHAIN_FRAMES));
+        self.paint(source);
+        let seal = |track, (parent, bytes)| {
+            Unit::seal(take, UnitId { track, frame }, parent, captured, bytes)
+        };
+        let tiles = self.tiles.iter_mut().flat_map(|(levels, _)| levels);
+        let lanes: Vec<_> = std::iter::once(&mut self.base).chain(tiles).collect();
+        let units = lanes
+            .into_par_iter()
+            .with_max_len(1)
+            .map(|lane| Ok(seal(lane.track, lane.encoder.encode(&lane.picture, frame, spacing)?)));
+        let mut units = units.collect::<Result<Vec<_>, Error>>()?;
+        if let Some(sound) = &mut self.sound {
+            units.insert(1, seal(Track::SOUND, (None, sound.encode(source.sound())?)));
+        }
+        self.next += 1;
+        Ok(units)
+    }
+
+    /// Fills every lane's picture, each level from the one above while that is in the CPU's cache.
+    fn paint(&mut self, source: &dyn Source) {
+        let tiles = self.tiles.par_iter_mut().with_max_len(1).enumerate();
+        tiles.for_each(|(tile, (levels, cell))| {
+            let [low, middle, top] = levels.each_mut().map(|lane| &mut lane.picture);
+            source.paint(Tile(tile as u8), top);
+            middle.scale_from(top);
+            low.scale_from(middle);
+            cell.scale_from(low);
+            if self.stamped {
+                stamp::burn(cell, self.next, None);
+                for (lane, level) in levels.iter_mut().zip(Level::ALL) {
+                    stamp::burn(&mut lane.picture, self.next, Some(level));
+                }
+            }
+        });
+        for (tile, (_, cell)) in self.tiles.iter().enumerate() {
+            self.base.picture.paste(cell, tile);
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! Pictures in memory, and moving pixels between them.
+
+use std::fmt;
+
+use fast_image_resize::images::{TypedImage, TypedImageRef};
+use fast_image_resize::pixels::U8;
+use fast_image_resize::{FilterType, ResizeAlg, ResizeOptions, Resizer};
+
+/// A width and a height in pixels.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Size {
+    /// Across.
+    pub width: usize,
+    /// Down.
+    pub height: usize,
+}
+
+impl Size {
+    /// How many pixels.
+    pub fn area(self) -> usize {
+        self.width * self.height
+    }
+
+    /// The size of one plane of a picture: colour has half the resolution of brightness.
+    pub(crate) fn of_plane(self, plane: usize) -> Self {
+        let step = plane_step(plane);
+        Self { width: self.width.div_ceil(step), height: self.height.div_ceil(step) }
+    }
+}
+
+impl From<[u16; 2]> for Size {
+    fn from([width, height]: [u16; 2]) -> Self {
+        Self { width: width.into(), height: height.into() }
+    }
+}
+
+impl fmt::Display for Size {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{}x{}", self.width, self.height)
+    }
+}
+
+/// How many pixels, each way, one sample of a plane covers.
+pub(crate) fn plane_step(plane: usize) -> usize {
+    if plane == 0 { 1 } else { 2 }
+}
+
+/// An 8-bit YUV 4:2:0 picture: BT.709, limited range.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Picture {
+    size: Size,
+    bytes: Vec<u8>,
+}
+
+impl Picture {
+    /// A grey picture.
+    pub fn new(size: Size) -> Self {
+        Self { size, bytes: vec![128; size.area() + 2 * size.of_plane(1).area()] }
+    }
+
+    /// Its size.
+    pub fn size(&self) -> Size {
+        self.size
+    }
+
+    /// The three planes, one after another: ffmpeg's `yuv420p`.
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    /// The same, to be filled.
+    pub fn bytes_mut(&mut self) -> &mut [u8] {
+        &mut self.bytes
+    }
+
+    /// Y, U and V.
+    pub fn planes(&self) -> [&[u8]; 3] {
+        let (y, colour) = self.bytes.split_at(self.size.area());
+        let (u, v) = colour.split_at(colour.len() / 2);
+        [y, u, v]
+    }
+
+    pub(crate) fn planes_mut(&mut self) -> [&mut [u8]; 3] {
+        let (y, colour) = self.bytes.split_at_mut(self.size.area());
+        let (u, v) = colour.split_at_mut(colour.len() / 2);
+        [y, u, v]
+    }
+
+    /// Copies `part` into one cell of a grid of such parts, numbered row by row.
+    pub fn paste(&mut self, part: &Picture, cell: usize) {
+        let (size, columns) = (self.size, self.size.width / part.size.width);
+        for (plane, (to, from)) in self.planes_mut().into_iter().zip(part.planes()).enumerate() {
+            let (stride, part) = (size.of_plane(plane).width, part.size.of_plane(plane));
+            let corner = cell / columns * part.height * stride + cell % columns * part.width;
+            for (to, from) in to[corner..].chunks_mut(stride).zip(from.chunks(part.width)) {
+                to[..part.width].copy_from_slice(from);
+            }
+        }
+    }
+
+    /// Fills this picture with the whole of another.
+    pub fn scale_from(&mut self, from: &Picture) {
+        self.cut_from(from, [0.0, 0.0], [1.0, 1.0]);
+    }
+
+    /// Fills this picture with a rectangle of another, given in fractions of that one's size.
+    pub(crate) fn cut_from(&mut self, from: &Picture, corner: [f64; 2], end: [f64; 2]) {
+        let (size, mut resizer) = (self.size, Resizer::new());
+        for (plane, (to, bytes)) in self.planes_mut().into_iter().zip(from.planes()).enumerate() {
+            let (source, target) = (from.size.of_plane(plane), size.of_plane(plane));
+            // Rounding errors would turn a plain copy into a resampling.
+            let pixels = |at: f64, of: usize| (at * of as f64 * 256.0).round() / 256.0;
+            let [[left, top], [right, bottom]] =
+                [corner, end].map(|[x, y]| [pixels(x, source.width), pixels(y, source.height)]);
+            let options = ResizeOptions::new()
+                .resize_alg(ResizeAlg::Convolution(FilterType::Hamming))
+                .crop(left, top, right - left, bottom - top);
+            let source =
+                TypedImageRef::<U8>::from_buffer(source.width as u32, source.height as u32, bytes);
+            let target = TypedImage::from_buffer(target.width as u32, target.height as u32, to);
+            let (source, mut target) = (source.expect("a plane"), target.expect("a plane"));
+            resizer.resize_typed(&source, &mut target, &options).expect("a rectangle within it");
+        }
+    }
+
+    /// The peak signal-to-noise ratio of its brightness against another of its size, in dB.
+    pub fn psnr(&self, other: &Picture) -> f64 {
+        let pairs = self.planes()[0].iter().zip(other.planes()[0]);
+        let error: u64 = pairs.map(|(a, b)| u64::from(a.abs_diff(*b)).pow(2)).sum();
+        10.0 * (255.0 * 255.0 * self.size.area() as f64 / error.max(1) as f64).log10()
+    }
+}
+
+impl fmt::Debug for Picture {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "Picture({})", self.size)
+    }
+}
