@@ -12,6 +12,7 @@ use panorelay_core::sphere::{Layout, Projection};
 use serde::{Deserialize, Serialize};
 
 pub use self::values::{Range, Target};
+use crate::source::{Footage, Motion};
 
 /// What is wrong with a scenario or its traces, in one line.
 #[derive(Debug, thiserror::Error)]
@@ -191,6 +192,12 @@ impl Camera {
         Layout { projection: self.projection, columns: self.grid[0], rows: self.grid[1] }
     }
 
+    /// What the synthetic source is to make.
+    pub fn footage(&self) -> Footage {
+        let top_rate = Rate::mbps(self.top_mbps);
+        Footage { layout: self.layout(), fps: self.fps, top_rate, motion: self.motion }
+    }
+
     /// The time from one frame to the next.
     pub fn frame_span(&self) -> Span {
         Span::secs(1.0 / self.fps)
@@ -205,18 +212,6 @@ impl Camera {
     pub fn level_rates(&self) -> [Rate; 3] {
         [0.16, 0.373, 1.0].map(|share| Rate::mbps(self.top_mbps * share))
     }
-}
-
-/// How much the footage moves, which sets the size of a keyframe against other frames.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Motion {
-    /// A camera on a tripod.
-    Still,
-    /// A camera carried along.
-    Walk,
-    /// Everything moves.
-    Busy,
 }
 
 /// One kind of viewer.
