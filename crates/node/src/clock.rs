@@ -1,0 +1,33 @@
+//! This process's monotonic clock, in the core's units.
+
+use std::sync::LazyLock;
+use std::time::{Duration, Instant};
+
+use panorelay_core::quantity::{Span, Time};
+
+static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+
+/// The time since this process first asked.
+pub fn now() -> Time {
+    Time(START.elapsed().as_micros() as i64)
+}
+
+/// The same span for the standard library; zero if it is negative.
+pub fn duration(span: Span) -> Duration {
+    Duration::from_micros(span.0.max(0) as u64)
+}
+
+/// Sleeps until [`now`] reaches `time`.
+pub fn sleep_until(time: Time) {
+    std::thread::sleep(duration(time - now()));
+}
+
+pub(crate) fn instant(time: Time) -> Instant {
+    *START + duration(time - Time(0))
+}
+
+/// Rounds up, so that a timer has always expired at the time returned for it.
+pub(crate) fn time(instant: Instant) -> Time {
+    let since = instant.saturating_duration_since(*START);
+    Time(since.as_secs() as i64 * 1_000_000 + i64::from(since.subsec_nanos().div_ceil(1000)))
+}

@@ -1,0 +1,231 @@
+//! One host on one thread and one socket, and the handle by which other threads reach it.
+
+use std::io;
+use std::net::SocketAddr;
+use std::os::unix::net::UnixDatagram;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering, fence};
+use std::thread::JoinHandle;
+
+use crossbeam_channel::{Receiver, Sender};
+use panorelay_core::machine::{Machine, Net};
+use panorelay_core::quantity::{Span, Time};
+use rustix::event::{PollFd, PollFlags, poll};
+
+use crate::clock;
+use crate::socket::{Inbox, Socket};
+use crate::tls::Trust;
+use crate::transport::{Burst, Config, Host, Outlet};
+
+/// Commands waiting for one thread: seconds of the mail between shards.
+const MAX_COMMANDS: usize = 1 << 16;
+/// Batches of packets read in one turn, so that a flood cannot keep the machine from waking.
+const MAX_BATCHES: usize = 32;
+/// A packet counts as having arrived when the kernel got it, but at most this long ago.
+const MAX_BACKDATING: Span = Span::ms(5);
+/// The longest sleep, so that an observer can keep time without a deadline of its own.
+const MAX_SLEEP: Span = Span::ms(100);
+
+type Command<M> = Box<dyn FnOnce(Time, &mut Host<M>, Outlet<'_>) + Send>;
+
+/// The thread has ended, or is too far behind to be sent more.
+#[derive(Debug, thiserror::Error)]
+#[error("the network thread has stopped")]
+pub struct Stopped;
+
+/// Reaches a running machine from any thread.
+pub struct Handle<M> {
+    commands: Sender<Command<M>>,
+    bell: Arc<Bell>,
+}
+
+/// Wakes the thread, by a system call only if it is waiting on its socket.
+struct Bell {
+    asleep: AtomicBool,
+    stop: AtomicBool,
+    ring: UnixDatagram,
+}
+
+impl Bell {
+    fn ring(&self) {
+        fence(Ordering::SeqCst);
+        if self.asleep.load(Ordering::SeqCst) && self.asleep.swap(false, Ordering::SeqCst) {
+            // If the socket is full, the thread has been rung already.
+            self.ring.send(&[0]).ok();
+        }
+    }
+}
+
+impl<M> Clone for Handle<M> {
+    fn clone(&self) -> Self {
+        Self { commands: self.commands.clone(), bell: self.bell.clone() }
+    }
+}
+
+impl<M: Machine> Handle<M> {
+    /// Has the thread call the machine soon. Never waits.
+    pub fn act(
+        &self,
+        action: impl FnOnce(Time, &mut M, &mut dyn Net) + Send + 'static,
+    ) -> Result<(), Stopped> {
+        self.command(|now, host, outlet| {
+            host.act(now, outlet, |machine, net| action(now, machine, net));
+        })
+    }
+
+    /// Has the thread call the machine, and waits for the answer.
+    pub fn ask<T: Send + 'static>(
+        &self,
+        question: impl FnOnce(Time, &mut M, &mut dyn Net) -> T + Send + 'static,
+    ) -> Result<T, Stopped> {
+        let (answer, answered) = crossbeam_channel::bounded(1);
+        self.act(move |now, machine, net| drop(answer.send(question(now, machine, net))))?;
+        loop {
+            match answered.recv_timeout(clock::duration(MAX_SLEEP)) {
+                Err(error) if error.is_timeout() && !self.bell.stop.load(Ordering::SeqCst) => {}
+                result => return result.map_err(|_| Stopped),
+            }
+        }
+    }
+
+    pub(crate) fn command(
+        &self,
+        command: impl FnOnce(Time, &mut Host<M>, Outlet<'_>) + Send + 'static,
+    ) -> Result<(), Stopped> {
+        self.commands.try_send(Box::new(command)).map_err(|_| Stopped)?;
+        self.bell.ring();
+        Ok(())
+    }
+}
+
+/// A host and its socket, ready to be given a thread.
+pub struct Runner<M> {
+    host: Host<M>,
+    socket: Socket,
+    handle: Handle<M>,
+    commands: Receiver<Command<M>>,
+    rung: UnixDatagram,
+    /// The least time from one turn to the next.
+    tick: Span,
+    now: Time,
+}
+
+impl<M: Machine + Send + 'static> Runner<M> {
+    /// For a camera or a viewer that will dial `relay`, or others of its address family.
+    pub fn client(relay: SocketAddr, trust: Trust, machine: M) -> io::Result<Self> {
+        Self::new(Socket::towards(relay)?, Host::new(&Config::client(trust), machine), Span::ZERO)
+    }
+
+    /// Turns are at least `tick` apart, so that one wake-up serves many packets.
+    pub fn new(socket: Socket, host: Host<M>, tick: Span) -> io::Result<Self> {
+        let (ring, rung) = UnixDatagram::pair()?;
+        ring.set_nonblocking(true)?;
+        rung.set_nonblocking(true)?;
+        let bell = Arc::new(Bell { asleep: false.into(), stop: false.into(), ring });
+        let (sender, commands) = crossbeam_channel::bounded(MAX_COMMANDS);
+        let handle = Handle { commands: sender, bell };
+        Ok(Self { host, socket, handle, commands, rung, tick, now: clock::now() })
+    }
+
+    /// A handle that works once the thread has started.
+    pub fn handle(&self) -> Handle<M> {
+        self.handle.clone()
+    }
+
+    /// Starts the thread. It calls `observe` after every turn, to take what the machine has made.
+    pub fn spawn(
+        self,
+        name: &str,
+        observe: impl FnMut(Time, &mut M, &mut dyn Net) + Send + 'static,
+    ) -> io::Result<Running<M>> {
+        let handle = self.handle();
+        let thread = std::thread::Builder::new().name(name.into()).spawn(|| self.run(observe))?;
+        Ok(Running { handle, thread: Some(thread) })
+    }
+
+    fn run(mut self, mut observe: impl FnMut(Time, &mut M, &mut dyn Net)) {
+        let mut inbox = Inbox::default();
+        while !self.handle.bell.stop.load(Ordering::SeqCst) {
+            let started = clock::now();
+            let flooded = (0..MAX_BATCHES).all(|_| self.receive(&mut inbox));
+            self.now = clock::now();
+            let (now, outlet) = (self.now, &mut |burst: Burst<'_>| self.socket.send(burst));
+            for command in self.commands.try_iter().take(self.commands.len()) {
+                command(now, &mut self.host, outlet);
+            }
+            self.host.wake(now, outlet);
+            self.host.act(now, outlet, |machine, net| observe(now, machine, net));
+            if !flooded {
+                self.rest(started + self.tick);
+            }
+        }
+        self.host.shut_down(clock::now(), &mut |burst| self.socket.send(burst));
+    }
+
+    fn receive(&mut self, inbox: &mut Inbox) -> bool {
+        let read = clock::now();
+        self.socket.receive(inbox, |packet, waited| {
+            self.now = self.now.max(read - waited.min(MAX_BACKDATING));
+            self.host.receive(self.now, packet, &mut |burst| self.socket.send(burst));
+        })
+    }
+
+    /// Waits until there is work, and at least until `next_turn`.
+    fn rest(&mut self, next_turn: Time) {
+        let deadline = self.host.deadline().min(self.now + MAX_SLEEP);
+        clock::sleep_until(next_turn);
+        if deadline <= next_turn {
+            return;
+        }
+        let bell = &self.handle.bell;
+        bell.asleep.store(true, Ordering::SeqCst);
+        fence(Ordering::SeqCst);
+        if self.commands.is_empty() && !bell.stop.load(Ordering::SeqCst) {
+            let mut sources =
+                [PollFd::new(&self.socket, PollFlags::IN), PollFd::new(&self.rung, PollFlags::IN)];
+            let timeout = clock::duration(deadline - clock::now()).try_into().ok();
+            // A signal only makes for an early turn.
+            poll(&mut sources, timeout.as_ref()).ok();
+            if !sources[1].revents().is_empty() {
+                self.rung.recv(&mut [0]).ok();
+            }
+        }
+        bell.asleep.store(false, Ordering::SeqCst);
+    }
+}
+
+impl<M> Drop for Runner<M> {
+    fn drop(&mut self) {
+        self.handle.bell.stop.store(true, Ordering::SeqCst);
+    }
+}
+
+/// A machine on its thread. Dropping it closes its connections and ends the thread.
+pub struct Running<M> {
+    handle: Handle<M>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl<M> Running<M> {
+    /// Whether the thread has ended by itself, which only a panic causes.
+    pub fn has_failed(&self) -> bool {
+        self.thread.as_ref().is_some_and(JoinHandle::is_finished)
+    }
+}
+
+impl<M> std::ops::Deref for Running<M> {
+    type Target = Handle<M>;
+
+    fn deref(&self) -> &Handle<M> {
+        &self.handle
+    }
+}
+
+impl<M> Drop for Running<M> {
+    fn drop(&mut self) {
+        self.handle.bell.stop.store(true, Ordering::SeqCst);
+        self.handle.bell.ring();
+        // A panic has been printed already.
+        self.thread.take().map(JoinHandle::join);
+    }
+}

@@ -1,0 +1,99 @@
+//! A UDP socket that sends a burst, or receives many packets, in one system call.
+
+use std::io::{self, IoSliceMut};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::time::SystemTime;
+
+use panorelay_core::quantity::Span;
+use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
+
+use crate::transport::{Burst, Packet};
+
+/// Rides out a tenth of a second off the core. The kernel caps it at `net.core.rmem_max`.
+const KERNEL_BUFFER_BYTES: usize = 8 << 20;
+/// The kernel may join up to this much from one sender.
+const JOINED_BYTES: usize = 1 << 16;
+
+/// A socket that never blocks. Wait for it through its file descriptor.
+pub struct Socket {
+    udp: UdpSocket,
+    state: UdpSocketState,
+    /// Only a socket bound to every address must say which one an answer leaves from.
+    wildcard: bool,
+}
+
+/// Room for the packets of one system call. The sockets of a thread can share one.
+pub struct Inbox(Vec<u8>);
+
+impl Default for Inbox {
+    fn default() -> Self {
+        Self(vec![0; BATCH_SIZE * JOINED_BYTES])
+    }
+}
+
+impl Socket {
+    /// Binds an address; port 0 takes any that is free.
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        let udp = UdpSocket::bind(address)?;
+        let state = UdpSocketState::new((&udp).into())?;
+        // Some systems refuse what Linux would cap, and a smaller buffer still works.
+        state.set_recv_buffer_size((&udp).into(), KERNEL_BUFFER_BYTES).ok();
+        state.set_send_buffer_size((&udp).into(), KERNEL_BUFFER_BYTES).ok();
+        Ok(Self { udp, state, wildcard: address.ip().is_unspecified() })
+    }
+
+    /// Binds any free port from which `peer` can be reached.
+    pub fn towards(peer: SocketAddr) -> io::Result<Self> {
+        Self::bind(match peer {
+            SocketAddr::V4(_) => (Ipv4Addr::UNSPECIFIED, 0).into(),
+            SocketAddr::V6(_) => (Ipv6Addr::UNSPECIFIED, 0).into(),
+        })
+    }
+
+    /// Where it is bound.
+    pub fn address(&self) -> io::Result<SocketAddr> {
+        self.udp.local_addr()
+    }
+
+    /// Sends a burst. What the kernel will not take is lost, as on any full link.
+    pub fn send(&self, burst: Burst<'_>) {
+        for contents in burst.bytes.chunks(burst.packet_bytes * self.state.max_gso_segments()) {
+            let transmit = Transmit {
+                destination: burst.to,
+                ecn: None,
+                contents,
+                segment_size: Some(burst.packet_bytes),
+                src_ip: burst.local_ip.filter(|_| self.wildcard),
+            };
+            if let Err(error) = self.state.try_send((&self.udp).into(), &transmit) {
+                tracing::trace!(to = %burst.to, %error, "packets not sent");
+            }
+        }
+    }
+
+    /// Passes on the packets of one system call, each with how long it waited in the kernel.
+    /// Says whether more may be waiting.
+    pub fn receive(&self, inbox: &mut Inbox, mut take: impl FnMut(Packet<'_>, Span)) -> bool {
+        let mut rooms = inbox.0.chunks_mut(JOINED_BYTES);
+        let mut buffers: [_; BATCH_SIZE] =
+            std::array::from_fn(|_| IoSliceMut::new(rooms.next().unwrap_or_default()));
+        let mut metas = [RecvMeta::default(); BATCH_SIZE];
+        let count = self.state.recv((&self.udp).into(), &mut buffers, &mut metas).unwrap_or(0);
+        let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        for (meta, buffer) in metas.iter().zip(&buffers).take(count) {
+            let waited = wall.saturating_sub(meta.timestamp.unwrap_or(wall));
+            let waited = Span(waited.as_micros() as i64);
+            for bytes in buffer[..meta.len].chunks(meta.stride.max(1)) {
+                take(Packet { from: meta.addr, local_ip: meta.dst_ip, bytes }, waited);
+            }
+        }
+        count == BATCH_SIZE
+    }
+}
+
+impl AsFd for Socket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.udp.as_fd()
+    }
+}

@@ -1,0 +1,100 @@
+//! Which handshakes a shard pays for. A flood may delay newcomers, but never media.
+
+use std::hash::{BuildHasher, RandomState};
+use std::net::IpAddr;
+
+use panorelay_core::quantity::{Span, Time};
+
+/// With this many handshakes unfinished, a client must first prove its address by a Retry.
+const MAX_UNPROVEN_HANDSHAKES: usize = 256;
+/// With this many, all must wait.
+const MAX_HANDSHAKES: usize = 4096;
+/// Far more than one core can serve.
+const MAX_CONNECTIONS: usize = 30_000;
+/// A handshake takes about 0.2 ms, so one in this long takes under a third of the core.
+const HANDSHAKE_SPACING: Span = Span(700);
+/// One source gets half of that.
+const SOURCE_SPACING: Span = Span(1400);
+/// How far ahead of those rates a rush may get.
+const RUSH: Span = Span::ms(250);
+/// Sources are told apart by a keyed hash, so that the table has a fixed size.
+const SOURCE_BUCKETS: usize = 1024;
+
+/// What to do with a client's first packet.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Verdict {
+    Accept,
+    Retry,
+    Ignore,
+}
+
+/// What a shard already has on its hands.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Burden {
+    pub handshakes: usize,
+    pub connections: usize,
+}
+
+/// Leaky buckets, each kept as the time at which it will be empty.
+pub(super) struct Gate {
+    all: Time,
+    sources: Vec<Time>,
+    hasher: RandomState,
+}
+
+impl Gate {
+    pub fn new() -> Self {
+        Self { all: Time(0), sources: vec![Time(0); SOURCE_BUCKETS], hasher: RandomState::new() }
+    }
+
+    pub fn judge(&mut self, now: Time, from: IpAddr, proven: bool, burden: Burden) -> Verdict {
+        // Forged addresses can spend only the first half of the rush.
+        let calm = burden.handshakes < MAX_UNPROVEN_HANDSHAKES && self.all - now < RUSH * 0.5;
+        if !proven && !calm {
+            return Verdict::Retry;
+        }
+        let bucket = self.hasher.hash_one(network(from)) as usize % SOURCE_BUCKETS;
+        let source = &mut self.sources[bucket];
+        let full = burden.handshakes >= MAX_HANDSHAKES || burden.connections >= MAX_CONNECTIONS;
+        if full || self.all.max(*source) - now > RUSH {
+            return Verdict::Ignore;
+        }
+        self.all = self.all.max(now) + HANDSHAKE_SPACING;
+        *source = (*source).max(now) + SOURCE_SPACING;
+        Verdict::Accept
+    }
+}
+
+/// One customer has a whole /64 of IPv6.
+fn network(address: IpAddr) -> u64 {
+    match address.to_canonical() {
+        IpAddr::V4(address) => address.to_bits().into(),
+        IpAddr::V6(address) => (address.to_bits() >> 64) as u64,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn accepted(gate: &mut Gate, now: Time, from: u32, proven: bool) -> bool {
+        gate.judge(now, IpAddr::V4(from.into()), proven, Burden::default()) == Verdict::Accept
+    }
+
+    #[test]
+    fn one_flooding_source_leaves_room_for_others() {
+        let mut gate = Gate::new();
+        let flood = (0..100_000).filter(|&n| accepted(&mut gate, Time(n * 10), 1, true)).count();
+        assert!((700..1000).contains(&flood), "{flood} accepted in a second");
+        let others = (2..52).filter(|&from| accepted(&mut gate, Time(1_000_000), from, true));
+        assert!(others.count() >= 45);
+    }
+
+    #[test]
+    fn forged_addresses_leave_room_for_proven_ones() {
+        let mut gate = Gate::new();
+        let flood = (0..100_000).filter(|&n| accepted(&mut gate, Time(n * 10), n as u32, false));
+        assert!(flood.count() < 1700);
+        assert!(accepted(&mut gate, Time(1_000_000), 7, true));
+    }
+}

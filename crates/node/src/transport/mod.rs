@@ -1,0 +1,160 @@
+//! QUIC for any [`Machine`], without a socket or a clock: packets and the time in, packets out.
+//!
+//! A [`Host`] is a machine with its connections. Whoever owns the socket feeds it, so a link
+//! shaper fits below it, and thousands of hosts can share one socket: see [`tag_of`].
+
+mod config;
+mod connection;
+mod endpoint;
+mod gate;
+mod stream;
+mod tag;
+mod tunnel;
+mod turn;
+mod webtransport;
+
+use std::net::{IpAddr, SocketAddr};
+
+pub use config::{Config, MAX_PACKET_BYTES, NATIVE_PROTOCOL};
+use endpoint::Endpoint;
+use panorelay_core::machine::{ConnId, Event, Machine, Net};
+use panorelay_core::quantity::Time;
+pub use tag::tag_of;
+pub use tunnel::Tunnel;
+use turn::Turn;
+
+/// One UDP packet that arrived.
+#[derive(Clone, Copy, Debug)]
+pub struct Packet<'a> {
+    /// Who sent it.
+    pub from: SocketAddr,
+    /// Which of this machine's addresses it was sent to, if that is known.
+    pub local_ip: Option<IpAddr>,
+    /// Its payload.
+    pub bytes: &'a [u8],
+}
+
+/// UDP packets for one address, end to end. All but the last have the same size.
+#[derive(Clone, Copy, Debug)]
+pub struct Burst<'a> {
+    /// Where they go.
+    pub to: SocketAddr,
+    /// Which of this machine's addresses they must leave from, if any.
+    pub local_ip: Option<IpAddr>,
+    /// Their payloads.
+    pub bytes: &'a [u8],
+    /// The size of each.
+    pub packet_bytes: usize,
+}
+
+impl<'a> Burst<'a> {
+    /// Each packet's payload.
+    pub fn packets(&self) -> std::slice::Chunks<'a, u8> {
+        self.bytes.chunks(self.packet_bytes)
+    }
+}
+
+/// Where a host puts the packets that it sends. It may lose them, but must not wait.
+pub type Outlet<'a> = &'a mut dyn FnMut(Burst<'_>);
+
+/// A machine and its connections. Times are never negative and never go back.
+pub struct Host<M> {
+    machine: M,
+    endpoint: Endpoint,
+}
+
+impl<M: Machine> Host<M> {
+    /// A host with a socket to itself.
+    pub fn new(config: &Config, machine: M) -> Self {
+        Self::tagged(config, fastrand::u32(..), machine)
+    }
+
+    /// A client that shares its socket: [`tag_of`] gives `tag` for every packet meant for it.
+    pub fn tagged(config: &Config, tag: u32, machine: M) -> Self {
+        Self { machine, endpoint: Endpoint::new(config, tag) }
+    }
+
+    /// The machine.
+    pub fn machine(&self) -> &M {
+        &self.machine
+    }
+
+    /// The machine, for calls that need no network.
+    pub fn machine_mut(&mut self) -> &mut M {
+        &mut self.machine
+    }
+
+    /// Takes in one packet.
+    pub fn receive(&mut self, now: Time, packet: Packet<'_>, outlet: Outlet<'_>) {
+        self.turn(now, outlet, |machine, net| {
+            if let Some(slot) = net.receive(packet) {
+                net.deliver(slot, machine);
+            }
+        });
+    }
+
+    /// Does whatever is due, for the machine and for its connections.
+    pub fn wake(&mut self, now: Time, outlet: Outlet<'_>) {
+        self.turn(now, outlet, |machine, net| {
+            if machine.deadline() <= now {
+                machine.wake(now, net);
+            }
+            while let Some(slot) = net.expire_next() {
+                net.deliver(slot, machine);
+            }
+        });
+    }
+
+    /// When [`Self::wake`] is next needed.
+    pub fn deadline(&self) -> Time {
+        self.machine.deadline().min(self.endpoint.deadline())
+    }
+
+    /// Calls the machine with the network at hand.
+    pub fn act<T>(
+        &mut self,
+        now: Time,
+        outlet: Outlet<'_>,
+        action: impl FnOnce(&mut M, &mut dyn Net) -> T,
+    ) -> T {
+        self.turn(now, outlet, |machine, net| action(machine, net))
+    }
+
+    /// Tells every peer that this host is gone. The machine hears nothing of it.
+    pub fn shut_down(&mut self, now: Time, outlet: Outlet<'_>) {
+        self.turn(now, outlet, |_, net| net.abort_all());
+    }
+
+    /// How many connections it has, counting those that are opening or closing.
+    pub fn connections(&self) -> usize {
+        self.endpoint.connections()
+    }
+
+    /// Gives the machine a connection that something other than QUIC carries.
+    pub fn open_tunnel(&mut self, now: Time, tunnel: Tunnel, outlet: Outlet<'_>) {
+        let conn = tunnel.conn();
+        self.endpoint.tunnels.insert(conn, tunnel);
+        self.act(now, outlet, |machine, net| machine.handle(now, conn, Event::Opened, net));
+    }
+
+    /// Takes in one frame from a tunnel. One that is malformed, or empty, ends the tunnel.
+    pub fn receive_frame(&mut self, now: Time, conn: ConnId, frame: &[u8], outlet: Outlet<'_>) {
+        self.turn(now, outlet, |machine, net| match tunnel::decode(frame) {
+            _ if !net.endpoint.tunnels.contains_key(&conn) => {}
+            Ok(event) => machine.handle(now, conn, event, net),
+            Err(_) => net.fail(conn),
+        });
+    }
+
+    fn turn<T>(
+        &mut self,
+        now: Time,
+        outlet: Outlet<'_>,
+        work: impl FnOnce(&mut M, &mut Turn<'_>) -> T,
+    ) -> T {
+        let mut net = Turn::new(&mut self.endpoint, now, outlet);
+        let result = work(&mut self.machine, &mut net);
+        net.finish(&mut self.machine);
+        result
+    }
+}

@@ -1,0 +1,85 @@
+//! A connection's one stream of messages.
+
+use bytes::{Buf, BytesMut};
+use panorelay_core::wire::{MAX_MESSAGE_BYTES, Malformed, Message};
+use quinn_proto::{ReadError, StreamId};
+
+/// A peer that leaves this much unread is dropped.
+const MAX_UNSENT_BYTES: usize = 4 * MAX_MESSAGE_BYTES;
+
+/// Buffers on both sides of QUIC's, which hold no memory while they are empty.
+#[derive(Default)]
+pub(super) struct Stream {
+    /// None until the client has opened it.
+    pub id: Option<StreamId>,
+    /// What has come of the next messages.
+    pub unread: BytesMut,
+    /// Whether the peer has ended its side.
+    pub ended: bool,
+    /// Whether a message was ever queued.
+    pub used: bool,
+    unsent: BytesMut,
+}
+
+impl Stream {
+    pub fn queue(&mut self, message: &Message) -> Result<(), Malformed> {
+        let mut bytes = Vec::new();
+        message.encode(&mut bytes);
+        if self.unsent.len() + bytes.len() > MAX_UNSENT_BYTES {
+            return Err(Malformed("reading: messages are piling up"));
+        }
+        self.unsent.extend_from_slice(&bytes);
+        self.used = true;
+        Ok(())
+    }
+
+    /// Hands QUIC as much as it takes, and with `last` ends the stream once that is everything.
+    pub fn write(&mut self, quic: &mut quinn_proto::Connection, last: bool) {
+        let Some(id) = self.id else { return };
+        if !self.unsent.is_empty() {
+            let written = quic.send_stream(id).write(&self.unsent).unwrap_or(0);
+            consume(&mut self.unsent, written);
+        }
+        if last && self.unsent.is_empty() {
+            // It fails only if the stream has ended already.
+            quic.send_stream(id).finish().ok();
+        }
+    }
+
+    /// Takes what QUIC has received.
+    pub fn read(&mut self, quic: &mut quinn_proto::Connection) {
+        if let Some(id) = self.id {
+            self.ended |= read(quic, id, |bytes| self.unread.extend_from_slice(bytes));
+        }
+    }
+
+    pub fn next(&mut self) -> Result<Option<Message>, Malformed> {
+        let Some((message, len)) = Message::decode(&self.unread)? else { return Ok(None) };
+        consume(&mut self.unread, len);
+        Ok(Some(message))
+    }
+}
+
+fn consume(buffer: &mut BytesMut, len: usize) {
+    buffer.advance(len);
+    if buffer.is_empty() {
+        *buffer = BytesMut::new();
+    }
+}
+
+/// Passes on all that a stream has ready, and says whether it has ended.
+pub(super) fn read(
+    quic: &mut quinn_proto::Connection,
+    id: StreamId,
+    mut take: impl FnMut(&[u8]),
+) -> bool {
+    let mut stream = quic.recv_stream(id);
+    let Ok(mut chunks) = stream.read(true) else { return true };
+    loop {
+        match chunks.next(usize::MAX) {
+            Ok(Some(chunk)) => take(&chunk.bytes),
+            Err(ReadError::Blocked) => return false,
+            Ok(None) | Err(ReadError::Reset(_)) => return true,
+        }
+    }
+}
