@@ -1,5 +1,6 @@
 //! The measuring instrument: scenarios, simulator, load driver, judge and report.
 
+pub mod actor;
 pub mod cast;
 pub mod head;
 pub mod histogram;

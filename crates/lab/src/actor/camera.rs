@@ -1,0 +1,151 @@
+//! A camera of the cast: it films the synthetic source, and logs what it made and was told.
+
+use std::sync::Arc;
+
+use panorelay_core::camera::{Camera, Config, Output};
+use panorelay_core::machine::{ConnId, Event, Machine, Net};
+use panorelay_core::member::Member;
+use panorelay_core::quantity::{Span, Time};
+use panorelay_core::unit::TakeId;
+
+use super::{Clock, call_name, entries};
+use crate::cast::{Cast, stream};
+use crate::history::{CameraLog, Saved};
+use crate::source::{Payload, Source, Structure};
+
+/// One take of one call, from its start to the end of the run.
+pub struct CameraActor {
+    /// What it has made and been told. The driver adds what it offered its uplink.
+    pub log: CameraLog,
+    camera: Camera,
+    source: Source,
+    clock: Clock,
+    start: Time,
+    /// Frame 0's moment on its own clock; the rest follow at that clock's pace.
+    first_frame: Time,
+    end: Time,
+    finished: bool,
+}
+
+impl CameraActor {
+    /// The source of one of a call's takes.
+    pub fn source(
+        cast: &Cast,
+        call: usize,
+        take: TakeId,
+        structure: Structure,
+        payload: Payload,
+    ) -> Source {
+        let seed = stream(cast.scenario.seed ^ take.0, "source", call as u64).u64(..);
+        Source::new(take, cast.spec(call).camera.footage(), structure, payload, seed)
+    }
+
+    /// How the camera of a call would start, in a cluster that asks for no token.
+    pub fn config(cast: &Cast, call: usize, source: &Source, members: &[Member]) -> Config {
+        let rng = &mut stream(cast.scenario.seed, "camera", call as u64);
+        Config {
+            entries: entries(members, rng),
+            call: call_name(call),
+            token: String::new(),
+            take: source.take().clone(),
+            record: cast.spec(call).record,
+        }
+    }
+
+    /// It does nothing until `start`. Relays' numbers must be their places in the scenario.
+    pub fn new(
+        cast: &Cast,
+        call: usize,
+        start: Time,
+        source: Source,
+        config: Config,
+        max_drift: f64,
+    ) -> Self {
+        let rng = &mut stream(cast.scenario.seed ^ config.take.id.0, "camera's clock", call as u64);
+        let clock = Clock::draw(max_drift, rng);
+        Self {
+            log: CameraLog::new(cast, call),
+            camera: Camera::new(clock.local(start), config),
+            // Cameras that start together are still not in step.
+            first_frame: clock.local(start) + source.take().frame_span() * rng.f64(),
+            source,
+            clock,
+            start,
+            end: cast.scenario.end(),
+            finished: false,
+        }
+    }
+
+    /// Whether the run has ended and all that it made has been delivered.
+    pub fn is_done(&self) -> bool {
+        self.camera.is_done()
+    }
+
+    /// Its homes, the ingest first.
+    pub fn homes(&self) -> &[usize] {
+        self.log.homes.last().map_or(&[], |(_, homes)| homes)
+    }
+
+    /// When the next frame is due, on its own clock.
+    fn next_frame(&self) -> Time {
+        self.first_frame + Span::secs(f64::from(self.source.next_frame()) / self.source.take().fps)
+    }
+
+    /// When it next captures a frame or finishes.
+    fn next_cue(&self) -> Time {
+        if self.finished { Time::NEVER } else { self.clock.truth(self.next_frame()).min(self.end) }
+    }
+
+    fn record(&mut self, now: Time) {
+        for output in self.camera.outputs() {
+            match output {
+                Output::Homes { ingest, second } => {
+                    let homes = std::iter::once(ingest).chain(second);
+                    self.log.uses(now, &homes.map(|home| home.0 as usize).collect::<Vec<_>>());
+                }
+                Output::Saved { frame, holders } => self.log.saved.push(Saved {
+                    at: now,
+                    take: self.source.take().id,
+                    frames: frame..frame + 1,
+                    holders: holders.map(|holder| holder.0 as usize),
+                }),
+                Output::KeyframeWanted(track) => {
+                    self.log.keyframe_requests += 1;
+                    self.source.request_keyframe(track);
+                }
+                Output::GaveUp(_) | Output::Refused(_) => {}
+            }
+        }
+    }
+}
+
+impl Machine for CameraActor {
+    fn handle(&mut self, now: Time, conn: ConnId, event: Event<'_>, net: &mut dyn Net) {
+        self.camera.handle(self.clock.local(now), conn, event, net);
+        self.record(now);
+    }
+
+    fn wake(&mut self, now: Time, net: &mut dyn Net) {
+        if now < self.start {
+            return;
+        }
+        let local = self.clock.local(now);
+        while self.next_cue() <= now {
+            let captured = self.next_cue();
+            if captured == self.end {
+                self.finished = true;
+                self.camera.finish(local);
+            } else {
+                let units = self.source.capture(self.next_frame());
+                units.iter().for_each(|unit| self.log.made(captured, &unit.header));
+                self.camera.push(local, units.into_iter().map(Arc::new));
+            }
+        }
+        self.camera.wake(local, net);
+        self.record(now);
+    }
+
+    fn deadline(&self) -> Time {
+        self.clock.truth(self.camera.deadline()).min(self.next_cue()).max(self.start)
+    }
+}

@@ -1,0 +1,127 @@
+//! A viewer of the cast: it joins, looks where its head points, logs what it sees, and leaves.
+
+use panorelay_core::machine::{ConnId, Event, Machine, Net};
+use panorelay_core::member::Member;
+use panorelay_core::quantity::{Span, Time};
+use panorelay_core::viewer::{Config, Output, Viewer};
+
+use super::{Clock, call_name, entries};
+use crate::cast::{Cast, stream};
+use crate::head::Head;
+use crate::history::{Note, ViewerLog};
+
+/// One viewer, from its join to its leave.
+pub struct ViewerActor {
+    /// What it has seen. The driver adds how its link fared.
+    pub log: ViewerLog,
+    viewer: Viewer,
+    clock: Clock,
+    head: Head,
+    look_every: Span,
+    next_look: Time,
+    join: Time,
+    leave: Time,
+    left: bool,
+    edge: Option<usize>,
+}
+
+impl ViewerActor {
+    /// How a viewer of the cast would start, in a cluster that asks for no token.
+    pub fn config(cast: &Cast, viewer: usize, members: &[Member]) -> Config {
+        let rng = &mut stream(cast.scenario.seed, "viewer", viewer as u64);
+        let call = call_name(cast.viewers[viewer].call);
+        let config = Config::new(entries(members, rng), call, String::new(), rng.u64(..));
+        Config { fov_deg: cast.cohort(viewer).fov_deg.map(|deg| deg.ceil() as u8), ..config }
+    }
+
+    /// It does nothing until its join. Relays' numbers must be their places in the scenario.
+    pub fn new(cast: &Cast, viewer: usize, config: Config, max_drift: f64) -> Self {
+        let crate::cast::Viewer { join, leave, .. } = cast.viewers[viewer];
+        let rng = &mut stream(cast.scenario.seed, "viewer's clock", viewer as u64);
+        let clock = Clock::draw(max_drift, rng);
+        Self {
+            log: ViewerLog::new(cast, viewer),
+            viewer: Viewer::new(clock.local(join), config),
+            clock,
+            head: cast.head(viewer),
+            look_every: Span::secs(1.0 / cast.cohort(viewer).gaze_hz),
+            next_look: join,
+            join,
+            leave,
+            left: false,
+            edge: None,
+        }
+    }
+
+    /// The relay that it takes its media from.
+    pub fn edge(&self) -> Option<usize> {
+        self.edge
+    }
+
+    /// Whether it has left, and closed its connections.
+    pub fn has_left(&self) -> bool {
+        self.left
+    }
+
+    fn look(&mut self, now: Time) {
+        self.viewer.look(self.clock.local(now), self.head.gaze(now));
+        // A driver that ran late skips the samples that it missed.
+        while self.next_look <= now {
+            self.next_look += self.look_every;
+        }
+        if self.edge.is_some() {
+            self.log.reported(now);
+        }
+    }
+
+    fn record(&mut self, now: Time) {
+        for output in self.viewer.outputs() {
+            match output {
+                Output::Unit(unit) => self.log.received(now, &unit),
+                Output::Picture(shown) => {
+                    self.log.shown(now, shown.take, shown.frame, &shown.levels)
+                }
+                Output::Admitted(relay) | Output::Moved(relay) => {
+                    self.log.note(now, Note::Relay(relay.0 as usize));
+                    if self.edge.replace(relay.0 as usize).is_none() {
+                        self.log.note(now, Note::Admitted);
+                    }
+                }
+                Output::Refused(_) => self.log.note(now, Note::Refused),
+                Output::Dropped(_) => self.log.note(now, Note::Dropped),
+                Output::Standby(_) | Output::Waiting | Output::Ended | Output::Take(_) => {}
+            }
+        }
+    }
+}
+
+impl Machine for ViewerActor {
+    fn handle(&mut self, now: Time, conn: ConnId, event: Event<'_>, net: &mut dyn Net) {
+        if now < self.leave {
+            self.viewer.handle(self.clock.local(now), conn, event, net);
+            self.record(now);
+        }
+    }
+
+    fn wake(&mut self, now: Time, net: &mut dyn Net) {
+        if now < self.deadline() {
+            return;
+        }
+        if now >= self.leave {
+            (self.left, self.edge) = (true, None);
+            return self.viewer.leave(net);
+        }
+        if now >= self.next_look {
+            self.look(now);
+        }
+        self.viewer.wake(self.clock.local(now), net);
+        self.record(now);
+    }
+
+    fn deadline(&self) -> Time {
+        if self.left {
+            return Time::NEVER;
+        }
+        self.clock.truth(self.viewer.deadline()).min(self.next_look).min(self.leave).max(self.join)
+    }
+}
