@@ -50,6 +50,11 @@ impl Cache {
         self.newest
     }
 
+    /// How many frames behind the newest it can still give a chain into.
+    pub fn reach(&self) -> Frame {
+        ((REACH / self.take.frame_span()) as Frame).clamp(2, MAX_CHAIN_FRAMES)
+    }
+
     /// The size of all that it holds.
     pub fn bytes(&self) -> usize {
         self.bytes
@@ -64,8 +69,7 @@ impl Cache {
         if track == Track::BASE && self.newest.is_none_or(|newest| frame > newest) {
             self.newest = Some(frame);
         }
-        let reach = ((REACH / self.take.frame_span()) as Frame).clamp(2, MAX_CHAIN_FRAMES);
-        let oldest_shown = self.newest.unwrap_or(0).saturating_sub(reach);
+        let oldest_shown = self.newest.unwrap_or(0).saturating_sub(self.reach());
         let shelf = &mut self.shelves[track.index()];
         self.bytes -= shelf.trim(oldest_shown, frame);
         // Tiles stop at the limit; the base may go on to twice that.

@@ -22,6 +22,12 @@ impl Gaze {
         Self { yaw_deg: wrap_deg(yaw_deg), pitch_deg: pitch_deg.clamp(-90.0, 90.0) }
     }
 
+    /// The size on the sphere of a small change of yaw and pitch from here.
+    pub fn length_deg(self, [yaw, pitch]: [f32; 2]) -> f32 {
+        let across = yaw * self.pitch_deg.to_radians().cos();
+        (across * across + pitch * pitch).sqrt()
+    }
+
     /// The unit vector along this gaze.
     pub fn direction(self) -> Vec3 {
         let (sin_yaw, cos_yaw) = self.yaw_deg.to_radians().sin_cos();

@@ -58,6 +58,15 @@ impl<'a> Fragment<'a> {
         Fragment { header: self.header, offset: self.offset, len: self.len, bytes: &[] }
     }
 
+    /// Removes and returns the first `most` bytes, or all if there are fewer.
+    pub fn split_off(&mut self, most: u32) -> Self {
+        let len = self.len.min(most);
+        let (bytes, rest) = self.bytes.split_at_checked(len as usize).unwrap_or_default();
+        let first = Self { len, bytes, ..*self };
+        *self = Self { offset: self.offset + len, len: self.len - len, bytes: rest, ..*self };
+        first
+    }
+
     /// The bytes that precede the run on the wire.
     pub fn overhead(&self) -> usize {
         self.integers().into_iter().map(width).sum::<usize>() + 6

@@ -1,0 +1,55 @@
+//! The least of the recent values of a series.
+
+use std::collections::VecDeque;
+
+use crate::quantity::{Span, Time};
+
+/// The least value seen within a sliding window.
+#[derive(Clone, Debug)]
+pub(crate) struct RecentMin<T> {
+    window: Span,
+    /// Ascending in both time and value: each may yet become the least.
+    candidates: VecDeque<(Time, T)>,
+}
+
+impl<T: Copy + Ord> RecentMin<T> {
+    /// Values this close in time are merged, which bounds the number of candidates.
+    const SLOTS: i64 = 16;
+
+    pub fn new(window: Span) -> Self {
+        Self { window, candidates: VecDeque::new() }
+    }
+
+    pub fn push(&mut self, now: Time, value: T) {
+        while self.candidates.back().is_some_and(|&(_, last)| last >= value) {
+            self.candidates.pop_back();
+        }
+        let slot = Span(self.window.0 / Self::SLOTS);
+        if self.candidates.back().is_none_or(|&(at, _)| now - at >= slot) {
+            self.candidates.push_back((now, value));
+        }
+        while self.candidates.front().is_some_and(|&(at, _)| now - at > self.window) {
+            self.candidates.pop_front();
+        }
+    }
+
+    /// The least as of the last push.
+    pub fn get(&self) -> Option<T> {
+        self.candidates.front().map(|&(_, value)| value)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_low_value_is_remembered_for_one_window() {
+        let mut least = RecentMin::new(Span::ms(100));
+        let seen = [(0, 5), (10, 2), (50, 7), (100, 9), (120, 8), (200, 9)].map(|(ms, value)| {
+            least.push(Time(ms * 1000), value);
+            least.get().unwrap()
+        });
+        assert_eq!(seen, [5, 2, 2, 2, 7, 8]);
+    }
+}

@@ -1,0 +1,97 @@
+//! What a viewer has been sent.
+
+use crate::cache::Cache;
+use crate::frames::FrameSet;
+use crate::hop::Run;
+use crate::sphere::Tile;
+use crate::unit::{Frame, Level, Track, UnitId};
+
+/// The most unsent or lost runs remembered. Beyond it, the oldest one's track starts over.
+const MAX_DEBTS: usize = 512;
+
+/// A unit counts as sent from its first byte on. The rest of it, and what was lost, is a debt.
+#[derive(Debug)]
+pub(super) struct Ledger {
+    sent: Vec<FrameSet>,
+    debts: Vec<Run<UnitId>>,
+}
+
+impl Ledger {
+    pub fn new(tracks: usize) -> Self {
+        Self { sent: vec![FrameSet::default(); tracks], debts: Vec::new() }
+    }
+
+    pub fn has(&self, id: UnitId) -> bool {
+        self.sent[id.track.index()].contains(id.frame)
+    }
+
+    pub fn mark(&mut self, id: UnitId) {
+        self.sent[id.track.index()].insert(id.frame);
+    }
+
+    /// One bit for each of the 64 frames from `first`: whether it was sent on this track.
+    pub fn window(&self, track: Track, first: Frame) -> u64 {
+        self.sent[track.index()].window(first)
+    }
+
+    /// The same for a tile, at this level or a higher one that has no debt to spoil it.
+    pub fn covered(&self, tile: Tile, level: Level, first: Frame) -> u64 {
+        let higher = Level::ALL[level.index() + 1..].iter().map(|&level| Track::of(tile, level));
+        higher.fold(self.window(Track::of(tile, level), first), |covered, track| {
+            let sent = self.window(track, first);
+            let debt = (sent != 0).then(|| self.debts(track).map(|run| run.unit.frame).min());
+            let sound = debt.flatten().map_or(64, |frame| frame.saturating_sub(first));
+            covered | sent & !u64::MAX.unbounded_shl(sound)
+        })
+    }
+
+    /// Notes what another relay sent: this unit and, as far as the cache shows it, its chain.
+    pub fn credit(&mut self, id: UnitId, cache: &Cache) {
+        if id.track.index() < self.sent.len() {
+            self.mark(id);
+            cache.chain(id).for_each(|unit| self.mark(unit.header.id()));
+        }
+    }
+
+    pub fn owe(&mut self, run: Run<UnitId>) {
+        let adjoins =
+            |it: &&mut Run<UnitId>| it.unit == run.unit && it.offset + it.len == run.offset;
+        if let Some(last) = self.debts.last_mut().filter(adjoins) {
+            last.len += run.len;
+            return;
+        }
+        self.debts.push(run);
+        if self.debts.len() > MAX_DEBTS {
+            let track = self.debts[0].unit.track;
+            self.debts.retain(|run| run.unit.track != track);
+            self.sent[track.index()] = FrameSet::default();
+        }
+    }
+
+    pub fn debts(&self, track: Track) -> impl Iterator<Item = &Run<UnitId>> {
+        self.debts.iter().filter(move |run| run.unit.track == track)
+    }
+
+    /// Removes a track's oldest debt, to pay it.
+    pub fn take_debt(&mut self, track: Track) -> Option<Run<UnitId>> {
+        let of_track = self.debts.iter().enumerate().filter(|(_, run)| run.unit.track == track);
+        let (index, _) = of_track.min_by_key(|(_, run)| run.unit.frame)?;
+        Some(self.debts.remove(index))
+    }
+
+    /// Cancels the debts that no frame from `first` on can need.
+    pub fn write_off(&mut self, first: Frame, cache: &Cache) {
+        let sent = &mut self.sent;
+        self.debts.retain(|&Run { unit: id, .. }| {
+            let mut chain = cache.chain(UnitId { frame: first, ..id }).peekable();
+            let needed = id.frame >= first
+                || chain.peek().is_none()
+                || chain.any(|unit| unit.header.frame == id.frame);
+            let keep = needed && cache.get(id).is_some();
+            if !keep {
+                sent[id.track.index()].remove(id.frame);
+            }
+            keep
+        });
+    }
+}

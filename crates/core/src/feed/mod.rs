@@ -1,0 +1,288 @@
+//! What a relay sends to one viewer.
+//!
+//! Each report leads to one burst. `predict` says where the head will point, `plan` which tiles
+//! are worth their bytes, `schedule` which of their units go now, and `ledger` remembers what has
+//! gone. Joining, turning, changing level, repairing a loss and taking over from another relay
+//! are all the same step: send the part of a chain that the ledger lacks.
+
+mod ledger;
+mod plan;
+mod predict;
+mod schedule;
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use self::ledger::Ledger;
+use self::plan::{Plan, Situation};
+use self::predict::Predictor;
+use self::schedule::{Horizon, Scheduler};
+use crate::atlas::Atlas;
+use crate::cache::Cache;
+use crate::extreme::RecentMin;
+use crate::hop::Sender;
+use crate::knob;
+use crate::machine::{ConnId, Net};
+use crate::quantity::{Rate, Span, Time};
+use crate::unit::{Frame, Level, TakeId, Track, UnitId};
+use crate::wire::{Due, Report, Start};
+
+/// Until the link has been measured, it is taken to carry this many times the base.
+const FIRST_RATE: f64 = 4.0;
+/// A feed looks for new units this often even if no report comes.
+const IDLE_WAKE: Span = Span::ms(25);
+/// Whatever the link's queue and the relay's limit, the base may go at this many times its rate.
+const ESSENTIAL_RATE: f64 = 1.5;
+/// An unused allowance is kept for this long.
+const ALLOWANCE_MEMORY: Span = Span::ms(50);
+/// The round trip assumed until it has been measured.
+const FIRST_ROUND_TRIP: Span = Span::ms(80);
+/// A viewer may change to another atlas this often, since making one is dear.
+const ATLAS_HOLD: Span = Span::ms(500);
+
+/// How tiles are chosen and entered. All but the first are baselines, for benchmarks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Strategy {
+    /// Follow the gaze, and enter a tile at once by its chain.
+    #[default]
+    Chain,
+    /// Follow the gaze, but enter a tile only at its next keyframe.
+    Keyframe,
+    /// Send the whole sphere at the one level that fits.
+    Sphere,
+}
+
+/// A relay's whole state for one viewer. A standby's holds nothing on the heap.
+#[derive(Debug)]
+pub struct Feed {
+    strategy: Strategy,
+    sender: Sender<UnitId>,
+    predictor: Predictor,
+    /// When the newest report was sent, on the viewer's clock, and when it came, on ours.
+    reported: Option<(Time, Time)>,
+    active: bool,
+    due: Option<Due>,
+    start: Start,
+    flow: Option<Box<Flow>>,
+    deadline: Time,
+}
+
+/// The state of sending one take.
+#[derive(Debug)]
+struct Flow {
+    take: TakeId,
+    atlas: (Time, Arc<Atlas>),
+    ledger: Ledger,
+    plan: Plan,
+    sure_rate: RecentMin<Rate>,
+    essential: Allowance,
+    capped: Allowance,
+    demand: Rate,
+}
+
+/// Bytes that may be sent, earned at some rate.
+#[derive(Debug)]
+struct Allowance {
+    at: Time,
+    bytes: i64,
+}
+
+impl Allowance {
+    fn earn(&mut self, now: Time, rate: Rate) -> usize {
+        let most = rate.bytes_in(ALLOWANCE_MEMORY) as i64;
+        let earned = rate.bytes_in((now - self.at).min(ALLOWANCE_MEMORY)) as i64;
+        (self.at, self.bytes) = (now, (self.bytes + earned).clamp(-20 * most, most));
+        self.bytes.max(0) as usize
+    }
+}
+
+impl Feed {
+    /// A feed that sends nothing until a report asks it to.
+    pub fn new(now: Time, strategy: Strategy) -> Self {
+        Self {
+            strategy,
+            sender: Sender::new(now, Rate::ZERO),
+            predictor: Predictor::default(),
+            reported: None,
+            active: false,
+            due: None,
+            start: Start::default(),
+            flow: None,
+            deadline: Time::NEVER,
+        }
+    }
+
+    /// Takes in a report, unless a newer one has come.
+    pub fn on_report(&mut self, now: Time, report: &Report) {
+        if self.reported.is_some_and(|(sent, _)| report.arrivals.sent < sent) {
+            return;
+        }
+        self.reported = Some((report.arrivals.sent, now));
+        (self.active, self.due) = (report.active, report.due);
+        self.predictor.observe(report.view);
+        if let Some(start) = report.start.as_ref().filter(|it| it.count != self.start.count) {
+            (self.start, self.flow) = (start.clone(), None);
+        }
+        if !self.active {
+            (self.flow, self.deadline) = (None, Time::NEVER);
+            self.sender.restart(now, self.sender.rate());
+            return;
+        }
+        self.sender.on_arrivals(now, &report.arrivals);
+        self.deadline = now;
+    }
+
+    /// Sends a burst: the base in any case, and tiles within `cap`. Returns the bytes of units
+    /// sent. Without a cache, call [`Self::idle`].
+    pub fn wake(
+        &mut self,
+        now: Time,
+        cache: &Cache,
+        cap: Rate,
+        conn: ConnId,
+        net: &mut dyn Net,
+    ) -> usize {
+        self.idle(now);
+        let Some(newest) = cache.newest().filter(|_| self.active) else { return 0 };
+        let flow = self.flow.take().filter(|flow| flow.take == cache.take().id);
+        let mut flow = flow.unwrap_or_else(|| self.begin(now, cache));
+        while let Some(run) = self.sender.pop_lost() {
+            flow.ledger.owe(run);
+        }
+        let mut sent = 0;
+        if !self.sender.is_stalled(now) {
+            self.replan(now, &mut flow, cache, cap);
+            let horizon = self.horizon(now, cache, newest);
+            flow.ledger.write_off(horizon.first, cache);
+            let link_room = self.sender.room(now);
+            let room = link_room.min(flow.capped.earn(now, cap));
+            let essential_room = flow.essential.earn(now, cache.take().base_rate * ESSENTIAL_RATE);
+            let mut scheduler = Scheduler {
+                cache,
+                ledger: &mut flow.ledger,
+                horizon,
+                rate: self.sender.payload_rate().min(cap),
+                strategy: self.strategy,
+                burst: Vec::with_capacity(24),
+            };
+            let starved = scheduler.fill(&flow.plan.wants, room, essential_room.max(link_room));
+            let burst = scheduler.burst;
+            for (id, fragment) in &burst {
+                sent += fragment.len as usize;
+                flow.capped.bytes -= i64::from(fragment.len);
+                flow.essential.bytes -=
+                    i64::from(fragment.len) * i64::from(id.track.is_essential());
+            }
+            flow.essential.bytes = flow.essential.bytes.max(0);
+            self.sender.send(now, burst, conn, net);
+            if starved && room == link_room {
+                self.deadline = self.deadline.min(self.sender.refill_at(now));
+            }
+        }
+        self.sender.probe(now, conn, net);
+        self.flow = Some(flow);
+        sent
+    }
+
+    /// Lets a wake-up pass when there is nothing to send from.
+    pub fn idle(&mut self, now: Time) {
+        self.deadline = if self.active { now + IDLE_WAKE } else { Time::NEVER };
+    }
+
+    /// When [`Self::wake`] is next needed.
+    pub fn deadline(&self) -> Time {
+        self.deadline
+    }
+
+    /// Whether the viewer wants media from here, and not only a standby.
+    pub fn is_active(&self) -> bool {
+        self.active
+    }
+
+    /// About what the viewer would take if the relay had no limit.
+    pub fn demand(&self) -> Rate {
+        self.flow.as_ref().map_or(Rate::ZERO, |flow| flow.demand)
+    }
+
+    /// The link's rate, as estimated.
+    pub fn rate(&self) -> Rate {
+        self.sender.rate()
+    }
+
+    /// The tile tracks being sent.
+    pub fn watched(&self) -> impl Iterator<Item = Track> {
+        let wants = self.flow.iter().flat_map(|flow| &flow.plan.wants);
+        wants.map(|want| Track::of(want.tile, want.level))
+    }
+
+    fn begin(&mut self, now: Time, cache: &Cache) -> Box<Flow> {
+        let take = cache.take();
+        let hint = std::mem::take(&mut self.start.rate).min(take.full_rate());
+        let rate = if hint > Rate::ZERO { hint } else { take.base_rate * FIRST_RATE };
+        self.sender.restart(now, rate.max(take.base_rate * 2.0));
+        let mut ledger = Ledger::new(take.track_count());
+        let holds = std::mem::take(&mut self.start.holds);
+        if self.due.is_some_and(|due| due.take == take.id) {
+            holds.into_iter().for_each(|id| ledger.credit(id, cache));
+        }
+        let allowance = || Allowance { at: now - ALLOWANCE_MEMORY, bytes: 0 };
+        Box::new(Flow {
+            take: take.id,
+            atlas: (now, Atlas::shared(take.layout, self.predictor.view().fov_deg)),
+            ledger,
+            plan: Plan::default(),
+            sure_rate: RecentMin::new(Span::ms(knob!(SURE, 600.0) as i64)),
+            essential: allowance(),
+            capped: allowance(),
+            demand: take.base_rate,
+        })
+    }
+
+    fn replan(&self, now: Time, flow: &mut Flow, cache: &Cache, cap: Rate) {
+        let (take, view) = (cache.take(), self.predictor.view());
+        if !flow.atlas.1.suits(take.layout, view.fov_deg) && now - flow.atlas.0 > ATLAS_HOLD {
+            flow.atlas = (now, Atlas::shared(take.layout, view.fov_deg));
+        }
+        let (atlas, link) = (&flow.atlas.1, self.sender.rate());
+        let most = take.tile_rate(Level::Top) * (2 * atlas.widest_focus()) as f64;
+        flow.demand = link.min(take.base_rate + most).max(take.base_rate);
+        let rate = link.min(cap);
+        flow.sure_rate.push(now, rate);
+        let lead = (self.arrival(now) - view.at).clamp(Span::ZERO, Span::ms(500));
+        let situation = Situation {
+            take,
+            atlas,
+            forecast: self.predictor.forecast(lead),
+            rate,
+            sure_rate: flow.sure_rate.get().unwrap_or(rate),
+            decoders: view.decoders,
+        };
+        match self.strategy {
+            Strategy::Chain | Strategy::Keyframe => flow.plan.follow_gaze(&situation),
+            Strategy::Sphere => flow.plan.cover_sphere(&situation),
+        }
+    }
+
+    /// When a burst sent now would begin to arrive, on the viewer's clock.
+    fn arrival(&self, now: Time) -> Time {
+        let (sent, came) = self.reported.unwrap_or_default();
+        let guess = sent + (now - came) + FIRST_ROUND_TRIP + self.sender.backlog(now);
+        self.sender.arrival(now).unwrap_or(guess)
+    }
+
+    fn horizon(&self, now: Time, cache: &Cache, newest: Frame) -> Horizon {
+        let frame_span = cache.take().frame_span();
+        let Some(due) = self.due.filter(|due| due.take == cache.take().id) else {
+            return Horizon { first: newest, newest, slack: Span::ZERO, frame_span };
+        };
+        // A frame that misses its time is still shown until the next one is due.
+        let late = self.arrival(now) - due.at;
+        let missed = (late / frame_span + f64::from(knob!(MISS, 0.3))).clamp(0.0, 1e9) as Frame;
+        let oldest = newest.saturating_sub(cache.reach());
+        let first = due.frame.saturating_add(missed).clamp(oldest, newest);
+        let slack = frame_span * (f64::from(first) - f64::from(due.frame)) - late;
+        Horizon { first, newest, slack: slack.clamp(-frame_span, Span::ms(1000)), frame_span }
+    }
+}

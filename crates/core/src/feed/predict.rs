@@ -1,0 +1,128 @@
+//! Where a head will point.
+//!
+//! A slow head keeps its velocity for a while. A fast one is in the middle of a single movement,
+//! whose shape tells where it will stop long before it does.
+
+use crate::knob;
+use crate::quantity::{Span, Time};
+use crate::sphere::{Gaze, wrap_deg};
+use crate::wire::View;
+
+/// A movement begins when the head leaves this speed, and is a fast turn above the next.
+const RESTING_DEG_S: f32 = 40.0;
+/// Samples farther apart than this do not show a movement's shape.
+const MAX_SAMPLE_GAP: Span = Span::ms(60);
+
+/// Where the gaze is expected while what is sent now is on the screen.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Forecast {
+    /// As the next burst arrives.
+    pub next: Gaze,
+    /// By the time that a chain begun now could be complete.
+    pub later: Gaze,
+    /// How fast the head moves.
+    pub speed_deg_s: f32,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Predictor {
+    view: View,
+    /// Where the present movement began.
+    origin: Gaze,
+    /// The last three samples, newest first: when, and how far from `origin` in yaw and pitch.
+    path: [(Time, [f32; 2]); 3],
+    /// How many of them belong to the movement.
+    samples: usize,
+}
+
+impl Predictor {
+    pub fn view(&self) -> &View {
+        &self.view
+    }
+
+    pub fn observe(&mut self, view: View) {
+        let before = std::mem::replace(&mut self.view, view);
+        if view.at == before.at && self.samples > 0 {
+            return;
+        }
+        let step = [
+            wrap_deg(view.gaze.yaw_deg - before.gaze.yaw_deg),
+            view.gaze.pitch_deg - before.gaze.pitch_deg,
+        ];
+        let [yaw, pitch] = self.path[0].1;
+        let reversed = yaw * step[0] + pitch * step[1] < 0.0;
+        self.path.rotate_right(1);
+        if self.samples == 0 || reversed || self.speed_deg_s() < RESTING_DEG_S {
+            (self.origin, self.path[0], self.samples) = (view.gaze, (view.at, [0.0; 2]), 1);
+        } else {
+            self.path[0] = (view.at, [yaw + step[0], pitch + step[1]]);
+            self.samples += 1;
+        }
+    }
+
+    /// The forecast for a burst that arrives `lead` after the newest sample.
+    pub fn forecast(&self, lead: Span) -> Forecast {
+        let speed_deg_s = self.speed_deg_s();
+        if speed_deg_s > knob!(FAST, 150.0) {
+            let landing = self.landing().unwrap_or_else(|| self.coast(knob!(FASTCOAST, 0.1)));
+            return Forecast { next: landing, later: landing, speed_deg_s };
+        }
+        let after = |ahead_s: f32| {
+            let damping_s = knob!(TAU, 0.5);
+            let ahead_s = lead.as_secs() as f32 + ahead_s;
+            self.coast(damping_s * (1.0 - (-ahead_s / damping_s).exp()))
+        };
+        Forecast { next: after(knob!(H1, 0.08)), later: after(knob!(H2, 0.4)), speed_deg_s }
+    }
+
+    fn speed_deg_s(&self) -> f32 {
+        self.view.gaze.length_deg(self.view.velocity_deg_s)
+    }
+
+    fn coast(&self, seconds: f32) -> Gaze {
+        let (gaze, [yaw, pitch]) = (self.view.gaze, self.view.velocity_deg_s);
+        let pitch_seconds = seconds * knob!(PITCHK, 0.7);
+        Gaze::new(gaze.yaw_deg + yaw * seconds, gaze.pitch_deg + pitch * pitch_seconds)
+    }
+
+    /// Where the movement ends, if it follows the minimum-jerk curve that human movements do.
+    fn landing(&self) -> Option<Gaze> {
+        let [(t2, newest), (t1, middle), (t0, oldest)] = self.path;
+        if self.samples < 3 || t2 <= t1 || t1 <= t0 || t2 - t0 > MAX_SAMPLE_GAP * 2.0 {
+            return None;
+        }
+        let [x0, x1, x2] = [oldest, middle, newest].map(|[yaw, pitch]| yaw.hypot(pitch));
+        let (before_s, after_s) = ((t1 - t0).as_secs() as f32, (t2 - t1).as_secs() as f32);
+        let (was, is) = ((x1 - x0) / before_s, (x2 - x1) / after_s);
+        let speed = (was * after_s + is * before_s) / (before_s + after_s);
+        let acceleration = 2.0 * (is - was) / (before_s + after_s);
+        if speed <= 0.0 || x1 <= 0.0 {
+            return None;
+        }
+        let whole = x1 / covered(phase(x1 * acceleration / (speed * speed)));
+        let left = (whole - x2).min(is * knob!(MAXLEFT, 0.25)).min(180.0 - x2).max(0.0);
+        let [yaw, pitch] = newest.map(|moved| moved * (x2 + left) / x2);
+        Some(Gaze::new(self.origin.yaw_deg + yaw, self.origin.pitch_deg + pitch))
+    }
+}
+
+/// The share of a minimum-jerk movement covered at a share of its time.
+fn covered(phase: f32) -> f32 {
+    phase.powi(3) * (10.0 - 15.0 * phase + 6.0 * phase * phase)
+}
+
+/// The share of its time that a movement has used, from distance × acceleration / speed², which
+/// falls as it goes and depends on neither its size nor its duration.
+fn phase(shape: f32) -> f32 {
+    let shape_at = |t: f32| {
+        let speed = 30.0 * (t * (1.0 - t)).powi(2);
+        covered(t) * 60.0 * t * (1.0 - t) * (1.0 - 2.0 * t) / (speed * speed)
+    };
+    // Earlier than this, the curves of all movements look alike.
+    let (mut low, mut high) = (knob!(MINPHASE, 0.15), 0.98);
+    for _ in 0..10 {
+        let middle = (low + high) / 2.0;
+        if shape_at(middle) > shape { low = middle } else { high = middle }
+    }
+    low
+}

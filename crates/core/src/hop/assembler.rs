@@ -1,0 +1,157 @@
+//! Puts fragments back together. They may come in any order, twice, and from several senders.
+
+use std::collections::hash_map::Entry;
+use std::ops::Range;
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use crate::quantity::{Span, Time};
+use crate::unit::{Header, TakeId, Unit, UnitId, checksum};
+use crate::wire::Fragment;
+
+/// A sender may leave a unit half sent and finish it for as long as a chain can need it.
+const PATIENCE: Span = Span::ms(12_000);
+/// The most unfinished units, and their total size. Beyond either, the older half is dropped.
+const MAX_UNITS: usize = 4096;
+const MAX_BYTES: usize = 32 << 20;
+/// The most separate pieces of one unit: half the packets of a large one.
+const MAX_PIECES: usize = 1024;
+
+/// Fragments that cannot all be true.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadUnit {
+    /// The bytes do not match the checksum.
+    #[error("a unit has a bad checksum")]
+    Checksum,
+    /// Two fragments of one unit have different headers, or there are absurdly many.
+    #[error("the fragments of a unit do not fit together")]
+    Fragments,
+}
+
+#[derive(Debug)]
+struct Partial {
+    header: Header,
+    touched: Time,
+    /// Sorted, and with gaps between them.
+    pieces: SmallVec<[Range<u32>; 2]>,
+    bytes: Vec<u8>,
+}
+
+/// The units that have partly arrived.
+#[derive(Debug, Default)]
+pub struct Assembler {
+    partials: FxHashMap<(TakeId, UnitId), Partial>,
+    bytes: usize,
+    swept: Time,
+}
+
+impl Assembler {
+    /// Adds a fragment, and returns its unit if that is now whole and has a good checksum.
+    pub fn push(&mut self, now: Time, fragment: &Fragment<'_>) -> Result<Option<Unit>, BadUnit> {
+        self.sweep(now);
+        let header = fragment.header;
+        let mut entry = match self.partials.entry((header.take, header.id())) {
+            Entry::Occupied(entry) => entry,
+            Entry::Vacant(_) if fragment.len == header.size => {
+                return checked(header, fragment.bytes.to_vec()).map(Some);
+            }
+            Entry::Vacant(entry) => {
+                self.bytes += header.size as usize;
+                let size = if fragment.bytes.is_empty() { 0 } else { header.size as usize };
+                let (pieces, bytes) = (SmallVec::new(), Vec::with_capacity(size));
+                entry.insert_entry(Partial { header, touched: now, pieces, bytes })
+            }
+        };
+        let added = entry.get_mut().add(now, fragment);
+        if added == Ok(false) {
+            return Ok(None);
+        }
+        let partial = entry.remove();
+        self.bytes -= partial.header.size as usize;
+        added.and_then(|_| checked(header, partial.bytes)).map(Some)
+    }
+
+    fn sweep(&mut self, now: Time) {
+        let keep_after = if self.partials.len() >= MAX_UNITS || self.bytes >= MAX_BYTES {
+            let mut times: Vec<_> = self.partials.values().map(|partial| partial.touched).collect();
+            *times.select_nth_unstable(self.partials.len() / 2).1
+        } else if now - self.swept > PATIENCE * 0.25 {
+            now - PATIENCE
+        } else {
+            return;
+        };
+        self.swept = now;
+        self.partials.retain(|_, partial| partial.touched > keep_after);
+        self.bytes = self.partials.values().map(|partial| partial.header.size as usize).sum();
+    }
+}
+
+impl Partial {
+    /// Returns whether the unit is whole.
+    fn add(&mut self, now: Time, fragment: &Fragment<'_>) -> Result<bool, BadUnit> {
+        if fragment.header != self.header || self.pieces.len() > MAX_PIECES {
+            return Err(BadUnit::Fragments);
+        }
+        self.touched = now;
+        let (start, end) = (fragment.offset, fragment.offset + fragment.len);
+        if self.bytes.len() == start as usize {
+            self.bytes.extend_from_slice(fragment.bytes);
+        } else if !fragment.bytes.is_empty() {
+            self.bytes.resize(self.bytes.len().max(end as usize), 0);
+            self.bytes[start as usize..end as usize].copy_from_slice(fragment.bytes);
+        }
+        let first = self.pieces.partition_point(|piece| piece.end < start);
+        let after = self.pieces.partition_point(|piece| piece.start <= end);
+        let touching = self.pieces.drain(first..after);
+        let merged = touching.fold(start..end, |a, b| a.start.min(b.start)..a.end.max(b.end));
+        let whole = merged == (0..self.header.size);
+        self.pieces.insert(first, merged);
+        Ok(whole)
+    }
+}
+
+/// Only the simulator makes fragments without bytes: none can be decoded from the wire.
+fn checked(header: Header, bytes: Vec<u8>) -> Result<Unit, BadUnit> {
+    if !bytes.is_empty() && checksum(&bytes) != header.checksum {
+        return Err(BadUnit::Checksum);
+    }
+    Ok(Unit { header, bytes: bytes.into() })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::unit::Track;
+
+    fn unit(frame: u32) -> Unit {
+        let id = UnitId { track: Track::BASE, frame };
+        Unit::seal(TakeId(1), id, None, Time(0), (0..=255).collect::<Vec<u8>>().into())
+    }
+
+    #[test]
+    fn overlapping_fragments_in_any_order_make_the_unit() {
+        let (unit, mut assembler) = (unit(0), Assembler::default());
+        let results = [(200, 56), (0, 50), (0, 50), (100, 120), (40, 60)]
+            .map(|(offset, len)| assembler.push(Time(0), &Fragment::of(&unit, offset, len)));
+        assert_eq!(results, [Ok(None), Ok(None), Ok(None), Ok(None), Ok(Some(unit))]);
+    }
+
+    #[test]
+    fn altered_bytes_and_changing_headers_are_refused() {
+        let (mut unit, mut assembler) = (unit(0), Assembler::default());
+        assert_eq!(assembler.push(Time(0), &Fragment::of(&unit, 0, 9)), Ok(None));
+        unit.header.checksum ^= 1;
+        assert_eq!(assembler.push(Time(0), &Fragment::of(&unit, 9, 9)), Err(BadUnit::Fragments));
+        assert_eq!(assembler.push(Time(0), &Fragment::of(&unit, 0, 256)), Err(BadUnit::Checksum));
+    }
+
+    #[test]
+    fn units_that_are_never_finished_take_bounded_memory() {
+        let mut assembler = Assembler::default();
+        for frame in 0..3 * MAX_UNITS as u32 {
+            assembler.push(Time(frame.into()), &Fragment::of(&unit(frame), 0, 1)).unwrap();
+            assert!(assembler.partials.len() <= MAX_UNITS);
+        }
+    }
+}

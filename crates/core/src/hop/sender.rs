@@ -1,0 +1,282 @@
+//! The sending end: cuts runs of bytes into numbered packets, and models the link's queue.
+
+use std::collections::VecDeque;
+
+use smallvec::SmallVec;
+
+use super::PACKET_OVERHEAD_BYTES;
+use super::estimate::Estimate;
+use crate::extreme::RecentMin;
+use crate::machine::{ConnId, Net};
+use crate::quantity::{Rate, Span, Time};
+use crate::wire::{Arrivals, Datagram, Fragment, Media};
+
+/// A burst fills the link's queue this deep: a little more than the time between two reports.
+const DEPTH: Span = Span::ms(22);
+/// The next burst is due when this much is left, so that the link does not idle.
+const REFILL: Span = Span::ms(3);
+/// However fast the link, a burst is no larger, so that it fits the receiver's socket buffer.
+const MAX_BURST_BYTES: usize = 256 << 10;
+/// The share of a full packet that is a unit's own bytes.
+const PAYLOAD_SHARE: f64 = 0.94;
+/// A packet later than the least delay by no more than this may not have queued at all.
+const JITTER: Span = Span::ms(3);
+/// A loss shows only when a later packet arrives, so one is sent after this much quiet.
+const PROBE_AFTER: Span = Span::ms(30);
+/// With nothing confirmed for this long beyond a round trip, only probes are sent.
+const STALL: Span = Span::ms(400);
+/// The most packets remembered. Older ones count as lost.
+const MAX_IN_FLIGHT: usize = 16_384;
+/// How long the least delay is remembered. Longer would let two clocks drift apart.
+const DELAY_MEMORY: Span = Span::ms(10_000);
+
+/// Some of a unit's bytes. `T` is however the caller names a unit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Run<T> {
+    /// The unit.
+    pub unit: T,
+    /// Where the run starts.
+    pub offset: u32,
+    /// How long it is.
+    pub len: u32,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Packet {
+    sent: Time,
+    bytes: u16,
+    runs: u16,
+}
+
+/// Sends media on one connection.
+#[derive(Debug)]
+pub struct Sender<T> {
+    next_number: u64,
+    /// The packets before `next_number` whose fate is unknown, and their runs in the same order.
+    in_flight: VecDeque<Packet>,
+    runs: VecDeque<Run<T>>,
+    lost: VecDeque<Run<T>>,
+    estimate: Estimate,
+    /// Arrival on the receiver's clock less sending on ours, with no queue.
+    least_delay: RecentMin<Span>,
+    round_trip: RecentMin<Span>,
+    /// When the newest confirmed packet was sent and when it arrived.
+    confirmed: Option<(Time, Time)>,
+    /// When the link will have passed on all that we have sent.
+    busy_until: Time,
+    last_sent: Time,
+    /// When a packet was last confirmed, or nothing was waiting to be.
+    progressed: Time,
+}
+
+impl<T: Clone> Sender<T> {
+    /// A sender that believes in `rate` until it has measured the link.
+    pub fn new(now: Time, rate: Rate) -> Self {
+        Self {
+            next_number: 0,
+            in_flight: VecDeque::new(),
+            runs: VecDeque::new(),
+            lost: VecDeque::new(),
+            estimate: Estimate::new(rate),
+            least_delay: RecentMin::new(DELAY_MEMORY),
+            round_trip: RecentMin::new(DELAY_MEMORY),
+            confirmed: None,
+            busy_until: now,
+            last_sent: now,
+            progressed: now,
+        }
+    }
+
+    /// Starts afresh at `rate` after a pause, forgetting all that was sent.
+    pub fn restart(&mut self, now: Time, rate: Rate) {
+        *self = Self { next_number: self.next_number, ..Self::new(now, rate) };
+    }
+
+    /// The link's rate, headers included.
+    pub fn rate(&self) -> Rate {
+        self.estimate.rate()
+    }
+
+    /// The rate left for units' own bytes.
+    pub fn payload_rate(&self) -> Rate {
+        self.rate() * PAYLOAD_SHARE
+    }
+
+    /// The least recent round trip, once one has been measured.
+    pub fn round_trip(&self) -> Option<Span> {
+        self.round_trip.get()
+    }
+
+    /// How long a packet sent now would wait behind our own.
+    pub fn backlog(&self, now: Time) -> Span {
+        (self.busy_until - now).max(Span::ZERO)
+    }
+
+    /// When a packet sent now would arrive, on the receiver's clock.
+    pub fn arrival(&self, now: Time) -> Option<Time> {
+        Some(now + self.backlog(now) + self.least_delay.get()? + JITTER)
+    }
+
+    /// Whether the receiver has gone quiet, so that nothing more should be sent to it.
+    pub fn is_stalled(&self, now: Time) -> bool {
+        let patience = STALL + self.round_trip().unwrap_or(STALL);
+        !self.in_flight.is_empty() && now - self.progressed > patience
+    }
+
+    /// How many bytes of units the link has room for now.
+    pub fn room(&self, now: Time) -> usize {
+        let free = self.depth() - self.backlog(now);
+        if self.is_stalled(now) || free < self.depth() * 0.25 {
+            return 0;
+        }
+        // Whole packets, even on a link where one takes longer than the depth.
+        self.payload_rate().bytes_in(free).max(1200)
+    }
+
+    /// When to come back for more [`Self::room`], having used all there was.
+    pub fn refill_at(&self, now: Time) -> Time {
+        if self.is_stalled(now) {
+            return Time::NEVER;
+        }
+        (self.busy_until - REFILL.min(self.depth() * 0.5)).max(now + Span(250))
+    }
+
+    fn depth(&self) -> Span {
+        DEPTH.min(self.rate().time_for(MAX_BURST_BYTES))
+    }
+
+    /// When [`Self::probe`] is next needed.
+    pub fn probe_at(&self) -> Time {
+        if self.runs.is_empty() {
+            return Time::NEVER;
+        }
+        // Probes thin out while the receiver stays silent.
+        let silence = (self.last_sent - self.progressed) * 0.1;
+        self.last_sent + PROBE_AFTER.max(silence.min(STALL * 0.5))
+    }
+
+    /// Sends an empty packet if one is due, to learn the fate of those before it.
+    pub fn probe(&mut self, now: Time, conn: ConnId, net: &mut dyn Net) {
+        if now >= self.probe_at() {
+            self.emit(now, SmallVec::new(), 0, conn, net);
+        }
+    }
+
+    /// Sends runs of any length as one burst, in full packets but for the last.
+    pub fn send<'a>(
+        &mut self,
+        now: Time,
+        runs: impl IntoIterator<Item = (T, Fragment<'a>)>,
+        conn: ConnId,
+        net: &mut dyn Net,
+    ) {
+        let capacity = net.max_datagram(conn).clamp(256, 1500);
+        let mut packet: SmallVec<[Fragment<'a>; 2]> = SmallVec::new();
+        let mut free = 0;
+        for (unit, mut rest) in runs {
+            while rest.len > 0 {
+                let overhead = rest.overhead();
+                let same_take = packet.first().is_some_and(|f| f.header.take == rest.header.take);
+                if !same_take || free <= overhead {
+                    if !packet.is_empty() {
+                        let padding = if same_take { free } else { 0 };
+                        self.emit(now, std::mem::take(&mut packet), padding, conn, net);
+                    }
+                    free = capacity - Media::overhead(self.next_number, rest.header.take);
+                }
+                let part = rest.split_off((free - overhead) as u32);
+                free -= overhead + part.len as usize;
+                self.runs.push_back(Run { unit: unit.clone(), offset: part.offset, len: part.len });
+                packet.push(part);
+            }
+        }
+        if !packet.is_empty() {
+            self.emit(now, packet, 0, conn, net);
+        }
+    }
+
+    fn emit(
+        &mut self,
+        now: Time,
+        fragments: SmallVec<[Fragment<'_>; 2]>,
+        padding: usize,
+        conn: ConnId,
+        net: &mut dyn Net,
+    ) {
+        if self.in_flight.is_empty() {
+            self.progressed = now;
+        } else if self.in_flight.len() >= MAX_IN_FLIGHT {
+            self.settle(None);
+        }
+        let media = Media { number: self.next_number, fragments, padding: padding as u16 };
+        let bytes = media.encoded_len() + PACKET_OVERHEAD_BYTES;
+        let runs = media.fragments.len() as u16;
+        self.in_flight.push_back(Packet { sent: now, bytes: bytes as u16, runs });
+        self.next_number += 1;
+        self.last_sent = now;
+        self.busy_until = self.busy_until.max(now) + self.rate().time_for(bytes);
+        net.send_datagram(conn, Datagram::Media(media));
+    }
+
+    /// Learns what arrived and when. What did not can then be had from [`Self::pop_lost`].
+    pub fn on_arrivals(&mut self, now: Time, arrivals: &Arrivals) {
+        let end = arrivals.first + arrivals.times.len() as u64;
+        if end > self.next_number {
+            return;
+        }
+        let oldest = self.next_number - self.in_flight.len() as u64;
+        let mut least = None;
+        for number in oldest..end {
+            let index = number.checked_sub(arrivals.first);
+            let arrived = index.and_then(|index| arrivals.times[index as usize]);
+            let delay = self.settle(arrived);
+            least = least.into_iter().chain(delay).min();
+        }
+        if let Some(delay) = least {
+            self.progressed = now;
+            self.least_delay.push(now, delay);
+            self.round_trip.push(now, (delay + (now - arrivals.sent)).max(Span::ZERO));
+        }
+        self.model_queue(now, arrivals.sent);
+    }
+
+    /// Settles the oldest packet in flight. Returns its delay, if it arrived.
+    fn settle(&mut self, arrived: Option<Time>) -> Option<Span> {
+        let packet = self.in_flight.pop_front()?;
+        let runs = self.runs.drain(..usize::from(packet.runs));
+        let Some(arrived) = arrived else {
+            self.lost.extend(runs);
+            return None;
+        };
+        drop(runs);
+        if let Some((sent_before, arrived_before)) = self.confirmed {
+            let unqueued = self.least_delay.get().map(|delay| packet.sent + delay + JITTER);
+            if packet.sent == sent_before || unqueued.is_some_and(|at| at <= arrived_before) {
+                let gap = (arrived - arrived_before).clamp(Span::ZERO, PROBE_AFTER * 5.0);
+                self.estimate.sample(packet.bytes.into(), gap);
+            }
+        }
+        self.confirmed = Some((packet.sent, arrived));
+        Some(arrived - packet.sent)
+    }
+
+    /// Replays the packets still in flight through a link of the estimated rate.
+    fn model_queue(&mut self, now: Time, reported: Time) {
+        let (Some((_, arrived)), Some(delay)) = (self.confirmed, self.least_delay.get()) else {
+            return;
+        };
+        let micros_a_byte = 8e6 / self.rate().0 as f64;
+        // None of them had arrived when the receiver reported, so none left the link before this.
+        let not_before = reported - delay - JITTER;
+        let busy_until = self.in_flight.iter().fold(arrived - delay, |free, packet| {
+            let sending = Span((f64::from(packet.bytes) * micros_a_byte) as i64);
+            (free.max(packet.sent) + sending).max(not_before)
+        });
+        self.busy_until = busy_until.min(now + STALL);
+    }
+
+    /// The next run that did not arrive. The caller decides whether it is worth sending again.
+    pub fn pop_lost(&mut self) -> Option<Run<T>> {
+        self.lost.pop_front()
+    }
+}

@@ -1,0 +1,270 @@
+//! What a viewer shows: whole frames, a fixed delay behind the camera, over the base.
+//!
+//! A screen takes fragments from any relay. It composes each frame once, from units of that frame
+//! alone: a tile that is late shows the base, never an older tile.
+
+mod head;
+mod stock;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use self::head::Head;
+use self::stock::Stock;
+use crate::atlas::Atlas;
+use crate::extreme::RecentMin;
+use crate::hop::{Assembler, BadUnit};
+use crate::knob;
+use crate::quantity::{Span, Time};
+use crate::sphere::Gaze;
+use crate::take::Take;
+use crate::unit::{Frame, Level, TakeId, Track, Unit, UnitId};
+use crate::wire::{Due, Fragment, View};
+
+/// The first picture waits only this long. Each frame then adds [`DELAY_STEP`] to the delay.
+const FIRST_DELAY: Span = Span::ms(120);
+const DELAY_STEP: f64 = 0.15;
+/// How long the quickest delivery is remembered. After a lasting change of route, the delay is
+/// right again within this time.
+const TRANSIT_MEMORY: Span = Span::ms(4000);
+/// A sharp picture is held at most this long beyond its time, rather than replaced by a soft one.
+const MAX_HOLD: Span = Span::ms(135);
+/// Holding may skip this share of the frames, and save up for this many holds.
+const SKIP_SHARE: f64 = 0.04;
+const SAVED_HOLDS: f64 = 3.0;
+/// A frame with this percentage of the focus softer than before is worth waiting for.
+const NOTICEABLE_SHARE: u32 = 4;
+/// Slower than this, the head is at rest, and nothing outside the view outshines the focus.
+const REST_DEG_S: f32 = 30.0;
+/// The most frames waiting to be shown.
+const MAX_WAITING: usize = 256;
+
+/// What the viewer's device is like.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Settings {
+    /// The width and height of the viewport.
+    pub fov_deg: [u8; 2],
+    /// The most tiles that it can decode at once; 0 for no limit.
+    pub decoders: u8,
+    /// How long after its earliest possible arrival a frame is shown. A longer delay rides out
+    /// more of a falling link.
+    pub delay: Span,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self { fov_deg: [90, 90], decoders: 0, delay: Span::ms(knob!(DELAY, 270.0) as i64) }
+    }
+}
+
+/// One composed frame. Its base, and each tile named, have arrived with their whole chains.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Picture {
+    /// The take.
+    pub take: TakeId,
+    /// The one source frame that all of it comes from.
+    pub frame: Frame,
+    /// When that was captured, on the camera's clock.
+    pub captured: Time,
+    /// For each tile, the level drawn over the base, if any.
+    pub levels: Vec<Option<Level>>,
+}
+
+/// A viewer's assembly and playout.
+#[derive(Debug)]
+pub struct Screen {
+    settings: Settings,
+    head: Head,
+    assembler: Assembler,
+    showing: Option<Showing>,
+}
+
+/// The state of one take.
+#[derive(Debug)]
+struct Showing {
+    take: Take,
+    atlas: Arc<Atlas>,
+    stock: Stock,
+    /// Arrival on our clock less capture on the camera's, at its quickest.
+    transit: RecentMin<Span>,
+    delay: Span,
+    /// The frames not yet shown whose base can be decoded, in order, with their capture times.
+    waiting: VecDeque<(Frame, Time)>,
+    /// The newest frame of which some base has come.
+    newest: Option<(Frame, Time)>,
+    shown: Option<(Time, Picture)>,
+    /// When to look again at a frame that is being waited for.
+    retry_at: Option<Time>,
+    /// How much holding is allowed.
+    credit: Span,
+}
+
+impl Screen {
+    /// A screen with nothing to show yet.
+    pub fn new(settings: Settings) -> Self {
+        Self { settings, head: Head::default(), assembler: Assembler::default(), showing: None }
+    }
+
+    /// Follows a take from now on, unless it or a later one is being followed.
+    pub fn begin(&mut self, take: Take) {
+        if self.take().is_some_and(|current| current.id >= take.id) {
+            return;
+        }
+        self.showing = Some(Showing {
+            atlas: Atlas::shared(take.layout, self.settings.fov_deg),
+            stock: Stock::new(take.track_count()),
+            transit: RecentMin::new(TRANSIT_MEMORY),
+            delay: FIRST_DELAY.min(self.settings.delay),
+            waiting: VecDeque::new(),
+            newest: None,
+            shown: None,
+            retry_at: None,
+            credit: MAX_HOLD,
+            take,
+        });
+    }
+
+    /// The take being followed.
+    pub fn take(&self) -> Option<&Take> {
+        self.showing.as_ref().map(|showing| &showing.take)
+    }
+
+    /// Notes where the head points.
+    pub fn look(&mut self, now: Time, gaze: Gaze) {
+        self.head.look(now, gaze);
+    }
+
+    /// Takes in a fragment, and returns its unit the first time that is whole.
+    pub fn on_fragment(
+        &mut self,
+        now: Time,
+        fragment: &Fragment<'_>,
+    ) -> Result<Option<Unit>, BadUnit> {
+        let header = &fragment.header;
+        let Some(showing) = self.showing.as_mut().filter(|it| it.take.id == header.take) else {
+            return Ok(None);
+        };
+        if !showing.stock.lacks(header.id()) {
+            return Ok(None);
+        }
+        if header.track == Track::BASE {
+            showing.transit.push(now, now - header.captured);
+            showing.newest = showing.newest.max(Some((header.frame, header.captured)));
+        }
+        let Some(unit) = self.assembler.push(now, fragment)? else { return Ok(None) };
+        for header in showing.stock.add(unit.header) {
+            if header.track == Track::BASE {
+                showing.enqueue(header.frame, header.captured);
+            }
+            showing.retry_at = showing.retry_at.map(|_| now);
+        }
+        Ok(Some(unit))
+    }
+
+    /// The picture to show now, if there is a new one.
+    pub fn poll(&mut self, now: Time) -> Option<Picture> {
+        let showing = self.showing.as_mut()?;
+        let picture = showing.choose(now, &self.head)?;
+        let step = showing.take.frame_span() * DELAY_STEP;
+        showing.delay = (showing.delay + step).min(self.settings.delay);
+        Some(picture)
+    }
+
+    /// When [`Self::poll`] is next needed.
+    pub fn deadline(&self) -> Time {
+        let next = |it: &Showing| it.retry_at.or_else(|| Some(it.due_at(it.waiting.front()?.1)));
+        self.showing.as_ref().and_then(next).unwrap_or(Time::NEVER)
+    }
+
+    /// The head and the screen, for a report.
+    pub fn view(&self) -> View {
+        let Settings { fov_deg, decoders, .. } = self.settings;
+        let Head { at, gaze, velocity_deg_s, .. } = self.head;
+        View { at, gaze, velocity_deg_s, fov_deg, decoders }
+    }
+
+    /// When frames will be shown, for a report.
+    pub fn due(&self) -> Option<Due> {
+        let showing = self.showing.as_ref()?;
+        let (newest, captured) = showing.newest?;
+        let frame = showing.shown.as_ref().map_or(newest, |(_, picture)| picture.frame + 1);
+        let later = showing.take.frame_span() * (f64::from(frame) - f64::from(newest));
+        Some(Due { take: showing.take.id, frame, at: showing.due_at(captured) + later })
+    }
+
+    /// The newest unit that can be decoded on each recently used track, the base first.
+    pub fn holds(&self) -> Vec<UnitId> {
+        self.showing.as_ref().map(|showing| showing.stock.newest()).unwrap_or_default()
+    }
+}
+
+impl Showing {
+    fn due_at(&self, captured: Time) -> Time {
+        captured + self.transit.get().unwrap_or_default() + self.delay
+    }
+
+    fn enqueue(&mut self, frame: Frame, captured: Time) {
+        if self.shown.as_ref().is_none_or(|(_, picture)| frame > picture.frame) {
+            let place = self.waiting.partition_point(|&(other, _)| other < frame);
+            self.waiting.insert(place, (frame, captured));
+            self.waiting.truncate(MAX_WAITING);
+        }
+    }
+
+    /// Shows the newest frame that is due, unless it would blur the focus and may be waited for.
+    fn choose(&mut self, now: Time, head: &Head) -> Option<Picture> {
+        self.retry_at = None;
+        let due = self.waiting.iter().take_while(|frame| self.due_at(frame.1) <= now).count();
+        self.waiting.drain(..due.checked_sub(1)?);
+        let (frame, captured) = self.waiting[0];
+        let tiles = self.take.layout.tiles();
+        let levels = tiles.map(|tile| self.stock.best(tile, frame)).collect();
+        let mut picture = Picture { take: self.take.id, frame, captured, levels };
+        let span = self.take.frame_span();
+        if let Some((shown_at, shown)) = &self.shown {
+            let give_up_at = *shown_at + span + MAX_HOLD.min(self.credit);
+            if now < give_up_at && self.blurs(shown, &picture, head) {
+                let next_due = self.waiting.get(1).map_or(Time::NEVER, |next| self.due_at(next.1));
+                self.retry_at = Some(give_up_at.min(next_due));
+                return None;
+            }
+            let skipped = span * f64::from(frame - shown.frame - 1);
+            let credit = self.credit + span * SKIP_SHARE - skipped;
+            self.credit = credit.clamp(-MAX_HOLD, MAX_HOLD * SAVED_HOLDS);
+        }
+        self.waiting.pop_front();
+        self.dim_outside(&mut picture, head);
+        self.shown = Some((now, picture.clone()));
+        Some(picture)
+    }
+
+    /// Whether the focus is sharp in `shown` and would be noticeably less so in `next`.
+    fn blurs(&self, shown: &Picture, next: &Picture, head: &Head) -> bool {
+        let nearby = self.atlas.around(head.gaze);
+        let share_below = |picture: &Picture, level: Level| -> u32 {
+            let soft = nearby.iter().filter(|it| picture.levels[it.tile.index()] < Some(level));
+            soft.map(|near| u32::from(near.focus_share)).sum()
+        };
+        let level = |picture| {
+            Level::ALL.into_iter().rfind(|&level| share_below(picture, level) <= NOTICEABLE_SHARE)
+        };
+        knob!(HOLD, 1.0) > 0.0 && head.speed_deg_s() < 100.0 && level(next) < level(shown)
+    }
+
+    /// Lowers the tiles outside a resting view to the lowest level in its focus.
+    fn dim_outside(&self, picture: &mut Picture, head: &Head) {
+        if head.speed_deg_s() > REST_DEG_S {
+            return;
+        }
+        let nearby = self.atlas.around(head.gaze);
+        let focus = nearby.iter().filter(|near| near.focus_gap_deg <= 2);
+        let ceiling = focus.map(|near| picture.levels[near.tile.index()]).min().flatten();
+        for (tile, level) in self.take.layout.tiles().zip(&mut picture.levels) {
+            let in_view = || nearby.iter().any(|it| it.tile == tile && it.view_gap_deg < -2);
+            if *level > ceiling && !in_view() {
+                let decodable = |&it: &Level| self.stock.has(Track::of(tile, it), picture.frame);
+                *level = Level::ALL.into_iter().filter(|&it| Some(it) <= ceiling).rfind(decodable);
+            }
+        }
+    }
+}

@@ -1,0 +1,192 @@
+//! The hop from a camera to a relay, or between relays: every unit given, the most urgent first.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use crate::hop::{Assembler, BadUnit, Receiver, Run, Sender};
+use crate::machine::{ConnId, Net};
+use crate::quantity::{Rate, Span, Time};
+use crate::unit::Unit;
+use crate::wire::{Arrivals, Datagram, Fragment, Media};
+
+/// A live unit that has waited this long is of no use to any viewer, even as part of a chain.
+const LIVE_PATIENCE: Span = Span::ms(1500);
+/// The most that waits at each priority. Beyond it the oldest is dropped.
+const MAX_WAITING_BYTES: usize = 64 << 20;
+/// An inlet reports this soon after a packet, or after this many.
+const REPORT_AFTER: Span = Span::ms(10);
+const REPORT_PACKETS: usize = Arrivals::MAX_PACKETS / 3;
+
+/// What goes first when the link is too thin for everything.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Priority {
+    /// The base and the sound.
+    Essential,
+    /// Tiles that someone is looking at.
+    Watched,
+    /// The other live tiles.
+    Live,
+    /// Old units for a recording. They wait for as long as it takes.
+    Backlog,
+}
+
+#[derive(Clone, Debug)]
+struct Parcel {
+    unit: Arc<Unit>,
+    priority: Priority,
+    pushed: Time,
+}
+
+#[derive(Debug, Default)]
+struct Lane {
+    runs: VecDeque<Run<Parcel>>,
+    bytes: usize,
+}
+
+impl Lane {
+    fn pop(&mut self, most: usize) -> Option<Run<Parcel>> {
+        let first = self.runs.front_mut()?;
+        let len = first.len.min(most.try_into().unwrap_or(u32::MAX));
+        self.bytes -= len as usize;
+        if len == first.len {
+            return self.runs.pop_front();
+        }
+        let part = Run { unit: first.unit.clone(), offset: first.offset, len };
+        (first.offset, first.len) = (first.offset + len, first.len - len);
+        Some(part)
+    }
+}
+
+/// The sending end. What is lost is sent again, ahead of what is newer.
+#[derive(Debug)]
+pub struct Trunk {
+    sender: Sender<Parcel>,
+    lanes: [Lane; 4],
+    send_at: Time,
+}
+
+impl Trunk {
+    /// A trunk that starts at `rate`: the rate last measured on a similar path, or a fair guess.
+    pub fn new(now: Time, rate: Rate) -> Self {
+        Self { sender: Sender::new(now, rate), lanes: Default::default(), send_at: Time::NEVER }
+    }
+
+    /// Queues a unit.
+    pub fn push(&mut self, now: Time, unit: Arc<Unit>, priority: Priority) {
+        let (lane, len) = (&mut self.lanes[priority as usize], unit.header.size);
+        lane.bytes += len as usize;
+        lane.runs.push_back(Run { unit: Parcel { unit, priority, pushed: now }, offset: 0, len });
+        while lane.bytes > MAX_WAITING_BYTES {
+            lane.pop(usize::MAX);
+        }
+        self.send_at = self.send_at.min(now);
+    }
+
+    /// Takes in the inlet's feedback.
+    pub fn on_arrivals(&mut self, now: Time, arrivals: &Arrivals) {
+        self.sender.on_arrivals(now, arrivals);
+        while let Some(run) = self.sender.pop_lost() {
+            let lane = &mut self.lanes[run.unit.priority as usize];
+            lane.bytes += run.len as usize;
+            lane.runs.push_front(run);
+        }
+        if !self.is_empty() {
+            self.send_at = now;
+        }
+    }
+
+    /// Sends what the link has room for. Returns how many bytes of units that was.
+    pub fn wake(&mut self, now: Time, conn: ConnId, net: &mut dyn Net) -> usize {
+        let (mut room, mut burst) = (self.sender.room(now), Vec::new());
+        for lane in &mut self.lanes {
+            while lane.runs.front().is_some_and(|run| run.unit.is_stale(now)) {
+                lane.pop(usize::MAX);
+            }
+            while let Some(run) = (room > 0).then(|| lane.pop(room)).flatten() {
+                room -= run.len as usize;
+                burst.push(run);
+            }
+        }
+        let fragments = burst
+            .iter()
+            .map(|run| (run.unit.clone(), Fragment::of(&run.unit.unit, run.offset, run.len)));
+        self.sender.send(now, fragments, conn, net);
+        self.sender.probe(now, conn, net);
+        self.send_at = if self.is_empty() { Time::NEVER } else { self.sender.refill_at(now) };
+        burst.iter().map(|run| run.len as usize).sum()
+    }
+
+    /// When [`Self::wake`] is next needed.
+    pub fn deadline(&self) -> Time {
+        self.send_at.min(self.sender.probe_at())
+    }
+
+    /// The link's rate.
+    pub fn rate(&self) -> Rate {
+        self.sender.rate()
+    }
+
+    /// The least recent round trip, once one has been measured.
+    pub fn round_trip(&self) -> Option<Span> {
+        self.sender.round_trip()
+    }
+
+    /// How many bytes wait at a priority.
+    pub fn waiting(&self, priority: Priority) -> usize {
+        self.lanes[priority as usize].bytes
+    }
+
+    fn is_empty(&self) -> bool {
+        self.lanes.iter().all(|lane| lane.runs.is_empty())
+    }
+}
+
+impl Parcel {
+    fn is_stale(&self, now: Time) -> bool {
+        self.priority != Priority::Backlog && now - self.pushed > LIVE_PATIENCE
+    }
+}
+
+/// The receiving end of a [`Trunk`].
+#[derive(Debug, Default)]
+pub struct Inlet {
+    receiver: Receiver,
+    assembler: Assembler,
+    report_at: Option<Time>,
+}
+
+impl Inlet {
+    /// Takes in a packet, and returns the units that it completes. A unit may come twice.
+    pub fn on_media(
+        &mut self,
+        now: Time,
+        media: &Media<'_>,
+        conn: ConnId,
+        net: &mut dyn Net,
+    ) -> Result<Vec<Unit>, BadUnit> {
+        self.receiver.on_media(now, media);
+        self.report_at.get_or_insert(now + REPORT_AFTER);
+        if self.receiver.untold() >= REPORT_PACKETS {
+            self.report(now, conn, net);
+        }
+        let units = media.fragments.iter().map(|fragment| self.assembler.push(now, fragment));
+        units.filter_map(Result::transpose).collect()
+    }
+
+    /// Sends feedback if it is due.
+    pub fn wake(&mut self, now: Time, conn: ConnId, net: &mut dyn Net) {
+        if now >= self.deadline() {
+            self.report(now, conn, net);
+        }
+    }
+
+    /// When [`Self::wake`] is next needed.
+    pub fn deadline(&self) -> Time {
+        self.report_at.unwrap_or(Time::NEVER)
+    }
+
+    fn report(&mut self, now: Time, conn: ConnId, net: &mut dyn Net) {
+        self.report_at = None;
+        net.send_datagram(conn, Datagram::Arrivals(self.receiver.arrivals(now)));
+    }
+}
