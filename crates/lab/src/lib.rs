@@ -7,5 +7,6 @@ pub mod histogram;
 pub mod history;
 pub mod link;
 pub mod scenario;
+pub mod sim;
 pub mod source;
 pub mod trace;

@@ -1,0 +1,65 @@
+//! A camera or a viewer, behind its link.
+
+use panorelay_core::machine::Machine;
+use panorelay_core::quantity::{Span, Time};
+
+use super::host::Host;
+use super::packet::{Address, Packet};
+use super::post::Post;
+use crate::actor::{CameraActor, ViewerActor};
+use crate::link::{Dropped, Lane, Shaper};
+
+/// A machine that keeps a record of what its link does.
+pub trait Witness: Machine {
+    /// A packet for it entered its link, where it waited so long or was dropped.
+    fn inbound(&mut self, _now: Time, _fate: Result<Span, Dropped>) {}
+    /// It offered its link a packet.
+    fn outbound(&mut self, _now: Time, _bytes: usize) {}
+}
+
+impl Witness for ViewerActor {
+    fn inbound(&mut self, now: Time, fate: Result<Span, Dropped>) {
+        self.log.shaped(now, fate);
+    }
+}
+
+impl Witness for CameraActor {
+    fn outbound(&mut self, now: Time, bytes: usize) {
+        self.log.sent.add(now, bytes + crate::link::HEADER_BYTES);
+    }
+}
+
+/// A party outside the cluster.
+pub struct Client<M> {
+    /// Its machine and its socket.
+    pub host: Host<M>,
+    address: Address,
+    inbound: Shaper<Packet>,
+    outbound: Lane,
+}
+
+impl<M: Witness> Client<M> {
+    /// Puts a machine on a host of its own, with the two directions of its link.
+    pub fn new(host: usize, machine: M, inbound: Lane, outbound: Lane) -> Self {
+        let address = Address { host: host as u32, port: 0 };
+        Self { host: Host::new(address, machine), address, inbound: Shaper::new(inbound), outbound }
+    }
+
+    /// Runs up to `until`, which is at most one trip over its link after the relays' present.
+    pub fn run(&mut self, relays_now: Time, until: Time, post: &Post) {
+        post.collect(self.address, relays_now, |packet| {
+            let (at, wait) = (packet.at, self.inbound.lane.wait(packet.at));
+            let fate = self.inbound.push(at, packet.bytes as usize, packet);
+            self.host.machine.inbound(at, fate.map(|_| wait));
+        });
+        while let Some((at, packet)) = self.inbound.pop(until - Span(1)) {
+            self.host.receive(Packet { at, ..packet });
+        }
+        self.host.run_until(until);
+        post.send(self.host.endpoint.sent.drain(..).filter_map(|packet| {
+            self.host.machine.outbound(packet.at, packet.bytes as usize);
+            let at = self.outbound.send(packet.at, packet.bytes as usize).ok()?;
+            Some(Packet { at, ..packet })
+        }));
+    }
+}

@@ -1,0 +1,262 @@
+//! What stands in for QUIC: connections over simulated packets, for one [`Machine`].
+
+use std::net::SocketAddr;
+
+use panorelay_core::machine::{ConnId, Event, Machine, Net};
+use panorelay_core::quantity::{Span, Time};
+use panorelay_core::wire::{Datagram, Fragment, Media, Message};
+use rustc_hash::FxHashMap;
+
+use super::packet::{Address, Body, HEADER_BYTES, MAX_PAYLOAD_BYTES, Packet, Segment};
+use super::stream::Stream;
+
+/// A connection ends when nothing has been heard on it for this long.
+const IDLE_TIMEOUT: Span = Span::ms(10_000);
+/// A side that has sent nothing for this long sends a ping.
+const KEEP_ALIVE: Span = Span::ms(2500);
+/// How often connections are checked against those two.
+const SWEEP: Span = Span::ms(250);
+/// How long a closed connection goes on trying to deliver its messages.
+const LINGER: Span = Span::ms(1000);
+/// An acknowledgement, a ping or a close, after the headers.
+const CONTROL_BYTES: usize = 8;
+/// Set in a connection's number on the side that accepted it. The other bits are the dialler's.
+const ACCEPTED: u64 = 1;
+
+#[derive(Debug)]
+struct Connection {
+    peer: Address,
+    open: bool,
+    /// When the machine closed it.
+    closed: Option<Time>,
+    heard: Time,
+    spoke: Time,
+    stream: Stream,
+}
+
+/// One socket's connections.
+#[derive(Debug)]
+pub struct Endpoint {
+    address: Address,
+    now: Time,
+    connections: FxHashMap<ConnId, Connection>,
+    dialled: u32,
+    deadline: Time,
+    scratch: Vec<u8>,
+    /// What it has sent, in order, for its owner to put on the network.
+    pub sent: Vec<Packet>,
+}
+
+impl Endpoint {
+    /// A socket without connections.
+    pub fn new(address: Address) -> Self {
+        Self {
+            address,
+            now: Time(0),
+            connections: FxHashMap::default(),
+            dialled: 0,
+            deadline: Time::NEVER,
+            scratch: Vec::new(),
+            sent: Vec::new(),
+        }
+    }
+
+    /// Forgets every connection without a word, as a process that is killed does.
+    pub fn reset(&mut self) {
+        self.connections.clear();
+    }
+
+    /// Moves its time on, if that is not past already, and gives the present.
+    pub fn advance(&mut self, to: Time) -> Time {
+        self.now = self.now.max(to);
+        self.now
+    }
+
+    /// When [`Self::wake`] is next needed.
+    pub fn deadline(&self) -> Time {
+        self.deadline
+    }
+
+    /// Takes in a packet.
+    pub fn receive(&mut self, packet: Packet, machine: &mut impl Machine) {
+        let conn = packet.conn;
+        let Some(connection) = self.connections.get_mut(&conn) else { return self.accept(packet) };
+        connection.heard = self.now;
+        if connection.stream.on_heard() {
+            self.deadline = self.now;
+        }
+        let listening = connection.open && connection.closed.is_none();
+        match packet.body {
+            Body::Media(media) if listening => {
+                machine.handle(self.now, conn, Event::Datagram(Datagram::Media(media)), self);
+            }
+            Body::Feedback(bytes) if listening => {
+                let datagram = Datagram::decode(&bytes).expect("a machine's own datagram decodes");
+                machine.handle(self.now, conn, Event::Datagram(datagram), self);
+            }
+            Body::Segment(segment) => self.on_segment(conn, segment, machine),
+            Body::Ack { number, received } => {
+                connection.stream.on_ack(self.now, number, received);
+                self.transmit(conn);
+            }
+            Body::Close => self.end(conn, machine),
+            Body::Media(_) | Body::Feedback(_) | Body::Ping => {}
+        }
+    }
+
+    /// Answers the first packet of a handshake. Any other stranger is met with silence.
+    fn accept(&mut self, Packet { from, conn, body, .. }: Packet) {
+        let Body::Segment(hello @ Segment { number: 0, .. }) = body else { return };
+        if conn.0 & ACCEPTED == 0 {
+            return;
+        }
+        let stream = &mut self.add(conn, from).stream;
+        stream.on_segment(hello);
+        stream.read();
+        stream.write_handshake();
+        self.emit(conn, CONTROL_BYTES, Body::Ack { number: 0, received: 1 });
+        self.transmit(conn);
+    }
+
+    fn add(&mut self, conn: ConnId, peer: Address) -> &mut Connection {
+        let (now, stream) = (self.now, Stream::default());
+        self.deadline = self.deadline.min(now + SWEEP);
+        let connection =
+            Connection { peer, open: false, closed: None, heard: now, spoke: now, stream };
+        self.connections.entry(conn).or_insert(connection)
+    }
+
+    fn on_segment(&mut self, conn: ConnId, new: Segment, machine: &mut impl Machine) {
+        let Some(connection) = self.connections.get_mut(&conn) else { return };
+        let number = new.number;
+        connection.stream.on_segment(new);
+        let mut events = Vec::new();
+        while let Some(segment) = connection.stream.read() {
+            // The dialler has sent two flights by the time that the other side may speak.
+            let opens = segment.number == conn.0 & ACCEPTED;
+            connection.open |= opens;
+            events.extend(opens.then_some(Event::Opened));
+            events.extend(segment.message.map(|message| Event::Message(*message)));
+        }
+        let received = connection.stream.received();
+        self.emit(conn, CONTROL_BYTES, Body::Ack { number, received });
+        self.transmit(conn);
+        for event in events {
+            if self.connections.get(&conn).is_some_and(|connection| connection.closed.is_none()) {
+                machine.handle(self.now, conn, event, self);
+            }
+        }
+    }
+
+    /// Forgets a connection, and tells the machine if it knows of it and did not close it itself.
+    fn end(&mut self, conn: ConnId, machine: &mut impl Machine) {
+        let Some(connection) = self.connections.remove(&conn) else { return };
+        if connection.closed.is_none() && (connection.open || conn.0 & ACCEPTED == 0) {
+            machine.handle(self.now, conn, Event::Closed, self);
+        }
+    }
+
+    /// Resends, pings and times out.
+    pub fn wake(&mut self, machine: &mut impl Machine) {
+        let now = self.now;
+        self.deadline = if self.connections.is_empty() { Time::NEVER } else { now + SWEEP };
+        let needs_care = |connection: &Connection| {
+            !connection.stream.is_flushed()
+                || now - connection.spoke >= KEEP_ALIVE
+                || now - connection.heard >= IDLE_TIMEOUT
+        };
+        let due = self.connections.iter().filter(|(_, connection)| needs_care(connection));
+        for conn in due.map(|(&conn, _)| conn).collect::<Vec<_>>() {
+            let Some(connection) = self.connections.get(&conn) else { continue };
+            if now - connection.heard >= IDLE_TIMEOUT {
+                self.end(conn, machine);
+                continue;
+            }
+            if connection.open && now - connection.spoke >= KEEP_ALIVE {
+                self.emit(conn, CONTROL_BYTES, Body::Ping);
+            }
+            self.transmit(conn);
+        }
+    }
+
+    /// Sends what a connection's stream has due, and finishes closing it.
+    fn transmit(&mut self, conn: ConnId) {
+        let Some(connection) = self.connections.get_mut(&conn) else { return };
+        let mut segments = Vec::new();
+        let next = connection.stream.transmit(self.now, |segment| segments.push(segment));
+        self.deadline = self.deadline.min(next);
+        let over = connection.closed.is_some_and(|closed| {
+            !connection.open || connection.stream.is_flushed() || self.now - closed >= LINGER
+        });
+        for segment in segments {
+            self.emit(conn, segment.bytes, Body::Segment(segment));
+        }
+        if over {
+            self.emit(conn, CONTROL_BYTES, Body::Close);
+            self.connections.remove(&conn);
+        }
+    }
+
+    fn emit(&mut self, conn: ConnId, payload_bytes: usize, body: Body) {
+        let Some(connection) = self.connections.get_mut(&conn) else { return };
+        if !connection.open && matches!(body, Body::Media(_) | Body::Feedback(_)) {
+            return;
+        }
+        connection.spoke = self.now;
+        self.sent.push(Packet {
+            at: self.now,
+            from: self.address,
+            to: connection.peer,
+            conn: ConnId(conn.0 ^ ACCEPTED),
+            bytes: (HEADER_BYTES + payload_bytes) as u32,
+            body,
+        });
+    }
+}
+
+impl Net for Endpoint {
+    fn dial(&mut self, address: SocketAddr) -> ConnId {
+        self.dialled += 1;
+        let Address { host, port } = self.address;
+        let conn =
+            ConnId(u64::from(host) << 40 | u64::from(port) << 28 | u64::from(self.dialled) << 1);
+        let stream = &mut self.add(conn, address.into()).stream;
+        stream.write_handshake();
+        stream.write_handshake();
+        self.transmit(conn);
+        conn
+    }
+
+    fn close(&mut self, conn: ConnId) {
+        if let Some(connection) = self.connections.get_mut(&conn) {
+            connection.closed.get_or_insert(self.now);
+            self.transmit(conn);
+        }
+    }
+
+    fn send(&mut self, conn: ConnId, message: Message) {
+        let Some(connection) = self.connections.get_mut(&conn) else { return };
+        self.scratch.clear();
+        message.encode(&mut self.scratch);
+        connection.stream.write(message, self.scratch.len());
+        self.transmit(conn);
+    }
+
+    fn send_datagram(&mut self, conn: ConnId, datagram: Datagram<'_>) {
+        let (bytes, body) = if let Datagram::Media(media) = &datagram {
+            let fragments = media.fragments.iter().map(Fragment::hollow).collect();
+            let hollow = Media { number: media.number, fragments, padding: media.padding };
+            (media.encoded_len(), Body::Media(hollow))
+        } else {
+            self.scratch.clear();
+            datagram.encode(&mut self.scratch);
+            (self.scratch.len(), Body::Feedback(self.scratch.as_slice().into()))
+        };
+        assert!(bytes <= MAX_PAYLOAD_BYTES, "a datagram of {bytes} bytes fits no packet");
+        self.emit(conn, bytes, body);
+    }
+
+    fn max_datagram(&self, _: ConnId) -> usize {
+        MAX_PAYLOAD_BYTES
+    }
+}

@@ -1,0 +1,72 @@
+//! The simulator: core's own machines on a modelled network, in virtual time.
+//!
+//! It uses every thread of the current `rayon` pool, and one seed gives one history however many
+//! those are. `docs/simulator.md` says what is modelled and what is not.
+
+mod client;
+mod endpoint;
+mod host;
+mod packet;
+mod post;
+mod program;
+mod relay;
+mod script;
+mod stream;
+mod world;
+
+use panorelay_core::quantity::{Rate, Span, Time};
+
+use self::script::{Action, Script};
+use self::world::World;
+use crate::actor::Clock;
+use crate::cast::Cast;
+use crate::history::{Run, ViewerLog};
+use crate::source::Structure;
+
+/// The delay from one relay to another, and so how long relays can run without hearing from each
+/// other. No link's round trip is shorter.
+const STEP: Span = Span::ms(2);
+
+/// What a scenario leaves open.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// How every camera encodes.
+    pub structure: Structure,
+    /// The most that any clock gains or loses, in seconds a second.
+    pub max_drift: f64,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { structure: Structure::default(), max_drift: Clock::CRYSTAL_DRIFT }
+    }
+}
+
+/// What a run leaves for the judge.
+pub struct History {
+    /// The cameras and the faults.
+    pub run: Run,
+    /// Every viewer.
+    pub viewers: Vec<ViewerLog>,
+    /// Each relay's mean egress after the warm-up, headers included.
+    pub egress: Vec<Rate>,
+}
+
+/// Runs a scenario, and tells `progress` how far it has come.
+pub fn run(cast: &Cast, options: &Options, mut progress: impl FnMut(Time) + Send) -> History {
+    // From inside the pool, handing out work wakes nobody who has nothing to do.
+    rayon::scope(|_| {
+        let (mut world, mut script) = (World::new(cast, options), Script::default());
+        for (at, fault) in cast.scenario.faults() {
+            script.add(at, Action::Fault(fault.clone()));
+        }
+        let end = cast.scenario.end();
+        while world.now < end {
+            script.play(&mut world);
+            world.advance(script.deadline().min(end));
+            progress(world.now);
+        }
+        world.advance(end);
+        world.into_history()
+    })
+}

@@ -1,0 +1,101 @@
+//! Where packets wait between parties that run on different threads.
+//!
+//! Threads fill a box in any order. Each box is sorted by time and then by sender before it is
+//! read, and one sender's packets stay as it sent them, so the order read is always the same.
+
+use std::collections::VecDeque;
+use std::sync::{Mutex, MutexGuard};
+
+use panorelay_core::quantity::Time;
+
+use super::STEP;
+use super::packet::{Address, Packet};
+
+/// One socket of a relay: what arrives in each step to come.
+#[derive(Default)]
+struct Calendar {
+    first_step: i64,
+    steps: VecDeque<Vec<Packet>>,
+}
+
+impl Calendar {
+    fn put(&mut self, packet: Packet) {
+        let ahead = usize::try_from(packet.at.0 / STEP.0 - self.first_step)
+            .expect("no packet is faster than the windows allow");
+        if ahead >= self.steps.len() {
+            self.steps.resize_with(ahead + 1, Vec::new);
+        }
+        self.steps[ahead].push(packet);
+    }
+}
+
+/// Every party's box.
+pub struct Post {
+    /// By host, then by port. These packets carry the time of their arrival.
+    relays: Vec<Vec<Mutex<Calendar>>>,
+    /// By host, after the relays. These packets have yet to enter their receiver's link.
+    clients: Vec<Mutex<Vec<Packet>>>,
+}
+
+impl Post {
+    /// Empty boxes.
+    pub fn new(relays: usize, ports: usize, clients: usize) -> Self {
+        let calendars = |_| (0..ports).map(|_| Mutex::default()).collect();
+        Self {
+            relays: (0..relays).map(calendars).collect(),
+            clients: (0..clients).map(|_| Mutex::default()).collect(),
+        }
+    }
+
+    /// Whether a host is a relay.
+    pub fn is_relay(&self, host: u32) -> bool {
+        (host as usize) < self.relays.len()
+    }
+
+    /// Puts packets in their receivers' boxes. Those for nobody are lost.
+    pub fn send(&self, packets: impl Iterator<Item = Packet>) {
+        let mut packets = packets.peekable();
+        while let Some(first) = packets.next() {
+            let to = first.to;
+            let rest = std::iter::from_fn(|| packets.next_if(|packet| packet.to == to));
+            let burst = std::iter::once(first).chain(rest);
+            if let Some(mut calendar) = self.calendar(to) {
+                burst.for_each(|packet| calendar.put(packet));
+            } else if let Some(mut inbox) = self.inbox(to) {
+                inbox.extend(burst);
+            }
+        }
+    }
+
+    /// What arrives at a relay's socket in the next step. It is called once for each step.
+    pub fn arrivals(&self, at: Address) -> Vec<Packet> {
+        let due = self.calendar(at).and_then(|mut calendar| {
+            calendar.first_step += 1;
+            calendar.steps.pop_front()
+        });
+        let mut due = due.unwrap_or_default();
+        due.sort_by_key(order);
+        due
+    }
+
+    /// Hands over all that set out for a camera or viewer before a moment.
+    pub fn collect(&self, at: Address, before: Time, take: impl FnMut(Packet)) {
+        if let Some(mut inbox) = self.inbox(at) {
+            inbox.sort_by_key(order);
+            let due = inbox.partition_point(|packet| packet.at < before);
+            inbox.drain(..due).for_each(take);
+        }
+    }
+
+    fn calendar(&self, Address { host, port }: Address) -> Option<MutexGuard<'_, Calendar>> {
+        self.relays.get(host as usize)?.get(usize::from(port))?.lock().ok()
+    }
+
+    fn inbox(&self, address: Address) -> Option<MutexGuard<'_, Vec<Packet>>> {
+        self.clients.get((address.host as usize).checked_sub(self.relays.len())?)?.lock().ok()
+    }
+}
+
+fn order(packet: &Packet) -> (Time, Address) {
+    (packet.at, packet.from)
+}

@@ -1,0 +1,248 @@
+//! One relay's machine: its threads, its network card, and what can be done to it.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use fastrand::Rng;
+use panorelay_core::access::Open;
+use panorelay_core::member::{Member, RelayId};
+use panorelay_core::quantity::{Rate, Span, Time};
+use panorelay_core::relay::{Config, Shard};
+use rayon::prelude::*;
+
+use super::STEP;
+use super::host::Host;
+use super::packet::{Address, Packet};
+use super::post::Post;
+use super::program::{Input, Program};
+use crate::actor::Clock;
+use crate::cast::stream;
+use crate::history::Meter;
+use crate::link::HEADER_BYTES;
+use crate::scenario::Scenario;
+
+/// What is sent beyond the egress limit queues for up to this long, and is then dropped.
+const EGRESS_BUFFER: Span = Span::ms(50);
+/// How many packets the kernel keeps for a thread that is not reading: about 8 MiB of them.
+const SOCKET_BUFFER_PACKETS: usize = 4000;
+
+/// Whom a relay cannot reach, or cannot hear.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Peers {
+    /// The other relays.
+    pub relays: bool,
+    /// Cameras and viewers.
+    pub clients: bool,
+}
+
+impl Peers {
+    /// Everyone.
+    pub const ALL: Self = Self { relays: true, clients: true };
+
+    fn include(self, host: u32, post: &Post) -> bool {
+        if post.is_relay(host) { self.relays } else { self.clients }
+    }
+}
+
+/// Which of a relay's packets are lost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Cut {
+    /// Those from these peers.
+    pub inbound: Peers,
+    /// Those to these peers.
+    pub outbound: Peers,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum State {
+    Running,
+    Draining,
+    Paused,
+    Dead,
+}
+
+/// What is the same for all of a relay's threads in one step.
+#[derive(Clone, Copy)]
+struct Conditions {
+    now: Time,
+    state: State,
+    cut: Cut,
+    /// The queue before the network card.
+    wait: Span,
+}
+
+struct Thread {
+    address: Address,
+    host: Host<Program>,
+    inputs: Vec<Input>,
+    outputs: Vec<(usize, Input)>,
+    unread: Vec<Packet>,
+    last_departure: Time,
+    /// What it sent in this step to cameras and viewers, and to other relays.
+    sent_bytes: [usize; 2],
+}
+
+impl Thread {
+    fn step(&mut self, conditions: Conditions, post: &Post) {
+        let Conditions { now, state, cut, .. } = conditions;
+        let arrivals = post.arrivals(self.address).into_iter();
+        let arrivals = arrivals.filter(|packet| !cut.inbound.include(packet.from.host, post));
+        self.sent_bytes = [0; 2];
+        match state {
+            State::Dead => {}
+            State::Paused => {
+                self.unread.extend(arrivals.take(SOCKET_BUFFER_PACKETS - self.unread.len()));
+            }
+            State::Running | State::Draining => {
+                self.host.endpoint.advance(now);
+                for input in self.inputs.drain(..) {
+                    self.host.act(now, |now, program, net| program.input(now, input, net));
+                }
+                self.unread.drain(..).chain(arrivals).for_each(|packet| self.host.receive(packet));
+                self.host.run_until(now + STEP);
+                self.host.machine.outputs(&mut self.outputs);
+                self.send(conditions, post);
+            }
+        }
+    }
+
+    fn send(&mut self, Conditions { cut, wait, .. }: Conditions, post: &Post) {
+        post.send(self.host.endpoint.sent.drain(..).filter_map(|packet| {
+            if wait >= EGRESS_BUFFER || cut.outbound.include(packet.to.host, post) {
+                return None;
+            }
+            let to_relay = post.is_relay(packet.to.host);
+            self.sent_bytes[usize::from(to_relay)] += packet.bytes as usize + HEADER_BYTES;
+            self.last_departure = self.last_departure.max(packet.at + wait);
+            let at = self.last_departure + if to_relay { STEP } else { Span::ZERO };
+            Some(Packet { at, ..packet })
+        }));
+    }
+}
+
+/// One relay.
+pub struct Relay {
+    /// How others reach it.
+    pub member: Member,
+    /// Which of its packets are lost.
+    pub cut: Cut,
+    /// All that it has sent.
+    pub egress: Meter,
+    /// The part of that which went to other relays.
+    pub to_relays: Meter,
+    state: State,
+    threads: Vec<Thread>,
+    queued_bytes: usize,
+    max_drift: f64,
+    rng: Rng,
+}
+
+impl Relay {
+    /// A relay of a scenario, just started. It has yet to be told the member list.
+    pub fn new(scenario: &Scenario, index: usize, max_drift: f64) -> Self {
+        let address = |port: usize| Address { host: index as u32, port: port as u16 };
+        let ports =
+            (0..scenario.cluster.threads).map(|port| SocketAddr::from(address(port)).port());
+        let (ip, capacity) = (SocketAddr::from(address(0)).ip(), scenario.cluster.egress_mbps);
+        let mut relay = Self {
+            member: Member::new(RelayId(index as u32), ip, ports.collect(), Rate::mbps(capacity)),
+            cut: Cut::default(),
+            egress: Meter::default(),
+            to_relays: Meter::default(),
+            state: State::Running,
+            threads: Vec::new(),
+            queued_bytes: 0,
+            max_drift,
+            rng: stream(scenario.seed, "relay", index as u64),
+        };
+        let thread = |(port, program)| Thread {
+            address: address(port),
+            host: Host::new(address(port), program),
+            inputs: Vec::new(),
+            outputs: Vec::new(),
+            unread: Vec::new(),
+            last_departure: Time(0),
+            sent_bytes: [0; 2],
+        };
+        relay.threads = relay.programs(Time(0)).into_iter().enumerate().map(thread).collect();
+        relay
+    }
+
+    fn programs(&mut self, now: Time) -> Vec<Program> {
+        let clock = Clock::draw(self.max_drift, &mut self.rng);
+        let shard = |shard| {
+            let (member, seed) = (self.member.clone(), self.rng.u64(..));
+            let config = Config { member, shard, authority: Arc::new(Open), seed };
+            Program::new(clock, Shard::new(clock.local(now), config))
+        };
+        (0..self.member.ports.len()).map(shard).collect()
+    }
+
+    /// Runs from `now` for one [`STEP`]. What its threads tell each other arrives in the next.
+    pub fn step(&mut self, now: Time, post: &Post) {
+        let wait = self.member.capacity.time_for(self.queued_bytes);
+        let conditions = Conditions { now, state: self.state, cut: self.cut, wait };
+        self.threads.par_iter_mut().for_each(|thread| thread.step(conditions, post));
+        for index in 0..self.threads.len() {
+            let thread = &mut self.threads[index];
+            let [to_clients, to_relays] = thread.sent_bytes;
+            self.queued_bytes += to_clients + to_relays;
+            self.egress.add(now, to_clients + to_relays);
+            self.to_relays.add(now, to_relays);
+            let mut outputs = std::mem::take(&mut thread.outputs);
+            outputs.drain(..).for_each(|(port, input)| self.threads[port].inputs.push(input));
+            self.threads[index].outputs = outputs;
+        }
+        self.queued_bytes = self.queued_bytes.saturating_sub(self.member.capacity.bytes_in(STEP));
+        let drained = |thread: &Thread| thread.host.machine.is_drained();
+        if self.state == State::Draining && self.threads.iter().all(drained) {
+            self.kill();
+        }
+    }
+
+    fn tell(&mut self, input: impl Fn() -> Input) {
+        self.threads.iter_mut().for_each(|thread| thread.inputs.push(input()));
+    }
+
+    /// Gives it the member list.
+    pub fn set_members(&mut self, members: &Arc<[Member]>) {
+        self.tell(|| Input::Members(members.clone()));
+    }
+
+    /// Ends its process. Nobody is told.
+    pub fn kill(&mut self) {
+        self.state = State::Dead;
+    }
+
+    /// Stops its process where it is.
+    pub fn pause(&mut self) {
+        if self.state != State::Dead {
+            self.state = State::Paused;
+        }
+    }
+
+    /// Lets a stopped process go on.
+    pub fn resume(&mut self) {
+        if self.state == State::Paused {
+            self.state = State::Running;
+        }
+    }
+
+    /// Asks it to hand over its work. It exits when it has.
+    pub fn drain(&mut self) {
+        if self.state == State::Running {
+            self.state = State::Draining;
+            self.tell(|| Input::Drain);
+        }
+    }
+
+    /// Starts a new process, in place of any that is left. It has yet to be told the member list.
+    pub fn restart(&mut self, now: Time) {
+        self.state = State::Running;
+        for (program, thread) in self.programs(now).into_iter().zip(&mut self.threads) {
+            thread.host.replace(now, program);
+            thread.inputs.clear();
+            thread.unread.clear();
+        }
+    }
+}

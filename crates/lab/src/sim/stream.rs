@@ -1,0 +1,129 @@
+//! A connection's reliable stream: what it costs in round trips, and what loss adds.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use panorelay_core::quantity::{Span, Time};
+use panorelay_core::wire::Message;
+
+use super::packet::{MAX_PAYLOAD_BYTES, Segment};
+
+/// QUIC pads the packets of a handshake to this.
+const HANDSHAKE_BYTES: usize = 1200;
+/// The round trip that is assumed until one has been measured.
+const INITIAL_ROUND_TRIP: Span = Span::ms(50);
+/// How long a QUIC peer may hold back an acknowledgement, which a sender must allow for.
+const MAX_ACK_DELAY: Span = Span::ms(25);
+/// The most segments in flight. It stands in for a congestion window.
+const WINDOW: usize = 512;
+
+#[derive(Debug)]
+struct Unconfirmed {
+    segment: Segment,
+    sent: Time,
+    tries: u32,
+    confirmed: bool,
+}
+
+/// Both directions of one side of a stream. Its first segments are the handshake.
+#[derive(Debug, Default)]
+pub struct Stream {
+    outgoing: VecDeque<Unconfirmed>,
+    written: u64,
+    round_trip: Option<Span>,
+    /// Timeouts since the last acknowledgement. Each doubles the next.
+    timeouts: u32,
+    received: u64,
+    early: BTreeMap<u64, Segment>,
+}
+
+impl Stream {
+    /// Queues one flight of the handshake.
+    pub fn write_handshake(&mut self) {
+        self.push(HANDSHAKE_BYTES, None);
+    }
+
+    /// Queues a message of `bytes`.
+    pub fn write(&mut self, message: Message, bytes: usize) {
+        let whole = (bytes - 1) / MAX_PAYLOAD_BYTES;
+        (0..whole).for_each(|_| self.push(MAX_PAYLOAD_BYTES, None));
+        self.push(bytes - whole * MAX_PAYLOAD_BYTES, Some(Box::new(message)));
+    }
+
+    fn push(&mut self, bytes: usize, message: Option<Box<Message>>) {
+        let segment = Segment { number: self.written, bytes, message };
+        self.written += 1;
+        self.outgoing.push_back(Unconfirmed { segment, sent: Time(0), tries: 0, confirmed: false });
+    }
+
+    /// Whether all that was written has been confirmed.
+    pub fn is_flushed(&self) -> bool {
+        self.outgoing.is_empty()
+    }
+
+    /// How many segments have come in order.
+    pub fn received(&self) -> u64 {
+        self.received
+    }
+
+    /// Sends what is new or overdue, and says when to look again. Until the peer has been heard,
+    /// only the first flight may go.
+    pub fn transmit(&mut self, now: Time, mut send: impl FnMut(Segment)) -> Time {
+        let window = if self.received == 0 { 1 } else { WINDOW };
+        let patience = self.patience();
+        let (mut next, mut timed_out) = (Time::NEVER, false);
+        for entry in self.outgoing.iter_mut().take(window).filter(|entry| !entry.confirmed) {
+            if entry.tries == 0 || entry.sent + patience <= now {
+                timed_out |= entry.tries > 0;
+                (entry.sent, entry.tries) = (now, entry.tries + 1);
+                send(entry.segment.clone());
+            }
+            next = next.min(entry.sent + patience);
+        }
+        self.timeouts += u32::from(timed_out);
+        next
+    }
+
+    /// QUIC's probe timeout.
+    fn patience(&self) -> Span {
+        let first =
+            self.round_trip.map_or(INITIAL_ROUND_TRIP * 3.0, |trip| trip * 1.5 + MAX_ACK_DELAY);
+        Span(first.0 << self.timeouts.min(10))
+    }
+
+    /// Takes in an acknowledgement.
+    pub fn on_ack(&mut self, now: Time, number: u64, received: u64) {
+        self.timeouts = 0;
+        let first = self.written - self.outgoing.len() as u64;
+        let entry = number.checked_sub(first).and_then(|at| self.outgoing.get_mut(at as usize));
+        if let Some(entry) = entry {
+            entry.confirmed = true;
+            if entry.tries == 1 {
+                let sample = now - entry.sent;
+                let smooth = self.round_trip.unwrap_or(sample);
+                self.round_trip = Some(smooth + (sample - smooth) * 0.125);
+            }
+        }
+        let done = |entry: &mut Unconfirmed| entry.confirmed || entry.segment.number < received;
+        while self.outgoing.pop_front_if(done).is_some() {}
+    }
+
+    /// Notes that the peer was heard. QUIC would find its losses from that packet's
+    /// acknowledgements, so the backing off ends. True if there was any.
+    pub fn on_heard(&mut self) -> bool {
+        std::mem::take(&mut self.timeouts) > 0
+    }
+
+    /// Takes in a segment, to be read once all before it have come.
+    pub fn on_segment(&mut self, segment: Segment) {
+        if segment.number >= self.received {
+            self.early.insert(segment.number, segment);
+        }
+    }
+
+    /// The next segment in order.
+    pub fn read(&mut self) -> Option<Segment> {
+        let segment = self.early.remove(&self.received)?;
+        self.received += 1;
+        Some(segment)
+    }
+}

@@ -1,0 +1,117 @@
+//! Everyone in a run, and the order in which they take their turns.
+
+use std::sync::Arc;
+
+use panorelay_core::member::Member;
+use panorelay_core::quantity::{Span, Time};
+use panorelay_core::unit::TakeId;
+use rayon::prelude::*;
+
+use super::client::Client;
+use super::post::Post;
+use super::relay::Relay;
+use super::{History, Options, STEP};
+use crate::actor::{CameraActor, ViewerActor};
+use crate::cast::Cast;
+use crate::history::{Meter, Run, Struck};
+use crate::link::Link;
+use crate::source::Payload;
+
+/// Longer windows than this gain nothing, and keep more packets in memory.
+const MAX_WINDOW: Span = Span::ms(40);
+
+/// The relays, cameras and viewers of one run.
+pub struct World<'a> {
+    pub(super) cast: &'a Cast,
+    /// The relays have run up to here. Cameras and viewers are up to half a window ahead.
+    pub(super) now: Time,
+    pub(super) relays: Vec<Relay>,
+    pub(super) members: Arc<[Member]>,
+    pub(super) cameras: Vec<Client<CameraActor>>,
+    pub(super) viewers: Vec<Client<ViewerActor>>,
+    pub(super) faults: Vec<Struck>,
+    post: Post,
+    /// The shortest round trip of any camera or viewer.
+    window: Span,
+}
+
+impl<'a> World<'a> {
+    /// The world at the start of a run.
+    pub fn new(cast: &'a Cast, options: &Options) -> Self {
+        let cluster = &cast.scenario.cluster;
+        let relay = |index| Relay::new(&cast.scenario, index, options.max_drift);
+        let mut relays: Vec<_> = (0..cluster.relays).map(relay).collect();
+        let members: Arc<[Member]> = relays.iter().map(|relay| relay.member.clone()).collect();
+        relays.iter_mut().for_each(|relay| relay.set_members(&members));
+        let lengthen = |link: Link| Link { rtt: link.rtt.max(STEP), ..link };
+        let camera = |call: usize| {
+            let actor = camera(cast, options, &members, call, TakeId(1), cast.calls[call].start);
+            let link = lengthen(cast.uplink(call));
+            (Client::new(cluster.relays + call, actor, link.backward(), link.forward()), link.rtt)
+        };
+        let viewer = |viewer: usize| {
+            let config = ViewerActor::config(cast, viewer, &members);
+            let actor = ViewerActor::new(cast, viewer, config, options.max_drift);
+            let (host, link) =
+                (cluster.relays + cast.calls.len() + viewer, lengthen(cast.link(viewer)));
+            (Client::new(host, actor, link.forward(), link.backward()), link.rtt)
+        };
+        let (cameras, uplinks): (Vec<_>, Vec<_>) =
+            (0..cast.calls.len()).into_par_iter().map(camera).unzip();
+        let (viewers, links): (Vec<_>, Vec<_>) =
+            (0..cast.viewers.len()).into_par_iter().map(viewer).unzip();
+        let window = uplinks.into_iter().chain(links).fold(MAX_WINDOW, Span::min);
+        let post = Post::new(cluster.relays, cluster.threads, cameras.len() + viewers.len());
+        let (now, faults) = (Time(0), Vec::new());
+        Self { cast, now, relays, members, cameras, viewers, faults, post, window }
+    }
+
+    /// Runs one window, or less if `stop` comes first.
+    ///
+    /// Cameras and viewers hear only from relays, so they can safely run half a round trip ahead
+    /// of them. What they send from then on needs another half to arrive, so the relays can then
+    /// run a whole one, in steps of the delay between two relays.
+    pub fn advance(&mut self, stop: Time) {
+        let (post, one_way) = (&self.post, Span(self.window.0 / 2));
+        let (now, horizon) = (self.now, self.now + one_way);
+        rayon::join(
+            || self.cameras.par_iter_mut().for_each(|camera| camera.run(now, horizon, post)),
+            || self.viewers.par_iter_mut().for_each(|viewer| viewer.run(now, horizon, post)),
+        );
+        while self.now < stop && self.now + STEP <= horizon + one_way {
+            let now = self.now;
+            self.relays.par_iter_mut().for_each(|relay| relay.step(now, post));
+            self.now += STEP;
+        }
+    }
+
+    /// What happened.
+    pub fn into_history(self) -> History {
+        let mut run = Run::new(self.cast, "sim");
+        run.cameras = self.cameras.into_iter().map(|camera| camera.host.machine.log).collect();
+        run.faults = self.faults;
+        let mut between_relays = Meter::default();
+        self.relays.iter().for_each(|relay| between_relays.merge(&relay.to_relays));
+        run.between_relays = Some(between_relays);
+        let (warm, end) = (run.scenario.warm(), run.scenario.end());
+        History {
+            run,
+            viewers: self.viewers.into_par_iter().map(|viewer| viewer.host.machine.log).collect(),
+            egress: self.relays.iter().map(|relay| relay.egress.rate(warm, end - warm)).collect(),
+        }
+    }
+}
+
+/// A camera that begins a take at `start`.
+pub fn camera(
+    cast: &Cast,
+    options: &Options,
+    members: &[Member],
+    call: usize,
+    take: TakeId,
+    start: Time,
+) -> CameraActor {
+    let source = CameraActor::source(cast, call, take, options.structure, Payload::Hollow);
+    let config = CameraActor::config(cast, call, &source, members);
+    CameraActor::new(cast, call, start, source, config, options.max_drift)
+}
