@@ -5,6 +5,7 @@
 //! It keeps that queue short, so that the choice of what to send is made as late as possible.
 
 mod assembler;
+mod buffer;
 mod estimate;
 mod receiver;
 mod sender;

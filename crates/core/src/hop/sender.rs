@@ -5,14 +5,19 @@ use std::collections::VecDeque;
 use smallvec::SmallVec;
 
 use super::PACKET_OVERHEAD_BYTES;
+use super::buffer::Buffer;
 use super::estimate::Estimate;
 use crate::extreme::RecentMin;
 use crate::machine::{ConnId, Net};
 use crate::quantity::{Rate, Span, Time};
 use crate::wire::{Arrivals, Datagram, Fragment, Media};
 
-/// A burst fills the link's queue this deep: a little more than the time between two reports.
-const DEPTH: Span = Span::ms(22);
+/// A burst is never shorter than two packets, as one alone says nothing of the link's rate.
+const MIN_BURST_BYTES: usize = 2500;
+/// Beside a flow that keeps the buffer full, we take this share of the link whatever the delay,
+/// as long as the queue grows no faster than that flow would make it.
+const SHARE_BESIDE_OTHERS: f64 = 0.5;
+const OTHERS_GROWTH: Span = Span::ms(100);
 /// The next burst is due when this much is left, so that the link does not idle.
 const REFILL: Span = Span::ms(3);
 /// However fast the link, a burst is no larger, so that it fits the receiver's socket buffer.
@@ -27,8 +32,8 @@ const PROBE_AFTER: Span = Span::ms(30);
 const STALL: Span = Span::ms(400);
 /// The most packets remembered. Older ones count as lost.
 const MAX_IN_FLIGHT: usize = 16_384;
-/// How long the least delay is remembered. Longer would let two clocks drift apart.
-const DELAY_MEMORY: Span = Span::ms(10_000);
+/// How long the least round trip is remembered.
+const ROUND_TRIP_MEMORY: Span = Span::ms(10_000);
 
 /// Some of a unit's bytes. `T` is however the caller names a unit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,6 +51,8 @@ struct Packet {
     sent: Time,
     bytes: u16,
     runs: u16,
+    /// Whether it was sent into the deeper half of the queue.
+    in_tail: bool,
 }
 
 /// Sends media on one connection.
@@ -57,13 +64,14 @@ pub struct Sender<T> {
     runs: VecDeque<Run<T>>,
     lost: VecDeque<Run<T>>,
     estimate: Estimate,
-    /// Arrival on the receiver's clock less sending on ours, with no queue.
-    least_delay: RecentMin<Span>,
+    buffer: Buffer,
     round_trip: RecentMin<Span>,
     /// When the newest confirmed packet was sent and when it arrived.
     confirmed: Option<(Time, Time)>,
     /// When the link will have passed on all that we have sent.
     busy_until: Time,
+    /// The same if nothing had to queue, and were sent at our rate.
+    paced_until: Time,
     last_sent: Time,
     /// When a packet was last confirmed, or nothing was waiting to be.
     progressed: Time,
@@ -78,10 +86,11 @@ impl<T: Clone> Sender<T> {
             runs: VecDeque::new(),
             lost: VecDeque::new(),
             estimate: Estimate::new(rate),
-            least_delay: RecentMin::new(DELAY_MEMORY),
-            round_trip: RecentMin::new(DELAY_MEMORY),
+            buffer: Buffer::new(),
+            round_trip: RecentMin::new(ROUND_TRIP_MEMORY),
             confirmed: None,
             busy_until: now,
+            paced_until: now,
             last_sent: now,
             progressed: now,
         }
@@ -92,9 +101,9 @@ impl<T: Clone> Sender<T> {
         *self = Self { next_number: self.next_number, ..Self::new(now, rate) };
     }
 
-    /// The link's rate, headers included.
+    /// Our share of the link's rate, headers included.
     pub fn rate(&self) -> Rate {
-        self.estimate.rate()
+        self.estimate.rate() * self.buffer.standing_queue().map_or(1.0, |_| SHARE_BESIDE_OTHERS)
     }
 
     /// The rate left for units' own bytes.
@@ -107,14 +116,14 @@ impl<T: Clone> Sender<T> {
         self.round_trip.get()
     }
 
-    /// How long a packet sent now would wait behind our own.
+    /// How long a packet sent now would wait in the queue.
     pub fn backlog(&self, now: Time) -> Span {
         (self.busy_until - now).max(Span::ZERO)
     }
 
     /// When a packet sent now would arrive, on the receiver's clock.
     pub fn arrival(&self, now: Time) -> Option<Time> {
-        Some(now + self.backlog(now) + self.least_delay.get()? + JITTER)
+        Some(now + self.backlog(now) + self.buffer.least_delay()? + JITTER)
     }
 
     /// Whether the receiver has gone quiet, so that nothing more should be sent to it.
@@ -125,12 +134,11 @@ impl<T: Clone> Sender<T> {
 
     /// How many bytes of units the link has room for now.
     pub fn room(&self, now: Time) -> usize {
-        let free = self.depth() - self.backlog(now);
+        let free = self.depth() - (self.drained_at() - now).max(Span::ZERO);
         if self.is_stalled(now) || free < self.depth() * 0.25 {
             return 0;
         }
-        // Whole packets, even on a link where one takes longer than the depth.
-        self.payload_rate().bytes_in(free).max(1200)
+        self.payload_rate().bytes_in(free).max(MIN_BURST_BYTES)
     }
 
     /// When to come back for more [`Self::room`], having used all there was.
@@ -138,11 +146,19 @@ impl<T: Clone> Sender<T> {
         if self.is_stalled(now) {
             return Time::NEVER;
         }
-        (self.busy_until - REFILL.min(self.depth() * 0.5)).max(now + Span(250))
+        (self.drained_at() - REFILL.min(self.depth() * 0.5)).max(now + Span(250))
+    }
+
+    /// When our own part of the queue will be gone.
+    fn drained_at(&self) -> Time {
+        match self.buffer.standing_queue() {
+            Some(queue) => self.paced_until.max(self.busy_until - queue - OTHERS_GROWTH),
+            None => self.busy_until,
+        }
     }
 
     fn depth(&self) -> Span {
-        DEPTH.min(self.rate().time_for(MAX_BURST_BYTES))
+        self.buffer.depth().min(self.rate().time_for(MAX_BURST_BYTES))
     }
 
     /// When [`Self::probe`] is next needed.
@@ -211,10 +227,13 @@ impl<T: Clone> Sender<T> {
         let media = Media { number: self.next_number, fragments, padding: padding as u16 };
         let bytes = media.encoded_len() + PACKET_OVERHEAD_BYTES;
         let runs = media.fragments.len() as u16;
-        self.in_flight.push_back(Packet { sent: now, bytes: bytes as u16, runs });
+        let in_tail = self.backlog(now) > self.depth() * 0.5;
+        self.in_flight.push_back(Packet { sent: now, bytes: bytes as u16, runs, in_tail });
         self.next_number += 1;
         self.last_sent = now;
-        self.busy_until = self.busy_until.max(now) + self.rate().time_for(bytes);
+        let sending = self.rate().time_for(bytes);
+        self.busy_until = self.busy_until.max(now) + sending;
+        self.paced_until = self.paced_until.max(now) + sending;
         net.send_datagram(conn, Datagram::Media(media));
     }
 
@@ -234,7 +253,7 @@ impl<T: Clone> Sender<T> {
         }
         if let Some(delay) = least {
             self.progressed = now;
-            self.least_delay.push(now, delay);
+            self.buffer.on_delay(now, delay);
             self.round_trip.push(now, (delay + (now - arrivals.sent)).max(Span::ZERO));
         }
         self.model_queue(now, arrivals.sent);
@@ -244,13 +263,17 @@ impl<T: Clone> Sender<T> {
     fn settle(&mut self, arrived: Option<Time>) -> Option<Span> {
         let packet = self.in_flight.pop_front()?;
         let runs = self.runs.drain(..usize::from(packet.runs));
+        self.buffer.on_fate(packet.in_tail, arrived.is_none());
         let Some(arrived) = arrived else {
             self.lost.extend(runs);
             return None;
         };
         drop(runs);
         if let Some((sent_before, arrived_before)) = self.confirmed {
-            let unqueued = self.least_delay.get().map(|delay| packet.sent + delay + JITTER);
+            // Another flow's packets may lie between two bursts of ours, but not within one.
+            let alone =
+                self.buffer.least_delay().filter(|_| self.buffer.standing_queue().is_none());
+            let unqueued = alone.map(|delay| packet.sent + delay + JITTER);
             if packet.sent == sent_before || unqueued.is_some_and(|at| at <= arrived_before) {
                 let gap = (arrived - arrived_before).clamp(Span::ZERO, PROBE_AFTER * 5.0);
                 self.estimate.sample(packet.bytes.into(), gap);
@@ -262,7 +285,7 @@ impl<T: Clone> Sender<T> {
 
     /// Replays the packets still in flight through a link of the estimated rate.
     fn model_queue(&mut self, now: Time, reported: Time) {
-        let (Some((_, arrived)), Some(delay)) = (self.confirmed, self.least_delay.get()) else {
+        let (Some((_, arrived)), Some(delay)) = (self.confirmed, self.buffer.least_delay()) else {
             return;
         };
         let micros_a_byte = 8e6 / self.rate().0 as f64;
@@ -272,7 +295,9 @@ impl<T: Clone> Sender<T> {
             let sending = Span((f64::from(packet.bytes) * micros_a_byte) as i64);
             (free.max(packet.sent) + sending).max(not_before)
         });
-        self.busy_until = busy_until.min(now + STALL);
+        self.busy_until =
+            busy_until.min(now + STALL + self.buffer.standing_queue().unwrap_or_default());
+        self.paced_until = self.paced_until.min(self.busy_until);
     }
 
     /// The next run that did not arrive. The caller decides whether it is worth sending again.

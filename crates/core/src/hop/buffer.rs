@@ -1,0 +1,81 @@
+//! What is known of the buffer before the link: how deep it is, and whether others fill it.
+
+use crate::extreme::RecentMin;
+use crate::quantity::{Span, Time};
+
+/// A burst fills the queue this deep: a little more than the time between two reports.
+const DEEPEST: Span = Span::ms(22);
+/// Bursts shrink no further than this in a buffer that cannot hold them.
+const SHALLOWEST: Span = Span::ms(3);
+/// Loss is compared between the two halves of the depth after this many packets in the deeper.
+const LOSS_SAMPLE: u32 = 40;
+/// How long the least delay is remembered. Longer would let two clocks drift apart.
+const DELAY_MEMORY: Span = Span::ms(30_000);
+/// A queue that stays this long for this long, although we leave it alone, is someone else's.
+const STANDING: Span = Span::ms(25);
+const STANDING_FOR: Span = Span::ms(700);
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Losses {
+    packets: u32,
+    lost: u32,
+}
+
+impl Losses {
+    fn share(self) -> f64 {
+        f64::from(self.lost) / f64::from(self.packets.max(1))
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Buffer {
+    depth: Span,
+    /// Of packets that met a short queue, and of those that met a long one.
+    losses: [Losses; 2],
+    /// Arrival on the receiver's clock less sending on ours.
+    least_delay: RecentMin<Span>,
+    recent_delay: RecentMin<Span>,
+}
+
+impl Buffer {
+    pub fn new() -> Self {
+        Self {
+            depth: DEEPEST,
+            losses: Default::default(),
+            least_delay: RecentMin::new(DELAY_MEMORY),
+            recent_delay: RecentMin::new(STANDING_FOR),
+        }
+    }
+
+    /// How much of our own may wait in it.
+    pub fn depth(&self) -> Span {
+        self.depth
+    }
+
+    /// The delay of a packet that does not queue, between the two clocks.
+    pub fn least_delay(&self) -> Option<Span> {
+        self.least_delay.get()
+    }
+
+    /// The queue that another flow keeps in it, if one does.
+    pub fn standing_queue(&self) -> Option<Span> {
+        Some(self.recent_delay.get()? - self.least_delay.get()?).filter(|&queue| queue > STANDING)
+    }
+
+    pub fn on_delay(&mut self, now: Time, delay: Span) {
+        self.least_delay.push(now, delay);
+        self.recent_delay.push(now, delay);
+    }
+
+    /// Random loss hits a burst anywhere. Loss that hits only its tail means that it is too long.
+    pub fn on_fate(&mut self, in_tail: bool, lost: bool) {
+        let losses = &mut self.losses[usize::from(in_tail)];
+        (losses.packets, losses.lost) =
+            (losses.packets.saturating_add(1), losses.lost.saturating_add(lost.into()));
+        if self.losses[1].packets >= LOSS_SAMPLE {
+            let [head, tail] = std::mem::take(&mut self.losses).map(Losses::share);
+            let factor = if tail > 0.2 + 3.0 * head { 0.7 } else { 1.02 };
+            self.depth = (self.depth * factor).clamp(SHALLOWEST, DEEPEST);
+        }
+    }
+}
