@@ -62,6 +62,29 @@ pub enum Target {
     Recorder(usize),
 }
 
+impl Target {
+    /// The relay that it names, given a call's homes by their rank, and each viewer's edge.
+    ///
+    /// A home that its call does not have yet is taken to be the busiest relay.
+    pub fn aim(
+        self,
+        home: impl Fn(usize, usize) -> Option<usize>,
+        edges: impl Iterator<Item = usize>,
+    ) -> usize {
+        let named = match self {
+            Self::Index(index) => Some(index),
+            Self::Ingest(call) => home(call, 0),
+            Self::Recorder(call) => home(call, 1),
+            Self::Busiest => None,
+        };
+        named.unwrap_or_else(|| {
+            let mut viewers = std::collections::BTreeMap::<usize, usize>::new();
+            edges.for_each(|edge| *viewers.entry(edge).or_default() += 1);
+            viewers.into_iter().rev().max_by_key(|&(_, count)| count).map_or(0, |(relay, _)| relay)
+        })
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 #[serde(untagged, expecting = "expected a relay's number or name")]
 enum WrittenTarget {
