@@ -1,6 +1,37 @@
-.PHONY: test
+# A fresh machine needs only Rust, Node and make: every target installs what else it needs.
 
-test:
+PANORELAY := target/release/panorelay
+WEB_SOURCES := $(shell find web -type f -not -path 'web/node_modules/*' -not -path 'web/dist/*')
+
+.PHONY: build demo test lint test-rust test-web
+
+## The binary, with the viewer's page inside it.
+build: web/dist/index.html
+	cargo build --release --locked -p panorelay
+
+## A cluster, a camera and some viewers, with their figures.
+demo: build
+	$(PANORELAY) bench scenarios/demo.toml --out out/demo
+
+## Formatting, lints and all tests: exactly what CI runs.
+test: lint test-rust test-web
+
+lint: web/dist/index.html
 	cargo fmt --check
-	cargo clippy --workspace --all-targets -- -D warnings
-	cargo test --workspace
+	cargo clippy --workspace --all-targets --locked -- -D warnings
+	npm --prefix web run check
+
+test-rust: web/dist/index.html
+	scripts/need.sh etcd:etcd-server ffmpeg:ffmpeg
+	cargo test --workspace --locked
+
+test-web: web/dist/index.html
+	scripts/need.sh chromium:chromium
+	cargo build --workspace --locked
+	npm --prefix web test
+
+web/dist/index.html: web/node_modules/.package-lock.json $(WEB_SOURCES)
+	npm --prefix web run build
+
+web/node_modules/.package-lock.json: web/package-lock.json
+	npm --prefix web ci --no-audit --no-fund

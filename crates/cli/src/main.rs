@@ -1,12 +1,22 @@
 //! The `panorelay` command. Each subcommand has a file of its own.
 
 mod failure;
+mod options;
+mod publish;
+mod relay;
+mod signals;
+mod up;
+mod watch;
 
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use tracing_subscriber::EnvFilter;
 
 use crate::failure::Outcome;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A relay network for live 360-degree video calls.
 #[derive(Parser)]
@@ -17,15 +27,37 @@ struct Cli {
 }
 
 #[derive(Subcommand)]
-enum Command {}
+enum Command {
+    Up(up::Args),
+    Relay(relay::Args),
+    Publish(publish::Args),
+    Watch(watch::Args),
+}
 
 impl Command {
     fn run(self) -> Outcome {
-        match self {}
+        match self {
+            Self::Up(args) => up::run(args),
+            Self::Relay(args) => relay::run(args),
+            Self::Publish(args) => publish::run(args),
+            Self::Watch(args) => watch::run(args),
+        }
     }
 }
 
+/// Logs go to standard error. `PANORELAY_LOG` chooses how much, as in `debug`.
+fn start_logging() {
+    let filter = EnvFilter::try_from_env("PANORELAY_LOG");
+    tracing_subscriber::fmt()
+        .with_env_filter(filter.unwrap_or_else(|_| "panorelay=info".into()))
+        .with_ansi(console::colors_enabled_stderr())
+        .with_target(false)
+        .with_writer(std::io::stderr)
+        .init();
+}
+
 fn main() -> ExitCode {
+    start_logging();
     match Cli::try_parse() {
         Ok(cli) => cli.command.run().unwrap_or_else(|error| failure::report(&error)),
         Err(error) => failure::report_usage(&error),

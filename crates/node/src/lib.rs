@@ -1,9 +1,13 @@
 //! Runs the core on real sockets, clocks and disks.
 //!
 //! [`transport`] joins a machine to QUIC without touching a socket. [`runner`] gives the pair a
-//! thread and a [`socket`].
+//! thread and a [`socket`]. A [`relay`] is one runner for each shard, and an [`http`] server.
 
 pub mod clock;
+pub mod http;
+pub mod local;
+pub mod meter;
+pub mod relay;
 pub mod runner;
 pub mod socket;
 pub mod tls;

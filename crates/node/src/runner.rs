@@ -13,6 +13,7 @@ use panorelay_core::quantity::{Span, Time};
 use rustix::event::{PollFd, PollFlags, poll};
 
 use crate::clock;
+use crate::meter::Meter;
 use crate::socket::{Inbox, Socket};
 use crate::tls::Trust;
 use crate::transport::{Burst, Config, Host, Outlet};
@@ -37,6 +38,7 @@ pub struct Stopped;
 pub struct Handle<M> {
     commands: Sender<Command<M>>,
     bell: Arc<Bell>,
+    meter: Arc<Meter>,
 }
 
 /// Wakes the thread, by a system call only if it is waiting on its socket.
@@ -58,7 +60,7 @@ impl Bell {
 
 impl<M> Clone for Handle<M> {
     fn clone(&self) -> Self {
-        Self { commands: self.commands.clone(), bell: self.bell.clone() }
+        Self { commands: self.commands.clone(), bell: self.bell.clone(), meter: self.meter.clone() }
     }
 }
 
@@ -86,6 +88,11 @@ impl<M: Machine> Handle<M> {
                 result => return result.map_err(|_| Stopped),
             }
         }
+    }
+
+    /// How hard the thread is working.
+    pub fn meter(&self) -> &Meter {
+        &self.meter
     }
 
     pub(crate) fn command(
@@ -123,7 +130,7 @@ impl<M: Machine + Send + 'static> Runner<M> {
         rung.set_nonblocking(true)?;
         let bell = Arc::new(Bell { asleep: false.into(), stop: false.into(), ring });
         let (sender, commands) = crossbeam_channel::bounded(MAX_COMMANDS);
-        let handle = Handle { commands: sender, bell };
+        let handle = Handle { commands: sender, bell, meter: Arc::default() };
         Ok(Self { host, socket, handle, commands, rung, tick, now: clock::now() })
     }
 
@@ -155,6 +162,7 @@ impl<M: Machine + Send + 'static> Runner<M> {
             }
             self.host.wake(now, outlet);
             self.host.act(now, outlet, |machine, net| observe(now, machine, net));
+            self.handle.meter.worked(clock::now() - started);
             if !flooded {
                 self.rest(started + self.tick);
             }
@@ -165,6 +173,7 @@ impl<M: Machine + Send + 'static> Runner<M> {
     fn receive(&mut self, inbox: &mut Inbox) -> bool {
         let read = clock::now();
         self.socket.receive(inbox, |packet, waited| {
+            self.handle.meter.waited(waited);
             self.now = self.now.max(read - waited.min(MAX_BACKDATING));
             self.host.receive(self.now, packet, &mut |burst| self.socket.send(burst));
         })

@@ -3,6 +3,7 @@
 use std::io::{self, IoSliceMut};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::SystemTime;
 
 use panorelay_core::quantity::Span;
@@ -14,6 +15,14 @@ use crate::transport::{Burst, Packet};
 const KERNEL_BUFFER_BYTES: usize = 8 << 20;
 /// The kernel may join up to this much from one sender.
 const JOINED_BYTES: usize = 1 << 16;
+
+static ISOLATED: AtomicBool = AtomicBool::new(false);
+
+/// Makes every socket of this process lose all packets both ways, or work again. It is how a
+/// local cluster stages a partition without privileges.
+pub fn isolate(isolated: bool) {
+    ISOLATED.store(isolated, Ordering::Relaxed);
+}
 
 /// A socket that never blocks. Wait for it through its file descriptor.
 pub struct Socket {
@@ -58,6 +67,9 @@ impl Socket {
 
     /// Sends a burst. What the kernel will not take is lost, as on any full link.
     pub fn send(&self, burst: Burst<'_>) {
+        if ISOLATED.load(Ordering::Relaxed) {
+            return;
+        }
         for contents in burst.bytes.chunks(burst.packet_bytes * self.state.max_gso_segments()) {
             let transmit = Transmit {
                 destination: burst.to,
@@ -80,6 +92,9 @@ impl Socket {
             std::array::from_fn(|_| IoSliceMut::new(rooms.next().unwrap_or_default()));
         let mut metas = [RecvMeta::default(); BATCH_SIZE];
         let count = self.state.recv((&self.udp).into(), &mut buffers, &mut metas).unwrap_or(0);
+        if ISOLATED.load(Ordering::Relaxed) {
+            return count == BATCH_SIZE;
+        }
         let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         for (meta, buffer) in metas.iter().zip(&buffers).take(count) {
             let waited = wall.saturating_sub(meta.timestamp.unwrap_or(wall));

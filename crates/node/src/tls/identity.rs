@@ -52,6 +52,14 @@ impl Identity {
         Fingerprint::of(&self.current().cert[0])
     }
 
+    pub(crate) fn server_config(self) -> rustls::ServerConfig {
+        rustls::ServerConfig::builder_with_provider(provider())
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .expect("the provider has TLS 1.3")
+            .with_no_client_auth()
+            .with_cert_resolver(Arc::new(self))
+    }
+
     fn current(&self) -> Arc<CertifiedKey> {
         self.0.read().unwrap_or_else(PoisonError::into_inner).clone()
     }

@@ -73,11 +73,7 @@ impl Config {
 
     /// For a host that also accepts connections, from native peers and from browsers.
     pub fn server(identity: Identity, trust: Trust) -> Self {
-        let mut tls = rustls::ServerConfig::builder_with_provider(provider())
-            .with_protocol_versions(&[&TLS13])
-            .expect("the provider has TLS 1.3")
-            .with_no_client_auth()
-            .with_cert_resolver(Arc::new(identity));
+        let mut tls = identity.server_config();
         tls.alpn_protocols = vec![NATIVE_PROTOCOL.into(), webtransport::PROTOCOL.into()];
         tls.send_tls13_tickets = 0;
         let tls = QuicServerConfig::try_from(tls).expect("the provider has AES-128-GCM");

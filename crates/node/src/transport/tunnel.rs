@@ -18,7 +18,8 @@ const QUEUED_MESSAGES: usize = 64;
 const FIRST_CONN: u64 = 1 << 62;
 static NEXT_CONN: AtomicU64 = AtomicU64::new(FIRST_CONN);
 
-/// A host's end of a tunnel. Each frame is a byte for its kind, then a message or a datagram.
+/// A host's end of a tunnel. Each frame is a byte for its kind, then a datagram, or a message
+/// without its length.
 pub struct Tunnel {
     conn: ConnId,
     frames: mpsc::Sender<Vec<u8>>,
@@ -40,8 +41,9 @@ impl Tunnel {
     }
 
     pub(super) fn send(&self, message: &Message) -> Result<(), Malformed> {
-        let mut frame = vec![MESSAGE];
-        serde_json::to_writer(&mut frame, message).expect("messages have only string keys");
+        let mut frame = Vec::new();
+        message.encode(&mut frame);
+        frame.splice(..size_of::<u32>(), [MESSAGE]);
         self.frames.try_send(frame).map_err(|_| Malformed("reading: messages are piling up"))
     }
 
@@ -58,7 +60,8 @@ impl Tunnel {
 pub(super) fn decode(frame: &[u8]) -> Result<Event<'_>, Malformed> {
     match frame {
         [MESSAGE, json @ ..] => {
-            serde_json::from_slice(json).map(Event::Message).map_err(|_| Malformed("message"))
+            let whole = Message::decode(&[&(json.len() as u32).to_be_bytes(), json].concat())?;
+            whole.map(|(message, _)| Event::Message(message)).ok_or(Malformed("message"))
         }
         [DATAGRAM, bytes @ ..] => Datagram::decode(bytes).map(Event::Datagram),
         _ => Err(Malformed("kind of frame")),

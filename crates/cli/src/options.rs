@@ -1,0 +1,97 @@
+//! Flags that several subcommands share.
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
+
+use panorelay_core::quantity::{Rate, Span};
+use panorelay_node::tls::{Fingerprint, Trust};
+
+use crate::failure::bad_input;
+
+/// How to reach a cluster.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Cluster")]
+pub struct Cluster {
+    /// The UDP address of any relay. Give several, with commas, in case one is down
+    #[arg(
+        long = "relay",
+        value_name = "HOST:PORT",
+        env = "PANORELAY_RELAY",
+        value_delimiter = ','
+    )]
+    #[arg(required = true, value_parser = address)]
+    pub entries: Vec<SocketAddr>,
+    /// The token that gives the right, if the cluster has keys
+    #[arg(long, env = "PANORELAY_TOKEN", default_value = "", hide_env_values = true)]
+    #[arg(hide_default_value = true)]
+    pub token: String,
+    /// Believe the relays' self-signed certificates with these SHA-256 hashes
+    #[arg(long, value_name = "HASH", env = "PANORELAY_PIN", value_delimiter = ',')]
+    pin: Vec<Fingerprint>,
+    #[command(flatten)]
+    roots: Roots,
+}
+
+impl Cluster {
+    /// Which relays to believe.
+    pub fn trust(&self) -> anyhow::Result<Trust> {
+        let local = self.entries.iter().all(|entry| entry.ip().is_loopback());
+        if !local && self.pin.is_empty() && self.roots.server_name.is_none() {
+            return Err(bad_input("a relay beyond loopback needs --server-name or --pin"));
+        }
+        let trust = self.roots.trust()?;
+        trust.pin(self.pin.iter().copied());
+        Ok(trust)
+    }
+}
+
+/// How to verify relays whose certificates an authority has signed.
+#[derive(clap::Args)]
+pub struct Roots {
+    /// Believe relays whose certificates are signed for this name, which all must bear
+    #[arg(long, value_name = "NAME", env = "PANORELAY_SERVER_NAME")]
+    pub server_name: Option<String>,
+    /// The authorities that sign them, as PEM [default: the system's]
+    #[arg(long, value_name = "FILE", env = "PANORELAY_CA", requires = "server_name")]
+    ca: Option<PathBuf>,
+}
+
+impl Roots {
+    /// Which relays to believe, before any are pinned.
+    pub fn trust(&self) -> anyhow::Result<Trust> {
+        let Some(name) = &self.server_name else { return Ok(Trust::loopback()) };
+        Trust::roots(name, self.ca.as_deref()).map_err(bad_input)
+    }
+}
+
+/// Resolves a name. IPv4 is preferred, because that is what a relay listens on by default.
+fn address(text: &str) -> Result<SocketAddr, String> {
+    let found = text.to_socket_addrs().map_err(|error| error.to_string())?;
+    found.min_by_key(SocketAddr::is_ipv6).ok_or_else(|| "the name has no address".into())
+}
+
+/// Parses megabits a second.
+pub fn mbps(text: &str) -> Result<Rate, &'static str> {
+    positive(text).map(Rate::mbps)
+}
+
+/// Parses seconds.
+pub fn seconds(text: &str) -> Result<Span, &'static str> {
+    positive(text).map(Span::secs)
+}
+
+fn positive(text: &str) -> Result<f64, &'static str> {
+    let number = text.parse().ok().filter(|number| (0.001..=1e7).contains(number));
+    number.ok_or("expected a number from 0.001 to 10,000,000")
+}
+
+/// Parses two numbers such as `8x4`.
+pub fn pair<T: std::str::FromStr>(text: &str) -> Result<[T; 2], &'static str> {
+    let parse = |(first, second): (&str, &str)| Some([first.parse().ok()?, second.parse().ok()?]);
+    text.split_once('x').and_then(parse).ok_or("expected two whole numbers, as in 8x4")
+}
+
+/// Parses a word as a scenario file would spell it.
+pub fn word<T: serde::de::DeserializeOwned>(text: &str) -> Result<T, serde_json::Error> {
+    serde_json::from_value(text.into())
+}

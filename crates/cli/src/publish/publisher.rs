@@ -1,0 +1,150 @@
+//! A camera on its network thread, and what it has to tell the user.
+
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver};
+
+use anyhow::{bail, ensure};
+use panorelay_core::camera::{self, Camera, Output};
+use panorelay_core::quantity::{Span, Time};
+use panorelay_core::take::Take;
+use panorelay_core::unit::{Track, Unit};
+use panorelay_node::clock;
+use panorelay_node::runner::{Runner, Running};
+
+use super::Args;
+use crate::signals::{ASK_EVERY, Stop};
+
+/// Over half an hour of acknowledgements, should the source stall.
+const MAX_OUTPUTS: usize = 1 << 16;
+/// How long a relay has to answer at the start, and the last frames to be delivered at the end.
+const PATIENCE: Span = Span::secs(10.0);
+const PROGRESS_EVERY: Span = Span::secs(5.0);
+
+/// Publishes one take, whatever makes its units.
+pub struct Publisher {
+    camera: Running<Camera>,
+    outputs: Receiver<Output>,
+    stop: Stop,
+    started: Time,
+    ends: Time,
+    record: bool,
+    live: bool,
+    keyframes: Vec<Track>,
+    frames: u64,
+    saved: u64,
+    bytes: usize,
+    next_progress: Time,
+}
+
+impl Publisher {
+    /// Starts dialling.
+    pub fn start(args: &Args, take: Take) -> anyhow::Result<Self> {
+        let (cluster, now) = (&args.cluster, clock::now());
+        let (trust, layout) = (cluster.trust()?, take.layout);
+        println!(
+            "Publishing take {} of {}: {}x{} tiles at {} frames/s",
+            take.id.0, args.call, layout.columns, layout.rows, take.fps
+        );
+        let (entries, token) = (cluster.entries.clone(), cluster.token.clone());
+        let config =
+            camera::Config { entries, call: args.call.clone(), token, take, record: args.record };
+        let (sender, outputs) = mpsc::sync_channel(MAX_OUTPUTS);
+        let runner = Runner::client(cluster.entries[0], trust, Camera::new(now, config))?;
+        let camera = runner.spawn("camera", move |_, camera, _| {
+            camera.outputs().for_each(|output| drop(sender.try_send(output)));
+        })?;
+        Ok(Self {
+            camera,
+            outputs,
+            stop: Stop::listen()?,
+            started: now,
+            ends: args.duration_s.map_or(Time::NEVER, |duration| now + duration),
+            record: args.record,
+            live: false,
+            keyframes: Vec::new(),
+            frames: 0,
+            saved: 0,
+            bytes: 0,
+            next_progress: now + PROGRESS_EVERY,
+        })
+    }
+
+    /// Keeps the user informed until `time`, and says whether the take should go on.
+    pub fn wait_until(&mut self, time: Time) -> anyhow::Result<bool> {
+        loop {
+            self.hear()?;
+            let now = clock::now();
+            ensure!(self.live || now < self.started + PATIENCE, "no relay answers");
+            if now >= self.next_progress {
+                println!("{}", self.progress(now));
+                self.next_progress = now + PROGRESS_EVERY;
+            }
+            let over = self.stop.is_asked() || now >= self.ends;
+            if over || now >= time {
+                return Ok(!over);
+            }
+            std::thread::sleep(clock::duration(time - now).min(ASK_EVERY));
+        }
+    }
+
+    /// The tracks whose next unit should be a keyframe.
+    pub fn keyframes_wanted(&mut self) -> impl Iterator<Item = Track> {
+        self.keyframes.drain(..)
+    }
+
+    /// Sends units of one frame.
+    pub fn push(&mut self, units: Vec<Unit>) -> anyhow::Result<()> {
+        self.frames += units.iter().filter(|unit| unit.header.track == Track::BASE).count() as u64;
+        self.bytes += units.iter().map(|unit| unit.bytes.len()).sum::<usize>();
+        Ok(self.camera.act(|now, camera, _| camera.push(now, units.into_iter().map(Arc::new)))?)
+    }
+
+    /// Ends the take. It is an error if any frame that should be saved is not.
+    pub fn finish(mut self) -> anyhow::Result<()> {
+        let ended = clock::now();
+        self.camera.act(|now, camera, _| camera.finish(now))?;
+        let mut done = false;
+        while !done && clock::now() < ended + PATIENCE {
+            done = self.camera.ask(|_, camera, _| camera.is_done())?;
+            std::thread::sleep(ASK_EVERY);
+            self.hear()?;
+        }
+        ensure!(self.live, "no relay answered");
+        println!("Ended after {}", self.progress(ended));
+        let unsaved = self.frames.saturating_sub(self.saved);
+        ensure!(!self.record || unsaved == 0, "{unsaved} frames were not saved");
+        Ok(())
+    }
+
+    fn hear(&mut self) -> anyhow::Result<()> {
+        for output in self.outputs.try_iter() {
+            match output {
+                Output::Homes { ingest, second } => {
+                    self.live = true;
+                    match second {
+                        Some(second) => println!("Live through relays {ingest} and {second}"),
+                        None => println!("Live through relay {ingest} alone"),
+                    }
+                }
+                Output::Saved { .. } => self.saved += 1,
+                Output::GaveUp(frames) => {
+                    eprintln!(
+                        "WARNING: frames {} to {} are lost unsaved",
+                        frames.start,
+                        frames.end - 1
+                    );
+                }
+                Output::KeyframeWanted(track) => self.keyframes.push(track),
+                Output::Refused(refusal) => bail!("refused: {refusal}"),
+            }
+        }
+        Ok(())
+    }
+
+    fn progress(&self, now: Time) -> String {
+        let seconds = (now - self.started).as_secs();
+        let mbps = self.bytes as f64 * 8e-6 / seconds;
+        let saved = if self.record { format!(", {} saved", self.saved) } else { String::new() };
+        format!("{seconds:.0} s: {} frames at {mbps:.1} Mbit/s{saved}", self.frames)
+    }
+}

@@ -1,0 +1,164 @@
+//! `panorelay relay`: one node of a cluster.
+
+use std::net::IpAddr;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::{io, thread};
+
+use anyhow::ensure;
+use panorelay_core::access::Open;
+use panorelay_core::member::{Member, RelayId};
+use panorelay_core::quantity::{Rate, Span};
+use panorelay_node::http::Page;
+use panorelay_node::relay::{Relay, Settings, read_members};
+use panorelay_node::tls::Identity;
+use panorelay_node::{clock, local, socket};
+
+use crate::failure::{Outcome, bad_input};
+use crate::options::{self, Roots};
+use crate::signals::{ASK_EVERY, Stop};
+
+/// The files of `web/dist`, as they were when this was compiled.
+const PAGE: &[(&str, &[u8])] = include!(concat!(env!("OUT_DIR"), "/page.rs"));
+
+/// Run one relay. It prints its line of the member list; SIGTERM drains it
+#[derive(clap::Args)]
+pub struct Args {
+    /// Its number: unique in the cluster, and the same after a restart
+    #[arg(long, default_value_t = 0)]
+    id: u32,
+    /// The address to listen on
+    #[arg(long, value_name = "IP", default_value = "127.0.0.1")]
+    listen: IpAddr,
+    /// The address at which others reach it [default: the one it listens on]
+    #[arg(long, value_name = "IP")]
+    advertise: Option<IpAddr>,
+    /// The first shard's UDP port; the others follow. 0: as in the member list, or any
+    #[arg(long, default_value_t = 4433)]
+    port: u16,
+    /// The TCP port for the page, status and WebSockets. 0: as in the member list, or any
+    #[arg(long, value_name = "PORT", default_value_t = 8080)]
+    http_port: u16,
+    /// Shards, each with a thread and a port [default: one for each core]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
+    threads: Option<u16>,
+    /// The most that it sends, traffic to other relays included
+    #[arg(long, value_name = "MBPS", default_value = "10000", value_parser = options::mbps)]
+    egress_mbps: Rate,
+    /// Relays that may fail together share a zone
+    #[arg(long, default_value = "", hide_default_value = true)]
+    zone: String,
+    /// The static member list: each relay's line. Edits take effect at once [default: alone]
+    #[arg(long, value_name = "FILE")]
+    members: Option<PathBuf>,
+    /// Its certificate chain, as PEM [default: a self-signed one]
+    #[arg(long, value_name = "FILE")]
+    certificate: Option<PathBuf>,
+    /// The certificate's private key, as PEM [default: in the certificate's file]
+    #[arg(long, value_name = "FILE", requires = "certificate")]
+    certificate_key: Option<PathBuf>,
+    /// Its own name in DNS and on its certificate, for browsers [default: they pin its hash]
+    #[arg(long, requires_all = ["certificate", "server_name"])]
+    name: Option<String>,
+    #[command(flatten)]
+    roots: Roots,
+    /// Serve the page from this folder, in place of the built-in one
+    #[arg(long, value_name = "DIR")]
+    web: Option<PathBuf>,
+    /// How long to wait for cameras and viewers to leave after SIGTERM
+    #[arg(long, value_name = "SECONDS", default_value = "20", value_parser = options::seconds)]
+    drain_s: Span,
+    /// Obey a local cluster's supervisor on standard input, and end when it does
+    #[arg(long, hide = true)]
+    supervised: bool,
+}
+
+impl Args {
+    fn settings(&self) -> anyhow::Result<Settings> {
+        let host = self.advertise.unwrap_or(self.listen);
+        if host.is_unspecified() {
+            return Err(bad_input(format!("others cannot dial {host}: give --advertise")));
+        }
+        let listed = self.members.as_deref().map(read_members).transpose().map_err(bad_input)?;
+        let listed = listed.into_iter().flatten().find(|member| member.id == RelayId(self.id));
+        let ports = self.ports(listed.as_ref())?;
+        let member = Member::new(RelayId(self.id), host, ports, self.egress_mbps);
+        let listed_http = listed.and_then(|member| member.web).filter(|_| self.http_port == 0);
+        Ok(Settings {
+            member: Member { zone: self.zone.clone(), ..member },
+            listen: self.listen,
+            http_port: listed_http.map_or(self.http_port, |web| web.http_port),
+            identity: self.identity()?,
+            name: self.name.clone(),
+            trust: self.roots.trust()?,
+            authority: Arc::new(Open),
+            page: self.page()?,
+        })
+    }
+
+    fn ports(&self, listed: Option<&Member>) -> anyhow::Result<Vec<u16>> {
+        let cores = thread::available_parallelism().map_or(1, |cores| cores.get() as u16);
+        let shards = 0..self.threads.unwrap_or(cores);
+        let ports = match (self.port, listed) {
+            (0, Some(listed)) => Some(listed.ports.clone()),
+            (0, None) => Some(shards.map(|_| 0).collect()),
+            (first, _) => shards.map(|shard| first.checked_add(shard)).collect(),
+        };
+        ports.ok_or_else(|| bad_input("--port leaves no room for a port for each shard"))
+    }
+
+    fn identity(&self) -> anyhow::Result<Identity> {
+        let Some(chain) = &self.certificate else { return Ok(Identity::self_signed()) };
+        Identity::load(chain, self.certificate_key.as_ref().unwrap_or(chain)).map_err(bad_input)
+    }
+
+    fn page(&self) -> anyhow::Result<Page> {
+        let Some(folder) = &self.web else { return Ok(Page::embedded(PAGE)) };
+        Page::load(folder).map_err(|error| bad_input(format!("{}: {error}", folder.display())))
+    }
+}
+
+pub fn run(args: Args) -> Outcome {
+    let stop = Stop::listen()?;
+    let relay = Relay::start(args.settings()?)?;
+    let (control, member) = (relay.control().clone(), relay.control().member());
+    match args.members {
+        Some(path) => {
+            drop(relay.runtime().spawn(async move { control.follow_members(&path).await }))
+        }
+        None => control.set_members(vec![member.clone()]),
+    }
+    if args.supervised {
+        thread::spawn(obey_supervisor);
+    }
+    println!("{}", serde_json::to_string(&member)?);
+    tracing::info!(id = args.id, host = %member.host, ports = ?member.ports, "relay started");
+
+    while !stop.is_asked() {
+        ensure!(!relay.has_failed(), "a shard has failed");
+        thread::sleep(ASK_EVERY);
+    }
+    drain(&relay, args.drain_s);
+    Ok(ExitCode::SUCCESS)
+}
+
+fn drain(relay: &Relay, patience: Span) {
+    tracing::info!("draining; a second signal ends the relay at once");
+    relay.control().drain();
+    let deadline = clock::now() + patience;
+    while !relay.is_drained() {
+        if clock::now() > deadline {
+            return tracing::warn!("stopping before everyone has left");
+        }
+        thread::sleep(ASK_EVERY);
+    }
+    tracing::info!("drained");
+}
+
+fn obey_supervisor() {
+    for order in io::stdin().lines().map_while(Result::ok) {
+        socket::isolate(order == local::ISOLATE);
+    }
+    std::process::exit(0);
+}

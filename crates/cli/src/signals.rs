@@ -1,0 +1,34 @@
+//! Ctrl-C and SIGTERM, as something that a command's loop can ask about.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use signal_hook::flag;
+
+/// How often a command that has nothing else to do asks.
+pub const ASK_EVERY: Duration = Duration::from_millis(50);
+/// What shells report for a process that Ctrl-C ended.
+const INTERRUPTED: i32 = 130;
+
+/// Whether the user has asked the command to stop. Asking twice ends the process at once.
+pub struct Stop(Arc<AtomicBool>);
+
+impl Stop {
+    /// Starts listening.
+    pub fn listen() -> io::Result<Self> {
+        let asked = Arc::new(AtomicBool::new(false));
+        for signal in [SIGINT, SIGTERM, SIGHUP] {
+            flag::register_conditional_shutdown(signal, INTERRUPTED, asked.clone())?;
+            flag::register(signal, asked.clone())?;
+        }
+        Ok(Self(asked))
+    }
+
+    /// Whether a signal has come.
+    pub fn is_asked(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
+    }
+}

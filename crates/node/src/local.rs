@@ -1,0 +1,234 @@
+//! A cluster of relay processes on this machine, and the faults that can befall them.
+
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader, Write};
+use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use panorelay_core::member::Member;
+use panorelay_core::quantity::Rate;
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::relay::{RelayStatus, write_members};
+use crate::tls::self_signed_pem;
+
+/// What a supervised relay reads on its standard input, to start losing all its packets.
+pub const ISOLATE: &str = "isolate";
+/// The same, to stop losing them.
+pub const REJOIN: &str = "rejoin";
+
+/// Generous, for a loaded machine.
+const START_TIME: Duration = Duration::from_secs(30);
+/// A paused relay accepts a connection and never answers.
+const ANSWER_TIME: Duration = Duration::from_secs(2);
+const ASK_EVERY: Duration = Duration::from_millis(20);
+
+/// What to start.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// The `panorelay` binary.
+    pub program: PathBuf,
+    /// Where the member list, the certificate and the logs go.
+    pub folder: PathBuf,
+    /// How many relays. They are numbered from 0.
+    pub relays: usize,
+    /// Shards in each.
+    pub threads: usize,
+    /// Each one's egress limit.
+    pub egress: Rate,
+    /// More arguments for every `panorelay relay`.
+    pub arguments: Vec<OsString>,
+}
+
+impl Plan {
+    /// Relays of two shards and 10 Gbit/s.
+    pub fn new(program: PathBuf, folder: PathBuf, relays: usize) -> Self {
+        Self {
+            program,
+            folder,
+            relays,
+            threads: 2,
+            egress: Rate::mbps(10_000.0),
+            arguments: vec![],
+        }
+    }
+
+    fn members_file(&self) -> PathBuf {
+        self.folder.join("members.jsonl")
+    }
+
+    fn certificate_file(&self) -> PathBuf {
+        self.folder.join("certificate.pem")
+    }
+
+    fn log_file(&self, relay: usize) -> PathBuf {
+        self.folder.join(format!("relay-{relay}.log"))
+    }
+}
+
+/// Relays on loopback. They end when this is dropped, or when this process ends in any way.
+pub struct LocalCluster {
+    plan: Plan,
+    members: Vec<Member>,
+    processes: Vec<Process>,
+}
+
+struct Process(Child);
+
+impl Process {
+    fn kill(&mut self) -> io::Result<()> {
+        self.0.kill()?;
+        self.0.wait().map(drop)
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.kill().ok();
+    }
+}
+
+impl LocalCluster {
+    /// Starts the relays on free ports, and waits until all are ready.
+    pub fn start(plan: Plan) -> io::Result<Self> {
+        fs::create_dir_all(&plan.folder)?;
+        fs::write(plan.certificate_file(), self_signed_pem())?;
+        write_members(&plan.members_file(), &[])?;
+        let mut cluster = Self { plan, members: Vec::new(), processes: Vec::new() };
+        for relay in 0..cluster.plan.relays {
+            let (process, member) = cluster.launch(relay)?;
+            cluster.processes.push(process);
+            cluster.members.push(member);
+        }
+        write_members(&cluster.plan.members_file(), &cluster.members)?;
+        (0..cluster.members.len()).try_for_each(|relay| cluster.await_ready(relay))?;
+        Ok(cluster)
+    }
+
+    fn launch(&self, relay: usize) -> io::Result<(Process, Member)> {
+        let plan = &self.plan;
+        let log = File::options().create(true).append(true).open(plan.log_file(relay))?;
+        let mut command = Command::new(&plan.program);
+        command
+            .args(["relay", "--supervised", "--port", "0", "--http-port", "0"])
+            .args(["--id", &relay.to_string(), "--threads", &plan.threads.to_string()])
+            .args(["--egress-mbps", &plan.egress.as_mbps().to_string()])
+            .args(["--members".into(), plan.members_file()])
+            .args(["--certificate".into(), plan.certificate_file()])
+            .args(&plan.arguments);
+        // In a group of its own, so that Ctrl-C reaches only its supervisor.
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log).process_group(0);
+        let mut process = Process(command.spawn()?);
+        let mut line = String::new();
+        BufReader::new(process.0.stdout.as_mut().expect("it is piped")).read_line(&mut line)?;
+        Ok((process, serde_json::from_str(&line).map_err(|_| self.failure(relay))?))
+    }
+
+    fn await_ready(&self, relay: usize) -> io::Result<()> {
+        let started = Instant::now();
+        while get(self.http(relay), "/ready").is_err() {
+            if started.elapsed() > START_TIME {
+                return Err(self.failure(relay));
+            }
+            std::thread::sleep(ASK_EVERY);
+        }
+        Ok(())
+    }
+
+    fn failure(&self, relay: usize) -> io::Error {
+        let log = self.log(relay);
+        let last_words = log.lines().last().unwrap_or("it said nothing");
+        io::Error::other(format!("relay {relay} did not start: {last_words}"))
+    }
+
+    /// What it was started with.
+    pub fn plan(&self) -> &Plan {
+        &self.plan
+    }
+
+    /// The relays, dead or alive.
+    pub fn members(&self) -> &[Member] {
+        &self.members
+    }
+
+    /// A UDP address of each relay, for cameras and viewers.
+    pub fn entries(&self) -> Vec<SocketAddr> {
+        self.members.iter().map(|member| member.place(0).address).collect()
+    }
+
+    /// Where a relay serves its page.
+    pub fn http(&self, relay: usize) -> SocketAddr {
+        let member = &self.members[relay];
+        SocketAddr::new(member.host, member.web.as_ref().map_or(0, |web| web.http_port))
+    }
+
+    /// What a relay says about itself. It answers even while isolated.
+    pub fn status(&self, relay: usize) -> io::Result<RelayStatus> {
+        Ok(serde_json::from_str(&get(self.http(relay), "/status")?)?)
+    }
+
+    /// All that a relay has logged.
+    pub fn log(&self, relay: usize) -> String {
+        fs::read_to_string(self.plan.log_file(relay)).unwrap_or_default()
+    }
+
+    /// A relay's latest process.
+    pub fn pid(&self, relay: usize) -> u32 {
+        self.processes[relay].0.id()
+    }
+
+    /// Whether a relay's process exists, if only paused.
+    pub fn is_running(&mut self, relay: usize) -> bool {
+        matches!(self.processes[relay].0.try_wait(), Ok(None))
+    }
+
+    /// SIGKILL. Nobody is told.
+    pub fn kill(&mut self, relay: usize) -> io::Result<()> {
+        self.processes[relay].kill()
+    }
+
+    /// SIGSTOP, or SIGCONT.
+    pub fn pause(&mut self, relay: usize, paused: bool) -> io::Result<()> {
+        self.signal(relay, if paused { Signal::STOP } else { Signal::CONT })
+    }
+
+    /// SIGTERM: the relay sends everyone away, and then ends.
+    pub fn drain(&mut self, relay: usize) -> io::Result<()> {
+        self.signal(relay, Signal::TERM)
+    }
+
+    /// Has a relay lose all its UDP packets both ways, or stop doing so.
+    pub fn isolate(&mut self, relay: usize, isolated: bool) -> io::Result<()> {
+        let input = self.processes[relay].0.stdin.as_mut().ok_or(io::ErrorKind::BrokenPipe)?;
+        writeln!(input, "{}", if isolated { ISOLATE } else { REJOIN })
+    }
+
+    /// Starts a relay afresh on its old ports, killing it first if need be.
+    pub fn restart(&mut self, relay: usize) -> io::Result<()> {
+        self.kill(relay)?;
+        (self.processes[relay], self.members[relay]) = self.launch(relay)?;
+        self.await_ready(relay)
+    }
+
+    fn signal(&mut self, relay: usize, signal: Signal) -> io::Result<()> {
+        // The number of a process that has ended may be another's by now.
+        if self.is_running(relay) {
+            kill_process(Pid::from_child(&self.processes[relay].0), signal)?;
+        }
+        Ok(())
+    }
+}
+
+/// The body of a relay's answer to a plain HTTP request, if that is a success.
+pub fn get(relay: SocketAddr, path: &str) -> io::Result<String> {
+    let request = ureq::get(format!("http://{relay}{path}"));
+    let request = request.config().proxy(None).timeout_global(Some(ANSWER_TIME)).build();
+    request
+        .call()
+        .and_then(|mut answer| answer.body_mut().read_to_string())
+        .map_err(|e| e.into_io())
+}

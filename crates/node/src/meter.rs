@@ -1,0 +1,49 @@
+//! How hard a network thread works, and how long packets wait for it.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use panorelay_core::quantity::Span;
+
+/// Waits are counted in steps of this, up to a quarter of a second.
+const STEP: Span = Span(250);
+const STEPS: usize = 1000;
+
+/// Totals that one thread writes and any may read.
+pub struct Meter {
+    busy_us: AtomicU64,
+    waits: [AtomicU64; STEPS],
+}
+
+impl Default for Meter {
+    fn default() -> Self {
+        Self { busy_us: 0.into(), waits: std::array::from_fn(|_| 0.into()) }
+    }
+}
+
+impl Meter {
+    /// How long the thread has had work to do, whether or not it had a core to do it on.
+    pub fn busy(&self) -> Span {
+        Span(self.busy_us.load(Relaxed) as i64)
+    }
+
+    /// How many packets waited in the kernel for up to so many microseconds, and for longer than
+    /// the step before. Most packets that reach a relay are gaze reports.
+    pub fn waits_us(&self) -> BTreeMap<u32, u64> {
+        let steps = (1..).map(|step| step * STEP.0 as u32);
+        steps.zip(self.waits.iter().map(|count| count.load(Relaxed))).filter(|w| w.1 > 0).collect()
+    }
+
+    pub(crate) fn worked(&self, span: Span) {
+        add(&self.busy_us, span.0 as u64);
+    }
+
+    pub(crate) fn waited(&self, span: Span) {
+        add(&self.waits[((span.0 / STEP.0) as usize).min(STEPS - 1)], 1);
+    }
+}
+
+/// With one writer, the bus need not be locked.
+fn add(total: &AtomicU64, more: u64) {
+    total.store(total.load(Relaxed) + more, Relaxed);
+}

@@ -1,0 +1,182 @@
+//! A running relay: a thread and a UDP port for each shard, and an HTTP server beside them.
+
+mod members;
+mod shard;
+mod status;
+
+use std::io;
+use std::net::{IpAddr, SocketAddr, TcpListener};
+use std::sync::Arc;
+
+pub use members::{MembersError, read_members, write_members};
+use panorelay_core::access::Authority;
+use panorelay_core::member::{Member, Web};
+use panorelay_core::relay::Shard;
+pub use status::{RelayStatus, ShardStatus};
+use tokio::runtime::Runtime;
+use tokio::sync::watch;
+
+use crate::http::{self, Page};
+use crate::runner::{Handle, Running};
+use crate::socket::Socket;
+use crate::tls::{Identity, Trust};
+use crate::transport::Config;
+
+/// HTTP is off the media path. Two threads keep one slow request from holding up the fallback.
+const HTTP_THREADS: usize = 2;
+
+/// What a relay is started with.
+pub struct Settings {
+    /// How it appears to others. A port of 0 stands for any that is free. `web` is filled in.
+    pub member: Member,
+    /// The address that its ports are bound to.
+    pub listen: IpAddr,
+    /// The TCP port of its page, its status and its WebSocket fallback.
+    pub http_port: u16,
+    /// Its certificate.
+    pub identity: Identity,
+    /// The name that an authority vouches for. Without one, clients pin the certificate.
+    pub name: Option<String>,
+    /// Whom it believes, besides members whose certificates are listed.
+    pub trust: Trust,
+    /// Who may do what.
+    pub authority: Arc<dyn Authority>,
+    /// The viewer's page.
+    pub page: Page,
+}
+
+/// Why a relay did not start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// A port is taken, or the address is not this machine's.
+    #[error("cannot listen on {0} {1}: {2}")]
+    Listen(&'static str, SocketAddr, io::Error),
+    /// The system has run out of threads or files.
+    #[error("cannot start the relay: {0}")]
+    System(#[from] io::Error),
+}
+
+/// A running relay. Dropping it stops it at once.
+pub struct Relay {
+    control: Arc<Control>,
+    threads: Vec<Running<Shard>>,
+    runtime: Runtime,
+}
+
+/// What any thread may ask of a running relay.
+pub struct Control {
+    member: watch::Sender<Member>,
+    /// As last given, whether or not it has this relay.
+    members: watch::Sender<Arc<[Member]>>,
+    shards: Vec<Handle<Shard>>,
+    identity: Identity,
+    trust: Trust,
+}
+
+impl Relay {
+    /// Binds the ports and starts the threads. It is not ready until [`Control::set_members`].
+    pub fn start(settings: Settings) -> Result<Self, StartError> {
+        let Settings { mut member, listen, identity, name, trust, .. } = settings;
+        let bind = |port: &mut u16| {
+            let address = SocketAddr::new(listen, *port);
+            let socket =
+                Socket::bind(address).map_err(|e| StartError::Listen("UDP", address, e))?;
+            *port = socket.address()?.port();
+            Ok(socket)
+        };
+        let sockets = member.ports.iter_mut().map(bind).collect::<Result<_, StartError>>()?;
+        let address = SocketAddr::new(listen, settings.http_port);
+        let listener =
+            TcpListener::bind(address).map_err(|e| StartError::Listen("TCP", address, e))?;
+        let certificate_hash = name.is_none().then(|| identity.fingerprint().to_string());
+        member.web = Some(Web { name, certificate_hash, http_port: listener.local_addr()?.port() });
+
+        let transport = Config::server(identity.clone(), trust.clone());
+        let threads = shard::spawn_all(&member, sockets, &transport, &settings.authority)?;
+        let control = Arc::new(Control {
+            member: watch::Sender::new(member),
+            members: watch::Sender::new(Arc::from([])),
+            shards: threads.iter().map(|thread| Handle::clone(thread)).collect(),
+            identity,
+            trust,
+        });
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(HTTP_THREADS)
+            .thread_name("http")
+            .enable_all()
+            .build()?;
+        http::spawn(runtime.handle(), listener, control.clone(), settings.page)?;
+        Ok(Self { control, threads, runtime })
+    }
+
+    /// What other threads may ask of it.
+    pub fn control(&self) -> &Arc<Control> {
+        &self.control
+    }
+
+    /// Where work that is off the media path runs.
+    pub fn runtime(&self) -> &Runtime {
+        &self.runtime
+    }
+
+    /// Whether a shard has panicked. The process should then end, so that viewers fail over.
+    pub fn has_failed(&self) -> bool {
+        self.threads.iter().any(Running::has_failed)
+    }
+
+    /// Whether nobody depends on it any longer.
+    pub fn is_drained(&self) -> bool {
+        self.threads.iter().all(|shard| shard.ask(|_, shard, _| shard.is_drained()).unwrap_or(true))
+    }
+}
+
+impl Control {
+    /// This relay, as it should be listed.
+    pub fn member(&self) -> Member {
+        self.member.borrow().clone()
+    }
+
+    /// The member list, as last given.
+    pub fn members(&self) -> Arc<[Member]> {
+        self.members.borrow().clone()
+    }
+
+    /// Replaces the member list. The relay counts itself in, as it really is, whatever that says.
+    pub fn set_members(&self, listed: Vec<Member>) {
+        let this = self.member();
+        let others = listed.iter().filter(|other| other.id != this.id && !other.ports.is_empty());
+        let mut all: Vec<_> = others.chain([&this]).cloned().collect();
+        all.sort_by_key(|member| member.id);
+        let hashes = all.iter().filter_map(|member| member.web.as_ref()?.certificate_hash.as_ref());
+        self.trust.pin(hashes.filter_map(|hash| hash.parse().ok()));
+        let all: Arc<[Member]> = all.into();
+        for shard in &self.shards {
+            let all = all.clone();
+            shard.act(|now, shard, _| shard.set_members(now, all)).ok();
+        }
+        self.members.send_replace(listed.into());
+    }
+
+    /// Starts sending its cameras and viewers to other relays.
+    pub fn drain(&self) {
+        self.member.send_modify(|member| member.draining = true);
+        for shard in &self.shards {
+            shard.act(|now, shard, net| shard.drain(now, net)).ok();
+        }
+    }
+
+    /// Whether newcomers should be sent here: it has heard who the members are, and is staying.
+    pub fn is_ready(&self) -> bool {
+        !self.members.borrow().is_empty() && !self.member.borrow().draining
+    }
+
+    pub(crate) fn identity(&self) -> Identity {
+        self.identity.clone()
+    }
+
+    /// The shard that has a UDP port.
+    pub(crate) fn shard_at(&self, port: u16) -> Option<Handle<Shard>> {
+        let index = self.member.borrow().ports.iter().position(|&own| own == port)?;
+        self.shards.get(index).cloned()
+    }
+}

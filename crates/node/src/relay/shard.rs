@@ -1,0 +1,79 @@
+//! A shard's thread: it carries the shard's mail, and tells it how busy it is.
+
+use std::io;
+use std::sync::Arc;
+
+use panorelay_core::access::Authority;
+use panorelay_core::member::Member;
+use panorelay_core::quantity::{Span, Time};
+use panorelay_core::relay::{self, Mail, Shard};
+
+use crate::clock;
+use crate::runner::{Handle, Runner, Running};
+use crate::socket::Socket;
+use crate::transport::{Config, Host};
+
+/// Waking a thread costs as much as sealing a burst, so a shard wakes at most this often.
+const TICK: Span = Span::ms(1);
+/// Long enough to span several frames, whose arrival makes the work uneven.
+const LOAD_WINDOW: Span = Span::ms(200);
+
+pub(super) fn spawn_all(
+    member: &Member,
+    sockets: Vec<Socket>,
+    transport: &Config,
+    authority: &Arc<dyn Authority>,
+) -> io::Result<Vec<Running<Shard>>> {
+    let prepare = |(shard, socket)| {
+        let (member, authority) = (member.clone(), authority.clone());
+        let config = relay::Config { member, shard, authority, seed: fastrand::u64(..) };
+        Runner::new(socket, Host::new(transport, Shard::new(clock::now(), config)), TICK)
+    };
+    let runners = sockets.into_iter().enumerate().map(prepare).collect::<io::Result<Vec<_>>>()?;
+    let shards: Vec<_> = runners.iter().map(Runner::handle).collect();
+    let spawn = |(index, runner): (usize, Runner<Shard>)| {
+        let mut chores = Chores::new(index, shards.clone());
+        runner.spawn(&format!("shard-{index}"), move |now, shard, _| {
+            chores.post_mail(shard);
+            chores.report_load(now, shard);
+        })
+    };
+    runners.into_iter().enumerate().map(spawn).collect()
+}
+
+/// What is done for a shard after each turn.
+struct Chores {
+    index: usize,
+    shards: Vec<Handle<Shard>>,
+    /// One turn's mail for each shard, which travels as one command.
+    bags: Vec<Vec<Mail>>,
+    window_start: Time,
+    busy_before: Span,
+}
+
+impl Chores {
+    fn new(index: usize, shards: Vec<Handle<Shard>>) -> Self {
+        let bags = shards.iter().map(|_| Vec::new()).collect();
+        Self { index, shards, bags, window_start: clock::now(), busy_before: Span::ZERO }
+    }
+
+    fn post_mail(&mut self, shard: &mut Shard) {
+        shard.outbox().for_each(|(to, mail)| self.bags[to].push(mail));
+        for (bag, to) in self.bags.iter_mut().zip(&self.shards).filter(|(bag, _)| !bag.is_empty()) {
+            let bag = std::mem::take(bag);
+            // It fails only if that shard has stopped, or has been stuck for a minute.
+            to.act(|now, shard, net| {
+                bag.into_iter().for_each(|mail| shard.deliver(now, mail, net))
+            })
+            .ok();
+        }
+    }
+
+    fn report_load(&mut self, now: Time, shard: &mut Shard) {
+        if now - self.window_start >= LOAD_WINDOW {
+            let busy = self.shards[self.index].meter().busy();
+            shard.set_cpu_load(((busy - self.busy_before) / (now - self.window_start)).min(1.0));
+            (self.window_start, self.busy_before) = (now, busy);
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! What a relay says about itself over HTTP.
+
+use std::collections::BTreeMap;
+
+use panorelay_core::member::Member;
+use panorelay_core::relay::{CallStatus, Status};
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+
+use super::Control;
+use crate::runner::Stopped;
+
+/// One relay at one moment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RelayStatus {
+    /// Who it is.
+    pub member: Member,
+    /// Each of its shards.
+    pub shards: Vec<ShardStatus>,
+}
+
+/// One shard and its thread.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShardStatus {
+    /// What the shard says.
+    pub shard: Status,
+    /// Its connections of every kind.
+    pub connections: usize,
+    /// How long its thread has been busy in all.
+    pub busy_s: f64,
+    /// See [`crate::meter::Meter::waits_us`].
+    pub waits_us: BTreeMap<u32, u64>,
+}
+
+impl RelayStatus {
+    /// Each shard's part in each call.
+    pub fn calls(&self) -> impl Iterator<Item = &CallStatus> {
+        self.shards.iter().flat_map(|status| &status.shard.calls)
+    }
+
+    /// How many viewers it is sending to.
+    pub fn viewers(&self) -> usize {
+        self.calls().map(|call| call.viewers).sum()
+    }
+}
+
+impl Control {
+    /// Asks every shard.
+    pub async fn status(&self) -> Result<RelayStatus, Stopped> {
+        let mut shards = Vec::new();
+        for handle in &self.shards {
+            let (answer, answered) = oneshot::channel();
+            handle.command(|_, host, _| {
+                answer.send((host.machine().status(), host.connections())).ok();
+            })?;
+            let (shard, connections) = answered.await.map_err(|_| Stopped)?;
+            let (busy_s, waits_us) = (handle.meter().busy().as_secs(), handle.meter().waits_us());
+            shards.push(ShardStatus { shard, connections, busy_s, waits_us });
+        }
+        Ok(RelayStatus { member: self.member(), shards })
+    }
+}
