@@ -15,8 +15,6 @@ use crate::{Error, Picture, Size};
 
 /// How many temporal layers a track has.
 const LAYERS: u8 = 3;
-/// How far below the quantiser that it is given OpenH264 puts each layer's.
-const CASCADE: [c_int; LAYERS as usize] = [4, 1, 0];
 /// BT.709, as H.264 numbers primaries, transfer curves and matrices.
 const BT709: u8 = 1;
 
@@ -66,6 +64,8 @@ impl Encoder {
 
     /// Encodes the picture that comes `since_keyframe` frames after the last keyframe; with 0, a
     /// keyframe. Fails if the encoder made any other kind of frame than [`layer`] says.
+    ///
+    /// `quantiser` is the highest layer's. OpenH264 makes the next 1 finer, and the lowest 4.
     pub fn encode(
         &mut self,
         picture: &Picture,
@@ -74,10 +74,12 @@ impl Encoder {
     ) -> Result<Vec<u8>, Error> {
         assert_eq!(picture.size(), self.size);
         let layer = layer(since_keyframe);
-        let asked = c_int::from(quantiser) + CASCADE[usize::from(layer)];
-        self.params.sSpatialLayers[0].iDLayerQp = asked;
-        let params = (&raw mut *self.params).cast();
-        call!(self, SetOption, sys::ENCODER_OPTION_SVC_ENCODE_PARAM_EXT, params)?;
+        // Setting an option asks the CPU for its features, which is slow in a virtual machine.
+        if self.params.sSpatialLayers[0].iDLayerQp != c_int::from(quantiser) {
+            self.params.sSpatialLayers[0].iDLayerQp = quantiser.into();
+            let params = (&raw mut *self.params).cast();
+            call!(self, SetOption, sys::ENCODER_OPTION_SVC_ENCODE_PARAM_EXT, params)?;
+        }
         if since_keyframe == 0 {
             call!(self, ForceIntraFrame, true)?;
         }

@@ -6,13 +6,11 @@ use panorelay_core::unit::{Frame, MAX_CHAIN_FRAMES};
 
 use crate::{Error, Picture, Size, h264};
 
-/// The quantiser of the lowest temporal layer stays within these. Below the first, more bytes
+/// The quantiser stays within these. Below the first, more bytes
 /// show nothing more, so a plain tile stays under its rate.
-const QUANTISERS: (f64, f64) = (16.0, 46.0);
+const QUANTISERS: (f64, f64) = (20.0, 50.0);
 /// Where a track starts: about right for moving footage at the usual rates.
-const FIRST_QUANTISER: f64 = 28.0;
-/// Each temporal layer is this much coarser than the one below, as less is predicted from it.
-const LAYER_STEP: u8 = 2;
+const FIRST_QUANTISER: f64 = 32.0;
 /// Steps of the quantiser for each frame's worth of bytes overspent. It settles in about three
 /// seconds, slowly enough that quality does not pulse with the keyframes.
 const GAIN: f64 = 0.1;
@@ -55,7 +53,7 @@ impl TrackEncoder {
         }
         let since_keyframe = frame - self.keyframe;
         let layer = h264::layer(since_keyframe);
-        let quantiser = self.quantiser.round() as u8 + LAYER_STEP * layer;
+        let quantiser = self.quantiser.round() as u8;
         let bytes = self.codec.encode(picture, since_keyframe, quantiser)?;
 
         let gain = GAIN.max(EARLY_GAIN / f64::from(frame + 8));

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use fontdue::{Font, FontSettings};
 use glam::{Vec2, Vec3, vec2};
 
-use super::hall::{BAY, BAYS, HALF_WIDTH, WALL_HEIGHT};
+use super::hall::{ARCH, BAY, BAYS, HALF_WIDTH, WALL_HEIGHT};
 use super::texture::{Canvas, Colour, Sheet, rgb};
 
 const IRON: Colour = rgb(0x1f3a3d);
@@ -222,10 +222,9 @@ fn sunset(canvas: &mut Canvas, centre: Vec2) {
 
 /// The arch between two bays, seen along the hall, with its lamps and its sign.
 pub fn arch(bay: usize) -> Sheet {
-    let metres = vec2(2.0 * HALF_WIDTH, WALL_HEIGHT + HALF_WIDTH);
-    let mut canvas = Canvas::new([1024, 1024], metres, IRON);
+    let mut canvas = Canvas::new([1024, 1024], ARCH, IRON);
     let hub = vec2(HALF_WIDTH, HALF_WIDTH);
-    canvas.paint(hub, metres * 2.0, |at| {
+    canvas.paint(hub, ARCH * 2.0, |at| {
         if at.y > 0.0 {
             let (capital, plinth) = (at.y < 0.2, at.y > WALL_HEIGHT - 0.45);
             let width = if capital || plinth { 0.5 } else { 0.4 };

@@ -5,14 +5,14 @@
 //! worked out once, and a frame only slides along the line. The arches are flat, and are the one
 //! thing tested anew.
 
-use std::f32::consts::PI;
+use std::f32::consts::{PI, TAU};
 use std::sync::LazyLock;
 
 use glam::{Vec2, Vec3, vec2};
 use rayon::prelude::*;
 
 use super::art;
-use super::texture::{Colour, Ink, Sheet, rgb};
+use super::texture::{Colour, OPACITY, Sheet, Texel, mix, rgb, texel};
 
 /// From the middle of the hall to a wall, in metres. Also the radius of the vault.
 pub const HALF_WIDTH: f32 = 3.5;
@@ -28,6 +28,12 @@ const SIGHT: f32 = 66.0;
 const HAZE: Colour = rgb(0xfdf1dc);
 /// How many times a surface's resolution is halved, across the hall and along it.
 const HALVINGS: [usize; 2] = [6, 9];
+/// An arch's width and height.
+pub const ARCH: Vec2 = vec2(2.0 * HALF_WIDTH, WALL_HEIGHT + HALF_WIDTH);
+/// The eye's place on an arch.
+const EYE: Vec2 = vec2(HALF_WIDTH, ARCH.y - EYE_HEIGHT);
+/// How finely the directions of the cross-section are told apart, for [`Hall::ironwork`].
+const BEARINGS: usize = 2048;
 
 /// One resolution of a surface, which repeats along the hall.
 struct Strip {
@@ -43,6 +49,9 @@ pub struct Hall {
     index: Vec<[[u8; HALVINGS[1]]; HALVINGS[0]]>,
     /// Each bay's arch, at falling resolutions.
     arches: Vec<Vec<Sheet>>,
+    /// For each bearing, a bit for each 64th of the way to the surface: whether an arch may be
+    /// solid there. Most of an arch is air, and this spares reading it.
+    ironwork: Vec<u64>,
 }
 
 /// The one hall, painted when first needed.
@@ -57,6 +66,7 @@ pub struct Ray {
     across: u32,
     /// Where it meets it in the cross-section, in millimetres right of the eye and below it.
     meets: [i16; 2],
+    bearing: u16,
     strip: u8,
     haze: u8,
 }
@@ -68,7 +78,7 @@ struct Arch {
     /// The point straight ahead of the eye, and a millimetre, both in 256ths of a texel.
     centre: Vec2,
     millimetre: Vec2,
-    haze: u32,
+    haze: i32,
 }
 
 /// The hall from one point of the walk.
@@ -77,13 +87,13 @@ pub struct View {
     walked: f32,
     /// The arches in sight, nearest first: ahead, then behind.
     arches: [Vec<Arch>; 2],
-    haze: Ink,
+    haze: Texel,
 }
 
 /// In 256ths, how much haze lies before something so far away.
-fn haze_at(distance: f32) -> u32 {
+fn haze_at(distance: f32) -> i32 {
     let clear = (1.0 - (distance - 4.0) / (SIGHT - 4.0)).clamp(0.0, 1.0);
-    (255.0 * (1.0 - clear.powf(1.3))) as u32
+    (255.0 * (1.0 - clear.powf(1.3))) as i32
 }
 
 /// How often to halve a resolution for one pixel to cover about one texel.
@@ -100,14 +110,17 @@ impl Hall {
             (art::wall(5), -length),
             (art::vault(), BAY),
         ];
-        let mut hall = Self { strips: Vec::new(), index: Vec::new(), arches: Vec::new() };
+        let arches = (0..BAYS).into_par_iter().map(|bay| {
+            let smaller = |sheet: &Sheet| Some(sheet.halved(true));
+            std::iter::successors(Some(art::arch(bay)), smaller).take(HALVINGS[0]).collect()
+        });
+        let arches: Vec<Vec<_>> = arches.collect();
+        // A coarse sheet is blurred, which leaves a margin around the iron.
+        let ironwork = (0..BEARINGS).map(|bearing| ironwork(&arches[0][3], bearing)).collect();
+        let mut hall = Self { strips: Vec::new(), index: Vec::new(), arches, ironwork };
         for (sheet, period) in surfaces {
             hall.add(sheet, period);
         }
-        hall.arches.par_extend((0..BAYS).into_par_iter().map(|bay| {
-            let smaller = |sheet: &Sheet| Some(sheet.halved(true, true));
-            std::iter::successors(Some(art::arch(bay)), smaller).take(HALVINGS[0]).collect()
-        }));
         hall
     }
 
@@ -116,8 +129,8 @@ impl Hall {
         let mut index = [[0; HALVINGS[1]]; HALVINGS[0]];
         let mut square = sheet;
         for (across, index) in index.iter_mut().enumerate() {
-            let next = square.halved(true, true);
-            let narrower = |sheet: &Sheet| Some(sheet.halved(true, false));
+            let next = square.halved(true);
+            let narrower = |sheet: &Sheet| Some(sheet.halved(false));
             index.fill(self.strips.len() as u8);
             for (along, sheet) in
                 (across..HALVINGS[1]).zip(std::iter::successors(Some(square), narrower))
@@ -146,6 +159,8 @@ impl Hall {
             ahead: direction.z * distance,
             across: ((share * rows - 0.5) * 256.0) as u32,
             meets: [meets.x as i16, -meets.y as i16],
+            bearing: ((outward.to_angle() / TAU + 1.0) * BEARINGS as f32).round() as u16
+                % BEARINGS as u16,
             strip,
             haze: haze_at(distance) as u8,
         }
@@ -154,20 +169,19 @@ impl Hall {
     /// The hall from so many metres along it.
     pub fn view(&'static self, walked: f64, pixel: f32) -> View {
         let walked = (walked % f64::from(BAY * BAYS as f32)) as f32;
-        let metres = vec2(2.0 * HALF_WIDTH, WALL_HEIGHT + HALF_WIDTH);
         let arch = |number: i32| {
             let distance = (number as f32 * BAY - walked).abs();
             let sheets = &self.arches[(number - 1).rem_euclid(BAYS as i32) as usize];
-            let texels = pixel * distance.max(HALF_WIDTH) * sheets[0].width as f32 / metres.x;
+            let texels = pixel * distance.max(HALF_WIDTH) * sheets[0].width as f32 / ARCH.x;
             let sheet = &sheets[halvings(texels, sheets.len())];
-            let metre = sheet.width as f32 * 256.0 / metres;
-            let centre = vec2(HALF_WIDTH, metres.y - EYE_HEIGHT) * metre - 128.0;
+            let metre = sheet.width as f32 * 256.0 / ARCH;
+            let centre = EYE * metre - 128.0;
             Arch { sheet, distance, centre, millimetre: metre / 1000.0, haze: haze_at(distance) }
         };
         let (passed, in_sight) = ((walked / BAY) as i32, 0..(SIGHT / BAY) as i32);
         let ahead = in_sight.clone().map(|nth| arch(passed + 1 + nth)).collect();
         let behind = in_sight.map(|nth| arch(passed - nth)).collect();
-        View { hall: self, walked, arches: [ahead, behind], haze: Ink::new(HAZE, 1.0) }
+        View { hall: self, walked, arches: [ahead, behind], haze: texel(HAZE, 1.0) }
     }
 }
 
@@ -191,26 +205,45 @@ fn meet(outward: Vec2) -> (usize, f32, f32, f32, f32) {
     }
 }
 
+/// One bearing's entry of [`Hall::ironwork`].
+fn ironwork(arch: &Sheet, bearing: usize) -> u64 {
+    let outward = Vec2::from_angle(bearing as f32 / BEARINGS as f32 * TAU);
+    let to_surface = outward * meet(outward).1 * vec2(1.0, -1.0);
+    (0..256).fold(0, |solid, step| {
+        let at =
+            (EYE + to_surface * step as f32 / 256.0) / ARCH * arch.width as f32 * 256.0 - 128.0;
+        solid | u64::from(arch.sample(at.x as u32, at.y as u32)(OPACITY) > 0) << (step / 4)
+    })
+}
+
 impl View {
-    /// The colour of a pixel.
-    #[inline]
-    pub fn shade(&self, ray: &Ray) -> Ink {
+    /// The first `N` of a pixel's Y, U and V.
+    #[inline(always)]
+    pub fn shade<const N: usize>(&self, ray: &Ray) -> [u8; N] {
         let strip = &self.hall.strips[usize::from(ray.strip)];
         let along = ((self.walked + ray.ahead) * strip.pace) as i32 - 128;
-        let mut ink = strip.sheet.sample(along as u32, ray.across).mix(self.haze, ray.haze.into());
+        let surface = strip.sheet.sample(along as u32, ray.across);
+        let mut seen: [i32; N] = std::array::from_fn(|channel| {
+            mix(surface(channel), self.haze[channel].into(), ray.haze.into())
+        });
 
-        let arches = &self.arches[usize::from(ray.ahead < 0.0)];
-        let crossed = arches.iter().take_while(|arch| arch.distance < ray.ahead.abs()).count();
+        let (arches, depth) = (&self.arches[usize::from(ray.ahead < 0.0)], ray.ahead.abs());
+        let crossed = arches.iter().take_while(|arch| arch.distance < depth).count();
         for arch in arches[..crossed].iter().rev() {
-            // Dividing by a signed distance mirrors the arches behind, so their signs read too.
-            let slope =
-                vec2(ray.meets[0].into(), ray.meets[1].into()) / vec2(ray.ahead, ray.ahead.abs());
-            let at = (arch.centre + slope * arch.distance * arch.millimetre).as_uvec2();
-            if !arch.sheet.is_clear(at.x + 128, at.y + 128) {
-                let iron = arch.sheet.sample(at.x, at.y);
-                ink = ink.mix(iron.mix(self.haze, arch.haze), iron.lane(3).into());
+            let share = arch.distance / depth;
+            if self.hall.ironwork[usize::from(ray.bearing)] >> ((share * 64.0) as u32 & 63) & 1 == 0
+            {
+                continue;
+            }
+            // The arches behind are mirrored, so that their signs read too.
+            let meets = vec2(f32::from(ray.meets[0]) * ray.ahead.signum(), ray.meets[1].into());
+            let at = (arch.centre + meets * share * arch.millimetre).as_uvec2();
+            let iron = arch.sheet.sample(at.x, at.y);
+            for (channel, seen) in seen.iter_mut().enumerate() {
+                let hazy = mix(iron(channel), self.haze[channel].into(), arch.haze);
+                *seen = mix(*seen, hazy, iron(OPACITY));
             }
         }
-        ink
+        seen.map(|channel| channel as u8)
     }
 }

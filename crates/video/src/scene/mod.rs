@@ -73,13 +73,11 @@ impl Source for Scene {
         let rows = self.rays[tile.index()].chunks(2 * width).zip(y.chunks_mut(2 * width));
         for ((rays, y), (u, v)) in rows.zip(colours) {
             for (column, (u, v)) in u.iter_mut().zip(v).enumerate() {
-                let mut pair = |at: usize| {
-                    let (left, right) = (view.shade(&rays[at]), view.shade(&rays[at + 1]));
-                    (y[at], y[at + 1]) = (left.lane(0), right.lane(0));
-                    left.mix(right, 128)
-                };
-                let mean = pair(2 * column).mix(pair(width + 2 * column), 128);
-                (*u, *v) = (mean.lane(1), mean.lane(2));
+                let first = 2 * column;
+                [y[first], *u, *v] = view.shade(&rays[first]);
+                for at in [first + 1, first + width, first + width + 1] {
+                    [y[at]] = view.shade(&rays[at]);
+                }
             }
         }
     }

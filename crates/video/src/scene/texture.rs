@@ -13,100 +13,88 @@ pub const fn rgb(hex: u32) -> Colour {
     Vec3::new(red as f32 / 255.0, green as f32 / 255.0, blue as f32 / 255.0)
 }
 
-/// Y, U, V and opacity, each in 16 bits of its own so that one multiplication scales all four.
-#[derive(Clone, Copy, Default)]
-pub struct Ink(u64);
+/// Y, U, V and opacity.
+pub type Texel = [u8; 4];
+/// Where a texel keeps its opacity.
+pub const OPACITY: usize = 3;
 
-impl Ink {
-    const LANES: u64 = 0x00ff_00ff_00ff_00ff;
+/// A colour in BT.709's limited range.
+pub fn texel(colour: Colour, opacity: f32) -> Texel {
+    let colour = colour.clamp(Vec3::ZERO, Vec3::ONE);
+    let y = colour.dot(Vec3::new(0.2126, 0.7152, 0.0722));
+    let (u, v) = ((colour.z - y) / 1.8556, (colour.x - y) / 1.5748);
+    [16.5 + 219.0 * y, 128.5 + 224.0 * u, 128.5 + 224.0 * v, 255.0 * opacity].map(|it| it as u8)
+}
 
-    pub fn new(colour: Colour, opacity: f32) -> Self {
-        let colour = colour.clamp(Vec3::ZERO, Vec3::ONE);
-        let y = colour.dot(Vec3::new(0.2126, 0.7152, 0.0722));
-        let (u, v) = ((colour.z - y) / 1.8556, (colour.x - y) / 1.5748);
-        let lanes = [16.5 + 219.0 * y, 128.5 + 224.0 * u, 128.5 + 224.0 * v, 255.0 * opacity];
-        Self(lanes.iter().rev().fold(0, |all, &lane| all << 16 | u64::from(lane as u8)))
-    }
-
-    /// Moves `share` 256ths of the way toward another.
-    #[inline]
-    pub fn mix(self, other: Self, share: u32) -> Self {
-        let share = u64::from(share);
-        Self((self.0 * (256 - share) + other.0 * share + 0x0080_0080_0080_0080) >> 8 & Self::LANES)
-    }
-
-    /// Y, U, V or opacity.
-    #[inline]
-    pub fn lane(self, lane: usize) -> u8 {
-        (self.0 >> (16 * lane)) as u8
-    }
-
-    fn pack(self) -> u32 {
-        (self.0 | self.0 >> 24) as u32
-    }
-
-    #[inline]
-    fn unpack(texel: u32) -> Self {
-        Self((u64::from(texel) | u64::from(texel) << 24) & Self::LANES)
-    }
+/// Moves `share` 256ths of the way from one value to another.
+#[inline(always)]
+pub fn mix(from: i32, to: i32, share: i32) -> i32 {
+    from + (((to - from) * share + 128) >> 8)
 }
 
 /// A surface at one resolution. Its rows wrap around, and their length is a power of two.
 pub struct Sheet {
-    texels: Vec<u32>,
+    /// With the first column again after the last, and the last row twice, so that every texel
+    /// has a neighbour to the right and below.
+    texels: Vec<Texel>,
     pub width: usize,
     pub height: usize,
 }
 
 impl Sheet {
-    /// The ink at a point, given in 256ths of a texel.
-    #[inline]
-    pub fn sample(&self, x: u32, y: u32) -> Ink {
-        let columns = [x >> 8, (x >> 8) + 1].map(|column| column as usize & (self.width - 1));
-        let [upper, lower] = [y >> 8, (y >> 8) + 1].map(|row| {
-            let row = (row as usize).min(self.height - 1) * self.width;
-            let [left, right] = columns.map(|column| Ink::unpack(self.texels[row + column]));
-            left.mix(right, x & 255)
+    fn new(width: usize, height: usize, texel: impl Fn(usize, usize) -> Texel + Sync) -> Self {
+        let mut texels = vec![[0; 4]; (width + 1) * (height + 1)];
+        texels.par_chunks_mut(width + 1).enumerate().for_each(|(y, row)| {
+            for (x, slot) in row.iter_mut().enumerate() {
+                *slot = texel(x & (width - 1), y.min(height - 1));
+            }
         });
-        upper.mix(lower, y & 255)
+        Self { texels, width, height }
     }
 
-    /// Whether the texel at a point can be seen through.
-    #[inline]
-    pub fn is_clear(&self, x: u32, y: u32) -> bool {
-        let texel = self.texels.get((y >> 8) as usize * self.width + (x >> 8) as usize);
-        texel.is_none_or(|&texel| Ink::unpack(texel).lane(3) == 0)
+    /// Reads any channel at a point, which is given in 256ths of a texel.
+    #[inline(always)]
+    pub fn sample(&self, x: u32, y: u32) -> impl Fn(usize) -> i32 {
+        let (column, stride) = ((x >> 8) as usize & (self.width - 1), self.width + 1);
+        let around = &self.texels[(y >> 8) as usize * stride + column..][..stride + 2];
+        let (x, y) = (x as i32 & 255, y as i32 & 255);
+        move |channel| {
+            let row = |at: usize| {
+                let (left, right) = (i32::from(around[at][channel]), around[at + 1][channel]);
+                (left << 8) + (i32::from(right) - left) * x
+            };
+            ((row(0) << 8) + (row(stride) - row(0)) * y + (1 << 15)) >> 16
+        }
     }
 
-    /// The same surface with half as many texels along its rows, across them, or both.
-    pub fn halved(&self, along: bool, across: bool) -> Self {
-        let (along, across) = (usize::from(along), usize::from(across));
-        let (width, height) = (self.width >> along, self.height >> across);
-        let texels = (0..width * height).into_par_iter().map(|at| {
-            let (x, y) = ((at % width) << along, (at / width) << across);
-            self.sample((x << 8 | along << 7) as u32, (y << 8 | across << 7) as u32).pack()
-        });
-        Self { texels: texels.collect(), width, height }
+    /// The same surface with half as many texels along its rows, and perhaps half as many rows.
+    pub fn halved(&self, rows_too: bool) -> Self {
+        let rows = usize::from(rows_too);
+        Self::new(self.width / 2, self.height >> rows, |x, y| {
+            let between = self.sample((x << 9 | 128) as u32, (y << (8 + rows) | rows << 7) as u32);
+            std::array::from_fn(|channel| between(channel) as u8)
+        })
     }
 }
 
 /// A sheet being painted, in metres from its top left corner.
 pub struct Canvas {
-    sheet: Sheet,
+    texels: Vec<Texel>,
+    width: usize,
     /// Texels to the metre, each way.
     density: Vec2,
 }
 
 impl Canvas {
-    /// A sheet of `texels` that covers `metres`, with nothing on it yet but a clear `tint`.
+    /// So many texels that cover `metres`, with nothing on them yet but a clear `tint`.
     pub fn new([width, height]: [usize; 2], metres: Vec2, tint: Colour) -> Self {
-        let sheet =
-            Sheet { texels: vec![Ink::new(tint, 0.0).pack(); width * height], width, height };
-        Self { sheet, density: vec2(width as f32, height as f32) / metres }
+        let density = vec2(width as f32, height as f32) / metres;
+        Self { texels: vec![texel(tint, 0.0); width * height], width, density }
     }
 
     pub fn finish(self) -> Sheet {
-        self.sheet
+        let Self { texels, width, .. } = self;
+        Sheet::new(width, texels.len() / width, |x, y| texels[y * width + x])
     }
 
     /// Paints a rectangle with the colour and opacity that `brush` gives for each offset from its
@@ -118,13 +106,13 @@ impl Canvas {
         brush: impl Fn(Vec2) -> (Colour, f32) + Sync,
     ) {
         let [from, to] = [-0.5, 0.5].map(|side| ((centre + size * side) * self.density).round());
-        let columns = from.x as usize..(to.x as usize).min(self.sheet.width);
-        let rows = self.sheet.texels.par_chunks_mut(self.sheet.width).enumerate();
+        let columns = from.x as usize..(to.x as usize).min(self.width);
+        let rows = self.texels.par_chunks_mut(self.width).enumerate();
         rows.take(to.y as usize).skip(from.y as usize).for_each(|(y, row)| {
             for x in columns.clone() {
                 let (colour, opacity) =
                     brush((vec2(x as f32, y as f32) + 0.5) / self.density - centre);
-                cover(&mut row[x], Ink::new(colour, 1.0), (opacity * 256.0) as u32);
+                cover(&mut row[x], texel(colour, 1.0), (opacity * 256.0) as i32);
             }
         });
     }
@@ -136,7 +124,7 @@ impl Canvas {
 
     /// Writes a line of text, `size` metres to the em. Texels must be about square.
     pub fn write(&mut self, font: &Font, text: &str, centre: Vec2, size: f32, colour: Colour) {
-        let (px, ink) = (size * self.density.y, Ink::new(colour, 1.0));
+        let (px, ink) = (size * self.density.y, texel(colour, 1.0));
         let glyphs: Vec<_> = text.chars().map(|letter| font.rasterize(letter, px)).collect();
         let width: f32 = glyphs.iter().map(|(metrics, _)| metrics.advance_width).sum();
         let mut pen = centre * self.density + vec2(-width / 2.0, 0.36 * px);
@@ -145,13 +133,15 @@ impl Canvas {
             let top = (pen.y as i32 - metrics.ymin) as usize - metrics.height;
             for (at, coverage) in coverage.into_iter().enumerate() {
                 let (x, y) = (left + at % metrics.width, top + at / metrics.width);
-                cover(&mut self.sheet.texels[y * self.sheet.width + x], ink, coverage.into());
+                cover(&mut self.texels[y * self.width + x], ink, coverage.into());
             }
             pen.x += metrics.advance_width;
         }
     }
 }
 
-fn cover(texel: &mut u32, ink: Ink, share: u32) {
-    *texel = Ink::unpack(*texel).mix(ink, share.min(256)).pack();
+fn cover(texel: &mut Texel, ink: Texel, share: i32) {
+    for (old, new) in texel.iter_mut().zip(ink) {
+        *old = mix((*old).into(), new.into(), share.clamp(0, 256)) as u8;
+    }
 }
