@@ -3,6 +3,36 @@
 /// Each is one line that tells the user what to do about it.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    /// ffmpeg is not on the path.
+    #[error("ffmpeg is needed for this, and was not found: install it (`apt-get install ffmpeg`)")]
+    NoFfmpeg,
+    /// The input names a file that is not there.
+    #[error("there is no file or device called {0}")]
+    NoSuchFile(String),
+    /// ffmpeg could not get pictures from the input.
+    #[error("cannot use the input: {0}")]
+    Unreadable(String),
+    /// The input is not a whole sphere.
+    #[error(
+        "the input is {0}, but a 360-degree picture is twice as wide as it is high: \
+         set the camera to stitched, equirectangular, monoscopic output"
+    )]
+    NotEquirectangular(crate::Size),
+    /// The input gave no picture for too long.
+    #[error("the input has given no picture for {} s: giving up", .0.as_secs())]
+    Stalled(std::time::Duration),
+    /// ffmpeg failed part way.
+    #[error("ffmpeg failed: {0}")]
+    Ffmpeg(String),
+    /// A take of the synthetic source cannot be exported.
+    #[error("the recording is of the synthetic source, which has no pictures")]
+    NoPictures,
+    /// A recording has no whole frame.
+    #[error("the recording has no saved frames")]
+    NothingSaved,
+    /// A file or a pipe failed.
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
     /// The size and the grid give tiles that H.264 cannot carry.
     #[error("tiles would be {0} pixels, which is too {1}: change the grid or the width")]
     TileSize(crate::Size, &'static str),

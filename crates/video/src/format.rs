@@ -64,6 +64,12 @@ impl Format {
         Size { width: tile.width * usize::from(columns), height: tile.height * usize::from(rows) }
     }
 
+    /// The same at a smaller width, with a rate to suit.
+    pub(crate) fn narrowed(&self, width: usize) -> Self {
+        let share = (width as f64 / self.width as f64).powf(2.0 * RATE_EXPONENT);
+        Self { width, top_rate: self.top_rate.map(|rate| rate * share), ..*self }
+    }
+
     /// Whether every track has a size that can be encoded.
     pub fn check(&self) -> Result<(), Error> {
         let (tile, base) = (self.tile(), self.whole(None));

@@ -16,6 +16,9 @@ pub struct Size {
 }
 
 impl Size {
+    /// The longest side of any picture that is read: twice 8K.
+    pub(crate) const MAX_SIDE: usize = 16_384;
+
     /// How many pixels.
     pub fn area(self) -> usize {
         self.width * self.height
@@ -23,7 +26,7 @@ impl Size {
 
     /// The size of one plane of a picture: colour has half the resolution of brightness.
     pub(crate) fn of_plane(self, plane: usize) -> Self {
-        let step = plane_step(plane);
+        let step = if plane == 0 { 1 } else { 2 };
         Self { width: self.width.div_ceil(step), height: self.height.div_ceil(step) }
     }
 }
@@ -40,9 +43,10 @@ impl fmt::Display for Size {
     }
 }
 
-/// How many pixels, each way, one sample of a plane covers.
-pub(crate) fn plane_step(plane: usize) -> usize {
-    if plane == 0 { 1 } else { 2 }
+/// Moves `share` 256ths of the way from one value to another.
+#[inline(always)]
+pub(crate) fn mix(from: i32, to: i32, share: i32) -> i32 {
+    from + (((to - from) * share + 128) >> 8)
 }
 
 /// An 8-bit YUV 4:2:0 picture: BT.709, limited range.

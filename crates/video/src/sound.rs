@@ -4,8 +4,12 @@
 //! its length (two bytes); integers are in network order. Packet `n` starts `n` times 20 ms after
 //! the take's first frame, so any unit alone says where its sound belongs.
 
-use bytes::{BufMut, Bytes};
-use opus_rs::{Application, OpusEncoder};
+use std::fs::File;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+
+use bytes::{Buf, BufMut, Bytes};
+use opus_rs::{Application, OpusDecoder, OpusEncoder};
 
 use crate::Error;
 
@@ -22,8 +26,24 @@ const BITS_A_SECOND: i32 = 64_000;
 const MAX_PACKET_BYTES: usize = 1276;
 
 /// The sample at which a frame starts.
-pub fn start_of(frame: u64, fps: f64) -> u64 {
+pub(crate) fn start_of(frame: u64, fps: f64) -> u64 {
     (frame as f64 * f64::from(SAMPLE_RATE) / fps).round() as u64
+}
+
+/// The samples from a frame until the next.
+pub(crate) fn samples_of(frame: u64, fps: f64) -> Range<u64> {
+    start_of(frame, fps)..start_of(frame + 1, fps)
+}
+
+/// Where a moment lies in a file of raw samples.
+pub(crate) fn raw_offset(time_s: f64) -> u64 {
+    (time_s * f64::from(SAMPLE_RATE)).round() as u64 * size_of::<Sample>() as u64
+}
+
+/// One of our own units, moved so many seconds later.
+pub(crate) fn delayed(mut unit: &[u8], seconds: u32) -> Bytes {
+    let first = unit.get_u32() + seconds * (SAMPLE_RATE / PACKET_SAMPLES as u32);
+    [&first.to_be_bytes(), unit].concat().into()
 }
 
 /// Encodes one take's sound.
@@ -56,5 +76,36 @@ impl Encoder {
         }
         self.waiting.drain(..self.waiting.len() / PACKET_SAMPLES * PACKET_SAMPLES);
         Ok(unit.into())
+    }
+}
+
+/// Decodes one take's sound.
+pub(crate) struct Decoder(OpusDecoder);
+
+impl Decoder {
+    pub fn new() -> Self {
+        Self(OpusDecoder::new(SAMPLE_RATE as i32, 2).expect("Opus has 48 kHz stereo"))
+    }
+
+    /// Puts a unit's sound in its place in a file of raw samples, in which the take starts at
+    /// `origin_s`. What is never written reads as silence.
+    pub fn write(&mut self, mut unit: &[u8], origin_s: f64, file: &File) -> Result<(), Error> {
+        let malformed = || Error::Codec("a unit of sound is malformed".into());
+        let mut number = u64::from(unit.try_get_u32().map_err(|_| malformed())?);
+        while let Ok(len) = unit.try_get_u16() {
+            let packet = unit.split_off(..usize::from(len)).ok_or_else(malformed)?;
+            let mut samples = [0.0; 2 * PACKET_SAMPLES];
+            self.0.decode(packet, PACKET_SAMPLES, &mut samples).map_err(|_| malformed())?;
+            let time_s =
+                origin_s + (number * PACKET_SAMPLES as u64) as f64 / f64::from(SAMPLE_RATE);
+            if time_s >= 0.0 {
+                file.write_all_at(
+                    samples.map(f32::to_le_bytes).as_flattened(),
+                    raw_offset(time_s),
+                )?;
+            }
+            number += 1;
+        }
+        Ok(())
     }
 }

@@ -4,6 +4,17 @@ use panorelay_core::sphere::Tile;
 
 use crate::{Error, Format, Picture};
 
+/// What came of waiting for a source's next frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Advance {
+    /// It is there.
+    Frame,
+    /// It has not come in a few seconds, but still may.
+    Stalled,
+    /// There are no more.
+    Ended,
+}
+
 /// A run of frames, each a whole sphere with its sound.
 ///
 /// A source paints one tile at a time, so that all cores share that work too.
@@ -14,11 +25,14 @@ pub trait Source: Send + Sync {
     /// Whether its frames have sound.
     fn has_sound(&self) -> bool;
 
+    /// Whether frames come at a pace of their own, and not as fast as they are asked for.
+    fn is_live(&self) -> bool;
+
     /// Makes ready to paint tiles of this format.
     fn prepare(&mut self, format: &Format);
 
-    /// Moves to the next frame, waiting for it if need be. False at the end.
-    fn advance(&mut self) -> Result<bool, Error>;
+    /// Moves to the next frame, waiting for it if need be.
+    fn advance(&mut self) -> Result<Advance, Error>;
 
     /// Paints one tile of the present frame, at the top level.
     fn paint(&self, tile: Tile, picture: &mut Picture);

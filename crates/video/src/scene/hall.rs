@@ -12,7 +12,8 @@ use glam::{Vec2, Vec3, vec2};
 use rayon::prelude::*;
 
 use super::art;
-use super::texture::{Colour, OPACITY, Sheet, Texel, mix, rgb, texel};
+use super::texture::{Colour, OPACITY, Sheet, Texel, rgb, texel};
+use crate::picture::mix;
 
 /// From the middle of the hall to a wall, in metres. Also the radius of the vault.
 pub const HALF_WIDTH: f32 = 3.5;

@@ -9,13 +9,13 @@ use std::f64::consts::TAU;
 use panorelay_core::sphere::Tile;
 use rayon::prelude::*;
 
-use self::hall::{BAY, HALL, Ray};
+use self::hall::{BAY, BAYS, HALL, Ray};
 use crate::format::directions;
 use crate::sound::{self, Sample};
-use crate::{Error, Format, Picture, Source};
+use crate::{Advance, Error, Format, Picture, Source};
 
 /// A stroll, in metres a second: slow enough to read the walls.
-const SPEED: f64 = 0.75;
+const SPEED: f64 = BAY as f64 * BAYS as f64 / Scene::LAP_S as f64;
 /// From one footstep to the next, in seconds.
 const STEP_S: f64 = 0.8;
 /// The chime under each arch in turn, in hertz.
@@ -34,6 +34,9 @@ pub struct Scene {
 }
 
 impl Scene {
+    /// Picture and sound repeat after so many seconds.
+    pub const LAP_S: u32 = 32;
+
     /// The start of the walk.
     pub fn new(fps: f64) -> Self {
         Self { fps, frames: 0, rays: Vec::new(), pixel: 0.0, sound: Vec::new() }
@@ -49,6 +52,10 @@ impl Source for Scene {
         true
     }
 
+    fn is_live(&self) -> bool {
+        false
+    }
+
     fn prepare(&mut self, format: &Format) {
         let (hall, pixel) = (&*HALL, TAU as f32 / format.width as f32);
         let tiles = (0..format.layout.tile_count()).into_par_iter().map(|tile| {
@@ -57,12 +64,11 @@ impl Source for Scene {
         (self.rays, self.pixel) = (tiles.collect(), pixel);
     }
 
-    fn advance(&mut self) -> Result<bool, Error> {
-        let samples =
-            sound::start_of(self.frames, self.fps)..sound::start_of(self.frames + 1, self.fps);
+    fn advance(&mut self) -> Result<Advance, Error> {
+        let samples = sound::samples_of(self.frames, self.fps);
         self.sound = samples.map(|at| heard(at as f64 / f64::from(sound::SAMPLE_RATE))).collect();
         self.frames += 1;
-        Ok(true)
+        Ok(Advance::Frame)
     }
 
     fn paint(&self, tile: Tile, picture: &mut Picture) {

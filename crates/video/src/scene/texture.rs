@@ -4,6 +4,8 @@ use fontdue::Font;
 use glam::{Vec2, Vec3, vec2};
 use rayon::prelude::*;
 
+use crate::picture::mix;
+
 /// Red, green and blue from 0 to 1.
 pub type Colour = Vec3;
 
@@ -24,12 +26,6 @@ pub fn texel(colour: Colour, opacity: f32) -> Texel {
     let y = colour.dot(Vec3::new(0.2126, 0.7152, 0.0722));
     let (u, v) = ((colour.z - y) / 1.8556, (colour.x - y) / 1.5748);
     [16.5 + 219.0 * y, 128.5 + 224.0 * u, 128.5 + 224.0 * v, 255.0 * opacity].map(|it| it as u8)
-}
-
-/// Moves `share` 256ths of the way from one value to another.
-#[inline(always)]
-pub fn mix(from: i32, to: i32, share: i32) -> i32 {
-    from + (((to - from) * share + 128) >> 8)
 }
 
 /// A surface at one resolution. Its rows wrap around, and their length is a power of two.

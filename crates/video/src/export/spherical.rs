@@ -1,0 +1,75 @@
+//! Marks an MP4 as a 360-degree video, which ffmpeg's command line cannot do.
+//!
+//! Both versions of the Spherical Video metadata are written, as players differ in which they read.
+
+use std::fs::File;
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
+
+/// Names version 1's box, which goes in the track.
+const V1_UUID: u128 = 0xffcc_8263_f855_4a93_8814_587a_0252_1fdd;
+const V1_XML: &str = concat!(
+    r#"<?xml version="1.0"?><rdf:SphericalVideo "#,
+    r#"xmlns:rdf="http://www.w3.org/1999/02/22-rdf-syntax-ns#" "#,
+    r#"xmlns:GSpherical="http://ns.google.com/videos/1.0/spherical/">"#,
+    "<GSpherical:Spherical>true</GSpherical:Spherical>",
+    "<GSpherical:Stitched>true</GSpherical:Stitched>",
+    "<GSpherical:StitchingSoftware>panorelay</GSpherical:StitchingSoftware>",
+    "<GSpherical:ProjectionType>equirectangular</GSpherical:ProjectionType>",
+    "</rdf:SphericalVideo>",
+);
+/// From the movie to the first track's sample entry, where version 2's box goes.
+const SAMPLE_ENTRY: [&[u8; 4]; 7] = [b"moov", b"trak", b"mdia", b"minf", b"stbl", b"stsd", b"avc1"];
+
+/// Marks a file whose first track is the picture, and whose last box is the movie's index. That
+/// can then grow without moving any of the media that it points to.
+pub fn mark(file: &mut File) -> io::Result<()> {
+    let mut start = 0;
+    loop {
+        let mut header = [0; 16];
+        file.seek(SeekFrom::Start(start))?;
+        file.read_exact(&mut header[..8])?;
+        start += match u32::from_be_bytes(header.as_chunks().0[0]) {
+            _ if &header[4..8] == b"moov" => break,
+            0 => return Err(ErrorKind::InvalidData.into()),
+            1 => file
+                .read_exact(&mut header[8..])
+                .map(|()| u64::from_be_bytes(header.as_chunks().0[1]))?,
+            len => len.into(),
+        };
+    }
+    let mut movie = Vec::new();
+    file.seek(SeekFrom::Start(start))?;
+    file.read_to_end(&mut movie)?;
+
+    let v1 = boxed(b"uuid", &[&V1_UUID.to_be_bytes(), V1_XML.as_bytes()]);
+    // The zeros are each box's version and flags, then no rotation and no cropping.
+    let projection = boxed(b"proj", &[&boxed(b"prhd", &[&[0; 16]]), &boxed(b"equi", &[&[0; 20]])]);
+    let v2 = boxed(b"sv3d", &[&boxed(b"svhd", &[&[0; 4], b"panorelay\0"]), &projection]);
+    append(&mut movie, &SAMPLE_ENTRY, v2).ok_or(ErrorKind::InvalidData)?;
+    append(&mut movie, &SAMPLE_ENTRY[..2], v1).ok_or(ErrorKind::InvalidData)?;
+    file.seek(SeekFrom::Start(start))?;
+    file.write_all(&movie)
+}
+
+fn boxed(name: &[u8; 4], parts: &[&[u8]]) -> Vec<u8> {
+    let body = parts.concat();
+    [&(8 + body.len() as u32).to_be_bytes()[..], name, &body].concat()
+}
+
+/// Adds `child` at the end of the box that `path` leads to, and grows every box on the way.
+fn append(bytes: &mut Vec<u8>, path: &[&[u8; 4]], child: Vec<u8>) -> Option<()> {
+    let len_at = |bytes: &[u8], at: usize| {
+        Some(u32::from_be_bytes(*bytes.get(at..)?.first_chunk()?) as usize).filter(|&len| len >= 8)
+    };
+    let (mut at, mut end) = (0, 0);
+    for &name in path {
+        while bytes.get(at + 4..at + 8)? != name {
+            at += len_at(bytes, at)?;
+        }
+        end = at + len_at(bytes, at)?;
+        bytes[at..at + 4].copy_from_slice(&((end - at + child.len()) as u32).to_be_bytes());
+        // A sample description has a version and a count before its children.
+        at += if name == b"stsd" { 16 } else { 8 };
+    }
+    (end <= bytes.len()).then(|| drop(bytes.splice(end..end, child)))
+}

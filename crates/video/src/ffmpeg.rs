@@ -1,0 +1,73 @@
+//! ffmpeg as a child process that never outlives its handle, and whose complaints are kept.
+
+use std::collections::VecDeque;
+use std::io::{BufRead, BufReader, ErrorKind};
+use std::os::unix::process::CommandExt;
+use std::process::{Child, ChildStdin, Command};
+use std::thread::{self, JoinHandle};
+
+use crate::Error;
+
+/// How many of its last lines are shown when it fails. The cause is seldom the very last.
+const KEPT_LINES: usize = 3;
+
+/// A running ffmpeg.
+pub(crate) struct Ffmpeg {
+    child: Child,
+    complaints: Option<JoinHandle<Vec<String>>>,
+}
+
+impl Ffmpeg {
+    /// The start of every ffmpeg command line.
+    pub fn command() -> Command {
+        let mut command = Command::new("ffmpeg");
+        command.args(["-nostdin", "-loglevel", "error"]).stderr(std::process::Stdio::piped());
+        // Ctrl-C is for us, who then end ffmpeg. If we are killed, its closed pipe ends it.
+        command.process_group(0);
+        command
+    }
+
+    pub fn spawn(command: &mut Command) -> Result<Self, Error> {
+        let mut child = command.spawn().map_err(|error| match error.kind() {
+            ErrorKind::NotFound => Error::NoFfmpeg,
+            _ => Error::Ffmpeg(error.to_string()),
+        })?;
+        let stderr = BufReader::new(child.stderr.take().expect("piped by `command`"));
+        let complaints = thread::spawn(move || {
+            let mut last = VecDeque::new();
+            for line in stderr.split(b'\n').map_while(Result::ok) {
+                let line = String::from_utf8_lossy(&line);
+                // A line may start with the name and address of the part that wrote it.
+                let text = line.strip_prefix('[').and_then(|rest| rest.split_once("] "));
+                last.push_back(text.map_or(&*line, |(_, text)| text).trim().to_owned());
+                last.drain(..last.len().saturating_sub(KEPT_LINES));
+            }
+            last.into()
+        });
+        Ok(Self { child, complaints: Some(complaints) })
+    }
+
+    /// Its standard input, if that was piped.
+    pub fn stdin(&mut self) -> Option<&mut ChildStdin> {
+        self.child.stdin.as_mut()
+    }
+
+    /// Closes its standard input and waits for it. The error holds its own words.
+    pub fn wait(&mut self) -> Result<(), Error> {
+        let status = self.child.wait()?;
+        let complaints = self.complaints.take().and_then(|thread| thread.join().ok());
+        match complaints.unwrap_or_default() {
+            _ if status.success() => Ok(()),
+            lines if lines.is_empty() => Err(Error::Ffmpeg(status.to_string())),
+            lines => Err(Error::Ffmpeg(lines.join("; "))),
+        }
+    }
+}
+
+impl Drop for Ffmpeg {
+    fn drop(&mut self) {
+        // Both fail only if it has ended already.
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
