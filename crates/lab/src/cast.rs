@@ -4,6 +4,7 @@
 //! any thread or machine, and adding a call to a scenario changes nobody in the calls before it.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -39,8 +40,19 @@ pub struct Cast {
     pub calls: Vec<Call>,
     /// By their numbers: call by call, and within a call in the order of joining.
     pub viewers: Vec<Viewer>,
+    /// When whose link is down altogether. Only the simulator can act on these.
+    pub outages: BTreeMap<Party, Range<Time>>,
     heads: Folders<2>,
     links: Folders<1>,
+}
+
+/// A camera or a viewer, by its number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Party {
+    /// The camera of this call.
+    Camera(usize),
+    /// This viewer.
+    Viewer(usize),
 }
 
 /// One call and its camera, which runs from `start` to the end.
@@ -53,7 +65,7 @@ pub struct Call {
     /// How many viewers it has at a time.
     pub seats: usize,
     /// The numbers of all who ever join it.
-    pub viewers: std::ops::Range<usize>,
+    pub viewers: Range<usize>,
 }
 
 /// One viewer's stay.
@@ -95,7 +107,7 @@ impl Cast {
             }
             first_cohort += spec.audience.len();
         }
-        Ok(Self { scenario, calls, viewers, heads, links })
+        Ok(Self { scenario, calls, viewers, outages: BTreeMap::new(), heads, links })
     }
 
     /// What the scenario says of a call.
@@ -126,6 +138,7 @@ impl Cast {
         let (Viewer { join, leave, .. }, spec) = (self.viewers[viewer], &self.cohort(viewer).link);
         let rng = &mut stream(self.scenario.seed, "link", viewer as u64);
         Link::draw(spec, DEFAULT_LINK_MBPS, self.links.get(&spec.traces), [join, leave], rng)
+            .with_outage([join, leave], self.outage(Party::Viewer(viewer)))
     }
 
     /// Makes a camera's uplink: the same each time.
@@ -134,6 +147,12 @@ impl Cast {
         let stay = [self.calls[call].start, self.scenario.end()];
         let rng = &mut stream(self.scenario.seed, "uplink", call as u64);
         Link::draw(spec, DEFAULT_UPLINK_MBPS, self.links.get(&spec.traces), stay, rng)
+            .with_outage(stay, self.outage(Party::Camera(call)))
+    }
+
+    /// When a party's link is down; empty if it never is.
+    pub fn outage(&self, party: Party) -> Range<Time> {
+        self.outages.get(&party).cloned().unwrap_or_default()
     }
 }
 

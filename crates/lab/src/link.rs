@@ -67,6 +67,17 @@ impl Link {
         Self { rate, rtt, jitter, loss, loss_burst, buffer, seed }
     }
 
+    /// The same link for `stay`, but with no rate at all during an outage.
+    pub fn with_outage(self, stay: [Time; 2], outage: std::ops::Range<Time>) -> Self {
+        if outage.is_empty() {
+            return self;
+        }
+        let before = self.rate.steps(stay).into_iter().filter(|&(from, _)| from < outage.start);
+        let after = self.rate.steps([outage.end, stay[1]]);
+        let steps = before.chain([(outage.start, Rate::ZERO)]).chain(after);
+        Self { rate: Curve::Steps(steps.collect()), ..self }
+    }
+
     /// The way that media flows: down to a viewer, or up from a camera. It has the rate.
     pub fn forward(&self) -> Lane {
         let queue = Queue { rate: self.rate.clone(), buffer: self.buffer, ..Queue::idle() };

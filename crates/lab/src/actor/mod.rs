@@ -7,7 +7,6 @@ mod camera;
 mod clock;
 mod viewer;
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use fastrand::Rng;
@@ -17,7 +16,6 @@ use panorelay_core::member::Member;
 pub use self::camera::CameraActor;
 pub use self::clock::Clock;
 pub use self::viewer::ViewerActor;
-use crate::scenario::Target;
 
 /// How many relays' addresses a party is given, as a name with several records would.
 const ENTRIES: usize = 3;
@@ -32,24 +30,4 @@ pub fn entries(members: &[Member], rng: &mut Rng) -> Vec<SocketAddr> {
     let mut chosen = rng.choose_multiple(members, ENTRIES);
     rng.shuffle(&mut chosen);
     chosen.iter().map(|member| member.place(usize::from(rng.u16(..))).address).collect()
-}
-
-/// The relay that a fault's target names, given each call's [`CameraActor::homes`] and every
-/// [`ViewerActor::edge`]. For a home that its call lacks, the busiest relay stands in.
-pub fn aim(
-    target: Target,
-    homes: impl FnOnce(usize) -> Vec<usize>,
-    edges: impl Iterator<Item = usize>,
-) -> usize {
-    let named = match target {
-        Target::Index(index) => Some(index),
-        Target::Ingest(call) => homes(call).first().copied(),
-        Target::Recorder(call) => homes(call).get(1).copied(),
-        Target::Busiest => None,
-    };
-    named.unwrap_or_else(|| {
-        let mut viewers = BTreeMap::<usize, usize>::new();
-        edges.for_each(|edge| *viewers.entry(edge).or_default() += 1);
-        viewers.into_iter().rev().max_by_key(|&(_, viewers)| viewers).map_or(0, |(relay, _)| relay)
-    })
 }

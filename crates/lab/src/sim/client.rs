@@ -1,5 +1,7 @@
 //! A camera or a viewer, behind its link.
 
+use std::ops::Range;
+
 use panorelay_core::machine::Machine;
 use panorelay_core::quantity::{Span, Time};
 
@@ -36,18 +38,34 @@ pub struct Client<M> {
     address: Address,
     inbound: Shaper<Packet>,
     outbound: Lane,
+    /// While this lasts, every packet is lost both ways.
+    outage: Range<Time>,
 }
 
 impl<M: Witness> Client<M> {
     /// Puts a machine on a host of its own, with the two directions of its link.
-    pub fn new(host: usize, machine: M, inbound: Lane, outbound: Lane) -> Self {
+    pub fn new(
+        host: usize,
+        machine: M,
+        [inbound, outbound]: [Lane; 2],
+        outage: Range<Time>,
+    ) -> Self {
         let address = Address { host: host as u32, port: 0 };
-        Self { host: Host::new(address, machine), address, inbound: Shaper::new(inbound), outbound }
+        Self {
+            host: Host::new(address, machine),
+            address,
+            inbound: Shaper::new(inbound),
+            outbound,
+            outage,
+        }
     }
 
     /// Runs up to `until`, which is at most one trip over its link after the relays' present.
     pub fn run(&mut self, relays_now: Time, until: Time, post: &Post) {
         post.collect(self.address, relays_now, |packet| {
+            if self.outage.contains(&packet.at) {
+                return;
+            }
             let (at, wait) = (packet.at, self.inbound.lane.wait(packet.at));
             let fate = self.inbound.push(at, packet.bytes as usize, packet);
             self.host.machine.inbound(at, fate.map(|_| wait));
@@ -58,6 +76,9 @@ impl<M: Witness> Client<M> {
         self.host.run_until(until);
         post.send(self.host.endpoint.sent.drain(..).filter_map(|packet| {
             self.host.machine.outbound(packet.at, packet.bytes as usize);
+            if self.outage.contains(&packet.at) {
+                return None;
+            }
             let at = self.outbound.send(packet.at, packet.bytes as usize).ok()?;
             Some(Packet { at, ..packet })
         }));

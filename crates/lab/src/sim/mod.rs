@@ -5,6 +5,8 @@
 
 mod client;
 mod endpoint;
+#[cfg(test)]
+mod endpoint_tests;
 mod host;
 mod packet;
 mod post;
@@ -16,7 +18,9 @@ mod world;
 
 use panorelay_core::quantity::{Rate, Span, Time};
 
-use self::script::{Action, Script};
+pub use self::relay::{Cut, Peers};
+pub use self::script::Mishap;
+use self::script::Script;
 use self::world::World;
 use crate::actor::Clock;
 use crate::cast::Cast;
@@ -34,11 +38,21 @@ pub struct Options {
     pub structure: Structure,
     /// The most that any clock gains or loses, in seconds a second.
     pub max_drift: f64,
+    /// A relay that has failed leaves the member list after this long, as under etcd. Without
+    /// it the list is static.
+    pub lease: Option<Span>,
+    /// What happens besides the scenario's events.
+    pub mishaps: Vec<(Time, Mishap)>,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { structure: Structure::default(), max_drift: Clock::CRYSTAL_DRIFT }
+        Self {
+            structure: Structure::default(),
+            max_drift: Clock::CRYSTAL_DRIFT,
+            lease: None,
+            mishaps: Vec::new(),
+        }
     }
 }
 
@@ -56,10 +70,8 @@ pub struct History {
 pub fn run(cast: &Cast, options: &Options, mut progress: impl FnMut(Time) + Send) -> History {
     // From inside the pool, handing out work wakes nobody who has nothing to do.
     rayon::scope(|_| {
-        let (mut world, mut script) = (World::new(cast, options), Script::default());
-        for (at, fault) in cast.scenario.faults() {
-            script.add(at, Action::Fault(fault.clone()));
-        }
+        let mut world = World::new(cast, options);
+        let mut script = Script::new(&mut world);
         let end = cast.scenario.end();
         while world.now < end {
             script.play(&mut world);

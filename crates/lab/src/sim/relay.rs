@@ -124,6 +124,8 @@ impl Thread {
 pub struct Relay {
     /// How others reach it.
     pub member: Member,
+    /// Whether the member list names it.
+    pub listed: bool,
     /// Which of its packets are lost.
     pub cut: Cut,
     /// All that it has sent.
@@ -146,6 +148,7 @@ impl Relay {
         let (ip, capacity) = (SocketAddr::from(address(0)).ip(), scenario.cluster.egress_mbps);
         let mut relay = Self {
             member: Member::new(RelayId(index as u32), ip, ports.collect(), Rate::mbps(capacity)),
+            listed: true,
             cut: Cut::default(),
             egress: Meter::default(),
             to_relays: Meter::default(),

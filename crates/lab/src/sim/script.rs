@@ -3,29 +3,71 @@
 use std::collections::BTreeMap;
 
 use panorelay_core::quantity::{Span, Time};
+use panorelay_core::unit::TakeId;
 
 use super::relay::{Cut, Peers};
-use super::world::World;
-use crate::actor::aim;
+use super::world::{World, camera};
 use crate::history::Struck;
-use crate::scenario::{Fault, FaultKind};
+use crate::scenario::{Fault, FaultKind, Target};
 
-/// Something done to the world.
+/// Something that a scenario file cannot ask for.
 #[derive(Clone, Debug, PartialEq)]
-pub enum Action {
-    /// A fault of the scenario.
+pub enum Mishap {
+    /// Some of a relay's packets are lost. The judge is told that it was isolated.
+    Partition {
+        /// The relay.
+        relay: Target,
+        /// Which packets.
+        cut: Cut,
+        /// For how long; for good if none.
+        span: Option<Span>,
+    },
+    /// A relay that was not there before starts, and joins the member list.
+    Arrive {
+        /// Its index.
+        relay: usize,
+    },
+    /// A camera dies, and later begins a new take.
+    CameraRestart {
+        /// Its call.
+        call: usize,
+        /// How much later.
+        span: Span,
+    },
+}
+
+#[derive(Debug)]
+enum Action {
     Fault(Fault),
+    Mishap(Mishap),
     /// The end of a fault of this kind on this relay.
     Recover(FaultKind, usize),
+    /// A relay's lease has run out.
+    Expire(usize),
 }
 
 /// The actions to come. Those at one moment keep the order in which they were added.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Script(BTreeMap<Time, Vec<Action>>);
 
 impl Script {
-    /// Adds an action.
-    pub fn add(&mut self, at: Time, action: Action) {
+    /// The world's faults and mishaps. Takes out of it the relays that arrive later.
+    pub fn new(world: &mut World<'_>) -> Self {
+        let mut script = Self(BTreeMap::new());
+        for (at, fault) in world.cast.scenario.faults() {
+            script.add(at, Action::Fault(fault.clone()));
+        }
+        for (at, mishap) in &world.options.mishaps {
+            script.add(*at, Action::Mishap(mishap.clone()));
+            if let &Mishap::Arrive { relay } = mishap {
+                world.relays[relay].kill();
+                world.list(relay, false);
+            }
+        }
+        script
+    }
+
+    fn add(&mut self, at: Time, action: Action) {
         self.0.entry(at).or_default().push(action);
     }
 
@@ -39,17 +81,28 @@ impl Script {
         while let Some(due) = self.0.first_entry().filter(|due| *due.key() <= world.now) {
             for action in due.remove() {
                 match action {
-                    Action::Fault(fault) => self.strike(&fault, world),
+                    Action::Fault(Fault { kind, relay, for_s }) => {
+                        self.strike(kind, relay, for_s.map(Span::secs), world);
+                    }
+                    Action::Mishap(mishap) => self.befall(mishap, world),
                     Action::Recover(kind, relay) => recover(kind, relay, world),
+                    Action::Expire(relay) => world.list(relay, false),
                 }
             }
         }
     }
 
-    fn strike(&mut self, &Fault { kind, relay, for_s }: &Fault, world: &mut World<'_>) {
-        let homes = |call: usize| world.cameras[call].host.machine.homes().to_vec();
+    /// Returns the relay that was struck.
+    fn strike(
+        &mut self,
+        kind: FaultKind,
+        target: Target,
+        span: Option<Span>,
+        world: &mut World<'_>,
+    ) -> usize {
+        let home = |call: usize, rank| world.cameras[call].host.machine.homes().get(rank).copied();
         let edges = world.viewers.iter().filter_map(|viewer| viewer.host.machine.edge());
-        let index = aim(relay, homes, edges);
+        let (now, index) = (world.now, target.aim(home, edges));
         let relay = &mut world.relays[index];
         match kind {
             FaultKind::Kill | FaultKind::Wipe => relay.kill(),
@@ -57,22 +110,44 @@ impl Script {
             FaultKind::Isolate => relay.cut = Cut { inbound: Peers::ALL, outbound: Peers::ALL },
             FaultKind::Drain => relay.drain(),
         }
-        let until = for_s.map(|secs| world.now + Span::secs(secs));
-        world.faults.push(Struck { at: world.now, kind, relay: index, until });
-        if let Some(until) = until {
-            self.add(until, Action::Recover(kind, index));
+        world.faults.push(Struck { at: now, kind, relay: index, until: span.map(|s| now + s) });
+        if let Some(span) = span {
+            self.add(now + span, Action::Recover(kind, index));
+        }
+        if let Some(lease) = world.options.lease {
+            world.list(index, true);
+            if span.is_none_or(|span| lease < span) {
+                self.add(now + lease, Action::Expire(index));
+            }
+        }
+        index
+    }
+
+    fn befall(&mut self, mishap: Mishap, world: &mut World<'_>) {
+        match mishap {
+            Mishap::Partition { relay, cut, span } => {
+                let relay = self.strike(FaultKind::Isolate, relay, span, world);
+                world.relays[relay].cut = cut;
+            }
+            Mishap::Arrive { relay } => recover(FaultKind::Kill, relay, world),
+            Mishap::CameraRestart { call, span } => {
+                let (now, members) = (world.now, world.members());
+                let take = TakeId(now.0 as u64 + 2);
+                let next = camera(world.cast, world.options, &members, call, take, now + span);
+                let host = &mut world.cameras[call].host;
+                host.machine.log = host.replace(now, next).log;
+            }
         }
     }
 }
 
 fn recover(kind: FaultKind, relay: usize, world: &mut World<'_>) {
-    let relay = &mut world.relays[relay];
     match kind {
-        FaultKind::Pause => relay.resume(),
-        FaultKind::Isolate => relay.cut = Cut::default(),
+        FaultKind::Pause => world.relays[relay].resume(),
+        FaultKind::Isolate => world.relays[relay].cut = Cut::default(),
         FaultKind::Kill | FaultKind::Wipe | FaultKind::Drain => {
-            relay.restart(world.now);
-            relay.set_members(&world.members);
+            world.relays[relay].restart(world.now)
         }
     }
+    world.list(relay, true);
 }

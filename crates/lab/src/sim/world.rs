@@ -12,7 +12,7 @@ use super::post::Post;
 use super::relay::Relay;
 use super::{History, Options, STEP};
 use crate::actor::{CameraActor, ViewerActor};
-use crate::cast::Cast;
+use crate::cast::{Cast, Party};
 use crate::history::{Meter, Run, Struck};
 use crate::link::Link;
 use crate::source::Payload;
@@ -23,10 +23,10 @@ const MAX_WINDOW: Span = Span::ms(40);
 /// The relays, cameras and viewers of one run.
 pub struct World<'a> {
     pub(super) cast: &'a Cast,
+    pub(super) options: &'a Options,
     /// The relays have run up to here. Cameras and viewers are up to half a window ahead.
     pub(super) now: Time,
     pub(super) relays: Vec<Relay>,
-    pub(super) members: Arc<[Member]>,
     pub(super) cameras: Vec<Client<CameraActor>>,
     pub(super) viewers: Vec<Client<ViewerActor>>,
     pub(super) faults: Vec<Struck>,
@@ -37,7 +37,7 @@ pub struct World<'a> {
 
 impl<'a> World<'a> {
     /// The world at the start of a run.
-    pub fn new(cast: &'a Cast, options: &Options) -> Self {
+    pub fn new(cast: &'a Cast, options: &'a Options) -> Self {
         let cluster = &cast.scenario.cluster;
         let relay = |index| Relay::new(&cast.scenario, index, options.max_drift);
         let mut relays: Vec<_> = (0..cluster.relays).map(relay).collect();
@@ -47,14 +47,16 @@ impl<'a> World<'a> {
         let camera = |call: usize| {
             let actor = camera(cast, options, &members, call, TakeId(1), cast.calls[call].start);
             let link = lengthen(cast.uplink(call));
-            (Client::new(cluster.relays + call, actor, link.backward(), link.forward()), link.rtt)
+            let (host, lanes) = (cluster.relays + call, [link.backward(), link.forward()]);
+            (Client::new(host, actor, lanes, cast.outage(Party::Camera(call))), link.rtt)
         };
         let viewer = |viewer: usize| {
             let config = ViewerActor::config(cast, viewer, &members);
             let actor = ViewerActor::new(cast, viewer, config, options.max_drift);
             let (host, link) =
                 (cluster.relays + cast.calls.len() + viewer, lengthen(cast.link(viewer)));
-            (Client::new(host, actor, link.forward(), link.backward()), link.rtt)
+            let lanes = [link.forward(), link.backward()];
+            (Client::new(host, actor, lanes, cast.outage(Party::Viewer(viewer))), link.rtt)
         };
         let (cameras, uplinks): (Vec<_>, Vec<_>) =
             (0..cast.calls.len()).into_par_iter().map(camera).unzip();
@@ -63,7 +65,19 @@ impl<'a> World<'a> {
         let window = uplinks.into_iter().chain(links).fold(MAX_WINDOW, Span::min);
         let post = Post::new(cluster.relays, cluster.threads, cameras.len() + viewers.len());
         let (now, faults) = (Time(0), Vec::new());
-        Self { cast, now, relays, members, cameras, viewers, faults, post, window }
+        Self { cast, options, now, relays, cameras, viewers, faults, post, window }
+    }
+
+    /// The member list.
+    pub fn members(&self) -> Arc<[Member]> {
+        self.relays.iter().filter(|relay| relay.listed).map(|relay| relay.member.clone()).collect()
+    }
+
+    /// Puts a relay on the member list, or takes it off, and tells every relay the list.
+    pub fn list(&mut self, relay: usize, listed: bool) {
+        self.relays[relay].listed = listed;
+        let members = self.members();
+        self.relays.iter_mut().for_each(|relay| relay.set_members(&members));
     }
 
     /// Runs one window, or less if `stop` comes first.

@@ -1,0 +1,101 @@
+//! What `sim` and `bench` have in common: their flags and their progress bar.
+
+use std::path::PathBuf;
+
+use indicatif::{ProgressBar, ProgressStyle};
+use panorelay_core::feed::Strategy;
+use panorelay_core::unit::{Frame, MAX_CHAIN_FRAMES};
+use panorelay_lab::cast::Cast;
+use panorelay_lab::scenario::Scenario;
+use panorelay_lab::source::Structure;
+
+use crate::failure::bad_input;
+
+/// A scenario, and how to run it.
+#[derive(clap::Args)]
+pub struct Experiment {
+    /// The scenario file
+    scenario: PathBuf,
+    /// The folder that holds the head and link traces which the scenario names
+    #[arg(long, value_name = "DIR")]
+    traces: Option<PathBuf>,
+    /// Where to leave report.json, report.html and the history
+    #[arg(long, value_name = "DIR")]
+    pub out: Option<PathBuf>,
+    /// Replaces the scenario's seed
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+    /// Has the relays do as other systems do, for comparison
+    #[arg(long)]
+    baseline: Option<Baseline>,
+    /// Frames between keyframes: one number, or four for the base and the low, middle and top levels
+    #[arg(long, value_name = "FRAMES", value_parser = spacings)]
+    keyframe_spacing: Option<[Frame; 4]>,
+    /// Encodes without temporal layers
+    #[arg(long)]
+    no_layers: bool,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Baseline {
+    /// A tile changes only at its next keyframe
+    Keyframe,
+    /// The whole sphere, at the one level that fits
+    Sphere,
+}
+
+impl Experiment {
+    /// Reads the scenario and its traces, and makes sure that the results can be written.
+    pub fn cast(&self) -> anyhow::Result<Cast> {
+        let mut scenario = Scenario::load(&self.scenario).map_err(bad_input)?;
+        scenario.seed = self.seed.unwrap_or(scenario.seed);
+        let cast = Cast::new(scenario, self.traces.as_deref()).map_err(bad_input)?;
+        if let Some(out) = &self.out {
+            let blame = |error| bad_input(format!("{}: {error}", out.display()));
+            std::fs::create_dir_all(out).map_err(blame)?;
+        }
+        Ok(cast)
+    }
+
+    /// How relays choose tiles.
+    pub fn strategy(&self) -> Strategy {
+        match self.baseline {
+            None => Strategy::Chain,
+            Some(Baseline::Keyframe) => Strategy::Keyframe,
+            Some(Baseline::Sphere) => Strategy::Sphere,
+        }
+    }
+
+    /// How cameras encode.
+    pub fn structure(&self) -> Structure {
+        let mut structure = Structure { layers: !self.no_layers, ..Structure::default() };
+        if let Some([base, levels @ ..]) = self.keyframe_spacing {
+            (structure.base_spacing, structure.level_spacings) = (base, levels);
+        }
+        structure
+    }
+
+    /// Heads the report: the driver's name, and the baseline if there is one.
+    pub fn heading(&self, driver: &str) -> String {
+        match self.baseline {
+            None => driver.into(),
+            Some(Baseline::Keyframe) => format!("{driver}, keyframe baseline"),
+            Some(Baseline::Sphere) => format!("{driver}, sphere baseline"),
+        }
+    }
+}
+
+fn spacings(text: &str) -> Result<[Frame; 4], String> {
+    let number = |part: &str| part.parse().ok().filter(|n| (1..=MAX_CHAIN_FRAMES).contains(n));
+    match text.split(',').map(number).collect::<Option<Vec<Frame>>>().as_deref() {
+        Some(&[all]) => Ok([all; 4]),
+        Some(&[base, low, middle, top]) => Ok([base, low, middle, top]),
+        _ => Err(format!("expected one or four numbers from 1 to {MAX_CHAIN_FRAMES}")),
+    }
+}
+
+/// A bar of so many steps, drawn only on a terminal.
+pub fn progress_bar(title: &str, steps: u64) -> ProgressBar {
+    let style = ProgressStyle::with_template("{msg} {wide_bar} {percent:>3}% {elapsed}, {eta} left");
+    ProgressBar::new(steps).with_style(style.expect("a valid template")).with_message(title.to_owned())
+}
