@@ -148,3 +148,41 @@ impl Shelf {
         self.units.drain(..surplus).flatten().map(|unit| unit.header.size as usize).sum()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::sample;
+
+    fn chain(cache: &Cache, frame: Frame) -> Vec<Frame> {
+        cache.chain(UnitId { track: Track(5), frame }).map(|unit| unit.header.frame).collect()
+    }
+
+    #[test]
+    fn every_frame_that_can_still_be_shown_has_its_chain_and_older_ones_are_gone() {
+        let cache = sample::cache(100);
+        assert_eq!(chain(&cache, 99), [99, 98, 96]);
+        assert_eq!(chain(&cache, 100 - cache.reach()), [83, 82, 80, 76, 72, 68, 64]);
+        assert_eq!(chain(&cache, 63), [0; 0]);
+    }
+
+    #[test]
+    fn repeats_and_strangers_are_refused() {
+        let mut cache = sample::cache(3);
+        let mut other_take = sample::unit(Track::BASE, 4);
+        other_take.header.take.0 += 1;
+        for unit in [sample::unit(Track::BASE, 3), sample::unit(Track(98), 4), other_take] {
+            assert!(!cache.insert(Arc::new(unit)));
+        }
+    }
+
+    #[test]
+    fn a_track_without_keyframes_or_with_wild_numbers_stays_bounded() {
+        let mut cache = Cache::new(sample::take());
+        for frame in (1..9000).step_by(2).chain([1 << 30, 7]) {
+            cache.insert(Arc::new(sample::unit(Track(5), frame)));
+            assert!(cache.shelves[5].units.len() <= MAX_FRAMES as usize);
+        }
+        assert_eq!(cache.units(Track(5)).count(), 1);
+    }
+}

@@ -17,6 +17,8 @@ pub mod machine;
 pub mod member;
 pub mod quantity;
 pub mod relay;
+#[cfg(test)]
+mod sample;
 pub mod screen;
 pub mod sphere;
 pub mod take;

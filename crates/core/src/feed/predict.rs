@@ -33,6 +33,8 @@ pub(super) struct Predictor {
     path: [(Time, [f32; 2]); 3],
     /// How many of them belong to the movement.
     samples: usize,
+    /// The velocity as it was a moment ago, which tells whether the head is speeding up.
+    lagging_deg_s: [f32; 2],
 }
 
 impl Predictor {
@@ -44,6 +46,11 @@ impl Predictor {
         let before = std::mem::replace(&mut self.view, view);
         if view.at == before.at && self.samples > 0 {
             return;
+        }
+        let weight =
+            ((view.at - before.at) / Span::ms(knob!(LAG, 30.0) as i64)).clamp(0.0, 1.0) as f32;
+        for (lagging, was) in self.lagging_deg_s.iter_mut().zip(before.velocity_deg_s) {
+            *lagging += weight * (was - *lagging);
         }
         let step = [
             wrap_deg(view.gaze.yaw_deg - before.gaze.yaw_deg),
@@ -81,6 +88,7 @@ impl Predictor {
 
     fn coast(&self, seconds: f32) -> Gaze {
         let (gaze, [yaw, pitch]) = (self.view.gaze, self.view.velocity_deg_s);
+        let yaw = yaw + knob!(ACC, 1.0) * (yaw - self.lagging_deg_s[0]);
         let pitch_seconds = seconds * knob!(PITCHK, 0.7);
         Gaze::new(gaze.yaw_deg + yaw * seconds, gaze.pitch_deg + pitch * pitch_seconds)
     }
@@ -125,4 +133,38 @@ fn phase(shape: f32) -> f32 {
         if shape_at(middle) > shape { low = middle } else { high = middle }
     }
     low
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The forecast after following `yaw_at` at 60 Hz for `ms`.
+    fn follow(ms: i64, yaw_at: impl Fn(f32) -> f32) -> Forecast {
+        let mut predictor = Predictor::default();
+        for at in (-100_000..=ms * 1000).step_by(16_667) {
+            let (now_s, step_s) = (at as f32 / 1e6, 1.0 / 60.0);
+            let velocity_deg_s = [(yaw_at(now_s) - yaw_at(now_s - step_s)) / step_s, 0.0];
+            let gaze = Gaze::new(yaw_at(now_s), 0.0);
+            predictor.observe(View { at: Time(at), gaze, velocity_deg_s, ..View::default() });
+        }
+        predictor.forecast(Span::ms(40))
+    }
+
+    #[test]
+    fn a_fast_turn_gives_away_its_end_before_it_is_half_done() {
+        for (size_deg, seconds) in [(70.0, 0.24), (150.0, 0.24), (-110.0, 0.4)] {
+            let turn = |t: f32| 120.0 + size_deg * covered((t / seconds).clamp(0.0, 1.0));
+            let forecast = follow((seconds * 450.0) as i64, turn);
+            let error_deg = wrap_deg(forecast.later.yaw_deg - (120.0 + size_deg));
+            assert!(error_deg.abs() < 0.12 * size_deg.abs(), "{size_deg}: {error_deg}");
+        }
+    }
+
+    #[test]
+    fn a_slow_head_is_expected_to_carry_on_across_the_seam_and_ease_off() {
+        let forecast = follow(1001, |t| 128.0 + 50.0 * t);
+        let ahead = [forecast.next, forecast.later].map(|gaze| wrap_deg(gaze.yaw_deg - 178.0));
+        assert!(2.0 < ahead[0] && ahead[0] < ahead[1] && ahead[1] < 25.0, "{ahead:?}");
+    }
 }

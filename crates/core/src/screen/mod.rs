@@ -268,3 +268,6 @@ impl Showing {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,45 @@
+//! A small take with the usual structure, for tests.
+
+use std::sync::Arc;
+
+use crate::cache::Cache;
+use crate::quantity::{Rate, Time};
+use crate::sphere::{Layout, Projection};
+use crate::take::Take;
+use crate::unit::{Frame, Header, TakeId, Track, Unit};
+
+/// 8 by 4 tiles at 25 frames a second, with the rates of an 8K camera.
+pub fn take() -> Take {
+    Take {
+        id: TakeId(1),
+        layout: Layout { projection: Projection::Erp, columns: 8, rows: 4 },
+        fps: 25.0,
+        base_rate: Rate::mbps(1.0),
+        level_rates: [9.6, 22.4, 60.0].map(Rate::mbps),
+        pictures: None,
+        sound: false,
+    }
+}
+
+/// A hollow unit of three temporal layers, with a keyframe every 32 frames.
+pub fn unit(track: Track, frame: Frame) -> Unit {
+    let (parent, size) = match frame {
+        _ if frame.is_multiple_of(32) => (None, 10_000),
+        _ if frame.is_multiple_of(4) => (Some(frame - 4), 2000),
+        _ if frame.is_multiple_of(2) => (Some(frame - 2), 900),
+        _ => (Some(frame - 1), 450),
+    };
+    let captured = Time(i64::from(frame) * 40_000);
+    Unit::hollow(Header { take: TakeId(1), track, frame, parent, captured, size, checksum: 0 })
+}
+
+/// A cache that has been given every unit up to this frame.
+pub fn cache(newest: Frame) -> Cache {
+    let mut cache = Cache::new(take());
+    for frame in 0..=newest {
+        for track in take().tracks() {
+            assert!(cache.insert(Arc::new(unit(track, frame))));
+        }
+    }
+    cache
+}

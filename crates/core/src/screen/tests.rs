@@ -1,0 +1,91 @@
+use super::*;
+use crate::sample;
+use crate::sphere::Tile;
+
+/// The gaze rests on the corner between these four tiles.
+const FOCUS: [Tile; 4] = [Tile(11), Tile(12), Tile(19), Tile(20)];
+const BEHIND: Tile = Tile(8);
+
+fn screen() -> Screen {
+    let mut screen = Screen::new(Settings { delay: Span::ms(100), ..Settings::default() });
+    screen.begin(sample::take());
+    screen.look(Time(0), Gaze::default());
+    screen
+}
+
+/// Delivers units at these milliseconds, and returns what is shown when.
+fn play(screen: &mut Screen, units: &[(i64, Track, Frame)]) -> Vec<(i64, Picture)> {
+    let mut shown = Vec::new();
+    for ms in 0..1000 {
+        let now = Time(ms * 1000);
+        for &(_, track, frame) in units.iter().filter(|unit| unit.0 == ms) {
+            let unit = sample::unit(track, frame);
+            screen.on_fragment(now, &Fragment::of(&unit, 0, unit.header.size)).unwrap();
+        }
+        if screen.deadline() <= now {
+            shown.extend(screen.poll(now).map(|picture| (ms, picture)));
+        }
+    }
+    shown
+}
+
+/// The base and the focus at the middle level, each frame arriving as it is captured.
+fn punctual(frames: Frame) -> Vec<(i64, Track, Frame)> {
+    let tracks = FOCUS.map(|tile| Track::of(tile, Level::Middle));
+    let frame = |f| [Track::BASE].into_iter().chain(tracks).map(move |t| (i64::from(f) * 40, t, f));
+    (0..frames).flat_map(frame).collect()
+}
+
+fn times_and_frames(shown: &[(i64, Picture)]) -> Vec<(i64, Frame)> {
+    shown.iter().map(|(ms, picture)| (*ms, picture.frame)).collect()
+}
+
+#[test]
+fn frames_are_shown_once_each_and_a_fixed_delay_after_capture() {
+    let twice = [punctual(3), vec![(300, Track::BASE, 1)]].concat();
+    assert_eq!(times_and_frames(&play(&mut screen(), &twice)), [(100, 0), (140, 1), (180, 2)]);
+}
+
+#[test]
+fn tiles_without_their_base_are_never_shown() {
+    let mut units = punctual(3);
+    units.retain(|&(_, track, frame)| (track, frame) != (Track::BASE, 1));
+    assert_eq!(times_and_frames(&play(&mut screen(), &units)), [(100, 0), (180, 2)]);
+}
+
+#[test]
+fn a_sharp_picture_is_held_over_a_short_gap_in_the_focus() {
+    let mut units = punctual(6);
+    let late = Track::of(FOCUS[0], Level::Middle);
+    units.iter_mut().filter(|unit| (unit.1, unit.2) == (late, 2)).for_each(|unit| unit.0 = 230);
+    let shown = play(&mut screen(), &units);
+    assert_eq!(times_and_frames(&shown), [(100, 0), (140, 1), (230, 3), (260, 4), (300, 5)]);
+    assert!(shown.iter().all(|(_, it)| it.levels[FOCUS[0].index()] == Some(Level::Middle)));
+}
+
+#[test]
+fn a_tile_whose_chain_is_broken_shows_the_base_and_never_an_older_tile() {
+    let mut units = punctual(12);
+    units.retain(|&(_, track, frame)| (track, frame) != (Track::of(FOCUS[0], Level::Middle), 4));
+    let shown = play(&mut screen(), &units);
+    for (_, picture) in &shown {
+        assert_eq!(picture.levels[FOCUS[0].index()].is_some(), picture.frame < 4);
+    }
+    assert_eq!(shown.last().unwrap().1.frame, 11);
+    assert!(shown.windows(2).all(|pair| pair[1].0 - pair[0].0 < 40 + 150), "it froze");
+}
+
+#[test]
+fn nothing_behind_a_resting_head_outshines_the_focus() {
+    let behind = [Level::Low, Level::Top].map(|level| (0, Track::of(BEHIND, level), 0));
+    let shown = play(&mut screen(), &[punctual(1), behind.to_vec()].concat());
+    assert_eq!(shown[0].1.levels[BEHIND.index()], Some(Level::Low));
+}
+
+#[test]
+fn an_earlier_take_cannot_come_back() {
+    let mut screen = screen();
+    screen.begin(Take { id: TakeId(2), ..sample::take() });
+    screen.begin(sample::take());
+    assert_eq!(play(&mut screen, &punctual(3)), []);
+}
