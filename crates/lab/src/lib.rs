@@ -1,6 +1,7 @@
 //! The measuring instrument: scenarios, simulator, load driver, judge and report.
 
 pub mod actor;
+pub mod bench;
 pub mod cast;
 pub mod head;
 pub mod histogram;

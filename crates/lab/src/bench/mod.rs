@@ -1,0 +1,184 @@
+//! The load driver: a cast on real sockets, against real relay processes.
+//!
+//! A few [`worker`] threads each play many cameras and viewers, every one a [`party`] behind its
+//! own shaped link. Meanwhile the calling thread strikes the scenario's faults and reads what the
+//! relays use. A [`team`] of drivers on several machines can share one cast.
+
+mod outbox;
+mod party;
+mod script;
+mod site;
+mod stage;
+mod team;
+mod troupe;
+mod usage;
+mod wheel;
+mod worker;
+
+use std::io;
+use std::net::SocketAddr;
+use std::ops::ControlFlow;
+use std::path::PathBuf;
+use std::time::SystemTime;
+
+use panorelay_core::feed::Strategy;
+use panorelay_core::quantity::{Span, Time};
+use panorelay_node::clock;
+use panorelay_node::tls::Trust;
+use serde::{Deserialize, Serialize};
+
+use self::script::Script;
+use self::site::Site;
+use self::stage::Stage;
+pub use self::team::Role;
+use self::team::Team;
+use self::worker::Worker;
+use crate::cast::Cast;
+use crate::histogram::Histogram;
+use crate::history::{CameraLog, Run, Struck, ViewerLog};
+use crate::source::Structure;
+
+/// From agreeing on the start to the start: long enough for word to cross any ocean.
+const NOTICE: Span = Span::ms(500);
+/// How often progress is told and the relays' use is read.
+const WATCH_EVERY: Span = Span::ms(100);
+
+/// How to run a cast.
+pub struct Options {
+    /// What to run it against.
+    pub relays: Relays,
+    /// How cameras encode.
+    pub structure: Structure,
+    /// The driver's threads; by default, one for each core that no shard needs.
+    pub threads: Option<usize>,
+    /// Whether other drivers take part.
+    pub role: Role,
+    /// When to start, so that whoever strikes a running cluster's faults knows when they are due.
+    pub start: Option<SystemTime>,
+}
+
+/// The cluster under test.
+pub enum Relays {
+    /// The scenario's cluster, started on this machine and struck by its faults.
+    Local {
+        /// The `panorelay` binary.
+        program: PathBuf,
+        /// An empty folder for the relays' disks and logs.
+        folder: PathBuf,
+        /// How they choose tiles.
+        strategy: Strategy,
+    },
+    /// One that somebody else runs. They must strike the scenario's faults, at its times.
+    Running {
+        /// The address of one or more relays.
+        entries: Vec<SocketAddr>,
+        /// Which certificates to believe.
+        trust: Trust,
+        /// What gives the right to publish and watch every call.
+        token: String,
+    },
+}
+
+/// How far a run has got.
+#[derive(Clone, Copy, Debug)]
+pub struct Progress<'a> {
+    /// The run's time.
+    pub now: Time,
+    /// This driver's viewers that have a relay.
+    pub watching: usize,
+    /// The faults so far.
+    pub faults: &'a [Struck],
+}
+
+/// All that the judge needs, and what the driver knows about the run besides.
+pub struct History {
+    /// What is true of the run as a whole.
+    pub run: Run,
+    /// Every viewer's log, in order.
+    pub viewers: Vec<ViewerLog>,
+    /// The share of its time for which the busiest of the drivers' threads had work.
+    pub driver_load: f64,
+    /// The most by which any other driver's clock can have differed from the leader's.
+    pub clock_error: Span,
+    /// The last words of each relay that ended though no fault had struck it.
+    pub crashes: Vec<String>,
+}
+
+/// What some of the cast saw: a thread's, a driver's, or a whole team's.
+#[derive(Default, Serialize, Deserialize)]
+struct Part {
+    cameras: Vec<CameraLog>,
+    viewers: Vec<ViewerLog>,
+    lateness: Histogram,
+    load: f64,
+    clock_error: Span,
+}
+
+impl Part {
+    fn merge(&mut self, other: Self) {
+        self.cameras.extend(other.cameras);
+        self.viewers.extend(other.viewers);
+        self.lateness.merge(&other.lateness);
+        self.load = self.load.max(other.load);
+        self.clock_error = self.clock_error.max(other.clock_error);
+    }
+}
+
+/// Plays a cast in real time, unless `watch` breaks off. A follower's history goes to its leader.
+pub fn run(
+    cast: &Cast,
+    options: &Options,
+    watch: impl FnMut(Progress<'_>) -> ControlFlow<()>,
+) -> io::Result<Option<History>> {
+    let mut team = Team::meet(&options.role, &cast.scenario)?;
+    let mut site = Site::open(&cast.scenario, &options.relays)?;
+    let troupes = troupe::deal(cast, options, &site.members(), team.slice)?;
+    let stage = Stage::new(cast, team.agree_on_start(|| choose_start(options.start))?);
+    if stage.now() > Time(0) {
+        return Err(io::Error::other("the start had passed before the drivers were ready"));
+    }
+    let mut script = Script::new(&cast.scenario);
+    let part = std::thread::scope(|scope| {
+        let end = cast.scenario.end();
+        let workers = troupes.into_iter().map(|troupe| Worker::new(&stage, troupe));
+        let threads: Vec<_> = workers.map(|worker| scope.spawn(move || worker.run(end))).collect();
+        let directed = direct(&stage, &mut script, &mut site, watch);
+        let directed = directed.inspect_err(|_| stage.abandon());
+        let mut whole = Part::default();
+        for thread in threads {
+            whole.merge(thread.join().map_err(|_| io::Error::other("a driver thread failed"))?);
+        }
+        directed.map(|()| whole)
+    })?;
+    let Some(mut part) = team.gather(part)? else { return Ok(None) };
+    part.cameras.sort_by_key(|log| log.call);
+    part.viewers.sort_by_key(ViewerLog::viewer);
+    let (cameras, faults, lateness) = (part.cameras, script.faults, part.lateness);
+    let mut run = Run { cameras, faults, lateness, ..Run::new(cast, "bench") };
+    let crashes = site.close(&mut run);
+    let (viewers, driver_load, clock_error) = (part.viewers, part.load, part.clock_error);
+    Ok(Some(History { run, viewers, driver_load, clock_error, crashes }))
+}
+
+fn choose_start(asked: Option<SystemTime>) -> Time {
+    let wait = |at: SystemTime| at.duration_since(SystemTime::now()).unwrap_or_default();
+    clock::now() + asked.map_or(NOTICE, |at| Span::secs(wait(at).as_secs_f64()))
+}
+
+/// Plays the script to its end.
+fn direct(
+    stage: &Stage,
+    script: &mut Script,
+    site: &mut Site,
+    mut watch: impl FnMut(Progress<'_>) -> ControlFlow<()>,
+) -> io::Result<()> {
+    while let Some(next) = script.deadline() {
+        stage.sleep_until(next.min(stage.now() + WATCH_EVERY));
+        script.play(stage, site)?;
+        let (now, watching) = (stage.now(), stage.watching());
+        if watch(Progress { now, watching, faults: &script.faults }).is_break() {
+            return Err(io::Error::new(io::ErrorKind::Interrupted, "interrupted"));
+        }
+    }
+    Ok(())
+}

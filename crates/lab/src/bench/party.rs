@@ -1,0 +1,163 @@
+//! One camera or viewer behind its shaped link.
+//!
+//! A party keeps the link model's time, not the wall's: each packet is handed to QUIC at the
+//! moment that the model says it arrived, and each timer goes off at its own moment. The link's
+//! delay leaves room for that. Nothing that the relays send from now on can arrive sooner than one
+//! delay from now, so a party may be run that far ahead; and nothing that it sends is due at the
+//! relays until one delay later, so it may be left that far behind. One turn therefore does the
+//! work of tens of milliseconds while the party is in the processor's cache.
+
+use std::net::SocketAddr;
+
+use panorelay_core::machine::{ConnId, Event, Machine, Net};
+use panorelay_core::quantity::{Span, Time};
+use panorelay_node::transport::{Burst, Config, Host, Packet};
+
+use super::outbox::Outbox;
+use crate::actor::{CameraActor, ViewerActor};
+use crate::history::Meter;
+use crate::link::{Lane, Link, Shaper};
+
+/// The share of the link's delay for which work waits for more. The rest is a margin.
+const PATIENCE: f64 = 0.4;
+/// A machine that is still due after a wake gets its next this much later, so that time passes.
+const LEAST_STEP: Span = Span(50);
+
+/// Either kind of party.
+pub(super) enum Actor {
+    Camera(Box<CameraActor>),
+    Viewer(Box<ViewerActor>),
+}
+
+impl Actor {
+    fn machine(&mut self) -> &mut dyn Machine {
+        match self {
+            Self::Camera(camera) => &mut **camera,
+            Self::Viewer(viewer) => &mut **viewer,
+        }
+    }
+
+    /// The relays that it depends on: a viewer's edge, or a camera's homes.
+    fn relays(&self) -> [Option<usize>; 2] {
+        match self {
+            Self::Camera(camera) => [0, 1].map(|home| camera.homes().get(home).copied()),
+            Self::Viewer(viewer) => [viewer.edge(), None],
+        }
+    }
+}
+
+impl Machine for Actor {
+    fn handle(&mut self, now: Time, conn: ConnId, event: Event<'_>, net: &mut dyn Net) {
+        self.machine().handle(now, conn, event, net);
+    }
+
+    fn wake(&mut self, now: Time, net: &mut dyn Net) {
+        self.machine().wake(now, net);
+    }
+
+    fn deadline(&self) -> Time {
+        match self {
+            Self::Camera(camera) => camera.deadline(),
+            Self::Viewer(viewer) => viewer.deadline(),
+        }
+    }
+}
+
+/// An actor, its QUIC connections, and the link that they share.
+pub(super) struct Party {
+    host: Host<Actor>,
+    inbound: Shaper<(SocketAddr, Box<[u8]>)>,
+    outbound: Lane,
+    /// The least that a packet takes either way.
+    delay: Span,
+    /// The moment that it has reached.
+    now: Time,
+    /// When the last packet entered `inbound`.
+    offered: Time,
+    /// What a camera offered its uplink.
+    sent: Option<Meter>,
+    relays: [Option<usize>; 2],
+}
+
+impl Party {
+    /// Packets for it will carry `tag`.
+    pub fn new(actor: Actor, link: &Link, quic: &Config, tag: u32) -> Self {
+        let (inbound, outbound, sent) = match actor {
+            Actor::Camera(_) => (link.backward(), link.forward(), Some(Meter::default())),
+            Actor::Viewer(_) => (link.forward(), link.backward(), None),
+        };
+        Self {
+            host: Host::tagged(quic, tag, actor),
+            inbound: Shaper::new(inbound),
+            outbound,
+            delay: Span(link.rtt.0 / 2),
+            now: Time(0),
+            offered: Time(0),
+            sent,
+            relays: [None; 2],
+        }
+    }
+
+    pub fn actor(&self) -> &Actor {
+        self.host.machine()
+    }
+
+    /// Puts a packet on its link, as of the moment that a relay sent it. Says by when it wants a
+    /// turn for that packet's sake.
+    pub fn offer(&mut self, sent: Time, packet: Packet<'_>) -> Time {
+        self.offered = self.offered.max(sent);
+        let wait = self.inbound.lane.wait(self.offered);
+        let bytes = packet.bytes;
+        let fate = self.inbound.push(self.offered, bytes.len(), (packet.from, bytes.into()));
+        if let Actor::Viewer(viewer) = self.host.machine_mut() {
+            viewer.log.shaped(self.offered, fate.map(|_| wait));
+        }
+        fate.unwrap_or(Time::NEVER) + self.delay * PATIENCE
+    }
+
+    /// Lives through all that is certain, given every packet that relays sent before `heard`.
+    /// Says by when it wants its next turn.
+    pub fn turn(&mut self, heard: Time, outbox: &mut Outbox) -> Time {
+        let mut earliest_wake = self.now;
+        loop {
+            let wake = self.host.deadline().max(earliest_wake);
+            let next = wake.min(self.inbound.deadline());
+            if next > heard + self.delay {
+                return next + self.delay * PATIENCE;
+            }
+            self.now = self.now.max(next);
+            let now = self.now;
+            let outlet = &mut |burst: Burst<'_>| {
+                for packet in burst.packets() {
+                    if let Ok(due) = self.outbound.send(now, packet.len()) {
+                        outbox.push(due, burst.to, packet);
+                    }
+                }
+                if let Some(sent) = &mut self.sent {
+                    sent.add(now, burst.bytes.len());
+                }
+            };
+            if let Some((_, (from, bytes))) = self.inbound.pop(now) {
+                self.host.receive(now, Packet { from, local_ip: None, bytes: &bytes }, outlet);
+            } else {
+                self.host.wake(now, outlet);
+                earliest_wake = now + LEAST_STEP;
+            }
+        }
+    }
+
+    /// The relays that it depends on, if they have changed since this was last asked.
+    pub fn moved(&mut self) -> Option<[Option<usize>; 2]> {
+        let relays = self.actor().relays();
+        (std::mem::replace(&mut self.relays, relays) != relays).then_some(relays)
+    }
+
+    /// Its actor, with all that the link knows added to the log.
+    pub fn finish(&mut self) -> &mut Actor {
+        let actor = self.host.machine_mut();
+        if let Actor::Camera(camera) = actor {
+            camera.log.sent = self.sent.take().unwrap_or_default();
+        }
+        actor
+    }
+}

@@ -1,0 +1,154 @@
+//! The cluster under test: its faults, and an account of what its relays use.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use panorelay_core::member::{Member, RelayId};
+use panorelay_core::quantity::{Rate, Span};
+use panorelay_node::local::{LocalCluster, Plan};
+
+use super::Relays;
+use super::usage::Usage;
+use crate::histogram::Histogram;
+use crate::history::{Cost, Run};
+use crate::scenario::{FaultKind, Scenario};
+
+/// Faults and accounts are of a local cluster only. A running one is its operator's to strike.
+#[derive(Default)]
+pub(super) struct Site {
+    members: Vec<Member>,
+    local: Option<LocalCluster>,
+    /// By relay, for its present process.
+    accounts: Vec<Account>,
+    measuring: bool,
+    cost: Cost,
+    /// How long packets waited for their shards.
+    waits: Histogram,
+    crashes: Vec<String>,
+}
+
+/// A process's totals when they were last read, and what has been done to it.
+#[derive(Clone, Default)]
+struct Account {
+    cpu_s: f64,
+    waits_us: BTreeMap<u32, u64>,
+    paused: bool,
+    /// Whether its end would be no surprise.
+    doomed: bool,
+}
+
+impl Site {
+    /// Starts the cluster, unless it is running already.
+    pub fn open(scenario: &Scenario, relays: &Relays) -> io::Result<Self> {
+        match relays {
+            Relays::Local { program, folder, strategy } => {
+                let spec = &scenario.cluster;
+                let strategy = format!("--strategy={strategy:?}").to_lowercase();
+                let local = LocalCluster::start(Plan {
+                    threads: spec.threads,
+                    egress: Rate::mbps(spec.egress_mbps),
+                    arguments: vec![strategy.into()],
+                    ..Plan::new(program.clone(), folder.clone(), spec.relays)
+                })?;
+                let (members, accounts) =
+                    (local.members().to_vec(), vec![Account::default(); spec.relays]);
+                Ok(Self { members, local: Some(local), accounts, ..Self::default() })
+            }
+            Relays::Running { entries, .. } => {
+                let member = |entry: &std::net::SocketAddr| {
+                    Member::new(RelayId::default(), entry.ip(), vec![entry.port()], Rate::ZERO)
+                };
+                Ok(Self { members: entries.iter().map(member).collect(), ..Self::default() })
+            }
+        }
+    }
+
+    /// Where parties may enter.
+    pub fn members(&self) -> Vec<Member> {
+        self.members.clone()
+    }
+
+    /// Reads what every relay has used, and notices any that has crashed. Quick.
+    pub fn watch(&mut self) {
+        let Some(local) = &mut self.local else { return };
+        for (relay, account) in self.accounts.iter_mut().enumerate() {
+            if !local.is_running(relay) {
+                if !std::mem::replace(&mut account.doomed, true) {
+                    let log = local.log(relay);
+                    let panic = log.rfind("panicked").map(|start| &log[start..]);
+                    let words = panic.or(log.lines().last()).unwrap_or_default();
+                    self.crashes.push(format!("relay {relay} ended by itself: {}", words.trim()));
+                }
+            } else if let Some(Usage { cpu_s, peak_mib }) = Usage::of(local.pid(relay)) {
+                let used_s = cpu_s - std::mem::replace(&mut account.cpu_s, cpu_s);
+                self.cost.relay_cpu_s += if self.measuring { used_s } else { 0.0 };
+                self.cost.relay_peak_mib = self.cost.relay_peak_mib.max(peak_mib);
+            }
+        }
+    }
+
+    /// Asks a relay how long packets have waited for it, which its death would take with it.
+    pub fn settle(&mut self, relay: usize) {
+        let (Some(local), Some(account)) = (&self.local, self.accounts.get_mut(relay)) else {
+            return;
+        };
+        let Some(Ok(status)) = (!account.paused).then(|| local.status(relay)) else { return };
+        let mut waits_us = BTreeMap::new();
+        for (&wait_us, count) in status.shards.iter().flat_map(|shard| &shard.waits_us) {
+            *waits_us.entry(wait_us).or_default() += count;
+        }
+        let before = std::mem::replace(&mut account.waits_us, waits_us);
+        for (wait_us, count) in account.waits_us.iter().filter(|_| self.measuring) {
+            let more = count.saturating_sub(before.get(wait_us).copied().unwrap_or(0));
+            self.waits.record_many(Span((*wait_us).into()), more);
+        }
+    }
+
+    /// Begins or ends the period that the accounts are of.
+    pub fn measure(&mut self, measuring: bool) {
+        (0..self.accounts.len()).for_each(|relay| self.settle(relay));
+        self.watch();
+        self.measuring = measuring;
+    }
+
+    pub fn strike(&mut self, kind: FaultKind, relay: usize) -> io::Result<()> {
+        let Some(local) = &mut self.local else { return Ok(()) };
+        let account = &mut self.accounts[relay];
+        account.paused |= kind == FaultKind::Pause;
+        account.doomed |= !matches!(kind, FaultKind::Pause | FaultKind::Isolate);
+        match kind {
+            FaultKind::Kill | FaultKind::Wipe => local.kill(relay),
+            FaultKind::Pause => local.pause(relay, true),
+            FaultKind::Isolate if account.doomed => local.isolate(relay, true).or(Ok(())),
+            FaultKind::Isolate => local.isolate(relay, true),
+            FaultKind::Drain => local.drain(relay),
+        }
+    }
+
+    pub fn recover(&mut self, kind: FaultKind, relay: usize) -> io::Result<()> {
+        let Some(local) = &mut self.local else { return Ok(()) };
+        let account = &mut self.accounts[relay];
+        match kind {
+            FaultKind::Pause => {
+                account.paused = false;
+                local.pause(relay, false)
+            }
+            FaultKind::Isolate if account.doomed => local.isolate(relay, false).or(Ok(())),
+            FaultKind::Isolate => local.isolate(relay, false),
+            FaultKind::Kill | FaultKind::Wipe | FaultKind::Drain => {
+                *account = Account::default();
+                local.restart(relay)
+            }
+        }
+    }
+
+    /// Ends the cluster, enters its accounts in the history, and says which relays crashed.
+    pub fn close(self, run: &mut Run) -> Vec<String> {
+        run.cost = self.cost;
+        // A report is late by what the driver added and by what it then waited. The two are not
+        // known for the same report, so every one is charged the driver's 99th percentile.
+        let driver = run.lateness.percentile(99);
+        self.waits.spans().for_each(|(wait, count)| run.gaze_lag.record_many(wait + driver, count));
+        self.crashes
+    }
+}

@@ -1,0 +1,75 @@
+//! What the threads of one load driver share: the run's clock, and who depends on which relay.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use panorelay_core::quantity::{Span, Time};
+use panorelay_node::clock;
+
+use super::party::Actor;
+use crate::cast::Cast;
+use crate::scenario::Target;
+
+pub(super) struct Stage {
+    /// This process's clock at the run's `Time(0)`.
+    origin: Span,
+    abandoned: AtomicBool,
+    whereabouts: Mutex<Whereabouts>,
+}
+
+struct Whereabouts {
+    /// By call.
+    homes: Vec<[Option<usize>; 2]>,
+    /// By viewer.
+    edges: Vec<Option<usize>>,
+}
+
+impl Stage {
+    /// The run begins when this process's clock reads `start`.
+    pub fn new(cast: &Cast, start: Time) -> Self {
+        let homes = vec![[None; 2]; cast.calls.len()];
+        let whereabouts = Whereabouts { homes, edges: vec![None; cast.viewers.len()] };
+        Self { origin: start - Time(0), abandoned: false.into(), whereabouts: whereabouts.into() }
+    }
+
+    /// The run's true time. It is negative before the start.
+    pub fn now(&self) -> Time {
+        clock::now() - self.origin
+    }
+
+    pub fn sleep_until(&self, time: Time) {
+        clock::sleep_until(time + self.origin);
+    }
+
+    pub fn abandon(&self) {
+        self.abandoned.store(true, Ordering::Relaxed);
+    }
+
+    pub fn is_abandoned(&self) -> bool {
+        self.abandoned.load(Ordering::Relaxed)
+    }
+
+    /// A camera has new homes, or a viewer a new edge.
+    pub fn note_move(&self, actor: &Actor, relays: [Option<usize>; 2]) {
+        let mut whereabouts = self.whereabouts();
+        match actor {
+            Actor::Camera(camera) => whereabouts.homes[camera.log.call] = relays,
+            Actor::Viewer(viewer) => whereabouts.edges[viewer.log.viewer()] = relays[0],
+        }
+    }
+
+    /// How many of this driver's viewers have an edge.
+    pub fn watching(&self) -> usize {
+        self.whereabouts().edges.iter().flatten().count()
+    }
+
+    /// The relay that a target names at this moment.
+    pub fn aim(&self, target: Target) -> usize {
+        let Whereabouts { homes, edges } = &*self.whereabouts();
+        target.aim(|call, rank| homes[call][rank], edges.iter().flatten().copied())
+    }
+
+    fn whereabouts(&self) -> MutexGuard<'_, Whereabouts> {
+        self.whereabouts.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

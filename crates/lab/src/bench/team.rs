@@ -1,0 +1,210 @@
+//! Several load drivers on several machines, playing one cast.
+//!
+//! One leads. It gives each of the others a slice of the cast and the moment to start, and
+//! afterwards takes in their logs. Nothing passes between them during the run. They believe each
+//! other, so the leader's port belongs on a test network.
+
+use std::io::{self, Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::time::Duration;
+
+use panorelay_core::quantity::{Span, Time};
+use panorelay_node::clock;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::Part;
+use crate::scenario::Scenario;
+
+/// The quickest of so many exchanges sets a follower's clock.
+const CLOCK_SAMPLES: usize = 12;
+/// How long a driver waits for another to appear or to answer.
+const PATIENCE: Duration = Duration::from_secs(120);
+/// How often it looks meanwhile.
+const RETRY: Duration = Duration::from_millis(100);
+/// More than the logs that one machine can hold beside its parties.
+const MAX_MESSAGE_BYTES: u64 = 1 << 36;
+
+/// What this driver is among the others.
+#[derive(Clone, Debug, Default)]
+pub enum Role {
+    /// It plays the whole cast.
+    #[default]
+    Alone,
+    /// It waits for the others, plays its slice, and judges the run.
+    Lead {
+        /// Where it listens for them.
+        address: SocketAddr,
+        /// How many drivers there are, itself included.
+        drivers: usize,
+    },
+    /// It plays a slice for the leader at this host and port.
+    Follow(String),
+}
+
+/// Every `of`-th party, from `index`.
+#[derive(Clone, Copy, Debug, Serialize, serde::Deserialize)]
+pub(super) struct Slice {
+    pub index: usize,
+    pub of: usize,
+}
+
+/// One driver's connections to the others.
+pub(super) struct Team {
+    pub slice: Slice,
+    followers: Vec<TcpStream>,
+    leader: Option<TcpStream>,
+    /// The leader's clock less this one, as found before the run.
+    offset: Offset,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Offset {
+    ahead: Span,
+    /// Half the round trip: the most that it can be wrong by, if all the delay is one way.
+    doubt: Span,
+}
+
+impl Team {
+    /// Waits until all the drivers have met, and checks that they have the same scenario.
+    pub fn meet(role: &Role, scenario: &Scenario) -> io::Result<Self> {
+        let (slice, offset) = (Slice { index: 0, of: 1 }, Offset::default());
+        let mut team = Self { slice, followers: Vec::new(), leader: None, offset };
+        let scenario = serde_json::to_string(scenario)?;
+        match role {
+            Role::Alone => {}
+            &Role::Lead { address, drivers } => {
+                let listener = TcpListener::bind(address)?;
+                listener.set_nonblocking(true)?;
+                team.slice.of = drivers;
+                for index in 1..drivers {
+                    let mut follower = persist("a driver", || Ok(listener.accept()?.0))?;
+                    send(&mut follower, &(Slice { index, of: drivers }, &scenario))?;
+                    team.followers.push(follower);
+                }
+            }
+            Role::Follow(address) => {
+                let mut leader = persist("the leading driver", || TcpStream::connect(address))?;
+                let (slice, theirs): (Slice, String) = receive(&mut leader)?;
+                if theirs != scenario {
+                    return Err(io::Error::other(
+                        "the leading driver has another scenario or seed",
+                    ));
+                }
+                (team.slice, team.leader) = (slice, Some(leader));
+            }
+        }
+        Ok(team)
+    }
+
+    /// Once all are ready, gives the start on this process's clock. The leader chooses it.
+    pub fn agree_on_start(&mut self, choose: impl FnOnce() -> Time) -> io::Result<Time> {
+        if let Some(leader) = &mut self.leader {
+            self.offset = ask_the_time(leader)?;
+            return Ok(receive::<Time>(leader)? - self.offset.ahead);
+        }
+        self.followers.iter_mut().try_for_each(tell_the_time)?;
+        let start = choose();
+        self.followers.iter_mut().try_for_each(|follower| send(follower, &start))?;
+        Ok(start)
+    }
+
+    /// The leader gets everyone's parts as one. The others hand theirs over.
+    pub fn gather(mut self, mut part: Part) -> io::Result<Option<Part>> {
+        if let Some(leader) = &mut self.leader {
+            // Its turn comes when those before it have been heard, however long their logs.
+            leader.set_read_timeout(None)?;
+            let after = ask_the_time(leader)?;
+            let drift = Span((after.ahead - self.offset.ahead).0.abs());
+            part.clock_error = drift + after.doubt.max(self.offset.doubt);
+            send(leader, &part)?;
+            return Ok(None);
+        }
+        for follower in &mut self.followers {
+            tell_the_time(follower)?;
+            part.merge(receive(follower)?);
+        }
+        Ok(Some(part))
+    }
+}
+
+fn persist(
+    whom: &str,
+    mut attempt: impl FnMut() -> io::Result<TcpStream>,
+) -> io::Result<TcpStream> {
+    let give_up = std::time::Instant::now() + PATIENCE;
+    let stream = loop {
+        match attempt() {
+            Ok(stream) => break stream,
+            Err(_) if std::time::Instant::now() < give_up => std::thread::sleep(RETRY),
+            Err(error) => return Err(io::Error::other(format!("no word from {whom}: {error}"))),
+        }
+    };
+    stream.set_nonblocking(false)?;
+    stream.set_nodelay(true)?;
+    stream.set_read_timeout(Some(PATIENCE))?;
+    Ok(stream)
+}
+
+fn ask_the_time(leader: &mut TcpStream) -> io::Result<Offset> {
+    let mut best = Offset { ahead: Span::ZERO, doubt: Time::NEVER - Time(0) };
+    for _ in 0..CLOCK_SAMPLES {
+        let asked = clock::now();
+        send(leader, &())?;
+        let theirs: Time = receive(leader)?;
+        let doubt = (clock::now() - asked) * 0.5;
+        if doubt < best.doubt {
+            best = Offset { ahead: theirs - (asked + doubt), doubt };
+        }
+    }
+    Ok(best)
+}
+
+fn tell_the_time(follower: &mut TcpStream) -> io::Result<()> {
+    (0..CLOCK_SAMPLES).try_for_each(|_| {
+        receive::<()>(follower)?;
+        send(follower, &clock::now())
+    })
+}
+
+fn send(stream: &mut TcpStream, message: &impl Serialize) -> io::Result<()> {
+    let bytes = postcard::to_stdvec(message).map_err(io::Error::other)?;
+    stream.write_all(&(bytes.len() as u64).to_be_bytes())?;
+    stream.write_all(&bytes)
+}
+
+fn receive<T: DeserializeOwned>(stream: &mut TcpStream) -> io::Result<T> {
+    let lost = |error| io::Error::other(format!("lost touch with another driver: {error}"));
+    let (mut length, mut bytes) = ([0; 8], Vec::new());
+    stream.read_exact(&mut length).map_err(lost)?;
+    let length = u64::from_be_bytes(length).min(MAX_MESSAGE_BYTES);
+    stream.take(length).read_to_end(&mut bytes).map_err(lost)?;
+    postcard::from_bytes(&bytes).map_err(io::Error::other)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::history::CameraLog;
+
+    #[test]
+    fn drivers_take_distinct_slices_start_together_and_pool_their_logs() {
+        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let scenario = Scenario::parse("name = 'x'\nduration_s = 9\n[[calls]]").unwrap();
+        let drive = |role| {
+            let mut team = Team::meet(&role, &scenario).unwrap();
+            let start = team.agree_on_start(|| Time(7_000_000)).unwrap();
+            // One process has one clock, so the true offset is zero.
+            assert!((start - Time(7_000_000)).0.abs() <= team.offset.doubt.0 + 1);
+            let cameras = vec![CameraLog { call: team.slice.index, ..CameraLog::default() }];
+            team.gather(Part { cameras, ..Part::default() }).unwrap()
+        };
+        let whole = std::thread::scope(|scope| {
+            for _ in 0..2 {
+                scope.spawn(|| assert!(drive(Role::Follow(address.to_string())).is_none()));
+            }
+            drive(Role::Lead { address, drivers: 3 }).unwrap()
+        });
+        assert_eq!(whole.cameras.iter().map(|log| log.call).collect::<Vec<_>>(), [0, 1, 2]);
+    }
+}

@@ -1,0 +1,88 @@
+//! Deals a driver's slice of the cast out to its threads.
+
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::time::SystemTime;
+
+use panorelay_core::member::Member;
+use panorelay_core::unit::TakeId;
+use panorelay_core::{camera, viewer};
+use panorelay_node::socket::Socket;
+use panorelay_node::tls::Trust;
+use panorelay_node::transport::Config;
+
+use super::party::{Actor, Party};
+use super::team::Slice;
+use super::{Options, Relays};
+use crate::actor::{CameraActor, Clock, ViewerActor};
+use crate::cast::Cast;
+use crate::source::Payload;
+
+/// One thread's parties, and the socket that they share. A party's tag is its place.
+pub(super) struct Troupe {
+    pub socket: Socket,
+    pub parties: Vec<Party>,
+}
+
+/// Cameras and then viewers go round the drivers, and each driver's round its threads.
+pub(super) fn deal(
+    cast: &Cast,
+    options: &Options,
+    members: &[Member],
+    slice: Slice,
+) -> io::Result<Vec<Troupe>> {
+    let (trust, token, take, shards) = match &options.relays {
+        Relays::Local { .. } => {
+            let shards = members.iter().map(|member| member.ports.len()).sum();
+            (Trust::loopback(), String::new(), TakeId(1), shards)
+        }
+        // It may remember these calls from an earlier run.
+        Relays::Running { trust, token, .. } => {
+            let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+            (trust.clone(), token.clone(), TakeId(now.as_millis() as u64), 0)
+        }
+    };
+    let cameras = (slice.index..cast.calls.len()).step_by(slice.of).map(|call| {
+        let source = CameraActor::source(cast, call, take, options.structure, Payload::Random);
+        let config = CameraActor::config(cast, call, &source, members);
+        let config = camera::Config { token: token.clone(), ..config };
+        let start = cast.calls[call].start;
+        let actor = CameraActor::new(cast, call, start, source, config, Clock::CRYSTAL_DRIFT);
+        (Actor::Camera(actor.into()), cast.uplink(call))
+    });
+    let viewers = (slice.index..cast.viewers.len()).step_by(slice.of).map(|viewer| {
+        let config = ViewerActor::config(cast, viewer, members);
+        let config = viewer::Config { token: token.clone(), ..config };
+        let actor = ViewerActor::new(cast, viewer, config, Clock::CRYSTAL_DRIFT);
+        (Actor::Viewer(actor.into()), cast.link(viewer))
+    });
+
+    let threads = options.threads.unwrap_or_else(|| spare_cores(shards));
+    let relay = members[0].place(0).address;
+    let troupe = |thread| Ok(Troupe { socket: socket(thread, relay)?, parties: Vec::new() });
+    let mut troupes = (0..threads).map(troupe).collect::<io::Result<Vec<_>>>()?;
+    let quic = Config::client(trust);
+    for (dealt, (actor, link)) in cameras.chain(viewers).enumerate() {
+        let parties = &mut troupes[dealt % threads].parties;
+        parties.push(Party::new(actor, &link, &quic, parties.len() as u32));
+    }
+    troupes.retain(|troupe| !troupe.parties.is_empty());
+    Ok(troupes)
+}
+
+/// The cores that so many shards leave. Shards are seldom all busy, so at least half of them.
+fn spare_cores(shards: usize) -> usize {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    cores.saturating_sub(shards).max(cores.div_ceil(2))
+}
+
+/// On loopback each thread has an address of its own, because a relay limits the handshakes that
+/// it takes from one.
+fn socket(thread: usize, relay: SocketAddr) -> io::Result<Socket> {
+    match relay.ip() {
+        IpAddr::V4(ip) if ip.is_loopback() => {
+            Socket::bind((Ipv4Addr::new(127, 1, 0, 1 + (thread % 250) as u8), 0).into())
+        }
+        _ => Socket::towards(relay),
+    }
+}
