@@ -3,10 +3,10 @@
 PANORELAY := target/release/panorelay
 WEB_SOURCES := $(shell find web -type f -not -path 'web/node_modules/*' -not -path 'web/dist/*')
 
-.PHONY: build demo test lint test-rust test-web
+.PHONY: build demo test lint test-rust test-web tools
 
 ## The binary, with the viewer's page inside it.
-build: web/dist/index.html
+build: tools web/dist/index.html
 	cargo build --release --locked -p panorelay
 
 ## A cluster, a camera and some viewers, with their figures.
@@ -16,19 +16,23 @@ demo: build
 ## Formatting, lints and all tests: exactly what CI runs.
 test: lint test-rust test-web
 
-lint: web/dist/index.html
+lint: tools web/dist/index.html
 	cargo fmt --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 	npm --prefix web run check
 
-test-rust: web/dist/index.html
+test-rust: tools web/dist/index.html
 	scripts/need.sh etcd:etcd-server ffmpeg:ffmpeg
 	cargo test --workspace --locked
 
-test-web: web/dist/index.html
+test-web: tools web/dist/index.html
 	scripts/need.sh chromium:chromium
 	cargo build --workspace --locked
 	npm --prefix web test
+
+# OpenH264 is C++. Without nasm it still builds, silently, but encodes several times more slowly.
+tools:
+	scripts/need.sh c++:g++ nasm:nasm
 
 web/dist/index.html: web/node_modules/.package-lock.json $(WEB_SOURCES)
 	npm --prefix web run build

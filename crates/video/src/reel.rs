@@ -6,7 +6,8 @@
 //! A reel's file is pieces, each after its length as four bytes in network order: the take as
 //! JSON, then each unit's header as JSON followed by its bytes.
 
-use std::io::{self, BufWriter, Write};
+use std::fs::File;
+use std::io::{self, BufWriter, Read, Write};
 use std::path::Path;
 
 use bytes::{Buf, Bytes};
@@ -80,6 +81,13 @@ impl Reel {
         };
         let frame = |frame| take.tracks().map(|track| unit(UnitId { track, frame })).collect();
         Some(Self { frames: (0..Self::frames(format)).map(frame).collect::<Option<_>>()?, take })
+    }
+
+    /// Whether writing a reel at `path` would destroy nothing but another reel.
+    pub fn may_replace(path: &Path) -> bool {
+        let mut start = [0; 10];
+        let len = File::open(path).and_then(|mut file| file.read(&mut start)).unwrap_or(0);
+        len == 0 || start.ends_with(br#"{"id":"#)
     }
 
     /// What the camera declares to replay it as take `id`.

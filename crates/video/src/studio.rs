@@ -55,7 +55,7 @@ impl Pace {
 /// What a studio has for the camera.
 #[derive(Debug)]
 pub enum Step {
-    /// A take begins. The first step is one.
+    /// A take begins.
     Take(Take),
     /// The present take's next frame.
     Frame(Vec<Unit>),
@@ -96,18 +96,20 @@ impl fmt::Display for Notice {
         match self {
             Self::Capacity { load, format } => write!(
                 out,
-                "encoding takes {:.0}% of each frame's time; this machine can keep up with about {}",
+                "Encoding takes {:.0}% of each frame's time; this machine can keep up with about {}",
                 load * 100.0,
                 size(format)
             ),
             Self::Resized { from, to } if to.width < from.width => {
-                write!(out, "cannot keep up with {}: lowering to {}", size(from), size(to))
+                write!(out, "Cannot keep up with {}: lowering to {}", size(from), size(to))
             }
-            Self::Resized { to, .. } => write!(out, "there is room again: raising to {}", size(to)),
-            Self::Stalled => write!(out, "the input has stalled: waiting for it"),
-            Self::Resumed => write!(out, "the input is back"),
+            Self::Resized { to, .. } => {
+                write!(out, "There is CPU to spare: raising to {}", size(to))
+            }
+            Self::Stalled => write!(out, "The input has stalled: waiting for it"),
+            Self::Resumed => write!(out, "The input is back"),
             Self::Slow => {
-                write!(out, "playing slower than real time: the machine or the input is too slow")
+                write!(out, "Playing slower than real time: the machine or the input is too slow")
             }
         }
     }
@@ -136,9 +138,8 @@ impl Studio {
         format: Format,
         first_take: TakeId,
         clock: fn() -> Time,
-    ) -> Result<Self, Error> {
-        format.check()?;
-        Ok(Self {
+    ) -> Self {
+        Self {
             source,
             sizer: Sizer::new(format, rayon::current_num_threads()),
             pace: Pace::new(clock, Span::secs(1.0 / format.fps)),
@@ -149,7 +150,7 @@ impl Studio {
             measured: false,
             stalled: false,
             slip_check: clock() + SLIP_WINDOW,
-        })
+        }
     }
 
     /// Keeps to the format, even if frames are then late.
@@ -168,7 +169,7 @@ impl Studio {
         if let Some(notice) = self.notices.pop_front() {
             return Ok(Step::Notice(notice));
         }
-        let Some(encoder) = &mut self.encoder else { return self.begin_take() };
+        let Some(encoder) = &mut self.encoder else { return self.begin_take().map(Step::Take) };
         match self.source.advance()? {
             Advance::Ended => Ok(Step::End),
             Advance::Stalled => {
@@ -190,12 +191,13 @@ impl Studio {
         }
     }
 
-    fn begin_take(&mut self) -> Result<Step, Error> {
+    /// Begins a take. [`Self::step`] does so by itself whenever one is needed.
+    pub fn begin_take(&mut self) -> Result<Take, Error> {
         let (id, format) = (self.next_take, self.sizer.format());
         let encoder = Encoder::new(id, &format, &mut *self.source, self.stamped)?;
         self.next_take = TakeId(id.0 + 1);
         self.pace = Pace::new(self.pace.clock, self.pace.span);
-        Ok(Step::Take(self.encoder.insert(encoder).take().clone()))
+        Ok(self.encoder.insert(encoder).take().clone())
     }
 
     /// Takes stock after a frame whose encoding `began` then.

@@ -57,12 +57,12 @@ fn a_tile_entered_by_chain_at_any_frame_shows_the_same_pixels_as_one_watched_thr
         for frame in 0..units.len() - 5 {
             let (mut decoder, mut held) = (Decoder::new().unwrap(), Vec::new());
             // Enter, then go on watching: each later frame needs only what is not yet held.
-            for frame in frame..frame + 5 {
+            for (frame, watched) in watched.iter().enumerate().skip(frame).take(5) {
                 let mut lacking = chain(&units, frame);
                 lacking.retain(|unit| !held.contains(&unit.header.frame));
                 held.extend(lacking.iter().map(|unit| unit.header.frame));
                 let shown = decode(&mut decoder, &lacking).pop().unwrap();
-                assert_eq!(shown, watched[frame], "{name:?} at frame {frame}");
+                assert_eq!(shown, *watched, "{name:?} at frame {frame}");
             }
         }
     }

@@ -1,24 +1,30 @@
 //! `panorelay publish`: a camera.
 
+mod pictures;
 mod publisher;
+mod synthetic;
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::SystemTime;
 
 use panorelay_core::call::CallName;
 use panorelay_core::quantity::{Rate, Span};
 use panorelay_core::sphere::{Layout, Projection};
-use panorelay_core::unit::TakeId;
-use panorelay_lab::source::{Footage, Motion, Payload, Source, Structure};
-use panorelay_node::clock;
-use publisher::Publisher;
+use panorelay_core::unit::{Frame, MAX_CHAIN_FRAMES, TakeId};
+use panorelay_lab::source::Motion;
 
 use crate::failure::{Outcome, bad_input};
 use crate::options::{self, Cluster};
 
+const DEFAULT_FPS: f64 = 30.0;
+
 /// Be the camera of a call
 #[derive(clap::Args)]
 pub struct Args {
+    /// An equirectangular video that ffmpeg can open: a file, rtsp://, rtmp://, srt:// or
+    /// /dev/video0 [default: a built-in walk through a hall]
+    input: Option<String>,
     /// The call's name
     #[arg(long)]
     call: CallName,
@@ -34,15 +40,42 @@ pub struct Args {
     /// Tiles across and down
     #[arg(long, default_value = "8x4", value_parser = options::pair::<u16>)]
     grid: [u16; 2],
-    /// Frames a second
-    #[arg(long, default_value_t = 30.0)]
-    fps: f64,
-    /// The whole sphere's rate at the top level
-    #[arg(long, value_name = "MBPS", default_value = "60", value_parser = options::mbps)]
-    top_mbps: Rate,
-    /// How much the synthetic footage moves: still, walk or busy
-    #[arg(long, default_value = "walk", value_parser = options::word::<Motion>)]
-    motion: Motion,
+    /// Frames a second [default: the input's, or 30]
+    #[arg(long)]
+    fps: Option<f64>,
+    /// The whole sphere's rate at the top level [default: to suit the size; 60 for 8K]
+    #[arg(long, value_name = "MBPS", value_parser = options::mbps)]
+    top_mbps: Option<Rate>,
+    /// The most pixels around the horizon [default: the input's, or 3840]
+    #[arg(long, value_name = "PIXELS", value_parser = clap::value_parser!(u16).range(..=16_384))]
+    width: Option<u16>,
+    /// Never lower the size, even if the machine cannot keep up
+    #[arg(long)]
+    keep_size: bool,
+    /// Give each track a keyframe every so many frames
+    #[arg(long, value_name = "FRAMES")]
+    #[arg(value_parser = clap::value_parser!(Frame).range(1..=i64::from(MAX_CHAIN_FRAMES)))]
+    keyframe_every: Option<Frame>,
+    /// Play a file over and over
+    #[arg(long = "loop", requires = "input")]
+    repeat: bool,
+    /// Options for ffmpeg to open the input with, such as "-rtsp_transport tcp"
+    #[arg(long, value_name = "OPTIONS", requires = "input", allow_hyphen_values = true)]
+    #[arg(default_value = "", hide_default_value = true)]
+    ffmpeg_options: String,
+    /// Give up when the input has given no picture for so long
+    #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = options::seconds)]
+    patience_s: Span,
+    /// Burn the frame's number and the level into every tile, for tests
+    #[arg(long)]
+    stamp: bool,
+    /// Encode the built-in walk once, into this file, and replay it: then it takes almost no CPU
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["input", "stamp", "keyframe_every"])]
+    reel: Option<PathBuf>,
+    /// Send units without pictures, sized like footage that is: still, walk or busy
+    #[arg(long, value_name = "MOTION", value_parser = options::word::<Motion>)]
+    #[arg(conflicts_with_all = ["input", "stamp", "keyframe_every", "reel", "width"])]
+    synthetic: Option<Motion>,
     #[command(flatten)]
     cluster: Cluster,
 }
@@ -54,30 +87,18 @@ impl Args {
 }
 
 pub fn run(args: Args) -> Outcome {
-    let footage = Footage {
-        layout: args.layout(),
-        fps: args.fps,
-        top_rate: args.top_mbps,
-        motion: args.motion,
-    };
-    let id = new_take_id();
-    if !footage.take(id).is_valid() {
+    let sane_fps = args.fps.is_none_or(|fps| (0.1..=480.0).contains(&fps));
+    if !args.layout().is_valid() || !sane_fps || args.top_mbps > Some(Rate::mbps(2000.0)) {
         return Err(bad_input(
             "a take has 1 to 256 tiles, 0.1 to 480 frames/s and up to 2,000 Mbit/s",
         ));
     }
-    let mut source = Source::new(id, footage, Structure::default(), Payload::Random, id.0);
-    let mut publisher = Publisher::start(&args, source.take().clone())?;
-    let started = clock::now();
-    loop {
-        let captured = started + Span::secs(f64::from(source.next_frame()) / args.fps);
-        if !publisher.wait_until(captured)? {
-            break;
-        }
-        publisher.keyframes_wanted().for_each(|track| source.request_keyframe(track));
-        publisher.push(source.capture(captured))?;
+    match (&args.input, &args.reel, args.synthetic) {
+        (Some(name), ..) => pictures::input(&args, name)?,
+        (_, Some(path), _) => pictures::reel(&args, path)?,
+        (.., Some(motion)) => synthetic::publish(&args, motion)?,
+        _ => pictures::scene(&args)?,
     }
-    publisher.finish()?;
     Ok(ExitCode::SUCCESS)
 }
 

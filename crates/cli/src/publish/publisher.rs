@@ -1,13 +1,13 @@
 //! A camera on its network thread, and what it has to tell the user.
 
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver};
+use std::sync::mpsc::{self, Receiver, SyncSender};
 
 use anyhow::{bail, ensure};
 use panorelay_core::camera::{self, Camera, Output};
 use panorelay_core::quantity::{Span, Time};
 use panorelay_core::take::Take;
-use panorelay_core::unit::{Track, Unit};
+use panorelay_core::unit::{Level, TakeId, Track, Unit};
 use panorelay_node::clock;
 use panorelay_node::runner::{Runner, Running};
 
@@ -20,10 +20,14 @@ const MAX_OUTPUTS: usize = 1 << 16;
 const PATIENCE: Span = Span::secs(10.0);
 const PROGRESS_EVERY: Span = Span::secs(5.0);
 
-/// Publishes one take, whatever makes its units.
+/// Publishes one take after another, whatever makes their units.
 pub struct Publisher {
     camera: Running<Camera>,
-    outputs: Receiver<Output>,
+    take: TakeId,
+    /// The cameras of earlier takes, which still have frames to deliver or to see saved.
+    earlier: Vec<Running<Camera>>,
+    sender: SyncSender<(TakeId, Output)>,
+    outputs: Receiver<(TakeId, Output)>,
     stop: Stop,
     started: Time,
     ends: Time,
@@ -39,22 +43,12 @@ pub struct Publisher {
 impl Publisher {
     /// Starts dialling.
     pub fn start(args: &Args, take: Take) -> anyhow::Result<Self> {
-        let (cluster, now) = (&args.cluster, clock::now());
-        let (trust, layout) = (cluster.trust()?, take.layout);
-        println!(
-            "Publishing take {} of {}: {}x{} tiles at {} frames/s",
-            take.id.0, args.call, layout.columns, layout.rows, take.fps
-        );
-        let (entries, token) = (cluster.entries.clone(), cluster.token.clone());
-        let config =
-            camera::Config { entries, call: args.call.clone(), token, take, record: args.record };
-        let (sender, outputs) = mpsc::sync_channel(MAX_OUTPUTS);
-        let runner = Runner::client(cluster.entries[0], trust, Camera::new(now, config))?;
-        let camera = runner.spawn("camera", move |_, camera, _| {
-            camera.outputs().for_each(|output| drop(sender.try_send(output)));
-        })?;
+        let (now, (sender, outputs)) = (clock::now(), mpsc::sync_channel(MAX_OUTPUTS));
         Ok(Self {
-            camera,
+            take: take.id,
+            camera: dial(args, take, sender.clone())?,
+            earlier: Vec::new(),
+            sender,
             outputs,
             stop: Stop::listen()?,
             started: now,
@@ -67,6 +61,15 @@ impl Publisher {
             bytes: 0,
             next_progress: now + PROGRESS_EVERY,
         })
+    }
+
+    /// Goes on with a later take. The last one is ended only when this one is live, so that
+    /// viewers are not told in between that the call is over.
+    pub fn begin(&mut self, args: &Args, take: Take) -> anyhow::Result<()> {
+        self.take = take.id;
+        let camera = dial(args, take, self.sender.clone())?;
+        self.earlier.push(std::mem::replace(&mut self.camera, camera));
+        Ok(())
     }
 
     /// Keeps the user informed until `time`, and says whether the take should go on.
@@ -105,7 +108,7 @@ impl Publisher {
         self.camera.act(|now, camera, _| camera.finish(now))?;
         let mut done = false;
         while !done && clock::now() < ended + PATIENCE {
-            done = self.camera.ask(|_, camera, _| camera.is_done())?;
+            done = self.camera.ask(|_, camera, _| camera.is_done())? && self.end_earlier()?;
             std::thread::sleep(ASK_EVERY);
             self.hear()?;
         }
@@ -116,11 +119,24 @@ impl Publisher {
         Ok(())
     }
 
+    /// Ends the earlier takes, lets go of those that are done, and says whether all are.
+    fn end_earlier(&mut self) -> anyhow::Result<bool> {
+        for earlier in std::mem::take(&mut self.earlier) {
+            earlier.act(|now, camera, _| camera.finish(now))?;
+            if !earlier.ask(|_, camera, _| camera.is_done())? {
+                self.earlier.push(earlier);
+            }
+        }
+        Ok(self.earlier.is_empty())
+    }
+
     fn hear(&mut self) -> anyhow::Result<()> {
-        for output in self.outputs.try_iter() {
+        while let Ok((take, output)) = self.outputs.try_recv() {
             match output {
+                Output::Homes { .. } | Output::Refused(_) if take != self.take => {}
                 Output::Homes { ingest, second } => {
                     self.live = true;
+                    self.end_earlier()?;
                     match second {
                         Some(second) => println!("Live through relays {ingest} and {second}"),
                         None => println!("Live through relay {ingest} alone"),
@@ -147,4 +163,33 @@ impl Publisher {
         let saved = if self.record { format!(", {} saved", self.saved) } else { String::new() };
         format!("{seconds:.0} s: {} frames at {mbps:.1} Mbit/s{saved}", self.frames)
     }
+}
+
+/// Starts a camera for one take, on a thread of its own.
+fn dial(
+    args: &Args,
+    take: Take,
+    outputs: SyncSender<(TakeId, Output)>,
+) -> anyhow::Result<Running<Camera>> {
+    let (cluster, id, layout) = (&args.cluster, take.id, take.layout);
+    let trust = cluster.trust()?;
+    let pixels = take.pictures.as_ref().map_or(String::new(), |pictures| {
+        let [width, height] = pictures.tile_px[Level::Top.index()];
+        format!(" of {width}x{height} pixels")
+    });
+    println!(
+        "Publishing take {} of {}: {}x{} tiles{pixels} at {} frames/s",
+        id.0,
+        args.call,
+        layout.columns,
+        layout.rows,
+        (take.fps * 100.0).round() / 100.0
+    );
+    let (entries, token) = (cluster.entries.clone(), cluster.token.clone());
+    let config =
+        camera::Config { entries, call: args.call.clone(), token, take, record: args.record };
+    let runner = Runner::client(cluster.entries[0], trust, Camera::new(clock::now(), config))?;
+    Ok(runner.spawn("camera", move |_, camera, _| {
+        camera.outputs().for_each(|output| drop(outputs.try_send((id, output))));
+    })?)
 }

@@ -52,16 +52,24 @@ enum Cut {
 
 impl Input {
     /// Starts ffmpeg on `name`, with `options` before it, and waits for the first picture.
-    /// Whenever there is none for as long as `patience`, it gives up.
-    pub fn open(name: &str, options: &[String], patience: Duration) -> Result<Self, Error> {
-        if options.is_empty() && !name.contains(':') && !Path::new(name).exists() {
+    /// Whenever there is none for as long as `patience`, it gives up. With `fps`, frames are
+    /// dropped or repeated to make that rate.
+    pub fn open(
+        name: &str,
+        options: &[String],
+        fps: Option<f64>,
+        patience: Duration,
+    ) -> Result<Self, Error> {
+        // With a format named, the name may be something else than a path.
+        let is_path = !name.contains(':') && !options.iter().any(|option| option == "-f");
+        if is_path && !Path::new(name).exists() {
             return Err(Error::NoSuchFile(name.into()));
         }
         let live = LIVE.iter().any(|start| name.starts_with(start));
         // A socket has a larger buffer than a pipe, and can time out.
         let (ours, theirs) = UnixStream::pair()?;
         ours.set_read_timeout(Some(patience))?;
-        let mut ffmpeg = spawn(name, options, live, theirs.into())?;
+        let mut ffmpeg = spawn(name, options, fps, live, theirs.into())?;
         let reader = match Reader::new(ours.try_clone()?) {
             Ok(Some(reader)) => reader,
             Ok(None) => return Err(refusal(name, ffmpeg.wait())),
@@ -92,13 +100,20 @@ impl Input {
     }
 }
 
-fn spawn(name: &str, options: &[String], live: bool, output: OwnedFd) -> Result<Ffmpeg, Error> {
+fn spawn(
+    name: &str,
+    options: &[String],
+    fps: Option<f64>,
+    live: bool,
+    output: OwnedFd,
+) -> Result<Ffmpeg, Error> {
     let mut command = Ffmpeg::command();
     if live {
         // By default ffmpeg studies a stream for five seconds before it passes anything on.
         command.args(["-analyzeduration", "1000000", "-flags", "low_delay"]);
     }
     command.args(options).args(["-i", name, "-map", "0:v:0", "-map", "0:a:0?"]);
+    command.args(fps.iter().flat_map(|fps| ["-r".into(), fps.to_string()]));
     // Frames are repeated or dropped, and sound is stretched, so that counts alone tell the time.
     command.args(["-vsync", "cfr", "-c:v", "rawvideo", "-pix_fmt", "yuv420p"]);
     command.args([

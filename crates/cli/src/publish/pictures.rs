@@ -1,0 +1,111 @@
+//! Publishing real pictures: an input, or the built-in scene.
+
+use std::fs::File;
+use std::path::Path;
+
+use anyhow::Context;
+use indicatif::{ProgressBar, ProgressStyle};
+use panorelay_core::unit::Frame;
+use panorelay_node::clock;
+use panorelay_video::{Error, Format, Input, Pace, Reel, Scene, Source, Step, Studio};
+
+use super::publisher::Publisher;
+use super::{Args, DEFAULT_FPS, new_take_id};
+use crate::failure::bad_input;
+
+/// The scene is painted finely enough for 4K.
+const SCENE_WIDTH: usize = 3840;
+/// Frames from one keyframe of a track to its next.
+const SPACING: Frame = 32;
+
+fn format(args: &Args, width: usize, fps: f64) -> anyhow::Result<Format> {
+    let format = Format { layout: args.layout(), width, fps, top_rate: args.top_mbps };
+    format.check().map_err(bad_input)?;
+    Ok(format)
+}
+
+fn scene_format(args: &Args) -> anyhow::Result<Format> {
+    format(args, args.width.map_or(SCENE_WIDTH, usize::from), args.fps.unwrap_or(DEFAULT_FPS))
+}
+
+/// Publishes whatever ffmpeg makes of `name`.
+pub fn input(args: &Args, name: &str) -> anyhow::Result<()> {
+    let mut options: Vec<_> = args.ffmpeg_options.split_whitespace().map(String::from).collect();
+    if args.repeat {
+        options.extend(["-stream_loop", "-1"].map(String::from));
+    }
+    let patience = clock::duration(args.patience_s);
+    let input = Input::open(name, &options, args.fps, patience).map_err(|error| match error {
+        Error::Stalled(_) | Error::Io(_) => error.into(),
+        _ => bad_input(error),
+    })?;
+    let (size, sound) = (input.size(), if input.has_sound() { "with" } else { "without" });
+    println!("The input is {size} at {:.2} frames/s, {sound} sound", input.fps());
+    let width = args.width.map_or(size.width, |width| size.width.min(width.into()));
+    live(args, format(args, width, input.fps())?, Box::new(input))
+}
+
+/// Publishes the scene, encoding it as it goes.
+pub fn scene(args: &Args) -> anyhow::Result<()> {
+    let format = scene_format(args)?;
+    live(args, format, Box::new(Scene::new(format.fps)))
+}
+
+fn live(args: &Args, format: Format, source: Box<dyn Source>) -> anyhow::Result<()> {
+    let mut studio = Studio::new(source, format, new_take_id(), clock::now);
+    if args.keep_size {
+        studio.keep_size();
+    }
+    if args.stamp {
+        studio.stamp();
+    }
+    let mut publisher = Publisher::start(args, studio.begin_take()?)?;
+    while publisher.wait_until(clock::now())? {
+        match studio.step(args.keyframe_every.unwrap_or(SPACING)) {
+            Ok(Step::Frame(units)) => publisher.push(units)?,
+            Ok(Step::Take(take)) => publisher.begin(args, take)?,
+            Ok(Step::Notice(notice)) => println!("{notice}"),
+            Ok(Step::End) => {
+                println!("The input has ended");
+                break;
+            }
+            // What was sent must still be saved, and the viewers told.
+            Err(error) => return publisher.finish().and(Err(error.into())),
+        }
+    }
+    publisher.finish()
+}
+
+/// Publishes the scene from the reel in a file, making that first if need be.
+pub fn reel(args: &Args, path: &Path) -> anyhow::Result<()> {
+    let format = scene_format(args)?;
+    if format.fps.fract() != 0.0 {
+        return Err(bad_input("a reel needs a whole number of frames a second"));
+    }
+    let reel = Reel::load(path, &format).map_or_else(|| shoot(path, &format), Ok)?;
+    let take = reel.take(new_take_id());
+    let (id, mut pace) = (take.id, Pace::new(clock::now, take.frame_span()));
+    let mut publisher = Publisher::start(args, take)?;
+    let mut frame = 0;
+    while publisher.wait_until(clock::now())? {
+        publisher.push(reel.replay(id, frame, pace.wait()))?;
+        frame += 1;
+    }
+    publisher.finish()
+}
+
+fn shoot(path: &Path, format: &Format) -> anyhow::Result<Reel> {
+    let unwritable = || format!("cannot write {}", path.display());
+    if !Reel::may_replace(path) {
+        return Err(bad_input(format!("{} is not a reel: name a new file", path.display())));
+    }
+    let file = File::create(path).with_context(unwritable).map_err(bad_input)?;
+    println!("Encoding the scene into {}. This is done only once.", path.display());
+    let frames = Reel::frames(format);
+    let style = ProgressStyle::with_template("{wide_bar} {percent}%, {eta} left")?;
+    let bar = ProgressBar::new(frames.into()).with_style(style);
+    let reel = Reel::shoot(format, frames, false, || bar.inc(1))?;
+    bar.finish_and_clear();
+    reel.write(file).with_context(unwritable)?;
+    Ok(reel)
+}

@@ -1,0 +1,27 @@
+//! Publishing the synthetic source: units of realistic sizes, with no pictures in them.
+
+use panorelay_core::quantity::{Rate, Span};
+use panorelay_lab::source::{Footage, Motion, Payload, Source, Structure};
+use panorelay_node::clock;
+
+use super::publisher::Publisher;
+use super::{Args, DEFAULT_FPS, new_take_id};
+
+/// What an 8K camera sends.
+const DEFAULT_RATE: Rate = Rate::mbps(60.0);
+
+pub fn publish(args: &Args, motion: Motion) -> anyhow::Result<()> {
+    let (fps, top_rate) = (args.fps.unwrap_or(DEFAULT_FPS), args.top_mbps.unwrap_or(DEFAULT_RATE));
+    let (id, footage) = (new_take_id(), Footage { layout: args.layout(), fps, top_rate, motion });
+    let mut source = Source::new(id, footage, Structure::default(), Payload::Random, id.0);
+    let mut publisher = Publisher::start(args, source.take().clone())?;
+    let started = clock::now();
+    loop {
+        let captured = started + Span::secs(f64::from(source.next_frame()) / fps);
+        if !publisher.wait_until(captured)? {
+            return publisher.finish();
+        }
+        publisher.keyframes_wanted().for_each(|track| source.request_keyframe(track));
+        publisher.push(source.capture(captured))?;
+    }
+}
