@@ -19,7 +19,7 @@ use crate::tls::{Identity, Trust, provider};
 pub const NATIVE_PROTOCOL: &[u8] = b"panorelay";
 
 /// The largest UDP payload: 1,500 bytes with IPv6 headers, or with IPv4 over PPPoE. Connections
-/// start at this size, and fall back to 1,200 bytes on a path that swallows it.
+/// start at 1,200 bytes and try this size at once, so that they know before media flows.
 pub const MAX_PACKET_BYTES: u16 = 1452;
 
 /// A lost handshake packet is sent again after three times this.
@@ -28,8 +28,10 @@ const INITIAL_RTT: Duration = Duration::from_millis(50);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Three may be lost in a row before a healthy connection times out.
 const KEEP_ALIVE: Duration = Duration::from_millis(2500);
-/// How long a path that lost large packets is left at the small size.
-const SMALL_PACKET_SPELL: Duration = Duration::from_secs(5);
+/// How long a path that lost large packets is left at a small size.
+const SMALL_PACKET_SPELL: Duration = Duration::from_secs(10);
+/// Over half of the way from 1,200 bytes to the largest size, so that the first probe is of that.
+const SIZE_STEP_BYTES: u16 = 127;
 /// QUIC's acknowledgements only serve the stream, so they may be rare. It caps this at a round trip.
 const ACK_DELAY: Duration = Duration::from_millis(100);
 /// An acknowledgement is also due after this many packets.
@@ -105,7 +107,8 @@ impl Config {
 
 fn transport(two_way_streams: u8, one_way_streams: u8) -> TransportConfig {
     let mut discovery = MtuDiscoveryConfig::default();
-    discovery.upper_bound(MAX_PACKET_BYTES).black_hole_cooldown(SMALL_PACKET_SPELL);
+    discovery.upper_bound(MAX_PACKET_BYTES).minimum_change(SIZE_STEP_BYTES);
+    discovery.interval(SMALL_PACKET_SPELL).black_hole_cooldown(SMALL_PACKET_SPELL);
     let mut acks = AckFrequencyConfig::default();
     acks.ack_eliciting_threshold(ACK_EVERY_PACKETS.into())
         .max_ack_delay(Some(ACK_DELAY))
@@ -122,7 +125,6 @@ fn transport(two_way_streams: u8, one_way_streams: u8) -> TransportConfig {
         .initial_rtt(INITIAL_RTT)
         .max_idle_timeout(IDLE_TIMEOUT.try_into().ok())
         .keep_alive_interval(Some(KEEP_ALIVE))
-        .initial_mtu(MAX_PACKET_BYTES)
         .mtu_discovery_config(Some(discovery))
         .ack_frequency_config(Some(acks))
         .congestion_controller_factory(Arc::new(OpenWindow::default()));

@@ -1,0 +1,163 @@
+//! A server and its clients in virtual time, joined by a path that a test can spoil.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use panorelay_core::machine::{ConnId, Event, Machine, Net};
+use panorelay_core::quantity::{Span, Time};
+use panorelay_core::wire::{Datagram, Media, Message};
+use panorelay_node::tls::{Identity, Trust};
+use panorelay_node::transport::{Burst, Config, Host, Outlet, Packet, tag_of};
+
+pub const SERVER: usize = 0;
+const ONE_WAY: Span = Span::ms(20);
+
+/// Remembers what happens to it.
+#[derive(Default)]
+pub struct Probe {
+    pub opened: Vec<ConnId>,
+    pub closed: Vec<ConnId>,
+    pub messages: Vec<Message>,
+    pub datagrams: usize,
+}
+
+impl Machine for Probe {
+    fn handle(&mut self, _: Time, conn: ConnId, event: Event<'_>, _: &mut dyn Net) {
+        match event {
+            Event::Opened => self.opened.push(conn),
+            Event::Closed => self.closed.push(conn),
+            Event::Message(message) => self.messages.push(message),
+            Event::Datagram(_) => self.datagrams += 1,
+        }
+    }
+
+    fn wake(&mut self, _: Time, _: &mut dyn Net) {}
+
+    fn deadline(&self) -> Time {
+        Time::NEVER
+    }
+}
+
+pub struct Party {
+    pub host: Host<Probe>,
+    pub address: SocketAddr,
+    /// System calls, and the packets in them.
+    pub bursts: usize,
+    pub packets: usize,
+    pub largest_packet: usize,
+}
+
+/// Says whether a packet is lost, from its sender and its bytes.
+type Loss = Box<dyn FnMut(usize, &[u8]) -> bool>;
+
+pub struct World {
+    pub now: Time,
+    pub parties: Vec<Party>,
+    pub loses: Loss,
+    flying: VecDeque<(Time, SocketAddr, SocketAddr, Vec<u8>)>,
+}
+
+impl World {
+    pub fn new(identity: Identity, address: &str) -> Self {
+        let (parties, flying) = Default::default();
+        let mut world = Self { now: Time(0), parties, loses: Box::new(|_, _| false), flying };
+        world.add(&Config::server(identity, Trust::loopback()), address);
+        world
+    }
+
+    /// A server and one client, with the connection between them as each knows it.
+    pub fn connected() -> (Self, ConnId, ConnId) {
+        let mut world = Self::new(Identity::self_signed(), "127.0.0.1:1");
+        let (_, up) = world.dial(Trust::loopback());
+        world.run(Span::ms(500));
+        let down = world.probe(SERVER).opened[0];
+        (world, up, down)
+    }
+
+    fn add(&mut self, config: &Config, address: &str) -> usize {
+        let host = Host::tagged(config, self.parties.len() as u32, Probe::default());
+        let address = address.parse().unwrap();
+        self.parties.push(Party { host, address, bursts: 0, packets: 0, largest_packet: 0 });
+        self.parties.len() - 1
+    }
+
+    /// Adds a client. All clients share one address, and are told apart by their tags.
+    pub fn dial(&mut self, trust: Trust) -> (usize, ConnId) {
+        let client = self.add(&Config::client(trust), "127.0.0.1:2");
+        let server = self.parties[SERVER].address;
+        (client, self.act(client, |net| net.dial(server)))
+    }
+
+    pub fn probe(&self, party: usize) -> &Probe {
+        self.parties[party].host.machine()
+    }
+
+    pub fn act<T>(&mut self, party: usize, action: impl FnOnce(&mut dyn Net) -> T) -> T {
+        self.with(party, |now, host, outlet| host.act(now, outlet, |_, net| action(net)))
+    }
+
+    /// Sends so many datagrams, each as large as fits.
+    pub fn burst(&mut self, party: usize, conn: ConnId, count: usize) {
+        self.act(party, |net| {
+            let size = net.max_datagram(conn);
+            (0..count).for_each(|_| net.send_datagram(conn, datagram(size)));
+        });
+    }
+
+    /// Hands the server a packet that no host made.
+    pub fn inject(&mut self, bytes: &[u8]) {
+        let (from, to) = (self.parties[1].address, self.parties[SERVER].address);
+        self.flying.push_back((self.now + ONE_WAY, from, to, bytes.to_vec()));
+    }
+
+    pub fn run(&mut self, span: Span) {
+        let end = self.now + span;
+        while self.now < end {
+            self.now += Span::ms(1);
+            while let Some((_, from, to, bytes)) =
+                self.flying.pop_front_if(|next| next.0 <= self.now)
+            {
+                let for_server = to == self.parties[SERVER].address;
+                let party = if for_server { SERVER } else { tag_of(&bytes).unwrap() as usize };
+                if self.parties.get(party).is_some_and(|party| party.address == to) {
+                    let packet = Packet { from, local_ip: None, bytes: &bytes };
+                    self.with(party, |now, host, outlet| host.receive(now, packet, outlet));
+                }
+            }
+            for party in 0..self.parties.len() {
+                if self.parties[party].host.deadline() <= self.now {
+                    self.with(party, |now, host, outlet| host.wake(now, outlet));
+                }
+            }
+        }
+    }
+
+    fn with<T>(
+        &mut self,
+        index: usize,
+        work: impl FnOnce(Time, &mut Host<Probe>, Outlet<'_>) -> T,
+    ) -> T {
+        let party = &mut self.parties[index];
+        work(self.now, &mut party.host, &mut |burst: Burst<'_>| {
+            party.bursts += 1;
+            party.largest_packet = party.largest_packet.max(burst.packet_bytes);
+            for packet in burst.packets() {
+                party.packets += 1;
+                if !(self.loses)(index, packet) {
+                    self.flying.push_back((
+                        self.now + ONE_WAY,
+                        party.address,
+                        burst.to,
+                        packet.into(),
+                    ));
+                }
+            }
+        })
+    }
+}
+
+/// A datagram that encodes to `size` bytes.
+pub fn datagram(size: usize) -> Datagram<'static> {
+    let empty = Media { number: 0, fragments: Default::default(), padding: 0 };
+    Datagram::Media(Media { padding: (size - empty.encoded_len()) as u16, ..empty })
+}
