@@ -3,6 +3,7 @@
 mod failure;
 mod options;
 mod publish;
+mod recording;
 mod relay;
 mod signals;
 mod up;
@@ -32,6 +33,7 @@ enum Command {
     Relay(relay::Args),
     Publish(publish::Args),
     Watch(watch::Args),
+    Recording(recording::Args),
 }
 
 impl Command {
@@ -41,6 +43,7 @@ impl Command {
             Self::Relay(args) => relay::run(args),
             Self::Publish(args) => publish::run(args),
             Self::Watch(args) => watch::run(args),
+            Self::Recording(args) => recording::run(args),
         }
     }
 }

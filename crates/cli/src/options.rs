@@ -80,6 +80,11 @@ pub fn seconds(text: &str) -> Result<Span, &'static str> {
     positive(text).map(Span::secs)
 }
 
+/// Parses gigabytes, as bytes.
+pub fn gigabytes(text: &str) -> Result<u64, &'static str> {
+    positive(text).map(|gigabytes| (gigabytes * 1e9) as u64)
+}
+
 fn positive(text: &str) -> Result<f64, &'static str> {
     let number = text.parse().ok().filter(|number| (0.001..=1e7).contains(number));
     number.ok_or("expected a number from 0.001 to 10,000,000")

@@ -1,7 +1,7 @@
 //! `panorelay relay`: one node of a cluster.
 
 use std::net::IpAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::{io, thread};
@@ -11,6 +11,7 @@ use panorelay_core::access::Open;
 use panorelay_core::member::{Member, RelayId};
 use panorelay_core::quantity::{Rate, Span};
 use panorelay_node::http::Page;
+use panorelay_node::recording::{Store, StoreConfig};
 use panorelay_node::relay::{Relay, Settings, read_members};
 use panorelay_node::tls::Identity;
 use panorelay_node::{clock, local, socket};
@@ -34,7 +35,7 @@ pub struct Args {
     /// The address at which others reach it [default: the one it listens on]
     #[arg(long, value_name = "IP")]
     advertise: Option<IpAddr>,
-    /// The first shard's UDP port; the others follow. 0: as in the member list, or any
+    /// The first shard's UDP port; the other shards' follow, then the recorder's. 0: as in the member list, or any
     #[arg(long, default_value_t = 4433)]
     port: u16,
     /// The TCP port for the page, status and WebSockets. 0: as in the member list, or any
@@ -63,6 +64,15 @@ pub struct Args {
     name: Option<String>,
     #[command(flatten)]
     roots: Roots,
+    /// Keep recordings in this folder, which no other relay may use [default: refuse to record]
+    #[arg(long, value_name = "DIR")]
+    recordings: Option<PathBuf>,
+    /// Count the disk as full once they take this much [default: all but 64 MiB of the disk]
+    #[arg(long, value_name = "GB", requires = "recordings", value_parser = options::gigabytes)]
+    recordings_gb: Option<u64>,
+    /// List each frame in this file as it is synced, as evidence for a judge
+    #[arg(long, value_name = "FILE", hide = true)]
+    sync_log: Option<PathBuf>,
     /// Serve the page from this folder, in place of the built-in one
     #[arg(long, value_name = "DIR")]
     web: Option<PathBuf>,
@@ -82,11 +92,11 @@ impl Args {
         }
         let listed = self.members.as_deref().map(read_members).transpose().map_err(bad_input)?;
         let listed = listed.into_iter().flatten().find(|member| member.id == RelayId(self.id));
-        let ports = self.ports(listed.as_ref())?;
+        let (ports, recorder_port) = self.ports(listed.as_ref())?;
         let member = Member::new(RelayId(self.id), host, ports, self.egress_mbps);
         let listed_http = listed.and_then(|member| member.web).filter(|_| self.http_port == 0);
         Ok(Settings {
-            member: Member { zone: self.zone.clone(), ..member },
+            member: Member { zone: self.zone.clone(), recorder_port, ..member },
             listen: self.listen,
             http_port: listed_http.map_or(self.http_port, |web| web.http_port),
             identity: self.identity()?,
@@ -94,16 +104,24 @@ impl Args {
             trust: self.roots.trust()?,
             authority: Arc::new(Open),
             page: self.page()?,
+            store: self.recordings.as_deref().map(|folder| self.store(folder)).transpose()?,
         })
     }
 
-    fn ports(&self, listed: Option<&Member>) -> anyhow::Result<Vec<u16>> {
+    fn store(&self, folder: &Path) -> anyhow::Result<Store> {
+        let (limit_bytes, sync_log) = (self.recordings_gb, self.sync_log.clone());
+        Store::open(&StoreConfig { directory: folder.into(), limit_bytes, sync_log })
+            .map_err(|error| bad_input(format!("cannot record in {}: {error}", folder.display())))
+    }
+
+    /// The shards' ports, and the recorder's.
+    fn ports(&self, listed: Option<&Member>) -> anyhow::Result<(Vec<u16>, u16)> {
         let cores = thread::available_parallelism().map_or(1, |cores| cores.get() as u16);
-        let shards = 0..self.threads.unwrap_or(cores);
+        let shards = self.threads.unwrap_or(cores);
         let ports = match (self.port, listed) {
-            (0, Some(listed)) => Some(listed.ports.clone()),
-            (0, None) => Some(shards.map(|_| 0).collect()),
-            (first, _) => shards.map(|shard| first.checked_add(shard)).collect(),
+            (0, Some(listed)) => Some((listed.ports.clone(), listed.recorder_port)),
+            (0, None) => Some((vec![0; shards.into()], 0)),
+            (first, _) => first.checked_add(shards).map(|last| ((first..last).collect(), last)),
         };
         ports.ok_or_else(|| bad_input("--port leaves no room for a port for each shard"))
     }

@@ -15,7 +15,9 @@ mod frames;
 pub mod hop;
 pub mod machine;
 pub mod member;
+pub mod placement;
 pub mod quantity;
+pub mod recording;
 pub mod relay;
 #[cfg(test)]
 mod sample;

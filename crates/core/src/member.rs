@@ -28,6 +28,9 @@ pub struct Member {
     pub host: IpAddr,
     /// The UDP port of each of its shards.
     pub ports: Vec<u16>,
+    /// The UDP port of its recorder.
+    #[serde(default)]
+    pub recorder_port: u16,
     /// Its egress limit, traffic to other relays included.
     pub capacity: Rate,
     /// Relays that may fail together share a zone.
@@ -42,15 +45,22 @@ pub struct Member {
 }
 
 impl Member {
-    /// A relay in no particular zone, which serves no browsers.
+    /// A relay in no particular zone, which serves no browsers. Its recorder follows its shards.
     pub fn new(id: RelayId, host: IpAddr, ports: Vec<u16>, capacity: Rate) -> Self {
-        Self { id, host, ports, capacity, zone: String::new(), draining: false, web: None }
+        let recorder_port = ports.last().map_or(0, |last| last.wrapping_add(1));
+        let zone = String::new();
+        Self { id, host, ports, recorder_port, capacity, zone, draining: false, web: None }
+    }
+
+    /// Where its recorder listens.
+    pub fn recorder(&self) -> SocketAddr {
+        SocketAddr::new(self.host, self.recorder_port)
     }
 
     /// One of its shards, counting round. It must have one.
     pub fn place(&self, shard: usize) -> Place {
         let address = SocketAddr::new(self.host, self.ports[shard % self.ports.len()]);
-        Place { relay: self.id, address, web: self.web.clone() }
+        Place { relay: self.id, address, recorder_port: self.recorder_port, web: self.web.clone() }
     }
 }
 
@@ -74,7 +84,17 @@ pub struct Place {
     pub relay: RelayId,
     /// The shard's UDP address.
     pub address: SocketAddr,
+    /// The UDP port of the relay's recorder.
+    #[serde(default)]
+    pub recorder_port: u16,
     /// What a browser needs besides.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub web: Option<Web>,
+}
+
+impl Place {
+    /// Where the relay's recorder listens.
+    pub fn recorder(&self) -> SocketAddr {
+        SocketAddr::new(self.address.ip(), self.recorder_port)
+    }
 }

@@ -7,6 +7,7 @@ pub mod clock;
 pub mod http;
 pub mod local;
 pub mod meter;
+pub mod recording;
 pub mod relay;
 pub mod runner;
 pub mod socket;

@@ -65,6 +65,16 @@ impl Plan {
         self.folder.join("certificate.pem")
     }
 
+    /// Where a relay keeps its recordings.
+    pub fn recordings(&self, relay: usize) -> PathBuf {
+        self.folder.join(format!("recordings-{relay}"))
+    }
+
+    /// Where it lists each frame that it has synced. Wiping the relay leaves this.
+    pub fn sync_log(&self, relay: usize) -> PathBuf {
+        self.folder.join(format!("synced-{relay}.jsonl"))
+    }
+
     fn log_file(&self, relay: usize) -> PathBuf {
         self.folder.join(format!("relay-{relay}.log"))
     }
@@ -119,6 +129,8 @@ impl LocalCluster {
             .args(["--egress-mbps", &plan.egress.as_mbps().to_string()])
             .args(["--members".into(), plan.members_file()])
             .args(["--certificate".into(), plan.certificate_file()])
+            .args(["--recordings".into(), plan.recordings(relay)])
+            .args(["--sync-log".into(), plan.sync_log(relay)])
             .args(&plan.arguments);
         // In a group of its own, so that Ctrl-C reaches only its supervisor.
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log).process_group(0);
@@ -189,6 +201,12 @@ impl LocalCluster {
     /// SIGKILL. Nobody is told.
     pub fn kill(&mut self, relay: usize) -> io::Result<()> {
         self.processes[relay].kill()
+    }
+
+    /// SIGKILL, and an empty disk.
+    pub fn wipe(&mut self, relay: usize) -> io::Result<()> {
+        self.kill(relay)?;
+        fs::remove_dir_all(self.plan.recordings(relay))
     }
 
     /// SIGSTOP, or SIGCONT.

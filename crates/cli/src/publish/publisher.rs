@@ -150,6 +150,9 @@ impl Publisher {
                         frames.end - 1
                     );
                 }
+                Output::NotSaving { relay, why } => {
+                    eprintln!("WARNING: relay {relay} is not saving the recording: {why}");
+                }
                 Output::KeyframeWanted(track) => self.keyframes.push(track),
                 Output::Refused(refusal) => bail!("refused: {refusal}"),
             }

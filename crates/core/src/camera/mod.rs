@@ -46,6 +46,13 @@ pub enum Output {
     },
     /// These frames were dropped unsaved, because the camera could keep no more.
     GaveUp(Range<Frame>),
+    /// A home will not save frames at present. The call goes on, and they are kept for later.
+    NotSaving {
+        /// Which.
+        relay: RelayId,
+        /// Its reason, for people.
+        why: String,
+    },
     /// The next unit of this track should be a keyframe.
     KeyframeWanted(Track),
     /// The cluster will not have it. It has stopped.

@@ -7,6 +7,7 @@ mod bytes;
 mod datagram;
 mod message;
 mod report;
+mod whole;
 
 pub use datagram::{Datagram, Fragment, Media};
 pub use message::{Hello, MAX_MESSAGE_BYTES, Message, Reason, Refusal, VERSION, Want, Wish};

@@ -113,7 +113,7 @@ impl CameraActor {
                     self.log.keyframe_requests += 1;
                     self.source.request_keyframe(track);
                 }
-                Output::GaveUp(_) | Output::Refused(_) => {}
+                Output::GaveUp(_) | Output::NotSaving { .. } | Output::Refused(_) => {}
             }
         }
     }

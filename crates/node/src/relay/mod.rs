@@ -11,12 +11,14 @@ use std::sync::Arc;
 pub use members::{MembersError, read_members, write_members};
 use panorelay_core::access::Authority;
 use panorelay_core::member::{Member, Web};
+use panorelay_core::recording::Recorder;
 use panorelay_core::relay::Shard;
 pub use status::{RelayStatus, ShardStatus};
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
 use crate::http::{self, Page};
+use crate::recording::{self, Store};
 use crate::runner::{Handle, Running};
 use crate::socket::Socket;
 use crate::tls::{Identity, Trust};
@@ -43,6 +45,8 @@ pub struct Settings {
     pub authority: Arc<dyn Authority>,
     /// The viewer's page.
     pub page: Page,
+    /// Where it keeps recordings. Without a store it refuses to record.
+    pub store: Option<Store>,
 }
 
 /// Why a relay did not start.
@@ -60,6 +64,7 @@ pub enum StartError {
 pub struct Relay {
     control: Arc<Control>,
     threads: Vec<Running<Shard>>,
+    recorder: Running<Recorder>,
     runtime: Runtime,
 }
 
@@ -69,6 +74,7 @@ pub struct Control {
     /// As last given, whether or not it has this relay.
     members: watch::Sender<Arc<[Member]>>,
     shards: Vec<Handle<Shard>>,
+    recorder: Handle<Recorder>,
     identity: Identity,
     trust: Trust,
 }
@@ -85,6 +91,7 @@ impl Relay {
             Ok(socket)
         };
         let sockets = member.ports.iter_mut().map(bind).collect::<Result<_, StartError>>()?;
+        let recorder_socket = bind(&mut member.recorder_port)?;
         let address = SocketAddr::new(listen, settings.http_port);
         let listener =
             TcpListener::bind(address).map_err(|e| StartError::Listen("TCP", address, e))?;
@@ -92,11 +99,15 @@ impl Relay {
         member.web = Some(Web { name, certificate_hash, http_port: listener.local_addr()?.port() });
 
         let transport = Config::server(identity.clone(), trust.clone());
-        let threads = shard::spawn_all(&member, sockets, &transport, &settings.authority)?;
+        let (authority, store) = (settings.authority.clone(), settings.store);
+        let (recorder, tap) =
+            recording::start(&member, authority, recorder_socket, &transport, store)?;
+        let threads = shard::spawn_all(&member, sockets, &transport, &settings.authority, &tap)?;
         let control = Arc::new(Control {
             member: watch::Sender::new(member),
             members: watch::Sender::new(Arc::from([])),
             shards: threads.iter().map(|thread| Handle::clone(thread)).collect(),
+            recorder: Handle::clone(&recorder),
             identity,
             trust,
         });
@@ -106,7 +117,7 @@ impl Relay {
             .enable_all()
             .build()?;
         http::spawn(runtime.handle(), listener, control.clone(), settings.page)?;
-        Ok(Self { control, threads, runtime })
+        Ok(Self { control, threads, recorder, runtime })
     }
 
     /// What other threads may ask of it.
@@ -121,7 +132,7 @@ impl Relay {
 
     /// Whether a shard has panicked. The process should then end, so that viewers fail over.
     pub fn has_failed(&self) -> bool {
-        self.threads.iter().any(Running::has_failed)
+        self.threads.iter().any(Running::has_failed) || self.recorder.has_failed()
     }
 
     /// Whether nobody depends on it any longer.
@@ -154,6 +165,7 @@ impl Control {
             let all = all.clone();
             shard.act(|now, shard, _| shard.set_members(now, all)).ok();
         }
+        self.recorder.act(|_, recorder, _| recorder.set_members(all)).ok();
         self.members.send_replace(listed.into());
     }
 

@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use panorelay_core::access::Authority;
 use panorelay_core::member::Member;
-use panorelay_core::quantity::{Span, Time};
+use panorelay_core::quantity::{Rate, Span, Time};
 use panorelay_core::relay::{self, Mail, Shard};
 
 use crate::clock;
+use crate::recording::Tap;
 use crate::runner::{Handle, Runner, Running};
 use crate::socket::Socket;
 use crate::transport::{Config, Host};
@@ -23,6 +24,7 @@ pub(super) fn spawn_all(
     sockets: Vec<Socket>,
     transport: &Config,
     authority: &Arc<dyn Authority>,
+    tap: &Tap,
 ) -> io::Result<Vec<Running<Shard>>> {
     let prepare = |(shard, socket)| {
         let (member, authority) = (member.clone(), authority.clone());
@@ -32,7 +34,7 @@ pub(super) fn spawn_all(
     let runners = sockets.into_iter().enumerate().map(prepare).collect::<io::Result<Vec<_>>>()?;
     let shards: Vec<_> = runners.iter().map(Runner::handle).collect();
     let spawn = |(index, runner): (usize, Runner<Shard>)| {
-        let mut chores = Chores::new(index, shards.clone());
+        let mut chores = Chores::new(index, shards.clone(), tap.clone());
         runner.spawn(&format!("shard-{index}"), move |now, shard, _| {
             chores.post_mail(shard);
             chores.report_load(now, shard);
@@ -49,12 +51,22 @@ struct Chores {
     bags: Vec<Vec<Mail>>,
     window_start: Time,
     busy_before: Span,
+    sent_before: u64,
+    tap: Tap,
 }
 
 impl Chores {
-    fn new(index: usize, shards: Vec<Handle<Shard>>) -> Self {
+    fn new(index: usize, shards: Vec<Handle<Shard>>, tap: Tap) -> Self {
         let bags = shards.iter().map(|_| Vec::new()).collect();
-        Self { index, shards, bags, window_start: clock::now(), busy_before: Span::ZERO }
+        Self {
+            index,
+            shards,
+            bags,
+            window_start: clock::now(),
+            busy_before: Span::ZERO,
+            sent_before: 0,
+            tap,
+        }
     }
 
     fn post_mail(&mut self, shard: &mut Shard) {
@@ -73,7 +85,11 @@ impl Chores {
         if now - self.window_start >= LOAD_WINDOW {
             let busy = self.shards[self.index].meter().busy();
             shard.set_cpu_load(((busy - self.busy_before) / (now - self.window_start)).min(1.0));
-            (self.window_start, self.busy_before) = (now, busy);
+            let counters = shard.status().counters;
+            let sent = counters.bytes_to_viewers + counters.bytes_to_relays;
+            let egress = Rate::of((sent - self.sent_before) as usize, now - self.window_start);
+            self.tap.set_egress(self.index, egress);
+            (self.window_start, self.busy_before, self.sent_before) = (now, busy, sent);
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use panorelay_core::member::Member;
+use panorelay_core::recording::RecorderStatus;
 use panorelay_core::relay::{CallStatus, Status};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
@@ -17,6 +18,8 @@ pub struct RelayStatus {
     pub member: Member,
     /// Each of its shards.
     pub shards: Vec<ShardStatus>,
+    /// Its recordings.
+    pub recorder: RecorderStatus,
 }
 
 /// One shard and its thread.
@@ -57,6 +60,9 @@ impl Control {
             let (busy_s, waits_us) = (handle.meter().busy().as_secs(), handle.meter().waits_us());
             shards.push(ShardStatus { shard, connections, busy_s, waits_us });
         }
-        Ok(RelayStatus { member: self.member(), shards })
+        let (answer, answered) = oneshot::channel();
+        self.recorder.act(|_, recorder, _| drop(answer.send(recorder.status())))?;
+        let recorder = answered.await.map_err(|_| Stopped)?;
+        Ok(RelayStatus { member: self.member(), shards, recorder })
     }
 }

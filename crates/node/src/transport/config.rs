@@ -40,6 +40,9 @@ const ACK_EVERY_PACKETS: u32 = 256;
 const STREAM_WINDOW_BYTES: u32 = 512 << 10;
 /// The same for bulk: 330 Mbit/s.
 const BULK_WINDOW_BYTES: u32 = 4 << 20;
+/// A peer that leaves this much unread is dropped. Bulk's is well above a recorder's windows.
+const MAX_UNSENT_BYTES: usize = 4 << 20;
+const MAX_UNSENT_BULK_BYTES: usize = 128 << 20;
 /// Datagrams pass straight through QUIC's queues, a burst at a time.
 const DATAGRAM_QUEUE_BYTES: usize = 96 << 10;
 /// QUIC remembers each packet until it is acknowledged, so sending stops after this much. It
@@ -52,6 +55,7 @@ pub struct Config {
     pub(super) endpoint: EndpointConfig,
     pub(super) client: ClientConfig,
     pub(super) server: Option<Arc<ServerConfig>>,
+    pub(super) max_unsent_bytes: usize,
 }
 
 impl Config {
@@ -70,7 +74,7 @@ impl Config {
         client.transport_config(Arc::new(transport(0, 0)));
         let mut endpoint = EndpointConfig::default();
         endpoint.grease_quic_bit(false);
-        Self { endpoint, client, server: None }
+        Self { endpoint, client, server: None, max_unsent_bytes: MAX_UNSENT_BYTES }
     }
 
     /// For a host that also accepts connections, from native peers and from browsers.
@@ -97,6 +101,7 @@ impl Config {
                 .congestion_controller_factory(Arc::new(CubicConfig::default()));
             Arc::new(config)
         };
+        self.max_unsent_bytes = MAX_UNSENT_BULK_BYTES;
         self.client.transport_config(bulk(0));
         if let Some(server) = &mut self.server {
             Arc::make_mut(server).transport_config(bulk(1));

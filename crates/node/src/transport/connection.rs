@@ -69,7 +69,7 @@ pub(super) struct Connection {
 }
 
 impl Connection {
-    pub fn new(now: Time, id: ConnId, quic: quinn_proto::Connection) -> Self {
+    pub fn new(now: Time, id: ConnId, quic: quinn_proto::Connection, stream: Stream) -> Self {
         Self {
             id,
             phase: Phase::Opening,
@@ -79,7 +79,7 @@ impl Connection {
             quic,
             expires: now + OPENING_TIME,
             busy_until: Time(0),
-            stream: Stream::default(),
+            stream,
             readable: false,
             connected: false,
             browser: None,

@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 use super::config::Config;
 use super::connection::{Connection, Phase};
 use super::gate::{Burden, Gate};
+use super::stream::Stream;
 use super::tag::TaggedIds;
 use super::tunnel::Tunnel;
 
@@ -31,6 +32,7 @@ pub(super) struct Endpoint {
     timers: BinaryHeap<Reverse<(Time, usize)>>,
     handshakes: usize,
     serial: u64,
+    max_unsent_bytes: usize,
 }
 
 struct Slot {
@@ -53,6 +55,7 @@ impl Endpoint {
             timers: BinaryHeap::new(),
             handshakes: 0,
             serial: 0,
+            max_unsent_bytes: config.max_unsent_bytes,
         }
     }
 
@@ -70,7 +73,8 @@ impl Endpoint {
     }
 
     pub fn insert(&mut self, now: Time, slot: usize, quic: quinn_proto::Connection) -> ConnId {
-        let mut connection = Box::new(Connection::new(now, self.new_id(slot), quic));
+        let stream = Stream::new(self.max_unsent_bytes);
+        let mut connection = Box::new(Connection::new(now, self.new_id(slot), quic, stream));
         self.handshakes += usize::from(connection.unfinished);
         let id = connection.id;
         self.slots.resize_with(self.slots.len().max(slot + 1), || None);

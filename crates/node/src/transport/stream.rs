@@ -1,11 +1,8 @@
 //! A connection's one stream of messages.
 
 use bytes::{Buf, BytesMut};
-use panorelay_core::wire::{MAX_MESSAGE_BYTES, Malformed, Message};
+use panorelay_core::wire::{Malformed, Message};
 use quinn_proto::{ReadError, StreamId};
-
-/// A peer that leaves this much unread is dropped.
-const MAX_UNSENT_BYTES: usize = 4 * MAX_MESSAGE_BYTES;
 
 /// Buffers on both sides of QUIC's, which hold no memory while they are empty.
 #[derive(Default)]
@@ -19,13 +16,19 @@ pub(super) struct Stream {
     /// Whether a message was ever queued.
     pub used: bool,
     unsent: BytesMut,
+    /// A peer that leaves more than this unread is dropped.
+    max_unsent_bytes: usize,
 }
 
 impl Stream {
+    pub fn new(max_unsent_bytes: usize) -> Self {
+        Self { max_unsent_bytes, ..Self::default() }
+    }
+
     pub fn queue(&mut self, message: &Message) -> Result<(), Malformed> {
         let mut bytes = Vec::new();
         message.encode(&mut bytes);
-        if self.unsent.len() + bytes.len() > MAX_UNSENT_BYTES {
+        if self.unsent.len() + bytes.len() > self.max_unsent_bytes {
             return Err(Malformed("reading: messages are piling up"));
         }
         self.unsent.extend_from_slice(&bytes);

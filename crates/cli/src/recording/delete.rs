@@ -1,0 +1,34 @@
+//! `panorelay recording delete`: erases a recording everywhere, for good.
+
+use std::process::ExitCode;
+
+use panorelay_core::recording::{Finding, Task};
+
+use super::{Target, read, relays};
+use crate::failure::Outcome;
+
+/// Erase a recording for good. A relay that is down erases its copy when it returns
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+}
+
+pub fn run(Args { target }: Args) -> Outcome {
+    let mut hidden = None;
+    for finding in target.start(Task::Delete)? {
+        match finding? {
+            Finding::Surveyed(survey) if survey.takes.is_empty() => return Err(target.not_found()),
+            Finding::Surveyed(survey) => hidden = read::hidden_takes(&survey),
+            Finding::Deleted { key, pending } if pending.is_empty() => println!("Deleted {key}"),
+            Finding::Deleted { key, pending } => {
+                println!("Deleted {key}; what is on {} will go when it is back", relays(pending));
+            }
+            _ => {}
+        }
+    }
+    match hidden.filter(|_| target.take.is_none()) {
+        Some(warning) => anyhow::bail!("{warning}: run this again when they are back"),
+        None => Ok(ExitCode::SUCCESS),
+    }
+}

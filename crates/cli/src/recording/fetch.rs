@@ -1,0 +1,48 @@
+//! `panorelay recording fetch`: a recording in one file, or a clear reason why not.
+
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::Context;
+use panorelay_core::recording::Task;
+use panorelay_node::recording::FetchedWriter;
+
+use super::{Target, read};
+use crate::failure::{Outcome, bad_input};
+
+/// Copy a recording into a file. It fails, and leaves no file, unless every saved frame is there
+#[derive(clap::Args)]
+pub struct Args {
+    /// The file to write [default: CALL.panorec]
+    #[arg(long, short, value_name = "FILE")]
+    out: Option<PathBuf>,
+    /// Keep what can be had even if saved frames are missing. They are still listed
+    #[arg(long)]
+    partial: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub fn run(args: Args) -> Outcome {
+    let out = args.out.unwrap_or_else(|| format!("{}.panorec", args.target.call).into());
+    let cannot_write = || format!("cannot write {}", out.display());
+    let file = tempfile::Builder::new()
+        .permissions(Permissions::from_mode(0o666))
+        .tempfile_in(out.parent().unwrap_or(Path::new(".")))
+        .map_err(|error| bad_input(format!("{}: {}", cannot_write(), error.kind())))?;
+    let mut writer = FetchedWriter::new(file.as_file());
+    let keep = |record| writer.write(&record).with_context(cannot_write);
+    let reading = read::read(&args.target, Task::Fetch, keep)?;
+    read::print(&reading);
+    if args.partial {
+        reading.gaps.iter().for_each(|gap| eprintln!("WARNING: {gap}"));
+    } else {
+        reading.ensure_whole(" (--partial keeps the rest)")?;
+    }
+    file.as_file().sync_all().with_context(cannot_write)?;
+    file.persist(&out).with_context(cannot_write)?;
+    println!("Wrote {}", out.display());
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,85 @@
+//! `panorelay recording list`: every take, and how safe it is, by what the relays say.
+
+use std::process::ExitCode;
+
+use panorelay_core::call::CallName;
+use panorelay_core::recording::{Account, Copies, Finding, Survey, Task};
+use serde_json::json;
+
+use super::{read, relays};
+use crate::failure::Outcome;
+use crate::options::Cluster;
+
+/// Show the recorded takes, where they are, and whether each has two copies
+#[derive(clap::Args)]
+pub struct Args {
+    /// Only this call's [default: all that the token may read]
+    call: Option<CallName>,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+pub fn run(args: Args) -> Outcome {
+    for finding in super::start(&args.cluster, args.call, None, Task::List)? {
+        match finding? {
+            Finding::Surveyed(survey) if args.json => print_json(&survey),
+            Finding::Surveyed(survey) => print_table(&survey),
+            _ => {}
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn print_json(survey: &Survey) {
+    let take = |copies: &Copies| json!({ "account": survey.expected(copies), "held": copies.held });
+    let takes: Vec<_> = survey.kept().map(take).collect();
+    println!("{:#}", json!({ "takes": takes, "silent": survey.silent }));
+}
+
+fn print_table(survey: &Survey) {
+    let width = survey.kept().map(|copies| copies.ledger.call.as_str().len()).max();
+    let row = |cells: [&str; 8]| {
+        let ([call, take, state, frames, length, size, held, copies], width) =
+            (cells, width.unwrap_or(0).max(4));
+        println!(
+            "{call:width$}  {take:16}  {state:5}  {frames:>7}  {length:>8}  {size:>9}  {held:8}  {copies}"
+        );
+    };
+    match width {
+        Some(_) => row(["CALL", "TAKE", "STATE", "FRAMES", "LENGTH", "SIZE", "RELAYS", "COPIES"]),
+        None => println!("No recordings."),
+    }
+    for copies in survey.kept() {
+        let (account, ledger) = (survey.expected(copies), &copies.ledger);
+        let held: Vec<_> = copies.held.keys().map(ToString::to_string).collect();
+        let bytes = (account.present.len() * ledger.frame_bytes()) as u64;
+        row([
+            ledger.call.as_str(),
+            &ledger.take.id.0.to_string(),
+            if ledger.is_closed() { "ended" } else { "open" },
+            &account.present.len().to_string(),
+            &read::length(&account),
+            &format!("~{:.0}", indicatif::DecimalBytes(bytes)),
+            &held.join(","),
+            safety(&account),
+        ]);
+        let notes = read::gaps(&account).into_iter().chain(read::remarks(&account));
+        notes.for_each(|note| println!("  {note}"));
+    }
+    if let Some(warning) = read::hidden_takes(survey) {
+        eprintln!("WARNING: {warning}");
+    } else if !survey.silent.is_empty() {
+        eprintln!("No answer from {}.", relays(&survey.silent));
+    }
+}
+
+fn safety(account: &Account) -> &'static str {
+    match (account.is_whole(), account.single.is_empty() && !account.ledger.saved.is_empty()) {
+        (true, true) => "two",
+        (true, false) => "ONE",
+        (false, _) => "INCOMPLETE",
+    }
+}

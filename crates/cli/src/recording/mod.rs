@@ -1,0 +1,78 @@
+//! `panorelay recording`: what has been recorded, through any relay.
+
+mod delete;
+mod fetch;
+mod list;
+mod read;
+mod verify;
+
+use panorelay_core::call::CallName;
+use panorelay_core::recording::{Request, Task};
+use panorelay_core::unit::TakeId;
+use panorelay_node::recording::{Findings, operate};
+
+use crate::failure::Outcome;
+use crate::options::Cluster;
+
+/// List, fetch, verify and delete recordings, during a call or after it
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    List(list::Args),
+    Fetch(fetch::Args),
+    Verify(verify::Args),
+    Delete(delete::Args),
+}
+
+pub fn run(args: Args) -> Outcome {
+    match args.command {
+        Command::List(args) => list::run(args),
+        Command::Fetch(args) => fetch::run(args),
+        Command::Verify(args) => verify::run(args),
+        Command::Delete(args) => delete::run(args),
+    }
+}
+
+/// Which recording a command is about.
+#[derive(clap::Args)]
+struct Target {
+    /// The call
+    call: CallName,
+    /// Only this take, as `recording list` numbers it [default: every take of the call]
+    #[arg(long)]
+    take: Option<u64>,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+impl Target {
+    fn start(&self, task: Task) -> anyhow::Result<Findings> {
+        start(&self.cluster, Some(self.call.clone()), self.take.map(TakeId), task)
+    }
+
+    fn not_found(&self) -> anyhow::Error {
+        let take = self.take.map_or(String::new(), |take| format!(" take {take}"));
+        anyhow::anyhow!("no relay that answered has a recording of {}{take}", self.call)
+    }
+}
+
+fn start(
+    cluster: &Cluster,
+    call: Option<CallName>,
+    take: Option<TakeId>,
+    task: Task,
+) -> anyhow::Result<Findings> {
+    let (entries, token) = (cluster.entries.clone(), cluster.token.clone());
+    Ok(operate(Request { entries, token, call, take, task }, cluster.trust()?)?)
+}
+
+/// `relay 2`, or `relays 0, 3`.
+fn relays<T: ToString>(ids: impl IntoIterator<Item = T>) -> String {
+    let ids: Vec<_> = ids.into_iter().map(|id| id.to_string()).collect();
+    format!("relay{} {}", if ids.len() == 1 { "" } else { "s" }, ids.join(", "))
+}

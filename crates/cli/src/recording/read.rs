@@ -1,0 +1,109 @@
+//! Reading a recording out of the cluster, and saying what is wrong with it.
+
+use anyhow::{bail, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
+use panorelay_core::recording::{Account, Finding, Survey, Task};
+use panorelay_node::recording::Record;
+
+use super::{Target, relays};
+
+/// What came of reading a recording.
+pub struct Reading {
+    /// One for each take, oldest first.
+    pub accounts: Vec<Account>,
+    /// Why this may not be all that was saved. Empty if it is.
+    pub gaps: Vec<String>,
+}
+
+impl Reading {
+    /// Fails unless all that was saved has been read. `advice` follows the reasons.
+    pub fn ensure_whole(&self, advice: &str) -> anyhow::Result<()> {
+        ensure!(self.gaps.is_empty(), "{}{advice}", self.gaps.join("; "));
+        Ok(())
+    }
+}
+
+/// Gives `keep` each take's ledger, then every frame of it that can be had, in order. After a gap
+/// come frames of which only some units have their chains.
+pub fn read(
+    target: &Target,
+    task: Task,
+    mut keep: impl FnMut(Record) -> anyhow::Result<()>,
+) -> anyhow::Result<Reading> {
+    let mut reading = Reading { accounts: Vec::new(), gaps: Vec::new() };
+    let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} frames, {eta} left")?;
+    let progress = ProgressBar::no_length().with_style(style);
+    for finding in target.start(task)? {
+        match finding? {
+            Finding::Surveyed(survey) => {
+                match (survey.kept().next(), survey.takes.is_empty()) {
+                    (None, true) => return Err(target.not_found()),
+                    (None, false) => bail!("that recording of {} has been deleted", target.call),
+                    (Some(_), _) => {}
+                }
+                let frames = survey.kept().map(|copies| copies.once_and_twice().0.len() as u64);
+                progress.set_length(frames.sum());
+                reading.gaps.extend(hidden_takes(&survey).filter(|_| target.take.is_none()));
+            }
+            Finding::Take(ledger) => keep(Record::Ledger(Box::new(ledger)))?,
+            Finding::Frame { frame, .. } => {
+                keep(Record::Frame(frame))?;
+                progress.inc(1);
+            }
+            Finding::Read(account) => {
+                let key = account.ledger.key();
+                reading.gaps.extend(gaps(&account).into_iter().map(|gap| format!("{key}: {gap}")));
+                reading.accounts.push(account);
+            }
+            Finding::Deleted { .. } => {}
+        }
+    }
+    progress.finish_and_clear();
+    Ok(reading)
+}
+
+/// A warning, if so many relays are silent that a take could be missed altogether.
+pub fn hidden_takes(survey: &Survey) -> Option<String> {
+    let warn = || format!("whole takes may be missing: {} did not answer", relays(&survey.silent));
+    survey.may_hide_takes().then(warn)
+}
+
+/// The ways in which a take falls short of all that was saved.
+pub fn gaps(account: &Account) -> Vec<String> {
+    let Account { unreachable, lost, silent, ledger, .. } = account;
+    let mut gaps = Vec::new();
+    if !unreachable.is_empty() {
+        gaps.push(format!("saved frames {unreachable} are out of reach on {}", relays(silent)));
+    }
+    if !lost.is_empty() {
+        gaps.push(format!("saved frames {lost} are lost: no relay has them and their chains"));
+    }
+    if account.tail_unknown {
+        let (from, pair) = (ledger.settled, relays(&ledger.pair.relays));
+        gaps.push(format!("frames from {from} on may have been saved on {pair}, now out of reach"));
+    }
+    gaps
+}
+
+/// What is worth knowing of a take although no saved frame is missing for it.
+pub fn remarks(Account { never_saved, single, .. }: &Account) -> Vec<String> {
+    let never = (!never_saved.is_empty()).then(|| format!("frames {never_saved} were never saved"));
+    let single = (!single.is_empty()).then(|| format!("frames {single} lack a second copy"));
+    never.into_iter().chain(single).collect()
+}
+
+/// How long the frames that are present last, as `1:02:03`.
+pub fn length(account: &Account) -> String {
+    let seconds = (account.present.len() as f64 / account.ledger.take.fps).round() as u64;
+    format!("{}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60)
+}
+
+/// A line for each take, with its remarks.
+pub fn print(reading: &Reading) {
+    for account in &reading.accounts {
+        let (key, frames) = (account.ledger.key(), account.present.len());
+        let running = if account.ledger.is_closed() { "" } else { " so far" };
+        println!("{key}: {frames} frames{running} ({})", length(account));
+        remarks(account).iter().for_each(|remark| println!("  {remark}"));
+    }
+}

@@ -1,0 +1,31 @@
+//! `panorelay recording verify`: reads every copy, and checks every checksum and every chain.
+
+use std::process::ExitCode;
+
+use panorelay_core::recording::Task;
+
+use super::{Target, read};
+use crate::failure::Outcome;
+
+/// Read and check every copy of a recording. It fails if a saved frame is missing
+#[derive(clap::Args)]
+pub struct Args {
+    /// Fail also if a saved frame has only one good copy
+    #[arg(long)]
+    two_copies: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub fn run(args: Args) -> Outcome {
+    let reading = read::read(&args.target, Task::Verify, |_| Ok(()))?;
+    read::print(&reading);
+    reading.ensure_whole("")?;
+    if reading.accounts.iter().all(|account| account.single.is_empty()) {
+        println!("Every saved frame is intact, has its chains, and has two copies.");
+    } else {
+        anyhow::ensure!(!args.two_copies, "some saved frames have only one good copy");
+        println!("Every saved frame is intact and has its chains.");
+    }
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,26 @@
+//! Saved is saved: a frame counts once two relays have synced it and all that it needs.
+//!
+//! Three machines take part. The camera's [`Saver`] keeps frames until both homes hold them. Each
+//! relay's [`Recorder`] writes what its shards hand it, and copies to another relay whatever only
+//! it holds. An [`Operator`] lists, reads and deletes. `docs/recording.md` tells the whole story.
+
+mod disk;
+mod intake;
+mod ledger;
+mod note;
+mod operator;
+mod reading;
+mod recorder;
+mod saver;
+mod set;
+mod survey;
+
+pub use disk::{DiskEvent, DiskRequest, MemoryDisk};
+pub use intake::{Partial, RecordedFrame, is_recorded};
+pub use ledger::{Key, Ledger, Pair};
+pub use note::{Greeting, Holding, Note};
+pub use operator::{Finding, Operator, OperatorError, Request, Task};
+pub use recorder::{Recorder, RecorderStatus};
+pub use saver::{MAX_UNSAVED, MAX_UNSAVED_BYTES, Saver};
+pub use set::FrameSet;
+pub use survey::{Account, Copies, Survey};

@@ -1,0 +1,167 @@
+//! What is said to and by a recorder. `docs/recording.md` shows the conversations.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::{FrameSet, Key, Ledger, Partial, RecordedFrame};
+use crate::access::Ticket;
+use crate::call::CallName;
+use crate::machine::{ConnId, Net};
+use crate::member::{Member, RelayId};
+use crate::unit::Frame;
+use crate::wire::{Message, VERSION};
+
+/// One message about recordings.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "note", rename_all = "snake_case")]
+pub enum Note {
+    /// The first message to a recorder. Each later request is checked against it.
+    Hello(Greeting),
+    /// A shard's answer to `Hello`.
+    Elsewhere {
+        /// Where its relay's recorder listens.
+        address: SocketAddr,
+    },
+
+    /// From a camera: keep this take, and tell me what you hold of it.
+    Save {
+        /// How far saving has come, and who the other holder is.
+        ledger: Ledger,
+        /// The oldest frame that an unsaved or future frame needs.
+        from: Frame,
+    },
+    /// Between recorders: merge this. The one that was dialled answers with `Holding`, and goes on
+    /// telling of changes to both.
+    Ledger {
+        /// The sender's copy.
+        ledger: Ledger,
+    },
+    /// From an operator: erase this take for good. Answered by `Holding`, until that says so.
+    Delete {
+        /// The take, as far as it is known.
+        ledger: Ledger,
+    },
+    /// From an operator: what is there? Answered by `Found` for each take, then by `Surveyed`.
+    Survey {
+        /// Of this call, or of all that the token may read.
+        call: Option<CallName>,
+        /// Whether to name the cluster's other relays.
+        members: bool,
+    },
+    /// From an operator. Answered by `Frame` or `Missing`, not always in the order asked.
+    Read {
+        /// The take.
+        key: Key,
+        /// The frame.
+        frame: Frame,
+    },
+
+    /// The [`Message::Unit`]s that follow make up one frame of this take.
+    Frame {
+        /// The take.
+        key: Key,
+    },
+    /// A frame that was asked for cannot be read, or one that was offered was not taken.
+    Missing {
+        /// The take.
+        key: Key,
+        /// The frame.
+        frame: Frame,
+    },
+    /// What a recorder has of a take.
+    Holding(Holding),
+    /// From a recorder to cameras and other recorders, several times a second.
+    Alive {
+        /// Why it takes no frames at present, if it takes none.
+        refusal: Option<String>,
+    },
+    /// One take that a recorder knows of.
+    Found {
+        /// Its copy of the ledger.
+        ledger: Ledger,
+        /// The frames on its disk.
+        held: FrameSet,
+    },
+    /// The end of a survey.
+    Surveyed {
+        /// Who answers.
+        relay: RelayId,
+        /// The member list, if it was asked for.
+        members: Vec<Member>,
+    },
+}
+
+/// Who is calling.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Greeting {
+    /// [`VERSION`].
+    pub version: u32,
+    /// What gives the rights. Empty will do for a cluster without keys.
+    #[serde(default)]
+    pub token: String,
+    /// A camera's ticket, which stands in for a token that has expired in mid-call.
+    #[serde(default)]
+    pub ticket: Option<Ticket>,
+}
+
+impl Greeting {
+    pub(super) fn new(token: String) -> Self {
+        Self { version: VERSION, token, ticket: None }
+    }
+}
+
+impl std::fmt::Debug for Greeting {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(out, "Greeting(version {})", self.version)
+    }
+}
+
+/// What one relay has of one take. Each replaces the last.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Holding {
+    /// The relay.
+    pub relay: RelayId,
+    /// The take.
+    pub key: Key,
+    /// The frames that it has synced. Nothing else counts as a copy.
+    pub held: FrameSet,
+    /// Frames on their way to its disk, which need not be sent again.
+    pub coming: FrameSet,
+    /// For the camera alone: the oldest unfinished frames, at most [`Self::MAX_PARTIALS`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub partials: Vec<Partial>,
+    /// Whether it has synced the take's tombstone.
+    pub erased: bool,
+}
+
+impl Holding {
+    /// More frames than a camera can send again in one round trip.
+    pub const MAX_PARTIALS: usize = 32;
+
+    /// The frames that nobody need send it.
+    pub(super) fn has(&self) -> FrameSet {
+        let mut has = self.held.clone();
+        has.add(&self.coming);
+        has
+    }
+}
+
+impl Note {
+    pub(super) fn send(self, conn: ConnId, net: &mut dyn Net) {
+        net.send(conn, self.into());
+    }
+}
+
+impl From<Note> for Message {
+    fn from(note: Note) -> Self {
+        Self::Recording(Box::new(note))
+    }
+}
+
+/// The messages that carry a frame.
+pub(super) fn carry<'a>(key: &Key, frame: &'a RecordedFrame) -> impl Iterator<Item = Message> + 'a {
+    let units = frame.units.iter().map(|unit| Message::Unit(Arc::clone(unit)));
+    std::iter::once(Note::Frame { key: key.clone() }.into()).chain(units)
+}

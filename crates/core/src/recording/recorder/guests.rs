@@ -1,0 +1,273 @@
+//! Serves those who dial a recorder: cameras, other recorders and operators.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use super::Recorder;
+use crate::access::Right;
+use crate::call::CallName;
+use crate::machine::{ConnId, Event, Net};
+use crate::quantity::{Span, Time};
+use crate::recording::intake::Intake;
+use crate::recording::{Greeting, Key, Ledger, Note};
+use crate::unit::{Frame, Unit};
+use crate::wire::{Message, Reason, Refusal, VERSION};
+
+/// Enough for every relay of the largest cluster and the cameras of a full relay.
+const MAX_GUESTS: usize = 4096;
+/// A guest that has shown no right by then is sent away.
+const GREET_WITHIN: Span = Span::ms(10_000);
+/// Twice what a reader keeps under way.
+const MAX_READS: usize = 2 * crate::recording::reading::READ_WINDOW;
+
+/// One connection that somebody else opened.
+#[derive(Debug)]
+pub(super) struct Guest {
+    since: Time,
+    greeting: Option<Greeting>,
+    /// The latest right that it proved. It stays good, so that a token may expire in mid-read.
+    granted: Option<(Right, CallName)>,
+    follows: BTreeSet<Key>,
+    /// The frame that it is sending.
+    offer: Option<(Key, Intake)>,
+}
+
+/// Stands for the call in checks of rights that are not about one call.
+fn any_call() -> CallName {
+    "cluster".parse().expect("it is a valid name")
+}
+
+fn misbehaved(detail: &str) -> Refusal {
+    Refusal::new(Reason::Misbehaved, detail)
+}
+
+fn other_version(version: u32) -> Refusal {
+    Refusal::new(Reason::Version, format!("this relay speaks version {VERSION}, not {version}"))
+}
+
+fn valid(ledger: &Ledger) -> Result<(), Refusal> {
+    if ledger.is_valid() { Ok(()) } else { Err(misbehaved("that ledger is not valid")) }
+}
+
+impl Recorder {
+    pub(super) fn on_guest(&mut self, now: Time, conn: ConnId, event: Event, net: &mut dyn Net) {
+        match event {
+            Event::Opened if self.loaded && self.guests.len() < MAX_GUESTS => {
+                let (greeting, granted, follows, offer) = Default::default();
+                self.guests.insert(conn, Guest { since: now, greeting, granted, follows, offer });
+            }
+            Event::Opened => net.close(conn),
+            Event::Closed => self.forget_guest(conn),
+            Event::Message(message) if self.guests.contains_key(&conn) => {
+                if let Err(refusal) = self.serve(now, conn, message, net) {
+                    net.send(conn, Message::Refused(refusal));
+                    net.close(conn);
+                    self.forget_guest(conn);
+                }
+            }
+            Event::Message(_) | Event::Datagram(_) => {}
+        }
+    }
+
+    /// Shows cameras and recorders that this one is alive, and sends idle strangers away.
+    pub(super) fn tend_guests(&mut self, now: Time, net: &mut dyn Net) {
+        let mut strangers = Vec::new();
+        for (&conn, guest) in &self.guests {
+            match guest.granted {
+                Some((Right::Peer | Right::Publish, _)) => {
+                    Note::Alive { refusal: self.commit.refusal() }.send(conn, net);
+                }
+                None if now - guest.since > GREET_WITHIN => strangers.push(conn),
+                _ => {}
+            }
+        }
+        for conn in strangers {
+            net.close(conn);
+            self.forget_guest(conn);
+        }
+    }
+
+    /// Tells a take's followers whatever has changed since they were last told.
+    pub(super) fn report(&mut self, key: &Key, net: &mut dyn Net) {
+        let Some(reel) = self.reels.get_mut(key) else { return };
+        let mut followers = std::mem::take(&mut reel.followers);
+        for (&conn, told) in &mut followers {
+            if std::mem::replace(&mut told.version, reel.version) != reel.version {
+                Note::Ledger { ledger: reel.ledger.clone() }.send(conn, net);
+            }
+            let holding = reel.holding(self.me, conn);
+            if told.holding.as_ref() != Some(&holding) {
+                told.holding = Some(holding.clone());
+                Note::Holding(holding).send(conn, net);
+            }
+        }
+        reel.followers = followers;
+    }
+
+    fn forget_guest(&mut self, conn: ConnId) {
+        self.outbox.forget(conn);
+        for key in self.guests.remove(&conn).into_iter().flat_map(|guest| guest.follows) {
+            if let Some(reel) = self.reels.get_mut(&key) {
+                reel.followers.remove(&conn);
+                reel.session.take_if(|session| session.conn == conn);
+            }
+        }
+    }
+
+    fn guest(&mut self, conn: ConnId) -> &mut Guest {
+        self.guests.get_mut(&conn).expect("only guests are served")
+    }
+
+    fn serve(
+        &mut self,
+        now: Time,
+        conn: ConnId,
+        message: Message,
+        net: &mut dyn Net,
+    ) -> Result<(), Refusal> {
+        let note = match message {
+            Message::Recording(note) => *note,
+            Message::Unit(unit) => return self.on_offered(now, conn, unit, net),
+            Message::OtherVersion { version } => return Err(other_version(version)),
+            _ => return Err(misbehaved("this port serves recordings only")),
+        };
+        match note {
+            Note::Hello(Greeting { version: VERSION, token, ticket }) => {
+                self.guest(conn).greeting = Some(Greeting { version: VERSION, token, ticket });
+            }
+            Note::Hello(greeting) => return Err(other_version(greeting.version)),
+            Note::Save { ledger, from } => self.on_save(now, conn, ledger, from)?,
+            Note::Ledger { ledger } => {
+                self.authorise(conn, Right::Peer, &any_call())?;
+                self.follow(now, conn, &ledger)?;
+            }
+            Note::Delete { ledger } => {
+                self.authorise(conn, Right::Administer, &ledger.call)?;
+                self.follow(now, conn, &Ledger { deleted: true, ..ledger })?;
+            }
+            Note::Frame { key } => {
+                self.authorise(conn, Right::Peer, &any_call())?;
+                let reel = self.reels.get(&key).ok_or(misbehaved("a frame before its ledger"))?;
+                self.guest(conn).offer = Some((key, Intake::for_one_frame(&reel.ledger.take)));
+            }
+            Note::Survey { call, members } => self.on_survey(conn, call, members, net)?,
+            Note::Read { key, frame } => self.on_read(conn, key, frame, net)?,
+            _ => return Err(misbehaved("that is an answer, not a request")),
+        }
+        Ok(())
+    }
+
+    fn authorise(&mut self, conn: ConnId, right: Right, call: &CallName) -> Result<(), Refusal> {
+        let wanted = Some((right, call.clone()));
+        if self.guest(conn).granted != wanted {
+            self.check(conn, right, call)?;
+            self.guest(conn).granted = wanted;
+        }
+        Ok(())
+    }
+
+    /// An administrator may also read, and a camera's ticket stands in for its token.
+    fn check(&self, conn: ConnId, right: Right, call: &CallName) -> Result<(), Refusal> {
+        let greeting = self.guests.get(&conn).and_then(|guest| guest.greeting.as_ref());
+        let Greeting { token, ticket, .. } = greeting.ok_or(misbehaved("say hello first"))?;
+        let keys = &*self.authority;
+        let stands_in = || match right {
+            Right::Read => keys.check(token, call, Right::Administer).is_ok(),
+            Right::Publish => ticket.as_ref().is_some_and(|_| false),
+            _ => false,
+        };
+        match keys.check(token, call, right) {
+            Err(why) if !stands_in() => Err(Refusal::new(Reason::Denied, why)),
+            _ => Ok(()),
+        }
+    }
+
+    fn follow(&mut self, now: Time, conn: ConnId, ledger: &Ledger) -> Result<(), Refusal> {
+        valid(ledger)?;
+        self.guest(conn).follows.insert(ledger.key());
+        self.learn(now, ledger).followers.entry(conn).or_default();
+        Ok(())
+    }
+
+    fn on_save(
+        &mut self,
+        now: Time,
+        conn: ConnId,
+        ledger: Ledger,
+        from: Frame,
+    ) -> Result<(), Refusal> {
+        self.authorise(conn, Right::Publish, &ledger.call)?;
+        let key = ledger.key();
+        if ledger.deleted || self.guest(conn).follows.first().is_some_and(|first| *first != key) {
+            return Err(misbehaved("a camera saves one take, and deletes none"));
+        }
+        self.follow(now, conn, &ledger)?;
+        self.reels.get_mut(&key).expect("it is followed").attend(conn, from);
+        Ok(())
+    }
+
+    fn on_offered(
+        &mut self,
+        now: Time,
+        conn: ConnId,
+        unit: Arc<Unit>,
+        net: &mut dyn Net,
+    ) -> Result<(), Refusal> {
+        let offer = self.guest(conn).offer.as_mut().filter(|(key, _)| key.take == unit.header.take);
+        let (key, intake) = offer.ok_or(misbehaved("a unit outside any frame"))?;
+        if let Some(whole) = intake.insert(unit) {
+            let (key, frame) = (key.clone(), whole.frame);
+            if !self.write(now, &key, whole) {
+                Note::Missing { key, frame }.send(conn, net);
+            }
+        }
+        Ok(())
+    }
+
+    fn on_survey(
+        &mut self,
+        conn: ConnId,
+        call: Option<CallName>,
+        members: bool,
+        net: &mut dyn Net,
+    ) -> Result<(), Refusal> {
+        self.authorise(conn, Right::Read, call.as_ref().unwrap_or(&any_call()))?;
+        let mut last: Option<(&CallName, bool)> = None;
+        for (key, reel) in &self.reels {
+            let shown = match (&call, last) {
+                (Some(call), _) => *call == key.call,
+                (None, Some((checked, shown))) if *checked == key.call => shown,
+                (None, _) => self.check(conn, Right::Read, &key.call).is_ok(),
+            };
+            last = Some((&key.call, shown));
+            if shown {
+                Note::Found { ledger: reel.ledger.clone(), held: reel.held.clone() }
+                    .send(conn, net);
+            }
+        }
+        let members = if members { self.members.to_vec() } else { Vec::new() };
+        Note::Surveyed { relay: self.me, members }.send(conn, net);
+        Ok(())
+    }
+
+    fn on_read(
+        &mut self,
+        conn: ConnId,
+        key: Key,
+        frame: Frame,
+        net: &mut dyn Net,
+    ) -> Result<(), Refusal> {
+        self.authorise(conn, Right::Read, &key.call)?;
+        if self.outbox.owed(conn) >= MAX_READS {
+            return Err(misbehaved("too many reads at once"));
+        }
+        match self.reels.get(&key).filter(|reel| reel.held.contains(frame)) {
+            Some(reel) => {
+                let bytes = reel.ledger.frame_bytes();
+                self.requests.extend(self.outbox.order(conn, (&key, frame), bytes));
+            }
+            None => Note::Missing { key, frame }.send(conn, net),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,254 @@
+//! A relay's recorder: it keeps frames on disk, says truthfully which, and sees to it that each
+//! has a second copy somewhere.
+
+mod commit;
+mod guests;
+mod outbox;
+mod partners;
+mod reel;
+mod repair;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use self::commit::Commit;
+use self::guests::Guest;
+use self::outbox::Outbox;
+use self::partners::Partners;
+use self::reel::Reel;
+use super::{DiskEvent, DiskRequest, Key, Ledger, Note, RecordedFrame};
+use crate::access::Authority;
+use crate::call::CallName;
+use crate::machine::{ConnId, Event, Machine, Net};
+use crate::member::{Member, RelayId};
+use crate::quantity::{Rate, Span, Time};
+use crate::unit::Unit;
+
+/// How often a busy recorder syncs, reports and plans. Each sync then covers a frame or two of
+/// every take, and adds on average half of this to the time until a frame is saved.
+const TICK: Span = Span::ms(40);
+/// How often any recorder shows its guests that it is alive.
+const HEARTBEAT: Span = Span::ms(250);
+/// How many takes are looked at anew in one tick, when a partner or the member list changes.
+const STALE_PER_TICK: usize = 256;
+
+/// What a recorder tells its operator.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecorderStatus {
+    /// Takes of which it holds frames.
+    pub takes: usize,
+    /// Takes with frames that no other relay is known to hold, and how many frames.
+    pub lacking_copy: Vec<(Key, usize)>,
+    /// Why it takes no frames at present, if it takes none.
+    pub refusal: Option<String>,
+    /// Bytes of frames synced since it started.
+    pub synced_bytes: u64,
+    /// Bytes of frames sent to other relays and to readers since it started.
+    pub sent_bytes: u64,
+    /// Frames found damaged since it started.
+    pub damaged_frames: u64,
+}
+
+/// One for each relay. It has a thread and a port of its own, so that neither disks nor bulk
+/// copying can delay a shard.
+pub struct Recorder {
+    me: RelayId,
+    authority: Arc<dyn Authority>,
+    members: Arc<[Member]>,
+    /// Until the disk has said what is on it, the recorder answers nobody.
+    loaded: bool,
+    reels: BTreeMap<Key, Reel>,
+    /// The takes that need attention at every tick, and those that need it once.
+    active: BTreeSet<Key>,
+    stale: BTreeSet<Key>,
+    guests: BTreeMap<ConnId, Guest>,
+    partners: Partners,
+    commit: Commit,
+    outbox: Outbox,
+    requests: Vec<DiskRequest>,
+    damaged_frames: u64,
+    ticked: Time,
+    heartbeat: Time,
+}
+
+impl Recorder {
+    /// A recorder that waits for [`DiskEvent::Loaded`].
+    pub fn new(now: Time, member: &Member, authority: Arc<dyn Authority>) -> Self {
+        Self {
+            me: member.id,
+            authority,
+            members: Arc::new([member.clone()]),
+            loaded: false,
+            reels: BTreeMap::new(),
+            active: BTreeSet::new(),
+            stale: BTreeSet::new(),
+            guests: BTreeMap::new(),
+            partners: Partners::default(),
+            commit: Commit::default(),
+            outbox: Outbox::new(member.capacity),
+            requests: Vec::new(),
+            damaged_frames: 0,
+            ticked: now,
+            heartbeat: now,
+        }
+    }
+
+    /// Replaces the member list.
+    pub fn set_members(&mut self, members: Arc<[Member]>) {
+        if members != self.members {
+            self.members = members;
+            for (key, reel) in &mut self.reels {
+                reel.candidates.clear();
+                self.stale.insert(key.clone());
+            }
+        }
+    }
+
+    /// Tells it how much the relay's shards are sending. Copies and reads use what they leave.
+    pub fn set_live_egress(&mut self, rate: Rate) {
+        self.outbox.set_live_egress(rate);
+    }
+
+    /// Takes in a unit that has reached this relay as a home of a recorded call.
+    pub fn record(&mut self, now: Time, call: CallName, unit: Arc<Unit>) {
+        let key = Key { call, take: unit.header.take };
+        if let Some(frame) = self.reels.get_mut(&key).and_then(|reel| reel.gather(unit)) {
+            self.write(now, &key, frame);
+        }
+    }
+
+    /// The work that it has for its disk. Any call may add some.
+    pub fn disk_requests(&mut self) -> impl Iterator<Item = DiskRequest> + '_ {
+        self.requests.drain(..)
+    }
+
+    /// Takes in what the disk has to say.
+    pub fn on_disk(&mut self, now: Time, event: DiskEvent, net: &mut dyn Net) {
+        match event {
+            DiskEvent::Loaded(takes) => {
+                self.loaded = true;
+                self.partners.allow_for_restart(now);
+                for (ledger, held) in takes {
+                    self.stale.insert(ledger.key());
+                    self.reels.insert(ledger.key(), Reel::found(now, ledger, held));
+                }
+            }
+            DiskEvent::Refused(key, frame, why) => self.on_refused(now, &key, frame, why, net),
+            DiskEvent::Synced(outcome) => self.on_synced(now, outcome, net),
+            DiskEvent::Read(key, frame) => self.outbox.on_read(&key, &frame),
+            DiskEvent::Damaged(key, frame) => {
+                for conn in self.outbox.on_unreadable(&key, frame) {
+                    self.partners.landed(now, conn, &key, |flying| flying == frame);
+                    if self.guests.contains_key(&conn) {
+                        Note::Missing { key: key.clone(), frame }.send(conn, net);
+                    }
+                }
+                if let Some(reel) =
+                    self.reels.get_mut(&key).filter(|reel| reel.held.contains(frame))
+                {
+                    reel.held.remove(frame);
+                    self.damaged_frames += 1;
+                    self.active.insert(key);
+                }
+            }
+        }
+    }
+
+    /// What it is doing.
+    pub fn status(&self) -> RecorderStatus {
+        let lacking = self.reels.iter().filter(|(_, reel)| reel.lacking_copy > 0);
+        RecorderStatus {
+            takes: self.reels.values().filter(|reel| !reel.held.is_empty()).count(),
+            lacking_copy: lacking.map(|(key, reel)| (key.clone(), reel.lacking_copy)).collect(),
+            refusal: self.commit.refusal(),
+            synced_bytes: self.commit.synced_bytes,
+            sent_bytes: self.outbox.sent_bytes,
+            damaged_frames: self.damaged_frames,
+        }
+    }
+
+    /// Merges a valid ledger from anywhere, learning of the take if it is new.
+    fn learn(&mut self, now: Time, ledger: &Ledger) -> &mut Reel {
+        self.active.insert(ledger.key());
+        let reel = self.reels.entry(ledger.key()).or_insert_with(|| Reel::new(now, ledger.clone()));
+        reel.merge(now, ledger);
+        reel
+    }
+
+    /// Sends a frame to the disk, unless it is there already. False if it is not wanted.
+    fn write(&mut self, now: Time, key: &Key, frame: RecordedFrame) -> bool {
+        let Some(reel) = self.reels.get_mut(key) else { return false };
+        if reel.has(frame.frame) {
+            return true;
+        }
+        if reel.ledger.deleted || !self.commit.admit(now, key, &frame) {
+            return false;
+        }
+        reel.begin_write(now, self.me, frame.frame);
+        self.active.insert(key.clone());
+        self.note(now, key);
+        self.requests.push(DiskRequest::Write(key.clone(), frame));
+        true
+    }
+
+    /// Sends a take's ledger to the disk, if it has changed enough.
+    fn note(&mut self, now: Time, key: &Key) {
+        if let Some(ledger) = self.reels.get_mut(key).and_then(|reel| reel.ledger_to_note(now)) {
+            self.commit.add_note(key, ledger.deleted);
+            self.requests.push(DiskRequest::Note(Box::new(ledger)));
+        }
+    }
+
+    fn tick(&mut self, now: Time, net: &mut dyn Net) {
+        self.ticked = now;
+        if now >= self.heartbeat {
+            self.heartbeat = now + HEARTBEAT;
+            self.commit.expire_refusal(now);
+            self.tend_guests(now, net);
+        }
+        self.partners.tend(now, &self.members, &*self.authority, net);
+        self.revisit_changed_partners();
+        self.active.extend((0..STALE_PER_TICK).map_while(|_| self.stale.pop_first()));
+
+        let keys: Vec<Key> = self.active.iter().cloned().collect();
+        for key in &keys {
+            if let Some(reel) = self.reels.get_mut(key) {
+                reel.close_if_abandoned(now, self.me);
+            }
+            self.note(now, key);
+            self.consult_partners(now, key, net);
+            self.report(key, net);
+        }
+        self.copy(now, &keys);
+        if self.commit.begin_sync() {
+            self.requests.push(DiskRequest::Sync);
+        }
+        let reels = &self.reels;
+        self.active.retain(|key| reels.get(key).is_some_and(|reel| reel.is_busy(self.me)));
+    }
+}
+
+impl Machine for Recorder {
+    fn handle(&mut self, now: Time, conn: ConnId, event: Event<'_>, net: &mut dyn Net) {
+        if self.partners.owns(conn) {
+            self.on_partner(now, conn, event, net);
+        } else {
+            self.on_guest(now, conn, event, net);
+        }
+    }
+
+    fn wake(&mut self, now: Time, net: &mut dyn Net) {
+        if now >= self.ticked + TICK {
+            self.tick(now, net);
+        }
+        self.outbox.send(now, net);
+    }
+
+    fn deadline(&self) -> Time {
+        let idle = self.active.is_empty() && self.stale.is_empty() && self.commit.is_idle();
+        let tick = self.ticked + TICK;
+        self.outbox.deadline().min(if idle { self.heartbeat.max(tick) } else { tick })
+    }
+}

@@ -1,0 +1,195 @@
+//! One take, as one recorder keeps it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use crate::machine::ConnId;
+use crate::member::RelayId;
+use crate::quantity::{Span, Time};
+use crate::recording::intake::Intake;
+use crate::recording::{FrameSet, Holding, Ledger, RecordedFrame};
+use crate::unit::{Frame, Unit};
+
+/// A ledger whose only news is more saved frames is written and passed on this rarely.
+const NOTE_EVERY: Span = Span::ms(2000);
+/// A frame that came this lately is most likely reaching the other holder by the live path.
+const FRESH: Span = Span::ms(250);
+/// A take that has stood still for this long has lost its camera, which keeps nothing as old.
+const ABANDONED_AFTER: Span = Span::ms(120_000);
+
+/// The camera's connection, while it has one.
+#[derive(Debug)]
+pub(super) struct Session {
+    pub conn: ConnId,
+    /// The oldest frame that the camera's unsaved frames need.
+    pub from: Frame,
+    intake: Intake,
+}
+
+/// A conversation with a partner about one take. It is void once the connection is gone.
+#[derive(Debug)]
+pub(super) struct Consultation {
+    pub conn: ConnId,
+    /// The version of the ledger that the partner was last sent.
+    pub version: u64,
+    pub answer: Option<Holding>,
+}
+
+/// What a guest that follows the take was last sent.
+#[derive(Debug, Default)]
+pub(super) struct Follower {
+    pub version: u64,
+    pub holding: Option<Holding>,
+}
+
+#[derive(Debug)]
+pub(super) struct Reel {
+    pub ledger: Ledger,
+    changed: Time,
+    /// The ledger as it was last sent to the disk, when, and how many have been.
+    noted: Option<(Ledger, Time)>,
+    pub version: u64,
+    pub held: FrameSet,
+    pub coming: FrameSet,
+    pub erased: bool,
+    fresh: VecDeque<(Time, Frame)>,
+    pub session: Option<Session>,
+    pub followers: BTreeMap<ConnId, Follower>,
+    pub consultations: BTreeMap<RelayId, Consultation>,
+    /// The relays that rank first for the call. Empty until needed.
+    pub candidates: Vec<RelayId>,
+    /// How many frames no partner is known to hold.
+    pub lacking_copy: usize,
+}
+
+impl Reel {
+    /// A take that is not on the disk yet.
+    pub fn new(now: Time, ledger: Ledger) -> Self {
+        Self {
+            ledger,
+            changed: now,
+            noted: None,
+            version: 1,
+            held: FrameSet::default(),
+            coming: FrameSet::default(),
+            erased: false,
+            fresh: VecDeque::new(),
+            session: None,
+            followers: BTreeMap::new(),
+            consultations: BTreeMap::new(),
+            candidates: Vec::new(),
+            lacking_copy: 0,
+        }
+    }
+
+    /// A take that was on the disk at the start.
+    pub fn found(now: Time, ledger: Ledger, held: FrameSet) -> Self {
+        let (erased, noted) = (ledger.deleted, Some((ledger.clone(), now)));
+        let held = if erased { FrameSet::default() } else { held };
+        Self { held, erased, noted, ..Self::new(now, ledger) }
+    }
+
+    pub fn merge(&mut self, now: Time, other: &Ledger) {
+        if other.settled > self.ledger.settled {
+            self.changed = now;
+        }
+        self.ledger.merge(other);
+        if self.ledger.deleted {
+            (self.held, self.coming, self.session) = Default::default();
+        }
+    }
+
+    /// Serves the take's camera, in place of any earlier connection of it.
+    pub fn attend(&mut self, conn: ConnId, from: Frame) {
+        let intake = self.session.take().map(|session| session.intake);
+        let mut intake = intake.unwrap_or_else(|| Intake::new(&self.ledger.take));
+        intake.remove_below(from);
+        self.session = (!self.ledger.deleted).then_some(Session { conn, from, intake });
+    }
+
+    /// Takes in a unit from the live path. Returns the frame that it finishes.
+    pub fn gather(&mut self, unit: Arc<Unit>) -> Option<RecordedFrame> {
+        if self.has(unit.header.frame) {
+            return None;
+        }
+        self.session.as_mut()?.intake.insert(unit)
+    }
+
+    pub fn has(&self, frame: Frame) -> bool {
+        self.held.contains(frame) || self.coming.contains(frame)
+    }
+
+    pub fn begin_write(&mut self, now: Time, me: RelayId, frame: Frame) {
+        self.ledger.add_holder(me);
+        self.coming.insert(frame);
+        if let Some(session) = &mut self.session {
+            session.intake.remove(frame);
+            while self.fresh.pop_front_if(|&mut (came, _)| now - came >= FRESH).is_some() {}
+            self.fresh.push_back((now, frame));
+        }
+    }
+
+    /// The frames held for long enough that a partner which lacks them will go on lacking them.
+    pub fn ripe(&self, now: Time) -> FrameSet {
+        let fresh = self.fresh.iter().filter(|&&(came, _)| now - came < FRESH);
+        self.held.without(&fresh.map(|&(_, frame)| frame).collect())
+    }
+
+    /// The ledger, if it is time to write it.
+    pub fn ledger_to_note(&mut self, now: Time) -> Option<Ledger> {
+        let due = self.noted.as_ref().is_none_or(|(old, noted)| {
+            self.ledger.is_urgent_after(old) || (now - *noted >= NOTE_EVERY && self.ledger != *old)
+        });
+        due.then(|| {
+            self.version += 1;
+            self.noted = Some((self.ledger.clone(), now));
+            self.ledger.clone()
+        })
+    }
+
+    /// The disk may have lost the latest ledger.
+    pub fn forget_note(&mut self) {
+        self.noted = None;
+    }
+
+    /// Ends the take for a camera that never did. Only a relay of the last pair can: it has
+    /// every frame that was saved after the ledger's latest news.
+    pub fn close_if_abandoned(&mut self, now: Time, me: RelayId) {
+        if self.could_close(me) && self.session.is_none() && now - self.changed > ABANDONED_AFTER {
+            self.ledger.close(self.held.end());
+        }
+    }
+
+    fn could_close(&self, me: RelayId) -> bool {
+        let ledger = &self.ledger;
+        !ledger.is_closed() && !self.held.is_empty() && ledger.pair.relays.contains(&me)
+    }
+
+    /// Whether the next tick has something to do even if nothing happens.
+    pub fn is_busy(&self, me: RelayId) -> bool {
+        let unnoted = self.noted.as_ref().is_none_or(|(old, _)| self.ledger != *old);
+        let writing = unnoted || !self.coming.is_empty() || !self.fresh.is_empty();
+        writing || self.session.is_some() || self.lacking_copy > 0 || self.could_close(me)
+    }
+
+    /// Forgets which frames were fresh, once none is.
+    pub fn age(&mut self, now: Time) {
+        if self.fresh.back().is_some_and(|&(came, _)| now - came >= FRESH) {
+            self.fresh.clear();
+        }
+    }
+
+    /// What to tell one follower.
+    pub fn holding(&self, me: RelayId, conn: ConnId) -> Holding {
+        let session = self.session.iter().filter(|session| session.conn == conn);
+        let partials = session.flat_map(|session| session.intake.partials());
+        Holding {
+            relay: me,
+            key: self.ledger.key(),
+            held: self.held.clone(),
+            coming: self.coming.clone(),
+            partials: partials.take(Holding::MAX_PARTIALS).collect(),
+            erased: self.erased,
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! What the relays together know of recordings, and what follows from it for each frame.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::Serialize;
+
+use super::{FrameSet, Key, Ledger};
+use crate::member::RelayId;
+
+/// The answers of every relay that gave one.
+#[derive(Clone, Debug, Default)]
+pub struct Survey {
+    /// Every take, deleted ones included.
+    pub takes: BTreeMap<Key, Copies>,
+    /// The relays that answered.
+    pub answered: BTreeSet<RelayId>,
+    /// Members that did not.
+    pub silent: BTreeSet<RelayId>,
+}
+
+/// One take, across the cluster.
+#[derive(Clone, Debug)]
+pub struct Copies {
+    /// All copies of its ledger, merged.
+    pub ledger: Ledger,
+    /// What each relay holds, if anything.
+    pub held: BTreeMap<RelayId, FrameSet>,
+}
+
+impl Copies {
+    /// The frames with at least one copy, and those with at least two.
+    pub fn once_and_twice(&self) -> (FrameSet, FrameSet) {
+        let (mut once, mut twice) = <(FrameSet, FrameSet)>::default();
+        for held in self.held.values() {
+            twice.add(&once.common(held));
+            once.add(held);
+        }
+        (once, twice)
+    }
+}
+
+/// What became of each frame of a take.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Account {
+    /// The take.
+    pub ledger: Ledger,
+    /// Frames that can be had.
+    pub present: FrameSet,
+    /// Those of them that were saved and now have only one copy within reach.
+    pub single: FrameSet,
+    /// Frames that cannot be had because they were never saved: the camera gave them up, or died.
+    pub never_saved: FrameSet,
+    /// Saved frames that cannot be had now, but may be on a relay that is not answering.
+    pub unreachable: FrameSet,
+    /// Saved frames that cannot be had although every holder answered.
+    pub lost: FrameSet,
+    /// Whether frames may have been saved of which no relay within reach has heard.
+    pub tail_unknown: bool,
+    /// Holders that are not answering.
+    pub silent: Vec<RelayId>,
+}
+
+impl Account {
+    /// Whether every frame that was saved is known to be present.
+    pub fn is_whole(&self) -> bool {
+        self.unreachable.is_empty() && self.lost.is_empty() && !self.tail_unknown
+    }
+}
+
+impl Survey {
+    /// How many silent relays could hide a take altogether: two holders and a witness.
+    const ENOUGH_TO_HIDE_A_TAKE: usize = 3;
+
+    /// The takes that have not been deleted.
+    pub fn kept(&self) -> impl Iterator<Item = &Copies> {
+        self.takes.values().filter(|copies| !copies.ledger.deleted)
+    }
+
+    /// Whether a saved take could exist of which no relay that answered has heard.
+    pub fn may_hide_takes(&self) -> bool {
+        self.silent.len() >= Self::ENOUGH_TO_HIDE_A_TAKE
+    }
+
+    /// A take's account if what the relays say they hold can indeed be read.
+    pub fn expected(&self, copies: &Copies) -> Account {
+        let (once, twice) = copies.once_and_twice();
+        self.account(copies, once, &twice)
+    }
+
+    pub(super) fn add(&mut self, relay: RelayId, ledger: Ledger, held: FrameSet) {
+        let new = || Copies { ledger: ledger.clone(), held: BTreeMap::new() };
+        let copies = self.takes.entry(ledger.key()).or_insert_with(new);
+        copies.ledger.merge(&ledger);
+        if !held.is_empty() {
+            copies.held.insert(relay, held);
+        }
+    }
+
+    pub(super) fn account(&self, copies: &Copies, present: FrameSet, twice: &FrameSet) -> Account {
+        let ledger = copies.ledger.clone();
+        let is_silent = |relay: &RelayId| !self.answered.contains(relay);
+        let silent: Vec<_> = ledger.holders.iter().copied().filter(is_silent).collect();
+        let missing = ledger.saved.without(&present);
+        let (lost, unreachable) = match silent.is_empty() {
+            true => (missing, FrameSet::default()),
+            false => (FrameSet::default(), missing),
+        };
+        // Either relay of the last pair has all that was saved after the ledger's latest news.
+        let was_wiped = |relay| ledger.holders.contains(relay) && !copies.held.contains_key(relay);
+        let pair_failed = ledger.pair.relays.iter().all(|it| is_silent(it) || was_wiped(it));
+        Account {
+            single: present.common(&ledger.saved).without(twice),
+            never_saved: FrameSet::from(0..ledger.settled).without(&ledger.saved).without(&present),
+            tail_unknown: pair_failed && !ledger.is_closed(),
+            ledger,
+            present,
+            unreachable,
+            lost,
+            silent,
+        }
+    }
+}

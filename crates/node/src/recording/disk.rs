@@ -1,0 +1,118 @@
+//! The threads that do a recorder's disk work: one writes, one reads, one looks for damage.
+
+use std::io;
+use std::thread::{Builder, JoinHandle};
+use std::time::Duration;
+
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
+use panorelay_core::quantity::Rate;
+use panorelay_core::recording::{DiskEvent, DiskRequest, Key};
+use panorelay_core::unit::Frame;
+
+use super::store::{Index, Store};
+use crate::clock;
+
+/// Every frame is read and checked after each start, and again after this long.
+const SCRUB_EVERY: Duration = Duration::from_secs(24 * 3600);
+/// How fast: 4 TB a day, and a small part of any disk that can record.
+const SCRUB_RATE: Rate = Rate::mbps(400.0);
+
+/// A store and its threads. Dropping it ends them, once they have done what they were given.
+pub(super) struct Disk {
+    // The queues need no limit of their own: the recorder bounds what it has under way.
+    writes: Sender<DiskRequest>,
+    reads: Sender<(Key, Frame)>,
+    _threads: Threads,
+}
+
+struct Threads(Vec<JoinHandle<()>>);
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        // A panic has been printed already.
+        self.0.drain(..).for_each(|thread| drop(thread.join()));
+    }
+}
+
+impl Disk {
+    /// `tell` is first given [`DiskEvent::Loaded`].
+    pub fn start(
+        store: Option<Store>,
+        tell: impl Fn(DiskEvent) + Clone + Send + 'static,
+    ) -> io::Result<Self> {
+        let (writes, to_write) = crossbeam_channel::unbounded();
+        let (reads, to_read) = crossbeam_channel::unbounded();
+        let writer = Builder::new().name("disk-write".into());
+        let Some(store) = store else {
+            let writer = writer.spawn(move || refuse(&to_write, tell))?;
+            return Ok(Self { writes, reads, _threads: Threads(vec![writer]) });
+        };
+        let (loaded, alive) = crossbeam_channel::bounded(1);
+        let reader = Builder::new().name("disk-read".into()).spawn({
+            let (index, tell) = (store.index(), tell.clone());
+            move || to_read.iter().for_each(|(key, frame)| tell(index.read(key, frame)))
+        })?;
+        let scrubber = Builder::new().name("disk-scrub".into()).spawn({
+            let (index, tell) = (store.index(), tell.clone());
+            move || scrub(&index, &alive, tell)
+        })?;
+        let writer = writer.spawn(move || write(store, &to_write, &loaded, tell))?;
+        Ok(Self { writes, reads, _threads: Threads(vec![writer, reader, scrubber]) })
+    }
+
+    /// Never waits. If a thread has died, nothing more is confirmed, which is safe.
+    pub fn ask(&self, request: DiskRequest) {
+        match request {
+            DiskRequest::Read(key, frame) => drop(self.reads.send((key, frame))),
+            request => drop(self.writes.send(request)),
+        }
+    }
+}
+
+fn write(
+    mut store: Store,
+    requests: &Receiver<DiskRequest>,
+    loaded: &Sender<()>,
+    tell: impl Fn(DiskEvent),
+) {
+    tell(DiskEvent::Loaded(store.load()));
+    loaded.send(()).ok();
+    for request in requests {
+        match request {
+            DiskRequest::Note(ledger) => store.note(ledger),
+            DiskRequest::Write(key, whole) => {
+                let frame = whole.frame;
+                if let Err(error) = store.write(&key, whole) {
+                    tell(DiskEvent::Refused(key, frame, error.to_string()));
+                }
+            }
+            DiskRequest::Sync => tell(DiskEvent::Synced(store.sync().map_err(|e| e.to_string()))),
+            DiskRequest::Read(key, frame) => tell(store.index().read(key, frame)),
+        }
+    }
+}
+
+/// Stands in for the disk of a relay that was given none.
+fn refuse(requests: &Receiver<DiskRequest>, tell: impl Fn(DiskEvent)) {
+    tell(DiskEvent::Loaded(Vec::new()));
+    for _ in requests.iter().filter(|request| matches!(request, DiskRequest::Sync)) {
+        tell(DiskEvent::Synced(Err("the relay was started without --recordings".into())));
+    }
+}
+
+/// Runs from the writer's one message on `alive` until the writer has gone.
+fn scrub(index: &Index, alive: &Receiver<()>, tell: impl Fn(DiskEvent)) {
+    let (mut last, mut rest) = (None, Duration::ZERO);
+    alive.recv().ok();
+    while alive.recv_timeout(rest) != Err(RecvTimeoutError::Disconnected) {
+        last = index.next(last.as_ref());
+        rest = match last.clone().map(|(key, frame)| index.read(key, frame)) {
+            None => SCRUB_EVERY,
+            Some(DiskEvent::Read(_, frame)) => clock::duration(SCRUB_RATE.time_for(frame.bytes())),
+            Some(damaged) => {
+                tell(damaged);
+                Duration::ZERO
+            }
+        };
+    }
+}

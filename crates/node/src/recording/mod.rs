@@ -1,0 +1,17 @@
+//! Recordings on real disks and sockets: a relay's recorder, and the client that reads from it.
+
+mod client;
+mod disk;
+mod fetched;
+mod log;
+mod record;
+mod service;
+mod store;
+mod sync_log;
+
+pub use client::{Findings, operate};
+pub use fetched::{FetchedWriter, read_fetched};
+pub use record::Record;
+pub(crate) use service::{Tap, start};
+pub use store::{Store, StoreConfig};
+pub use sync_log::{Synced, read_sync_log};

@@ -1,0 +1,104 @@
+//! The format of recordings in files: a run of records, each a ledger or a frame.
+//!
+//! A relay's logs and a fetched recording are the same in this. `docs/recording.md` has the bytes.
+
+use std::sync::Arc;
+
+use bytes::{Buf, BufMut, Bytes};
+use panorelay_core::recording::{Ledger, RecordedFrame};
+use panorelay_core::unit::{Frame, Unit, checksum};
+
+/// Starts every record, so that a reader can find its way again after damage.
+pub(super) const MAGIC: [u8; 4] = *b"Pan1";
+/// The size of a [`Head`].
+pub(super) const HEAD_BYTES: usize = 28;
+/// Stands for the frame number in a ledger's head.
+const LEDGER: u32 = u32::MAX;
+/// More than any frame that a recorder accepts. It bounds what a bad file can make us allocate.
+const MAX_BODY_BYTES: u32 = 80 << 20;
+
+/// What a file of recordings is made of.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Record {
+    /// What is known of the take that the frames after it belong to.
+    Ledger(Box<Ledger>),
+    /// One frame.
+    Frame(RecordedFrame),
+}
+
+/// What precedes each record's body. It has a checksum of its own, so that a file can be walked
+/// without reading the bodies.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Head {
+    /// None for a ledger.
+    pub frame: Option<Frame>,
+    pub body_bytes: u32,
+    /// How much of the file had been synced when this was written. Only the rest can be torn.
+    pub synced_bytes: u64,
+    body_checksum: u32,
+}
+
+impl Head {
+    /// None unless `bytes` start with an intact head.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (covered, sum) = bytes.get(..HEAD_BYTES)?.split_last_chunk()?;
+        let mut fields = covered.strip_prefix(&MAGIC)?;
+        let head = Self {
+            frame: Some(fields.get_u32()).filter(|&frame| frame != LEDGER),
+            body_bytes: fields.get_u32(),
+            synced_bytes: fields.get_u64(),
+            body_checksum: fields.get_u32(),
+        };
+        let intact = checksum(covered) == u32::from_be_bytes(*sum);
+        (intact && head.body_bytes <= MAX_BODY_BYTES).then_some(head)
+    }
+
+    /// The size of the whole record.
+    pub fn record_bytes(&self) -> u64 {
+        HEAD_BYTES as u64 + u64::from(self.body_bytes)
+    }
+}
+
+impl Record {
+    /// Replaces `out` with its bytes.
+    pub(super) fn encode(&self, synced_bytes: u64, out: &mut Vec<u8>) {
+        out.clear();
+        out.resize(HEAD_BYTES, 0);
+        let frame = match self {
+            Self::Ledger(ledger) => {
+                serde_json::to_writer(&mut *out, ledger).expect("a ledger has only string keys");
+                LEDGER
+            }
+            Self::Frame(frame) => {
+                frame.units.iter().for_each(|unit| unit.encode(out));
+                frame.frame
+            }
+        };
+        let (head, body) = out.split_at_mut(HEAD_BYTES);
+        let (covered, sum) = head.split_at_mut(HEAD_BYTES - 4);
+        let mut fields = &mut *covered;
+        fields.put_slice(&MAGIC);
+        fields.put_u32(frame);
+        fields.put_u32(body.len() as u32);
+        fields.put_u64(synced_bytes);
+        fields.put_u32(checksum(body));
+        sum.copy_from_slice(&checksum(covered).to_be_bytes());
+    }
+
+    /// None unless `body` is intact and is what `head` says.
+    pub(super) fn decode(head: &Head, mut body: Bytes) -> Option<Self> {
+        if checksum(&body) != head.body_checksum {
+            return None;
+        }
+        let Some(frame) = head.frame else {
+            let ledger = serde_json::from_slice(&body).ok().filter(Ledger::is_valid)?;
+            return Some(Self::Ledger(Box::new(ledger)));
+        };
+        let mut units = Vec::new();
+        while !body.is_empty() {
+            let unit = Unit::decode(&mut body).ok().filter(|unit| unit.header.frame == frame)?;
+            units.push(Arc::new(unit));
+        }
+        Some(Self::Frame(RecordedFrame { frame, units: units.into() }))
+    }
+}

@@ -1,0 +1,96 @@
+//! A relay's recorder on its own thread and port, joined to its disk and to the shards.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+
+use crossbeam_channel::Sender;
+use panorelay_core::access::Authority;
+use panorelay_core::call::CallName;
+use panorelay_core::member::Member;
+use panorelay_core::quantity::{Rate, Span, Time};
+use panorelay_core::recording::{DiskEvent, Recorder};
+use panorelay_core::unit::Unit;
+
+use super::disk::Disk;
+use super::store::Store;
+use crate::clock;
+use crate::runner::{Runner, Running};
+use crate::socket::Socket;
+use crate::transport::{Config, Host};
+
+/// Units waiting for the recorder: a second of 60 calls. More are dropped, and sent again later.
+const MAX_TAPPED: usize = 1 << 16;
+/// Turns are this far apart, so that a copy at full speed is taken in many packets at a time.
+const TURN: Span = Span(500);
+/// How often a disk that stays full is mentioned in the log.
+const COMPLAIN_EVERY: Span = Span::ms(60_000);
+
+/// How shards reach the recorder. It never waits and wakes nobody: the recorder looks whenever it
+/// has a turn, which is often while a camera is saving.
+#[derive(Clone)]
+pub(crate) struct Tap {
+    units: Sender<(CallName, Arc<Unit>)>,
+    /// What each shard is sending, in bits a second.
+    egress: Arc<[AtomicI64]>,
+}
+
+impl Tap {
+    /// Hands over one unit.
+    pub fn record(&self, call: CallName, unit: Arc<Unit>) {
+        self.units.try_send((call, unit)).ok();
+    }
+
+    /// Says how much a shard is sending.
+    pub fn set_egress(&self, shard: usize, rate: Rate) {
+        self.egress[shard].store(rate.0, Relaxed);
+    }
+}
+
+/// Starts the recorder's thread and its disk's. They end when the result is dropped. Without a
+/// store, it refuses all that it is given, and still leads operators to the other relays.
+pub(crate) fn start(
+    member: &Member,
+    authority: Arc<dyn Authority>,
+    socket: Socket,
+    transport: &Config,
+    store: Option<Store>,
+) -> io::Result<(Running<Recorder>, Tap)> {
+    let recorder = Recorder::new(clock::now(), member, authority);
+    let runner = Runner::new(socket, Host::new(&transport.clone().bulk(), recorder), TURN)?;
+    let (units, tapped) = crossbeam_channel::bounded(MAX_TAPPED);
+    let tap = Tap { units, egress: member.ports.iter().map(|_| 0.into()).collect() };
+    // Events answer requests, which the recorder bounds. None may be dropped.
+    let (events, answers) = crossbeam_channel::unbounded();
+    let (handle, egress) = (runner.handle(), tap.egress.clone());
+    let disk = Disk::start(store, move |event| {
+        events.send(event).ok();
+        handle.act(|_, _, _| ()).ok();
+    })?;
+    let mut quiet_until = Time(0);
+    let running = runner.spawn("recorder", move |now, recorder, net| {
+        for event in answers.try_iter() {
+            log(now, &event, &mut quiet_until);
+            recorder.on_disk(now, event, net);
+        }
+        for (call, unit) in tapped.try_iter().take(tapped.len()) {
+            recorder.record(now, call, unit);
+        }
+        recorder.set_live_egress(Rate(egress.iter().map(|rate| rate.load(Relaxed)).sum()));
+        recorder.disk_requests().for_each(|request| disk.ask(request));
+    })?;
+    Ok((running, tap))
+}
+
+/// Tells the operator of trouble. That the disk refuses is said again only after `quiet_until`.
+fn log(now: Time, event: &DiskEvent, quiet_until: &mut Time) {
+    match event {
+        DiskEvent::Loaded(takes) => tracing::debug!(takes = takes.len(), "recordings loaded"),
+        DiskEvent::Damaged(key, frame) => tracing::warn!("frame {frame} of {key} is damaged"),
+        DiskEvent::Refused(_, _, why) | DiskEvent::Synced(Err(why)) if now >= *quiet_until => {
+            *quiet_until = now + COMPLAIN_EVERY;
+            tracing::error!("not recording: {why}");
+        }
+        _ => {}
+    }
+}
