@@ -1,6 +1,6 @@
 //! `panorelay recording fetch`: a recording in one file, or a clear reason why not.
 
-use std::fs::Permissions;
+use std::fs::{File, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -8,8 +8,10 @@ use std::process::ExitCode;
 use anyhow::Context;
 use panorelay_core::recording::Task;
 use panorelay_node::recording::FetchedWriter;
+use tempfile::NamedTempFile;
 
-use super::{Target, read};
+use super::Target;
+use super::read::{self, Reading};
 use crate::failure::{Outcome, bad_input};
 
 /// Copy a recording into a file. It fails, and leaves no file, unless every saved frame is there
@@ -27,22 +29,36 @@ pub struct Args {
 
 pub fn run(args: Args) -> Outcome {
     let out = args.out.unwrap_or_else(|| format!("{}.panorec", args.target.call).into());
-    let cannot_write = || format!("cannot write {}", out.display());
-    let file = tempfile::Builder::new()
+    let file = scratch_beside(&out)?;
+    fetch(&args.target, args.partial, file.as_file(), &out)?;
+    file.as_file().sync_all().with_context(|| cannot_write(&out))?;
+    file.persist(&out).with_context(|| cannot_write(&out))?;
+    println!("Wrote {}", out.display());
+    Ok(ExitCode::SUCCESS)
+}
+
+/// A file in the same folder as `out`, which goes when it is dropped.
+pub fn scratch_beside(out: &Path) -> anyhow::Result<NamedTempFile> {
+    tempfile::Builder::new()
         .permissions(Permissions::from_mode(0o666))
         .tempfile_in(out.parent().unwrap_or(Path::new(".")))
-        .map_err(|error| bad_input(format!("{}: {}", cannot_write(), error.kind())))?;
-    let mut writer = FetchedWriter::new(file.as_file());
-    let keep = |record| writer.write(&record).with_context(cannot_write);
-    let reading = read::read(&args.target, Task::Fetch, keep)?;
+        .map_err(|error| bad_input(format!("{}: {}", cannot_write(out), error.kind())))
+}
+
+/// Copies a recording into `file`, on its way to `out`, and tells the user what it holds.
+pub fn fetch(target: &Target, partial: bool, file: &File, out: &Path) -> anyhow::Result<Reading> {
+    let mut writer = FetchedWriter::new(file);
+    let keep = |record| writer.write(&record).with_context(|| cannot_write(out));
+    let reading = read::read(target, Task::Fetch, keep)?;
     read::print(&reading);
-    if args.partial {
+    if partial {
         reading.gaps.iter().for_each(|gap| eprintln!("WARNING: {gap}"));
     } else {
         reading.ensure_whole(" (--partial keeps the rest)")?;
     }
-    file.as_file().sync_all().with_context(cannot_write)?;
-    file.persist(&out).with_context(cannot_write)?;
-    println!("Wrote {}", out.display());
-    Ok(ExitCode::SUCCESS)
+    Ok(reading)
+}
+
+fn cannot_write(out: &Path) -> String {
+    format!("cannot write {}", out.display())
 }

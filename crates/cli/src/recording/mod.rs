@@ -1,6 +1,7 @@
 //! `panorelay recording`: what has been recorded, through any relay.
 
 mod delete;
+mod export;
 mod fetch;
 mod list;
 mod read;
@@ -14,7 +15,7 @@ use panorelay_node::recording::{Findings, operate};
 use crate::failure::Outcome;
 use crate::options::Cluster;
 
-/// List, fetch, verify and delete recordings, during a call or after it
+/// List, fetch, export, verify and delete recordings, during a call or after it
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -25,6 +26,7 @@ pub struct Args {
 enum Command {
     List(list::Args),
     Fetch(fetch::Args),
+    Export(export::Args),
     Verify(verify::Args),
     Delete(delete::Args),
 }
@@ -33,6 +35,7 @@ pub fn run(args: Args) -> Outcome {
     match args.command {
         Command::List(args) => list::run(args),
         Command::Fetch(args) => fetch::run(args),
+        Command::Export(args) => export::run(args),
         Command::Verify(args) => verify::run(args),
         Command::Delete(args) => delete::run(args),
     }

@@ -31,8 +31,7 @@ pub fn read(
     mut keep: impl FnMut(Record) -> anyhow::Result<()>,
 ) -> anyhow::Result<Reading> {
     let mut reading = Reading { accounts: Vec::new(), gaps: Vec::new() };
-    let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} frames, {eta} left")?;
-    let progress = ProgressBar::no_length().with_style(style);
+    let progress = progress_bar()?;
     for finding in target.start(task)? {
         match finding? {
             Finding::Surveyed(survey) => {
@@ -60,6 +59,12 @@ pub fn read(
     }
     progress.finish_and_clear();
     Ok(reading)
+}
+
+/// Counts frames, once it has been given a length.
+pub fn progress_bar() -> anyhow::Result<ProgressBar> {
+    let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} frames, {eta} left")?;
+    Ok(ProgressBar::no_length().with_style(style))
 }
 
 /// A warning, if so many relays are silent that a take could be missed altogether.

@@ -64,6 +64,11 @@ pub struct Export {
 }
 
 impl Export {
+    /// Whether ffmpeg is there. Worth knowing before a long recording is fetched.
+    pub fn check() -> Result<(), Error> {
+        Ffmpeg::spawn(Ffmpeg::command().arg("-version").stdout(Stdio::null()))?.wait()
+    }
+
     /// Starts a file with the largest size and the highest frame rate among `takes`.
     pub fn create(path: &Path, takes: &[Take]) -> Result<Self, Error> {
         let mut width = 0;

@@ -1,0 +1,67 @@
+//! `panorelay recording export`: a recording as an MP4 that ordinary players open.
+
+use std::fs::File;
+use std::io::{BufReader, Seek};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use panorelay_core::recording::Account;
+use panorelay_core::take::Take;
+use panorelay_node::recording::{Record, read_fetched};
+use panorelay_video::{Export, Exported};
+
+use super::{Target, fetch, read};
+use crate::failure::{Outcome, bad_input};
+use crate::signals::Stop;
+
+/// Make a 360-degree MP4 of a recording, with its takes one after another. Needs ffmpeg
+#[derive(clap::Args)]
+pub struct Args {
+    /// The file to write [default: CALL.mp4]
+    #[arg(long, short, value_name = "FILE")]
+    out: Option<PathBuf>,
+    /// Export what can be had even if saved frames are missing. They are still listed
+    #[arg(long)]
+    partial: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub fn run(args: Args) -> Outcome {
+    let out = args.out.unwrap_or_else(|| format!("{}.mp4", args.target.call).into());
+    Export::check().map_err(bad_input)?;
+    // All is fetched first: the size depends on every take, and relays need not wait for x264.
+    let mut fetched = fetch::scratch_beside(&out)?.into_file();
+    let reading = fetch::fetch(&args.target, args.partial, &fetched, &out)?;
+    fetched.rewind()?;
+    let Exported { size, fps, frames, missing, sound } = export(fetched, &reading.accounts, &out)?;
+    let (seconds, sound) = (frames as f64 / fps, if sound { "with" } else { "without" });
+    println!("Wrote {}: {size}, {seconds:.1} s, {sound} sound", out.display());
+    if missing > 0 {
+        eprintln!(
+            "WARNING: the picture stands still for {missing} frames that the recording lacks"
+        );
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn export(fetched: File, accounts: &[Account], out: &Path) -> anyhow::Result<Exported> {
+    let takes: Vec<Take> = accounts.iter().map(|account| account.ledger.take.clone()).collect();
+    // Heeding Ctrl-C lets the half-written file be removed.
+    let stop = Stop::listen()?;
+    let mut export = Export::create(out, &takes).map_err(bad_input)?;
+    let progress = read::progress_bar()?;
+    progress.set_length(accounts.iter().map(|account| account.present.len() as u64).sum());
+    for record in read_fetched(BufReader::new(fetched)) {
+        anyhow::ensure!(!stop.is_asked(), "interrupted");
+        match record? {
+            Record::Ledger(ledger) => export.begin(&ledger.take)?,
+            Record::Frame(frame) => {
+                export.push(frame.units.iter().map(|unit| &**unit))?;
+                progress.inc(1);
+            }
+        }
+    }
+    progress.finish_and_clear();
+    Ok(export.finish()?)
+}
