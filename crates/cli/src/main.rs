@@ -1,5 +1,6 @@
 //! The `panorelay` command. Each subcommand has a file of its own.
 
+mod check;
 mod failure;
 mod options;
 mod publish;
@@ -34,6 +35,7 @@ enum Command {
     Publish(publish::Args),
     Watch(watch::Args),
     Recording(recording::Args),
+    Check(check::Args),
 }
 
 impl Command {
@@ -44,6 +46,7 @@ impl Command {
             Self::Publish(args) => publish::run(args),
             Self::Watch(args) => watch::run(args),
             Self::Recording(args) => recording::run(args),
+            Self::Check(args) => check::run(args),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use panorelay_core::quantity::{Span, Time};
+use panorelay_core::quantity::{Rate, Span, Time};
 use panorelay_core::unit::{self, Frame, Header, TakeId, Track, Unit, UnitId};
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,8 @@ pub struct CameraLog {
     pub seats: usize,
     /// The uplink's round trip when nothing is queued.
     pub rtt: Span,
+    /// The uplink's true rate, from each moment on.
+    pub uplink: Vec<(Time, Rate)>,
     /// All that the camera made.
     pub takes: Vec<TakeLog>,
     /// The bytes that it offered its uplink.
@@ -107,8 +109,10 @@ pub struct ReadBack {
 impl CameraLog {
     /// An empty log for a call of the cast.
     pub fn new(cast: &Cast, call: usize) -> Self {
-        let crate::cast::Call { group, seats, .. } = cast.calls[call];
-        Self { call, group, seats, rtt: cast.uplink(call).rtt, ..Self::default() }
+        let crate::cast::Call { group, seats, start, .. } = cast.calls[call];
+        let link = cast.uplink(call);
+        let uplink = link.rate.steps([start, cast.scenario.end()]);
+        Self { call, group, seats, rtt: link.rtt, uplink, ..Self::default() }
     }
 
     /// The camera made a unit, of a frame that was truly captured at `captured`.

@@ -7,9 +7,11 @@
 mod camera;
 mod log;
 mod run;
+mod store;
 mod viewer;
 
 pub use self::camera::{CameraLog, Kept, Made, ReadBack, Saved, TakeLog};
 pub use self::log::ViewerLog;
 pub use self::run::{Cost, Crowd, Meter, Run, Struck};
+pub use self::store::{Part, Store};
 pub use self::viewer::{Note, Received, Shown, Strain, ViewerHistory};

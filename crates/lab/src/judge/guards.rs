@@ -1,0 +1,91 @@
+//! Holds each cohort's tally against the guards' limits.
+
+use panorelay_core::quantity::{Span, Time};
+
+use super::recording;
+use super::tally::{CohortTally, Merge, Share, Tally};
+use super::viewer::{AGE_LIMIT, JOIN_LIMIT};
+use crate::histogram::Histogram;
+use crate::history::{Meter, Run};
+use crate::report::{Guard, Guards, Limit, Measure};
+use crate::scenario::Cohort;
+
+/// A storm is judged for so long, against the mean of so long before.
+const STORM_LASTS: Span = Span::ms(2000);
+const BEFORE_STORM: Span = Span::ms(5000);
+
+/// The guards of one cohort, which watches the calls of `group`.
+pub fn of_cohort(
+    run: &Run,
+    tally: &Tally,
+    group: usize,
+    cohort: &Cohort,
+    found: &CohortTally,
+) -> Guards {
+    use Limit::{AtLeast, AtMost};
+    let on_traces =
+        |usual: f64, relaxed: f64| if cohort.link.traces.is_some() { relaxed } else { usual };
+    let p99_ms = |spans: &Histogram| (spans.count() > 0).then(|| spans.percentile(99).as_ms());
+    let [camera, egress] = storm_peaks(run, tally, group);
+    let refused = Some(found.wrongly_refused as f64);
+    let measures = [
+        ("age", "p99_ms", p99_ms(&found.age), AtMost(AGE_LIMIT.as_ms())),
+        ("smooth", "frames_displayed", found.frames_shown.value(), AtLeast(0.95)),
+        ("smooth", "time_frozen", found.time_frozen.value(), AtMost(on_traces(0.005, 0.02))),
+        ("sharp", "focus_sharp", found.focus_sharp.value(), AtLeast(on_traces(0.95, 0.9))),
+        ("sharp", "viewport_above_base", found.viewport_above_base.value(), AtLeast(0.9)),
+        ("fair", "viewers_mostly_late", found.mostly_late.value(), AtMost(on_traces(0.01, 0.05))),
+        ("quality", "rate_displayed", found.quality.value(), AtLeast(0.5)),
+        ("sacrifice", "frames_favouring_focus", found.rightly_sacrificed.value(), AtLeast(0.99)),
+        ("join", "p99_less_3_rtt_ms", p99_ms(&found.join), AtMost(JOIN_LIMIT.as_ms())),
+        ("join", "refused_with_room", refused, AtMost(0.0)),
+        ("storm", "camera_peak", camera, AtMost(1.25)),
+        ("storm", "egress_peak", egress, AtMost(1.5)),
+        ("saving", "saved_within_1s", saved_in_time(run, group).value(), AtLeast(0.99)),
+    ];
+    let guard = |rows: &[(&'static str, _, _, _)]| {
+        let measures = rows.iter().map(|&(_, name, value, limit)| Measure::new(name, value, limit));
+        (rows[0].0, Guard::new(measures.collect()))
+    };
+    Guards(measures.chunk_by(|a, b| a.0 == b.0).map(guard).collect())
+}
+
+fn saved_in_time(run: &Run, group: usize) -> Share {
+    let mut share = Share::default();
+    if run.scenario.calls[group].record {
+        let cameras = run.cameras.iter().filter(|camera| camera.group == group);
+        cameras.for_each(|camera| share.merge(&recording::saved_in_time(run, camera)));
+    }
+    share
+}
+
+/// The camera's and the egress's worst peak over their means, in the storms of a group's calls.
+fn storm_peaks(run: &Run, tally: &Tally, group: usize) -> [Option<f64>; 2] {
+    let mut worst = [None; 2];
+    for (at, storm) in run.scenario.storms() {
+        let camera = &run.cameras[storm.call];
+        let beside = at - BEFORE_STORM..at + STORM_LASTS;
+        if camera.group != group || run.faults.iter().any(|fault| beside.contains(&fault.at)) {
+            continue;
+        }
+        let started = crate::scenario::moment(run.scenario.calls[group].start_s);
+        let egress = tally.storm_egress.get(&storm.call);
+        let peaks = [
+            peak(&camera.sent, started, at, Span::ms(1000)),
+            egress.and_then(|egress| peak(egress, started, at, Span::ms(100))),
+        ];
+        for (worst, peak) in worst.iter_mut().zip(peaks) {
+            *worst = worst.iter().copied().chain(peak).reduce(f64::max);
+        }
+    }
+    worst
+}
+
+/// The highest rate in any `window` of a storm, over the mean before it.
+fn peak(meter: &Meter, started: Time, storm: Time, window: Span) -> Option<f64> {
+    let from = started.max(storm - BEFORE_STORM);
+    let mean = meter.rate(from, storm - from);
+    let starts = (storm.0..=(storm + STORM_LASTS - window).0).step_by(Meter::SLOT.0 as usize);
+    let peak = starts.map(|start| meter.rate(Time(start), window)).max()?;
+    (mean.0 > 0).then(|| peak / mean)
+}

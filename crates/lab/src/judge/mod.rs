@@ -1,0 +1,158 @@
+//! Judges a history by the definitions of `docs/measuring.md`.
+//!
+//! The judge takes nobody's word: it has its own geometry and its own check of chains, and works
+//! from the true gaze, the true link, what the camera made and what each viewer received. Each
+//! viewer is judged alone, into a tally that adds up the same in any order.
+
+mod cause;
+mod chains;
+mod guards;
+mod pictures;
+mod recording;
+mod setting;
+mod sight;
+mod stay;
+mod story;
+mod tally;
+#[cfg(test)]
+mod tests;
+mod turns;
+mod verdict;
+mod viewer;
+
+use std::collections::BTreeSet;
+use std::io;
+use std::path::Path;
+
+use panorelay_core::quantity::Time;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use self::setting::Stage;
+use self::tally::{Merge, Tally};
+use crate::cast::Cast;
+use crate::history::{CameraLog, Part, Run, Store, ViewerHistory, ViewerLog};
+use crate::report::Report;
+
+/// Of more viewers than this, only a sample is stored.
+const STORE_ALL: usize = 5000;
+/// A sample has about so many viewers, from so many calls: each needs its camera's units stored.
+const SAMPLE_VIEWERS: usize = 500;
+const SAMPLE_CALLS: usize = 32;
+
+/// Which viewers a history holds, and what was found of the others before they were forgotten.
+#[derive(Serialize, Deserialize)]
+struct Index {
+    stored: Vec<usize>,
+    others: Tally,
+}
+
+/// Judges a run that has ended, and stores its history in `folder` if there is one.
+///
+/// The logs may come in any order, and from several machines.
+pub fn judge(
+    cast: &Cast,
+    mut run: Run,
+    logs: &[ViewerLog],
+    folder: Option<&Path>,
+) -> io::Result<Report> {
+    run.count_in(cast, logs);
+    let store = folder.map(Store::create).transpose()?;
+    let (mut stored, others): (Vec<_>, Vec<_>) =
+        logs.iter().partition(|log| is_stored(cast, log.viewer()));
+    stored.sort_by_key(|log| log.viewer());
+    let stage = Stage::new(&run);
+    let others = tally(&stage, &others, false, |log| Ok(log.unpack(cast)))?;
+    let mut all = tally(&stage, &stored, true, |log| {
+        let history = log.unpack(cast);
+        store.iter().try_for_each(|store| store.write(Part::Viewer(history.viewer), &history))?;
+        Ok(history)
+    })?;
+    all.merge(&others);
+    let liveliest =
+        stored.iter().find(|log| all.liveliest.0.is_some_and(|(_, v)| v == log.viewer()));
+    let sample = liveliest.map(|log| story::sample(&stage, &log.unpack(cast)));
+    let report = verdict::reach(&run, &all, sample);
+    if let Some(store) = store {
+        let stored = stored.iter().map(|log| log.viewer()).collect();
+        store_rest(&store, cast, run, &Index { stored, others })?;
+    }
+    Ok(report)
+}
+
+/// Judges a stored history again, from its folder alone, to the same report.
+pub fn check(folder: &Path) -> io::Result<Report> {
+    let store = Store::open(folder);
+    let (run, index) = (load_run(&store)?, store.read::<Index>(Part::Index)?);
+    let stage = Stage::new(&run);
+    let load = |&viewer: &usize| load_viewer(&store, &stage, viewer);
+    let mut all = tally(&stage, &index.stored, true, load)?;
+    all.merge(&index.others);
+    let liveliest = all.liveliest.0.map(|(_, viewer)| load(&viewer)).transpose()?;
+    Ok(verdict::reach(&run, &all, liveliest.map(|history| story::sample(&stage, &history))))
+}
+
+/// Tells frame by frame each late turn of a stored viewer, or its one turn nearest to a moment.
+pub fn explain(folder: &Path, viewer: usize, near: Option<Time>) -> io::Result<String> {
+    let store = Store::open(folder);
+    let run = load_run(&store)?;
+    let stage = Stage::new(&run);
+    story::tell(&stage, &load_viewer(&store, &stage, viewer)?, near).map_err(io::Error::other)
+}
+
+fn tally<T: Sync>(
+    stage: &Stage,
+    viewers: &[T],
+    stored: bool,
+    history: impl Fn(&T) -> io::Result<ViewerHistory> + Sync,
+) -> io::Result<Tally> {
+    let empty = || Tally::new(stage.run);
+    let tallies = viewers.par_iter().try_fold(empty, |mut tally, viewer| {
+        viewer::judge(stage, &history(viewer)?, stored, &mut tally);
+        Ok(tally)
+    });
+    tallies.try_reduce(empty, |mut tally, other| {
+        tally.merge(&other);
+        Ok(tally)
+    })
+}
+
+fn is_stored(cast: &Cast, viewer: usize) -> bool {
+    let candidates = cast.calls[cast.calls.len().min(SAMPLE_CALLS) - 1].viewers.end;
+    cast.viewers.len() <= STORE_ALL
+        || viewer < candidates && viewer.is_multiple_of(candidates.div_ceil(SAMPLE_VIEWERS))
+}
+
+fn store_rest(store: &Store, cast: &Cast, mut run: Run, index: &Index) -> io::Result<()> {
+    let watched: BTreeSet<_> =
+        index.stored.iter().map(|&viewer| cast.viewers[viewer].call).collect();
+    run.cameras.par_iter_mut().try_for_each(|camera| {
+        if !watched.contains(&camera.call) && !cast.spec(camera.call).record {
+            camera.takes.clear();
+        }
+        store.write(Part::Camera(camera.call), camera)
+    })?;
+    store.write(Part::Run, &run)?;
+    store.write(Part::Index, index)
+}
+
+fn load_run(store: &Store) -> io::Result<Run> {
+    let mut run: Run = store.read(Part::Run)?;
+    run.scenario.check().map_err(io::Error::other)?;
+    let calls = 0..run.scenario.calls.iter().map(|calls| calls.count).sum();
+    let cameras = calls.into_par_iter().map(|call| store.read::<CameraLog>(Part::Camera(call)));
+    run.cameras = cameras.collect::<io::Result<_>>()?;
+    Ok(run)
+}
+
+fn load_viewer(store: &Store, stage: &Stage, viewer: usize) -> io::Result<ViewerHistory> {
+    let history: ViewerHistory = store.read(Part::Viewer(viewer))?;
+    let is_whole = history.call < stage.run.cameras.len()
+        && history.cohort < stage.settings.len()
+        && [Time(0), history.join, history.leave, stage.run.scenario.end()].is_sorted()
+        && !history.gaze.is_empty()
+        && !history.link.is_empty()
+        && history.shown.is_sorted_by_key(|shown| shown.at);
+    let broken = || io::Error::other(format!("the history of viewer {viewer} makes no sense"));
+    is_whole.then_some(history).ok_or_else(broken)
+}

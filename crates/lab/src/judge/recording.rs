@@ -1,0 +1,107 @@
+//! Judges one call's recording: saved in time, not too early, and for good.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use panorelay_core::quantity::{Span, Time};
+use panorelay_core::unit::{Frame, Level, TakeId, Track};
+
+use super::chains::{Chains, is_genuine};
+use super::setting::{call_used, follows};
+use super::tally::Share;
+use crate::history::{CameraLog, Kept, Run, Saved, Struck};
+use crate::scenario::FaultKind;
+
+/// A frame should be saved within this long of its capture.
+const SAVED_WITHIN: Span = Span::ms(1000);
+/// Failures this far apart count as one: there was time to make a new second copy.
+const REPAIRED_AFTER: Span = Span::ms(10_000);
+
+type FrameId = (TakeId, Frame);
+
+/// The frames that were saved in time, of those captured after the warm-up.
+pub fn saved_in_time(run: &Run, camera: &CameraLog) -> Share {
+    let mut first_saved = BTreeMap::new();
+    for (frame, saved) in saved_frames(camera) {
+        first_saved.entry(frame).or_insert(saved.at);
+    }
+    let faults: Vec<_> = run.faults.iter().filter(|fault| call_used(camera, fault)).collect();
+    let mut share = Share::default();
+    for take in &camera.takes {
+        for (frame, &captured) in (0..).zip(&take.captured) {
+            let due = captured + SAVED_WITHIN;
+            let saved = first_saved.get(&(take.take, frame)).copied().unwrap_or(Time::NEVER);
+            let excused = faults.iter().any(|fault| follows(fault, [captured, saved.min(due)]));
+            if captured >= run.scenario.warm() && due <= run.scenario.end() && !excused {
+                share.count(1, saved <= due);
+            }
+        }
+    }
+    share
+}
+
+/// How many frames were called saved before two relays had synced them, chains and all.
+pub fn saved_early(camera: &CameraLog) -> u64 {
+    let relays: BTreeSet<usize> = camera.synced.iter().map(|&(_, relay, _)| relay).collect();
+    let disk = |relay: usize| {
+        let synced = camera.synced.iter().filter(|&&(_, other, _)| other == relay);
+        Chains::new(camera, synced.map(|&(at, _, unit)| (at, unit)))
+    };
+    let disks: Vec<_> = relays.into_iter().map(disk).collect();
+    count_frames(camera, |frame, saved| {
+        disks.iter().filter(|disk| whole_at(camera, disk, frame) <= saved.at).count() < 2
+    })
+}
+
+/// How many saved frames the recording lacks, alters, misplaces or cannot decode, without excuse.
+pub fn saved_lost(run: &Run, camera: &CameraLog) -> u64 {
+    let (read_at, units) = match &camera.read_back {
+        Some(read) => (read.at, &read.units[..]),
+        None => (run.scenario.end(), &[][..]),
+    };
+    let (mut spoilt, mut latest) = (BTreeSet::new(), None);
+    for unit @ &Kept(take, _, frame, _) in units {
+        if latest > Some((take, frame)) || !is_genuine(camera, unit) {
+            spoilt.insert((take, frame));
+        }
+        latest = latest.max(Some((take, frame)));
+    }
+    let recording = Chains::new(camera, units.iter().map(|&unit| (read_at, unit)));
+    count_frames(camera, |frame, saved| {
+        let lost = spoilt.contains(&frame) || whole_at(camera, &recording, frame) > read_at;
+        lost && !both_failed(&run.faults, saved, read_at)
+    })
+}
+
+fn both_failed(faults: &[Struck], saved: &Saved, read_at: Time) -> bool {
+    let failures = |holder: usize| {
+        faults.iter().filter(move |fault| {
+            let wiped = fault.kind == FaultKind::Wipe && fault.at >= saved.at;
+            fault.relay == holder && (wiped || fault.is_down(read_at))
+        })
+    };
+    let [one, other] = saved.holders;
+    let together = |a: &Struck| failures(other).any(|b| (a.at - b.at).0.abs() < REPAIRED_AFTER.0);
+    one != other && failures(one).any(together)
+}
+
+/// When a holder could first decode a frame's base, sound and top level.
+fn whole_at(camera: &CameraLog, held: &Chains, (take, frame): FrameId) -> Time {
+    let made = camera.take(take).and_then(|take| take.units.get(frame as usize));
+    let tracks = (0..).map(Track).zip(made.into_iter().flatten()).filter(|(_, made)| made.1 > 0);
+    let recorded =
+        tracks.filter(|(track, _)| track.tile().is_none_or(|(_, level)| level == Level::Top));
+    recorded.map(|(track, _)| held.get(take, track, frame).ready).max().unwrap_or(Time::NEVER)
+}
+
+fn saved_frames(camera: &CameraLog) -> impl Iterator<Item = (FrameId, &Saved)> {
+    camera
+        .saved
+        .iter()
+        .flat_map(|saved| saved.frames.clone().map(move |f| ((saved.take, f), saved)))
+}
+
+/// How many distinct frames have a save that is at fault.
+fn count_frames(camera: &CameraLog, at_fault: impl Fn(FrameId, &Saved) -> bool) -> u64 {
+    let frames = saved_frames(camera).filter(|&(frame, saved)| at_fault(frame, saved));
+    frames.map(|(frame, _)| frame).collect::<BTreeSet<_>>().len() as u64
+}

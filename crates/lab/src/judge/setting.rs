@@ -1,0 +1,146 @@
+//! What the judging of all viewers has in common: rates, geometry, faults and waivers.
+
+use std::sync::Arc;
+
+use panorelay_core::quantity::{Rate, Span, Time};
+
+use super::pictures::Grade;
+use super::sight::Sights;
+use crate::history::{CameraLog, Crowd, Note, Run, Struck, ViewerHistory};
+use crate::scenario::{Camera, Cohort};
+
+/// Guards rest for so long after a fault.
+pub const AFTER_FAULT: Span = Span::ms(2000);
+/// The usual focus must fit this share of the link, in percent, for a level to be owed.
+pub const OWED_PERCENT: i64 = 70;
+/// A focus that touches more tiles than usual must fit this share.
+pub const CROWDED_PERCENT: i64 = 90;
+/// Nobody may be refused while what cannot be cut takes less than this share of the egress.
+const REFUSAL_SHARE: f64 = 0.6;
+
+/// One cohort and the camera that it watches.
+pub struct Setting<'a> {
+    pub camera: &'a Camera,
+    pub cohort: &'a Cohort,
+    pub sights: Arc<Sights>,
+    pub base: Rate,
+    /// One tile's nominal rate at each grade.
+    pub tile_rates: [Rate; 4],
+}
+
+impl Setting<'_> {
+    /// The nominal rate of the base and so many tiles.
+    pub fn nominal(&self, tiles: usize, grade: Grade) -> Rate {
+        self.base + Rate(self.tile_rates[usize::from(grade)].0 * tiles as i64)
+    }
+
+    /// Whether the base and so many tiles fit a share of a link.
+    pub fn fits(&self, tiles: usize, grade: Grade, percent: i64, link: Rate) -> bool {
+        self.nominal(tiles, grade).0 * 100 <= link.0 * percent
+    }
+
+    /// The grade owed on a link of this lowest rate, with so many tiles in the focus.
+    pub fn owed(&self, link: Rate, in_focus: usize) -> Grade {
+        let fits = |&grade: &Grade| {
+            self.fits(self.sights.most_in_focus, grade, OWED_PERCENT, link)
+                && self.fits(in_focus, grade, CROWDED_PERCENT, link)
+        };
+        [3, 2].into_iter().find(fits).unwrap_or(1)
+    }
+}
+
+/// A run, made ready for its viewers to be judged side by side.
+pub struct Stage<'a> {
+    pub run: &'a Run,
+    /// One for each cohort.
+    pub settings: Vec<Setting<'a>>,
+    /// Whether the links added up to more than the egress, in each [`Crowd::SPAN`].
+    overloaded: Vec<bool>,
+}
+
+impl<'a> Stage<'a> {
+    pub fn new(run: &'a Run) -> Self {
+        let mut settings: Vec<Setting> = Vec::new();
+        for (calls, cohort) in run.scenario.cohorts() {
+            let (camera, layout) = (&calls.camera, calls.camera.layout());
+            let alike = |other: &&Setting| {
+                other.camera.layout() == layout && other.cohort.fov_deg == cohort.fov_deg
+            };
+            let known = settings.iter().find(alike).map(|other| other.sights.clone());
+            let sights = known.unwrap_or_else(|| Arc::new(Sights::new(layout, cohort.fov_deg)));
+            let tile = |rate: Rate| Rate(rate.0 / layout.tile_count() as i64);
+            let [low, middle, top] = camera.level_rates().map(tile);
+            let (base, tile_rates) = (camera.base_rate(), [Rate::ZERO, low, middle, top]);
+            settings.push(Setting { camera, cohort, sights, base, tile_rates });
+        }
+        let over = |(slot, crowd): (usize, &Crowd)| {
+            crowd.links > egress(run, relays_up(run, Time(slot as i64 * Crowd::SPAN.0)))
+        };
+        Self { run, settings, overloaded: run.crowd.iter().enumerate().map(over).collect() }
+    }
+
+    /// Whether the viewers' links add up to more than the egress of the relays that are up.
+    pub fn is_overloaded(&self, at: Time) -> bool {
+        self.overloaded.get((at.0 / Crowd::SPAN.0) as usize).is_some_and(|&over| over)
+    }
+
+    /// Whether the cluster is full enough to refuse a newcomer.
+    pub fn may_refuse(&self, at: Time) -> bool {
+        let (run, scenario) = (self.run, &self.run.scenario);
+        let crowd = run.crowd.get((at.0 / Crowd::SPAN.0) as usize).copied().unwrap_or_default();
+        let relays = relays_up(run, at);
+        let running = scenario.calls.iter().filter(|calls| Span::secs(calls.start_s).0 <= at.0);
+        let copies = running.map(|calls| {
+            let levels = calls.camera.level_rates().map(|rate| rate.0);
+            (calls.camera.base_rate().0 + levels.iter().sum::<i64>())
+                * (calls.count * relays) as i64
+        });
+        let second = Span::ms(1000);
+        let seen = run.between_relays.as_ref().map(|meter| meter.rate(at - second, second));
+        let between = Rate(copies.sum()).min(seen.unwrap_or(Rate::UNLIMITED));
+        crowd.bases + between >= egress(run, relays.saturating_sub(1)) * REFUSAL_SHARE
+    }
+
+    /// The faults on a relay that a viewer, its call or its recording used, by their index.
+    pub fn faults_touching(&self, history: &ViewerHistory) -> Vec<usize> {
+        let relays = history.notes.iter().filter_map(|&(at, note)| match note {
+            Note::Relay(relay) => Some((at, relay)),
+            _ => None,
+        });
+        let touches = |fault: &Struck| {
+            let then = relays.clone().take_while(|&(at, _)| at <= fault.at).last();
+            let soon = relays.clone().filter(|&(at, _)| follows(fault, [at, at]));
+            then.into_iter().chain(soon).any(|(_, relay)| relay == fault.relay)
+                || call_used(&self.run.cameras[history.call], fault)
+        };
+        let faults = self.run.faults.iter().enumerate();
+        faults.filter(|(_, fault)| touches(fault)).map(|(index, _)| index).collect()
+    }
+
+    /// Whether any of a period lies in the rest after one of these faults.
+    pub fn excuses(&self, faults: &[usize], period: [Time; 2]) -> bool {
+        faults.iter().any(|&index| follows(&self.run.faults[index], period))
+    }
+}
+
+/// Whether any of a period lies in the rest after a fault.
+pub fn follows(fault: &Struck, [from, to]: [Time; 2]) -> bool {
+    fault.at <= to && from < fault.at + AFTER_FAULT
+}
+
+/// Whether a fault struck one of a call's homes, or a holder of its recording.
+pub fn call_used(camera: &CameraLog, fault: &Struck) -> bool {
+    let homes = camera.homes.iter().take_while(|(at, _)| *at <= fault.at).last();
+    let saved = camera.saved[..camera.saved.partition_point(|saved| saved.at <= fault.at)].last();
+    homes.is_some_and(|(_, homes)| homes.contains(&fault.relay))
+        || saved.is_some_and(|saved| saved.holders.contains(&fault.relay))
+}
+
+fn relays_up(run: &Run, at: Time) -> usize {
+    let is_up = |&relay: &usize| !run.faults.iter().any(|f| f.relay == relay && f.is_down(at));
+    (0..run.scenario.cluster.relays).filter(is_up).count()
+}
+
+fn egress(run: &Run, relays: usize) -> Rate {
+    Rate::mbps(run.scenario.cluster.egress_mbps * relays as f64)
+}

@@ -1,0 +1,161 @@
+//! One viewer's stay, cut into moments in which neither the gaze nor the picture changes.
+
+use panorelay_core::quantity::{Rate, Span, Time};
+
+use super::chains::Chains;
+use super::pictures::{self, Grade, Picture};
+use super::setting::{Setting, Stage};
+use super::sight::{self, Direction, Sight};
+use crate::history::{CameraLog, Kept, Made, Note, ViewerHistory};
+use crate::report::Violations;
+
+const STEP: Span = ViewerHistory::GAZE_STEP;
+/// A head is fast if it covered [`FAST_DEG`] in this long: 100 degrees a second.
+const SPEED_OVER: Span = Span::ms(50);
+const FAST_DEG: f32 = 5.0;
+/// This much of the focus must show a level for the focus to have it.
+const SHARP_SHARE: f32 = 0.95;
+/// What is owed follows the link's lowest rate from so long before to so long after.
+const OWED_BEFORE: Span = Span::ms(1000);
+const OWED_AFTER: Span = Span::ms(500);
+
+/// A stretch of at most one step of the gaze.
+#[derive(Debug)]
+pub struct Moment<'a> {
+    pub at: Time,
+    pub span: Span,
+    /// Whether the head is at 100 degrees a second or more.
+    pub fast: bool,
+    pub sight: &'a Sight,
+    /// Which of the stay's pictures is on the screen, if any is yet.
+    pub picture: Option<usize>,
+    /// The link's true rate.
+    pub link: Rate,
+    /// The grade owed now.
+    pub owed: Grade,
+    /// The best grade that 95% of the focus shows; 0 if the picture is frozen.
+    pub grade: Grade,
+}
+
+/// A viewer's history, made ready for each definition to be applied to it.
+pub struct Stay<'a> {
+    pub history: &'a ViewerHistory,
+    pub setting: &'a Setting<'a>,
+    pub camera: &'a CameraLog,
+    /// When it was first let in, if it was.
+    pub admitted: Option<Time>,
+    /// The faults that touched it, by their index in the run.
+    pub faults: Vec<usize>,
+    pub chains: Chains,
+    pub pictures: Vec<Picture>,
+    /// From its admission until it left.
+    pub moments: Vec<Moment<'a>>,
+    /// What its pictures broke.
+    pub violations: Violations,
+    directions: Vec<Direction>,
+}
+
+impl<'a> Stay<'a> {
+    pub fn new(stage: &'a Stage<'a>, history: &'a ViewerHistory) -> Self {
+        let (setting, camera) = (&stage.settings[history.cohort], &stage.run.cameras[history.call]);
+        let copies = history.received.iter().map(|unit| {
+            let made = Made::new(unit.frame, unit.parent, unit.size, unit.checksum);
+            (unit.at, Kept(unit.take, unit.track, unit.frame, made))
+        });
+        let chains = Chains::new(camera, copies);
+        let mut violations = Violations::default();
+        let pictures = pictures::review(history, setting.camera, &chains, &mut violations);
+        let admitted = history.notes.iter().find(|(_, note)| *note == Note::Admitted);
+        let mut stay = Self {
+            history,
+            setting,
+            camera,
+            // Whoever is shown a picture was let in, whatever the driver noted.
+            admitted: admitted.map(|&(at, _)| at).or(pictures.first().map(|picture| picture.at)),
+            faults: stage.faults_touching(history),
+            chains,
+            pictures,
+            moments: Vec::new(),
+            violations,
+            directions: history.gaze.iter().copied().map(sight::direction).collect(),
+        };
+        stay.moments = stay.cut();
+        stay
+    }
+
+    fn cut(&self) -> Vec<Moment<'a>> {
+        let ViewerHistory { join, leave, ref gaze, ref link, .. } = *self.history;
+        let Some(mut at) = self.admitted.map(|at| at.max(join)) else { return Vec::new() };
+        let mut moments = Vec::<Moment>::with_capacity(gaze.len() + self.pictures.len());
+        let (fast_cosine, mut shown) = (FAST_DEG.to_radians().cos(), 0);
+        // The link's steps that hold at the start of the window of what is owed, now, and at its end.
+        let mut steps = [0; 3];
+        while at < leave {
+            while self.pictures.get(shown).is_some_and(|picture| picture.at <= at) {
+                shown += 1;
+            }
+            for (step, at) in steps.iter_mut().zip([at - OWED_BEFORE, at, at + OWED_AFTER]) {
+                *step += link[*step + 1..].iter().take_while(|(from, _)| *from <= at).count();
+            }
+            let lowest = link[steps[0]..=steps[2]].iter().map(|step| step.1).min();
+            let next_step = at + Span(STEP.0 - (at - join).0 % STEP.0);
+            let until = next_step.min(self.pictures.get(shown).map_or(leave, |next| next.at));
+            let sight = self.setting.sights.at(self.gaze(at));
+            let picture = shown.checked_sub(1);
+            let same = |last: &&Moment| last.picture == picture && std::ptr::eq(last.sight, sight);
+            moments.push(Moment {
+                at,
+                span: until - at,
+                fast: sight::cosine(self.direction(at - SPEED_OVER), self.direction(at))
+                    <= fast_cosine,
+                sight,
+                picture,
+                link: link[steps[1]].1,
+                owed: self.setting.owed(lowest.unwrap_or_default(), sight.focus.0.len()),
+                grade: moments
+                    .last()
+                    .filter(same)
+                    .map_or_else(|| self.grade(picture, sight), |m| m.grade),
+            });
+            at = until;
+        }
+        moments
+    }
+
+    fn grade(&self, picture: Option<usize>, sight: &Sight) -> Grade {
+        let Some(grades) = self.live_grades(picture) else { return 0 };
+        (1..=3).rev().find(|&grade| sight.focus.at_least(grade, grades) >= SHARP_SHARE).unwrap_or(0)
+    }
+
+    /// Each tile's grade, if there is a picture and it is not frozen.
+    pub fn live_grades(&self, picture: Option<usize>) -> Option<&[Grade]> {
+        Some(&self.pictures[picture?]).filter(|picture| !picture.frozen).map(|p| &p.grades[..])
+    }
+
+    fn step(&self, at: Time) -> usize {
+        (((at - self.history.join).0.max(0) / STEP.0) as usize).min(self.history.gaze.len() - 1)
+    }
+
+    /// The true yaw and pitch, in hundredths of a degree.
+    pub fn gaze(&self, at: Time) -> [i16; 2] {
+        self.history.gaze[self.step(at)]
+    }
+
+    /// The true gaze.
+    pub fn direction(&self, at: Time) -> Direction {
+        self.directions[self.step(at)]
+    }
+
+    /// Whether, in the `span` up to a moment, the gaze was ever so far from where it is then.
+    pub fn came_from(&self, degrees: f32, span: Span, at: Time) -> bool {
+        let (now, limit) = (self.direction(at), degrees.to_radians().cos());
+        let before = &self.directions[self.step(at - span)..self.step(at)];
+        before.iter().any(|&then| sight::cosine(then, now) <= limit)
+    }
+
+    /// The moments that start from one time and before another.
+    pub fn between(&self, from: Time, until: Time) -> &[Moment<'a>] {
+        let rest = &self.moments[self.moments.partition_point(|moment| moment.at < from)..];
+        &rest[..rest.partition_point(|moment| moment.at < until)]
+    }
+}

@@ -1,0 +1,231 @@
+//! What has been found of any number of viewers.
+//!
+//! It holds whole numbers only, so tallies add up to the same in any order, on any threads.
+
+use std::collections::BTreeMap;
+
+use panorelay_core::quantity::Span;
+use serde::{Deserialize, Serialize};
+
+use super::turns::Turn;
+use crate::histogram::Histogram;
+use crate::history::{Meter, Run};
+use crate::report::{Cause, Example, Violations};
+
+/// So many late turns of each cause are named, for someone to look into.
+const EXAMPLES: usize = 8;
+
+/// Can take in another of its kind.
+pub trait Merge {
+    fn merge(&mut self, other: &Self);
+}
+
+/// Defines a struct that merges field by field.
+macro_rules! merged {
+    ($(#[$doc:meta])* $name:ident { $($(#[$about:meta])* $field:ident: $type:ty,)* }) => {
+        $(#[$doc])*
+        #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+        pub struct $name { $($(#[$about])* pub $field: $type,)* }
+
+        impl Merge for $name {
+            fn merge(&mut self, other: &Self) {
+                $(Merge::merge(&mut self.$field, &other.$field);)*
+            }
+        }
+    };
+}
+
+merged! {
+    /// All that is kept of the viewers judged so far.
+    Tally {
+        cohorts: Vec<CohortTally>,
+        /// Turns in calls of up to 40 viewers, and in larger ones.
+        by_call_size: [TurnTally; 2],
+        late: BTreeMap<Cause, LateTally>,
+        violations: Violations,
+        longest_gap: Most<Span>,
+        /// One for each fault of the run.
+        faults: Vec<FaultTally>,
+        /// What the viewers of each call with a storm received.
+        storm_egress: BTreeMap<usize, Meter>,
+        /// After the warm-up: bytes of units, reports, and time watched.
+        bytes: u64,
+        reports: u64,
+        watched_us: u64,
+        /// The number of turns of the stored viewer with the most, and its number.
+        liveliest: Most<Option<(usize, usize)>>,
+    }
+}
+
+merged! {
+    /// One cohort's turns, and what its guards are worked out from.
+    CohortTally {
+        admitted: u64,
+        refused: u64,
+        turns: TurnTally,
+        age: Histogram,
+        frames_shown: Share,
+        time_frozen: Share,
+        focus_sharp: Share,
+        viewport_above_base: Share,
+        mostly_late: Share,
+        /// Nominal bits displayed, of those that the link or the top level allows.
+        quality: Share,
+        rightly_sacrificed: Share,
+        /// From asking to the first picture, less three round trips.
+        join: Histogram,
+        wrongly_refused: u64,
+    }
+}
+
+merged! {
+    /// Turn-to-sharp, for each kind of turn.
+    TurnTally {
+        all: Histogram,
+        large: Histogram,
+        storm: Histogram,
+        by_owed: [Histogram; 3],
+        by_trend: [Histogram; 3],
+    }
+}
+
+merged! {
+    /// The late turns of one cause.
+    LateTally {
+        by_owed: [u64; 3],
+        by_trend: [u64; 3],
+        took: Histogram,
+        examples: Examples,
+    }
+}
+
+merged! {
+    /// The viewers that one fault touched.
+    FaultTally {
+        longest_gap: Most<Span>,
+        sharp_again: Histogram,
+    }
+}
+
+merged! {
+    /// So much, out of so much.
+    Share {
+        part: u64,
+        whole: u64,
+    }
+}
+
+impl Tally {
+    /// Of no viewers.
+    pub fn new(run: &Run) -> Self {
+        Self {
+            cohorts: run.scenario.cohorts().map(|_| CohortTally::default()).collect(),
+            faults: vec![FaultTally::default(); run.faults.len()],
+            ..Self::default()
+        }
+    }
+}
+
+impl TurnTally {
+    pub fn record(&mut self, turn: &Turn) {
+        self.all.record(turn.took);
+        self.by_owed[usize::from(turn.owed) - 1].record(turn.took);
+        self.by_trend[turn.trend as usize].record(turn.took);
+        if turn.large {
+            self.large.record(turn.took);
+        }
+        if turn.storm {
+            self.storm.record(turn.took);
+        }
+    }
+}
+
+impl Share {
+    /// Counts so much more, as part of the share or not.
+    pub fn count(&mut self, amount: u64, is_part: bool) {
+        self.part += if is_part { amount } else { 0 };
+        self.whole += amount;
+    }
+
+    /// From 0 to 1, unless nothing was counted.
+    pub fn value(&self) -> Option<f64> {
+        (self.whole > 0).then(|| self.part as f64 / self.whole as f64)
+    }
+}
+
+/// The greatest seen.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Most<T>(pub T);
+
+impl<T: Copy + Ord> Most<T> {
+    pub fn see(&mut self, value: T) {
+        self.0 = self.0.max(value);
+    }
+}
+
+impl<T: Copy + Ord> Merge for Most<T> {
+    fn merge(&mut self, other: &Self) {
+        self.see(other.0);
+    }
+}
+
+/// The first few, by viewer and time.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Examples(pub Vec<Example>);
+
+impl Merge for Examples {
+    fn merge(&mut self, other: &Self) {
+        self.0.extend(&other.0);
+        self.0.sort();
+        self.0.truncate(EXAMPLES);
+    }
+}
+
+impl Merge for u64 {
+    fn merge(&mut self, other: &Self) {
+        *self += other;
+    }
+}
+
+impl Merge for Histogram {
+    fn merge(&mut self, other: &Self) {
+        Self::merge(self, other);
+    }
+}
+
+impl Merge for Meter {
+    fn merge(&mut self, other: &Self) {
+        Self::merge(self, other);
+    }
+}
+
+impl Merge for Violations {
+    fn merge(&mut self, other: &Self) {
+        self.sphere += other.sphere;
+        self.freeze += other.freeze;
+        self.mixed += other.mixed;
+        self.order += other.order;
+        self.corrupt += other.corrupt;
+        self.saved_early += other.saved_early;
+        self.saved_lost += other.saved_lost;
+        self.evicted += other.evicted;
+    }
+}
+
+impl<T: Merge> Merge for Vec<T> {
+    fn merge(&mut self, other: &Self) {
+        self.iter_mut().zip(other).for_each(|(ours, theirs)| ours.merge(theirs));
+    }
+}
+
+impl<T: Merge, const N: usize> Merge for [T; N] {
+    fn merge(&mut self, other: &Self) {
+        self.iter_mut().zip(other).for_each(|(ours, theirs)| ours.merge(theirs));
+    }
+}
+
+impl<K: Copy + Ord, T: Default + Merge> Merge for BTreeMap<K, T> {
+    fn merge(&mut self, other: &Self) {
+        other.iter().for_each(|(&key, theirs)| self.entry(key).or_default().merge(theirs));
+    }
+}

@@ -1,0 +1,104 @@
+//! Turns, and how long each took to become sharp.
+
+use panorelay_core::quantity::{Rate, Span, Time};
+
+use super::pictures::Grade;
+use super::sight;
+use super::stay::{Moment, Stay};
+use crate::report::{IN_TIME, NEVER_SHARP, Trend};
+
+const TURN_DEG: f32 = 30.0;
+/// A large turn covers so much in so long.
+const LARGE_DEG: f32 = 60.0;
+const LARGE_WITHIN: Span = Span::ms(500);
+/// Sharpness must last this long.
+const LASTS: Span = Span::ms(300);
+/// It must begin within this long.
+const PATIENCE: Span = Span::ms(2000);
+/// The head's speed is taken over 50 ms, so its clock may start that long after a storm's turn.
+const STORM_SLACK: Span = Span::ms(60);
+/// A turn's link fell or rose if it changed by this factor, from so long before to so long after.
+const TREND_FACTOR: f64 = 1.25;
+const TREND_BEFORE: Span = Span::ms(2000);
+const TREND_AFTER: Span = Span::ms(500);
+
+/// One turn of one head.
+#[derive(Clone, Copy, Debug)]
+pub struct Turn {
+    /// When its clock started.
+    pub at: Time,
+    pub owed: Grade,
+    pub large: bool,
+    pub storm: bool,
+    pub trend: Trend,
+    /// Turn-to-sharp.
+    pub took: Span,
+}
+
+impl Turn {
+    pub fn is_late(&self) -> bool {
+        self.took > IN_TIME
+    }
+}
+
+/// Every turn whose clock starts after `warm`, but those that the viewer's leaving cuts short.
+pub fn find(stay: &Stay, warm: Time) -> Vec<Turn> {
+    let Some(first) = stay.moments.first() else { return Vec::new() };
+    let (mut origin, mut turning) = (stay.direction(first.at), false);
+    let (limit, mut turns) = (TURN_DEG.to_radians().cos(), Vec::new());
+    for (index, moment) in stay.moments.iter().enumerate() {
+        let (at, direction) = (moment.at, stay.direction(moment.at));
+        turning |= sight::cosine(origin, direction) <= limit;
+        if !turning || moment.fast {
+            continue;
+        }
+        (origin, turning) = (direction, false);
+        if at >= warm && at + PATIENCE + LASTS <= stay.history.leave {
+            let in_storm = |&[begins, ends]: &[Time; 2]| begins <= at && at <= ends + STORM_SLACK;
+            let sharp = sharp_from(&stay.moments[index..], at + PATIENCE, |_| moment.owed);
+            turns.push(Turn {
+                at,
+                owed: moment.owed,
+                large: stay.came_from(LARGE_DEG, LARGE_WITHIN, at),
+                storm: stay.history.storms.iter().any(in_storm),
+                trend: trend(stay.between(at - TREND_BEFORE, at + TREND_AFTER)),
+                took: sharp.map_or(NEVER_SHARP, |sharp| sharp - at),
+            });
+        }
+    }
+    turns
+}
+
+/// When sharpness first begins that then lasts, if that is no later than `by`.
+pub fn sharp_from(moments: &[Moment], by: Time, owed: impl Fn(&Moment) -> Grade) -> Option<Time> {
+    let (mut began, mut lasted) = (None, Span::ZERO);
+    for moment in moments.iter().filter(|moment| !moment.fast) {
+        if began.is_none() && moment.at > by {
+            break;
+        }
+        if moment.grade < owed(moment) {
+            (began, lasted) = (None, Span::ZERO);
+            continue;
+        }
+        began.get_or_insert(moment.at);
+        lasted += moment.span;
+        if lasted >= LASTS {
+            break;
+        }
+    }
+    began
+}
+
+fn trend(moments: &[Moment]) -> Trend {
+    let (mut lowest, mut highest, mut trend) = (Rate::UNLIMITED, Rate::ZERO, Trend::Steady);
+    for &Moment { link, .. } in moments {
+        if link * TREND_FACTOR < highest {
+            return Trend::Fell;
+        }
+        if link > lowest * TREND_FACTOR {
+            trend = Trend::Rose;
+        }
+        (lowest, highest) = (lowest.min(link), highest.max(link));
+    }
+    trend
+}

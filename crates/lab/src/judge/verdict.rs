@@ -1,0 +1,143 @@
+//! Turns the tally of all viewers, and the rest of the run, into the report.
+
+use panorelay_core::quantity::Span;
+use rayon::prelude::*;
+
+use super::tally::{Merge, Tally, TurnTally};
+use super::{guards, recording};
+use crate::histogram::Histogram;
+use crate::history::Run;
+use crate::report::{self, Figures, Guards, Report, Sample, Turns, Viewers};
+
+/// A driver that ran later than this at p99 measured itself.
+const VOID_LATENESS: Span = Span::ms(5);
+
+/// The report of a run.
+pub fn reach(run: &Run, tally: &Tally, sample: Option<Sample>) -> Report {
+    let (scenario, cohorts) = (&run.scenario, cohorts(run, tally));
+    let [mut all, large_calls] = tally.by_call_size.clone();
+    all.merge(&large_calls);
+    let mut violations = tally.violations;
+    let cameras = || run.cameras.par_iter();
+    violations.saved_early = cameras().map(recording::saved_early).sum();
+    violations.saved_lost = cameras().map(|camera| recording::saved_lost(run, camera)).sum();
+    Report {
+        name: scenario.name.clone(),
+        seed: scenario.seed,
+        driver: run.driver.clone(),
+        duration_s: scenario.duration_s,
+        void: run.lateness.percentile(99) > VOID_LATENESS,
+        driver_late_p99_ms: run.lateness.percentile(99).as_ms(),
+        viewers: Viewers {
+            admitted: cohorts.iter().map(|cohort| cohort.viewers.admitted).sum(),
+            refused: cohorts.iter().map(|cohort| cohort.viewers.refused).sum(),
+        },
+        turns: turns(&all),
+        small_calls: report::Calls { turns: turns(&tally.by_call_size[0]) },
+        large_calls: report::Calls { turns: turns(&large_calls) },
+        late: late(tally, all.all.count()),
+        guards: Guards::worst(cohorts.iter().map(|cohort| &cohort.guards)),
+        cohorts,
+        violations,
+        longest_freeze_ms: whole_ms(tally.longest_gap.0),
+        faults: faults(run, tally),
+        gaze: report::Gaze {
+            updates_per_s: (tally.reports as f64 / (scenario.duration_s - scenario.warmup_s))
+                as u64,
+            lag_p99_ms: run.gaze_lag.percentile(99).as_ms(),
+        },
+        camera: report::Camera {
+            keyframe_requests: run.cameras.iter().map(|camera| camera.keyframe_requests).sum(),
+        },
+        cost: cost(run, tally),
+        distribution: [all.all, all.large, all.storm],
+        sample,
+    }
+}
+
+fn cohorts(run: &Run, tally: &Tally) -> Vec<report::Cohort> {
+    let groups = run.scenario.calls.iter().enumerate();
+    let specs = groups.flat_map(|(group, calls)| {
+        calls.audience.iter().enumerate().map(move |(audience, spec)| (group, audience, spec))
+    });
+    let cohort = |((group, audience, spec), found)| report::Cohort {
+        guards: guards::of_cohort(run, tally, group, spec, found),
+        name: format!("calls[{group}].audience[{audience}]"),
+        viewers: Viewers { admitted: found.admitted, refused: found.refused },
+        turns: turns(&found.turns),
+    };
+    specs.zip(&tally.cohorts).map(cohort).collect()
+}
+
+fn turns(tally: &TurnTally) -> Turns {
+    Turns {
+        all: figures(&tally.all),
+        large: figures(&tally.large),
+        storm: figures(&tally.storm),
+        owed_levels: tally.by_owed.each_ref().map(|turns| share(turns.count(), tally.all.count())),
+        by_owed_level: tally.by_owed.each_ref().map(figures).into(),
+        by_link: tally.by_trend.each_ref().map(figures).into(),
+    }
+}
+
+fn figures(turns: &Histogram) -> Figures {
+    Figures {
+        count: turns.count(),
+        within_150ms: share(turns.count_within(report::IN_TIME), turns.count()),
+        p50_ms: took_ms(turns, 50),
+        p99_ms: took_ms(turns, 99),
+    }
+}
+
+fn late(tally: &Tally, turns: u64) -> Vec<report::Late> {
+    let rows = tally.late.iter().map(|(&cause, late)| report::Late {
+        cause,
+        count: late.took.count(),
+        share_of_turns: share(late.took.count(), turns),
+        p50_ms: took_ms(&late.took, 50),
+        by_owed_level: late.by_owed.into(),
+        by_link: late.by_trend.into(),
+        examples: late.examples.0.clone(),
+    });
+    let mut rows: Vec<_> = rows.collect();
+    rows.sort_by_key(|row| std::cmp::Reverse(row.count));
+    rows
+}
+
+fn faults(run: &Run, tally: &Tally) -> Vec<report::Fault> {
+    let faults = run.faults.iter().zip(&tally.faults).map(|(fault, cost)| report::Fault {
+        at_s: fault.at.0 as f64 / 1e6,
+        kind: fault.kind,
+        relay: fault.relay,
+        viewers: cost.sharp_again.count(),
+        longest_freeze_ms: whole_ms(cost.longest_gap.0),
+        sharp_again_p50_ms: took_ms(&cost.sharp_again, 50),
+        sharp_again_p99_ms: took_ms(&cost.sharp_again, 99),
+    });
+    faults.collect()
+}
+
+fn cost(run: &Run, tally: &Tally) -> report::Cost {
+    let (egress_gbit, relay_cpu_s) = (tally.bytes as f64 * 8e-9, run.cost.relay_cpu_s);
+    let per_core = |amount: f64| if relay_cpu_s > 0.0 { amount / relay_cpu_s } else { 0.0 };
+    report::Cost {
+        egress_gbit,
+        relay_cpu_s,
+        gbit_per_core: per_core(egress_gbit),
+        viewers_per_core: per_core(tally.watched_us as f64 * 1e-6),
+        relay_peak_mib: run.cost.relay_peak_mib,
+    }
+}
+
+fn share(part: u64, whole: u64) -> f64 {
+    part as f64 / whole.max(1) as f64
+}
+
+fn whole_ms(span: Span) -> u64 {
+    (span.0.max(0) as u64).div_ceil(1000)
+}
+
+/// The histogram rounds 9,999 ms up, and this takes it back.
+fn took_ms(spans: &Histogram, percent: u64) -> u64 {
+    whole_ms(spans.percentile(percent).min(report::NEVER_SHARP))
+}

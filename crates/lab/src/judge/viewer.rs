@@ -1,0 +1,250 @@
+//! Judges one viewer into a tally: its turns, its part in each guard, and its freezes.
+
+use panorelay_core::quantity::{Rate, Span, Time};
+
+use super::cause;
+use super::pictures::Picture;
+use super::setting::{AFTER_FAULT, OWED_PERCENT, Stage, follows};
+use super::stay::{Moment, Stay};
+use super::tally::{CohortTally, Examples, Merge, Tally};
+use super::turns::{self, Turn};
+use crate::history::{CameraLog, Note, ViewerHistory};
+use crate::report::{Example, NEVER_SHARP};
+
+/// A longer gap breaks the promise of a whole sphere.
+const LONGEST_GAP: Span = Span::ms(500);
+/// A first picture is due this long after asking, and three round trips.
+pub const JOIN_LIMIT: Span = Span::ms(1000);
+/// A frame may be this old when it is displayed.
+pub const AGE_LIMIT: Span = Span::ms(300);
+/// The largest call that counts as small.
+const SMALL_CALL: usize = 40;
+/// Fairness is judged among viewers with so many turns.
+const FAIR_TURNS: usize = 10;
+/// This much of the viewport should be above the base.
+const VIEWPORT_SHARE: f32 = 0.9;
+/// A head is still if it has stayed within so much of where it is for so long.
+const STILL_DEG: f32 = 5.0;
+const STILL_FOR: Span = Span::ms(500);
+/// A fault's harm shows within this long, and recovery is awaited for this long.
+const HARM_WITHIN: Span = Span::ms(1000);
+const RECOVERY_WITHIN: Span = Span::ms(5000);
+
+/// Adds a viewer to a tally. Only a `stored` one is named as an example.
+pub fn judge(stage: &Stage, history: &ViewerHistory, stored: bool, tally: &mut Tally) {
+    let hearing =
+        Hearing { stage, stay: &Stay::new(stage, history), warm: stage.run.scenario.warm() };
+    let cohort = &mut tally.cohorts[history.cohort];
+    hearing.admission(cohort);
+    hearing.frames(cohort);
+    hearing.moments(cohort);
+    hearing.turns(stored, tally);
+    hearing.promises(tally);
+    hearing.faults(tally);
+    hearing.traffic(tally);
+}
+
+struct Hearing<'a> {
+    stage: &'a Stage<'a>,
+    stay: &'a Stay<'a>,
+    warm: Time,
+}
+
+impl Hearing<'_> {
+    /// Whether the guards apply at a moment.
+    fn is_guarded(&self, at: Time) -> bool {
+        at >= self.warm && !self.stage.excuses(&self.stay.faults, [at, at])
+    }
+
+    /// When its first picture is due.
+    fn join_deadline(&self) -> Time {
+        self.stay.history.join + JOIN_LIMIT + self.stay.history.rtt * 3.0
+    }
+
+    /// `join`, which is judged from the start, because most viewers join in the warm-up.
+    fn admission(&self, cohort: &mut CohortTally) {
+        let (stage, stay, history) = (self.stage, self.stay, self.stay.history);
+        let before_admission = history.notes.iter().take_while(|(_, note)| *note != Note::Admitted);
+        let mut refusals = before_admission.filter(|(_, note)| *note == Note::Refused).peekable();
+        cohort.admitted += u64::from(stay.admitted.is_some());
+        if refusals.peek().is_some() {
+            let is_just = |at| stage.may_refuse(at) || stage.excuses(&stay.faults, [at, at]);
+            cohort.refused += 1;
+            cohort.wrongly_refused += u64::from(refusals.any(|&(at, _)| !is_just(at)));
+            return;
+        }
+        let (first, deadline) = (stay.pictures.first().map(|first| first.at), self.join_deadline());
+        let awaited = [history.join, first.map_or(deadline, |first| first.min(deadline))];
+        if awaited[1] <= history.leave && !stage.excuses(&stay.faults, awaited) {
+            cohort.join.record(first.map_or(NEVER_SHARP, |first| first - deadline + JOIN_LIMIT));
+        }
+    }
+
+    /// `age`, `sacrifice`, and the frames of `smooth`.
+    fn frames(&self, cohort: &mut CohortTally) {
+        let stay = self.stay;
+        let propagation = (stay.history.rtt + stay.camera.rtt) * 0.5;
+        for (index, picture) in stay.pictures.iter().enumerate() {
+            let gap = picture.until - picture.at;
+            let frames = match stay.pictures.get(index + 1) {
+                Some(next) if next.take == picture.take => i64::from(next.frame - picture.frame),
+                _ => (gap / stay.setting.camera.frame_span()) as i64,
+            };
+            let due = (1..frames).map(|skipped| picture.at + Span(gap.0 * skipped / frames));
+            cohort.frames_shown.count(due.filter(|&at| self.is_guarded(at)).count() as u64, false);
+            if !self.is_guarded(picture.at) {
+                continue;
+            }
+            cohort.frames_shown.count(1, true);
+            let captured = stay.camera.captured(picture.take, picture.frame);
+            cohort.age.record(captured.map_or(NEVER_SHARP, |at| picture.at - at - propagation));
+            if !stay.came_from(STILL_DEG, STILL_FOR, picture.at) {
+                cohort.rightly_sacrificed.count(1, self.favours_focus(picture));
+            }
+        }
+    }
+
+    /// Whether no tile outside the viewport shows a higher level than one in the focus.
+    fn favours_focus(&self, picture: &Picture) -> bool {
+        let sight = self.stay.setting.sights.at(self.stay.gaze(picture.at));
+        let least = sight.focus.tiles().map(|tile| picture.grades[tile]).min().unwrap_or(0);
+        let mut better = picture.grades.iter().enumerate().filter(|&(_, &grade)| grade > least);
+        better.all(|(tile, _)| sight.viewport.tiles().any(|seen| seen == tile))
+    }
+
+    /// `sharp`, `quality`, and the frozen time of `smooth`: all from the first picture on.
+    fn moments(&self, cohort: &mut CohortTally) {
+        let (stay, setting) = (self.stay, self.stay.setting);
+        let [mut shown_bits, mut link_bits, mut top_bits] = [0.0; 3];
+        for moment in stay.moments.iter().filter(|moment| self.is_guarded(moment.at)) {
+            let Some(picture) = moment.picture.map(|index| &stay.pictures[index]) else { continue };
+            let (us, viewport) = (moment.span.0 as u64, &moment.sight.viewport);
+            cohort.time_frozen.count(us, picture.frozen);
+            if self.stage.is_overloaded(moment.at) {
+                continue;
+            }
+            let bits = |rate: Rate| rate.as_mbps() * us as f64;
+            let rate = |tile: usize| setting.tile_rates[usize::from(picture.grades[tile])];
+            shown_bits +=
+                bits(viewport.tiles().map(rate).fold(setting.base, |sum, rate| sum + rate));
+            link_bits += bits(moment.link);
+            top_bits += bits(setting.nominal(viewport.0.len(), 3));
+            if moment.fast {
+                continue;
+            }
+            cohort.focus_sharp.count(us, moment.grade >= moment.owed);
+            if setting.fits(viewport.0.len(), 1, OWED_PERCENT, moment.link) {
+                let above = viewport.at_least(1, &picture.grades) >= VIEWPORT_SHARE;
+                cohort.viewport_above_base.count(us, above && !picture.frozen);
+            }
+        }
+        cohort.quality.part += shown_bits as u64;
+        cohort.quality.whole += link_bits.min(top_bits) as u64;
+    }
+
+    /// Turn-to-sharp, why it was late, and `fair`.
+    fn turns(&self, stored: bool, tally: &mut Tally) {
+        let (stay, viewer) = (self.stay, self.stay.history.viewer);
+        let (turns, cohort) =
+            (turns::find(stay, self.warm), &mut tally.cohorts[stay.history.cohort]);
+        for turn in &turns {
+            cohort.turns.record(turn);
+            tally.by_call_size[usize::from(stay.camera.seats > SMALL_CALL)].record(turn);
+        }
+        for turn in turns.iter().filter(|turn| turn.is_late()) {
+            let late = tally.late.entry(cause::diagnose(self.stage, stay, turn)).or_default();
+            late.by_owed[usize::from(turn.owed) - 1] += 1;
+            late.by_trend[turn.trend as usize] += 1;
+            late.took.record(turn.took);
+            if stored {
+                late.examples.merge(&Examples(vec![Example { viewer, at_ms: turn.at.0 / 1000 }]));
+            }
+        }
+        let counts = |turn: &&Turn| self.is_guarded(turn.at) && !self.stage.is_overloaded(turn.at);
+        let counted = turns.iter().filter(counts);
+        let (all, late) = (counted.clone().count(), counted.filter(|turn| turn.is_late()).count());
+        if all >= FAIR_TURNS {
+            cohort.mostly_late.count(1, 2 * late > all);
+        }
+        if stored {
+            tally.liveliest.see(Some((turns.len(), viewer)));
+        }
+    }
+
+    /// `freeze` and `evicted`, beside what the pictures themselves broke.
+    fn promises(&self, tally: &mut Tally) {
+        let (stay, history) = (self.stay, self.stay.history);
+        tally.violations.merge(&stay.violations);
+        let Some(admitted) = stay.admitted else { return };
+        let is_out = |&(at, note): &(Time, Note)| {
+            admitted < at && at < history.leave && matches!(note, Note::Refused | Note::Dropped)
+        };
+        tally.violations.evicted += u64::from(history.notes.iter().any(is_out));
+        // Waiting for a first picture is `join`'s business, unless none ever comes.
+        let due = self.join_deadline() + (admitted - history.join);
+        let blank = stay.pictures.is_empty().then_some([due, history.leave]);
+        let gaps = stay.pictures.iter().map(|picture| [picture.at, picture.until]).chain(blank);
+        for [from, until] in gaps {
+            tally.longest_gap.see(until - from);
+            tally.violations.freeze +=
+                u64::from(until - from > LONGEST_GAP && self.is_freeze(from, until));
+        }
+    }
+
+    /// Whether a gap has too long a stretch in which there were frames, and links to carry them.
+    fn is_freeze(&self, from: Time, until: Time) -> bool {
+        let enough = self.stay.setting.base * 2.0;
+        let silences = silences(self.stay.camera, self.stay.setting.camera.frame_span(), enough);
+        let is_thin = |&Moment { at, link, .. }: &Moment| {
+            link < enough || silences.iter().any(|&[from, to]| from <= at && at - AGE_LIMIT < to)
+        };
+        let lasts = |moments: &[Moment]| Span(moments.iter().map(|moment| moment.span.0).sum());
+        self.stay.between(from, until).split(is_thin).any(|stretch| lasts(stretch) > LONGEST_GAP)
+    }
+
+    /// What each fault that touched the viewer cost it.
+    fn faults(&self, tally: &mut Tally) {
+        let stay = self.stay;
+        for &index in &stay.faults {
+            let (fault, cost) = (&self.stage.run.faults[index], &mut tally.faults[index]);
+            let pictures = stay.pictures.iter().filter(|p| follows(fault, [p.at, p.until]));
+            pictures.for_each(|picture| cost.longest_gap.see(picture.until - picture.at));
+            let watching = stay.pictures.first().is_some_and(|first| first.at <= fault.at);
+            if !watching || stay.history.leave < fault.at + AFTER_FAULT {
+                continue;
+            }
+            let mut soon = stay.between(fault.at, fault.at + HARM_WITHIN).iter();
+            let harmed = soon.find(|moment| !moment.fast && moment.grade < moment.owed);
+            let sharp = harmed.map_or(Some(fault.at), |harmed| {
+                let rest = stay.between(harmed.at, Time::NEVER);
+                turns::sharp_from(rest, fault.at + RECOVERY_WITHIN, |moment| moment.owed)
+            });
+            cost.sharp_again.record(sharp.map_or(NEVER_SHARP, |sharp| sharp - fault.at));
+        }
+    }
+
+    /// What the viewer cost, and its part in `storm`.
+    fn traffic(&self, tally: &mut Tally) {
+        let (stay, history) = (self.stay, self.stay.history);
+        let counted =
+            stay.chains.firsts.iter().filter(|(at, _)| (self.warm..history.leave).contains(at));
+        tally.bytes += counted.map(|&(_, size)| u64::from(size)).sum::<u64>();
+        tally.reports += history.reports;
+        let watched = stay.admitted.map_or(Span::ZERO, |from| history.leave - from.max(self.warm));
+        tally.watched_us += watched.0.max(0) as u64;
+        if self.stage.run.scenario.storms().any(|(_, storm)| storm.call == history.call) {
+            let meter = tally.storm_egress.entry(history.call).or_default();
+            history.received.iter().for_each(|unit| meter.add(unit.at, unit.size as usize));
+        }
+    }
+}
+
+/// The periods in which a camera made nothing, or its uplink had less than `enough`.
+fn silences(camera: &CameraLog, frame_span: Span, enough: Rate) -> Vec<[Time; 2]> {
+    let captured = camera.takes.iter().flat_map(|take| take.captured.iter().copied());
+    let pauses = [Time(0)].into_iter().chain(captured.clone()).zip(captured.chain([Time::NEVER]));
+    let pauses = pauses.filter(|&(last, next)| next - last > LONGEST_GAP.min(frame_span * 3.0));
+    let ends = camera.uplink.iter().skip(1).map(|&(at, _)| at).chain([Time::NEVER]);
+    let thin = camera.uplink.iter().zip(ends).filter(|((_, rate), _)| *rate < enough);
+    pauses.chain(thin.map(|(&(from, _), until)| (from, until))).map(Into::into).collect()
+}

@@ -1,0 +1,91 @@
+//! The conditions under which a figure counts.
+
+use serde::{Serialize, Serializer};
+
+/// Every guard with its name, in the order of `docs/measuring.md`.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Guards(pub Vec<(&'static str, Guard)>);
+
+impl Guards {
+    /// Each measure from the cohort in which it is nearest to failing, or farthest beyond.
+    pub fn worst<'a>(cohorts: impl Iterator<Item = &'a Self>) -> Self {
+        let worse = |(a, b): (&Measure, &Measure)| if b.slack() < a.slack() { *b } else { *a };
+        let combine = |ours: Self, theirs: Self| {
+            let guards = ours.0.iter().zip(&theirs.0).map(|((name, ours), (_, theirs))| {
+                (*name, Guard::new(ours.measures.iter().zip(&theirs.measures).map(worse).collect()))
+            });
+            Self(guards.collect())
+        };
+        cohorts.cloned().reduce(combine).unwrap_or_default()
+    }
+
+    /// The names of those that do not hold.
+    pub fn failed(&self) -> Vec<&'static str> {
+        self.0.iter().filter(|(_, guard)| !guard.ok).map(|&(name, _)| name).collect()
+    }
+}
+
+impl Serialize for Guards {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_map(self.0.iter().map(|(name, guard)| (name, guard)))
+    }
+}
+
+/// One guard.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Guard {
+    /// Whether all its measures are within their limits.
+    pub ok: bool,
+    /// Its first measure's value; 0 if there was nothing to measure.
+    pub value: f64,
+    /// One or two.
+    pub measures: Vec<Measure>,
+}
+
+impl Guard {
+    /// From its measures.
+    pub fn new(measures: Vec<Measure>) -> Self {
+        let value = measures.first().and_then(|measure| measure.value).unwrap_or(0.0);
+        Self { ok: measures.iter().all(|measure| measure.ok), value, measures }
+    }
+}
+
+/// One figure with a limit.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Measure {
+    /// What it is.
+    pub name: &'static str,
+    /// Whether it is within its limit.
+    pub ok: bool,
+    /// None if the run had nothing of the kind, or all of it was waived.
+    pub value: Option<f64>,
+    /// What it may be.
+    #[serde(flatten)]
+    pub limit: Limit,
+}
+
+impl Measure {
+    /// Holds a value against a limit.
+    pub fn new(name: &'static str, value: Option<f64>, limit: Limit) -> Self {
+        let measure = Self { name, ok: true, value, limit };
+        Self { ok: measure.slack() >= 0.0, ..measure }
+    }
+
+    fn slack(&self) -> f64 {
+        match (self.value, self.limit) {
+            (None, _) => f64::INFINITY,
+            (Some(value), Limit::AtMost(limit)) => limit - value,
+            (Some(value), Limit::AtLeast(limit)) => value - limit,
+        }
+    }
+}
+
+/// A bound on a figure.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Limit {
+    /// It may be no more.
+    AtMost(f64),
+    /// It may be no less.
+    AtLeast(f64),
+}

@@ -1,0 +1,266 @@
+//! What the judge found: `report.json`, a summary for the terminal, and `report.html`.
+//!
+//! `docs/measuring.md` defines every figure.
+
+mod guards;
+mod html;
+mod plot;
+mod tables;
+mod turns;
+
+use std::io;
+use std::path::Path;
+
+use panorelay_core::quantity::{Rate, Span, Time};
+use serde::{Deserialize, Serialize};
+
+pub use self::guards::{Guard, Guards, Limit, Measure};
+pub use self::turns::{
+    ByLevel, ByTrend, Cause, Example, Figures, IN_TIME, Late, NEVER_SHARP, Trend, Turns,
+};
+use crate::histogram::Histogram;
+use crate::scenario::FaultKind;
+
+/// One run, judged.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Report {
+    /// The scenario's name.
+    pub name: String,
+    /// The seed that was used.
+    pub seed: u64,
+    /// What ran it.
+    pub driver: String,
+    /// How long it lasted.
+    pub duration_s: f64,
+    /// Whether the load driver ran too late for anything here to count.
+    pub void: bool,
+    /// How late it ran.
+    pub driver_late_p99_ms: f64,
+    /// Who got in.
+    pub viewers: Viewers,
+    /// Turn-to-sharp.
+    pub turns: Turns,
+    /// The same in calls of up to 40 viewers.
+    pub small_calls: Calls,
+    /// The same in larger ones.
+    pub large_calls: Calls,
+    /// Why turns were late, the commonest cause first.
+    pub late: Vec<Late>,
+    /// Each `[[calls.audience]]` of the scenario.
+    pub cohorts: Vec<Cohort>,
+    /// Each measure of each guard, in the cohort where it is worst.
+    pub guards: Guards,
+    /// Broken promises.
+    pub violations: Violations,
+    /// The longest that any viewer went without a newer frame.
+    pub longest_freeze_ms: u64,
+    /// What each fault cost.
+    pub faults: Vec<Fault>,
+    /// The viewers' reports.
+    pub gaze: Gaze,
+    /// What was asked of the cameras.
+    pub camera: Camera,
+    /// What the relays did, and used.
+    pub cost: Cost,
+    /// Turn-to-sharp of all, large and storm turns, to plot.
+    #[serde(skip)]
+    pub distribution: [Histogram; 3],
+    /// One viewer, to plot.
+    #[serde(skip)]
+    pub sample: Option<Sample>,
+}
+
+impl Report {
+    /// Writes `report.json` and `report.html` into a folder, which it makes if need be.
+    pub fn write(&self, folder: &Path) -> io::Result<()> {
+        std::fs::create_dir_all(folder)?;
+        std::fs::write(folder.join("report.json"), serde_json::to_string_pretty(self)? + "\n")?;
+        std::fs::write(folder.join("report.html"), html::page(self))
+    }
+
+    /// Its tables, for a terminal.
+    pub fn summary(&self) -> String {
+        let tables: String = tables::all(self).iter().map(|table| format!("\n{table}")).collect();
+        format!("{}\n{tables}\n{}\n", self.heading(), self.verdict())
+    }
+
+    /// 3 if the run is void, or else 1 if a promise was broken, or else 0.
+    pub fn exit_code(&self) -> u8 {
+        if self.void { 3 } else { u8::from(self.violations != Violations::default()) }
+    }
+
+    fn heading(&self) -> String {
+        let Self { name, driver, seed, duration_s, viewers: Viewers { admitted, refused }, .. } =
+            self;
+        format!(
+            "{name} ({driver}, seed {seed}, {duration_s} s): {admitted} viewers admitted, {refused} refused"
+        )
+    }
+
+    /// All that went wrong, or that nothing did, in a sentence or three.
+    pub fn verdict(&self) -> String {
+        let counts = self.violations.counts().into_iter().filter(|&(_, count)| count > 0);
+        let broken: Vec<_> = counts.map(|(name, count)| format!("{name} ({count})")).collect();
+        let failed = self.guards.failed();
+        let late_ms = self.driver_late_p99_ms;
+        let void =
+            self.void.then(|| format!("VOID: the load driver ran {late_ms:.1} ms late at p99."));
+        let promises = match &broken[..] {
+            [] => "No promise was broken.".into(),
+            _ => format!("PROMISES BROKEN: {}.", broken.join(", ")),
+        };
+        let guards = match &failed[..] {
+            [] => "Every guard holds.".into(),
+            _ => format!("Guards that fail: {}.", failed.join(", ")),
+        };
+        void.into_iter().chain([promises, guards]).collect::<Vec<_>>().join(" ")
+    }
+}
+
+/// Viewers that were let in, and viewers that were turned away. One that tried again may be both.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Viewers {
+    /// Let in.
+    pub admitted: u64,
+    /// Turned away on asking to join.
+    pub refused: u64,
+}
+
+/// The calls of one size.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Calls {
+    /// Their turns.
+    pub turns: Turns,
+}
+
+/// One kind of viewer.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Cohort {
+    /// Where the scenario describes it.
+    pub name: String,
+    /// Who got in.
+    pub viewers: Viewers,
+    /// Its turns.
+    pub turns: Turns,
+    /// Its guards.
+    pub guards: Guards,
+}
+
+/// Counts that must all be 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Violations {
+    /// Displayed frames without their base.
+    pub sphere: u64,
+    /// Gaps of over 500 ms on a link that had twice the base's rate.
+    pub freeze: u64,
+    /// Displayed frames with parts of two source frames.
+    pub mixed: u64,
+    /// Tiles whose take and frame did not increase.
+    pub order: u64,
+    /// Displayed units with a bad checksum or an incomplete chain.
+    pub corrupt: u64,
+    /// Frames called saved before two relays had synced them.
+    pub saved_early: u64,
+    /// Saved frames that the recording does not give back.
+    pub saved_lost: u64,
+    /// Admitted viewers that were dropped or refused.
+    pub evicted: u64,
+}
+
+impl Violations {
+    /// Each count with its name.
+    pub fn counts(&self) -> [(&'static str, u64); 8] {
+        [
+            ("sphere", self.sphere),
+            ("freeze", self.freeze),
+            ("mixed", self.mixed),
+            ("order", self.order),
+            ("corrupt", self.corrupt),
+            ("saved_early", self.saved_early),
+            ("saved_lost", self.saved_lost),
+            ("evicted", self.evicted),
+        ]
+    }
+}
+
+/// What one fault cost the viewers that it touched.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Fault {
+    /// When it struck.
+    pub at_s: f64,
+    /// What it was.
+    pub kind: FaultKind,
+    /// Which relay it struck.
+    pub relay: usize,
+    /// How many were watching through that relay, or in a call that used it.
+    pub viewers: u64,
+    /// Their longest gap between frames in the 2 s from then.
+    pub longest_freeze_ms: u64,
+    /// From the fault until the focus was sharp again, for the median viewer.
+    pub sharp_again_p50_ms: u64,
+    /// The same at p99.
+    pub sharp_again_p99_ms: u64,
+}
+
+/// The viewers' reports.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Gaze {
+    /// From all viewers together.
+    pub updates_per_s: u64,
+    /// From sending to use, less the link's delay.
+    pub lag_p99_ms: f64,
+}
+
+/// What was asked of the cameras.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Camera {
+    /// In all.
+    pub keyframe_requests: u64,
+}
+
+/// What the relays did, and used, after the warm-up.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Cost {
+    /// The units that viewers received, without padding or duplicates.
+    pub egress_gbit: f64,
+    /// User and system time of all relay processes.
+    pub relay_cpu_s: f64,
+    /// The one over the other.
+    pub gbit_per_core: f64,
+    /// Seconds watched for each second of CPU.
+    pub viewers_per_core: f64,
+    /// The most resident memory that any one relay had.
+    pub relay_peak_mib: u64,
+}
+
+/// One viewer over time.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Sample {
+    /// Its number.
+    pub viewer: usize,
+    /// When it joined and left.
+    pub stay: [Time; 2],
+    /// Its link's true rate, from each moment on.
+    pub link: Vec<(Time, Rate)>,
+    /// Its relay's estimate of that.
+    pub estimates: Vec<(Time, Rate)>,
+    /// What it displayed.
+    pub frames: Vec<SampleFrame>,
+    /// When each turn's clock started, and its turn-to-sharp.
+    pub turns: Vec<(Time, Span)>,
+}
+
+/// One displayed frame. A grade is 0 for the base, and 1 to 3 for the levels.
+#[derive(Clone, Debug, PartialEq)]
+pub struct SampleFrame {
+    /// When it appeared and was replaced.
+    pub period: [Time; 2],
+    /// The true yaw and pitch.
+    pub gaze_deg: [f64; 2],
+    /// Each tile's grade.
+    pub grades: Vec<u8>,
+    /// The best grade that 95% of the focus shows.
+    pub focus_grade: u8,
+    /// The grade that is owed.
+    pub owed_grade: u8,
+}

@@ -1,0 +1,179 @@
+//! The report's tables, which the terminal and the page both show.
+
+use std::fmt;
+
+use super::{Figures, Limit, Report};
+
+/// Rows of text under a row of headings. The first column names each row; the rest are figures.
+pub struct Table {
+    pub headings: Vec<&'static str>,
+    pub rows: Vec<Row>,
+}
+
+pub struct Row {
+    pub cells: Vec<String>,
+    /// Whether it shows something that failed.
+    pub bad: bool,
+}
+
+impl Table {
+    fn new(headings: &[&'static str]) -> Self {
+        Self { headings: headings.to_vec(), rows: Vec::new() }
+    }
+
+    fn push(&mut self, cells: &[&dyn fmt::Display], bad: bool) {
+        self.rows.push(Row { cells: cells.iter().map(ToString::to_string).collect(), bad });
+    }
+}
+
+impl fmt::Display for Table {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let mut lines = vec![self.headings.clone()];
+        lines.extend(self.rows.iter().map(|row| row.cells.iter().map(String::as_str).collect()));
+        let width = |column: usize| lines.iter().map(|line| line[column].chars().count()).max();
+        for line in &lines {
+            let cells = line.iter().enumerate().map(|(column, cell)| match width(column) {
+                Some(width) if column > 0 => format!("  {cell:>width$}"),
+                width => format!("{cell:0$}", width.unwrap_or(0)),
+            });
+            writeln!(f, "{}", cells.collect::<String>().trim_end())?;
+        }
+        Ok(())
+    }
+}
+
+/// Every table that has something in it.
+pub fn all(report: &Report) -> Vec<Table> {
+    let tables = [turns, late, guards, faults, cost].map(|table| table(report));
+    tables.into_iter().filter(|table| !table.rows.is_empty()).collect()
+}
+
+/// A share in percent.
+pub fn percent(share: f64) -> String {
+    format!("{:.2}%", share * 100.0)
+}
+
+fn turns(report: &Report) -> Table {
+    let mut table = Table::new(&["Turn-to-sharp", "turns", "in 150 ms", "p50 ms", "p99 ms"]);
+    let turns = &report.turns;
+    let (owed, link) = (&turns.by_owed_level, &turns.by_link);
+    let mut rows = vec![
+        ("large", &turns.large),
+        ("storm", &turns.storm),
+        ("owed low", &owed.low),
+        ("owed middle", &owed.middle),
+        ("owed top", &owed.top),
+        ("link steady", &link.steady),
+        ("link fell", &link.fell),
+        ("link rose", &link.rose),
+        ("calls of up to 40", &report.small_calls.turns.all),
+        ("larger calls", &report.large_calls.turns.all),
+    ];
+    for cohort in &report.cohorts {
+        if rows.iter().all(|(_, figures)| **figures != cohort.turns.all) {
+            rows.push((&cohort.name, &cohort.turns.all));
+        }
+    }
+    rows.retain(|(_, figures)| figures.count > 0 && **figures != turns.all);
+    for (name, figures) in [("all", &turns.all)].into_iter().chain(rows) {
+        let Figures { count, within_150ms, p50_ms, p99_ms } = figures;
+        table.push(&[&name, count, &percent(*within_150ms), p50_ms, p99_ms], false);
+    }
+    table
+}
+
+fn late(report: &Report) -> Table {
+    let mut table = Table::new(&[
+        "Why turns were late",
+        "turns",
+        "of all",
+        "p50 ms",
+        "low/mid/top",
+        "steady/fell/rose",
+        "viewer@s",
+    ]);
+    for late in &report.late {
+        let (owed, link) = (late.by_owed_level, late.by_link);
+        let owed = format!("{}/{}/{}", owed.low, owed.middle, owed.top);
+        let link = format!("{}/{}/{}", link.steady, link.fell, link.rose);
+        let example =
+            late.examples.first().map(|e| format!("{}@{:.2}", e.viewer, e.at_ms as f64 / 1e3));
+        let (cause, share) = (late.cause.meaning(), percent(late.share_of_turns));
+        table.push(
+            &[
+                &cause,
+                &late.count,
+                &share,
+                &late.p50_ms,
+                &owed,
+                &link,
+                &example.unwrap_or_default(),
+            ],
+            false,
+        );
+    }
+    table
+}
+
+fn guards(report: &Report) -> Table {
+    let mut table = Table::new(&["Guards, in the worst cohort", "value", "limit", ""]);
+    for (guard, measures) in report.guards.0.iter().map(|(name, guard)| (name, &guard.measures)) {
+        for measure in measures {
+            let Some(value) = measure.value else { continue };
+            let (sign, limit) = match measure.limit {
+                Limit::AtMost(limit) => ('≤', limit),
+                Limit::AtLeast(limit) => ('≥', limit),
+            };
+            let show = |value: f64| match limit {
+                0.0 | 2.0.. => format!("{value:.0}"),
+                ..1.0 => percent(value),
+                _ => format!("{value:.2}×"),
+            };
+            let name = format!("{guard}: {}", measure.name.replace('_', " "));
+            let state = if measure.ok { "ok" } else { "FAILS" };
+            table.push(
+                &[&name, &show(value), &format!("{sign} {}", show(limit)), &state],
+                !measure.ok,
+            );
+        }
+    }
+    table
+}
+
+fn faults(report: &Report) -> Table {
+    let mut table = Table::new(&[
+        "Faults",
+        "at s",
+        "viewers",
+        "longest freeze ms",
+        "sharp again p50 ms",
+        "p99 ms",
+    ]);
+    for fault in &report.faults {
+        let name = format!("{:?} relay {}", fault.kind, fault.relay).to_lowercase();
+        let at = format!("{:.1}", fault.at_s);
+        let (p50, p99) = (fault.sharp_again_p50_ms, fault.sharp_again_p99_ms);
+        table.push(&[&name, &at, &fault.viewers, &fault.longest_freeze_ms, &p50, &p99], false);
+    }
+    table
+}
+
+fn cost(report: &Report) -> Table {
+    let (mut table, cost) = (Table::new(&["The run", ""]), &report.cost);
+    let figures = [
+        ("longest freeze, ms", report.longest_freeze_ms as f64, 0),
+        ("egress, Gbit", cost.egress_gbit, 2),
+        ("relay CPU, s", cost.relay_cpu_s, 2),
+        ("Gbit/s for each core", cost.gbit_per_core, 2),
+        ("viewers for each core", cost.viewers_per_core, 0),
+        ("relay's peak memory, MiB", cost.relay_peak_mib as f64, 0),
+        ("gaze updates a second", report.gaze.updates_per_s as f64, 0),
+        ("gaze lag p99, ms", report.gaze.lag_p99_ms, 1),
+        ("keyframe requests", report.camera.keyframe_requests as f64, 0),
+        ("driver late p99, ms", report.driver_late_p99_ms, 1),
+    ];
+    for (name, value, digits) in figures.into_iter().filter(|&(_, value, _)| value > 0.0) {
+        table.push(&[&name, &format!("{value:.digits$}")], false);
+    }
+    table
+}
