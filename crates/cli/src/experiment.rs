@@ -96,6 +96,9 @@ fn spacings(text: &str) -> Result<[Frame; 4], String> {
 
 /// A bar of so many steps, drawn only on a terminal.
 pub fn progress_bar(title: &str, steps: u64) -> ProgressBar {
-    let style = ProgressStyle::with_template("{msg} {wide_bar} {percent:>3}% {elapsed}, {eta} left");
-    ProgressBar::new(steps).with_style(style.expect("a valid template")).with_message(title.to_owned())
+    let style =
+        ProgressStyle::with_template("{msg} {wide_bar} {percent:>3}% {elapsed}, {eta} left");
+    ProgressBar::new(steps)
+        .with_style(style.expect("a valid template"))
+        .with_message(title.to_owned())
 }

@@ -1,12 +1,15 @@
 //! The `panorelay` command. Each subcommand has a file of its own.
 
+mod chaos;
 mod check;
+mod experiment;
 mod failure;
 mod options;
 mod publish;
 mod recording;
 mod relay;
 mod signals;
+mod sim;
 mod up;
 mod watch;
 
@@ -35,6 +38,8 @@ enum Command {
     Publish(publish::Args),
     Watch(watch::Args),
     Recording(recording::Args),
+    Sim(sim::Args),
+    Chaos(chaos::Args),
     Check(check::Args),
 }
 
@@ -46,6 +51,8 @@ impl Command {
             Self::Publish(args) => publish::run(args),
             Self::Watch(args) => watch::run(args),
             Self::Recording(args) => recording::run(args),
+            Self::Sim(args) => sim::run(args),
+            Self::Chaos(args) => chaos::run(args),
             Self::Check(args) => check::run(args),
         }
     }

@@ -1,5 +1,6 @@
 //! Moments, spans of time and bit rates.
 
+use std::fmt;
 use std::ops::{Add, AddAssign, Div, Mul, Neg, Sub, SubAssign};
 
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,13 @@ pub struct Time(pub i64);
 impl Time {
     /// A deadline that never comes. Far enough from overflow that spans may be added to it.
     pub const NEVER: Self = Self(1 << 60);
+}
+
+/// In seconds, to the millisecond.
+impl fmt::Display for Time {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{:.3}", Span(self.0).as_secs())
+    }
 }
 
 /// The signed distance between two moments, in microseconds.

@@ -3,6 +3,7 @@
 pub mod actor;
 pub mod bench;
 pub mod cast;
+pub mod chaos;
 pub mod head;
 pub mod histogram;
 pub mod history;

@@ -98,6 +98,9 @@ impl CameraActor {
 
     fn record(&mut self, now: Time) {
         for output in self.camera.outputs() {
+            if !matches!(output, Output::Saved { .. }) {
+                tracing::debug!("{now} camera {}: {output:?}", self.log.call);
+            }
             match output {
                 Output::Homes { ingest, second } => {
                     let homes = std::iter::once(ingest).chain(second);

@@ -3,6 +3,7 @@
 use panorelay_core::machine::{ConnId, Event, Machine, Net};
 use panorelay_core::member::Member;
 use panorelay_core::quantity::{Span, Time};
+use panorelay_core::unit::Level;
 use panorelay_core::viewer::{Config, Output, Viewer};
 
 use super::{Clock, call_name, entries};
@@ -14,6 +15,8 @@ use crate::history::{Note, ViewerLog};
 pub struct ViewerActor {
     /// What it has seen. The driver adds how its link fared.
     pub log: ViewerLog,
+    /// The tiles last shown, in a viewer that is sabotaged to go on showing those that are late.
+    pub(crate) stale: Option<Vec<Option<Level>>>,
     viewer: Viewer,
     clock: Clock,
     head: Head,
@@ -42,6 +45,7 @@ impl ViewerActor {
         Self {
             log: ViewerLog::new(cast, viewer),
             viewer: Viewer::new(clock.local(join), config),
+            stale: None,
             clock,
             head: cast.head(viewer),
             look_every: Span::secs(1.0 / cast.cohort(viewer).gaze_hz),
@@ -76,10 +80,21 @@ impl ViewerActor {
 
     fn record(&mut self, now: Time) {
         for output in self.viewer.outputs() {
+            if !matches!(output, Output::Unit(_) | Output::Picture(_) | Output::Take(_)) {
+                tracing::debug!("{now} viewer {}: {output:?}", self.log.viewer());
+            }
             match output {
                 Output::Unit(unit) => self.log.received(now, &unit),
-                Output::Picture(shown) => {
-                    self.log.shown(now, shown.take, shown.frame, &shown.levels)
+                Output::Picture(mut shown) => {
+                    if let Some(stale) = &mut self.stale {
+                        shown
+                            .levels
+                            .iter_mut()
+                            .zip(&*stale)
+                            .for_each(|(new, &old)| *new = new.or(old));
+                        stale.clone_from(&shown.levels);
+                    }
+                    self.log.shown(now, shown.take, shown.frame, &shown.levels);
                 }
                 Output::Admitted(relay) | Output::Moved(relay) => {
                     self.log.note(now, Note::Relay(relay.0 as usize));

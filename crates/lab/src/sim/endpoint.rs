@@ -236,6 +236,7 @@ impl Net for Endpoint {
 
     fn send(&mut self, conn: ConnId, message: Message) {
         let Some(connection) = self.connections.get_mut(&conn) else { return };
+        tracing::trace!("{} {} > {}: {message:?}", self.now, self.address, connection.peer);
         self.scratch.clear();
         message.encode(&mut self.scratch);
         connection.stream.write(message, self.scratch.len());

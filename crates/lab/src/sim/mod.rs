@@ -16,6 +16,7 @@ mod script;
 mod stream;
 mod world;
 
+use panorelay_core::feed::Strategy;
 use panorelay_core::quantity::{Rate, Span, Time};
 
 pub use self::relay::{Cut, Peers};
@@ -31,9 +32,20 @@ use crate::source::Structure;
 /// other. No link's round trip is shorter.
 const STEP: Span = Span::ms(2);
 
+/// One thing done wrong on purpose, to show that the judge would notice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sabotage {
+    /// Viewers keep no second connection.
+    NoStandby,
+    /// A tile that is late stays on the screen, in place of the base.
+    StaleTile,
+}
+
 /// What a scenario leaves open.
 #[derive(Clone, Debug)]
 pub struct Options {
+    /// How relays choose tiles.
+    pub strategy: Strategy,
     /// How every camera encodes.
     pub structure: Structure,
     /// The most that any clock gains or loses, in seconds a second.
@@ -43,6 +55,8 @@ pub struct Options {
     pub lease: Option<Span>,
     /// What happens besides the scenario's events.
     pub mishaps: Vec<(Time, Mishap)>,
+    /// What is broken on purpose.
+    pub sabotage: Option<Sabotage>,
 }
 
 impl Default for Options {
@@ -52,6 +66,8 @@ impl Default for Options {
             max_drift: Clock::CRYSTAL_DRIFT,
             lease: None,
             mishaps: Vec::new(),
+            sabotage: None,
+            strategy: Strategy::default(),
         }
     }
 }

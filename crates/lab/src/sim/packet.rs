@@ -1,5 +1,6 @@
 //! What the simulated network carries, and between whom.
 
+use std::fmt;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use panorelay_core::machine::ConnId;
@@ -23,6 +24,12 @@ pub struct Address {
     pub host: u32,
     /// Which of that machine's sockets, from 0.
     pub port: u16,
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{}:{}", self.host, self.port)
+    }
 }
 
 impl From<Address> for SocketAddr {

@@ -80,6 +80,7 @@ impl Script {
     pub fn play(&mut self, world: &mut World<'_>) {
         while let Some(due) = self.0.first_entry().filter(|due| *due.key() <= world.now) {
             for action in due.remove() {
+                tracing::debug!("{} {action:?}", world.now);
                 match action {
                     Action::Fault(Fault { kind, relay, for_s }) => {
                         self.strike(kind, relay, for_s.map(Span::secs), world);
@@ -103,6 +104,7 @@ impl Script {
         let home = |call: usize, rank| world.cameras[call].host.machine.homes().get(rank).copied();
         let edges = world.viewers.iter().filter_map(|viewer| viewer.host.machine.edge());
         let (now, index) = (world.now, target.aim(home, edges));
+        tracing::debug!("{now} that is relay {index}");
         let relay = &mut world.relays[index];
         match kind {
             FaultKind::Kill | FaultKind::Wipe => relay.kill(),

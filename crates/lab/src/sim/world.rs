@@ -10,7 +10,7 @@ use rayon::prelude::*;
 use super::client::Client;
 use super::post::Post;
 use super::relay::Relay;
-use super::{History, Options, STEP};
+use super::{History, Options, STEP, Sabotage};
 use crate::actor::{CameraActor, ViewerActor};
 use crate::cast::{Cast, Party};
 use crate::history::{Meter, Run, Struck};
@@ -51,8 +51,10 @@ impl<'a> World<'a> {
             (Client::new(host, actor, lanes, cast.outage(Party::Camera(call))), link.rtt)
         };
         let viewer = |viewer: usize| {
-            let config = ViewerActor::config(cast, viewer, &members);
-            let actor = ViewerActor::new(cast, viewer, config, options.max_drift);
+            let mut config = ViewerActor::config(cast, viewer, &members);
+            config.standby = options.sabotage != Some(Sabotage::NoStandby);
+            let mut actor = ViewerActor::new(cast, viewer, config, options.max_drift);
+            actor.stale = (options.sabotage == Some(Sabotage::StaleTile)).then(Vec::new);
             let (host, link) =
                 (cluster.relays + cast.calls.len() + viewer, lengthen(cast.link(viewer)));
             let lanes = [link.forward(), link.backward()];

@@ -1,0 +1,67 @@
+//! `panorelay chaos`: random scenarios and faults in the simulator.
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use panorelay_lab::chaos::{Sweep, Trial};
+use tracing::Level;
+use tracing::subscriber::with_default;
+
+use crate::experiment::progress_bar;
+use crate::failure::Outcome;
+
+/// Simulate random scenarios and faults, and list the seeds that break a promise
+#[derive(clap::Args)]
+pub struct Args {
+    /// How many seeds to try
+    #[arg(long, value_name = "N", default_value_t = 1000)]
+    seeds: u32,
+    /// The first of them
+    #[arg(long, value_name = "SEED", default_value_t = 0)]
+    from: u32,
+    /// Run this one seed, and print its scenario, its log and its report
+    #[arg(long, value_name = "SEED", conflicts_with_all = ["seeds", "from"])]
+    replay: Option<u64>,
+    /// Add every message that anyone sends to the log of a replay
+    #[arg(long, requires = "replay")]
+    messages: bool,
+    /// Where a replay leaves report.json, report.html and the history
+    #[arg(long, value_name = "DIR", requires = "replay")]
+    out: Option<PathBuf>,
+}
+
+pub fn run(Args { seeds, from, replay: seed, messages, out }: Args) -> Outcome {
+    if let Some(seed) = seed {
+        return replay(seed, messages, out.as_deref());
+    }
+    let (from, seeds) = (u64::from(from), u64::from(seeds));
+    let bar = progress_bar("chaos", seeds);
+    let Sweep { failures, admitted, refused, faults } =
+        Sweep::run(from..from + seeds, None, || bar.inc(1));
+    bar.finish_and_clear();
+    for (seed, what) in &failures {
+        println!("seed {seed}: {what}");
+    }
+    println!("{faults} faults, {admitted} viewers admitted, {refused} refused");
+    println!("{} passed, {} failed", seeds - failures.len() as u64, failures.len());
+    if failures.is_empty() {
+        return Ok(ExitCode::SUCCESS);
+    }
+    println!("see one with: panorelay chaos --replay SEED");
+    Ok(ExitCode::FAILURE)
+}
+
+fn replay(seed: u64, messages: bool, out: Option<&Path>) -> Outcome {
+    let trial = Trial::new(seed, None);
+    println!("{}", trial.describe());
+    let level = if messages { Level::TRACE } else { Level::DEBUG };
+    let log = tracing_subscriber::fmt().with_max_level(level).with_ansi(false);
+    let log = log.without_time().with_level(false).with_target(false).finish();
+    let folder = out.map(|out| out.join("history"));
+    // One thread keeps the log in the same order every time.
+    let alone = rayon::ThreadPoolBuilder::new().num_threads(1).build()?;
+    let report = alone.install(|| with_default(log, || trial.run(folder.as_deref())))?;
+    print!("{}", report.summary());
+    out.map(|out| report.write(out)).transpose()?;
+    Ok(ExitCode::from(report.exit_code()))
+}

@@ -1,0 +1,47 @@
+//! `panorelay sim`: a scenario in virtual time.
+
+use std::process::ExitCode;
+use std::time::Instant;
+
+use panorelay_core::quantity::Rate;
+use panorelay_lab::{judge, sim};
+
+use crate::experiment::{Experiment, progress_bar};
+use crate::failure::Outcome;
+
+/// Run a scenario in virtual time and judge it. One seed always gives the same report
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    experiment: Experiment,
+}
+
+pub fn run(Args { experiment }: Args) -> Outcome {
+    let (cast, started) = (experiment.cast()?, Instant::now());
+    let (strategy, structure) = (experiment.strategy(), experiment.structure());
+    let options = sim::Options { strategy, structure, ..sim::Options::default() };
+    let bar = progress_bar(&cast.scenario.name, cast.scenario.end().0 as u64);
+    let mut history = sim::run(&cast, &options, |now| bar.set_position(now.0 as u64));
+    let simulated = started.elapsed();
+    bar.set_message("judging");
+    history.run.driver = experiment.heading("sim");
+    let folder = experiment.out.as_ref().map(|out| out.join("history"));
+    let report = judge::judge(&cast, history.run, &history.viewers, folder.as_deref())?;
+    bar.finish_and_clear();
+    print!("{}", report.summary());
+    println!("{}", balance(&history.egress));
+    println!("simulated in {simulated:.1?}, judged in {:.1?}", started.elapsed() - simulated);
+    if let Some(out) = &experiment.out {
+        report.write(out)?;
+        println!("the report is {}", out.join("report.html").display());
+    }
+    Ok(ExitCode::from(report.exit_code()))
+}
+
+fn balance(egress: &[Rate]) -> String {
+    let mbps = || egress.iter().map(|rate| rate.as_mbps());
+    let (busiest, mean) = (mbps().fold(0.0, f64::max), mbps().sum::<f64>() / egress.len() as f64);
+    let each: Vec<_> = mbps().map(|mbps| format!("{mbps:.0}")).collect();
+    let ratio = busiest / mean.max(f64::MIN_POSITIVE);
+    format!("egress by relay, Mbit/s: {} (busiest {ratio:.2} times the mean)", each.join(" "))
+}

@@ -1,0 +1,104 @@
+//! Random scenarios and faults by the thousand, each simulated and held to the promises.
+//!
+//! A seed stands for a whole trial, so one that fails can be replayed exactly.
+
+mod draw;
+#[cfg(test)]
+mod tests;
+
+use std::fmt::Write;
+use std::io;
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::Path;
+use std::sync::Mutex;
+
+use crate::cast::Cast;
+use crate::report::Report;
+use crate::sim::{self, Options, Sabotage};
+
+/// One seed's scenario, with all that befalls it.
+pub struct Trial {
+    cast: Cast,
+    options: Options,
+}
+
+impl Trial {
+    /// The trial that a seed stands for, on a system that may be broken on purpose.
+    pub fn new(seed: u64, sabotage: Option<Sabotage>) -> Self {
+        let (cast, options) = draw::draw(seed);
+        Self { cast, options: Options { sabotage, ..options } }
+    }
+
+    /// Its scenario as a file would have it, and as comments what a file cannot say.
+    pub fn describe(&self) -> String {
+        let mut text = toml::to_string(&self.cast.scenario).unwrap_or_default();
+        let Options { structure, max_drift, lease, mishaps, .. } = &self.options;
+        writeln!(text, "\n# {structure:?}\n# drift up to {max_drift}, lease {lease:?}").ok();
+        for (at, mishap) in mishaps {
+            writeln!(text, "# at {at}: {mishap:?}").ok();
+        }
+        for (party, during) in &self.cast.outages {
+            writeln!(text, "# {party:?} is cut off from {} to {}", during.start, during.end).ok();
+        }
+        text
+    }
+
+    /// Simulates and judges it, and stores its history in `folder` if there is one.
+    pub fn run(&self, folder: Option<&Path>) -> io::Result<Report> {
+        let history = sim::run(&self.cast, &self.options, |_| {});
+        crate::judge::judge(&self.cast, history.run, &history.viewers, folder)
+    }
+}
+
+/// What many trials came to.
+#[derive(Debug, Default)]
+pub struct Sweep {
+    /// Each seed that broke a promise or panicked, in order, with what went wrong.
+    pub failures: Vec<(u64, String)>,
+    /// Viewers admitted.
+    pub admitted: u64,
+    /// Viewers refused.
+    pub refused: u64,
+    /// Faults that struck relays.
+    pub faults: usize,
+}
+
+impl Sweep {
+    /// Runs a trial for each seed, on every core, and calls `done` after each.
+    pub fn run(seeds: Range<u64>, sabotage: Option<Sabotage>, done: impl Fn() + Sync) -> Self {
+        let (seeds, sweep) = (Mutex::new(seeds), Mutex::new(Self::default()));
+        let next = || seeds.lock().ok()?.next();
+        let work = || {
+            while let Some(seed) = next() {
+                let trial = AssertUnwindSafe(|| Trial::new(seed, sabotage).run(None));
+                let report = catch_unwind(trial).ok().and_then(Result::ok);
+                sweep.lock().expect("adding up never panics").add(seed, report.as_ref());
+                done();
+            }
+        };
+        // A trial is too small to share, so each thread is a pool of its own.
+        let alone = || rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread");
+        std::thread::scope(|scope| {
+            for _ in 0..rayon::current_num_threads() {
+                scope.spawn(|| alone().install(work));
+            }
+        });
+        let mut sweep = sweep.into_inner().expect("adding up never panics");
+        sweep.failures.sort();
+        sweep
+    }
+
+    fn add(&mut self, seed: u64, report: Option<&Report>) {
+        let Some(report) = report else { return self.failures.push((seed, "panic".into())) };
+        self.admitted += report.viewers.admitted;
+        self.refused += report.viewers.refused;
+        self.faults += report.faults.len();
+        let broken = report.violations.counts().into_iter().filter(|&(_, count)| count > 0);
+        let broken: Vec<_> = broken.map(|(name, count)| format!("{name} {count}")).collect();
+        if !broken.is_empty() {
+            let freeze = report.longest_freeze_ms;
+            self.failures.push((seed, format!("{}; longest gap {freeze} ms", broken.join(", "))));
+        }
+    }
+}

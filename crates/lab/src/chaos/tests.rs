@@ -1,0 +1,44 @@
+//! The promises under random faults, and proof that these trials would notice a broken one.
+
+use super::*;
+
+/// Enough trials that every kind of fault meets every role of a relay.
+const SEEDS: Range<u64> = 0..200;
+/// Any sabotage must show within so few.
+const FEW_SEEDS: Range<u64> = 0..16;
+
+#[test]
+fn random_faults_break_no_promise() {
+    let sweep = Sweep::run(SEEDS, None, || {});
+    assert!(sweep.failures.is_empty(), "try `panorelay chaos --replay SEED`: {sweep:#?}");
+    assert!(sweep.faults > 200 && sweep.admitted > 10 * sweep.refused.max(100), "{sweep:?}");
+}
+
+/// The same seeds pass without sabotage, as part of [`SEEDS`].
+fn assert_caught(sabotage: Sabotage, violation: &str) {
+    let sweep = Sweep::run(FEW_SEEDS, Some(sabotage), || {});
+    assert!(sweep.failures.iter().any(|(_, what)| what.contains(violation)), "{sweep:#?}");
+}
+
+#[test]
+fn viewers_without_a_standby_are_caught_freezing() {
+    assert_caught(Sabotage::NoStandby, "freeze");
+}
+
+#[test]
+fn a_stale_tile_is_caught() {
+    assert_caught(Sabotage::StaleTile, "corrupt");
+}
+
+#[test]
+fn one_seed_gives_one_report_on_any_number_of_threads() {
+    let report = |seed, threads| {
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
+        let report = pool.install(|| Trial::new(seed, None).run(None)).unwrap();
+        serde_json::to_string(&report).unwrap()
+    };
+    for seed in 0..4 {
+        let alone = report(seed, 1);
+        assert!(alone == report(seed, 3) && alone == report(seed, 8), "seed {seed}");
+    }
+}
