@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::member::{Place, RelayId};
+use crate::member::RelayId;
 use crate::take::Take;
 use crate::unit::TakeId;
 
@@ -58,7 +58,8 @@ impl fmt::Display for CallName {
 }
 
 /// Where a call lives. Only its camera writes this, and relays pass on the newest they have seen,
-/// so two parties cannot stay in disagreement.
+/// so two parties cannot stay in disagreement. It holds no addresses: a camera must not be able to
+/// make relays dial a stranger.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Homes {
     /// The camera's take.
@@ -66,10 +67,10 @@ pub struct Homes {
     /// Counts the camera's changes of mind within the take.
     pub epoch: u32,
     /// The home to which the camera sends every track.
-    pub ingest: Place,
+    pub ingest: RelayId,
     /// The home to which it sends the base alone, and the recorder of a recorded call. None while
     /// only one relay answers.
-    pub second: Option<Place>,
+    pub second: Option<RelayId>,
     /// Whether the take is recorded.
     pub record: bool,
     /// Whether the camera has finished.
@@ -83,13 +84,13 @@ impl Homes {
     }
 
     /// The homes, the ingest first.
-    pub fn places(&self) -> impl Iterator<Item = &Place> {
-        std::iter::once(&self.ingest).chain(&self.second)
+    pub fn relays(&self) -> impl Iterator<Item = RelayId> + use<> {
+        std::iter::once(self.ingest).chain(self.second)
     }
 
     /// Whether a relay is one of them.
     pub fn include(&self, relay: RelayId) -> bool {
-        self.places().any(|place| place.relay == relay)
+        self.relays().any(|home| home == relay)
     }
 }
 

@@ -1,9 +1,10 @@
 //! What a shard says about itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use super::Shard;
 use crate::call::CallName;
 use crate::member::RelayId;
 use crate::quantity::Rate;
@@ -67,4 +68,41 @@ pub struct Counters {
     pub bytes_to_relays: u64,
     /// Bytes of new units received from cameras and other relays.
     pub bytes_in: u64,
+}
+
+impl Shard {
+    /// What it is doing.
+    pub fn status(&self) -> Status {
+        let (anchors, hall) = (&self.anchorage.anchors, &self.hall);
+        let calls: BTreeSet<_> = anchors.keys().chain(hall.audiences.keys()).collect();
+        Status {
+            calls: calls.into_iter().map(|call| self.call_status(call)).collect(),
+            room: self.room(),
+            cap: hall.is_short.then_some(hall.cap),
+            draining: self.commons.is_draining(),
+            counters: self.commons.counters.clone(),
+        }
+    }
+
+    fn call_status(&self, call: &CallName) -> CallStatus {
+        let (anchor, audience) = (self.anchorage.anchors.get(call), self.hall.audiences.get(call));
+        let homes = anchor.map(|it| &it.homes).or(audience.map(|it| &it.homes));
+        let cache = anchor.map(|it| &it.cache).or(audience.map(|it| &it.cache));
+        let homes = homes.and_then(Option::as_deref);
+        let seats = audience.into_iter().flat_map(|audience| audience.seats.values());
+        let guests = seats.filter_map(|conn| self.hall.guests.get(conn));
+        let present = guests.filter(|guest| guest.is_present(self.tick_at));
+        let viewers = present.clone().filter(|it| it.active_feed(self.tick_at).is_some()).count();
+        CallStatus {
+            call: call.clone(),
+            take: homes.map(|homes| homes.take.id),
+            ingest: homes.map(|homes| homes.ingest),
+            second: homes.and_then(|homes| homes.second),
+            record: homes.is_some_and(|homes| homes.record),
+            camera: anchor.is_some_and(|anchor| anchor.has_camera()),
+            viewers,
+            standbys: present.count() - viewers,
+            cache_bytes: cache.and_then(Option::as_ref).map_or(0, |cache| cache.bytes()),
+        }
+    }
 }

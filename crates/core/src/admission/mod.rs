@@ -1,0 +1,67 @@
+//! Whom to admit, and where to seat them.
+//!
+//! A call's home decides both, from the [`Load`] of each relay that it is linked with. A relay
+//! never refuses a viewer that has been given a seat.
+
+mod roster;
+#[cfg(test)]
+mod tests;
+
+use serde::{Deserialize, Serialize};
+
+pub use roster::{Outlook, Roster};
+
+use crate::member::Member;
+use crate::quantity::Rate;
+
+/// How much of the egress that would remain after losing the largest relay may be promised.
+///
+/// Every viewer of a call gets the base's keyframe at the same moment, and it is ten frames'
+/// worth. Much above this share, that burst outlasts the viewers' playout delay.
+const PROMISED_SHARE: f64 = 0.63;
+/// How full a relay may become by taking over another's viewers.
+const TAKEOVER_SHARE: f64 = 0.9;
+
+/// How busy a relay is, as it tells the relays that it is linked with for one call.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Load {
+    /// The relay, in its own words.
+    pub member: Member,
+    /// Its viewers' bases, and what it sends to other relays.
+    pub committed: Rate,
+    /// The bases that it would take over if the worst one of the other relays died.
+    pub reserved: Rate,
+    /// All that it would send if it had no limit.
+    pub demand: Rate,
+    /// Whether it is so short of CPU that it can take no newcomers.
+    pub strained: bool,
+    /// Each shard's work for all calls, counted in viewers.
+    pub work: Vec<u32>,
+    /// Each shard's viewers of this call, without standbys.
+    pub viewers: Vec<u32>,
+}
+
+impl Load {
+    /// Whether it can be reckoned with. Checked wherever one arrives from the network.
+    pub fn is_valid(&self) -> bool {
+        let shards = self.member.ports.len();
+        let rates = [self.member.capacity, self.committed, self.reserved, self.demand];
+        (1..=1024).contains(&shards)
+            && self.work.len() == shards
+            && self.viewers.len() == shards
+            && rates.iter().all(|rate| (Rate::ZERO..=Rate::UNLIMITED).contains(rate))
+            && self.work.iter().chain(&self.viewers).all(|&count| count < 1 << 20)
+    }
+}
+
+/// The share of each living relay's egress that may be committed, given the capacity of the
+/// members that are known to be `dead`. Their part falls to the others.
+pub fn threshold(members: &[Member], dead: Rate) -> f64 {
+    let capacities = members.iter().map(|member| member.capacity);
+    let total = capacities.clone().fold(Rate::ZERO, |sum, capacity| sum + capacity);
+    let all_but_one = total - capacities.max().unwrap_or_default();
+    if all_but_one <= Rate::ZERO || total <= dead {
+        return PROMISED_SHARE;
+    }
+    PROMISED_SHARE * (all_but_one / (total - dead)).min(1.0)
+}

@@ -1,0 +1,125 @@
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::*;
+use crate::call::Homes;
+use crate::member::{Place, RelayId};
+use crate::quantity::Time;
+use crate::sphere::{Layout, Projection};
+use crate::take::Take;
+use crate::unit::TakeId;
+use crate::wire::Wish;
+
+/// A home, with relays 0 and 1 as the call's homes.
+struct Home {
+    loads: Vec<Load>,
+    roster: Roster,
+    random: fastrand::Rng,
+}
+
+impl Home {
+    fn new(relays: u32, mbps: f64) -> Self {
+        let load = |id| Load {
+            member: Member::new(RelayId(id), [10, 0, 0, 1].into(), vec![1, 2, 3], Rate::mbps(mbps)),
+            committed: Rate::ZERO,
+            reserved: Rate::ZERO,
+            demand: Rate::ZERO,
+            strained: false,
+            work: vec![0; 3],
+            viewers: vec![0; 3],
+        };
+        let loads = (0..relays).map(load).collect();
+        Self { loads, roster: Roster::default(), random: fastrand::Rng::with_seed(1) }
+    }
+
+    /// The answers to so many viewers who ask at one moment.
+    fn seat(&mut self, count: usize, wish: &Wish, newcomer: bool) -> Vec<Vec<Place>> {
+        let take = Take {
+            id: TakeId(1),
+            layout: Layout { projection: Projection::Erp, columns: 8, rows: 4 },
+            fps: 30.0,
+            base_rate: Rate::mbps(1.0),
+            level_rates: [9.6, 22.4, 60.0].map(Rate::mbps),
+            pictures: None,
+            sound: false,
+        };
+        let (ingest, second) = (RelayId(0), Some(RelayId(1)));
+        let homes = &Homes { take, epoch: 1, ingest, second, record: false, ended: false };
+        let members: Vec<_> = self.loads.iter().map(|load| load.member.clone()).collect();
+        let (call, threshold) = (&"hall".parse().unwrap(), threshold(&members, Rate::ZERO));
+        let outlook = Outlook { call, homes, threshold, degraded: false };
+        self.loads.iter().for_each(|load| self.roster.update(Time(0), load.clone()));
+        let seat = |_| self.roster.seat(Time(0), outlook, (wish, newcomer), &mut self.random);
+        (0..count).map(seat).collect()
+    }
+
+    fn admit(&mut self, count: usize) -> Vec<Vec<Place>> {
+        self.seat(count, &Wish::default(), true)
+    }
+}
+
+fn tally<K: Ord>(keys: impl Iterator<Item = K>) -> BTreeMap<K, usize> {
+    keys.fold(BTreeMap::new(), |mut counts, key| {
+        *counts.entry(key).or_default() += 1;
+        counts
+    })
+}
+
+#[test]
+fn a_small_call_stays_on_one_shard_of_each_home() {
+    let seats = Home::new(5, 6000.0).admit(40);
+    assert!(seats.iter().all(|places| *places == seats[0]));
+    assert_eq!([seats[0][0].relay, seats[0][1].relay], [RelayId(0), RelayId(1)]);
+}
+
+#[test]
+fn a_tour_spreads_evenly_over_relays_and_shards_and_would_scatter() {
+    let seats = Home::new(4, 100_000.0).admit(12_000);
+    let shards = tally(seats.iter().map(|places| (places[0].relay, places[0].address)));
+    assert!(shards.len() == 12 && shards.values().all(|count| count.abs_diff(1000) < 10));
+    let pairs = tally(seats.iter().map(|places| (places[0].relay, places[1].relay)));
+    assert!(pairs.len() == 12 && pairs.values().all(|count| count.abs_diff(1000) < 150));
+}
+
+#[test]
+fn newcomers_are_refused_while_the_others_could_still_carry_every_base() {
+    let mut home = Home::new(3, 450.0);
+    let admitted = home.admit(1200).iter().filter(|places| !places.is_empty()).count();
+    assert!((540..600).contains(&admitted), "{admitted} bases of 1 Mbit/s, in two relays' 900");
+    assert_eq!(home.seat(1, &Wish::default(), false)[0].len(), 2, "a mover is still seated");
+}
+
+#[test]
+fn a_seat_that_has_been_taken_is_not_counted_twice() {
+    let mut home = Home::new(1, 100.0);
+    assert!(home.admit(40).iter().all(|places| places.len() == 1));
+    let shard = crate::placement::anchor_shard(&"hall".parse().unwrap(), &home.loads[0].member);
+    home.loads[0].viewers[shard] = 40;
+    home.loads[0].committed = Rate::mbps(40.0);
+    assert_eq!(home.admit(40).iter().filter(|places| !places.is_empty()).count(), 23);
+}
+
+#[test]
+fn relays_that_are_draining_strained_or_spoken_for_get_no_newcomers() {
+    let mut home = Home::new(4, 1000.0);
+    home.loads[0].member.draining = true;
+    home.loads[1].strained = true;
+    home.loads[2].reserved = Rate::mbps(950.0);
+    let edges: BTreeSet<_> = home.admit(200).iter().map(|places| places[0].relay).collect();
+    assert_eq!(edges, BTreeSet::from([RelayId(3)]));
+}
+
+#[test]
+fn a_new_standby_is_neither_the_edge_nor_a_relay_to_avoid() {
+    let wish = Wish { edge: Some(RelayId(1)), avoid: vec![RelayId(0)] };
+    let seats = Home::new(3, 1000.0).seat(20, &wish, false);
+    assert!(seats.iter().all(|places| places.len() == 1 && places[0].relay == RelayId(2)));
+    assert_eq!(Home::new(2, 1000.0).seat(1, &wish, false), [[]]);
+}
+
+#[test]
+fn the_living_take_up_a_dead_members_share() {
+    let members: Vec<_> = Home::new(3, 450.0).loads.into_iter().map(|load| load.member).collect();
+    assert!((threshold(&members, Rate::ZERO) - PROMISED_SHARE * 2.0 / 3.0).abs() < 1e-9);
+    assert_eq!(threshold(&members, Rate::mbps(450.0)), PROMISED_SHARE);
+    assert_eq!(threshold(&members, Rate::mbps(900.0)), PROMISED_SHARE);
+}

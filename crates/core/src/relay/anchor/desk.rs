@@ -1,0 +1,214 @@
+//! Requests for seats: a home answers them, and any other relay passes them to a home.
+
+use std::collections::BTreeMap;
+
+use super::Anchor;
+use super::links::MAX_WIDTH;
+use crate::admission::{Outlook, Roster, threshold};
+use crate::machine::ConnId;
+use crate::member::Place;
+use crate::quantity::{Rate, Span, Time};
+use crate::relay::context::Context;
+use crate::relay::mail::{Answer, Ask, Letter};
+use crate::wire::{Message, Wish};
+
+/// Waiting requests are looked at this often.
+const REVIEW_EVERY: Span = Span::ms(20);
+/// A request that one home has not answered by now goes to the other as well.
+const HOME_WAIT: Span = Span::ms(80);
+/// A home holds a request at most this long for relays that it has just dialled.
+const SETTLE_WAIT: Span = Span::ms(120);
+/// A mover that no home has answered by now is seated on the relays that this one knows.
+const MOVER_WAIT: Span = Span::ms(400);
+/// A newcomer that no home has answered by now is told that it is waiting for the camera.
+const NEWCOMER_WAIT: Span = Span::ms(400);
+/// Links that were dialled for a request are kept this long for the next.
+const LINGER: Span = Span::ms(2000);
+/// How many members hold a call's homes for whoever asks: its two homes, usually, and one more.
+pub(super) const DIRECTORY_WIDTH: usize = 3;
+/// How many members a home considers once those are all busy, and for how long.
+const CROWDED_WIDTH: usize = 8;
+const WIDENED_FOR: Span = Span::ms(10_000);
+/// The most requests waiting for one call. Beyond it, those from other relays are dropped.
+const MAX_WAITING: usize = 1 << 16;
+
+#[derive(Default)]
+pub(super) struct Desk {
+    pub roster: Roster,
+    waiting: BTreeMap<u64, Request>,
+    numbered: u64,
+    asked_at: Option<Time>,
+    review_at: Option<Time>,
+    /// A width that was needed to find room, and when.
+    widened: Option<(usize, Time)>,
+}
+
+struct Request {
+    from: Asker,
+    newcomer: bool,
+    wish: Wish,
+    since: Time,
+    /// How many homes it has been passed to, and when last.
+    passed: (usize, Time),
+}
+
+#[derive(Clone, Copy)]
+enum Asker {
+    Shard(usize, ConnId),
+    Relay(ConnId, u64),
+}
+
+impl Desk {
+    pub fn is_busy(&self, now: Time) -> bool {
+        !self.waiting.is_empty() || self.asked_at.is_some_and(|at| now - at < LINGER)
+    }
+
+    /// Whether a request has waited longer than a healthy home takes.
+    pub fn is_kept_waiting(&self, now: Time) -> bool {
+        self.waiting.values().next().is_some_and(|oldest| now - oldest.since > HOME_WAIT)
+    }
+
+    /// How many members a home should be linked with. Twice the edges that it needs lets it
+    /// choose the lighter half.
+    pub fn width(&self, now: Time) -> usize {
+        let widened = self.widened.filter(|&(_, at)| now - at < WIDENED_FOR).map_or(0, |it| it.0);
+        (2 * self.roster.spread() + 1).max(widened).clamp(DIRECTORY_WIDTH, MAX_WIDTH)
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.review_at.unwrap_or(Time::NEVER)
+    }
+}
+
+impl Anchor {
+    /// Takes a request from a viewer at this relay.
+    pub(in crate::relay) fn on_ask(&mut self, ask: Ask, cx: &mut Context<'_>) {
+        self.enqueue(Asker::Shard(ask.shard, ask.conn), ask.newcomer, ask.wish, cx);
+    }
+
+    /// Takes a request that another relay has passed on.
+    pub(super) fn on_seat(
+        &mut self,
+        (conn, ask): (ConnId, u64),
+        newcomer: bool,
+        wish: Wish,
+        cx: &mut Context<'_>,
+    ) {
+        if self.desk.waiting.len() < MAX_WAITING && wish.avoid.len() <= Wish::MAX_AVOIDED {
+            self.enqueue(Asker::Relay(conn, ask), newcomer, wish, cx);
+        }
+    }
+
+    /// Takes a home's answer.
+    pub(super) fn on_seated(&mut self, ask: u64, places: Vec<Place>, cx: &mut Context<'_>) {
+        if let Some(request) = self.desk.waiting.remove(&ask) {
+            self.answer(&request, Some(places), cx);
+        }
+    }
+
+    /// Looks again at every waiting request, if that is due.
+    pub(super) fn review(&mut self, cx: &mut Context<'_>) {
+        if self.desk.review_at.take_if(|at| *at <= cx.now).is_some() {
+            self.reconcile(cx);
+            for (number, request) in std::mem::take(&mut self.desk.waiting) {
+                self.attend(number, request, cx);
+            }
+        }
+    }
+
+    /// Has the waiting requests looked at soon, because what they wait for may have come.
+    pub(super) fn nudge_desk(&mut self, now: Time) {
+        self.desk.review_at = self.desk.review_at.map(|at| at.min(now + Span::ms(1)));
+    }
+
+    fn enqueue(&mut self, from: Asker, newcomer: bool, wish: Wish, cx: &mut Context<'_>) {
+        let was_busy = self.desk.is_busy(cx.now);
+        self.desk.asked_at = Some(cx.now);
+        if !was_busy {
+            self.reconcile(cx);
+        }
+        self.desk.numbered += 1;
+        let request = Request { from, newcomer, wish, since: cx.now, passed: (0, cx.now) };
+        self.attend(self.desk.numbered, request, cx);
+    }
+
+    /// Answers a request, passes it on, or leaves it waiting.
+    fn attend(&mut self, number: u64, mut request: Request, cx: &mut Context<'_>) {
+        let (age, is_home) = (cx.now - request.since, self.is_home(cx));
+        let is_local = matches!(request.from, Asker::Shard(..));
+        if is_home || (is_local && !request.newcomer && age >= MOVER_WAIT) {
+            if let Some(places) = self.choose(&request, cx) {
+                return self.answer(&request, Some(places), cx);
+            }
+        } else if age >= NEWCOMER_WAIT {
+            return self.answer(&request, None, cx);
+        } else if is_local {
+            self.pass_on(number, &mut request, cx);
+        }
+        self.desk.waiting.insert(number, request);
+        self.desk.review_at.get_or_insert(cx.now + REVIEW_EVERY);
+    }
+
+    /// Seats from the roster, unless it is worth waiting for the roster to grow.
+    fn choose(&mut self, request: &Request, cx: &mut Context<'_>) -> Option<Vec<Place>> {
+        let Some(homes) = self.homes.clone() else { return Some(Vec::new()) };
+        let may_wait = cx.now - request.since < SETTLE_WAIT;
+        if self.desk.roster.is_crowded(&homes.take) {
+            self.widen(CROWDED_WIDTH, cx);
+        }
+        let too_few = self.desk.roster.choices() <= self.desk.roster.spread();
+        if too_few && may_wait && self.links.is_settling(cx.now) {
+            return None;
+        }
+        let lost = self.links.lost_capacity(cx.now);
+        let (call, threshold) = (&self.call, threshold(&cx.shard.members, lost));
+        let outlook = Outlook { call, homes: &homes, threshold, degraded: lost > Rate::ZERO };
+        let wanted = (&request.wish, request.newcomer);
+        let places = self.desk.roster.seat(cx.now, outlook, wanted, &mut cx.shard.random);
+        if places.is_empty() && request.newcomer {
+            // Nobody is refused before every member in reach has had its say.
+            self.widen(MAX_WIDTH, cx);
+            return (!self.links.is_settling(cx.now)).then_some(places);
+        }
+        Some(places)
+    }
+
+    fn widen(&mut self, width: usize, cx: &mut Context<'_>) {
+        let before = self.desk.width(cx.now);
+        if width >= before {
+            self.desk.widened = Some((width, cx.now));
+        }
+        if width > before {
+            self.reconcile(cx);
+        }
+    }
+
+    /// Sends a request to the ingest, and if that is slow or dead, to the other home.
+    fn pass_on(&mut self, ask: u64, request: &mut Request, cx: &mut Context<'_>) {
+        let (count, last) = request.passed;
+        if count > 0 && cx.now - last < HOME_WAIT {
+            return;
+        }
+        let mut homes: Vec<_> = self.homes.iter().flat_map(|homes| homes.relays()).collect();
+        homes.sort_by_key(|&home| !self.links.is_alive(cx.now, home));
+        if let Some(conn) = homes.into_iter().filter_map(|home| self.links.to(home)).nth(count) {
+            let (newcomer, wish) = (request.newcomer, request.wish.clone());
+            cx.net.send(conn, Message::Seat { ask, newcomer, wish });
+            request.passed = (count + 1, cx.now);
+        }
+    }
+
+    fn answer(&self, request: &Request, places: Option<Vec<Place>>, cx: &mut Context<'_>) {
+        match (request.from, places) {
+            (Asker::Shard(shard, conn), places) => {
+                let take = self.homes.as_ref().map(|homes| Box::new(homes.take.clone()));
+                let answer = places.map_or(Answer::Nobody, |places| Answer::Seats(places, take));
+                cx.shard.post(shard, Letter::Answer(conn, answer));
+            }
+            (Asker::Relay(conn, ask), Some(places)) if self.links.open.contains_key(&conn) => {
+                cx.net.send(conn, Message::Seated { ask, places });
+            }
+            (Asker::Relay(..), _) => {}
+        }
+    }
+}

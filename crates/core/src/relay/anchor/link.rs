@@ -1,0 +1,114 @@
+//! One call's connection between two relays. Media flows toward the one that dialled.
+
+use crate::cache::Cache;
+use crate::call::Homes;
+use crate::machine::ConnId;
+use crate::member::RelayId;
+use crate::outlet::{Outlet, Selection, Tracks};
+use crate::quantity::{Rate, Span, Time};
+use crate::relay::context::Context;
+use crate::relay::egress::Ceiling;
+use crate::trunk::Inlet;
+use crate::unit::TakeId;
+use crate::wire::{Message, Want};
+
+/// Each end sends its load this often, which also shows it to be alive.
+pub(super) const HEARTBEAT: Span = Span::ms(300);
+/// A relay that has been silent for this long is given no more work.
+const SUSPECT_AFTER: Span = Span::ms(750);
+/// After this long the link is closed, and dialled afresh if it is still needed.
+const CLOSE_AFTER: Span = Span::ms(1500);
+/// A new trunk between relays takes its link to carry this many times the whole call.
+const FIRST_RATE: f64 = 3.0;
+
+pub(super) struct Link {
+    pub relay: RelayId,
+    pub dialled: bool,
+    pub since: Time,
+    pub heard: Option<Time>,
+    /// The newest [`Homes`] that the far end is known to have.
+    pub knows: Option<(TakeId, u32)>,
+    pub load_sent: Option<Time>,
+    /// The last pull, whichever end sent it.
+    pub pull: (TakeId, Want),
+    /// The last watched tracks, likewise.
+    pub watched: Tracks,
+    pub inlet: Inlet,
+    pub outlet: Option<Outlet>,
+}
+
+impl Link {
+    pub fn new(now: Time, relay: RelayId, dialled: bool) -> Self {
+        Self {
+            relay,
+            dialled,
+            since: now,
+            heard: (!dialled).then_some(now),
+            knows: None,
+            load_sent: None,
+            pull: Default::default(),
+            watched: Tracks::default(),
+            inlet: Inlet::default(),
+            outlet: None,
+        }
+    }
+
+    pub fn is_alive(&self, now: Time) -> bool {
+        self.heard.is_some_and(|heard| now - heard < SUSPECT_AFTER)
+    }
+
+    pub fn is_dead(&self, now: Time) -> bool {
+        now - self.heard.unwrap_or(self.since) > CLOSE_AFTER
+    }
+
+    /// What it would be sent under a ceiling.
+    pub fn selection(&self, homes: &Homes, ceiling: Ceiling) -> Selection {
+        let (take, want) = self.pull;
+        let want = if self.dialled || take != homes.take.id { Want::Nothing } else { want };
+        ceiling.select(want, self.is_recorder(homes))
+    }
+
+    pub fn is_recorder(&self, homes: &Homes) -> bool {
+        homes.record && homes.second == Some(self.relay)
+    }
+
+    /// Passes on newer homes, and brings what flows into line with what is pulled.
+    pub fn update(&mut self, conn: ConnId, homes: &Homes, cache: &Cache, cx: &mut Context<'_>) {
+        if self.knows < Some(homes.stamp()) {
+            self.knows = Some(homes.stamp());
+            cx.net.send(conn, Message::Homes(Box::new(homes.clone())));
+        }
+        let selection = self.selection(homes, cx.shard.summary.ceiling);
+        if selection.essentials && self.outlet.is_none() {
+            self.outlet = Some(Outlet::new(cx.now, first_rate(homes, cx)));
+        }
+        if let Some(outlet) = &mut self.outlet {
+            outlet.watched = self.watched;
+            outlet.select(cx.now, selection, cache);
+        }
+    }
+
+    /// Asks the far end for other tracks, unless these are what it was last asked for.
+    pub fn ask_for(&mut self, conn: ConnId, take: TakeId, want: Want, cx: &mut Context<'_>) {
+        let idle = want == Want::Nothing && self.pull.1 == Want::Nothing;
+        if !idle && std::mem::replace(&mut self.pull, (take, want)) != (take, want) {
+            cx.net.send(conn, Message::Pull { take, want });
+        }
+    }
+
+    pub fn wake(&mut self, conn: ConnId, cx: &mut Context<'_>) {
+        self.inlet.wake(cx.now, conn, cx.net);
+        if let Some(outlet) = self.outlet.as_mut().filter(|it| it.trunk.deadline() <= cx.now) {
+            cx.shard.counters.bytes_to_relays += outlet.trunk.wake(cx.now, conn, cx.net) as u64;
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        let outlet = self.outlet.as_ref().map_or(Time::NEVER, |outlet| outlet.trunk.deadline());
+        outlet.min(self.inlet.deadline())
+    }
+}
+
+fn first_rate(homes: &Homes, cx: &Context<'_>) -> Rate {
+    (homes.take.full_rate() * FIRST_RATE).min(cx.shard.config.member.capacity * 0.5)
+}

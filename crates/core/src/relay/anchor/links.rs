@@ -1,0 +1,133 @@
+//! The relays that an anchor is linked with, and whom it dials.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::link::Link;
+use crate::call::CallName;
+use crate::machine::ConnId;
+use crate::member::{Member, RelayId};
+use crate::placement;
+use crate::quantity::{Rate, Span, Time};
+use crate::relay::context::Context;
+use crate::wire::{Hello, Message};
+
+/// The most members that one call ever considers, however large the cluster.
+pub(super) const MAX_WIDTH: usize = 64;
+/// A relay that has not answered a dial by now is passed over, though the dial goes on.
+const ANSWER_WAIT: Span = Span::ms(250);
+/// A relay is dialled at most this often, even if it hangs up at once.
+const REDIAL_AFTER: Span = Span::ms(500);
+
+#[derive(Default)]
+pub(super) struct Links {
+    pub open: BTreeMap<ConnId, Link>,
+    /// Relays as they have described themselves, which the member list may lack or lag behind.
+    met: BTreeMap<RelayId, Member>,
+    /// The relays that it wants to have dialled.
+    sought: BTreeMap<RelayId, Sought>,
+    ranking: Ranking,
+}
+
+struct Sought {
+    since: Time,
+    dialled: Option<Time>,
+}
+
+/// The call's best members, and the list that they were picked from.
+#[derive(Default)]
+struct Ranking {
+    members: Arc<[Member]>,
+    best: Vec<(RelayId, Rate)>,
+}
+
+impl Links {
+    pub fn is_alive(&self, now: Time, relay: RelayId) -> bool {
+        self.open.values().any(|link| link.relay == relay && link.is_alive(now))
+    }
+
+    /// Whether a relay has had time to answer, and has not.
+    pub fn is_missing(&self, now: Time, relay: RelayId) -> bool {
+        let overdue = self.sought.get(&relay).is_some_and(|it| now - it.since >= ANSWER_WAIT);
+        overdue && !self.is_alive(now, relay)
+    }
+
+    /// Whether some relay that has just been dialled may yet answer.
+    pub fn is_settling(&self, now: Time) -> bool {
+        let fresh = self.sought.iter().filter(|(_, it)| now - it.since < ANSWER_WAIT);
+        fresh.into_iter().any(|(&relay, _)| !self.is_alive(now, relay))
+    }
+
+    /// The capacity of the listed members that are missing or draining.
+    pub fn lost_capacity(&self, now: Time) -> Rate {
+        let draining = |relay| self.met.get(&relay).is_some_and(|member| member.draining);
+        let lost = |relay| self.is_missing(now, relay) || draining(relay);
+        let lost = self.ranking.best.iter().filter(|&&(relay, _)| lost(relay));
+        lost.fold(Rate::ZERO, |sum, &(_, capacity)| sum + capacity)
+    }
+
+    /// The link that was dialled to a relay.
+    pub fn to(&self, relay: RelayId) -> Option<ConnId> {
+        let mut links = self.open.iter();
+        links.find(|(_, link)| link.dialled && link.relay == relay).map(|(&conn, _)| conn)
+    }
+
+    pub fn meet(&mut self, member: &Member) {
+        if self.met.get(&member.id) != Some(member) {
+            self.met.insert(member.id, member.clone());
+        }
+    }
+
+    /// The call's best members, as far as it takes to have `width` that may be of use.
+    pub fn best(&mut self, call: &CallName, width: usize, cx: &Context<'_>) -> Vec<RelayId> {
+        if !Arc::ptr_eq(&self.ranking.members, &cx.shard.members) {
+            let members = cx.shard.members.clone();
+            let best = placement::rank(call, &members, MAX_WIDTH);
+            let best = best.into_iter().map(|member| (member.id, member.capacity)).collect();
+            self.ranking = Ranking { members, best };
+        }
+        let mut found = 0;
+        let wanted = self.ranking.best.iter().map(|&(relay, _)| relay).take_while(|&relay| {
+            let more = found < width;
+            let draining = self.met.get(&relay).is_some_and(|member| member.draining);
+            found += usize::from(!draining && !self.is_missing(cx.now, relay));
+            more
+        });
+        wanted.collect()
+    }
+
+    /// Dials the relays that are `wanted`, and hangs up on the others that it had dialled.
+    pub fn seek(&mut self, call: &CallName, wanted: &[RelayId], cx: &mut Context<'_>) {
+        self.sought.retain(|relay, _| wanted.contains(relay));
+        self.open.retain(|&conn, link| {
+            let keep = !link.is_dead(cx.now) && (!link.dialled || wanted.contains(&link.relay));
+            if !keep {
+                cx.close(conn);
+            }
+            keep
+        });
+        let (me, open) = (cx.shard.id(), &self.open);
+        self.met.retain(|id, _| wanted.contains(id) || open.values().any(|it| it.relay == *id));
+        for &relay in wanted.iter().filter(|&&relay| relay != me) {
+            let linked = self.to(relay).is_some();
+            let sought = self.sought.entry(relay).or_insert(Sought { since: cx.now, dialled: None });
+            if !linked && sought.dialled.is_none_or(|at| cx.now - at >= REDIAL_AFTER) {
+                self.dial(call, relay, cx);
+            }
+        }
+    }
+
+    fn dial(&mut self, call: &CallName, relay: RelayId, cx: &mut Context<'_>) {
+        let listed = cx.shard.members.iter().find(|it| it.id == relay && !it.ports.is_empty());
+        let met = self.met.get(&relay);
+        // A relay that is talking knows its address best. One that is not may have a new one.
+        let member = if self.is_alive(cx.now, relay) { met.or(listed) } else { listed.or(met) };
+        let Some(member) = member else { return };
+        let conn = cx.net.dial(placement::anchor(call, member).address);
+        let hello = Hello::new(call, &cx.shard.config.authority.peer_token());
+        cx.net.send(conn, Message::Link { hello, relay: cx.shard.id() });
+        cx.shard.dialled.push((conn, call.clone()));
+        self.open.insert(conn, Link::new(cx.now, relay, true));
+        self.sought.entry(relay).and_modify(|sought| sought.dialled = Some(cx.now));
+    }
+}

@@ -1,0 +1,121 @@
+//! A unit's way through an anchor: in from the camera or a home, out to shards and other relays.
+
+use std::sync::Arc;
+
+use super::Anchor;
+use crate::machine::ConnId;
+use crate::quantity::{Rate, Span};
+use crate::relay::context::{Context, misbehaved};
+use crate::relay::mail::Letter;
+use crate::trunk::Priority;
+use crate::unit::{Level, Track, Unit};
+use crate::wire::{Media, Refusal};
+
+/// New units are passed on in batches this far apart: waking a shard costs more than a unit does.
+const BATCH: Span = Span::ms(2);
+/// Viewers are admitted by the base's declared rate, and are sent the base whatever it costs. So a
+/// camera may not keep up more than this many times that rate, and an allowance for sound.
+const BASE_EXCESS: f64 = 4.0;
+const SOUND_ALLOWANCE: Rate = Rate::mbps(0.5);
+/// How much of that it may send at once.
+pub(super) const BASE_BURST: Span = Span::ms(4000);
+/// The most units kept for a recorder that does not collect them.
+const MAX_RECORDED: usize = 1 << 14;
+
+impl Anchor {
+    pub(super) fn on_media(
+        &mut self,
+        conn: ConnId,
+        media: &Media<'_>,
+        cx: &mut Context<'_>,
+    ) -> Result<(), Refusal> {
+        let take = self.homes.as_ref().map(|homes| homes.take.id);
+        // Media may overtake the message that declares its take. Unacknowledged, it comes again.
+        if media.fragments.iter().any(|fragment| Some(fragment.header.take) != take) {
+            return Ok(());
+        }
+        let (inlet, from_camera) = match (self.sources.get_mut(&conn), self.links.open.get_mut(&conn)) {
+            (Some(source), _) => (&mut source.inlet, true),
+            (_, Some(link)) if link.dialled => (&mut link.inlet, false),
+            _ => return Err(misbehaved("media that was not pulled")),
+        };
+        let units = inlet.on_media(cx.now, media, conn, cx.net).map_err(misbehaved)?;
+        units.into_iter().try_for_each(|unit| self.on_unit(Arc::new(unit), from_camera, cx))
+    }
+
+    fn on_unit(
+        &mut self,
+        unit: Arc<Unit>,
+        from_camera: bool,
+        cx: &mut Context<'_>,
+    ) -> Result<(), Refusal> {
+        let (Some(homes), Some(cache)) = (&self.homes, &mut self.cache) else { return Ok(()) };
+        let (header, newest) = (unit.header, cache.newest());
+        if header.track.index() >= cache.take().track_count() {
+            return Err(misbehaved("a unit of a track that the take does not have"));
+        }
+        // What a camera sends again for its recording is no news to viewers, and is not counted.
+        let is_news = newest.is_none_or(|newest| header.frame + cache.reach() >= newest);
+        if from_camera && is_news && header.track.is_essential() && cache.get(header.id()).is_none() {
+            let allowed = cache.take().base_rate * BASE_EXCESS + SOUND_ALLOWANCE;
+            if !self.essentials.allows(cx.now, allowed.time_for(header.size as usize)) {
+                return Err(misbehaved("the base is far above its declared rate"));
+            }
+        }
+        let is_new = cache.insert(unit.clone());
+        if cache.newest() > newest {
+            self.advanced = cx.now;
+        }
+        if homes.record && homes.include(cx.shard.id()) && is_recorded(header.track) {
+            if cx.shard.recorded.len() < MAX_RECORDED {
+                cx.shard.recorded.push((self.call.clone(), unit.clone()));
+            }
+            if from_camera && !is_new {
+                self.pass_to_recorder(&unit, cx);
+            }
+        }
+        if is_new {
+            cx.shard.counters.bytes_in += u64::from(header.size);
+            self.fresh.push(unit);
+            self.flush_at.get_or_insert(cx.now + BATCH);
+        }
+        Ok(())
+    }
+
+    /// A unit that the camera has sent again is one that the other holder may lack.
+    fn pass_to_recorder(&mut self, unit: &Arc<Unit>, cx: &Context<'_>) {
+        let Some(homes) = &self.homes else { return };
+        let recorders = self.links.open.values_mut().filter(|link| link.is_recorder(homes));
+        for outlet in recorders.filter_map(|link| link.outlet.as_mut()) {
+            if outlet.selection().includes(unit.header.track) {
+                outlet.trunk.push(cx.now, unit.clone(), Priority::Backlog);
+            }
+        }
+    }
+
+    /// Passes on the units that have come since the last time.
+    pub(super) fn flush(&mut self, cx: &mut Context<'_>) {
+        if self.flush_at.take().is_none() {
+            return;
+        }
+        let units: Arc<[_]> = self.fresh.drain(..).collect();
+        for &shard in self.audiences.keys() {
+            cx.shard.post(shard, Letter::Units(self.call.clone(), units.clone()));
+        }
+        for outlet in self.links.open.values_mut().filter_map(|link| link.outlet.as_mut()) {
+            units.iter().for_each(|unit| outlet.offer(cx.now, unit));
+        }
+    }
+
+    /// Gives a shard that has just gained an audience all that it has missed.
+    pub(super) fn catch_up(&self, shard: usize, cx: &mut Context<'_>) {
+        let (Some(homes), Some(cache)) = (&self.homes, &self.cache) else { return };
+        let units = cache.take().tracks().flat_map(|track| cache.units(track)).cloned().collect();
+        cx.shard.post(shard, Letter::Homes(self.call.clone(), homes.clone()));
+        cx.shard.post(shard, Letter::Units(self.call.clone(), units));
+    }
+}
+
+fn is_recorded(track: Track) -> bool {
+    track.tile().is_none_or(|(_, level)| level == Level::Top)
+}

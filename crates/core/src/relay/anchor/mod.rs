@@ -1,0 +1,261 @@
+//! One relay's part in one call, apart from its viewers. It lives on one shard.
+//!
+//! Every relay that has anything to do with a call runs the same anchor. It learns the call's
+//! [`Homes`] from the camera or from any link, and passes them on. It pulls what its audience
+//! needs from the homes, and serves whatever others pull from it.
+
+mod desk;
+mod link;
+mod links;
+mod media;
+mod source;
+mod upkeep;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+pub(super) use source::candidates;
+
+use self::desk::Desk;
+use self::link::Link;
+use self::links::Links;
+use self::source::Source;
+use super::context::{Context, misbehaved};
+use super::guest::Pass;
+use super::limits::Quota;
+use super::mail::{Interest, Letter};
+use super::timers::Alarm;
+use crate::cache::Cache;
+use crate::call::{CallName, Homes};
+use crate::machine::{ConnId, Event};
+use crate::member::RelayId;
+use crate::quantity::{Rate, Time};
+use crate::unit::Unit;
+use crate::wire::{Datagram, Message, Reason, Refusal};
+
+/// A camera that reconnects leaves a dead connection behind. Beyond this many, the oldest goes.
+const MAX_SOURCES: usize = 4;
+/// The declared rate sets the size of the cache, so it has a limit: five times that of 8K.
+const MAX_TAKE_RATE: Rate = Rate::mbps(500.0);
+
+pub(super) struct Anchor {
+    pub homes: Option<Arc<Homes>>,
+    pub cache: Option<Cache>,
+    pub alarm: Alarm,
+    call: CallName,
+    sources: BTreeMap<ConnId, Source>,
+    links: Links,
+    desk: Desk,
+    /// The call's viewers on each shard of this relay that has any, or standbys.
+    audiences: BTreeMap<usize, Interest>,
+    /// Units not yet passed on, and when they will be.
+    fresh: Vec<Arc<Unit>>,
+    flush_at: Option<Time>,
+    /// When the base last advanced.
+    advanced: Time,
+    /// When this relay last had a viewer that was not a standby.
+    watched_at: Option<Time>,
+    watched_sent: Time,
+    essentials: Quota,
+}
+
+impl Anchor {
+    pub fn new(now: Time, call: CallName) -> Self {
+        Self {
+            homes: None,
+            cache: None,
+            alarm: Alarm::OFF,
+            call,
+            sources: BTreeMap::new(),
+            links: Links::default(),
+            desk: Desk::default(),
+            audiences: BTreeMap::new(),
+            fresh: Vec::new(),
+            flush_at: None,
+            advanced: now,
+            watched_at: None,
+            watched_sent: now,
+            essentials: Quota::new(now, media::BASE_BURST),
+        }
+    }
+
+    pub fn add_camera(&mut self, conn: ConnId, pass: Pass, cx: &mut Context<'_>) {
+        if self.sources.len() >= MAX_SOURCES {
+            let stalest = self.sources.iter().min_by_key(|(_, source)| source.heard);
+            stalest.into_iter().for_each(|(&stalest, _)| cx.close(stalest));
+        }
+        self.sources.insert(conn, Source::new(pass, cx));
+        cx.net.send(conn, Message::Welcome { relay: cx.shard.id() });
+        self.reconcile(cx);
+    }
+
+    pub fn add_link(&mut self, conn: ConnId, relay: RelayId, cx: &mut Context<'_>) {
+        self.links.open.insert(conn, Link::new(cx.now, relay, false));
+        self.reconcile(cx);
+    }
+
+    pub fn forget(&mut self, conn: ConnId) {
+        self.sources.remove(&conn);
+        self.links.open.remove(&conn);
+    }
+
+    pub fn on_interest(&mut self, shard: usize, interest: Option<Interest>, cx: &mut Context<'_>) {
+        let Some(interest) = interest else { return drop(self.audiences.remove(&shard)) };
+        self.flush(cx);
+        let before = self.audiences.insert(shard, interest);
+        if before.is_none() {
+            self.catch_up(shard, cx);
+        }
+        if before.is_none_or(|before| before.viewers == 0) {
+            self.reconcile(cx);
+        }
+    }
+
+    pub fn handle(&mut self, conn: ConnId, event: Event<'_>, cx: &mut Context<'_>) {
+        if matches!(event, Event::Message(_) | Event::Datagram(_)) {
+            self.sources.entry(conn).and_modify(|source| source.heard = cx.now);
+            self.links.open.entry(conn).and_modify(|link| link.heard = Some(cx.now));
+        }
+        let outcome = match event {
+            Event::Opened => Ok(()),
+            Event::Closed => return cx.shard.closed.push(conn),
+            Event::Datagram(Datagram::Media(media)) => self.on_media(conn, &media, cx),
+            Event::Datagram(Datagram::Arrivals(arrivals)) => {
+                let outlet = self.links.open.get_mut(&conn).and_then(|link| link.outlet.as_mut());
+                outlet.into_iter().for_each(|it| it.trunk.on_arrivals(cx.now, &arrivals));
+                Ok(())
+            }
+            Event::Datagram(Datagram::Report(_)) => Err(misbehaved("only viewers send reports")),
+            Event::Message(message) if self.sources.contains_key(&conn) => {
+                self.on_camera_message(conn, message, cx)
+            }
+            Event::Message(message) => self.on_link_message(conn, message, cx),
+        };
+        if let Err(refusal) = outcome {
+            cx.refuse(conn, refusal);
+        }
+    }
+
+    pub fn wake(&mut self, cx: &mut Context<'_>) {
+        if self.flush_at.is_some_and(|at| at <= cx.now) {
+            self.flush(cx);
+        }
+        self.review(cx);
+        self.sources.iter_mut().for_each(|(&conn, it)| it.inlet.wake(cx.now, conn, cx.net));
+        self.links.open.iter_mut().for_each(|(&conn, link)| link.wake(conn, cx));
+    }
+
+    pub fn deadline(&self) -> Time {
+        let sources = self.sources.values().map(|source| source.inlet.deadline());
+        let links = self.links.open.values().map(Link::deadline);
+        sources.chain(links).chain(self.flush_at).fold(self.desk.deadline(), Time::min)
+    }
+
+    pub fn drain(&mut self, cx: &mut Context<'_>) {
+        self.sources.keys().for_each(|&conn| cx.net.send(conn, Message::Leave));
+        self.links.open.values_mut().for_each(|link| link.load_sent = None);
+        self.reconcile(cx);
+    }
+
+    pub fn has_camera(&self) -> bool {
+        !self.sources.is_empty()
+    }
+
+    /// Whether nothing at all refers to it.
+    pub fn is_idle(&self, now: Time) -> bool {
+        let unused = self.audiences.is_empty() && !self.desk.is_busy(now);
+        unused && self.sources.is_empty() && self.links.open.is_empty()
+    }
+
+    fn is_home(&self, cx: &Context<'_>) -> bool {
+        self.homes.as_ref().is_some_and(|homes| homes.include(cx.shard.id()))
+    }
+
+    fn on_camera_message(
+        &mut self,
+        conn: ConnId,
+        message: Message,
+        cx: &mut Context<'_>,
+    ) -> Result<(), Refusal> {
+        let Some(source) = self.sources.get_mut(&conn) else { return Ok(()) };
+        let Message::Homes(homes) = message else {
+            return Err(misbehaved("a camera may not send that"));
+        };
+        if !source.allows_message(cx.now) {
+            return Err(misbehaved("too many messages"));
+        }
+        if *source.take.get_or_insert(homes.take.id) != homes.take.id {
+            return Err(misbehaved("a new take needs a new connection"));
+        }
+        self.learn(*homes, cx)?;
+        self.refuse_old_cameras(cx);
+        Ok(())
+    }
+
+    fn on_link_message(
+        &mut self,
+        conn: ConnId,
+        message: Message,
+        cx: &mut Context<'_>,
+    ) -> Result<(), Refusal> {
+        let Some(link) = self.links.open.get_mut(&conn) else { return Ok(()) };
+        match message {
+            Message::Load(load) if load.is_valid() && load.member.id == link.relay => {
+                self.links.meet(&load.member);
+                self.desk.roster.update(cx.now, load);
+                self.nudge_desk(cx.now);
+            }
+            Message::Homes(homes) => {
+                link.knows = link.knows.max(Some(homes.stamp()));
+                self.learn(*homes, cx)?;
+                self.refuse_old_cameras(cx);
+            }
+            Message::Pull { take, want } if !link.dialled => {
+                link.pull = (take, want);
+                self.reconcile(cx);
+            }
+            Message::Watched { tracks } if !link.dialled => {
+                link.watched = tracks.into_iter().collect();
+            }
+            Message::Seat { ask, newcomer, wish } => self.on_seat((conn, ask), newcomer, wish, cx),
+            Message::Seated { ask, places } => self.on_seated(ask, places, cx),
+            Message::Refused(_) => cx.close(conn),
+            _ => return Err(misbehaved("a relay may not send that")),
+        }
+        Ok(())
+    }
+
+    /// Adopts homes that are newer than those it has.
+    fn learn(&mut self, mut homes: Homes, cx: &mut Context<'_>) -> Result<(), Refusal> {
+        if !homes.take.is_valid() || homes.take.full_rate() > MAX_TAKE_RATE {
+            return Err(misbehaved("the take's grid, frame rate or bit rates are out of range"));
+        }
+        if self.homes.as_ref().is_some_and(|known| known.stamp() >= homes.stamp()) {
+            return Ok(());
+        }
+        self.flush(cx);
+        match &self.cache {
+            // A take's facts never change, whatever a camera says later.
+            Some(cache) if cache.take().id == homes.take.id => homes.take = cache.take().clone(),
+            _ => {
+                (self.cache, self.advanced) = (Some(Cache::new(homes.take.clone())), cx.now);
+                let outlets = self.links.open.values_mut().filter_map(|it| it.outlet.as_mut());
+                outlets.for_each(|outlet| outlet.shut());
+            }
+        }
+        let homes = self.homes.insert(Arc::new(homes));
+        for &shard in self.audiences.keys() {
+            cx.shard.post(shard, Letter::Homes(self.call.clone(), homes.clone()));
+        }
+        self.reconcile(cx);
+        self.nudge_desk(cx.now);
+        Ok(())
+    }
+
+    fn refuse_old_cameras(&self, cx: &mut Context<'_>) {
+        let newest = self.homes.as_ref().map(|homes| homes.take.id);
+        for (&conn, _) in self.sources.iter().filter(|(_, it)| it.take.is_some() && it.take < newest) {
+            cx.refuse(conn, Refusal::new(Reason::Superseded, "a later camera has the call"));
+        }
+    }
+}

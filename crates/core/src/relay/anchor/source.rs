@@ -1,0 +1,72 @@
+//! A camera's connection to one of its homes.
+
+use std::sync::Arc;
+
+use crate::call::CallName;
+use crate::machine::ConnId;
+use crate::member::Member;
+use crate::outlet::Tracks;
+use crate::placement;
+use crate::quantity::{Span, Time};
+use crate::relay::context::Context;
+use crate::relay::guest::Pass;
+use crate::relay::limits::Quota;
+use crate::trunk::Inlet;
+use crate::unit::TakeId;
+use crate::wire::Message;
+
+/// How many places a camera is offered. It needs two that are alive.
+const CANDIDATES: usize = 8;
+/// A camera that has sent nothing for this long is gone.
+const GONE_AFTER: Span = Span::ms(30_000);
+/// More than 20 messages a second, for 2 seconds, end the connection.
+const MESSAGE_COST: Span = Span::ms(50);
+const MESSAGE_BURST: Span = Span::ms(2000);
+
+pub(super) struct Source {
+    pub inlet: Inlet,
+    /// The take that it has declared.
+    pub take: Option<TakeId>,
+    pub heard: Time,
+    /// What it was last told is being watched.
+    pub watched: Tracks,
+    pass: Pass,
+    /// The list from which it was last offered candidates.
+    members: Arc<[Member]>,
+    messages: Quota,
+}
+
+impl Source {
+    pub fn new(pass: Pass, cx: &Context<'_>) -> Self {
+        Self {
+            inlet: Inlet::default(),
+            take: None,
+            heard: cx.now,
+            watched: Tracks::default(),
+            pass,
+            members: cx.shard.members.clone(),
+            messages: Quota::new(cx.now, MESSAGE_BURST),
+        }
+    }
+
+    pub fn allows_message(&mut self, now: Time) -> bool {
+        self.messages.allows(now, MESSAGE_COST)
+    }
+
+    pub fn tick(&mut self, call: &CallName, conn: ConnId, cx: &mut Context<'_>) {
+        if cx.now - self.heard > GONE_AFTER {
+            return cx.close(conn);
+        }
+        self.pass.renew(call, conn, cx);
+        if !Arc::ptr_eq(&self.members, &cx.shard.members) {
+            self.members = cx.shard.members.clone();
+            cx.net.send(conn, candidates(call, &self.members));
+        }
+    }
+}
+
+/// Where a call's camera should look for homes.
+pub(in crate::relay) fn candidates(call: &CallName, members: &[Member]) -> Message {
+    let best = placement::rank(call, members, CANDIDATES);
+    Message::Candidates { places: best.into_iter().map(|it| placement::anchor(call, it)).collect() }
+}

@@ -1,0 +1,148 @@
+//! Keeps an anchor's links, and what flows on them, in line with what it knows.
+//!
+//! Nothing here remembers how things came to be. Each time, it works out what should be so from
+//! the homes, the members and the audience, and changes what is not.
+
+use super::Anchor;
+use super::desk::DIRECTORY_WIDTH;
+use super::link::HEARTBEAT;
+use crate::admission::Load;
+use crate::call::Homes;
+use crate::member::RelayId;
+use crate::outlet::Tracks;
+use crate::quantity::Span;
+use crate::relay::context::Context;
+use crate::relay::egress::{Ceiling, Usage};
+use crate::wire::{Message, Want};
+
+/// Tiles are still pulled this long after the last viewer: starting again costs every chain.
+const TILES_LINGER: Span = Span::ms(3000);
+/// With no new base for this long, the call may have moved, so the directory is asked.
+const DOUBT_AFTER: Span = Span::ms(300);
+/// Changes in what is watched go upstream this often.
+const WATCHED_EVERY: Span = Span::ms(200);
+/// Sending or receiving all of a call's tiles takes about as much CPU as this many viewers.
+const TRUNK_WORK: u32 = 8;
+
+impl Anchor {
+    /// Does the slow, regular work, and adds its trunks to the shard's usage.
+    pub(in crate::relay) fn tick(&mut self, usage: &mut Usage, cx: &mut Context<'_>) {
+        for (&conn, source) in &mut self.sources {
+            source.tick(&self.call, conn, cx);
+        }
+        self.reconcile(cx);
+        if cx.now - self.watched_sent >= WATCHED_EVERY {
+            self.watched_sent = cx.now;
+            self.send_watched(cx);
+        }
+        let Some(homes) = &self.homes else { return };
+        usage.work += TRUNK_WORK * u32::from(homes.ingest == cx.shard.id());
+        for link in self.links.open.values().filter(|link| link.is_alive(cx.now)) {
+            usage.work += TRUNK_WORK * u32::from(link.pull.1 > Want::Base);
+            for (sum, ceiling) in usage.trunks.iter_mut().zip(Ceiling::ALL) {
+                *sum += link.selection(homes, ceiling).rate(&homes.take);
+            }
+        }
+    }
+
+    pub(in crate::relay) fn reconcile(&mut self, cx: &mut Context<'_>) {
+        // A track that starts now starts from the cache, which already has the fresh units.
+        self.flush(cx);
+        if self.audiences.values().any(|audience| audience.viewers > 0) {
+            self.watched_at = Some(cx.now);
+        }
+        let wanted = self.wanted(cx);
+        self.links.seek(&self.call, &wanted, cx);
+        self.send_loads(cx);
+        let (Some(homes), Some(cache)) = (&self.homes, &self.cache) else { return };
+        let (from_ingest, from_second) = self.wants(homes, cx);
+        for (&conn, link) in &mut self.links.open {
+            link.update(conn, homes, cache, cx);
+            if link.dialled {
+                let want = match link.relay {
+                    relay if relay == homes.ingest => from_ingest,
+                    relay if Some(relay) == homes.second => from_second,
+                    _ => Want::Nothing,
+                };
+                link.ask_for(conn, homes.take.id, want, cx);
+            }
+        }
+    }
+
+    /// The relays to have dialled: the homes, and as many of the call's best members as it takes
+    /// to be found, to find the homes, or to seat viewers.
+    fn wanted(&mut self, cx: &Context<'_>) -> Vec<RelayId> {
+        let has_audience = !self.audiences.is_empty();
+        if self.sources.is_empty() && !has_audience && !self.desk.is_busy(cx.now) {
+            return Vec::new();
+        }
+        let mut wanted: Vec<_> = self.homes.iter().flat_map(|homes| homes.relays()).collect();
+        let frame = self.homes.as_ref().map_or(Span::ZERO, |homes| homes.take.frame_span());
+        let stalled = has_audience && cx.now - self.advanced > DOUBT_AFTER + frame;
+        let missing = wanted.iter().any(|&home| self.links.is_missing(cx.now, home));
+        let width = if self.is_home(cx) {
+            self.desk.width(cx.now)
+        } else if stalled || missing || self.desk.is_kept_waiting(cx.now) {
+            DIRECTORY_WIDTH
+        } else if wanted.is_empty() {
+            DIRECTORY_WIDTH - 1
+        } else {
+            0
+        };
+        wanted.extend(self.links.best(&self.call, width, cx));
+        wanted
+    }
+
+    /// What to pull from the ingest, and from the other home.
+    fn wants(&self, homes: &Homes, cx: &Context<'_>) -> (Want, Want) {
+        let is_home = self.is_home(cx) && !self.sources.is_empty();
+        let base = if is_home || !self.audiences.is_empty() { Want::Base } else { Want::Nothing };
+        if self.watched_at.is_some_and(|at| cx.now - at < TILES_LINGER) {
+            (Want::All, base)
+        } else if is_home && homes.record {
+            (Want::Recorded, base)
+        } else {
+            (base, base)
+        }
+    }
+
+    fn send_loads(&mut self, cx: &mut Context<'_>) {
+        let summary = &cx.shard.summary;
+        let viewers = |shard| self.audiences.get(&shard).map_or(0, |audience| audience.viewers);
+        let load = Load {
+            member: cx.shard.config.member.clone(),
+            committed: summary.committed,
+            reserved: summary.reserved,
+            demand: summary.demand,
+            strained: summary.strained,
+            work: summary.work.clone(),
+            viewers: (0..summary.work.len()).map(viewers).collect(),
+        };
+        for (&conn, link) in &mut self.links.open {
+            if link.load_sent.is_none_or(|sent| cx.now - sent >= HEARTBEAT) {
+                link.load_sent = Some(cx.now);
+                cx.net.send(conn, Message::Load(load.clone()));
+            }
+        }
+        let (me, links) = (cx.shard.id(), &self.links);
+        self.desk.roster.update(cx.now, load);
+        self.desk.roster.retain(|relay| relay == me || links.is_alive(cx.now, relay));
+    }
+
+    /// Tells the camera, or the ingest, what is watched here and beyond.
+    fn send_watched(&mut self, cx: &mut Context<'_>) {
+        let mut watched = Tracks::default();
+        self.audiences.values().for_each(|audience| watched.merge(&audience.watched));
+        let beyond = self.links.open.values().filter(|it| !it.dialled && it.pull.1 == Want::All);
+        beyond.for_each(|link| watched.merge(&link.watched));
+        let is_ingest = self.homes.as_ref().is_some_and(|homes| homes.ingest == cx.shard.id());
+        let cameras = self.sources.iter_mut().filter(|_| is_ingest);
+        let cameras = cameras.map(|(conn, source)| (conn, &mut source.watched));
+        let pulls = self.links.open.iter_mut().filter(|(_, it)| it.dialled && it.pull.1 == Want::All);
+        for (&conn, told) in cameras.chain(pulls.map(|(conn, link)| (conn, &mut link.watched))) {
+            if std::mem::replace(told, watched) != watched {
+                cx.net.send(conn, Message::Watched { tracks: watched.to_vec() });
+            }
+        }
+    }
+}

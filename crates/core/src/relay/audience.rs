@@ -1,0 +1,100 @@
+//! One call's viewers on one shard, and the cache that they are fed from.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::context::Context;
+use super::mail::Interest;
+use crate::access::ViewerId;
+use crate::cache::Cache;
+use crate::call::Homes;
+use crate::machine::ConnId;
+use crate::quantity::{Span, Time};
+use crate::unit::Unit;
+use crate::wire::Message;
+
+/// With no new base for this long, and two frames, the call is taken to have no camera.
+const STALE_AFTER: Span = Span::ms(1000);
+
+/// What viewers have been told about the camera.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Notice {
+    Live,
+    Waiting,
+    Ended,
+}
+
+pub(super) struct Audience {
+    pub homes: Option<Arc<Homes>>,
+    pub cache: Option<Cache>,
+    /// Each admission has one seat here, so a ticket that is passed around gains nothing.
+    pub seats: BTreeMap<ViewerId, ConnId>,
+    /// What the anchor was last told, and what is being counted for it now.
+    pub told: Interest,
+    pub counted: Interest,
+    /// When the base last advanced.
+    advanced: Time,
+    notice: Notice,
+}
+
+impl Audience {
+    pub fn new(now: Time) -> Self {
+        let (seats, told, counted) = Default::default();
+        Self { homes: None, cache: None, seats, told, counted, advanced: now, notice: Notice::Live }
+    }
+
+    /// Whether it could feed a viewer now.
+    pub fn is_live(&self) -> bool {
+        self.notice == Notice::Live && self.cache.as_ref().and_then(Cache::newest).is_some()
+    }
+
+    /// Tells a viewer that has just come what the others know.
+    pub fn brief(&self, conn: ConnId, cx: &mut Context<'_>) {
+        if let Some(cache) = &self.cache {
+            cx.net.send(conn, Message::Take(cache.take().clone()));
+        }
+        match self.notice {
+            Notice::Live => {}
+            Notice::Waiting => cx.net.send(conn, Message::Waiting),
+            Notice::Ended => cx.net.send(conn, Message::Ended),
+        }
+    }
+
+    pub fn on_homes(&mut self, homes: Arc<Homes>, cx: &mut Context<'_>) {
+        let is_new = self.cache.as_ref().is_none_or(|cache| cache.take().id < homes.take.id);
+        if is_new {
+            (self.cache, self.advanced) = (Some(Cache::new(homes.take.clone())), cx.now);
+        }
+        let notice = if homes.ended { Notice::Ended } else { Notice::Live };
+        self.homes = Some(homes);
+        if is_new || notice == Notice::Ended {
+            self.announce(notice, cx);
+        }
+    }
+
+    pub fn on_units(&mut self, units: &[Arc<Unit>], cx: &mut Context<'_>) {
+        let Some(cache) = &mut self.cache else { return };
+        let before = cache.newest();
+        for unit in units {
+            cache.insert(unit.clone());
+        }
+        if cache.newest() > before {
+            self.advanced = cx.now;
+            if self.notice == Notice::Waiting {
+                self.announce(Notice::Live, cx);
+            }
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context<'_>) {
+        let frames = self.cache.as_ref().map_or(Span::ZERO, |it| it.take().frame_span() * 2.0);
+        if self.notice == Notice::Live && cx.now - self.advanced > STALE_AFTER + frames {
+            self.announce(Notice::Waiting, cx);
+        }
+    }
+
+    fn announce(&mut self, notice: Notice, cx: &mut Context<'_>) {
+        self.notice = notice;
+        self.seats.values().for_each(|&conn| self.brief(conn, cx));
+    }
+}

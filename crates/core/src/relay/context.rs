@@ -1,0 +1,101 @@
+//! What every part of a shard may use.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use super::egress::Summary;
+use super::mail::{Letter, Mail};
+use super::{Config, Counters};
+use crate::call::CallName;
+use crate::machine::{ConnId, Net};
+use crate::member::{Member, RelayId};
+use crate::placement::anchor_shard;
+use crate::quantity::Time;
+use crate::unit::Unit;
+use crate::wire::{Message, Reason, Refusal};
+
+/// The part of a shard that belongs to no one call.
+pub(super) struct Commons {
+    pub config: Config,
+    pub members: Arc<[Member]>,
+    pub summary: Arc<Summary>,
+    pub random: fastrand::Rng,
+    pub counters: Counters,
+    pub outbox: Vec<(usize, Mail)>,
+    /// Mail to this very shard. It is read before the call that wrote it returns.
+    pub inbox: VecDeque<Letter>,
+    /// Connections that have been dialled for a call, or closed, and must be filed so.
+    pub dialled: Vec<(ConnId, CallName)>,
+    pub closed: Vec<ConnId>,
+    pub recorded: Vec<(CallName, Arc<Unit>)>,
+    pub turns_ms: Vec<u16>,
+}
+
+/// One call into a shard.
+pub(super) struct Context<'a> {
+    pub now: Time,
+    pub net: &'a mut dyn Net,
+    pub shard: &'a mut Commons,
+}
+
+impl Commons {
+    pub fn new(config: Config) -> Self {
+        let shards = config.member.ports.len();
+        let budgets = vec![config.member.capacity * (1.0 / shards as f64); shards];
+        Self {
+            members: Arc::new([config.member.clone()]),
+            summary: Arc::new(Summary { work: vec![0; shards], budgets, ..Summary::default() }),
+            random: fastrand::Rng::with_seed(config.seed),
+            counters: Counters::default(),
+            outbox: Vec::new(),
+            inbox: VecDeque::new(),
+            dialled: Vec::new(),
+            closed: Vec::new(),
+            recorded: Vec::new(),
+            turns_ms: Vec::new(),
+            config,
+        }
+    }
+
+    pub fn id(&self) -> RelayId {
+        self.config.member.id
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.config.member.draining
+    }
+
+    pub fn anchors(&self, call: &CallName) -> bool {
+        anchor_shard(call, &self.config.member) == self.config.shard
+    }
+
+    pub fn post(&mut self, shard: usize, letter: Letter) {
+        if shard == self.config.shard {
+            self.inbox.push_back(letter);
+        } else {
+            self.outbox.push((shard, Mail(letter)));
+        }
+    }
+
+    pub fn post_to_anchor(&mut self, call: &CallName, letter: Letter) {
+        self.post(anchor_shard(call, &self.config.member), letter);
+    }
+}
+
+impl Context<'_> {
+    pub fn close(&mut self, conn: ConnId) {
+        self.net.close(conn);
+        self.shard.closed.push(conn);
+    }
+
+    pub fn refuse(&mut self, conn: ConnId, refusal: Refusal) {
+        *self.shard.counters.refused.entry(refusal.reason).or_default() += 1;
+        self.net.send(conn, Message::Refused(refusal));
+        self.close(conn);
+    }
+}
+
+/// The refusal of a peer that has broken the protocol.
+pub(super) fn misbehaved(what: impl ToString) -> Refusal {
+    Refusal::new(Reason::Misbehaved, what)
+}

@@ -1,0 +1,241 @@
+//! Shares a relay's egress and CPU: bases first, then other relays, then viewers equally.
+
+use std::collections::BTreeMap;
+
+use crate::member::RelayId;
+use crate::outlet::Selection;
+use crate::quantity::{Rate, Span, Time};
+use crate::unit::Level;
+use crate::wire::Want;
+
+/// The share of the limit that is planned for. The rest is for headers, resends and newcomers.
+const USABLE: f64 = 0.9;
+/// When egress is short, tiles to other relays get at most this share of what the bases leave.
+const TRUNK_SHARE: f64 = 0.5;
+/// Raising the ceiling costs a chain for every tile, so it needs this much slack, for this long.
+const RAISE_SLACK: f64 = 0.85;
+const RAISE_AFTER: Span = Span::ms(2000);
+/// A shard sheds tiles above the first of these loads, and takes them back below the second.
+const CPU_HIGH: f64 = 0.92;
+const CPU_LOW: f64 = 0.8;
+
+/// The most that a relay sends to each other relay. Each step includes those before.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Ceiling {
+    Base,
+    /// And the top level, to a call's recorder.
+    Recording,
+    Low,
+    Middle,
+    #[default]
+    Top,
+}
+
+impl Ceiling {
+    pub const ALL: [Self; 5] = [Self::Base, Self::Recording, Self::Low, Self::Middle, Self::Top];
+
+    /// What flows to a relay that wants `want`.
+    pub fn select(self, want: Want, is_recorder: bool) -> Selection {
+        let mut levels = [Self::Low, Self::Middle, Self::Top].map(|it| want == Want::All && self >= it);
+        levels[Level::Top.index()] |=
+            is_recorder && want >= Want::Recorded && self >= Self::Recording;
+        Selection { essentials: want >= Want::Base, levels }
+    }
+}
+
+/// What one shard would send.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Usage {
+    pub viewers: u32,
+    /// Its viewers and its trunks, counted in viewers.
+    pub work: u32,
+    pub bases: Rate,
+    /// What its viewers would take, bases included.
+    pub demand: Rate,
+    /// What it would send to other relays under each ceiling.
+    pub trunks: [Rate; 5],
+    /// The bases of its standbys, by the edge that they are on.
+    pub handovers: BTreeMap<RelayId, Rate>,
+    pub strained: bool,
+}
+
+/// The whole relay's load, and each shard's share of the egress.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Summary {
+    pub committed: Rate,
+    pub reserved: Rate,
+    pub demand: Rate,
+    pub strained: bool,
+    pub work: Vec<u32>,
+    pub ceiling: Ceiling,
+    /// What each shard may send to its viewers.
+    pub budgets: Vec<Rate>,
+}
+
+/// The first shard's table of what all would send.
+#[derive(Debug)]
+pub(super) struct Accounts {
+    pub shards: Vec<Usage>,
+    ceiling: Ceiling,
+    /// When a higher ceiling last would not have fitted.
+    held_at: Time,
+}
+
+impl Accounts {
+    pub fn new(now: Time, shards: usize) -> Self {
+        Self { shards: vec![Usage::default(); shards], ceiling: Ceiling::Top, held_at: now }
+    }
+
+    pub fn settle(&mut self, now: Time, limit: Rate) -> Summary {
+        let usable = limit * USABLE;
+        let higher = self.fitting(usable * RAISE_SLACK);
+        if higher <= self.ceiling {
+            (self.ceiling, self.held_at) = (self.ceiling.min(self.fitting(usable)), now);
+        } else if now - self.held_at > RAISE_AFTER {
+            self.ceiling = higher;
+        }
+        let mut handovers = BTreeMap::<RelayId, Rate>::new();
+        for (&edge, &rate) in self.shards.iter().flat_map(|shard| &shard.handovers) {
+            *handovers.entry(edge).or_default() += rate;
+        }
+        let trunks = self.trunks(self.ceiling);
+        Summary {
+            committed: self.sum(|shard| shard.bases) + trunks,
+            reserved: handovers.into_values().max().unwrap_or_default(),
+            demand: self.sum(|shard| shard.demand) + self.trunks(Ceiling::Top),
+            strained: 2 * self.shards.iter().filter(|it| it.strained).count() > self.shards.len(),
+            work: self.shards.iter().map(|shard| shard.work).collect(),
+            ceiling: self.ceiling,
+            budgets: self.budgets(usable - trunks),
+        }
+    }
+
+    /// The highest ceiling that leaves the viewers their due.
+    fn fitting(&self, usable: Rate) -> Ceiling {
+        let (bases, demand) = (self.sum(|shard| shard.bases), self.sum(|shard| shard.demand));
+        let recording = self.trunks(Ceiling::Recording);
+        let spare = usable - bases - recording;
+        let fits = |&ceiling: &Ceiling| {
+            let trunks = self.trunks(ceiling);
+            demand + trunks <= usable || trunks - recording <= spare * TRUNK_SHARE
+        };
+        let highest = Ceiling::ALL.into_iter().rfind(fits).filter(|_| spare >= Rate::ZERO);
+        highest.unwrap_or(Ceiling::Base)
+    }
+
+    /// Gives every viewer of the relay the same, whatever its shard, and spreads what is left.
+    fn budgets(&self, total: Rate) -> Vec<Rate> {
+        let level = water_level(self.shards.iter().map(|it| (it.demand, it.viewers)), total);
+        let share = |shard: &Usage| shard.demand.min(level * shard.viewers.into());
+        let left = (total - self.sum(share)).max(Rate::ZERO);
+        let heads: u32 = self.shards.iter().map(|shard| shard.viewers + 1).sum();
+        let extra = |shard: &Usage| left * (f64::from(shard.viewers + 1) / f64::from(heads));
+        self.shards.iter().map(|shard| share(shard) + extra(shard)).collect()
+    }
+
+    fn trunks(&self, ceiling: Ceiling) -> Rate {
+        self.sum(|shard| shard.trunks[ceiling as usize])
+    }
+
+    fn sum(&self, part: impl Fn(&Usage) -> Rate) -> Rate {
+        self.shards.iter().fold(Rate::ZERO, |sum, shard| sum + part(shard))
+    }
+}
+
+/// The cap on each viewer under which all fit `budget`, given groups' demands and sizes. If all
+/// fit uncapped, it is the greatest demand and an equal share of the surplus.
+pub(super) fn water_level(groups: impl Iterator<Item = (Rate, u32)>, budget: Rate) -> Rate {
+    let each = |(demand, heads): (Rate, u32)| (Rate(demand.0 / i64::from(heads)), i64::from(heads));
+    let mut groups: Vec<_> = groups.filter(|&(_, heads)| heads > 0).map(each).collect();
+    groups.sort_unstable();
+    let all: i64 = groups.iter().map(|&(_, heads)| heads).sum();
+    let (mut left, mut unserved) = (budget.0.max(0), all);
+    for &(demand, heads) in &groups {
+        if demand.0 * unserved > left {
+            return Rate(left / unserved);
+        }
+        (left, unserved) = (left - demand.0 * heads, unserved - heads);
+    }
+    groups.last().map_or(Rate::ZERO, |&(demand, _)| demand) + Rate(left / all.max(1))
+}
+
+/// What a shard's core can send, once it has been found short.
+#[derive(Debug, Default)]
+pub(super) struct Throttle {
+    pub busy: f64,
+    budget: Option<Rate>,
+}
+
+impl Throttle {
+    /// Takes one step toward the rate that keeps the core busy but not late, and returns it.
+    pub fn step(&mut self, usage: &Usage) -> Rate {
+        let present = self.budget.unwrap_or(usage.demand).min(usage.demand);
+        if self.busy > CPU_HIGH {
+            self.budget = Some((present * 0.95).max(usage.bases));
+        } else if self.busy < CPU_LOW {
+            let raised = self.budget.map(|_| present + usage.demand * 0.02);
+            self.budget = raised.filter(|&raised| raised < usage.demand);
+        }
+        self.budget.unwrap_or(Rate::UNLIMITED)
+    }
+
+    /// Whether so little is left for tiles that more bases might not fit.
+    pub fn is_strained(&self, usage: &Usage) -> bool {
+        self.budget.is_some_and(|budget| budget < (usage.bases * 1.5).min(usage.demand))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn usage(viewers: u32, each_mbps: f64, trunks: f64) -> Usage {
+        let all = |mbps: f64| Rate::mbps(mbps * f64::from(viewers));
+        let trunks = [1.0, 1.0, 10.6, 33.0, 93.0].map(|mbps| Rate::mbps(mbps * trunks));
+        Usage { viewers, bases: all(1.0), demand: all(each_mbps), trunks, ..Usage::default() }
+    }
+
+    fn accounts(shards: Vec<Usage>) -> Accounts {
+        Accounts { shards, ..Accounts::new(Time(0), 0) }
+    }
+
+    #[test]
+    fn the_modest_get_their_fill_and_the_rest_share_equally() {
+        let demands = || [2.0, 20.0, 4.0, 25.0].into_iter().map(|mbps| (Rate::mbps(mbps), 1));
+        assert_eq!(water_level(demands(), Rate::mbps(26.0)), Rate::mbps(10.0));
+        assert_eq!(water_level(demands(), Rate::mbps(4.0)), Rate::mbps(1.0));
+        assert_eq!(water_level(demands(), Rate::mbps(91.0)), Rate::mbps(35.0));
+        assert_eq!(water_level(demands(), Rate::mbps(-5.0)), Rate::ZERO);
+    }
+
+    #[test]
+    fn viewers_get_the_same_on_every_shard_and_the_limit_holds() {
+        let mut accounts = accounts(vec![usage(30, 15.0, 1.0), usage(90, 15.0, 0.0)]);
+        let summary = accounts.settle(Time(0), Rate::mbps(1000.0));
+        assert_eq!(summary.ceiling, Ceiling::Top);
+        assert!((summary.budgets[1] / summary.budgets[0] - 3.0).abs() < 0.01);
+        assert!(summary.budgets[0] + summary.budgets[1] + Rate::mbps(93.0) <= Rate::mbps(900.0));
+    }
+
+    #[test]
+    fn a_short_relay_sends_other_relays_lower_levels_and_is_slow_to_go_back() {
+        let mut accounts = accounts(vec![usage(100, 15.0, 4.0)]);
+        let limit = Rate::mbps(450.0);
+        assert_eq!(accounts.settle(Time(0), limit).ceiling, Ceiling::Middle);
+        accounts.shards[0] = usage(390, 15.0, 4.0);
+        assert_eq!(accounts.settle(Time(0), limit).ceiling, Ceiling::Recording);
+        accounts.shards[0] = usage(1, 15.0, 1.0);
+        assert_eq!(accounts.settle(Time(0) + RAISE_AFTER, limit).ceiling, Ceiling::Recording);
+        assert_eq!(accounts.settle(Time(1) + RAISE_AFTER, limit).ceiling, Ceiling::Top);
+    }
+
+    #[test]
+    fn a_busy_core_sheds_tiles_but_never_bases_and_recovers() {
+        let (usage, mut throttle) = (usage(100, 15.0, 0.0), Throttle { busy: 1.0, budget: None });
+        assert!(throttle.step(&usage) < usage.demand && !throttle.is_strained(&usage));
+        assert_eq!((0..100).map(|_| throttle.step(&usage)).last(), Some(usage.bases));
+        assert!(throttle.is_strained(&usage));
+        throttle.busy = 0.5;
+        assert_eq!((0..100).map(|_| throttle.step(&usage)).last(), Some(Rate::UNLIMITED));
+    }
+}

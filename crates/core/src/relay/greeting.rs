@@ -1,0 +1,76 @@
+//! A connection's first message: who is it, and may it?
+
+use super::context::{Context, misbehaved};
+use super::guest::Pass;
+use crate::access::{Right, Ticket, ViewerId};
+use crate::call::CallName;
+use crate::member::RelayId;
+use crate::wire::{Hello, Message, Reason, Refusal, VERSION};
+
+/// Tokens are kept for as long as their connections, so they cannot be of any length.
+const MAX_TOKEN_BYTES: usize = 4096;
+
+/// Who a connection has proved to be.
+pub(super) enum Party {
+    /// A viewer that has yet to be admitted.
+    Newcomer(Pass),
+    /// A viewer with a good ticket.
+    Viewer(Pass),
+    Camera { pass: Pass, insist: bool },
+    Relay(RelayId),
+}
+
+/// Cameras' tickets bear this number, which no viewer's does: one cannot stand in for the other.
+const CAMERA: ViewerId = ViewerId(0);
+
+pub(super) fn identify(first: Message, cx: &mut Context<'_>) -> Result<(CallName, Party), Refusal> {
+    let (hello, ticket, right) = match &first {
+        Message::Join { hello, ticket } => (hello, ticket.as_ref(), Right::Watch),
+        Message::Publish { hello, ticket, .. } => (hello, ticket.as_ref(), Right::Publish),
+        Message::Link { hello, .. } => (hello, None, Right::Peer),
+        Message::OtherVersion { version } => return Err(other_version(*version)),
+        _ => return Err(misbehaved("the first message must be join, publish or link")),
+    };
+    let call = call(hello)?;
+    let admitted = authorise(&call, &hello.token, ticket, right, cx)?;
+    let pass = |viewer| Pass::new(cx.now, hello.token.clone(), viewer);
+    let party = match (&first, admitted) {
+        (&Message::Link { relay, .. }, _) => Party::Relay(relay),
+        (&Message::Publish { insist, .. }, _) => Party::Camera { pass: pass(CAMERA), insist },
+        (_, Some(viewer)) => Party::Viewer(pass(viewer)),
+        (_, None) => Party::Newcomer(pass(ViewerId(cx.shard.random.u64(1..)))),
+    };
+    Ok((call, party))
+}
+
+fn call(hello: &Hello) -> Result<CallName, Refusal> {
+    if hello.version != VERSION {
+        return Err(other_version(hello.version));
+    }
+    hello.call.parse().map_err(|error| Refusal::new(Reason::BadCall, error))
+}
+
+/// Returns whom the ticket admits. One that is no good counts as none, and the token decides.
+fn authorise(
+    call: &CallName,
+    token: &str,
+    ticket: Option<&Ticket>,
+    right: Right,
+    cx: &Context<'_>,
+) -> Result<Option<ViewerId>, Refusal> {
+    if token.len() > MAX_TOKEN_BYTES {
+        return Err(Refusal::new(Reason::Denied, "the token is too long"));
+    }
+    let authority = &*cx.shard.config.authority;
+    let admitted = ticket.and_then(|ticket| ticket.check(authority, call, token));
+    let admitted = admitted.filter(|&bearer| (bearer == CAMERA) == (right == Right::Publish));
+    if admitted.is_none() {
+        authority.check(token, call, right).map_err(|why| Refusal::new(Reason::Denied, why))?;
+    }
+    Ok(admitted)
+}
+
+fn other_version(version: u32) -> Refusal {
+    let detail = format!("this relay speaks version {VERSION} of the protocol, not {version}");
+    Refusal::new(Reason::Version, detail)
+}

@@ -1,0 +1,203 @@
+//! One viewer's connection to a shard: a newcomer at the door, a standby, or a viewer being fed.
+
+use super::audience::Audience;
+use super::context::{Context, misbehaved};
+use super::limits::Quota;
+use super::mail::{Answer, Ask, Letter};
+use super::timers::Alarm;
+use crate::access::{Ticket, ViewerId};
+use crate::call::CallName;
+use crate::feed::Feed;
+use crate::machine::ConnId;
+use crate::member::RelayId;
+use crate::quantity::{Rate, Span, Time};
+use crate::wire::{Arrivals, Datagram, Message, Reason, Refusal, Report, Wish};
+
+/// A viewer that has not reported for this long is no longer fed, nor counted as load.
+const REPORT_PATIENCE: Span = Span::ms(1000);
+/// After this long without a sign, its connection is closed.
+const GONE_AFTER: Span = Span::ms(30_000);
+/// Reports are used at up to 250 a second, and the rest dropped.
+const REPORT_COST: Span = Span::ms(4);
+const REPORT_BURST: Span = Span::ms(200);
+/// More than 10 messages a second, for 3 seconds, end the connection.
+const MESSAGE_COST: Span = Span::ms(100);
+const MESSAGE_BURST: Span = Span::ms(3000);
+/// A newcomer that is refused for lack of room is told to wait between one and two times this.
+const RETRY_MS: u32 = 5000;
+/// The most turns taken from one message, and the most kept until they are collected.
+const MAX_TURNS: usize = 64;
+const MAX_TURNS_KEPT: usize = 1 << 16;
+
+/// A token and the admission that goes with it: all that is needed to issue a ticket.
+pub(super) struct Pass {
+    pub token: String,
+    pub viewer: ViewerId,
+    renew_at: Time,
+}
+
+impl Pass {
+    /// A pass whose bearer is sent a fresh ticket at the first chance.
+    pub fn new(now: Time, token: String, viewer: ViewerId) -> Self {
+        Self { token, viewer, renew_at: now }
+    }
+
+    fn ticket(&mut self, call: &CallName, cx: &Context<'_>) -> Ticket {
+        self.renew_at = cx.now + Span::secs(Ticket::LIFE_S as f64 / 4.0);
+        Ticket::issue(&*cx.shard.config.authority, call, &self.token, self.viewer)
+    }
+
+    /// Sends a fresh ticket, if that is due.
+    pub fn renew(&mut self, call: &CallName, conn: ConnId, cx: &mut Context<'_>) {
+        if cx.now >= self.renew_at {
+            let ticket = self.ticket(call, cx);
+            cx.net.send(conn, Message::Ticket { ticket });
+        }
+    }
+}
+
+pub(super) struct Guest {
+    pub call: CallName,
+    pub pass: Pass,
+    /// Whether it came with a ticket. Only then is it part of an audience.
+    pub admitted: bool,
+    /// None until it first asks for media, which most standbys never do.
+    pub feed: Option<Box<Feed>>,
+    /// Its edge, if this is its standby.
+    pub beside: Option<RelayId>,
+    pub alarm: Alarm,
+    heard: Time,
+    /// Whether its request for seats is with the anchor. It may have only one there.
+    asking: bool,
+    reports: Quota,
+    messages: Quota,
+}
+
+impl Guest {
+    pub fn new(now: Time, call: CallName, pass: Pass, admitted: bool) -> Self {
+        Self {
+            call,
+            pass,
+            admitted,
+            feed: None,
+            beside: None,
+            alarm: Alarm::OFF,
+            heard: now,
+            asking: false,
+            reports: Quota::new(now, REPORT_BURST),
+            messages: Quota::new(now, MESSAGE_BURST),
+        }
+    }
+
+    /// Its feed, if it is being sent media.
+    pub fn active_feed(&self, now: Time) -> Option<&Feed> {
+        self.feed.as_deref().filter(|feed| feed.is_active() && now - self.heard < REPORT_PATIENCE)
+    }
+
+    pub fn is_gone(&self, now: Time) -> bool {
+        now - self.heard > GONE_AFTER
+    }
+
+    /// Whether it still seems to be there, and so would notice this relay stopping.
+    pub fn is_present(&self, now: Time) -> bool {
+        now - self.heard < REPORT_PATIENCE * 3.0
+    }
+
+    pub fn on_report(&mut self, conn: ConnId, report: &Report, live: bool, cx: &mut Context<'_>) {
+        if !self.reports.allows(cx.now, REPORT_COST) {
+            cx.shard.counters.reports_dropped += 1;
+            return;
+        }
+        cx.shard.counters.reports += 1;
+        self.heard = cx.now;
+        if report.active {
+            cx.shard.counters.takeovers += u64::from(self.beside.take().is_some());
+            let strategy = cx.shard.config.strategy;
+            self.feed.get_or_insert_with(|| Box::new(Feed::new(cx.now, strategy)));
+        } else if live {
+            // A standby answers only while it has a base to take over with.
+            let sign = Arrivals { sent: cx.now, ..Arrivals::default() };
+            cx.net.send_datagram(conn, Datagram::Arrivals(sign));
+        }
+        if let Some(feed) = &mut self.feed {
+            feed.on_report(cx.now, report);
+        }
+    }
+
+    pub fn on_message(
+        &mut self,
+        conn: ConnId,
+        message: Message,
+        cx: &mut Context<'_>,
+    ) -> Result<(), Refusal> {
+        if !self.messages.allows(cx.now, MESSAGE_COST) {
+            return Err(misbehaved("too many messages"));
+        }
+        match message {
+            Message::Move(wish) if wish.avoid.len() <= Wish::MAX_AVOIDED => self.ask(conn, wish, cx),
+            Message::Standby { beside } => self.beside = Some(beside),
+            Message::Turns { sharp_ms } => {
+                let room = MAX_TURNS.min(MAX_TURNS_KEPT - cx.shard.turns_ms.len());
+                cx.shard.turns_ms.extend(sharp_ms.into_iter().take(room));
+            }
+            _ => return Err(misbehaved("a viewer may not send that")),
+        }
+        Ok(())
+    }
+
+    /// Asks the call's anchor for seats.
+    pub fn ask(&mut self, conn: ConnId, wish: Wish, cx: &mut Context<'_>) {
+        if !std::mem::replace(&mut self.asking, true) {
+            let ask = Ask { shard: cx.shard.config.shard, conn, newcomer: !self.admitted, wish };
+            cx.shard.post_to_anchor(&self.call, Letter::Ask(self.call.clone(), ask));
+        }
+    }
+
+    pub fn on_answer(&mut self, conn: ConnId, answer: Answer, cx: &mut Context<'_>) {
+        self.asking = false;
+        match answer {
+            Answer::Seats(places, _) if places.is_empty() && !self.admitted => {
+                let retry_ms = Some(cx.shard.random.u32(RETRY_MS..2 * RETRY_MS));
+                let refusal = Refusal::new(Reason::Full, "the call is full");
+                cx.refuse(conn, Refusal { retry_ms, ..refusal });
+            }
+            Answer::Seats(places, take) => {
+                let (ticket, take) = (self.pass.ticket(&self.call, cx), take.map(|take| *take));
+                cx.net.send(conn, Message::Seats { places, ticket, take });
+                if !self.admitted {
+                    // One connection, one admission.
+                    cx.shard.counters.admitted += 1;
+                    self.asking = true;
+                }
+            }
+            Answer::Nobody if cx.shard.is_draining() => cx.net.send(conn, Message::Leave),
+            Answer::Nobody => {
+                self.heard = cx.now;
+                cx.net.send(conn, Message::Waiting);
+                self.ask(conn, Wish::default(), cx);
+            }
+        }
+    }
+
+    /// Sends a burst if one is due, and returns when the next may be.
+    pub fn wake(
+        &mut self,
+        conn: ConnId,
+        audience: &Audience,
+        cap: Rate,
+        cx: &mut Context<'_>,
+    ) -> Time {
+        let fed = cx.now - self.heard < REPORT_PATIENCE;
+        let Some(feed) = self.feed.as_deref_mut().filter(|_| fed) else { return Time::NEVER };
+        if feed.deadline() <= cx.now {
+            match &audience.cache {
+                Some(cache) => {
+                    let sent = feed.wake(cx.now, cache, cap, conn, cx.net);
+                    cx.shard.counters.bytes_to_viewers += sent as u64;
+                }
+                None => feed.idle(cx.now),
+            }
+        }
+        feed.deadline()
+    }
+}

@@ -1,0 +1,172 @@
+//! All the viewers of one shard.
+
+use rustc_hash::FxHashMap;
+
+use super::audience::Audience;
+use super::context::{Context, misbehaved};
+use super::egress::{Throttle, Usage, water_level};
+use super::guest::{Guest, Pass};
+use super::mail::{Answer, Letter};
+use super::timers::Timers;
+use crate::call::CallName;
+use crate::machine::{ConnId, Event};
+use crate::quantity::{Rate, Time};
+use crate::wire::{Datagram, Message, Wish};
+
+/// The viewers' side of a shard. It knows the anchors only by mail.
+pub(super) struct Hall {
+    pub guests: FxHashMap<ConnId, Guest>,
+    pub audiences: FxHashMap<CallName, Audience>,
+    pub throttle: Throttle,
+    /// The most that one viewer is sent, and whether that holds any of them back.
+    pub cap: Rate,
+    pub is_short: bool,
+    timers: Timers<ConnId>,
+}
+
+impl Hall {
+    pub fn new(cap: Rate) -> Self {
+        let (guests, audiences, throttle) = Default::default();
+        Self { guests, audiences, throttle, cap, is_short: false, timers: Timers::new() }
+    }
+
+    /// Takes in a viewer without a ticket, and asks for its admission.
+    pub fn receive(&mut self, conn: ConnId, call: CallName, pass: Pass, cx: &mut Context<'_>) {
+        let mut guest = Guest::new(cx.now, call, pass, false);
+        guest.ask(conn, Wish::default(), cx);
+        self.guests.insert(conn, guest);
+    }
+
+    /// Takes in a viewer with a ticket. This cannot fail: its room was kept when it was admitted.
+    pub fn seat(&mut self, conn: ConnId, call: CallName, pass: Pass, cx: &mut Context<'_>) {
+        let audience = self.audiences.entry(call.clone()).or_insert_with(|| {
+            let interest = Letter::Interest(call.clone(), cx.shard.config.shard, Some(Box::default()));
+            cx.shard.post_to_anchor(&call, interest);
+            Audience::new(cx.now)
+        });
+        if let Some(earlier) = audience.seats.insert(pass.viewer, conn) {
+            self.guests.remove(&earlier);
+            cx.close(earlier);
+        }
+        cx.net.send(conn, Message::Welcome { relay: cx.shard.id() });
+        audience.brief(conn, cx);
+        if cx.shard.is_draining() {
+            cx.net.send(conn, Message::Leave);
+        }
+        self.guests.insert(conn, Guest::new(cx.now, call, pass, true));
+    }
+
+    /// Handles an event, or hands it back if the connection is not a viewer's.
+    pub fn handle<'a>(
+        &mut self,
+        conn: ConnId,
+        event: Event<'a>,
+        cx: &mut Context<'_>,
+    ) -> Option<Event<'a>> {
+        let Some(guest) = self.guests.get_mut(&conn) else { return Some(event) };
+        let audience = self.audiences.get_mut(&guest.call).filter(|_| guest.admitted);
+        match (event, audience) {
+            (Event::Datagram(Datagram::Report(report)), Some(audience)) => {
+                guest.on_report(conn, &report, audience.is_live(), cx);
+                if report.active && audience.told.viewers == 0 {
+                    // The tiles may have yet to be pulled, which should not wait for the tick.
+                    audience.told.viewers = 1;
+                    tell(&guest.call, audience, cx);
+                }
+                let next = guest.feed.as_ref().map_or(Time::NEVER, |feed| feed.deadline());
+                self.timers.set(&conn, &mut guest.alarm, next);
+            }
+            (Event::Message(message), Some(_)) => {
+                if let Err(refusal) = guest.on_message(conn, message, cx) {
+                    cx.refuse(conn, refusal);
+                }
+            }
+            (Event::Closed, _) => self.forget(conn),
+            _ => cx.refuse(conn, misbehaved("a viewer may not send that")),
+        }
+        None
+    }
+
+    pub fn on_answer(&mut self, conn: ConnId, answer: Answer, cx: &mut Context<'_>) {
+        if let Some(guest) = self.guests.get_mut(&conn) {
+            guest.on_answer(conn, answer, cx);
+        }
+    }
+
+    pub fn forget(&mut self, conn: ConnId) {
+        let Some(guest) = self.guests.remove(&conn).filter(|guest| guest.admitted) else { return };
+        if let Some(audience) = self.audiences.get_mut(&guest.call) {
+            audience.seats.remove(&guest.pass.viewer);
+        }
+    }
+
+    pub fn wake(&mut self, cx: &mut Context<'_>) {
+        for (at, conn) in self.timers.take_due(cx.now) {
+            let Some(guest) = self.guests.get_mut(&conn) else { continue };
+            let Some(audience) = self.audiences.get(&guest.call) else { continue };
+            if guest.alarm.rings(at) {
+                let next = guest.wake(conn, audience, self.cap, cx);
+                self.timers.set(&conn, &mut guest.alarm, next);
+            }
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.timers.next()
+    }
+
+    /// Counts the viewers, shares the shard's budget among them, and tells the anchors.
+    pub fn tick(&mut self, cx: &mut Context<'_>) -> Usage {
+        let (mut usage, demands) = self.count(cx);
+        let budget = cx.shard.summary.budgets[cx.shard.config.shard].min(self.throttle.step(&usage));
+        usage.strained = self.throttle.is_strained(&usage);
+        self.cap = water_level(demands.into_iter().map(|demand| (demand, 1)), budget);
+        self.is_short = usage.demand > budget;
+        self.audiences.retain(|call, audience| {
+            let counted = std::mem::take(&mut audience.counted);
+            if audience.seats.is_empty() {
+                let gone = Letter::Interest(call.clone(), cx.shard.config.shard, None);
+                cx.shard.post_to_anchor(call, gone);
+                return false;
+            }
+            if std::mem::replace(&mut audience.told, counted) != counted {
+                tell(call, audience, cx);
+            }
+            audience.tick(cx);
+            true
+        });
+        usage
+    }
+
+    fn count(&mut self, cx: &mut Context<'_>) -> (Usage, Vec<Rate>) {
+        let (mut usage, mut demands) = (Usage::default(), Vec::new());
+        for (&conn, guest) in &mut self.guests {
+            if guest.is_gone(cx.now) {
+                cx.close(conn);
+                continue;
+            }
+            let audience = self.audiences.get_mut(&guest.call).filter(|_| guest.admitted);
+            let Some(audience) = audience else { continue };
+            guest.pass.renew(&guest.call, conn, cx);
+            let base = audience.cache.as_ref().map_or(Rate::ZERO, |cache| cache.take().base_rate);
+            if let Some(feed) = guest.active_feed(cx.now) {
+                let demand = feed.demand().max(base);
+                demands.push(demand);
+                usage.viewers += 1;
+                usage.bases += base;
+                usage.demand += demand;
+                audience.counted.viewers += 1;
+                audience.counted.watched.merge(&feed.watched().collect());
+            } else if let Some(edge) = guest.beside.filter(|_| guest.is_present(cx.now)) {
+                *usage.handovers.entry(edge).or_default() += base;
+            }
+        }
+        usage.work = usage.viewers;
+        (usage, demands)
+    }
+}
+
+fn tell(call: &CallName, audience: &Audience, cx: &mut Context<'_>) {
+    let interest = Some(Box::new(audience.told));
+    cx.shard.post_to_anchor(call, Letter::Interest(call.clone(), cx.shard.config.shard, interest));
+}
