@@ -149,7 +149,8 @@ impl Roster {
         let mut others: Vec<_> = self.allowed(wish).filter(|r| Some(r.id()) != edge).collect();
         let apart = |relay: &Candidate| relay.viewers == 0 && !outlook.homes.include(relay.id());
         let class = |relay: &Candidate| (!relay.can_take_over(take), apart(relay));
-        others.sort_by(|a, b| class(a).cmp(&class(b)).then(a.usage(take).total_cmp(&b.usage(take))));
+        others
+            .sort_by(|a, b| class(a).cmp(&class(b)).then(a.usage(take).total_cmp(&b.usage(take))));
         let roomy = others.iter().filter(|relay| relay.can_take_over(take)).count();
         let carriers = others.iter().filter(|relay| class(relay) == (false, false)).count();
         let pool = if roomy == 0 { others.len() } else { carriers.max(self.spread()).min(roomy) };

@@ -1,16 +1,34 @@
 //! A camera: it chooses its call's two homes, and sends them its units.
+//!
+//! The camera is the one party that decides where a call lives, so relays never need to agree.
+//! It sends every track to the ingest and the base to the second home as well. When the ingest
+//! falls silent the two change places, and a new second is sought.
+
+mod home;
+mod search;
 
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::call::CallName;
+use self::home::Home;
+use self::search::Search;
+use crate::cache::Cache;
+use crate::call::{CallName, Homes};
 use crate::machine::{ConnId, Event, Machine, Net};
-use crate::member::RelayId;
-use crate::quantity::Time;
+use crate::member::{Place, RelayId};
+use crate::outlet::{Selection, Tracks};
+use crate::quantity::{Span, Time};
 use crate::take::Take;
 use crate::unit::{Frame, Track, Unit};
-use crate::wire::Refusal;
+use crate::wire::{Datagram, Message, Reason, Refusal};
+
+/// How often it looks at the health of its homes.
+const REVIEW_EVERY: Span = Span::ms(20);
+/// After an outage this long, chains may have been dropped, so the base starts afresh.
+const LONG_OUTAGE: Span = Span::ms(1000);
+/// At the end of a take, what is undelivered by now is abandoned.
+const FINISH_WAIT: Span = Span::ms(3000);
 
 /// What a camera is told when it starts.
 #[derive(Clone)]
@@ -61,38 +79,204 @@ pub enum Output {
 
 /// One take's publisher.
 pub struct Camera {
+    record: bool,
+    /// From which a new home gets the chains that it lacks.
+    cache: Cache,
+    search: Search,
+    /// The ingest, then the second.
+    homes: Vec<Home>,
+    /// The connections that were last told they are the homes, and how often that has changed.
+    announced: Vec<ConnId>,
+    epoch: u32,
+    watched: Tracks,
+    review_at: Time,
+    finish_by: Option<Time>,
+    done: bool,
     outputs: Vec<Output>,
 }
 
 impl Camera {
     /// A camera that dials when first woken.
-    pub fn new(_now: Time, _config: Config) -> Self {
-        Self { outputs: Vec::new() }
+    pub fn new(now: Time, config: Config) -> Self {
+        Self {
+            record: config.record,
+            search: Search::new(now, &config),
+            cache: Cache::new(config.take),
+            homes: Vec::new(),
+            announced: Vec::new(),
+            epoch: 0,
+            watched: Tracks::default(),
+            review_at: now,
+            finish_by: None,
+            done: false,
+            outputs: Vec::new(),
+        }
     }
 
     /// Takes units of one frame, as the encoder finishes them. They leave at the next wake.
-    pub fn push(&mut self, _now: Time, _units: impl IntoIterator<Item = Arc<Unit>>) {}
+    pub fn push(&mut self, now: Time, units: impl IntoIterator<Item = Arc<Unit>>) {
+        for unit in units {
+            self.homes.iter_mut().for_each(|home| home.offer(now, &unit));
+            self.cache.insert(unit);
+        }
+    }
 
     /// Ends the take, once all that was pushed has been delivered.
-    pub fn finish(&mut self, _now: Time) {}
+    pub fn finish(&mut self, now: Time) {
+        self.finish_by.get_or_insert(now + FINISH_WAIT);
+    }
 
     /// Whether it has finished or been refused, and has no more to do.
     pub fn is_done(&self) -> bool {
-        false
+        self.done
     }
 
     /// What has happened since this was last called.
     pub fn outputs(&mut self) -> impl Iterator<Item = Output> + '_ {
         self.outputs.drain(..)
     }
+
+    /// Takes on a relay that has agreed to be a home, in place of one that has failed.
+    fn adopt(&mut self, now: Time, conn: ConnId, place: Place, net: &mut dyn Net) {
+        let same = self.homes.iter().position(|home| home.place.relay == place.relay);
+        let spent = |&index: &usize| self.homes.get(index).is_none_or(|home| !home.is_sound(now));
+        let free = (self.homes.len() < 2).then_some(self.homes.len());
+        let Some(index) = same.or(free).or([1, 0].into_iter().find(spent)).filter(spent) else {
+            return net.close(conn);
+        };
+        // A second path starts at the rate last measured on the first.
+        let measured = self.homes.first().map(|home| home.outlet.trunk.rate());
+        let mut home =
+            Home::new(now, conn, place, measured.unwrap_or(self.cache.take().full_rate()));
+        home.outlet.watched = self.watched;
+        match self.homes.get_mut(index) {
+            Some(old) => net.close(std::mem::replace(old, home).conn),
+            None => self.homes.push(home),
+        }
+    }
+
+    /// Makes the best home the ingest, lets go of a useless second, and tells them of any change.
+    fn review(&mut self, now: Time, net: &mut dyn Net) {
+        self.review_at = now + REVIEW_EVERY;
+        if let [ingest, second] = &mut self.homes[..] {
+            if second.standing(now) > ingest.standing(now) {
+                std::mem::swap(ingest, second);
+            }
+            if !ingest.is_silent(now) && second.is_spent(now) {
+                net.close(second.conn);
+                self.homes.pop();
+            }
+        }
+        if !self.homes.iter().map(|home| home.conn).eq(self.announced.iter().copied()) {
+            self.announce(false, net);
+            for (home, selection) in self.homes.iter_mut().zip([Selection::ALL, Selection::BASE]) {
+                home.outlet.select(now, selection, &self.cache);
+            }
+        }
+        let sound = self.homes.iter().filter(|home| home.is_sound(now));
+        let sound: Vec<_> = sound.map(|home| home.place.relay).collect();
+        self.search.seek(now, &sound, self.epoch > 0, net);
+    }
+
+    fn announce(&mut self, ended: bool, net: &mut dyn Net) {
+        self.announced = self.homes.iter().map(|home| home.conn).collect();
+        let mut relays = self.homes.iter().map(|home| home.place.relay);
+        let (Some(ingest), second) = (relays.next(), relays.next()) else { return };
+        self.epoch += 1;
+        let (take, epoch, record) = (self.cache.take().clone(), self.epoch, self.record);
+        let homes = Box::new(Homes { take, epoch, ingest, second, record, ended });
+        self.homes.iter().for_each(|home| net.send(home.conn, Message::Homes(homes.clone())));
+        if !ended {
+            self.outputs.push(Output::Homes { ingest, second });
+        }
+    }
+
+    fn on_home_event(&mut self, now: Time, index: usize, event: Event<'_>, net: &mut dyn Net) {
+        match event {
+            Event::Datagram(Datagram::Arrivals(arrivals)) => {
+                // If all were silent, the fault was ours, and the others get a fresh chance.
+                if self.homes.iter().all(|home| home.is_silent(now)) {
+                    if self.homes[index].silence(now) > LONG_OUTAGE {
+                        self.outputs.push(Output::KeyframeWanted(Track::BASE));
+                    }
+                    self.homes.iter_mut().for_each(|home| home.forgive(now));
+                }
+                self.homes[index].on_arrivals(now, &arrivals);
+            }
+            Event::Message(Message::Watched { tracks }) => {
+                self.watched = tracks.into_iter().collect();
+                self.homes.iter_mut().for_each(|home| home.outlet.watched = self.watched);
+            }
+            Event::Message(Message::Leave) => {
+                self.homes[index].told_to_leave(now);
+                self.review(now, net);
+            }
+            Event::Closed => {
+                self.search.pass_over(now, self.homes.remove(index).place.relay);
+                self.review(now, net);
+            }
+            Event::Opened | Event::Message(_) | Event::Datagram(_) => {}
+        }
+    }
+
+    fn stop(&mut self, net: &mut dyn Net) {
+        self.homes.drain(..).for_each(|home| net.close(home.conn));
+        self.search.stop(net);
+        self.done = true;
+    }
 }
 
 impl Machine for Camera {
-    fn handle(&mut self, _now: Time, _conn: ConnId, _event: Event<'_>, _net: &mut dyn Net) {}
+    fn handle(&mut self, now: Time, conn: ConnId, event: Event<'_>, net: &mut dyn Net) {
+        let home = self.homes.iter().position(|home| home.conn == conn);
+        match (event, home) {
+            _ if self.done => {}
+            // One relay that is being upgraded or lacks a key does not end a take that is running.
+            (Event::Message(Message::Refused(refusal)), _)
+                if self.epoch > 0 && matches!(refusal.reason, Reason::Version | Reason::Denied) =>
+            {
+                net.close(conn);
+                self.handle(now, conn, Event::Closed, net);
+            }
+            (Event::Message(Message::Refused(refusal)), _) => {
+                self.outputs.push(Output::Refused(refusal));
+                self.stop(net);
+            }
+            (Event::Message(Message::Ticket { ticket }), _) => self.search.ticket = Some(ticket),
+            (Event::Message(Message::Candidates { places }), _) => {
+                self.search.on_candidates(places, net);
+                self.review(now, net);
+            }
+            (event, Some(index)) => self.on_home_event(now, index, event, net),
+            (event, None) => {
+                if let Some(place) = self.search.handle(now, conn, &event, net) {
+                    self.adopt(now, conn, place, net);
+                }
+                self.review(now, net);
+            }
+        }
+    }
 
-    fn wake(&mut self, _now: Time, _net: &mut dyn Net) {}
+    fn wake(&mut self, now: Time, net: &mut dyn Net) {
+        if self.done {
+            return;
+        }
+        if now >= self.review_at {
+            self.review(now, net);
+        }
+        // The second carries only the base, which should not queue behind the tiles.
+        for home in self.homes.iter_mut().rev().filter(|it| it.outlet.trunk.deadline() <= now) {
+            home.outlet.trunk.wake(now, home.conn, net);
+        }
+        let delivered = self.homes.first().is_some_and(Home::has_everything);
+        if self.finish_by.is_some_and(|by| delivered || now >= by) {
+            self.announce(true, net);
+            self.stop(net);
+        }
+    }
 
     fn deadline(&self) -> Time {
-        Time::NEVER
+        let trunks = self.homes.iter().map(|home| home.outlet.trunk.deadline());
+        if self.done { Time::NEVER } else { trunks.fold(self.review_at, Time::min) }
     }
 }

@@ -14,7 +14,9 @@ use crate::unit::Unit;
 use crate::wire::Message;
 
 /// With no new base for this long, and two frames, the call is taken to have no camera.
-const STALE_AFTER: Span = Span::ms(1000);
+const STALE_AFTER: Span = Span::ms(600);
+/// With no media to show that this relay is alive, viewers are told so this often.
+const REPEAT_EVERY: Span = Span::ms(1000);
 
 /// What viewers have been told about the camera.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -35,12 +37,22 @@ pub(super) struct Audience {
     /// When the base last advanced.
     advanced: Time,
     notice: Notice,
+    announced: Time,
 }
 
 impl Audience {
     pub fn new(now: Time) -> Self {
         let (seats, told, counted) = Default::default();
-        Self { homes: None, cache: None, seats, told, counted, advanced: now, notice: Notice::Live }
+        Self {
+            homes: None,
+            cache: None,
+            seats,
+            told,
+            counted,
+            advanced: now,
+            notice: Notice::Live,
+            announced: now,
+        }
     }
 
     /// Whether it could feed a viewer now.
@@ -50,13 +62,11 @@ impl Audience {
 
     /// Tells a viewer that has just come what the others know.
     pub fn brief(&self, conn: ConnId, cx: &mut Context<'_>) {
-        if let Some(cache) = &self.cache {
-            cx.net.send(conn, Message::Take(cache.take().clone()));
-        }
-        match self.notice {
-            Notice::Live => {}
-            Notice::Waiting => cx.net.send(conn, Message::Waiting),
-            Notice::Ended => cx.net.send(conn, Message::Ended),
+        match (self.notice, &self.cache) {
+            (Notice::Live, None) => {}
+            (Notice::Live, Some(cache)) => cx.net.send(conn, Message::Take(cache.take().clone())),
+            (Notice::Waiting, _) => cx.net.send(conn, Message::Waiting),
+            (Notice::Ended, _) => cx.net.send(conn, Message::Ended),
         }
     }
 
@@ -90,11 +100,13 @@ impl Audience {
         let frames = self.cache.as_ref().map_or(Span::ZERO, |it| it.take().frame_span() * 2.0);
         if self.notice == Notice::Live && cx.now - self.advanced > STALE_AFTER + frames {
             self.announce(Notice::Waiting, cx);
+        } else if self.notice != Notice::Live && cx.now - self.announced >= REPEAT_EVERY {
+            self.announce(self.notice, cx);
         }
     }
 
     fn announce(&mut self, notice: Notice, cx: &mut Context<'_>) {
-        self.notice = notice;
+        (self.notice, self.announced) = (notice, cx.now);
         self.seats.values().for_each(|&conn| self.brief(conn, cx));
     }
 }

@@ -36,7 +36,8 @@ impl Ceiling {
 
     /// What flows to a relay that wants `want`.
     pub fn select(self, want: Want, is_recorder: bool) -> Selection {
-        let mut levels = [Self::Low, Self::Middle, Self::Top].map(|it| want == Want::All && self >= it);
+        let mut levels =
+            [Self::Low, Self::Middle, Self::Top].map(|it| want == Want::All && self >= it);
         levels[Level::Top.index()] |=
             is_recorder && want >= Want::Recorded && self >= Self::Recording;
         Selection { essentials: want >= Want::Base, levels }

@@ -16,7 +16,10 @@ pub(super) enum Party {
     Newcomer(Pass),
     /// A viewer with a good ticket.
     Viewer(Pass),
-    Camera { pass: Pass, insist: bool },
+    Camera {
+        pass: Pass,
+        insist: bool,
+    },
     Relay(RelayId),
 }
 

@@ -111,7 +111,8 @@ impl Guest {
         cx.shard.counters.reports += 1;
         self.heard = cx.now;
         if report.active {
-            cx.shard.counters.takeovers += u64::from(self.beside.take().is_some());
+            let was_fed = self.feed.as_ref().is_some_and(|feed| feed.is_active());
+            cx.shard.counters.takeovers += u64::from(self.beside.is_some() && !was_fed);
             let strategy = cx.shard.config.strategy;
             self.feed.get_or_insert_with(|| Box::new(Feed::new(cx.now, strategy)));
         } else if live {
@@ -134,7 +135,9 @@ impl Guest {
             return Err(misbehaved("too many messages"));
         }
         match message {
-            Message::Move(wish) if wish.avoid.len() <= Wish::MAX_AVOIDED => self.ask(conn, wish, cx),
+            Message::Move(wish) if wish.avoid.len() <= Wish::MAX_AVOIDED => {
+                self.ask(conn, wish, cx)
+            }
             Message::Standby { beside } => self.beside = Some(beside),
             Message::Turns { sharp_ms } => {
                 let room = MAX_TURNS.min(MAX_TURNS_KEPT - cx.shard.turns_ms.len());

@@ -40,7 +40,8 @@ impl Hall {
     /// Takes in a viewer with a ticket. This cannot fail: its room was kept when it was admitted.
     pub fn seat(&mut self, conn: ConnId, call: CallName, pass: Pass, cx: &mut Context<'_>) {
         let audience = self.audiences.entry(call.clone()).or_insert_with(|| {
-            let interest = Letter::Interest(call.clone(), cx.shard.config.shard, Some(Box::default()));
+            let interest =
+                Letter::Interest(call.clone(), cx.shard.config.shard, Some(Box::default()));
             cx.shard.post_to_anchor(&call, interest);
             Audience::new(cx.now)
         });
@@ -118,7 +119,8 @@ impl Hall {
     /// Counts the viewers, shares the shard's budget among them, and tells the anchors.
     pub fn tick(&mut self, cx: &mut Context<'_>) -> Usage {
         let (mut usage, demands) = self.count(cx);
-        let budget = cx.shard.summary.budgets[cx.shard.config.shard].min(self.throttle.step(&usage));
+        let budget =
+            cx.shard.summary.budgets[cx.shard.config.shard].min(self.throttle.step(&usage));
         usage.strained = self.throttle.is_strained(&usage);
         self.cap = water_level(demands.into_iter().map(|demand| (demand, 1)), budget);
         self.is_short = usage.demand > budget;

@@ -84,7 +84,8 @@ struct Anchorage {
 impl Anchorage {
     /// Acts on a call's anchor, making one if need be.
     fn with(&mut self, now: Time, call: &CallName, act: impl FnOnce(&mut Anchor)) {
-        let anchor = self.anchors.entry(call.clone()).or_insert_with(|| Anchor::new(now, call.clone()));
+        let anchor =
+            self.anchors.entry(call.clone()).or_insert_with(|| Anchor::new(now, call.clone()));
         act(anchor);
         let deadline = anchor.deadline();
         self.timers.set(call, &mut anchor.alarm, deadline);

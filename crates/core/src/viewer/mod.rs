@@ -1,15 +1,31 @@
 //! A viewer: an edge, a standby, and the screen that they feed.
+//!
+//! `seats` gets it admitted and keeps it supplied with two relays. `failover` decides which of the
+//! two to ask for media. Each is a `path`, and both feed one [`Screen`].
+
+mod failover;
+mod path;
+mod seats;
 
 use std::net::SocketAddr;
 
+use self::path::Path;
+use self::seats::Seats;
 use crate::call::CallName;
 use crate::machine::{ConnId, Event, Machine, Net};
 use crate::member::RelayId;
 use crate::quantity::{Rate, Span, Time};
+use crate::screen::{Picture, Screen, Settings};
 use crate::sphere::Gaze;
 use crate::take::Take;
-use crate::unit::{Frame, Level, TakeId, Unit};
-use crate::wire::Refusal;
+use crate::unit::Unit;
+use crate::wire::{Datagram, Media, Message, Refusal};
+
+/// How often it looks at the health of its paths, if nothing else wakes it.
+const REVIEW_EVERY: Span = Span::ms(25);
+/// Turn-to-sharp times are sent this often, and at most this many.
+const TURNS_EVERY: Span = Span::ms(5000);
+const MAX_TURNS: usize = 64;
 
 /// What a viewer is told when it starts.
 #[derive(Clone)]
@@ -62,56 +78,191 @@ pub enum Output {
     Picture(Picture),
 }
 
-/// One composed frame.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Picture {
-    /// Its take.
-    pub take: TakeId,
-    /// Its frame.
-    pub frame: Frame,
-    /// When it was captured, on the camera's clock.
-    pub captured: Time,
-    /// Each tile's level; none where the base shows.
-    pub levels: Vec<Option<Level>>,
-}
-
 /// One watcher of one call.
 pub struct Viewer {
+    screen: Screen,
+    seats: Seats,
+    /// The edge, then the standby.
+    paths: Vec<Path>,
+    /// Counts the times that it has turned to a relay.
+    starts: u32,
+    shown_at: Option<Time>,
+    /// What it last said about the camera's absence, so that it does not repeat itself.
+    notice: Option<Output>,
+    turns_ms: Vec<u16>,
+    turns_sent: Time,
+    review_at: Time,
     outputs: Vec<Output>,
 }
 
 impl Viewer {
     /// A viewer that dials when first woken.
-    pub fn new(_now: Time, _config: Config) -> Self {
-        Self { outputs: Vec::new() }
+    pub fn new(now: Time, config: Config) -> Self {
+        let Config { fov_deg, decoders, .. } = config;
+        Self {
+            screen: Screen::new(Settings { fov_deg, decoders, ..Settings::default() }),
+            seats: Seats::new(now, config),
+            paths: Vec::new(),
+            starts: 0,
+            shown_at: None,
+            notice: None,
+            turns_ms: Vec::new(),
+            turns_sent: now,
+            review_at: now,
+            outputs: Vec::new(),
+        }
     }
 
     /// Takes a sample of the head. Its report leaves at the next wake, which is due at once.
-    pub fn look(&mut self, _now: Time, _gaze: Gaze) {}
+    pub fn look(&mut self, now: Time, gaze: Gaze) {
+        self.screen.look(now, gaze);
+        self.paths.iter_mut().for_each(|path| path.on_look(now));
+    }
 
     /// Notes how long a turn took to become sharp, for the relay's metrics.
-    pub fn turned(&mut self, _sharp_after: Span) {}
+    pub fn turned(&mut self, sharp_after: Span) {
+        if self.turns_ms.len() < MAX_TURNS {
+            self.turns_ms.push(sharp_after.as_ms().min(9999.0) as u16);
+        }
+    }
 
     /// Closes its connections, for good.
-    pub fn leave(&mut self, _net: &mut dyn Net) {}
+    pub fn leave(&mut self, net: &mut dyn Net) {
+        self.paths.drain(..).for_each(|path| net.close(path.conn));
+        self.seats.door.shut(net);
+        self.review_at = Time::NEVER;
+    }
 
     /// The link's rate, as it sees it.
     pub fn rate(&self) -> Rate {
-        Rate::ZERO
+        self.paths.iter().map(Path::rate).find(|&rate| rate > Rate::ZERO).unwrap_or_default()
     }
 
     /// What has happened since this was last called.
     pub fn outputs(&mut self) -> impl Iterator<Item = Output> + '_ {
         self.outputs.drain(..)
     }
+
+    fn has_left(&self) -> bool {
+        self.review_at == Time::NEVER
+    }
+
+    fn frame_span(&self) -> Span {
+        self.screen.take().map_or(Span::ZERO, Take::frame_span)
+    }
+
+    fn on_path_event(&mut self, now: Time, index: usize, event: Event<'_>, net: &mut dyn Net) {
+        match event {
+            Event::Opened => self.paths[index].on_opened(now),
+            Event::Closed => self.lose(now, index, net),
+            Event::Message(message) => self.on_message(now, index, message, net),
+            Event::Datagram(Datagram::Media(media)) => self.on_media(now, index, &media, net),
+            Event::Datagram(_) => self.paths[index].on_sign(now),
+        }
+    }
+
+    fn on_message(&mut self, now: Time, index: usize, message: Message, net: &mut dyn Net) {
+        let path = &mut self.paths[index];
+        match message {
+            Message::Welcome { .. } => path.on_welcome(now),
+            Message::Take(take) => {
+                path.on_camera(now, true);
+                self.begin(take);
+            }
+            Message::Waiting | Message::Ended => {
+                path.on_camera(now, false);
+                if message == Message::Ended {
+                    self.notify(Output::Ended);
+                } else if self.paths.iter().all(|path| !path.has_camera) {
+                    self.notify(Output::Waiting);
+                }
+            }
+            Message::Leave => path.leaving = true,
+            Message::Ticket { ticket } => self.seats.ticket = Some(ticket),
+            Message::Seats { places, ticket, .. } => {
+                self.seats.ticket = Some(ticket);
+                self.on_spare_seat(now, places, net);
+            }
+            Message::Refused(refusal) => {
+                self.lose(now, index, net);
+                if self.paths.is_empty() {
+                    self.on_refused(now, refusal, net);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn on_media(&mut self, now: Time, index: usize, media: &Media<'_>, net: &mut dyn Net) {
+        // Media may overtake the message that declares its take. Unacknowledged, it comes again.
+        let take = self.screen.take().map(|take| take.id);
+        if media.fragments.iter().any(|fragment| Some(fragment.header.take) > take) {
+            return;
+        }
+        self.paths[index].on_media(now, media);
+        for fragment in &media.fragments {
+            match self.screen.on_fragment(now, fragment) {
+                Ok(unit) => self.outputs.extend(unit.map(Output::Unit)),
+                Err(_) => return self.lose(now, index, net),
+            }
+        }
+    }
+
+    fn begin(&mut self, take: Take) {
+        if take.is_valid() && self.screen.take().is_none_or(|current| current.id < take.id) {
+            self.notice = None;
+            self.outputs.push(Output::Take(take.clone()));
+            self.screen.begin(take);
+        }
+    }
+
+    fn notify(&mut self, notice: Output) {
+        if self.notice != Some(Output::Ended) && self.notice.as_ref() != Some(&notice) {
+            self.notice = Some(notice.clone());
+            self.outputs.push(notice);
+        }
+    }
+
+    fn send_turns(&mut self, now: Time, net: &mut dyn Net) {
+        let due = !self.turns_ms.is_empty() && now - self.turns_sent >= TURNS_EVERY;
+        if let Some(edge) = self.paths.first().filter(|_| due) {
+            self.turns_sent = now;
+            net.send(edge.conn, Message::Turns { sharp_ms: std::mem::take(&mut self.turns_ms) });
+        }
+    }
 }
 
 impl Machine for Viewer {
-    fn handle(&mut self, _now: Time, _conn: ConnId, _event: Event<'_>, _net: &mut dyn Net) {}
+    fn handle(&mut self, now: Time, conn: ConnId, event: Event<'_>, net: &mut dyn Net) {
+        if let Some(index) = self.paths.iter().position(|path| path.conn == conn) {
+            self.on_path_event(now, index, event, net);
+        } else if self.seats.door.owns(conn) {
+            self.on_door_event(now, conn, event, net);
+        }
+    }
 
-    fn wake(&mut self, _now: Time, _net: &mut dyn Net) {}
+    fn wake(&mut self, now: Time, net: &mut dyn Net) {
+        if self.has_left() {
+            return;
+        }
+        self.review_at = now + REVIEW_EVERY;
+        if let Some(picture) = self.screen.poll(now) {
+            self.shown_at = Some(now);
+            self.notice.take_if(|notice| *notice == Output::Waiting);
+            self.outputs.push(Output::Picture(picture));
+        }
+        self.choose_edge(now, net);
+        self.keep_seats(now, net);
+        self.send_turns(now, net);
+        let rate = self.rate();
+        self.paths.iter_mut().for_each(|path| path.report(now, &self.screen, rate, net));
+    }
 
     fn deadline(&self) -> Time {
-        Time::NEVER
+        if self.has_left() {
+            return Time::NEVER;
+        }
+        let own = self.review_at.min(self.screen.deadline()).min(self.seats.door.deadline());
+        self.paths.iter().map(Path::deadline).fold(own, Time::min)
     }
 }

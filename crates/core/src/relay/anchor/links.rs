@@ -110,7 +110,8 @@ impl Links {
         self.met.retain(|id, _| wanted.contains(id) || open.values().any(|it| it.relay == *id));
         for &relay in wanted.iter().filter(|&&relay| relay != me) {
             let linked = self.to(relay).is_some();
-            let sought = self.sought.entry(relay).or_insert(Sought { since: cx.now, dialled: None });
+            let sought =
+                self.sought.entry(relay).or_insert(Sought { since: cx.now, dialled: None });
             if !linked && sought.dialled.is_none_or(|at| cx.now - at >= REDIAL_AFTER) {
                 self.dial(call, relay, cx);
             }

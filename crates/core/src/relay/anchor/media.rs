@@ -34,11 +34,12 @@ impl Anchor {
         if media.fragments.iter().any(|fragment| Some(fragment.header.take) != take) {
             return Ok(());
         }
-        let (inlet, from_camera) = match (self.sources.get_mut(&conn), self.links.open.get_mut(&conn)) {
-            (Some(source), _) => (&mut source.inlet, true),
-            (_, Some(link)) if link.dialled => (&mut link.inlet, false),
-            _ => return Err(misbehaved("media that was not pulled")),
-        };
+        let (inlet, from_camera) =
+            match (self.sources.get_mut(&conn), self.links.open.get_mut(&conn)) {
+                (Some(source), _) => (&mut source.inlet, true),
+                (_, Some(link)) if link.dialled => (&mut link.inlet, false),
+                _ => return Err(misbehaved("media that was not pulled")),
+            };
         let units = inlet.on_media(cx.now, media, conn, cx.net).map_err(misbehaved)?;
         units.into_iter().try_for_each(|unit| self.on_unit(Arc::new(unit), from_camera, cx))
     }
@@ -56,7 +57,8 @@ impl Anchor {
         }
         // What a camera sends again for its recording is no news to viewers, and is not counted.
         let is_news = newest.is_none_or(|newest| header.frame + cache.reach() >= newest);
-        if from_camera && is_news && header.track.is_essential() && cache.get(header.id()).is_none() {
+        if from_camera && is_news && header.track.is_essential() && cache.get(header.id()).is_none()
+        {
             let allowed = cache.take().base_rate * BASE_EXCESS + SOUND_ALLOWANCE;
             if !self.essentials.allows(cx.now, allowed.time_for(header.size as usize)) {
                 return Err(misbehaved("the base is far above its declared rate"));

@@ -100,7 +100,7 @@ impl Anchor {
     }
 
     pub fn on_interest(&mut self, shard: usize, interest: Option<Interest>, cx: &mut Context<'_>) {
-        let Some(interest) = interest else { return drop(self.audiences.remove(&shard)) };
+        let Some(interest) = interest else { self.audiences.remove(&shard); return; };
         self.flush(cx);
         let before = self.audiences.insert(shard, interest);
         if before.is_none() {
@@ -254,7 +254,9 @@ impl Anchor {
 
     fn refuse_old_cameras(&self, cx: &mut Context<'_>) {
         let newest = self.homes.as_ref().map(|homes| homes.take.id);
-        for (&conn, _) in self.sources.iter().filter(|(_, it)| it.take.is_some() && it.take < newest) {
+        for (&conn, _) in
+            self.sources.iter().filter(|(_, it)| it.take.is_some() && it.take < newest)
+        {
             cx.refuse(conn, Refusal::new(Reason::Superseded, "a later camera has the call"));
         }
     }

@@ -138,7 +138,8 @@ impl Anchor {
         let is_ingest = self.homes.as_ref().is_some_and(|homes| homes.ingest == cx.shard.id());
         let cameras = self.sources.iter_mut().filter(|_| is_ingest);
         let cameras = cameras.map(|(conn, source)| (conn, &mut source.watched));
-        let pulls = self.links.open.iter_mut().filter(|(_, it)| it.dialled && it.pull.1 == Want::All);
+        let pulls =
+            self.links.open.iter_mut().filter(|(_, it)| it.dialled && it.pull.1 == Want::All);
         for (&conn, told) in cameras.chain(pulls.map(|(conn, link)| (conn, &mut link.watched))) {
             if std::mem::replace(told, watched) != watched {
                 cx.net.send(conn, Message::Watched { tracks: watched.to_vec() });

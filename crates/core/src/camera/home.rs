@@ -1,0 +1,97 @@
+//! A camera's connection to one home, and how well that is doing.
+
+use std::sync::Arc;
+
+use crate::machine::ConnId;
+use crate::member::Place;
+use crate::outlet::Outlet;
+use crate::quantity::{Rate, Span, Time};
+use crate::unit::Unit;
+use crate::wire::Arrivals;
+
+/// A home that is this much later than a round trip in answering is silent. Viewers have the base
+/// from the other meanwhile, and changing ingest costs every tile's chain, so there is no rush.
+const SILENT_AFTER: Span = Span::ms(120);
+/// The round trip assumed until it has been measured.
+const FIRST_ROUND_TRIP: Span = Span::ms(400);
+/// After this much silence a replacement is sought.
+const REPLACE_AFTER: Span = Span::ms(300);
+/// After this much silence, or this long after being told to leave, it goes even without one.
+const SPENT_AFTER: Span = Span::ms(1500);
+
+/// How fit a home is to be the ingest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Standing {
+    Silent,
+    Leaving,
+    Good,
+}
+
+pub(super) struct Home {
+    pub conn: ConnId,
+    pub place: Place,
+    pub outlet: Outlet,
+    /// When it was given the first unit since its last answer.
+    owing_since: Option<Time>,
+    leaving_since: Option<Time>,
+}
+
+impl Home {
+    pub fn new(now: Time, conn: ConnId, place: Place, rate: Rate) -> Self {
+        Self { conn, place, outlet: Outlet::new(now, rate), owing_since: None, leaving_since: None }
+    }
+
+    pub fn offer(&mut self, now: Time, unit: &Arc<Unit>) {
+        if self.outlet.selection().includes(unit.header.track) {
+            self.owing_since.get_or_insert(now);
+            self.outlet.offer(now, unit);
+        }
+    }
+
+    pub fn on_arrivals(&mut self, now: Time, arrivals: &Arrivals) {
+        self.owing_since = None;
+        self.outlet.trunk.on_arrivals(now, arrivals);
+    }
+
+    /// Counts its silence from now.
+    pub fn forgive(&mut self, now: Time) {
+        self.owing_since = self.owing_since.map(|_| now);
+    }
+
+    pub fn told_to_leave(&mut self, now: Time) {
+        self.leaving_since.get_or_insert(now);
+    }
+
+    /// For how long an answer has been overdue.
+    pub fn silence(&self, now: Time) -> Span {
+        let round_trip = self.outlet.trunk.round_trip().unwrap_or(FIRST_ROUND_TRIP);
+        self.owing_since.map_or(Span::ZERO, |since| now - since - round_trip)
+    }
+
+    pub fn is_silent(&self, now: Time) -> bool {
+        self.silence(now) > SILENT_AFTER
+    }
+
+    pub fn standing(&self, now: Time) -> Standing {
+        match (self.is_silent(now), self.leaving_since) {
+            (true, _) => Standing::Silent,
+            (false, Some(_)) => Standing::Leaving,
+            (false, None) => Standing::Good,
+        }
+    }
+
+    /// Whether it needs no replacement.
+    pub fn is_sound(&self, now: Time) -> bool {
+        self.leaving_since.is_none() && self.silence(now) <= REPLACE_AFTER
+    }
+
+    pub fn is_spent(&self, now: Time) -> bool {
+        self.silence(now) > SPENT_AFTER
+            || self.leaving_since.is_some_and(|at| now - at > SPENT_AFTER)
+    }
+
+    /// Whether nothing is queued for it or unconfirmed.
+    pub fn has_everything(&self) -> bool {
+        self.owing_since.is_none() && self.outlet.trunk.deadline() == Time::NEVER
+    }
+}

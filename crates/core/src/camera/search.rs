@@ -1,0 +1,130 @@
+//! A camera's search for homes, among candidates of which some may be dead.
+
+use std::collections::BTreeMap;
+
+use super::Config;
+use crate::access::Ticket;
+use crate::door::Door;
+use crate::machine::{ConnId, Event, Net};
+use crate::member::{Place, RelayId};
+use crate::quantity::{Span, Time};
+use crate::wire::{Hello, Message};
+
+/// A candidate that has not answered by now is still waited for, but the next is tried as well.
+const HOPE_FOR: Span = Span::ms(250);
+/// After this long it is given up.
+const GIVE_UP_AFTER: Span = Span::ms(1500);
+/// A relay is tried again no sooner than this, and after those that have not been tried lately.
+const RETRY_AFTER: Span = Span::ms(500);
+const LATELY: Span = Span::ms(10_000);
+/// With no sound home for this long, the candidates may all be gone, and new ones are asked for.
+const ASK_AGAIN_AFTER: Span = Span::ms(2000);
+/// The most candidates kept.
+const MAX_CANDIDATES: usize = 16;
+
+pub(super) struct Search {
+    pub ticket: Option<Ticket>,
+    hello: Hello,
+    door: Door,
+    candidates: Vec<Place>,
+    trials: Vec<Trial>,
+    tried: BTreeMap<RelayId, Time>,
+}
+
+struct Trial {
+    conn: ConnId,
+    place: Place,
+    since: Time,
+}
+
+impl Search {
+    pub fn new(now: Time, config: &Config) -> Self {
+        Self {
+            ticket: None,
+            hello: Hello::new(&config.call, &config.token),
+            door: Door::new(now, config.entries.clone()),
+            candidates: Vec::new(),
+            trials: Vec::new(),
+            tried: BTreeMap::new(),
+        }
+    }
+
+    pub fn on_candidates(&mut self, mut places: Vec<Place>, net: &mut dyn Net) {
+        places.truncate(MAX_CANDIDATES);
+        self.tried.retain(|&relay, _| places.iter().any(|place| place.relay == relay));
+        self.candidates = places;
+        self.door.shut(net);
+    }
+
+    /// Puts a relay at the back of the queue.
+    pub fn pass_over(&mut self, now: Time, relay: RelayId) {
+        self.tried.insert(relay, now);
+    }
+
+    /// Tries candidates until, with the `sound` homes, there may be two. A take that is `running`
+    /// goes even to a busy relay.
+    pub fn seek(&mut self, now: Time, sound: &[RelayId], running: bool, net: &mut dyn Net) {
+        let is_over = |trial: &mut Trial| sound.len() >= 2 || now - trial.since > GIVE_UP_AFTER;
+        self.trials.extract_if(.., is_over).for_each(|trial| net.close(trial.conn));
+        let hopes = self.trials.iter().filter(|trial| now - trial.since < HOPE_FOR).count();
+        for _ in sound.len() + hopes..2 {
+            let Some(place) = self.next(now, sound) else { break };
+            let insist = self.tried.insert(place.relay, now).is_some() || running;
+            let conn = net.dial(place.address);
+            net.send(conn, self.greeting(insist));
+            self.trials.push(Trial { conn, place, since: now });
+        }
+        if sound.is_empty() {
+            self.door.knock(now + ASK_AGAIN_AFTER);
+        } else {
+            self.door.shut(net);
+        }
+        self.door.wake(now, net);
+    }
+
+    /// Takes an event on a connection that is not a home. Returns its place if it may become one.
+    pub fn handle(
+        &mut self,
+        now: Time,
+        conn: ConnId,
+        event: &Event<'_>,
+        net: &mut dyn Net,
+    ) -> Option<Place> {
+        let trial = self.trials.iter().position(|trial| trial.conn == conn);
+        match (event, trial) {
+            (Event::Message(Message::Welcome { relay }), Some(index)) => {
+                return Some(Place { relay: *relay, ..self.trials.remove(index).place });
+            }
+            (Event::Message(Message::Leave) | Event::Closed, Some(index)) => {
+                net.close(self.trials.remove(index).conn);
+            }
+            (Event::Opened, None) if self.door.owns(conn) => {
+                self.door.opened(now, conn, net);
+                net.send(conn, self.greeting(false));
+            }
+            (Event::Closed, None) if self.door.owns(conn) => self.door.give_up(now, conn, net),
+            _ => {}
+        }
+        None
+    }
+
+    pub fn stop(&mut self, net: &mut dyn Net) {
+        self.trials.drain(..).for_each(|trial| net.close(trial.conn));
+        self.door.shut(net);
+    }
+
+    /// The best candidate that has not been tried lately, or else the one tried longest ago.
+    fn next(&self, now: Time, sound: &[RelayId]) -> Option<Place> {
+        let tried = |place: &Place| self.tried.get(&place.relay).filter(|&&at| now - at < LATELY);
+        let is_free = |place: &&Place| {
+            !sound.contains(&place.relay)
+                && self.trials.iter().all(|trial| trial.place.relay != place.relay)
+                && tried(place).is_none_or(|&at| now - at >= RETRY_AFTER)
+        };
+        self.candidates.iter().filter(is_free).min_by_key(|place| tried(place)).cloned()
+    }
+
+    fn greeting(&self, insist: bool) -> Message {
+        Message::Publish { hello: self.hello.clone(), insist, ticket: self.ticket.clone() }
+    }
+}

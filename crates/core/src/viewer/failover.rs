@@ -1,0 +1,84 @@
+//! Which relay a viewer asks for media.
+//!
+//! It asks the standby at the first doubt, since a false alarm costs only some duplicates. It goes
+//! on asking the edge too, and changes over only once the standby is clearly ahead. A thin or
+//! broken link delays both alike, and so moves nobody.
+
+use super::path::Path;
+use super::{Output, Viewer};
+use crate::machine::Net;
+use crate::quantity::{Span, Time};
+use crate::unit::Frame;
+use crate::wire::Message;
+
+/// An edge is doubted when nothing at all has come for this long beyond a frame.
+const SILENCE: Span = Span::ms(90);
+/// Or when packets come but no base is finished: one keyframe can take this long on a thin link.
+const STALL: Span = Span::ms(270);
+/// Or when the picture has stood still for this long beyond a frame, whatever has come.
+const FROZEN: Span = Span::ms(170);
+/// A relay that has only just been asked may have to fetch the call, and gets this much longer.
+const START_GRACE: Span = Span::ms(200);
+/// An edge that has not answered this long after the standby did is doubted.
+const WELCOME_GAP: Span = Span::ms(150);
+/// The standby takes over when it has sent this many more frames of the base than the edge.
+const LEAD_FRAMES: Frame = 3;
+
+impl Viewer {
+    /// Asks the standby, stops asking it, or makes it the edge.
+    pub(super) fn choose_edge(&mut self, now: Time, net: &mut dyn Net) {
+        let [edge, standby] = &self.paths[..] else { return };
+        let handed_over = edge.leaving && may_leave(now, edge, standby);
+        if handed_over || (standby.is_active() && leads(standby, edge)) {
+            self.paths.swap(0, 1);
+            self.paths[1].deactivate(now);
+            self.promote(now);
+            self.seats.suspect(now, &mut self.paths[1]);
+        } else if standby.has_camera && self.doubts(now, edge, standby) {
+            self.turn_to(now, 1);
+        } else if standby.is_active() && (!standby.has_camera || edge.newest >= standby.newest) {
+            self.paths[1].deactivate(now);
+        }
+        let (beside, standby) = (self.paths[0].relay, &mut self.paths[1]);
+        if !standby.is_active() && standby.beside.replace(beside) != Some(beside) {
+            net.send(standby.conn, Message::Standby { beside });
+        }
+    }
+
+    /// Makes the first path the edge.
+    pub(super) fn promote(&mut self, now: Time) {
+        self.turn_to(now, 0);
+        self.outputs.push(Output::Moved(self.paths[0].relay));
+    }
+
+    pub(super) fn turn_to(&mut self, now: Time, index: usize) {
+        if !self.paths[index].is_active() {
+            self.starts += 1;
+            self.paths[index].activate(now, self.starts);
+        }
+    }
+
+    fn doubts(&self, now: Time, edge: &Path, standby: &Path) -> bool {
+        let Some(welcomed) = edge.welcomed else {
+            return standby.welcomed.is_some_and(|at| now - at > WELCOME_GAP);
+        };
+        let frame = self.frame_span();
+        let started = edge.active_since.unwrap_or(now).max(welcomed) + START_GRACE;
+        let quiet_for = |since: Time| now - since.max(started) - frame;
+        quiet_for(edge.heard) > SILENCE
+            || quiet_for(edge.vouched) > STALL
+            || self.shown_at.is_some_and(|shown| quiet_for(shown) > FROZEN)
+    }
+}
+
+/// Whether a draining edge can be left now. It stops as the standby starts, so nothing is missed.
+fn may_leave(now: Time, edge: &Path, standby: &Path) -> bool {
+    let ready = !edge.has_camera || standby.has_answered(now);
+    standby.welcomed.is_some() && !standby.leaving && ready
+}
+
+/// Whether the base that has come on one path is well ahead of that on another.
+fn leads(one: &Path, other: &Path) -> bool {
+    let mark = other.newest.map(|(take, frame)| (take, frame + LEAD_FRAMES));
+    one.newest.is_some() && one.newest >= mark
+}

@@ -1,0 +1,164 @@
+//! A viewer's connection to one relay: what has come on it, and when to report.
+
+use crate::hop::Receiver;
+use crate::machine::{ConnId, Net};
+use crate::member::RelayId;
+use crate::quantity::{Rate, Span, Time};
+use crate::screen::Screen;
+use crate::unit::{Frame, Header, TakeId, Track};
+use crate::wire::{Arrivals, Datagram, Media, Report, Start};
+
+/// An edge gets a report with each look, but no more often than relays take them.
+const REPORT_GAP: Span = Span::ms(5);
+/// It gets one this soon after a packet, or after this many, and this often in any case.
+const CONFIRM_AFTER: Span = Span::ms(20);
+const CONFIRM_PACKETS: usize = Arrivals::MAX_PACKETS / 3;
+const EDGE_EVERY: Span = Span::ms(50);
+/// A standby gets one this often, and again sooner if it has not answered.
+const STANDBY_EVERY: Span = Span::ms(1000);
+const STANDBY_RETRY: Span = Span::ms(250);
+
+pub(super) struct Path {
+    pub conn: ConnId,
+    pub relay: RelayId,
+    pub dialled: Time,
+    pub welcomed: Option<Time>,
+    /// Whether its relay is draining.
+    pub leaving: bool,
+    /// False from when its relay says that the call has no camera.
+    pub has_camera: bool,
+    /// When it was last turned to, while media is wanted from it.
+    pub active_since: Option<Time>,
+    /// When the last datagram came.
+    pub heard: Time,
+    /// When it last showed that it has a live base, by sending some or by answering as a standby.
+    pub vouched: Time,
+    /// The newest base whose end has come on it.
+    pub newest: Option<(TakeId, Frame)>,
+    /// The edge that it was last told it stands by for.
+    pub beside: Option<RelayId>,
+    /// The count to put in reports until media flows.
+    start: Option<u32>,
+    receiver: Receiver,
+    /// When the last report left, and when the next will. None until the connection opens.
+    reports: Option<(Time, Time)>,
+}
+
+impl Path {
+    pub fn new(now: Time, conn: ConnId, relay: RelayId) -> Self {
+        Self {
+            conn,
+            relay,
+            dialled: now,
+            welcomed: None,
+            leaving: false,
+            has_camera: true,
+            active_since: None,
+            heard: now,
+            vouched: now,
+            newest: None,
+            beside: None,
+            start: None,
+            receiver: Receiver::default(),
+            reports: None,
+        }
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.active_since.is_some()
+    }
+
+    /// Whether it has lately shown a live base, beyond welcoming the viewer.
+    pub fn has_answered(&self, now: Time) -> bool {
+        self.welcomed.is_some_and(|at| self.vouched > at)
+            && now - self.vouched < STANDBY_EVERY * 1.5
+    }
+
+    pub fn rate(&self) -> Rate {
+        self.receiver.rate()
+    }
+
+    /// Asks for media, as the viewer's `count`th start.
+    pub fn activate(&mut self, now: Time, count: u32) {
+        (self.active_since, self.start) = (Some(now), Some(count));
+        self.report_by(now);
+    }
+
+    pub fn deactivate(&mut self, now: Time) {
+        (self.active_since, self.start) = (None, None);
+        self.report_by(now);
+    }
+
+    pub fn on_opened(&mut self, now: Time) {
+        self.reports = Some((now - REPORT_GAP, now));
+    }
+
+    pub fn on_welcome(&mut self, now: Time) {
+        (self.welcomed, self.heard, self.vouched) = (Some(now), now, now);
+    }
+
+    /// Its relay has said whether the call has a camera.
+    pub fn on_camera(&mut self, now: Time, has_camera: bool) {
+        if has_camera && !self.has_camera {
+            self.vouched = now;
+        }
+        (self.has_camera, self.heard) = (has_camera, now);
+    }
+
+    /// A standby has answered a report.
+    pub fn on_sign(&mut self, now: Time) {
+        if let Some((last, next)) = self.reports.as_mut().filter(|_| self.active_since.is_none()) {
+            (self.heard, self.vouched, *next) = (now, now, *last + STANDBY_EVERY);
+        }
+    }
+
+    pub fn on_look(&mut self, now: Time) {
+        if self.is_active() {
+            self.report_by(now);
+        }
+    }
+
+    pub fn on_media(&mut self, now: Time, media: &Media<'_>) {
+        self.receiver.on_media(now, media);
+        self.heard = now;
+        for fragment in &media.fragments {
+            let Header { take, track, frame, size, .. } = fragment.header;
+            let ends_base = track == Track::BASE && fragment.offset + fragment.len == size;
+            if ends_base && Some((take, frame)) > self.newest {
+                (self.newest, self.vouched) = (Some((take, frame)), now);
+            }
+            self.start = None;
+        }
+        // Media on a standby means that it has missed being told to stop.
+        let many = self.receiver.untold() >= CONFIRM_PACKETS;
+        self.report_by(if many { now } else { now + CONFIRM_AFTER });
+    }
+
+    /// Sends a report if one is due. `rate` is the link's, as seen on any path.
+    pub fn report(&mut self, now: Time, screen: &Screen, rate: Rate, net: &mut dyn Net) {
+        if now < self.deadline() {
+            return;
+        }
+        let active = self.is_active();
+        let every = match (active, self.has_camera) {
+            (true, _) => EDGE_EVERY,
+            (false, true) => STANDBY_RETRY,
+            (false, false) => STANDBY_EVERY,
+        };
+        self.reports = Some((now, now + every));
+        let start = self.start.map(|count| Start { count, rate, holds: screen.holds() });
+        let arrivals = self.receiver.arrivals(now);
+        let report = Report { arrivals, active, view: screen.view(), due: screen.due(), start };
+        net.send_datagram(self.conn, Datagram::Report(report));
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.reports.map_or(Time::NEVER, |(_, next)| next)
+    }
+
+    fn report_by(&mut self, at: Time) {
+        if let Some((last, next)) = &mut self.reports {
+            *next = (*next).min(at.max(*last + REPORT_GAP));
+        }
+    }
+}
