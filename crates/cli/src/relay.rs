@@ -8,6 +8,7 @@ use std::{io, thread};
 
 use anyhow::ensure;
 use panorelay_core::access::Open;
+use panorelay_core::feed::Strategy;
 use panorelay_core::member::{Member, RelayId};
 use panorelay_core::quantity::{Rate, Span};
 use panorelay_node::http::Page;
@@ -79,9 +80,16 @@ pub struct Args {
     /// How long to wait for cameras and viewers to leave after SIGTERM
     #[arg(long, value_name = "SECONDS", default_value = "20", value_parser = options::seconds)]
     drain_s: Span,
+    /// Feed viewers as a benchmark's baseline does: keyframe or sphere
+    #[arg(long, hide = true, default_value = "chain", value_parser = strategy)]
+    strategy: Strategy,
     /// Obey a local cluster's supervisor on standard input, and end when it does
     #[arg(long, hide = true)]
     supervised: bool,
+}
+
+fn strategy(name: &str) -> serde_json::Result<Strategy> {
+    serde_json::from_value(name.into())
 }
 
 impl Args {
@@ -103,6 +111,7 @@ impl Args {
             name: self.name.clone(),
             trust: self.roots.trust()?,
             authority: Arc::new(Open),
+            strategy: self.strategy,
             page: self.page()?,
             store: self.recordings.as_deref().map(|folder| self.store(folder)).transpose()?,
         })

@@ -175,7 +175,13 @@ impl Relay {
         let clock = Clock::draw(self.max_drift, &mut self.rng);
         let shard = |shard| {
             let (member, seed) = (self.member.clone(), self.rng.u64(..));
-            let config = Config { member, shard, authority: Arc::new(Open), seed };
+            let config = Config {
+                member,
+                shard,
+                authority: Arc::new(Open),
+                strategy: Default::default(),
+                seed,
+            };
             Program::new(clock, Shard::new(clock.local(now), config))
         };
         (0..self.member.ports.len()).map(shard).collect()

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 pub use members::{MembersError, read_members, write_members};
 use panorelay_core::access::Authority;
+use panorelay_core::feed::Strategy;
 use panorelay_core::member::{Member, Web};
 use panorelay_core::recording::Recorder;
 use panorelay_core::relay::Shard;
@@ -43,6 +44,8 @@ pub struct Settings {
     pub trust: Trust,
     /// Who may do what.
     pub authority: Arc<dyn Authority>,
+    /// How viewers are fed.
+    pub strategy: Strategy,
     /// The viewer's page.
     pub page: Page,
     /// Where it keeps recordings. Without a store it refuses to record.
@@ -102,7 +105,14 @@ impl Relay {
         let (authority, store) = (settings.authority.clone(), settings.store);
         let (recorder, tap) =
             recording::start(&member, authority, recorder_socket, &transport, store)?;
-        let threads = shard::spawn_all(&member, sockets, &transport, &settings.authority, &tap)?;
+        let threads = shard::spawn_all(
+            &member,
+            sockets,
+            &transport,
+            &settings.authority,
+            settings.strategy,
+            &tap,
+        )?;
         let control = Arc::new(Control {
             member: watch::Sender::new(member),
             members: watch::Sender::new(Arc::from([])),

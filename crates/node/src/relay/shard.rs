@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use panorelay_core::access::Authority;
+use panorelay_core::feed::Strategy;
 use panorelay_core::member::Member;
 use panorelay_core::quantity::{Rate, Span, Time};
 use panorelay_core::relay::{self, Mail, Shard};
@@ -24,11 +25,12 @@ pub(super) fn spawn_all(
     sockets: Vec<Socket>,
     transport: &Config,
     authority: &Arc<dyn Authority>,
+    strategy: Strategy,
     tap: &Tap,
 ) -> io::Result<Vec<Running<Shard>>> {
     let prepare = |(shard, socket)| {
         let (member, authority) = (member.clone(), authority.clone());
-        let config = relay::Config { member, shard, authority, seed: fastrand::u64(..) };
+        let config = relay::Config { member, shard, authority, strategy, seed: fastrand::u64(..) };
         Runner::new(socket, Host::new(transport, Shard::new(clock::now(), config)), TICK)
     };
     let runners = sockets.into_iter().enumerate().map(prepare).collect::<io::Result<Vec<_>>>()?;

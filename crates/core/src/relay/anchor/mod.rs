@@ -100,7 +100,10 @@ impl Anchor {
     }
 
     pub fn on_interest(&mut self, shard: usize, interest: Option<Interest>, cx: &mut Context<'_>) {
-        let Some(interest) = interest else { self.audiences.remove(&shard); return; };
+        let Some(interest) = interest else {
+            self.audiences.remove(&shard);
+            return;
+        };
         self.flush(cx);
         let before = self.audiences.insert(shard, interest);
         if before.is_none() {
