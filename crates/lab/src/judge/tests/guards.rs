@@ -1,0 +1,168 @@
+//! Each measure of each guard, failed alone; and what waives them.
+
+use super::*;
+use crate::history::Crowd;
+
+/// The four tiles that a viewer sees when it looks straight ahead.
+const AHEAD: [u8; 4] = [11, 12, 19, 20];
+const STORM: &str = "[[events]]\nat_s = 10\nstorm = { call = 0 }";
+
+#[test]
+fn old_frames_fail_age() {
+    let mut world = World::new();
+    world.viewer.shown.iter_mut().for_each(|shown| shown.at += Span::ms(120));
+    world.expect(&[], &[]);
+    world.viewer.shown.iter_mut().for_each(|shown| shown.at += Span::ms(1));
+    world.expect(&[], &["p99_ms"]);
+}
+
+#[test]
+fn skipped_frames_fail_smooth() {
+    for (every, failed) in [(21, &[][..]), (19, &["frames_displayed"])] {
+        let mut world = World::new();
+        world.viewer.shown.retain(|shown| shown.frame % every != 1);
+        world.expect(&[], failed);
+    }
+}
+
+#[test]
+fn a_gap_is_frozen_from_one_frame_and_150_ms() {
+    let mut world = World::new();
+    world.skip(5040..5160);
+    world.skip(7040..7160);
+    world.expect(&[], &[]);
+    // 200 ms of 39.8 s is just over 0.5%.
+    world.skip(9040..9200);
+    world.expect(&[], &["time_frozen"]);
+}
+
+#[test]
+fn a_focus_below_the_owed_level_fails_sharp() {
+    let mut world = World::new();
+    world.show(10_000..11_960, 0..32, Some(Level::Middle));
+    world.expect(&[], &[]);
+    world.show(10_000..12_000, 0..32, Some(Level::Middle));
+    world.expect(&[], &["focus_sharp"]);
+}
+
+#[test]
+fn a_soft_edge_of_the_viewport_fails_sharp_unless_the_link_is_thin() {
+    let mut world = World::with("audience = [{ fov_deg = [140, 90] }]");
+    world.show(10_000..15_000, [10, 18], None);
+    world.expect(&[], &["viewport_above_base"]);
+    // The base and eight low tiles are 3.4 Mbit/s, over 70% of this.
+    world.link(10_000, 4.8);
+    world.link(15_000, 25.0);
+    world.expect(&[], &[]);
+}
+
+#[test]
+fn a_viewer_with_over_half_of_ten_turns_late_fails_fair() {
+    for (turns, late, failed) in [(10, 5, &[][..]), (9, 6, &[]), (10, 6, &["viewers_mostly_late"])]
+    {
+        let mut world = World::new();
+        for turn in 0..turns {
+            let at = 3000 * (turn + 1);
+            world.turn(at - 100..at, [if turn % 2 == 0 { 90.0 } else { 0.0 }, 0.0]);
+            world.blur(at..at + if turn < late { 240 } else { 0 });
+        }
+        world.expect(&[], failed);
+    }
+}
+
+#[test]
+fn an_owed_but_meagre_picture_fails_quality() {
+    // The middle level is owed, and shows 3.8 Mbit/s where the top would show 8.5.
+    let mut world = World::new();
+    world.show(0..END_MS, 0..32, Some(Level::Middle));
+    world.link(0, 7.5);
+    world.expect(&[], &[]);
+    world.link(0, 7.7);
+    world.expect(&[], &["rate_displayed"]);
+}
+
+#[test]
+fn a_better_tile_behind_a_still_head_fails_sacrifice() {
+    let mut world = World::new();
+    world.show(10_000..10_480, AHEAD, Some(Level::Middle));
+    world.expect(&[], &["frames_favouring_focus"]);
+    world.turn(9900..10_000, [10.0, 0.0]);
+    world.expect(&[], &[]);
+}
+
+#[test]
+fn a_slow_first_picture_fails_join() {
+    let mut world = World::new();
+    world.skip(0..1040);
+    world.expect(&[], &[]);
+    world.skip(0..1080);
+    world.expect(&[], &["p99_less_3_rtt_ms"]);
+}
+
+#[test]
+fn a_refusal_with_room_to_spare_fails_join() {
+    let mut world = World::new();
+    world.viewer.notes = vec![(ms(40), Note::Refused)];
+    world.viewer.shown.clear();
+    // 60% of three relays is 3,600 Mbit/s, and four copies of the call take 372 of that.
+    world.run.crowd = vec![Crowd { links: Rate::ZERO, bases: Rate::mbps(3220.0) }];
+    assert_eq!(world.expect(&[], &["refused_with_room"]).viewers.refused, 1);
+    world.run.crowd[0].bases = Rate::mbps(3230.0);
+    world.expect(&[], &[]);
+    world.run.between_relays = Some(Default::default());
+    world.expect(&[], &["refused_with_room"]);
+}
+
+#[test]
+fn a_camera_that_surges_fails_storm_unless_a_fault_is_beside_it() {
+    // The camera sends 2,425 kB a second.
+    let mut world = World::with(STORM);
+    world.run.cameras[0].sent.add(ms(11_500), 600_000);
+    world.expect(&[], &[]);
+    world.run.cameras[0].sent.add(ms(10_600), 10_000);
+    world.expect(&[], &["camera_peak"]);
+    world.strike(FaultKind::Kill, 3, 10_000, None);
+    world.expect(&[], &[]);
+}
+
+#[test]
+fn a_burst_to_the_viewers_fails_storm() {
+    // 100 ms hold up to three frames, or 291 kB, against a mean of 242.5.
+    for (size, failed) in [(72_000, &[][..]), (74_000, &["egress_peak"])] {
+        let mut world = World::with(STORM);
+        world.viewer.received.push(Received { at: ms(10_500), size, ..world.viewer.received[0] });
+        world.expect(&[], failed);
+    }
+}
+
+#[test]
+fn slow_acknowledgements_fail_saving() {
+    let mut world = World::new();
+    world.run.cameras[0].saved[100..109].iter_mut().for_each(|saved| saved.at += Span::ms(801));
+    world.expect(&[], &[]);
+    world.run.cameras[0].saved.remove(500);
+    world.expect(&[], &["saved_within_1s"]);
+}
+
+#[test]
+fn guards_rest_for_two_seconds_after_a_fault_on_a_relay_in_use() {
+    // Relay 0 is a home, 2 the viewer's edge, and 3 has no part in the call.
+    for (relay, blur_until, failed) in
+        [(0, 13_900, false), (2, 13_900, false), (3, 13_900, true), (2, 14_000, true)]
+    {
+        let mut world = World::new();
+        world.strike(FaultKind::Pause, relay, 10_000, Some(11_000));
+        world.show(10_000..blur_until - 20, 0..32, Some(Level::Middle));
+        assert_eq!(world.report().guards.failed() == ["sharp"], failed, "{relay} {blur_until}");
+    }
+}
+
+#[test]
+fn sharp_and_quality_are_waived_while_the_links_exceed_the_egress() {
+    let mut world = World::new();
+    world.blur(0..END_MS);
+    world.run.crowd = vec![Crowd { links: Rate::mbps(8000.0), bases: Rate::ZERO }; 400];
+    world.expect(&[], &["focus_sharp", "viewport_above_base", "rate_displayed"]);
+    world.run.crowd.iter_mut().for_each(|crowd| crowd.links += Rate(1));
+    world.expect(&[], &[]);
+}

@@ -1,0 +1,82 @@
+//! From the drivers' logs to the disk and back.
+
+use panorelay_core::unit::Unit;
+
+use super::*;
+use crate::history::ViewerLog;
+use crate::judge::{check, explain, judge};
+use crate::link::Dropped;
+
+/// A run in which every viewer is sharp but for one second, and each tenth shows a frame twice.
+fn run(viewers: usize, seconds: u32) -> (Cast, Run, Vec<ViewerLog>) {
+    let text = format!(
+        "name = 'x'\nduration_s = {seconds}\n[[calls]]\nviewers = {viewers}\njoin_over_s = 0\n\
+         camera = {{ fps = 25, grid = [1, 1] }}\naudience = [{{ head.every_s = 0.5 }}]"
+    );
+    let cast = Cast::new(Scenario::parse(&text).unwrap(), None).unwrap();
+    let mut run = Run::new(&cast, "test");
+    let mut logs: Vec<_> = (0..viewers).map(|viewer| ViewerLog::new(&cast, viewer)).collect();
+    logs.iter_mut().for_each(|log| log.note(ms(0), Note::Admitted));
+    for frame in 0..seconds * 25 {
+        let headers =
+            [Track::BASE, Track::of(Tile(0), Level::Top)].map(|track| header(track, frame));
+        let now = headers[0].captured;
+        headers.iter().for_each(|header| run.cameras[0].made(now, header));
+        for log in &mut logs {
+            headers.iter().for_each(|&header| log.received(now, &Unit::hollow(header)));
+            log.estimated(now, Rate::mbps(24.0));
+            log.shaped(now, Err(Dropped::Loss));
+            for _ in 0..1 + usize::from(frame == 5 && log.viewer() % 10 == 0) {
+                log.shown(now, TAKE, frame, &[(frame / 25 != 1).then_some(Level::Top)]);
+            }
+        }
+    }
+    (cast, run, logs)
+}
+
+#[test]
+fn a_stored_history_is_judged_again_to_the_same_report() {
+    let (folder, (cast, run, mut logs)) = (tempfile::tempdir().unwrap(), run(20, 6));
+    let report = judge(&cast, run.clone(), &logs, Some(folder.path())).unwrap();
+    assert!(report.turns.all.count > 50 && report.violations.order == 2);
+    assert_eq!(check(folder.path()).unwrap(), report);
+    logs.reverse();
+    assert_eq!(judge(&cast, run, &logs, None).unwrap(), report);
+
+    let example = report.late[0].examples[0];
+    let story = explain(folder.path(), example.viewer, Some(ms(example.at_ms))).unwrap();
+    assert!(story.contains(report.late[0].cause.meaning()) && story.contains("\n>"), "{story}");
+}
+
+#[test]
+fn of_a_crowd_all_are_judged_and_a_sample_is_stored() {
+    let (folder, (cast, run, logs)) = (tempfile::tempdir().unwrap(), run(5010, 1));
+    let report = judge(&cast, run, &logs, Some(folder.path())).unwrap();
+    assert_eq!((report.viewers.admitted, report.violations.order), (5010, 501));
+    assert!(folder.path().join("viewers").read_dir().unwrap().count() <= 500);
+    assert_eq!(check(folder.path()).unwrap(), report);
+}
+
+#[test]
+fn the_report_has_the_documented_keys_and_a_page_with_its_plots() {
+    let (folder, (cast, run, logs)) = (tempfile::tempdir().unwrap(), run(2, 6));
+    judge(&cast, run, &logs, None).unwrap().write(folder.path()).unwrap();
+    let read = |name| std::fs::read_to_string(folder.path().join(name)).unwrap();
+    let json: serde_json::Value = serde_json::from_str(&read("report.json")).unwrap();
+    let keys = "void viewers/refused turns/storm/within_150ms turns/owed_levels/2 \
+        cohorts/0/turns/all/p99_ms small_calls/turns/large/count large_calls/turns/all/p50_ms \
+        guards/saving/ok guards/age/value violations/saved_lost longest_freeze_ms \
+        gaze/updates_per_s gaze/lag_p99_ms camera/keyframe_requests cost/gbit_per_core";
+    for key in keys.split(' ') {
+        assert!(json.pointer(&format!("/{key}")).is_some_and(|value| !value.is_null()), "{key}");
+    }
+    assert_eq!(read("report.html").matches("<svg").count(), 5);
+}
+
+#[test]
+fn a_damaged_history_is_an_error_that_names_its_file() {
+    let (folder, (cast, run, logs)) = (tempfile::tempdir().unwrap(), run(2, 1));
+    judge(&cast, run, &logs, Some(folder.path())).unwrap();
+    std::fs::write(folder.path().join("viewers/1.json.gz"), "torn").unwrap();
+    assert!(check(folder.path()).unwrap_err().to_string().contains("1.json.gz"));
+}
