@@ -1,15 +1,18 @@
 //! What `sim` and `bench` have in common: their flags and their progress bar.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressStyle};
 use panorelay_core::feed::Strategy;
 use panorelay_core::unit::{Frame, MAX_CHAIN_FRAMES};
 use panorelay_lab::cast::Cast;
+use panorelay_lab::history::{Run, ViewerLog};
+use panorelay_lab::judge::judge;
 use panorelay_lab::scenario::Scenario;
 use panorelay_lab::source::Structure;
 
-use crate::failure::bad_input;
+use crate::failure::{Outcome, bad_input};
 
 /// A scenario, and how to run it.
 #[derive(clap::Args)]
@@ -75,8 +78,31 @@ impl Experiment {
         structure
     }
 
+    /// Judges a run, prints its summary and the driver's `remarks`, and writes its report.
+    pub fn conclude(
+        &self,
+        driver: &str,
+        cast: &Cast,
+        run: Run,
+        viewers: &[ViewerLog],
+        remarks: &str,
+    ) -> Outcome {
+        let run = Run { driver: self.heading(driver), ..run };
+        let folder = self.out.as_ref().map(|out| out.join("history"));
+        let spinner = ProgressBar::new_spinner().with_message("judging");
+        spinner.enable_steady_tick(Duration::from_millis(100));
+        let report = judge(cast, run, viewers, folder.as_deref())?;
+        spinner.finish_and_clear();
+        println!("{}{remarks}", report.summary());
+        if let Some(out) = &self.out {
+            report.write(out)?;
+            println!("the report is {}", out.join("report.html").display());
+        }
+        Ok(report.exit_code().into())
+    }
+
     /// Heads the report: the driver's name, and the baseline if there is one.
-    pub fn heading(&self, driver: &str) -> String {
+    fn heading(&self, driver: &str) -> String {
         match self.baseline {
             None => driver.into(),
             Some(Baseline::Keyframe) => format!("{driver}, keyframe baseline"),

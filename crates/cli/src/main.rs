@@ -1,5 +1,6 @@
 //! The `panorelay` command. Each subcommand has a file of its own.
 
+mod bench;
 mod chaos;
 mod check;
 mod experiment;
@@ -40,6 +41,7 @@ enum Command {
     Recording(recording::Args),
     Sim(sim::Args),
     Chaos(chaos::Args),
+    Bench(bench::Args),
     Check(check::Args),
 }
 
@@ -53,6 +55,7 @@ impl Command {
             Self::Recording(args) => recording::run(args),
             Self::Sim(args) => sim::run(args),
             Self::Chaos(args) => chaos::run(args),
+            Self::Bench(args) => bench::run(args),
             Self::Check(args) => check::run(args),
         }
     }

@@ -1,10 +1,9 @@
 //! `panorelay sim`: a scenario in virtual time.
 
-use std::process::ExitCode;
 use std::time::Instant;
 
 use panorelay_core::quantity::Rate;
-use panorelay_lab::{judge, sim};
+use panorelay_lab::sim;
 
 use crate::experiment::{Experiment, progress_bar};
 use crate::failure::Outcome;
@@ -21,21 +20,10 @@ pub fn run(Args { experiment }: Args) -> Outcome {
     let (strategy, structure) = (experiment.strategy(), experiment.structure());
     let options = sim::Options { strategy, structure, ..sim::Options::default() };
     let bar = progress_bar(&cast.scenario.name, cast.scenario.end().0 as u64);
-    let mut history = sim::run(&cast, &options, |now| bar.set_position(now.0 as u64));
-    let simulated = started.elapsed();
-    bar.set_message("judging");
-    history.run.driver = experiment.heading("sim");
-    let folder = experiment.out.as_ref().map(|out| out.join("history"));
-    let report = judge::judge(&cast, history.run, &history.viewers, folder.as_deref())?;
+    let history = sim::run(&cast, &options, |now| bar.set_position(now.0 as u64));
     bar.finish_and_clear();
-    print!("{}", report.summary());
-    println!("{}", balance(&history.egress));
-    println!("simulated in {simulated:.1?}, judged in {:.1?}", started.elapsed() - simulated);
-    if let Some(out) = &experiment.out {
-        report.write(out)?;
-        println!("the report is {}", out.join("report.html").display());
-    }
-    Ok(ExitCode::from(report.exit_code()))
+    let remarks = format!("{}\nsimulated in {:.1?}", balance(&history.egress), started.elapsed());
+    experiment.conclude("sim", &cast, history.run, &history.viewers, &remarks)
 }
 
 fn balance(egress: &[Rate]) -> String {

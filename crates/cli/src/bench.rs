@@ -1,0 +1,149 @@
+//! `panorelay bench`: a scenario on real processes, sockets, encryption and disks.
+
+use std::net::SocketAddr;
+use std::ops::ControlFlow;
+use std::path::Path;
+use std::process::ExitCode;
+use std::time::{Duration, SystemTime};
+
+use indicatif::ProgressBar;
+use panorelay_lab::bench::{self, History, Options, Progress, Relays, Role};
+use panorelay_lab::scenario::{Scenario, Target};
+
+use crate::experiment::{Experiment, progress_bar};
+use crate::failure::{Outcome, bad_input};
+use crate::options::Cluster;
+use crate::signals::Stop;
+
+/// Run a scenario against real relay processes, and judge it
+#[derive(clap::Args)]
+#[command(mut_arg("entries", |entries| entries.required(false).env(None).help(RELAY_HELP)))]
+pub struct Args {
+    #[command(flatten)]
+    experiment: Experiment,
+    /// Threads for cameras and viewers [default: the cores that the relays leave]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1024))]
+    threads: Option<u16>,
+    /// Start at this Unix time, to be in step with whoever strikes a running cluster's faults
+    #[arg(long, value_name = "SECONDS", requires = "entries", conflicts_with = "follow")]
+    start_at: Option<u32>,
+    #[command(flatten)]
+    team: Team,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+const RELAY_HELP: &str = "Drive a running cluster, by the UDP addresses of some of its relays \
+    [default: start the scenario's cluster here]";
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Driving from several machines")]
+struct Team {
+    /// Wait here for the other drivers, and judge the whole run. Use a trusted network
+    #[arg(long, value_name = "IP:PORT", requires_all = ["drivers", "entries"])]
+    lead: Option<SocketAddr>,
+    /// How many drivers share the cast, the leader included
+    #[arg(long, requires = "lead", value_parser = clap::value_parser!(u16).range(1..))]
+    drivers: Option<u16>,
+    /// Play a slice of the cast for the driver that leads there
+    #[arg(long, value_name = "HOST:PORT", requires = "entries", conflicts_with = "lead")]
+    follow: Option<String>,
+}
+
+impl Team {
+    fn role(&self) -> Role {
+        match (self.lead.zip(self.drivers), &self.follow) {
+            (Some((address, drivers)), _) => Role::Lead { address, drivers: drivers.into() },
+            (None, Some(leader)) => Role::Follow(leader.clone()),
+            (None, None) => Role::Alone,
+        }
+    }
+}
+
+impl Args {
+    fn options(&self, scenario: &Scenario, folder: &Path) -> anyhow::Result<Options> {
+        let strategy = self.experiment.strategy();
+        let relays = if self.cluster.entries.is_empty() {
+            Relays::Local { program: std::env::current_exe()?, folder: folder.into(), strategy }
+        } else if strategy != Default::default() {
+            return Err(bad_input("--baseline cannot change a running cluster"));
+        } else if scenario.faults().any(|(_, fault)| !matches!(fault.relay, Target::Index(_))) {
+            return Err(bad_input("you strike a running cluster's faults: name relays by number"));
+        } else {
+            let Cluster { entries, token, .. } = &self.cluster;
+            let trust = self.cluster.trust()?;
+            Relays::Running { entries: entries.clone(), trust, token: token.clone() }
+        };
+        let start = |secs: u32| SystemTime::UNIX_EPOCH + Duration::from_secs(secs.into());
+        Ok(Options {
+            relays,
+            structure: self.experiment.structure(),
+            threads: self.threads.map(usize::from),
+            role: self.team.role(),
+            start: self.start_at.map(start),
+        })
+    }
+}
+
+pub fn run(args: Args) -> Outcome {
+    let (cast, out) = (args.experiment.cast()?, args.experiment.out.as_deref());
+    // Beside the results if there are any, because the system's temporary files may be in memory.
+    let folder = out.map_or_else(std::env::temp_dir, Path::to_owned);
+    let folder = tempfile::TempDir::with_prefix_in("relays-", folder)?;
+    let options = args.options(&cast.scenario, folder.path())?;
+    let bar = progress_bar(&cast.scenario.name, cast.scenario.end().0 as u64);
+    let (stop, mut told) = (Stop::listen()?, 0);
+    let history = bench::run(&cast, &options, |progress| {
+        show(&bar, &cast.scenario, progress, &mut told);
+        if stop.is_asked() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    });
+    bar.finish_and_clear();
+    if let Some(out) = out {
+        keep_logs(folder.path(), out)?;
+    }
+    drop(folder);
+    let Some(history) = history? else {
+        println!("the leading driver has this slice's history");
+        return Ok(ExitCode::SUCCESS);
+    };
+    let remarks = remarks(&history);
+    let status =
+        args.experiment.conclude("bench", &cast, history.run, &history.viewers, &remarks)?;
+    anyhow::ensure!(history.crashes.is_empty(), "{}", history.crashes.join("; "));
+    Ok(status)
+}
+
+/// Moves the bar, and tells of the faults after the first `told`.
+fn show(bar: &ProgressBar, scenario: &Scenario, progress: Progress<'_>, told: &mut usize) {
+    bar.set_position(progress.now.0.max(0) as u64);
+    bar.set_message(format!("{}: {} watching", scenario.name, progress.watching));
+    for fault in &progress.faults[std::mem::replace(told, progress.faults.len())..] {
+        let (at_s, kind) = (fault.at.0 as f64 / 1e6, format!("{:?}", fault.kind).to_lowercase());
+        bar.suspend(|| eprintln!("{at_s:.1} s: {kind} relay {}", fault.relay));
+    }
+}
+
+fn keep_logs(folder: &Path, out: &Path) -> std::io::Result<()> {
+    for file in folder.read_dir()? {
+        let file = file?;
+        if file.path().extension().is_some_and(|kind| kind == "log") {
+            std::fs::rename(file.path(), out.join(file.file_name()))?;
+        }
+    }
+    Ok(())
+}
+
+fn remarks(history: &History) -> String {
+    let late_ms = |percent| history.run.lateness.percentile(percent).as_ms();
+    let (p50, p99, worst, load) = (late_ms(50), late_ms(99), late_ms(100), history.driver_load);
+    let mut text = format!(
+        "the driver ran {p50:.1} ms late at p50, {p99:.1} at p99 and {worst:.1} at worst; \
+        its busiest thread was {:.0}% busy",
+        load * 100.0
+    );
+    if history.clock_error.0 > 0 {
+        let error_ms = history.clock_error.as_ms();
+        text += &format!("\nevery driver's clock was within {error_ms:.1} ms of this one's");
+    }
+    text
+}
