@@ -5,16 +5,17 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use panorelay_core::access::Open;
+use panorelay_core::feed::Strategy;
 use panorelay_core::member::{Member, RelayId};
 use panorelay_core::quantity::{Rate, Span, Time};
 use panorelay_core::relay::{Config, Shard};
 use rayon::prelude::*;
 
-use super::STEP;
 use super::host::Host;
 use super::packet::{Address, Packet};
 use super::post::Post;
 use super::program::{Input, Program};
+use super::{Options, STEP};
 use crate::actor::Clock;
 use crate::cast::stream;
 use crate::history::Meter;
@@ -136,12 +137,13 @@ pub struct Relay {
     threads: Vec<Thread>,
     queued_bytes: usize,
     max_drift: f64,
+    strategy: Strategy,
     rng: Rng,
 }
 
 impl Relay {
     /// A relay of a scenario, just started. It has yet to be told the member list.
-    pub fn new(scenario: &Scenario, index: usize, max_drift: f64) -> Self {
+    pub fn new(scenario: &Scenario, index: usize, options: &Options) -> Self {
         let address = |port: usize| Address { host: index as u32, port: port as u16 };
         let ports =
             (0..scenario.cluster.threads).map(|port| SocketAddr::from(address(port)).port());
@@ -155,7 +157,8 @@ impl Relay {
             state: State::Running,
             threads: Vec::new(),
             queued_bytes: 0,
-            max_drift,
+            max_drift: options.max_drift,
+            strategy: options.strategy,
             rng: stream(scenario.seed, "relay", index as u64),
         };
         let thread = |(port, program)| Thread {
@@ -175,13 +178,8 @@ impl Relay {
         let clock = Clock::draw(self.max_drift, &mut self.rng);
         let shard = |shard| {
             let (member, seed) = (self.member.clone(), self.rng.u64(..));
-            let config = Config {
-                member,
-                shard,
-                authority: Arc::new(Open),
-                strategy: Default::default(),
-                seed,
-            };
+            let config =
+                Config { member, shard, authority: Arc::new(Open), strategy: self.strategy, seed };
             Program::new(clock, Shard::new(clock.local(now), config))
         };
         (0..self.member.ports.len()).map(shard).collect()

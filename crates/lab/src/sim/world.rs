@@ -39,7 +39,7 @@ impl<'a> World<'a> {
     /// The world at the start of a run.
     pub fn new(cast: &'a Cast, options: &'a Options) -> Self {
         let cluster = &cast.scenario.cluster;
-        let relay = |index| Relay::new(&cast.scenario, index, options.max_drift);
+        let relay = |index| Relay::new(&cast.scenario, index, options);
         let mut relays: Vec<_> = (0..cluster.relays).map(relay).collect();
         let members: Arc<[Member]> = relays.iter().map(|relay| relay.member.clone()).collect();
         relays.iter_mut().for_each(|relay| relay.set_members(&members));
