@@ -206,7 +206,8 @@ impl LocalCluster {
     /// SIGKILL, and an empty disk.
     pub fn wipe(&mut self, relay: usize) -> io::Result<()> {
         self.kill(relay)?;
-        fs::remove_dir_all(self.plan.recordings(relay))
+        fs::remove_dir_all(self.plan.recordings(relay))?;
+        fs::create_dir(self.plan.recordings(relay))
     }
 
     /// SIGSTOP, or SIGCONT.

@@ -7,15 +7,18 @@ mod camera;
 mod clock;
 mod viewer;
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use fastrand::Rng;
 use panorelay_core::call::CallName;
 use panorelay_core::member::Member;
+use panorelay_core::recording::{Request, Task};
 
 pub use self::camera::CameraActor;
 pub use self::clock::Clock;
 pub use self::viewer::ViewerActor;
+use crate::cast::Cast;
 
 /// How many relays' addresses a party is given, as a name with several records would.
 const ENTRIES: usize = 3;
@@ -23,6 +26,17 @@ const ENTRIES: usize = 3;
 /// The name of a call of the cast.
 pub fn call_name(call: usize) -> CallName {
     format!("call-{call}").parse().expect("letters, digits and a dash are a name")
+}
+
+/// Undoes [`call_name`].
+pub fn calls_by_name(cast: &Cast) -> BTreeMap<CallName, usize> {
+    (0..cast.calls.len()).map(|call| (call_name(call), call)).collect()
+}
+
+/// How a call's recording is read back after a run.
+pub fn read_request(call: usize, members: &[Member], token: String) -> Request {
+    let entries = entries(members, &mut Rng::with_seed(call as u64));
+    Request { entries, token, call: Some(call_name(call)), take: None, task: Task::Fetch }
 }
 
 /// A few relays to enter by, whether alive or not.

@@ -6,6 +6,7 @@
 
 mod outbox;
 mod party;
+mod read_back;
 mod script;
 mod site;
 mod stage;
@@ -27,6 +28,7 @@ use panorelay_node::clock;
 use panorelay_node::tls::Trust;
 use serde::{Deserialize, Serialize};
 
+pub use self::read_back::enter_sync_log;
 use self::script::Script;
 use self::site::Site;
 use self::stage::Stage;
@@ -155,7 +157,9 @@ pub fn run(
     part.viewers.sort_by_key(ViewerLog::viewer);
     let (cameras, faults, lateness) = (part.cameras, script.faults, part.lateness);
     let mut run = Run { cameras, faults, lateness, ..Run::new(cast, "bench") };
-    let crashes = site.close(&mut run);
+    let began = SystemTime::now() - clock::duration(stage.now() - Time(0));
+ read_back::read_back(cast, (&options.relays, &site.members()), stage.now(), &mut run.cameras)?;
+    let crashes = site.close(&mut run, began)?;
     let (viewers, driver_load, clock_error) = (part.viewers, part.load, part.clock_error);
     Ok(Some(History { run, viewers, driver_load, clock_error, crashes }))
 }

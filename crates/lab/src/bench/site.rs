@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::time::SystemTime;
 
 use panorelay_core::member::{Member, RelayId};
 use panorelay_core::quantity::{Rate, Span};
 use panorelay_node::local::{LocalCluster, Plan};
+use panorelay_node::recording::read_sync_log;
 
-use super::Relays;
+use super::{Relays, enter_sync_log};
 use super::usage::Usage;
 use crate::histogram::Histogram;
 use crate::history::{Cost, Run};
@@ -117,7 +119,8 @@ impl Site {
         account.paused |= kind == FaultKind::Pause;
         account.doomed |= !matches!(kind, FaultKind::Pause | FaultKind::Isolate);
         match kind {
-            FaultKind::Kill | FaultKind::Wipe => local.kill(relay),
+            FaultKind::Kill => local.kill(relay),
+FaultKind::Wipe => local.wipe(relay),
             FaultKind::Pause => local.pause(relay, true),
             FaultKind::Isolate if account.doomed => local.isolate(relay, true).or(Ok(())),
             FaultKind::Isolate => local.isolate(relay, true),
@@ -143,12 +146,16 @@ impl Site {
     }
 
     /// Ends the cluster, enters its accounts in the history, and says which relays crashed.
-    pub fn close(self, run: &mut Run) -> Vec<String> {
+    pub fn close(self, run: &mut Run, began: SystemTime) -> io::Result<Vec<String>> {
+        for (relay, local) in (0..self.accounts.len()).zip(self.local.iter().cycle()) {
+            let log = read_sync_log(&local.plan().sync_log(relay))?;
+            enter_sync_log(relay, &log, began, &mut run.cameras);
+        }
         run.cost = self.cost;
         // A report is late by what the driver added and by what it then waited. The two are not
         // known for the same report, so every one is charged the driver's 99th percentile.
         let driver = run.lateness.percentile(99);
         self.waits.spans().for_each(|(wait, count)| run.gaze_lag.record_many(wait + driver, count));
-        self.crashes
+        Ok(self.crashes)
     }
 }

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use panorelay_core::quantity::{Rate, Span, Time};
+use panorelay_core::recording::Finding;
 use panorelay_core::unit::{self, Frame, Header, TakeId, Track, Unit, UnitId};
 use serde::{Deserialize, Serialize};
 
@@ -104,6 +105,15 @@ pub struct ReadBack {
     pub at: Time,
     /// In the order in which they came.
     pub units: Vec<Kept>,
+}
+
+impl ReadBack {
+    /// Notes the units of a frame that was read.
+    pub fn add(&mut self, finding: &Finding) {
+        if let Finding::Frame { frame, .. } = finding {
+            self.units.extend(frame.units.iter().map(|unit| Kept::of(unit)));
+        }
+    }
 }
 
 impl CameraLog {

@@ -11,6 +11,8 @@ mod host;
 mod packet;
 mod post;
 mod program;
+mod read_back;
+mod recorder;
 mod relay;
 mod script;
 mod stream;
@@ -95,6 +97,7 @@ pub fn run(cast: &Cast, options: &Options, mut progress: impl FnMut(Time) + Send
             progress(world.now);
         }
         world.advance(end);
-        world.into_history()
+        let cameras = world.read_back(&mut script);
+        world.into_history(cameras)
     })
 }

@@ -2,11 +2,14 @@
 
 use std::sync::Arc;
 
+use panorelay_core::call::CallName;
 use panorelay_core::machine::{ConnId, Event, Machine, Net};
 use panorelay_core::member::Member;
-use panorelay_core::quantity::Time;
+use panorelay_core::quantity::{Rate, Time};
 use panorelay_core::relay::{Mail, Shard};
+use panorelay_core::unit::Unit;
 
+use super::recorder::{Drive, Recording};
 use crate::actor::Clock;
 
 /// What reaches a thread other than by its socket.
@@ -17,51 +20,94 @@ pub enum Input {
     Members(Arc<[Member]>),
     /// The relay is to hand over its work.
     Drain,
+    /// From a shard, for the recorder.
+    Record(CallName, Arc<Unit>),
+    /// For the recorder: what the shards are sending.
+    LiveEgress(Rate),
+}
+
+/// What a thread is for. The recorder's port follows the shards'.
+pub enum Role {
+    /// Live video.
+    Shard(Box<Shard>),
+    /// Recordings.
+    Recorder(Box<Recording>),
 }
 
 /// One thread of a relay.
 pub struct Program {
     clock: Clock,
-    shard: Shard,
+    role: Role,
 }
 
 impl Program {
-    /// A shard, which was made at the time that `clock` shows.
-    pub fn new(clock: Clock, shard: Shard) -> Self {
-        Self { clock, shard }
+    /// A machine that was made at the time that `clock` shows.
+    pub fn new(clock: Clock, role: Role) -> Self {
+        Self { clock, role }
     }
 
-    /// Takes in an input.
+    /// Takes in an input, if it is for a thread of this kind.
     pub fn input(&mut self, now: Time, input: Input, net: &mut dyn Net) {
         let now = self.clock.local(now);
-        match input {
-            Input::Mail(mail) => self.shard.deliver(now, mail, net),
-            Input::Members(members) => self.shard.set_members(now, members),
-            Input::Drain => self.shard.drain(now, net),
+        match (&mut self.role, input) {
+            (Role::Shard(shard), Input::Mail(mail)) => shard.deliver(now, mail, net),
+            (Role::Shard(shard), Input::Members(members)) => shard.set_members(now, members),
+            (Role::Shard(shard), Input::Drain) => shard.drain(now, net),
+            (Role::Recorder(it), Input::Members(members)) => it.recorder.set_members(members),
+            (Role::Recorder(it), Input::LiveEgress(rate)) => it.recorder.set_live_egress(rate),
+            (Role::Recorder(it), Input::Record(call, unit)) => {
+                it.recorder.record(now, call, unit);
+                it.queue_requests(now);
+            }
+            _ => {}
         }
     }
 
     /// Adds what it has for the relay's other threads, each with its receiver's port.
-    pub fn outputs(&mut self, outputs: &mut Vec<(usize, Input)>) {
-        outputs.extend(self.shard.outbox().map(|(port, mail)| (port, Input::Mail(mail))));
+    pub fn outputs(&mut self, recorder_port: usize, outputs: &mut Vec<(usize, Input)>) {
+        if let Role::Shard(shard) = &mut self.role {
+            outputs.extend(shard.outbox().map(|(port, mail)| (port, Input::Mail(mail))));
+            let record = |(call, unit)| (recorder_port, Input::Record(call, unit));
+            outputs.extend(shard.recorded().map(record));
+        }
     }
 
     /// Whether nobody depends on it any longer.
     pub fn is_drained(&self) -> bool {
-        self.shard.is_drained()
+        match &self.role {
+            Role::Shard(shard) => shard.is_drained(),
+            Role::Recorder(_) => true,
+        }
+    }
+
+    /// The relay's disk, if this is its recorder.
+    pub fn drive(&mut self) -> Option<&mut Drive> {
+        match &mut self.role {
+            Role::Shard(_) => None,
+            Role::Recorder(recording) => Some(&mut recording.drive),
+        }
     }
 }
 
 impl Machine for Program {
     fn handle(&mut self, now: Time, conn: ConnId, event: Event<'_>, net: &mut dyn Net) {
-        self.shard.handle(self.clock.local(now), conn, event, net);
+        match &mut self.role {
+            Role::Shard(shard) => shard.handle(self.clock.local(now), conn, event, net),
+            Role::Recorder(recording) => recording.handle(self.clock.local(now), conn, event, net),
+        }
     }
 
     fn wake(&mut self, now: Time, net: &mut dyn Net) {
-        self.shard.wake(self.clock.local(now), net);
+        match &mut self.role {
+            Role::Shard(shard) => shard.wake(self.clock.local(now), net),
+            Role::Recorder(recording) => recording.wake(self.clock.local(now), now, net),
+        }
     }
 
     fn deadline(&self) -> Time {
-        self.clock.truth(self.shard.deadline())
+        self.clock.truth(match &self.role {
+            Role::Shard(shard) => shard.deadline(),
+            Role::Recorder(recording) => recording.deadline(),
+        })
     }
 }

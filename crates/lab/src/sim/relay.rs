@@ -8,13 +8,15 @@ use panorelay_core::access::Open;
 use panorelay_core::feed::Strategy;
 use panorelay_core::member::{Member, RelayId};
 use panorelay_core::quantity::{Rate, Span, Time};
+use panorelay_core::recording::{MemoryDisk, Recorder};
 use panorelay_core::relay::{Config, Shard};
 use rayon::prelude::*;
 
 use super::host::Host;
 use super::packet::{Address, Packet};
 use super::post::Post;
-use super::program::{Input, Program};
+use super::program::{Input, Program, Role};
+use super::recorder::{Drive, Recording};
 use super::{Options, STEP};
 use crate::actor::Clock;
 use crate::cast::stream;
@@ -24,6 +26,8 @@ use crate::scenario::Scenario;
 
 /// What is sent beyond the egress limit queues for up to this long, and is then dropped.
 const EGRESS_BUFFER: Span = Span::ms(50);
+/// How often the recorder is told what the shards are sending.
+const EGRESS_WINDOW: Span = Span::ms(200);
 /// How many packets the kernel keeps for a thread that is not reading: about 8 MiB of them.
 const SOCKET_BUFFER_PACKETS: usize = 4000;
 
@@ -70,6 +74,7 @@ struct Conditions {
     cut: Cut,
     /// The queue before the network card.
     wait: Span,
+    recorder_port: usize,
 }
 
 struct Thread {
@@ -101,7 +106,7 @@ impl Thread {
                 }
                 self.unread.drain(..).chain(arrivals).for_each(|packet| self.host.receive(packet));
                 self.host.run_until(now + STEP);
-                self.host.machine.outputs(&mut self.outputs);
+                self.host.machine.outputs(conditions.recorder_port, &mut self.outputs);
                 self.send(conditions, post);
             }
         }
@@ -136,6 +141,8 @@ pub struct Relay {
     state: State,
     threads: Vec<Thread>,
     queued_bytes: usize,
+    /// What the shards have sent in this [`EGRESS_WINDOW`].
+    live_bytes: usize,
     max_drift: f64,
     strategy: Strategy,
     rng: Rng,
@@ -157,6 +164,7 @@ impl Relay {
             state: State::Running,
             threads: Vec::new(),
             queued_bytes: 0,
+            live_bytes: 0,
             max_drift: options.max_drift,
             strategy: options.strategy,
             rng: stream(scenario.seed, "relay", index as u64),
@@ -170,30 +178,41 @@ impl Relay {
             last_departure: Time(0),
             sent_bytes: [0; 2],
         };
-        relay.threads = relay.programs(Time(0)).into_iter().enumerate().map(thread).collect();
+        relay.threads = relay.programs(Time(0), Drive::default()).into_iter().enumerate().map(thread).collect();
         relay
     }
 
-    fn programs(&mut self, now: Time) -> Vec<Program> {
+    fn programs(&mut self, now: Time, drive: Drive) -> Vec<Program> {
         let clock = Clock::draw(self.max_drift, &mut self.rng);
         let shard = |shard| {
             let (member, seed) = (self.member.clone(), self.rng.u64(..));
             let config =
                 Config { member, shard, authority: Arc::new(Open), strategy: self.strategy, seed };
-            Program::new(clock, Shard::new(clock.local(now), config))
+            Role::Shard(Box::new(Shard::new(clock.local(now), config)))
         };
-        (0..self.member.ports.len()).map(shard).collect()
+        let mut roles: Vec<_> = (0..self.member.ports.len()).map(shard).collect();
+        let recorder = Recorder::new(clock.local(now), &self.member, Arc::new(Open));
+        roles.push(Role::Recorder(Box::new(Recording::new(recorder, drive, self.rng.fork()))));
+        roles.into_iter().map(|role| Program::new(clock, role)).collect()
+    }
+
+    /// Its disk.
+    pub fn drive(&mut self) -> &mut Drive {
+        let mut programs = self.threads.iter_mut().map(|thread| &mut thread.host.machine);
+        programs.find_map(Program::drive).expect("a relay has a recorder")
     }
 
     /// Runs from `now` for one [`STEP`]. What its threads tell each other arrives in the next.
     pub fn step(&mut self, now: Time, post: &Post) {
         let wait = self.member.capacity.time_for(self.queued_bytes);
-        let conditions = Conditions { now, state: self.state, cut: self.cut, wait };
+        let recorder_port = self.member.ports.len();
+        let conditions = Conditions { now, state: self.state, cut: self.cut, wait, recorder_port };
         self.threads.par_iter_mut().for_each(|thread| thread.step(conditions, post));
         for index in 0..self.threads.len() {
             let thread = &mut self.threads[index];
             let [to_clients, to_relays] = thread.sent_bytes;
             self.queued_bytes += to_clients + to_relays;
+            self.live_bytes += if index < recorder_port { to_clients + to_relays } else { 0 };
             self.egress.add(now, to_clients + to_relays);
             self.to_relays.add(now, to_relays);
             let mut outputs = std::mem::take(&mut thread.outputs);
@@ -201,6 +220,10 @@ impl Relay {
             self.threads[index].outputs = outputs;
         }
         self.queued_bytes = self.queued_bytes.saturating_sub(self.member.capacity.bytes_in(STEP));
+        if now.0 % EGRESS_WINDOW.0 == 0 && self.state == State::Running {
+            let live = Rate::of(std::mem::take(&mut self.live_bytes), EGRESS_WINDOW);
+            self.threads[recorder_port].inputs.push(Input::LiveEgress(live));
+        }
         let drained = |thread: &Thread| thread.host.machine.is_drained();
         if self.state == State::Draining && self.threads.iter().all(drained) {
             self.kill();
@@ -219,6 +242,12 @@ impl Relay {
     /// Ends its process. Nobody is told.
     pub fn kill(&mut self) {
         self.state = State::Dead;
+    }
+
+    /// Ends its process and empties its disk.
+    pub fn wipe(&mut self) {
+        self.kill();
+        self.drive().disk = MemoryDisk::default();
     }
 
     /// Stops its process where it is.
@@ -246,7 +275,8 @@ impl Relay {
     /// Starts a new process, in place of any that is left. It has yet to be told the member list.
     pub fn restart(&mut self, now: Time) {
         self.state = State::Running;
-        for (program, thread) in self.programs(now).into_iter().zip(&mut self.threads) {
+        let drive = std::mem::take(self.drive());
+        for (program, thread) in self.programs(now, drive).into_iter().zip(&mut self.threads) {
             thread.host.replace(now, program);
             thread.inputs.clear();
             thread.unread.clear();

@@ -107,7 +107,8 @@ impl Script {
         tracing::debug!("{now} that is relay {index}");
         let relay = &mut world.relays[index];
         match kind {
-            FaultKind::Kill | FaultKind::Wipe => relay.kill(),
+            FaultKind::Kill => relay.kill(),
+FaultKind::Wipe => relay.wipe(),
             FaultKind::Pause => relay.pause(),
             FaultKind::Isolate => relay.cut = Cut { inbound: Peers::ALL, outbound: Peers::ALL },
             FaultKind::Drain => relay.drain(),

@@ -9,11 +9,12 @@ use rayon::prelude::*;
 
 use super::client::Client;
 use super::post::Post;
+use super::read_back::Reader;
 use super::relay::Relay;
 use super::{History, Options, STEP, Sabotage};
 use crate::actor::{CameraActor, ViewerActor};
 use crate::cast::{Cast, Party};
-use crate::history::{Meter, Run, Struck};
+use crate::history::{CameraLog, Meter, Run, Struck};
 use crate::link::Link;
 use crate::source::Payload;
 
@@ -29,10 +30,11 @@ pub struct World<'a> {
     pub(super) relays: Vec<Relay>,
     pub(super) cameras: Vec<Client<CameraActor>>,
     pub(super) viewers: Vec<Client<ViewerActor>>,
+    pub(super) readers: Vec<Client<Reader>>,
     pub(super) faults: Vec<Struck>,
     post: Post,
     /// The shortest round trip of any camera or viewer.
-    window: Span,
+    pub(super) window: Span,
 }
 
 impl<'a> World<'a> {
@@ -65,9 +67,11 @@ impl<'a> World<'a> {
         let (viewers, links): (Vec<_>, Vec<_>) =
             (0..cast.viewers.len()).into_par_iter().map(viewer).unzip();
         let window = uplinks.into_iter().chain(links).fold(MAX_WINDOW, Span::min);
-        let post = Post::new(cluster.relays, cluster.threads, cameras.len() + viewers.len());
-        let (now, faults) = (Time(0), Vec::new());
-        Self { cast, options, now, relays, cameras, viewers, faults, post, window }
+        // Each relay has a recorder besides its shards, and each call may be read back.
+let clients = 2 * cameras.len() + viewers.len();
+let post = Post::new(cluster.relays, cluster.threads + 1, clients);
+        let (now, readers, faults) = (Time(0), Vec::new(), Vec::new());
+        Self { cast, options, now, relays, cameras, viewers, readers, faults, post, window }
     }
 
     /// The member list.
@@ -94,6 +98,7 @@ impl<'a> World<'a> {
             || self.cameras.par_iter_mut().for_each(|camera| camera.run(now, horizon, post)),
             || self.viewers.par_iter_mut().for_each(|viewer| viewer.run(now, horizon, post)),
         );
+        self.readers.par_iter_mut().for_each(|reader| reader.run(now, horizon, post));
         while self.now < stop && self.now + STEP <= horizon + one_way {
             let now = self.now;
             self.relays.par_iter_mut().for_each(|relay| relay.step(now, post));
@@ -102,9 +107,9 @@ impl<'a> World<'a> {
     }
 
     /// What happened.
-    pub fn into_history(self) -> History {
+    pub fn into_history(self, cameras: Vec<CameraLog>) -> History {
         let mut run = Run::new(self.cast, "sim");
-        run.cameras = self.cameras.into_iter().map(|camera| camera.host.machine.log).collect();
+        run.cameras = cameras;
         run.faults = self.faults;
         let mut between_relays = Meter::default();
         self.relays.iter().for_each(|relay| between_relays.merge(&relay.to_relays));

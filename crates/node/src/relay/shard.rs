@@ -72,6 +72,7 @@ impl Chores {
     }
 
     fn post_mail(&mut self, shard: &mut Shard) {
+        shard.recorded().for_each(|(call, unit)| self.tap.record(call, unit));
         shard.outbox().for_each(|(to, mail)| self.bags[to].push(mail));
         for (bag, to) in self.bags.iter_mut().zip(&self.shards).filter(|(bag, _)| !bag.is_empty()) {
             let bag = std::mem::take(bag);

@@ -1,0 +1,61 @@
+//! After the run: what the relays' disks had synced when, and what can be read back.
+
+use std::io;
+use std::time::SystemTime;
+
+use panorelay_core::member::Member;
+use panorelay_core::quantity::{Span, Time};
+use panorelay_core::recording::is_recorded;
+use panorelay_core::unit::{Track, UnitId};
+use panorelay_node::recording::{Synced, operate};
+use panorelay_node::tls::Trust;
+use rayon::prelude::*;
+
+use super::Relays;
+use crate::actor::{call_name, read_request};
+use crate::cast::Cast;
+use crate::history::{CameraLog, Kept, ReadBack};
+
+/// Reads every recorded call through the cluster. What a failed read did not bring is lost.
+pub(super) fn read_back(
+    cast: &Cast,
+    (relays, members): (&Relays, &[Member]),
+    now: Time,
+    cameras: &mut [CameraLog],
+) -> io::Result<()> {
+    let (trust, token) = match relays {
+        Relays::Local { .. } => (Trust::loopback(), String::new()),
+        Relays::Running { trust, token, .. } => (trust.clone(), token.clone()),
+    };
+    let recorded = cameras.par_iter_mut().filter(|camera| cast.spec(camera.call).record);
+    recorded.try_for_each(|camera| {
+        let mut read = ReadBack { at: now, units: Vec::new() };
+        // A cluster that was running already may have other takes of a call of this name.
+        for take in &camera.takes {
+            let mut request = read_request(camera.call, members, token.clone());
+            request.take = Some(take.take);
+            operate(request, trust.clone())?.flatten().for_each(|finding| read.add(&finding));
+        }
+        camera.read_back = Some(read);
+        Ok(())
+    })
+}
+
+/// Enters a relay's sync log in the history of a run that began at `start`.
+pub fn enter_sync_log(relay: usize, log: &[Synced], start: SystemTime, cameras: &mut [CameraLog]) {
+    for camera in cameras {
+        let name = call_name(camera.call);
+        for Synced { at, key, frames } in log.iter().filter(|synced| synced.key.call == name) {
+            let at = Time(0) + Span(at.duration_since(start).unwrap_or_default().as_micros() as i64);
+            let tracks = camera.take(key.take).and_then(|take| take.units.first());
+            let tracks = (0..tracks.map_or(0, Vec::len) as u16).map(Track);
+            for track in tracks.filter(|&track| is_recorded(track)) {
+                for frame in frames.iter() {
+                    let made = camera.unit(key.take, UnitId { track, frame });
+                    let kept = made.map(|made| (at, relay, Kept(key.take, track, frame, made)));
+                    camera.synced.extend(kept);
+                }
+            }
+        }
+    }
+}

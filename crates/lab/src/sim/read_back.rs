@@ -1,0 +1,101 @@
+//! After the run: every recording is read back through the cluster, as an operator would.
+
+use panorelay_core::machine::{ConnId, Event, Machine, Net};
+use panorelay_core::quantity::{Span, Time};
+use panorelay_core::recording::Operator;
+
+use super::client::{Client, Witness};
+use super::script::Script;
+use super::world::World;
+use crate::actor::read_request;
+use crate::history::{CameraLog, Kept, ReadBack};
+use crate::link::Link;
+
+/// The longest that cameras may take, after the end, to have their last frames saved.
+const LAST_WORDS: Span = Span::ms(5000);
+/// What a read has not brought by then counts as lost.
+const LONGEST_READ: Span = Span::ms(3_600_000);
+
+/// An operator that notes what it reads.
+pub struct Reader {
+    call: usize,
+    operator: Operator,
+    read: ReadBack,
+}
+
+impl Witness for Reader {}
+
+impl Reader {
+    fn collect(&mut self, now: Time, net: &mut dyn Net) {
+        while let Some(Ok(finding)) = self.operator.poll(now, net) {
+            self.read.add(&finding);
+        }
+    }
+}
+
+impl Machine for Reader {
+    fn handle(&mut self, now: Time, conn: ConnId, event: Event<'_>, net: &mut dyn Net) {
+        self.operator.handle(now, conn, event, net);
+        self.collect(now, net);
+    }
+
+    fn wake(&mut self, now: Time, net: &mut dyn Net) {
+        self.operator.wake(now, net);
+        self.collect(now, net);
+    }
+
+    fn deadline(&self) -> Time {
+        self.operator.deadline()
+    }
+}
+
+impl World<'_> {
+    /// Lets the cameras finish and stops them. Returns their logs, with what the disks synced and
+    /// what could then be read.
+    pub(super) fn read_back(&mut self, script: &mut Script) -> Vec<CameraLog> {
+        let cast = self.cast;
+        let recorded: Vec<_> = (0..cast.calls.len()).filter(|&it| cast.spec(it).record).collect();
+        self.go_on(script, LAST_WORDS, |world| {
+            recorded.iter().all(|&call| world.cameras[call].host.machine.is_done())
+        });
+        let mut logs: Vec<_> = self.cameras.drain(..).map(|it| it.host.machine.log).collect();
+        self.readers = recorded.into_iter().map(|call| self.reader(call)).collect();
+        self.go_on(script, LONGEST_READ, |world| {
+            world.readers.iter().all(|reader| reader.host.machine.operator.is_done())
+        });
+        for Reader { call, read, .. } in self.readers.drain(..).map(|it| it.host.machine) {
+            logs[call].read_back = Some(read);
+        }
+        let calls = crate::actor::calls_by_name(cast);
+        for (index, relay) in self.relays.iter_mut().enumerate() {
+            for (at, call, frame) in relay.drive().synced.drain(..) {
+                let units = frame.units.iter().map(|unit| (at, index, Kept::of(unit)));
+                logs[calls[&call]].synced.extend(units);
+            }
+        }
+        logs
+    }
+
+    fn go_on(&mut self, script: &mut Script, longest: Span, done: impl Fn(&Self) -> bool) {
+        let stop = self.now + longest;
+        while self.now < stop && !done(self) {
+            script.play(self);
+            self.advance(script.deadline().min(stop));
+        }
+    }
+
+    /// Each call's reader has the host after the viewers' that bears its number.
+    fn reader(&self, call: usize) -> Client<Reader> {
+        let request = read_request(call, &self.members(), String::new());
+        let read = ReadBack { at: self.now, units: Vec::new() };
+        let reader = Reader { call, operator: Operator::new(self.now, request), read };
+        let link = Link {
+            rtt: self.window,
+            jitter: Span::ZERO,
+            loss: 0.0,
+            ..self.cast.uplink(call)
+        };
+        let host = self.relays.len() + self.cast.calls.len() + self.viewers.len() + call;
+        Client::new(host, reader, [link.backward(), link.backward()], Time(0)..Time(0))
+    }
+}

@@ -1,0 +1,87 @@
+//! A relay's recorder and its disk, which takes time and loses what it has not synced.
+
+use std::collections::VecDeque;
+
+use fastrand::Rng;
+use panorelay_core::call::CallName;
+use panorelay_core::machine::{ConnId, Event, Machine, Net};
+use panorelay_core::quantity::{Rate, Span, Time};
+use panorelay_core::recording::{DiskEvent, DiskRequest, MemoryDisk, RecordedFrame, Recorder};
+
+/// An ordinary NVMe drive, for writing and for reading.
+const RATE: Rate = Rate::mbps(8000.0);
+/// A sync takes from a millisecond to this long, evenly drawn.
+const SLOWEST_SYNC: Span = Span::ms(20);
+
+/// What outlives a relay's process. Every death of the process is taken for a loss of power.
+#[derive(Debug, Default)]
+pub struct Drive {
+    /// Its contents.
+    pub disk: MemoryDisk,
+    /// Every frame that it has synced, and when, by the run's clock. Wiping it leaves this.
+    pub synced: Vec<(Time, CallName, RecordedFrame)>,
+}
+
+/// A recorder at work. All its times are by the relay's clock.
+pub struct Recording {
+    /// The machine.
+    pub recorder: Recorder,
+    /// Its disk.
+    pub drive: Drive,
+    booted: bool,
+    /// Reads, and everything else, each with the time at which it will be done.
+    queues: [VecDeque<(Time, DiskRequest)>; 2],
+    rng: Rng,
+}
+
+impl Recording {
+    /// A recorder that has just started.
+    pub fn new(recorder: Recorder, drive: Drive, rng: Rng) -> Self {
+        Self { recorder, drive, booted: false, queues: Default::default(), rng }
+    }
+
+    /// Hands the disk whatever the recorder has for it.
+    pub fn queue_requests(&mut self, now: Time) {
+        for request in self.recorder.disk_requests() {
+            let (queue, takes) = match &request {
+                DiskRequest::Read(..) => (0, Span(250)),
+                DiskRequest::Note(_) => (1, Span::ZERO),
+                DiskRequest::Write(_, frame) => (1, RATE.time_for(frame.bytes())),
+                DiskRequest::Sync => (1, Span(self.rng.i64(1000..=SLOWEST_SYNC.0))),
+            };
+            let free = self.queues[queue].back().map_or(now, |&(done, _)| done.max(now));
+            self.queues[queue].push_back((free + takes, request));
+        }
+    }
+
+    /// See [`Machine::handle`].
+    pub fn handle(&mut self, now: Time, conn: ConnId, event: Event<'_>, net: &mut dyn Net) {
+        self.recorder.handle(now, conn, event, net);
+        self.queue_requests(now);
+    }
+
+    /// See [`Machine::wake`]. `truth` is the same moment by the run's clock.
+    pub fn wake(&mut self, now: Time, truth: Time, net: &mut dyn Net) {
+        let Drive { disk, synced } = &mut self.drive;
+        let boot = (!std::mem::replace(&mut self.booted, true)).then(|| disk.boot());
+        let mut events: Vec<DiskEvent> = boot.into_iter().collect();
+        for queue in &mut self.queues {
+            while let Some((_, request)) = queue.pop_front_if(|(done, _)| *done <= now) {
+                if matches!(request, DiskRequest::Sync) {
+                    let frames = disk.unsynced();
+                    synced.extend(frames.map(|(key, frame)| (truth, key.call.clone(), frame.clone())));
+                }
+                events.extend(disk.serve(request));
+            }
+        }
+        events.into_iter().for_each(|event| self.recorder.on_disk(now, event, net));
+        self.recorder.wake(now, net);
+        self.queue_requests(now);
+    }
+
+    /// See [`Machine::deadline`].
+    pub fn deadline(&self) -> Time {
+        let disk = self.queues.iter().filter_map(|queue| Some(queue.front()?.0));
+        if self.booted { disk.fold(self.recorder.deadline(), Time::min) } else { Time(0) }
+    }
+}
