@@ -158,7 +158,7 @@ pub fn run(
     let (cameras, faults, lateness) = (part.cameras, script.faults, part.lateness);
     let mut run = Run { cameras, faults, lateness, ..Run::new(cast, "bench") };
     let began = SystemTime::now() - clock::duration(stage.now() - Time(0));
- read_back::read_back(cast, (&options.relays, &site.members()), stage.now(), &mut run.cameras)?;
+    read_back::read_back(cast, (&options.relays, &site.members()), stage.now(), &mut run.cameras)?;
     let crashes = site.close(&mut run, began)?;
     let (viewers, driver_load, clock_error) = (part.viewers, part.load, part.clock_error);
     Ok(Some(History { run, viewers, driver_load, clock_error, crashes }))

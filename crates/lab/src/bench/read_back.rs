@@ -46,7 +46,8 @@ pub fn enter_sync_log(relay: usize, log: &[Synced], start: SystemTime, cameras: 
     for camera in cameras {
         let name = call_name(camera.call);
         for Synced { at, key, frames } in log.iter().filter(|synced| synced.key.call == name) {
-            let at = Time(0) + Span(at.duration_since(start).unwrap_or_default().as_micros() as i64);
+            let at =
+                Time(0) + Span(at.duration_since(start).unwrap_or_default().as_micros() as i64);
             let tracks = camera.take(key.take).and_then(|take| take.units.first());
             let tracks = (0..tracks.map_or(0, Vec::len) as u16).map(Track);
             for track in tracks.filter(|&track| is_recorded(track)) {

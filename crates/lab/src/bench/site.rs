@@ -9,8 +9,8 @@ use panorelay_core::quantity::{Rate, Span};
 use panorelay_node::local::{LocalCluster, Plan};
 use panorelay_node::recording::read_sync_log;
 
-use super::{Relays, enter_sync_log};
 use super::usage::Usage;
+use super::{Relays, enter_sync_log};
 use crate::histogram::Histogram;
 use crate::history::{Cost, Run};
 use crate::scenario::{FaultKind, Scenario};
@@ -120,7 +120,7 @@ impl Site {
         account.doomed |= !matches!(kind, FaultKind::Pause | FaultKind::Isolate);
         match kind {
             FaultKind::Kill => local.kill(relay),
-FaultKind::Wipe => local.wipe(relay),
+            FaultKind::Wipe => local.wipe(relay),
             FaultKind::Pause => local.pause(relay, true),
             FaultKind::Isolate if account.doomed => local.isolate(relay, true).or(Ok(())),
             FaultKind::Isolate => local.isolate(relay, true),

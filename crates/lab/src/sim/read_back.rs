@@ -89,12 +89,8 @@ impl World<'_> {
         let request = read_request(call, &self.members(), String::new());
         let read = ReadBack { at: self.now, units: Vec::new() };
         let reader = Reader { call, operator: Operator::new(self.now, request), read };
-        let link = Link {
-            rtt: self.window,
-            jitter: Span::ZERO,
-            loss: 0.0,
-            ..self.cast.uplink(call)
-        };
+        let link =
+            Link { rtt: self.window, jitter: Span::ZERO, loss: 0.0, ..self.cast.uplink(call) };
         let host = self.relays.len() + self.cast.calls.len() + self.viewers.len() + call;
         Client::new(host, reader, [link.backward(), link.backward()], Time(0)..Time(0))
     }

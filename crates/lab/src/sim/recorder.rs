@@ -69,7 +69,9 @@ impl Recording {
             while let Some((_, request)) = queue.pop_front_if(|(done, _)| *done <= now) {
                 if matches!(request, DiskRequest::Sync) {
                     let frames = disk.unsynced();
-                    synced.extend(frames.map(|(key, frame)| (truth, key.call.clone(), frame.clone())));
+                    synced.extend(
+                        frames.map(|(key, frame)| (truth, key.call.clone(), frame.clone())),
+                    );
                 }
                 events.extend(disk.serve(request));
             }

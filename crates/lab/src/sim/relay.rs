@@ -178,7 +178,8 @@ impl Relay {
             last_departure: Time(0),
             sent_bytes: [0; 2],
         };
-        relay.threads = relay.programs(Time(0), Drive::default()).into_iter().enumerate().map(thread).collect();
+        relay.threads =
+            relay.programs(Time(0), Drive::default()).into_iter().enumerate().map(thread).collect();
         relay
     }
 

@@ -108,7 +108,7 @@ impl Script {
         let relay = &mut world.relays[index];
         match kind {
             FaultKind::Kill => relay.kill(),
-FaultKind::Wipe => relay.wipe(),
+            FaultKind::Wipe => relay.wipe(),
             FaultKind::Pause => relay.pause(),
             FaultKind::Isolate => relay.cut = Cut { inbound: Peers::ALL, outbound: Peers::ALL },
             FaultKind::Drain => relay.drain(),

@@ -68,8 +68,8 @@ impl<'a> World<'a> {
             (0..cast.viewers.len()).into_par_iter().map(viewer).unzip();
         let window = uplinks.into_iter().chain(links).fold(MAX_WINDOW, Span::min);
         // Each relay has a recorder besides its shards, and each call may be read back.
-let clients = 2 * cameras.len() + viewers.len();
-let post = Post::new(cluster.relays, cluster.threads + 1, clients);
+        let clients = 2 * cameras.len() + viewers.len();
+        let post = Post::new(cluster.relays, cluster.threads + 1, clients);
         let (now, readers, faults) = (Time(0), Vec::new(), Vec::new());
         Self { cast, options, now, relays, cameras, viewers, readers, faults, post, window }
     }
