@@ -61,6 +61,11 @@ impl Authority for Open {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ViewerId(pub u64);
 
+impl ViewerId {
+    /// Cameras' tickets bear this number, which no viewer's does: one cannot stand in for the other.
+    pub const CAMERA: Self = Self(0);
+}
+
 /// Proof that a viewer was admitted to a call. With it, the viewer changes relay without being
 /// admitted again, even once its token has expired. To the viewer it is opaque text.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -19,7 +19,9 @@ use crate::machine::{ConnId, Event, Machine, Net};
 use crate::member::{Place, RelayId};
 use crate::outlet::{Selection, Tracks};
 use crate::quantity::{Span, Time};
+use crate::recording::Saver;
 use crate::take::Take;
+use crate::trunk::Priority;
 use crate::unit::{Frame, Track, Unit};
 use crate::wire::{Datagram, Message, Reason, Refusal};
 
@@ -27,7 +29,9 @@ use crate::wire::{Datagram, Message, Reason, Refusal};
 const REVIEW_EVERY: Span = Span::ms(20);
 /// After an outage this long, chains may have been dropped, so the base starts afresh.
 const LONG_OUTAGE: Span = Span::ms(1000);
-/// At the end of a take, what is undelivered by now is abandoned.
+/// How much of the uplink's time units sent again for the recording may queue for: a few reviews.
+const BACKLOG: Span = Span::ms(60);
+/// At the end of a take, what is undelivered by now is abandoned, unless it is being recorded.
 const FINISH_WAIT: Span = Span::ms(3000);
 
 /// What a camera is told when it starts.
@@ -79,7 +83,8 @@ pub enum Output {
 
 /// One take's publisher.
 pub struct Camera {
-    record: bool,
+    /// None unless the take is recorded.
+    saver: Option<Saver>,
     /// From which a new home gets the chains that it lacks.
     cache: Cache,
     search: Search,
@@ -98,8 +103,9 @@ pub struct Camera {
 impl Camera {
     /// A camera that dials when first woken.
     pub fn new(now: Time, config: Config) -> Self {
+        let Config { call, token, take, .. } = config.clone();
         Self {
-            record: config.record,
+            saver: config.record.then(|| Saver::new(now, call, token, take)),
             search: Search::new(now, &config),
             cache: Cache::new(config.take),
             homes: Vec::new(),
@@ -117,13 +123,15 @@ impl Camera {
     pub fn push(&mut self, now: Time, units: impl IntoIterator<Item = Arc<Unit>>) {
         for unit in units {
             self.homes.iter_mut().for_each(|home| home.offer(now, &unit));
+            self.saver.iter_mut().for_each(|saver| saver.push(now, &unit));
             self.cache.insert(unit);
         }
     }
 
-    /// Ends the take, once all that was pushed has been delivered.
+    /// Ends the take, once all that was pushed has been delivered, and saved or given up.
     pub fn finish(&mut self, now: Time) {
         self.finish_by.get_or_insert(now + FINISH_WAIT);
+        self.saver.iter_mut().for_each(Saver::finish);
     }
 
     /// Whether it has finished or been refused, and has no more to do.
@@ -133,7 +141,7 @@ impl Camera {
 
     /// What has happened since this was last called.
     pub fn outputs(&mut self) -> impl Iterator<Item = Output> + '_ {
-        self.outputs.drain(..)
+        self.outputs.drain(..).chain(self.saver.iter_mut().flat_map(Saver::outputs))
     }
 
     /// Takes on a relay that has agreed to be a home, in place of one that has failed.
@@ -172,10 +180,29 @@ impl Camera {
             for (home, selection) in self.homes.iter_mut().zip([Selection::ALL, Selection::BASE]) {
                 home.outlet.select(now, selection, &self.cache);
             }
+            if let Some(saver) = &mut self.saver {
+                saver.set_homes(now, self.homes.iter().map(|home| &home.place), net);
+            }
         }
         let sound = self.homes.iter().filter(|home| home.is_sound(now));
         let sound: Vec<_> = sound.map(|home| home.place.relay).collect();
         self.search.seek(now, &sound, self.epoch > 0, net);
+    }
+
+    /// Sends again, behind all that is live, what the recording lacks.
+    fn catch_up(&mut self, now: Time) {
+        let (Some(saver), Some(ingest)) = (&mut self.saver, self.homes.first_mut()) else { return };
+        let trunk = &mut ingest.outlet.trunk;
+        let room = trunk.rate().bytes_in(BACKLOG);
+        // While live units queue, the ingest may lack a unit only because it is still among them.
+        if let Some(round_trip) =
+            trunk.round_trip().filter(|_| trunk.waiting(Priority::Live) < room)
+        {
+            let room = room.saturating_sub(trunk.waiting(Priority::Backlog));
+            for unit in saver.overdue(now, round_trip, room) {
+                trunk.push(now, unit, Priority::Backlog);
+            }
+        }
     }
 
     fn announce(&mut self, ended: bool, net: &mut dyn Net) {
@@ -183,7 +210,7 @@ impl Camera {
         let mut relays = self.homes.iter().map(|home| home.place.relay);
         let (Some(ingest), second) = (relays.next(), relays.next()) else { return };
         self.epoch += 1;
-        let (take, epoch, record) = (self.cache.take().clone(), self.epoch, self.record);
+        let (take, epoch, record) = (self.cache.take().clone(), self.epoch, self.saver.is_some());
         let homes = Box::new(Homes { take, epoch, ingest, second, record, ended });
         self.homes.iter().for_each(|home| net.send(home.conn, Message::Homes(homes.clone())));
         if !ended {
@@ -222,12 +249,16 @@ impl Camera {
     fn stop(&mut self, net: &mut dyn Net) {
         self.homes.drain(..).for_each(|home| net.close(home.conn));
         self.search.stop(net);
+        self.saver.iter_mut().for_each(|saver| saver.stop(net));
         self.done = true;
     }
 }
 
 impl Machine for Camera {
     fn handle(&mut self, now: Time, conn: ConnId, event: Event<'_>, net: &mut dyn Net) {
+        if let Some(saver) = self.saver.as_mut().filter(|saver| saver.owns(conn)) {
+            return saver.handle(now, conn, event, net);
+        }
         let home = self.homes.iter().position(|home| home.conn == conn);
         match (event, home) {
             _ if self.done => {}
@@ -242,7 +273,10 @@ impl Machine for Camera {
                 self.outputs.push(Output::Refused(refusal));
                 self.stop(net);
             }
-            (Event::Message(Message::Ticket { ticket }), _) => self.search.ticket = Some(ticket),
+            (Event::Message(Message::Ticket { ticket }), _) => {
+                self.saver.iter_mut().for_each(|saver| saver.set_ticket(ticket.clone()));
+                self.search.ticket = Some(ticket);
+            }
             (Event::Message(Message::Candidates { places }), _) => {
                 self.search.on_candidates(places, net);
                 self.review(now, net);
@@ -263,13 +297,16 @@ impl Machine for Camera {
         }
         if now >= self.review_at {
             self.review(now, net);
+            self.saver.iter_mut().for_each(|saver| saver.wake(now, net));
+            self.catch_up(now);
         }
         // The second carries only the base, which should not queue behind the tiles.
         for home in self.homes.iter_mut().rev().filter(|it| it.outlet.trunk.deadline() <= now) {
             home.outlet.trunk.wake(now, home.conn, net);
         }
         let delivered = self.homes.first().is_some_and(Home::has_everything);
-        if self.finish_by.is_some_and(|by| delivered || now >= by) {
+        let settled = self.saver.as_ref().is_none_or(Saver::is_done);
+        if settled && self.finish_by.is_some_and(|by| delivered || now >= by) {
             self.announce(true, net);
             self.stop(net);
         }

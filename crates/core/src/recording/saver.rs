@@ -21,8 +21,9 @@ pub const MAX_UNSAVED: Span = Span::ms(60_000);
 /// The most that it keeps: a little more than that long at 60 Mbit/s.
 pub const MAX_UNSAVED_BYTES: usize = 512 << 20;
 
-/// A unit that the ingest still lacks this long after it was sent is not on its way.
-const RESEND_AFTER: Span = Span::ms(400);
+/// A unit that the ingest still lacks this much more than a round trip after it was sent is not
+/// on its way. It allows for the trunk's own resending and for the recorder's tick.
+const RESEND_AFTER: Span = Span::ms(250);
 /// How often holders hear how far saving has come.
 const TELL_EVERY: Span = Span::ms(250);
 /// A holder's word counts only while it keeps speaking; after this long it is dialled anew.
@@ -156,7 +157,12 @@ impl Saver {
 
     /// Units that the ingest should have had by now, oldest first, up to about `budget_bytes`.
     /// The camera sends them behind everything live.
-    pub fn overdue(&mut self, now: Time, mut budget_bytes: usize) -> Vec<Arc<Unit>> {
+    pub fn overdue(
+        &mut self,
+        now: Time,
+        round_trip: Span,
+        mut budget_bytes: usize,
+    ) -> Vec<Arc<Unit>> {
         let ingest = self.holders.first().filter(|ingest| !ingest.refusing);
         let Some(ingest) = ingest.and_then(|ingest| ingest.holding.as_ref()) else {
             return Vec::new();
@@ -177,7 +183,9 @@ impl Saver {
                 if budget_bytes == 0 {
                     return units;
                 }
-                if now - *sent >= RESEND_AFTER && !partial.is_some_and(|it| it.has(place)) {
+                if now - *sent >= round_trip + RESEND_AFTER
+                    && !partial.is_some_and(|it| it.has(place))
+                {
                     *sent = now;
                     budget_bytes = budget_bytes.saturating_sub(unit.header.size as usize);
                     units.push(Arc::clone(unit));
@@ -190,6 +198,12 @@ impl Saver {
     /// No more units will come.
     pub fn finish(&mut self) {
         self.finished = true;
+    }
+
+    /// Gives up whatever is unsaved, and hangs up.
+    pub fn stop(&mut self, net: &mut dyn Net) {
+        self.outputs.extend(std::mem::take(&mut self.unsaved).runs().map(Output::GaveUp));
+        self.holders.drain(..).filter_map(|holder| holder.conn).for_each(|conn| net.close(conn));
     }
 
     /// Whether the take has ended, each frame is saved or given up, and the holders were told.

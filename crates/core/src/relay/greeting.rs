@@ -23,9 +23,6 @@ pub(super) enum Party {
     Relay(RelayId),
 }
 
-/// Cameras' tickets bear this number, which no viewer's does: one cannot stand in for the other.
-const CAMERA: ViewerId = ViewerId(0);
-
 pub(super) fn identify(first: Message, cx: &mut Context<'_>) -> Result<(CallName, Party), Refusal> {
     let (hello, ticket, right) = match &first {
         Message::Join { hello, ticket } => (hello, ticket.as_ref(), Right::Watch),
@@ -39,7 +36,9 @@ pub(super) fn identify(first: Message, cx: &mut Context<'_>) -> Result<(CallName
     let pass = |viewer| Pass::new(cx.now, hello.token.clone(), viewer);
     let party = match (&first, admitted) {
         (&Message::Link { relay, .. }, _) => Party::Relay(relay),
-        (&Message::Publish { insist, .. }, _) => Party::Camera { pass: pass(CAMERA), insist },
+        (&Message::Publish { insist, .. }, _) => {
+            Party::Camera { pass: pass(ViewerId::CAMERA), insist }
+        }
         (_, Some(viewer)) => Party::Viewer(pass(viewer)),
         (_, None) => Party::Newcomer(pass(ViewerId(cx.shard.random.u64(1..)))),
     };
@@ -66,7 +65,8 @@ fn authorise(
     }
     let authority = &*cx.shard.config.authority;
     let admitted = ticket.and_then(|ticket| ticket.check(authority, call, token));
-    let admitted = admitted.filter(|&bearer| (bearer == CAMERA) == (right == Right::Publish));
+    let admitted =
+        admitted.filter(|&bearer| (bearer == ViewerId::CAMERA) == (right == Right::Publish));
     if admitted.is_none() {
         authority.check(token, call, right).map_err(|why| Refusal::new(Reason::Denied, why))?;
     }

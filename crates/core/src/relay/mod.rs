@@ -36,6 +36,7 @@ use crate::feed::Strategy;
 use crate::machine::{ConnId, Event, Machine, Net};
 use crate::member::Member;
 use crate::quantity::{Rate, Span, Time};
+use crate::recording::Note;
 use crate::unit::Unit;
 use crate::wire::Message;
 
@@ -175,6 +176,11 @@ impl Shard {
     }
 
     fn greet(&mut self, now: Time, conn: ConnId, first: Message, net: &mut dyn Net) {
+        if matches!(first, Message::Recording(_)) {
+            let address = self.commons.config.member.recorder();
+            net.send(conn, Note::Elsewhere { address }.into());
+            return net.close(conn);
+        }
         let has_room = self.room() > Rate::ZERO;
         let cx = &mut Context { now, net, shard: &mut self.commons };
         let (call, party) = match greeting::identify(first, cx) {

@@ -307,7 +307,9 @@ impl Studio {
             }
             self.frames += 1;
         }
-        sent.extend(saver.overdue(self.now, 20_000).into_iter().map(|unit| (self.homes[0], unit)));
+        sent.extend(
+            saver.overdue(self.now, STEP, 20_000).into_iter().map(|unit| (self.homes[0], unit)),
+        );
         for (home, unit) in sent.into_iter().filter(|_| self.uplink) {
             if let Some(recorder) = &mut self.relays[home].recorder {
                 recorder.record(self.now, self.key.call.clone(), unit);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::Recorder;
-use crate::access::Right;
+use crate::access::{Right, ViewerId};
 use crate::call::CallName;
 use crate::machine::{ConnId, Event, Net};
 use crate::quantity::{Span, Time};
@@ -173,7 +173,9 @@ impl Recorder {
         let keys = &*self.authority;
         let stands_in = || match right {
             Right::Read => keys.check(token, call, Right::Administer).is_ok(),
-            Right::Publish => ticket.as_ref().is_some_and(|_| false),
+            Right::Publish => {
+                ticket.as_ref().and_then(|it| it.check(keys, call, token)) == Some(ViewerId::CAMERA)
+            }
             _ => false,
         };
         match keys.check(token, call, right) {

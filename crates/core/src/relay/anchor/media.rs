@@ -5,10 +5,10 @@ use std::sync::Arc;
 use super::Anchor;
 use crate::machine::ConnId;
 use crate::quantity::{Rate, Span};
+use crate::recording::is_recorded;
 use crate::relay::context::{Context, misbehaved};
 use crate::relay::mail::Letter;
-use crate::trunk::Priority;
-use crate::unit::{Level, Track, Unit};
+use crate::unit::Unit;
 use crate::wire::{Media, Refusal};
 
 /// New units are passed on in batches this far apart: waking a shard costs more than a unit does.
@@ -68,13 +68,9 @@ impl Anchor {
         if cache.newest() > newest {
             self.advanced = cx.now;
         }
-        if homes.record && homes.include(cx.shard.id()) && is_recorded(header.track) {
-            if cx.shard.recorded.len() < MAX_RECORDED {
-                cx.shard.recorded.push((self.call.clone(), unit.clone()));
-            }
-            if from_camera && !is_new {
-                self.pass_to_recorder(&unit, cx);
-            }
+        let records = homes.record && homes.include(cx.shard.id()) && is_recorded(header.track);
+        if records && cx.shard.recorded.len() < MAX_RECORDED {
+            cx.shard.recorded.push((self.call.clone(), unit.clone()));
         }
         if is_new {
             cx.shard.counters.bytes_in += u64::from(header.size);
@@ -82,17 +78,6 @@ impl Anchor {
             self.flush_at.get_or_insert(cx.now + BATCH);
         }
         Ok(())
-    }
-
-    /// A unit that the camera has sent again is one that the other holder may lack.
-    fn pass_to_recorder(&mut self, unit: &Arc<Unit>, cx: &Context<'_>) {
-        let Some(homes) = &self.homes else { return };
-        let recorders = self.links.open.values_mut().filter(|link| link.is_recorder(homes));
-        for outlet in recorders.filter_map(|link| link.outlet.as_mut()) {
-            if outlet.selection().includes(unit.header.track) {
-                outlet.trunk.push(cx.now, unit.clone(), Priority::Backlog);
-            }
-        }
     }
 
     /// Passes on the units that have come since the last time.
@@ -116,8 +101,4 @@ impl Anchor {
         cx.shard.post(shard, Letter::Homes(self.call.clone(), homes.clone()));
         cx.shard.post(shard, Letter::Units(self.call.clone(), units));
     }
-}
-
-fn is_recorded(track: Track) -> bool {
-    track.tile().is_none_or(|(_, level)| level == Level::Top)
 }
