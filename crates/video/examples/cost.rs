@@ -39,7 +39,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let units = encoder.encode(&*source, Time(0), spacing.parse()?)?;
         cpu += began.elapsed();
         for (tile, decoder) in layout.tiles().zip(&mut decoders) {
-            let decoded = decoder.decode(&units[Track::of(tile, Level::Top).index()].bytes)?;
+            let unit = units.iter().find(|unit| unit.header.track == Track::of(tile, Level::Top));
+            let decoded = decoder.decode(&unit.ok_or("a tile is missing")?.bytes)?;
             if frame >= frames / 2 {
                 source.paint(tile, &mut original);
                 noise.push(10f64.powf(-decoded.psnr(&original) / 10.0));
