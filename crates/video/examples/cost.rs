@@ -4,14 +4,15 @@
 //!
 //! The first half of the frames lets the rates settle, and is left out of the sizes and the PSNR.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use cpu_time::ProcessTime;
 use panorelay_core::quantity::{Rate, Time};
-use panorelay_core::sphere::{Layout, Projection};
+use panorelay_core::sphere::{Layout, Projection, Tile};
 use panorelay_core::take::Take;
 use panorelay_core::unit::{Header, Level, TakeId, Track};
-use panorelay_video::{Advance, Decoder, Encoder, Format, Input, Picture, Scene, Source};
+use panorelay_video::{Advance, Decoder, Encoder, Error, Format, Input, Picture, Scene, Source};
+use rayon::prelude::*;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let args: Vec<String> = std::env::args().skip(1).collect();
@@ -29,27 +30,34 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let format = Format { layout, width: width.parse()?, fps: source.fps(), top_rate };
     let mut encoder = Encoder::new(TakeId(1), &format, &mut *source, false)?;
     let mut decoders = layout.tiles().map(|_| Decoder::new()).collect::<Result<Vec<_>, _>>()?;
-    let (mut original, mut headers) = (Picture::new(format.tile()), Vec::new());
-    let (mut cpu, mut noise) = (Duration::ZERO, Vec::new());
+    let mut originals = vec![Picture::new(format.tile()); layout.tile_count()];
+    let (mut headers, mut noise) = (Vec::new(), Vec::new());
+    let [mut cpu, mut wall, mut painting] = [Duration::ZERO; 3];
     for frame in 0..frames {
         if source.advance()? != Advance::Frame {
             return Err("the input is too short".into());
         }
-        let began = ProcessTime::now();
+        let began = (ProcessTime::now(), Instant::now());
         let units = encoder.encode(&*source, Time(0), spacing.parse()?)?;
-        cpu += began.elapsed();
-        for (tile, decoder) in layout.tiles().zip(&mut decoders) {
-            let unit = units.iter().find(|unit| unit.header.track == Track::of(tile, Level::Top));
-            let decoded = decoder.decode(&unit.ok_or("a tile is missing")?.bytes)?;
-            if frame >= frames / 2 {
-                source.paint(tile, &mut original);
-                noise.push(10f64.powf(-decoded.psnr(&original) / 10.0));
-            }
+        (cpu, wall) = (cpu + began.0.elapsed(), wall + began.1.elapsed());
+
+        let (began, tiles) = (ProcessTime::now(), originals.par_iter_mut().enumerate());
+        tiles.for_each(|(tile, original)| source.paint(Tile(tile as u8), original));
+        painting += began.elapsed();
+        let tops: Vec<_> =
+            units.iter().filter(|it| level_of(&it.header) == Some(Level::Top)).collect();
+        let tiles = (tops, &mut decoders, &originals).into_par_iter();
+        let scores =
+            tiles.map(|(unit, decoder, original)| Ok(decoder.decode(&unit.bytes)?.psnr(original)));
+        let scores: Vec<f64> = scores.collect::<Result<_, Error>>()?;
+        if frame >= frames / 2 {
+            noise.extend(scores.iter().map(|psnr| 10f64.powf(-psnr / 10.0)));
+            headers.extend(units.iter().map(|unit| unit.header));
         }
-        headers.extend(units.iter().map(|unit| unit.header).filter(|_| frame >= frames / 2));
     }
-    println!("cores {:.1}", cpu.as_secs_f64() / f64::from(frames) * format.fps);
-    println!("psnr {:.2}", -10.0 * mean(noise).log10());
+    let [cpu, wall, painting] = [cpu, wall, painting].map(|time| (time / frames).as_secs_f64());
+    println!("cores {:.1}, of which the source {:.1}", cpu * format.fps, painting * format.fps);
+    println!("{:.1} ms a frame, psnr {:.2}", wall * 1000.0, -10.0 * mean(noise).log10());
     print_sizes(encoder.take(), &headers);
     Ok(())
 }
@@ -57,8 +65,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 /// For each level: its rate, and each kind of unit's mean size over that of all its units.
 fn print_sizes(take: &Take, headers: &[Header]) {
     for level in [None, Some(Level::Low), Some(Level::Middle), Some(Level::Top)] {
-        let of_level =
-            |it: &&Header| it.track != Track::SOUND && it.track.tile().map(|it| it.1) == level;
+        let of_level = |it: &&Header| it.track != Track::SOUND && level_of(it) == level;
         let units = || headers.iter().filter(of_level);
         let all = mean(units().map(|unit| unit.size.into()));
         let [key, layer0, layer1, layer2] = [None, Some(4), Some(2), Some(1)].map(|reach| {
@@ -75,6 +82,10 @@ fn print_sizes(take: &Take, headers: &[Header]) {
             nominal.as_mbps(),
         );
     }
+}
+
+fn level_of(header: &Header) -> Option<Level> {
+    header.track.tile().map(|(_, level)| level)
 }
 
 fn mean(values: impl IntoIterator<Item = f64>) -> f64 {

@@ -61,7 +61,8 @@ impl Input {
         patience: Duration,
     ) -> Result<Self, Error> {
         // With a format named, the name may be something else than a path.
-        let is_path = !name.contains(':') && !options.iter().any(|option| option == "-f");
+        let is_path =
+            name != "-" && !name.contains(':') && !options.iter().any(|option| option == "-f");
         if is_path && !Path::new(name).exists() {
             return Err(Error::NoSuchFile(name.into()));
         }
