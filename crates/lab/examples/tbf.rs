@@ -51,7 +51,7 @@ fn join(echo: u32) -> io::Result<()> {
     shell(&format!(
         "sleep 0.3; ip link add near type veth peer far netns {echo}
          ip address add 10.99.0.1/24 dev near; ip link set near up
-         nsenter -nt {echo} sh -c 'ip address add 10.99.0.2/24 dev far; ip link set far up'; sleep 2"
+         nsenter -n -t {echo} sh -c 'ip address add 10.99.0.2/24 dev far; ip link set far up'; sleep 2"
     ))
 }
 
