@@ -163,6 +163,11 @@ impl Shard {
             && !self.anchorage.anchors.values().any(Anchor::has_camera)
     }
 
+    /// What it takes a viewer's link to carry, if it feeds one on this connection.
+    pub fn estimate(&self, conn: ConnId) -> Option<Rate> {
+        Some(self.hall.guests.get(&conn)?.feed.as_ref().filter(|feed| feed.is_active())?.rate())
+    }
+
     /// The turn-to-sharp times, in milliseconds, that viewers have reported since the last call.
     pub fn take_turns_ms(&mut self) -> Vec<u16> {
         std::mem::take(&mut self.commons.turns_ms)

@@ -16,14 +16,15 @@ const NOTABLE_WAIT: Span = Span::ms(30);
 /// Estimates are only plotted and compared roughly.
 const ESTIMATE_EVERY: Span = Span::ms(50);
 
-/// Records one viewer. Each unit takes about 13 bytes. `now` never goes back.
+/// Records one viewer. Each unit takes about 13 bytes. For each method, `now` never goes back.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ViewerLog {
     viewer: usize,
     warm: Time,
     notes: Vec<(Time, Note)>,
     reports: u64,
-    /// Entries, each after the time since the one before.
+    /// Entries, each after the time since the one before. That may be negative, because a driver
+    /// shapes packets ahead of the viewer.
     chunks: Vec<Vec<u8>>,
     last_entry: Time,
     take: TakeId,
@@ -122,9 +123,8 @@ impl ViewerLog {
     fn push(&mut self, now: Time, entry: Entry) {
         // Larger than any entry: a picture of 256 tiles takes some 530 bytes.
         let mut buffer = [0; 640];
-        let since = (now - self.last_entry).max(Span::ZERO);
-        self.last_entry += since;
-        let bytes = postcard::to_slice(&(since.0 as u64, entry), &mut buffer).expect("entries fit");
+        let since = now - std::mem::replace(&mut self.last_entry, now);
+        let bytes = postcard::to_slice(&(since, entry), &mut buffer).expect("entries fit");
         match self.chunks.last_mut() {
             Some(chunk) if chunk.len() + bytes.len() <= CHUNK_BYTES => chunk.extend(&*bytes),
             _ => {
@@ -135,7 +135,7 @@ impl ViewerLog {
         }
     }
 
-    fn entries(&self) -> impl Iterator<Item = (u64, Entry)> {
+    fn entries(&self) -> impl Iterator<Item = (Span, Entry)> {
         self.chunks.iter().flat_map(|chunk| {
             let mut rest = &chunk[..];
             std::iter::from_fn(move || {
@@ -152,7 +152,7 @@ impl ViewerLog {
         (history.notes, history.reports) = (self.notes.clone(), self.reports);
         let (mut at, mut take) = (Time(0), TakeId::default());
         for (since, entry) in self.entries() {
-            at += Span(since as i64);
+            at += since;
             match entry {
                 Entry::Take(next) => take = next,
                 Entry::Received(track, frame, back, size, checksum) => {
@@ -202,5 +202,23 @@ fn truth(cast: &Cast, viewer: usize) -> ViewerHistory {
         storms: head.storm_turns().to_vec(),
         link: link.rate.steps([join, leave]),
         ..ViewerHistory::default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::scenario::Scenario;
+
+    #[test]
+    fn a_packet_shaped_ahead_of_the_viewer_does_not_move_its_pictures() {
+        let scenario = Scenario::parse("name = 'x'\nduration_s = 9\n[[calls]]").unwrap();
+        let cast = Cast::new(scenario, None).unwrap();
+        let mut log = ViewerLog::new(&cast, 0);
+        log.shaped(Time(5_010_000), Err(Dropped::Loss));
+        log.shown(Time(5_000_000), TakeId(1), 7, &[Some(Level::Top); 256]);
+        let history = log.unpack(&cast);
+        assert_eq!((history.shown[0].at, history.shown[0].units.len()), (Time(5_000_000), 257));
+        assert_eq!((history.strains[0].at, history.strains[0].lost), (Time(5_000_000), 1));
     }
 }

@@ -85,9 +85,11 @@ fn tile_cause(stay: &Stay, turn: &Turn, moment: &Moment, picture: &Picture, lost
     });
     let in_focus = |moment: &&Moment| moment.sight.focus.tiles().any(|other| other == tile);
     let entered = recent.iter().rev().take_while(in_focus).last().map_or(at, |moment| moment.at);
+    let full = was_full(stay, [at - IN_TIME, at], moment.link);
     match () {
         () if overtaken && lost => Cause::Loss,
-        () if was_full(stay, [at - IN_TIME, at], moment.link) => Cause::ChainBytes,
+        () if full && best > Some(turn.owed) => Cause::HighLevel,
+        () if full => Cause::ChainBytes,
         () if was_sharp && lost => Cause::Loss,
         () if !was_sharp && at - entered < IN_TIME + IN_TIME + stay.history.rtt => {
             Cause::Prediction

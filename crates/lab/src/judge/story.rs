@@ -9,21 +9,21 @@ use super::pictures::Picture;
 use super::setting::Stage;
 use super::stay::{Moment, Stay};
 use super::turns::{self, Turn};
-use crate::history::{Received, Strain, ViewerHistory};
-use crate::report::{Sample, SampleFrame};
+use crate::history::{Meter, Received, Strain, ViewerHistory};
+use crate::report::{RECEIVED_OVER, Sample, SampleFrame};
 
 /// A turn's story starts so long before its clock, and ends so long after it is sharp or given up.
 const BEFORE: Span = Span::ms(600);
 const AFTER: Span = Span::ms(100);
 const LONGEST: Span = Span::ms(1200);
 /// The base, then each level.
-const GRADES: [char; 4] = ['.', 'l', 'm', 'T'];
+const GRADES: [char; 4] = ['b', 'l', 'm', 'T'];
 
 const LEGEND: &str = "\
 One line for each displayed frame; ms count from the clock's start. ~ marks a fast head, * a sharp
-focus, F a frozen picture, > the moment that made the turn late. Focus: tile, level (. base, l, m, T)
+focus, F a frozen picture, > the moment that made the turn late. Focus: tile, level (b for base, l, m, T)
 and percent. Arrived since the line before: track, then each unit's frame less the displayed one,
-with K and its kB for a keyframe. q is the queue in ms; -N lost packets, !N overflowed ones.
+with K and its kB for a keyframe. q is the link's queue in ms, if over 30; -N lost packets, !N overflowed.
 ";
 
 /// What the report plots of a viewer.
@@ -40,7 +40,11 @@ pub fn sample(stage: &Stage, history: &ViewerHistory) -> Sample {
         })
     };
     let turns = turns::find(&stay, stage.run.scenario.warm());
+    let mut meter = Meter::default();
+    history.received.iter().for_each(|unit| meter.add(unit.at, unit.size as usize));
+    let slots = (history.join.0..history.leave.0).step_by(RECEIVED_OVER.0 as usize).map(Time);
     Sample {
+        received: slots.map(|at| (at, meter.rate(at, RECEIVED_OVER))).collect(),
         viewer: history.viewer,
         stay: [history.join, history.leave],
         link: history.link.clone(),

@@ -194,12 +194,14 @@ impl Hearing<'_> {
     /// Whether a gap has too long a stretch in which there were frames, and links to carry them.
     fn is_freeze(&self, from: Time, until: Time) -> bool {
         let enough = self.stay.setting.base * 2.0;
-        let silences = silences(self.stay.camera, self.stay.setting.camera.frame_span(), enough);
+        let silences = silences(self.stay.camera, enough);
         let is_thin = |&Moment { at, link, .. }: &Moment| {
-            link < enough || silences.iter().any(|&[from, to]| from <= at && at - AGE_LIMIT < to)
+            link < enough || silences.iter().any(|&[from, to]| from <= at && at < to)
         };
         let lasts = |moments: &[Moment]| Span(moments.iter().map(|moment| moment.span.0).sum());
-        self.stay.between(from, until).split(is_thin).any(|stretch| lasts(stretch) > LONGEST_GAP)
+        // A camera too slow for the limit has its own pace, and half a frame of slack.
+        let longest = LONGEST_GAP.max(self.stay.setting.camera.frame_span() * 1.5);
+        self.stay.between(from, until).split(is_thin).any(|stretch| lasts(stretch) > longest)
     }
 
     /// What each fault that touched the viewer cost it.
@@ -239,12 +241,17 @@ impl Hearing<'_> {
     }
 }
 
-/// The periods in which a camera made nothing, or its uplink had less than `enough`.
-fn silences(camera: &CameraLog, frame_span: Span, enough: Rate) -> Vec<[Time; 2]> {
-    let captured = camera.takes.iter().flat_map(|take| take.captured.iter().copied());
-    let pauses = [Time(0)].into_iter().chain(captured.clone()).zip(captured.chain([Time::NEVER]));
-    let pauses = pauses.filter(|&(last, next)| next - last > LONGEST_GAP.min(frame_span * 3.0));
-    let ends = camera.uplink.iter().skip(1).map(|&(at, _)| at).chain([Time::NEVER]);
+/// The periods in which a camera had nothing to send, or an uplink of less than `enough`, each
+/// with the time that the next frame may then take to be displayed.
+fn silences(camera: &CameraLog, enough: Rate) -> Vec<[Time; 2]> {
+    // A camera that begins a take must first join, and has as long for that as a viewer has.
+    let joining = JOIN_LIMIT - LONGEST_GAP + camera.rtt * 3.0;
+    let takes = camera.takes.iter().map(|take| &take.captured);
+    let last_frames =
+        [Time(0)].into_iter().chain(takes.clone().filter_map(|at| at.last().copied()));
+    let first_frames = takes.filter_map(|at| Some(*at.first()? + joining)).chain([Time::NEVER]);
+    let ends = camera.uplink.iter().skip(1).map(|&(at, _)| at + AGE_LIMIT).chain([Time::NEVER]);
     let thin = camera.uplink.iter().zip(ends).filter(|((_, rate), _)| *rate < enough);
-    pauses.chain(thin.map(|(&(from, _), until)| (from, until))).map(Into::into).collect()
+    let thin = thin.map(|(&(from, _), until)| (from, until));
+    last_frames.zip(first_frames).chain(thin).map(Into::into).collect()
 }

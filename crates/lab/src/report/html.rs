@@ -12,9 +12,10 @@ pub fn page(report: &Report) -> String {
         0 => "doubtful",
         _ => "bad",
     };
+    let kinds = if report.turns.storm.count > 0 { 3 } else { 2 };
     let distribution = figure(
         "Turns not yet sharp, after each time. The goal is to reach the green corner",
-        &[("first", "all"), ("second", "large"), ("third", "storm")],
+        &[("first", "all"), ("second", "large"), ("third", "storm")][..kinds],
         &plot::distribution(&report.distribution),
     );
     let tables: String = tables::all(report).iter().map(table).collect();
@@ -41,7 +42,7 @@ fn cards(report: &Report) -> String {
     let all = report.turns.all;
     let broken: u64 = Violations::counts(&report.violations).iter().map(|(_, count)| count).sum();
     let cards = [
-        (percent(all.within_150ms), format!("of {} turns sharp within 150 ms", all.count)),
+        (percent(all.within_150ms), format!("of {} turns within 150 ms", all.count)),
         (format!("{} ms", all.p99_ms), "turn-to-sharp at p99".into()),
         (format!("{} ms", report.longest_freeze_ms), "longest freeze".into()),
         (broken.to_string(), "violations of a promise".into()),
@@ -53,10 +54,11 @@ fn sample(sample: &Sample) -> String {
     let levels = [("grade1", "low"), ("grade2", "middle"), ("grade3", "top")];
     let turns =
         [("first", "yaw"), ("second", "pitch"), ("prompt", "turn in time"), ("late", "late turn")];
+    let rates = [("first", "true rate"), ("grade1", "received"), ("second", "relay's estimate")];
     let figures = [
         figure(
             "Link, Mbit/s",
-            &[("first", "true rate"), ("second", "relay's estimate")],
+            &rates[..if sample.estimates.is_empty() { 2 } else { 3 }],
             &plot::rates(sample),
         ),
         figure("Gaze", &turns, &plot::gaze(sample)),

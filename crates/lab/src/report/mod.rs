@@ -233,6 +233,9 @@ pub struct Cost {
     pub relay_peak_mib: u64,
 }
 
+/// A sample's received rate is taken over this long, so that one keyframe makes no spike.
+pub const RECEIVED_OVER: Span = Span::ms(250);
+
 /// One viewer over time.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Sample {
@@ -244,6 +247,8 @@ pub struct Sample {
     pub link: Vec<(Time, Rate)>,
     /// Its relay's estimate of that.
     pub estimates: Vec<(Time, Rate)>,
+    /// The rate at which units came, from each moment on.
+    pub received: Vec<(Time, Rate)>,
     /// What it displayed.
     pub frames: Vec<SampleFrame>,
     /// When each turn's clock started, and its turn-to-sharp.

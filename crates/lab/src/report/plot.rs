@@ -2,7 +2,7 @@
 
 use panorelay_core::quantity::{Rate, Time};
 
-use super::{IN_TIME, Sample, SampleFrame};
+use super::{IN_TIME, RECEIVED_OVER, Sample, SampleFrame};
 use crate::histogram::Histogram;
 
 const WIDTH: f64 = 1000.0;
@@ -49,9 +49,9 @@ impl Plot {
         self.marks += &format!(r#"<polyline class="{class}" points="{points}"/>"#);
     }
 
-    /// Each value holds until the next, and the last until the right edge.
-    fn steps(&mut self, class: &str, points: &[[f64; 2]]) {
-        let ends = points.iter().skip(1).map(|[x, _]| *x).chain([self.x[1]]);
+    /// Each value holds until the next, and the last until `end`.
+    fn steps(&mut self, class: &str, points: &[[f64; 2]], end: f64) {
+        let ends = points.iter().skip(1).map(|[x, _]| *x).chain([end]);
         self.line(class, points.iter().zip(ends).flat_map(|(&[x, y], end)| [[x, y], [end, y]]));
     }
 
@@ -84,7 +84,7 @@ impl Plot {
 pub fn distribution(turns: &[Histogram; 3]) -> String {
     // Square roots give the first 150 ms a fair part of the width, and keep zero on the plot.
     let mut plot = Plot::new([0.0, LONGEST_MS.sqrt()], [-3.0, 0.0], 300.0);
-    for ms in [0.0, 20.0, 50.0, 100.0, 150.0, 250.0, 500.0, 1000.0, LONGEST_MS] {
+    for ms in [0.0, 20.0, 50.0, 150.0, 300.0, 500.0, 1000.0, LONGEST_MS] {
         plot.column(f64::sqrt(ms), &format!("{ms} ms"));
     }
     for percent in [100.0, 30.0, 10.0, 3.0, 1.0, 0.3, 0.1] {
@@ -99,8 +99,12 @@ pub fn distribution(turns: &[Histogram; 3]) -> String {
         });
         let mut points: Vec<_> = [[0.0, 0.0]].into_iter().chain(points).collect();
         points.retain(|[x, _]| *x <= plot.x[1]);
+        // The line ends where it leaves the plot, and does not run along its floor.
+        let floor = points.iter().position(|[_, y]| *y < plot.y[0]);
+        let end = floor.map_or(plot.x[1], |index| points[index][0]);
+        points.truncate(floor.map_or(points.len(), |index| index + 1));
         if all > 0.0 {
-            plot.steps(class, &points);
+            plot.steps(class, &points, end);
         }
     }
     plot.svg()
@@ -117,7 +121,10 @@ pub fn rates(sample: &Sample) -> String {
     for mbps in ticks(plot.y, 4.0) {
         plot.row(mbps, &mbps.to_string());
     }
-    plot.steps("first", &link);
+    for &[at, mbps] in &points(&sample.received) {
+        plot.block("grade1", [at, at + RECEIVED_OVER.as_secs()], [0.0, mbps]);
+    }
+    plot.steps("first", &link, plot.x[1]);
     plot.line("second thin", points(&sample.estimates));
     plot.svg()
 }
@@ -156,7 +163,7 @@ pub fn focus(sample: &Sample) -> String {
     }
     let owed =
         runs(sample, |frame| frame.owed_grade).map(|([from, _], grade)| [from, grade.into()]);
-    plot.steps("second", &owed.collect::<Vec<_>>());
+    plot.steps("second", &owed.collect::<Vec<_>>(), plot.x[1]);
     plot.svg()
 }
 

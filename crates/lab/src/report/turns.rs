@@ -131,6 +131,8 @@ pub enum Cause {
     Level,
     /// A packet was lost, and a tile's units were overtaken or interrupted.
     Loss,
+    /// The link was full, while the focus was fed a higher level than was owed.
+    HighLevel,
     /// The link was full, and the tile's chain had not all come.
     ChainBytes,
     /// The link had room, and the tile had only just entered the focus.
@@ -151,6 +153,7 @@ impl Cause {
             Self::Estimate => "rate estimate too low",
             Self::Level => "change of level",
             Self::Loss => "packet loss",
+            Self::HighLevel => "higher level filled the link",
             Self::ChainBytes => "chain bytes filled the link",
             Self::Prediction => "wrong prediction",
             Self::HeldBack => "not sent, with room to spare",

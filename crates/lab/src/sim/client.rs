@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use panorelay_core::machine::Machine;
-use panorelay_core::quantity::{Span, Time};
+use panorelay_core::quantity::{Rate, Span, Time};
 
 use super::host::Host;
 use super::packet::{Address, Packet};
@@ -15,6 +15,8 @@ use crate::link::{Dropped, Lane, Shaper};
 pub trait Witness: Machine {
     /// A packet for it entered its link, where it waited so long or was dropped.
     fn inbound(&mut self, _now: Time, _fate: Result<Span, Dropped>) {}
+    /// A relay takes its link to carry so much.
+    fn estimated(&mut self, _now: Time, _rate: Rate) {}
     /// It offered its link a packet.
     fn outbound(&mut self, _now: Time, _bytes: usize) {}
 }
@@ -22,6 +24,10 @@ pub trait Witness: Machine {
 impl Witness for ViewerActor {
     fn inbound(&mut self, now: Time, fate: Result<Span, Dropped>) {
         self.log.shaped(now, fate);
+    }
+
+    fn estimated(&mut self, now: Time, rate: Rate) {
+        self.log.estimated(now, rate);
     }
 }
 
@@ -67,6 +73,9 @@ impl<M: Witness> Client<M> {
                 return;
             }
             let (at, wait) = (packet.at, self.inbound.lane.wait(packet.at));
+            if let Some(rate) = packet.estimate {
+                self.host.machine.estimated(at, rate);
+            }
             let fate = self.inbound.push(at, packet.bytes as usize, packet);
             self.host.machine.inbound(at, fate.map(|_| wait));
         });

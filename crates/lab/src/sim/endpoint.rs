@@ -7,7 +7,7 @@ use panorelay_core::quantity::{Span, Time};
 use panorelay_core::wire::{Datagram, Fragment, Media, Message};
 use rustc_hash::FxHashMap;
 
-use super::packet::{Address, Body, HEADER_BYTES, MAX_PAYLOAD_BYTES, Packet, Segment};
+use super::packet::{ACCEPTED, Address, Body, HEADER_BYTES, MAX_PAYLOAD_BYTES, Packet, Segment};
 use super::stream::Stream;
 
 /// A connection ends when nothing has been heard on it for this long.
@@ -20,8 +20,6 @@ const SWEEP: Span = Span::ms(250);
 const LINGER: Span = Span::ms(1000);
 /// An acknowledgement, a ping or a close, after the headers.
 const CONTROL_BYTES: usize = 8;
-/// Set in a connection's number on the side that accepted it. The other bits are the dialler's.
-const ACCEPTED: u64 = 1;
 
 #[derive(Debug)]
 struct Connection {
@@ -210,6 +208,7 @@ impl Endpoint {
             conn: ConnId(conn.0 ^ ACCEPTED),
             bytes: (HEADER_BYTES + payload_bytes) as u32,
             body,
+            estimate: None,
         });
     }
 }

@@ -4,7 +4,7 @@ use std::fmt;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use panorelay_core::machine::ConnId;
-use panorelay_core::quantity::Time;
+use panorelay_core::quantity::{Rate, Time};
 use panorelay_core::wire::{Media, Message};
 use smallvec::SmallVec;
 
@@ -12,6 +12,9 @@ use smallvec::SmallVec;
 pub const HEADER_BYTES: usize = 30;
 /// The most that one packet carries after its headers.
 pub const MAX_PAYLOAD_BYTES: usize = 1400;
+
+/// Set in a connection's number on the side that accepted it. The other bits are the dialler's.
+pub const ACCEPTED: u64 = 1;
 
 /// Hosts are numbered from 10.0.0.0.
 const FIRST_IP: u32 = 10 << 24;
@@ -63,6 +66,15 @@ pub struct Packet {
     pub bytes: u32,
     /// What it carries.
     pub body: Body,
+    /// For the report alone: what its sender takes the link to carry, if it has an estimate.
+    pub estimate: Option<Rate>,
+}
+
+impl Packet {
+    /// Its connection, as the sender numbers it.
+    pub fn senders_conn(&self) -> ConnId {
+        ConnId(self.conn.0 ^ ACCEPTED)
+    }
 }
 
 /// What a packet carries.

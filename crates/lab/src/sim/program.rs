@@ -80,6 +80,14 @@ impl Program {
         }
     }
 
+    /// What it takes the link of the viewer on a connection to carry.
+    pub fn estimate(&self, conn: ConnId) -> Option<Rate> {
+        match &self.role {
+            Role::Shard(shard) => shard.estimate(conn),
+            Role::Recorder(_) => None,
+        }
+    }
+
     /// The relay's disk, if this is its recorder.
     pub fn drive(&mut self) -> Option<&mut Drive> {
         match &mut self.role {

@@ -113,6 +113,9 @@ impl Thread {
     }
 
     fn send(&mut self, Conditions { cut, wait, .. }: Conditions, post: &Post) {
+        for burst in self.host.endpoint.sent.chunk_by_mut(|a, b| a.conn == b.conn) {
+            burst[0].estimate = self.host.machine.estimate(burst[0].senders_conn());
+        }
         post.send(self.host.endpoint.sent.drain(..).filter_map(|packet| {
             if wait >= EGRESS_BUFFER || cut.outbound.include(packet.to.host, post) {
                 return None;

@@ -44,6 +44,22 @@ fn a_picture_that_stops_for_good_or_never_starts_is_a_freeze() {
 }
 
 #[test]
+fn a_camera_that_restarts_has_as_long_to_join_as_a_viewer() {
+    for (first_picture_ms, freezes) in [(9060, 0), (9070, 1)] {
+        let mut world = World::new();
+        world.skip(5240..END_MS);
+        world.run.cameras[0].takes[0].captured.truncate(126);
+        let (take, at) = (TakeId(8), ms(first_picture_ms));
+        for (frame, captured) in [(0, ms(8000)), (1, at)] {
+            world.run.cameras[0].made(captured, &Header { take, ..header(Track::BASE, frame) });
+        }
+        world.viewer.received.push(Received { at, take, ..world.viewer.received[0] });
+        world.viewer.shown.push(Shown { at, take, frame: 0, units: vec![(Track::BASE, 0)] });
+        assert_eq!(world.report().violations.freeze, freezes);
+    }
+}
+
+#[test]
 fn a_tile_of_another_frame_is_mixed() {
     let mut world = World::new();
     world.viewer.shown.remove(49);

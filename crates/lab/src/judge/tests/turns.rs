@@ -150,7 +150,7 @@ fn each_cause_of_lateness_is_told_from_the_others() {
             .retain(|unit| unit.track == Track::BASE || !(120..130).contains(&unit.frame));
     }
     type Arrange = fn(&mut World);
-    let cases: [(Cause, Arrange); 8] = [
+    let cases: [(Cause, Arrange); 9] = [
         (Cause::ChainBytes, |_| ()),
         (Cause::Prediction, idle),
         (Cause::Fault, |world| world.strike(FaultKind::Kill, 2, 4900, None)),
@@ -158,6 +158,10 @@ fn each_cause_of_lateness_is_told_from_the_others() {
         (Cause::Queue, |world| strain(world, 150, 0)),
         (Cause::Estimate, |world| world.viewer.estimates.push((ms(0), Rate::mbps(12.0)))),
         (Cause::Level, |world| world.show(4000..5400, 0..32, Some(Level::Middle))),
+        (Cause::HighLevel, |world| {
+            world.link(0, 10.0);
+            world.show(4000..5400, [13], Some(Level::Top));
+        }),
         (Cause::Loss, |world| {
             strain(world, 0, 1);
             world.viewer.received.retain(|unit| unit.track == Track::BASE || unit.frame != 120);
