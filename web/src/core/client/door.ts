@@ -1,0 +1,83 @@
+/** How a viewer gets a first answer from a cluster in which some relays may be dead. */
+
+import type { Connection, Dial, NetEvent } from "../net";
+import { type Micros, ms, NEVER } from "../unit";
+import type { Place } from "../wire/message";
+
+/**
+ * The next place is tried after this long without a handshake, and the wait then doubles. It is
+ * longer than a native viewer's, because browsers punish a page for each handshake that fails.
+ */
+const FIRST_WAIT = ms(400);
+const LONGEST_WAIT = ms(1500);
+/** How long a relay that has shaken hands gets to answer, beyond the round trip. */
+const ANSWER_WAIT = ms(500);
+const MAX_ATTEMPTS = 4;
+const MAX_ENTRIES = 64;
+
+/** Dials one place after another, without giving up on those before, until one answers. */
+export class Door {
+  /** When {@link wake} is next needed. A relay that asks for patience puts it off. */
+  deadline = NEVER;
+  /** By address. */
+  private readonly entries = new Map<string, Place>();
+  /** Oldest first. */
+  private readonly attempts = new Set<Connection>();
+  private turn = 0;
+  private wait = FIRST_WAIT;
+
+  constructor(
+    private readonly dial: Dial,
+    private readonly handler: (now: Micros, connection: Connection, event: NetEvent) => void,
+  ) {}
+
+  /** Adds a place to fall back on, or renews its certificate. */
+  learn(place: Place): void {
+    const fits = this.entries.size < MAX_ENTRIES || this.entries.has(place.address);
+    if (fits) this.entries.set(place.address, place);
+  }
+
+  /** Starts knocking at `at`, unless it is knocking already. */
+  knock(at: Micros): void {
+    if (this.deadline !== NEVER || this.entries.size === 0) return;
+    this.deadline = at;
+    this.wait = FIRST_WAIT;
+  }
+
+  /** Stops knocking, and closes its attempts. */
+  shut(): void {
+    for (const attempt of this.attempts) this.drop(attempt);
+    this.deadline = NEVER;
+  }
+
+  /** An attempt has failed. */
+  giveUp(now: Micros, attempt: Connection): void {
+    this.drop(attempt);
+    this.deadline = Math.min(this.deadline, now + this.wait);
+  }
+
+  /** Dials the next place, if that is due. */
+  wake(now: Micros): void {
+    if (now < this.deadline) return;
+    this.deadline = now + this.wait;
+    const place = [...this.entries.values()][this.turn % this.entries.size];
+    if (!place) return;
+    // Every place gets a quick first try.
+    if (++this.turn >= this.entries.size) this.wait = Math.min(this.wait * 2, LONGEST_WAIT);
+    const [oldest] = this.attempts;
+    if (oldest && this.attempts.size >= MAX_ATTEMPTS) this.drop(oldest);
+    const attempt: Connection = this.dial(place, (at, event) => {
+      if (event.type === "opened") {
+        for (const other of this.attempts) if (other !== attempt) this.drop(other);
+        this.deadline = at + (at - now) + ANSWER_WAIT;
+      }
+      this.handler(at, attempt, event);
+    });
+    this.attempts.add(attempt);
+  }
+
+  private drop(attempt: Connection): void {
+    attempt.close();
+    this.attempts.delete(attempt);
+  }
+}

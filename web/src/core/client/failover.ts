@@ -1,0 +1,134 @@
+/**
+ * Which relay a viewer asks for media.
+ *
+ * It asks the standby at the first doubt, since a false alarm costs only some duplicates. It goes
+ * on asking the edge too, and changes over only once the standby is clearly ahead. A thin or
+ * broken link delays both alike, and so moves nobody.
+ */
+
+import { type Micros, ms, NEVER } from "../unit";
+import type { Path } from "./path";
+
+/** An edge is doubted when nothing at all has come for this long beyond a frame. */
+const SILENCE = ms(90);
+/** Or when packets come but no base is finished: one keyframe can take this long on a thin link. */
+const STALL = ms(270);
+/** Or when the picture has stood still for this long beyond a frame, whatever has come. */
+const FROZEN = ms(170);
+/** A relay that has only just been asked may have to fetch the call, and gets this much longer. */
+const START_GRACE = ms(200);
+/** An edge that has not answered this long after the standby did is doubted. */
+const WELCOME_GAP = ms(150);
+/** The standby takes over when it has sent this many more frames of the base than the edge. */
+const LEAD_FRAMES = 3;
+/** A standby that has shown no live base for this long, while the edge has, is replaced. */
+const STANDBY_PATIENCE = ms(2000);
+/** An edge that has just been left gets only this long to prove that it can be the standby. */
+const SUSPECT_PATIENCE = ms(600);
+/** The edge is doing well if its base has advanced this recently, beyond a frame. */
+const EDGE_WELL = ms(300);
+/** With no base from either relay for this long, the viewer enters the cluster afresh. */
+const LOST_AFTER = ms(1000);
+/** A relay that tells its audience that there is no camera says so again every second. */
+const NOTICE_PATIENCE = ms(2500);
+
+/** A viewer's two paths, and their health. */
+export class Paths {
+  /** The edge, then the standby. */
+  readonly all: Path[] = [];
+  /** The time from one frame of the take to the next. */
+  frameSpan: Micros = 0;
+  /** When the last picture was shown. */
+  shownAt: Micros | undefined;
+  /** Counts the times that the viewer has turned to a relay. */
+  private starts = 0;
+
+  /** The link's rate, as the viewer sees it. */
+  get rate(): number {
+    return this.all.map((path) => path.receiver.rate).find((rate) => rate > 0) ?? 0;
+  }
+
+  /** Closes a path. If it was the edge, the standby takes its place. */
+  remove(now: Micros, path: Path): void {
+    path.connection.close();
+    this.all.splice(this.all.indexOf(path), 1);
+    this.turnTo(now, this.all[0]);
+  }
+
+  /** Closes both. */
+  clear(): void {
+    for (const path of this.all.splice(0)) path.connection.close();
+  }
+
+  /** Adds a path: the edge if there is none, and else the standby. */
+  add(now: Micros, path: Path): void {
+    this.all.push(path);
+    this.turnTo(now, this.all[0]);
+  }
+
+  /** Asks the standby, stops asking it, or makes it the edge. */
+  chooseEdge(now: Micros): void {
+    const [edge, standby] = this.all;
+    if (!edge || !standby) return;
+    const handedOver = edge.leaving && mayLeave(now, edge, standby);
+    if (handedOver || (standby.active && standby.leadOver(edge) >= LEAD_FRAMES)) {
+      this.all.reverse();
+      edge.deactivate(now);
+      edge.vouched = now + SUSPECT_PATIENCE - STANDBY_PATIENCE;
+      this.turnTo(now, standby);
+    } else if (standby.hasCamera && this.doubts(now, edge, standby)) {
+      this.turnTo(now, standby);
+    } else if (standby.active && (!standby.hasCamera || standby.leadOver(edge) <= 0)) {
+      standby.deactivate(now);
+    }
+    this.tellStandby();
+  }
+
+  /** Whether the standby is missing, leaving or silent, and the edge can be asked for another. */
+  needsStandby(now: Micros): boolean {
+    const [edge, standby] = this.all;
+    if (edge?.welcomed === undefined) return false;
+    if (!standby || standby.leaving) return true;
+    const edgeIsWell = now - edge.vouched < EDGE_WELL + this.frameSpan;
+    return edgeIsWell && now - standby.vouched > STANDBY_PATIENCE;
+  }
+
+  /** Whether no relay is sending the base, nor has said that there is none to send. */
+  isLost(now: Micros): boolean {
+    const patience = LOST_AFTER + this.frameSpan;
+    return this.all.every((path) => {
+      if (!path.hasCamera) return now - path.heard > NOTICE_PATIENCE;
+      // A handshake and a greeting take up to three round trips of a long path.
+      if (path.welcomed === undefined) return now - path.dialled > patience * 2;
+      return now - path.vouched > patience;
+    });
+  }
+
+  private turnTo(now: Micros, path: Path | undefined): void {
+    if (path && !path.active) path.activate(now, ++this.starts);
+  }
+
+  private tellStandby(): void {
+    const [edge, standby] = this.all;
+    if (!edge || !standby || standby.active || standby.beside === edge.place.relay) return;
+    standby.beside = edge.place.relay;
+    standby.connection.send({ type: "standby", beside: standby.beside });
+  }
+
+  private doubts(now: Micros, edge: Path, standby: Path): boolean {
+    if (edge.welcomed === undefined) return now - (standby.welcomed ?? NEVER) > WELCOME_GAP;
+    const started = Math.max(edge.activeSince ?? now, edge.welcomed) + START_GRACE;
+    const quietFor = (since: Micros) => now - Math.max(since, started) - this.frameSpan;
+    return (
+      quietFor(edge.heard) > SILENCE ||
+      quietFor(edge.vouched) > STALL ||
+      quietFor(this.shownAt ?? NEVER) > FROZEN
+    );
+  }
+}
+
+/** Whether a draining edge can be left now. It stops as the standby starts, so nothing is missed. */
+function mayLeave(now: Micros, edge: Path, standby: Path): boolean {
+  const ready = !edge.hasCamera || standby.hasAnswered(now);
+  return standby.welcomed !== undefined && !standby.leaving && ready;
+}

@@ -1,0 +1,145 @@
+/** A viewer's connection to one relay: what has come on it, and when to report. */
+
+import { Receiver } from "../hop/receiver";
+import type { Connection } from "../net";
+import type { Screen } from "../screen";
+import { BASE, type Micros, ms, NEVER } from "../unit";
+import type { Media } from "../wire/media";
+import type { Place } from "../wire/message";
+import { encodeReport, MAX_PACKETS } from "../wire/report";
+
+/** An edge gets a report with each look, but no more often than relays take them. */
+const REPORT_GAP = ms(5);
+/** It gets one this soon after a packet, or after this many, and this often in any case. */
+const CONFIRM_AFTER = ms(20);
+const CONFIRM_PACKETS = MAX_PACKETS / 3;
+const EDGE_EVERY = ms(50);
+/** A standby gets one this often, and again sooner if it has not answered. */
+const STANDBY_EVERY = ms(1000);
+const STANDBY_RETRY = ms(250);
+
+/** A frame of a take. */
+interface Mark {
+  readonly take: number;
+  readonly frame: number;
+}
+
+/** How many frames one mark is ahead of another. Any frame is far ahead of an older take's. */
+const lead = (one: Mark, other: Mark) =>
+  one.take === other.take ? one.frame - other.frame : (one.take - other.take) * NEVER;
+
+/** One relay, as an edge or as a standby. */
+export class Path {
+  welcomed: Micros | undefined;
+  /** Whether its relay is draining. */
+  leaving = false;
+  /** False from when its relay says that the call has no camera. */
+  hasCamera = true;
+  /** When it was last turned to, while media is wanted from it. */
+  activeSince: Micros | undefined;
+  /** When the last datagram came. */
+  heard: Micros;
+  /** When it last showed that it has a live base, by sending some or by answering as a standby. */
+  vouched: Micros;
+  /** The edge that it was last told it stands by for. */
+  beside: number | undefined;
+  /** When the next report leaves. Never, until the connection opens. */
+  deadline = NEVER;
+  readonly receiver = new Receiver();
+  /** The newest base whose end has come on it. */
+  private newest: Mark = { take: -1, frame: 0 };
+  /** The count to put in reports until media flows. */
+  private start: number | undefined;
+  private reported = NEVER;
+
+  constructor(
+    readonly dialled: Micros,
+    readonly place: Place,
+    readonly connection: Connection,
+  ) {
+    this.heard = this.vouched = dialled;
+  }
+
+  get active(): boolean {
+    return this.activeSince !== undefined;
+  }
+
+  /** How many frames of the base more than another path it has brought. */
+  leadOver(other: Path): number {
+    return lead(this.newest, other.newest);
+  }
+
+  /** Whether it has lately shown a live base, beyond welcoming the viewer. */
+  hasAnswered(now: Micros): boolean {
+    return this.vouched > (this.welcomed ?? NEVER) && now - this.vouched < STANDBY_EVERY * 1.5;
+  }
+
+  /** Asks for media, as the viewer's `count`th start. */
+  activate(now: Micros, count: number): void {
+    this.activeSince = now;
+    this.start = count;
+    this.reportBy(now);
+  }
+
+  deactivate(now: Micros): void {
+    this.activeSince = this.start = undefined;
+    this.reportBy(now);
+  }
+
+  onOpened(now: Micros): void {
+    this.reported = now - REPORT_GAP;
+    this.deadline = now;
+  }
+
+  onWelcome(now: Micros): void {
+    this.welcomed = this.heard = this.vouched = now;
+  }
+
+  /** Its relay has said whether the call has a camera. */
+  onCamera(now: Micros, hasCamera: boolean): void {
+    if (hasCamera && !this.hasCamera) this.vouched = now;
+    this.hasCamera = hasCamera;
+    this.heard = now;
+  }
+
+  /** A standby has answered a report. */
+  onSign(now: Micros): void {
+    if (this.active) return;
+    this.heard = this.vouched = now;
+    this.deadline = this.reported + STANDBY_EVERY;
+  }
+
+  onLook(now: Micros): void {
+    if (this.active) this.reportBy(now);
+  }
+
+  onMedia(now: Micros, media: Media, bytes: number): void {
+    this.receiver.onMedia(now, media.number, bytes);
+    this.heard = now;
+    for (const { header, offset, bytes } of media.fragments) {
+      const endsBase = header.track === BASE && offset + bytes.length === header.size;
+      if (endsBase && lead(header, this.newest) > 0) {
+        this.newest = header;
+        this.vouched = now;
+      }
+      this.start = undefined;
+    }
+    // Media on a standby means that it has missed being told to stop.
+    this.reportBy(this.receiver.untold() >= CONFIRM_PACKETS ? now : now + CONFIRM_AFTER);
+  }
+
+  /** Sends a report if one is due. `rate` is the link's, as seen on any path. */
+  report(now: Micros, screen: Screen, rate: number): void {
+    if (now < this.deadline) return;
+    const { active, start: count } = this;
+    this.reported = now;
+    this.deadline = now + (active ? EDGE_EVERY : this.hasCamera ? STANDBY_RETRY : STANDBY_EVERY);
+    const start = count === undefined ? null : { count, rate, holds: screen.holds() };
+    const [arrivals, view, due] = [this.receiver.arrivals(now), screen.view(), screen.due()];
+    this.connection.sendDatagram(encodeReport({ arrivals, active, view, due, start }));
+  }
+
+  private reportBy(at: Micros): void {
+    this.deadline = Math.min(this.deadline, Math.max(at, this.reported + REPORT_GAP));
+  }
+}

@@ -1,0 +1,135 @@
+/** How a viewer is admitted, and keeps two relays for as long as it watches. */
+
+import type { Connection, Dial, NetEvent } from "../net";
+import { type Micros, ms, NEVER, type Take } from "../unit";
+import { type Answer, type Place, type Refusal, type Request, VERSION } from "../wire/message";
+import { Door } from "./door";
+import type { Paths } from "./failover";
+import { Path } from "./path";
+
+/** A new standby is asked for within this long, at random, so that a failure starts no rush. */
+const MOVE_SPREAD = ms(400);
+/** If there is none to be had, it asks again after one to two times this. */
+const MOVE_RETRY = ms(700);
+/** A relay that has failed is avoided for this long, which is longer than a home takes to notice. */
+const AVOID_FOR = ms(2500);
+const MAX_AVOIDED = 4;
+/** A relay that says `waiting` at the door says so again well within this time. */
+const WAITING_PATIENCE = ms(1000);
+
+/** What a viewer shows at the door. */
+export interface Credentials {
+  readonly call: string;
+  readonly token: string;
+}
+
+/** What is left to the rest of the viewer. */
+export interface Guest {
+  onPathEvent(now: Micros, path: Path, event: NetEvent): void;
+  onTake(now: Micros, take: Take): void;
+  onWaiting(): void;
+  onRefused(refusal: Refusal): void;
+}
+
+/** Gets a viewer its paths. */
+export class Seats {
+  readonly door: Door;
+  ticket: string | undefined;
+  /** When to ask for a new standby, while it needs one. */
+  private moveAt = NEVER;
+  private avoided: { readonly relay: number; readonly at: Micros }[] = [];
+
+  constructor(
+    private readonly credentials: Credentials,
+    private readonly dial: Dial,
+    private readonly paths: Paths,
+    private readonly guest: Guest,
+  ) {
+    this.door = new Door(dial, (now, connection, event) => {
+      if (event.type === "opened") connection.send(this.greeting());
+      else if (event.type === "closed") this.door.giveUp(now, connection);
+      else if (event.type === "message") this.onDoorMessage(now, connection, event.message);
+    });
+  }
+
+  /** Replaces a standby that is missing, leaving or silent, and both paths if both have failed. */
+  keep(now: Micros): void {
+    if (this.paths.isLost(now)) this.door.knock(now);
+    else this.door.shut();
+    this.door.wake(now);
+    const [edge, standby] = this.paths.all;
+    if (!edge || !this.paths.needsStandby(now)) {
+      this.moveAt = NEVER;
+    } else if (this.moveAt === NEVER) {
+      if (standby) this.avoid(now, standby);
+      this.moveAt = now + MOVE_SPREAD * Math.random();
+    } else if (this.moveAt <= now) {
+      this.moveAt = now + MOVE_RETRY * (1 + Math.random());
+      const avoid = this.avoided.filter(({ at }) => now - at < AVOID_FOR).map((it) => it.relay);
+      edge.connection.send({ type: "move", edge: edge.place.relay, avoid });
+    }
+  }
+
+  /** Takes the answer to its request for a standby. */
+  onSpareSeat(now: Micros, places: readonly Place[]): void {
+    if (!this.paths.needsStandby(now)) return;
+    const [edge, old] = this.paths.all;
+    const place = places.find(({ relay }) => relay !== edge?.place.relay);
+    // A draining standby goes even if there is no other. A silent one may yet come back.
+    if (old && (old.leaving || place)) this.paths.remove(now, old);
+    if (place) this.sit(now, place);
+  }
+
+  /** Gives up a path, and, if that was refused and the last, its admission. */
+  lose(now: Micros, path: Path, refusal?: Refusal): void {
+    this.paths.remove(now, path);
+    this.avoid(now, path);
+    if (refusal && this.paths.all.length === 0) this.onRefused(now, refusal);
+  }
+
+  private onDoorMessage(now: Micros, connection: Connection, message: Answer): void {
+    const outside = this.paths.all.length === 0;
+    if (message.type === "welcome") {
+      this.door.deadline = now + WAITING_PATIENCE;
+      connection.send({ type: "move", edge: null, avoid: [] });
+    } else if (message.type === "seats" && message.places.length > 0) {
+      this.door.shut();
+      this.ticket = message.ticket;
+      this.paths.clear();
+      for (const place of message.places.slice(0, 2)) this.sit(now, place);
+      if (message.take) this.guest.onTake(now, message.take);
+    } else if (message.type === "waiting" && outside) {
+      this.door.deadline = now + WAITING_PATIENCE;
+      this.guest.onWaiting();
+    } else if (message.type === "refused" && outside) {
+      // While it has paths, one relay's refusal costs it nothing.
+      this.onRefused(now, message);
+    } else if (message.type === "refused" || (message.type === "leave" && !this.ticket)) {
+      this.door.giveUp(now, connection);
+    }
+  }
+
+  private onRefused(now: Micros, refusal: Refusal): void {
+    this.ticket = undefined;
+    this.door.shut();
+    if (refusal.retry_ms !== null) this.door.knock(now + ms(refusal.retry_ms));
+    this.guest.onRefused(refusal);
+  }
+
+  private sit(now: Micros, place: Place): void {
+    this.door.learn(place);
+    const connection = this.dial(place, (at, event) => this.guest.onPathEvent(at, path, event));
+    const path = new Path(now, place, connection);
+    connection.send(this.greeting());
+    this.paths.add(now, path);
+  }
+
+  private avoid(now: Micros, { place: { relay } }: Path): void {
+    const others = this.avoided.filter((other) => other.relay !== relay);
+    this.avoided = [{ relay, at: now }, ...others].slice(0, MAX_AVOIDED);
+  }
+
+  private greeting(): Request {
+    return { type: "join", version: VERSION, ...this.credentials, ticket: this.ticket };
+  }
+}

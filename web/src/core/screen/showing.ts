@@ -1,0 +1,193 @@
+/** The playout of one take: which frame to show when, and with which tiles. */
+
+import { Atlas, type Nearby } from "../atlas";
+import { RecentMin } from "../extreme";
+import { Assembler } from "../hop/assembler";
+import { clamp, type Fov, tileCount } from "../sphere";
+import {
+  BASE,
+  frameSpan,
+  type Level,
+  type Micros,
+  ms,
+  NEVER,
+  type Take,
+  trackOf,
+  type Unit,
+} from "../unit";
+import type { Fragment } from "../wire/media";
+import type { Due } from "../wire/report";
+import type { Head } from "./head";
+import { Stock } from "./stock";
+
+/** The first picture waits only this long. Each frame then adds this share of itself to that. */
+const FIRST_DELAY = ms(120);
+const DELAY_STEP = 0.15;
+/** How long the quickest delivery is remembered. */
+const TRANSIT_MEMORY = ms(4000);
+/** A sharp picture is held at most this long beyond its time, rather than replaced by a soft one. */
+const MAX_HOLD = ms(135);
+/** Holding may skip this share of the frames, and save up for this many holds. */
+const SKIP_SHARE = 0.04;
+const SAVED_HOLDS = 3;
+/** A frame with this percentage of the focus softer than before is worth waiting for. */
+const NOTICEABLE_SHARE = 4;
+/** Slower than this, the head is at rest, and nothing outside the view outshines the focus. */
+const REST_DEG_S = 30;
+/** Faster than this, it sees no detail. */
+const FAST_DEG_S = 100;
+/** The most frames waiting to be shown. */
+const MAX_WAITING = 256;
+
+/** What the viewer's device is like. */
+export interface Settings {
+  /** In whole degrees. */
+  readonly fovDeg: Fov;
+  /** The most tiles that it can decode at once; 0 for no limit. */
+  readonly decoders: number;
+  /** How long after its earliest possible arrival a frame is shown. */
+  readonly delay: Micros;
+}
+
+interface Moment {
+  readonly frame: number;
+  /** On the camera's clock. */
+  readonly captured: Micros;
+}
+
+/** One composed frame. Its base, and each tile named, have arrived with their whole chains. */
+export interface Picture extends Moment {
+  /** For each tile, the level drawn over the base, if any. */
+  readonly levels: readonly (Level | null)[];
+}
+
+/** A tile's level in a picture, with the base below every level. */
+const rank = (picture: Picture, tile: number) => picture.levels[tile] ?? -1;
+
+/** The state of one take. */
+export class Showing {
+  readonly stock: Stock;
+  private readonly atlas: Atlas;
+  private readonly assembler = new Assembler();
+  /** Arrival on our clock less capture on the camera's, at its quickest. */
+  private readonly transit = new RecentMin(TRANSIT_MEMORY);
+  private delay: Micros;
+  /** The frames not yet shown whose base can be decoded, in order. */
+  private readonly waiting: Moment[] = [];
+  /** The newest frame of which some base has come. */
+  private newest: Moment | undefined;
+  private shown: { readonly at: Micros; readonly picture: Picture } | undefined;
+  /** When to look again at a frame that is being waited for. */
+  private retryAt: Micros | undefined;
+  /** How much holding is allowed. */
+  private credit = MAX_HOLD;
+
+  constructor(
+    readonly take: Take,
+    private readonly settings: Settings,
+    private readonly head: Head,
+  ) {
+    this.atlas = new Atlas(take.layout);
+    this.stock = new Stock(trackOf(tileCount(take.layout), 0));
+    this.delay = Math.min(FIRST_DELAY, settings.delay);
+  }
+
+  onFragment(now: Micros, fragment: Fragment): Unit | undefined {
+    const { header } = fragment;
+    if (!this.stock.lacks(header)) return undefined;
+    if (header.track === BASE) {
+      this.transit.push(now, now - header.captured);
+      if (!this.newest || header.frame > this.newest.frame) this.newest = header;
+    }
+    const unit = this.assembler.push(now, fragment);
+    for (const freed of unit ? this.stock.add(header) : []) {
+      if (freed.track === BASE) this.enqueue(freed);
+      if (this.retryAt !== undefined) this.retryAt = now;
+    }
+    return unit;
+  }
+
+  poll(now: Micros): Picture | undefined {
+    const picture = this.choose(now);
+    if (picture) this.delay = Math.min(this.delay + this.frames(DELAY_STEP), this.settings.delay);
+    return picture;
+  }
+
+  deadline(): Micros {
+    return this.retryAt ?? this.dueAt(this.waiting[0]);
+  }
+
+  due(): Due | null {
+    if (!this.newest) return null;
+    const frame = this.shown ? this.shown.picture.frame + 1 : this.newest.frame;
+    const at = this.dueAt(this.newest) + this.frames(frame - this.newest.frame);
+    return { take: this.take.id, frame, at };
+  }
+
+  private frames(count: number): Micros {
+    return Math.trunc(frameSpan(this.take) * count);
+  }
+
+  private dueAt(moment: Moment | undefined): Micros {
+    return moment ? moment.captured + (this.transit.get() ?? 0) + this.delay : NEVER;
+  }
+
+  private enqueue(moment: Moment): void {
+    if (this.shown && moment.frame <= this.shown.picture.frame) return;
+    const place = this.waiting.findLastIndex((other) => other.frame < moment.frame) + 1;
+    this.waiting.splice(place, 0, moment);
+    this.waiting.splice(MAX_WAITING);
+  }
+
+  /** Shows the newest frame that is due, unless it would blur the focus and may be waited for. */
+  private choose(now: Micros): Picture | undefined {
+    this.retryAt = undefined;
+    if (this.dueAt(this.waiting[0]) > now) return undefined;
+    while (this.dueAt(this.waiting[1]) <= now) this.waiting.shift();
+    const { frame, captured } = this.waiting[0] as Moment;
+    const length = tileCount(this.take.layout);
+    const levels = Array.from({ length }, (_, tile) => this.stock.best(tile, frame));
+    const best = { frame, captured, levels };
+    if (this.shown) {
+      const giveUpAt = this.shown.at + this.frames(1) + Math.min(MAX_HOLD, this.credit);
+      if (now < giveUpAt && this.blurs(this.shown.picture, best)) {
+        this.retryAt = Math.min(giveUpAt, this.dueAt(this.waiting[1]));
+        return undefined;
+      }
+      const skipped = this.frames(frame - this.shown.picture.frame - 1);
+      const credit = this.credit + this.frames(SKIP_SHARE) - skipped;
+      this.credit = clamp(credit, -MAX_HOLD, MAX_HOLD * SAVED_HOLDS);
+    }
+    this.waiting.shift();
+    this.shown = { at: now, picture: this.dimOutside(best) };
+    return this.shown.picture;
+  }
+
+  private nearby(): readonly Nearby[] {
+    return this.atlas.around(this.head.gaze, this.settings.fovDeg);
+  }
+
+  /** Whether the focus is sharp in `shown` and would be noticeably less so in `next`. */
+  private blurs(shown: Picture, next: Picture): boolean {
+    const shareBelow = (picture: Picture, level: number) =>
+      this.nearby()
+        .filter((near) => rank(picture, near.tile) < level)
+        .reduce((sum, near) => sum + near.focusShare, 0);
+    const level = (picture: Picture) =>
+      [2, 1, 0].find((level) => shareBelow(picture, level) <= NOTICEABLE_SHARE) ?? -1;
+    return this.head.speedDegS() < FAST_DEG_S && level(next) < level(shown);
+  }
+
+  /** Lowers the tiles outside a resting view to the lowest level in its focus. */
+  private dimOutside(picture: Picture): Picture {
+    if (this.head.speedDegS() > REST_DEG_S) return picture;
+    const nearby = this.nearby();
+    const focus = nearby.filter((near) => near.focusGapDeg <= 2);
+    const ceiling = Math.min(...focus.map((near) => rank(picture, near.tile)));
+    const inView = (tile: number) => nearby.some((it) => it.tile === tile && it.viewGapDeg < -2);
+    const levels = picture.levels.map((level, tile) =>
+      level === null || inView(tile) ? level : this.stock.best(tile, picture.frame, ceiling),
+    );
+    return { ...picture, levels };
+  }
+}

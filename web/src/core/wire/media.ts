@@ -1,0 +1,50 @@
+/** The datagrams that a viewer reads. */
+
+import { type Header, MAX_CHAIN_FRAMES, MAX_UNIT_BYTES } from "../unit";
+import { Malformed, Reader } from "./bytes";
+
+const MEDIA = 1;
+const ARRIVALS = 3;
+
+/** Whether a datagram is the empty run of arrivals by which a standby shows that it is well. */
+export const isSign = (datagram: Uint8Array) => datagram[0] === ARRIVALS;
+
+/** A run of one unit's bytes. Never empty. */
+export interface Fragment {
+  readonly header: Header;
+  readonly offset: number;
+  readonly bytes: Uint8Array;
+}
+
+/** One numbered packet of fragments. It has none if it only shows the path to be alive. */
+export interface Media {
+  readonly number: number;
+  readonly fragments: readonly Fragment[];
+}
+
+/** Reads one datagram, borrowing its bytes. Throws {@link Malformed}. */
+export function decodeMedia(datagram: Uint8Array): Media {
+  const reader = new Reader(datagram);
+  if (reader.byte() !== MEDIA) throw new Malformed("kind of datagram");
+  const number = reader.unsigned();
+  const take = reader.unsigned();
+  const fragments = [];
+  // A fragment starts with its unit's size, which is never 0; padding is zeros.
+  while (reader.peek()) fragments.push(decodeFragment(take, reader));
+  return { number, fragments };
+}
+
+function decodeFragment(take: number, reader: Reader): Fragment {
+  const size = reader.unsigned(MAX_UNIT_BYTES + 1);
+  const offset = reader.unsigned();
+  const track = reader.unsigned(2 ** 16);
+  const frame = reader.unsigned(2 ** 31);
+  const back = reader.unsigned(Math.min(frame, MAX_CHAIN_FRAMES) + 1);
+  const captured = reader.unsigned();
+  const checksum = reader.fixed(4);
+  const length = reader.fixed(2);
+  if (length === 0 || offset + length > size) throw new Malformed("fragment");
+  const parent = back > 0 ? frame - back : null;
+  const header = { take, track, frame, parent, captured, size, checksum };
+  return { header, offset, bytes: reader.bytes(length) };
+}

@@ -1,0 +1,94 @@
+/** Reports: the only datagrams that a viewer writes. */
+
+import type { Fov, Gaze } from "../sphere";
+import type { Micros, UnitId } from "../unit";
+import { put, zigzag } from "./bytes";
+
+const REPORT = 2;
+
+/** The most packets in one run of arrivals. */
+export const MAX_PACKETS = 320;
+
+/** The most units that a start may name. */
+export const MAX_HOLDS = 64;
+
+/** Arrival times are rounded down to this. */
+const TICK: Micros = 32;
+
+/** When each of a run of media packets arrived. Runs overlap, so that one may be lost. */
+export interface Arrivals {
+  readonly sent: Micros;
+  /** The number of the first packet described. */
+  readonly first: number;
+  /** For each packet from there, when it arrived, if it has. */
+  readonly times: readonly (Micros | null)[];
+}
+
+/** A head and a screen. */
+export interface View {
+  /** When the gaze was sampled. */
+  readonly at: Micros;
+  readonly gaze: Gaze;
+  readonly velocityDegS: readonly [yaw: number, pitch: number];
+  /** In whole degrees. */
+  readonly fovDeg: Fov;
+  /** The most tiles that it can decode at once; 0 for no limit. */
+  readonly decoders: number;
+}
+
+/** The first frame that the viewer may still show, and when its units must have arrived. */
+export interface Due {
+  readonly take: number;
+  readonly frame: number;
+  readonly at: Micros;
+}
+
+/** What lets a relay carry on where another stopped. */
+export interface Start {
+  /** Counts the times that the viewer has turned to a relay. */
+  readonly count: number;
+  /** The link's rate as last seen, in bits a second; 0 if unknown. */
+  readonly rate: number;
+  /** Units that the viewer holds, each with its whole chain. */
+  readonly holds: readonly UnitId[];
+}
+
+/** A viewer's whole state. Each report replaces the last. */
+export interface Report {
+  readonly arrivals: Arrivals;
+  /** Whether the viewer wants media here. If not, this relay is its standby. */
+  readonly active: boolean;
+  readonly view: View;
+  readonly due: Due | null;
+  readonly start: Start | null;
+}
+
+/** A report's datagram. */
+export function encodeReport({ arrivals, active, view, due, start }: Report): Uint8Array {
+  const out = [REPORT, (active ? 1 : 0) | (due ? 2 : 0) | (start ? 4 : 0)];
+  encodeArrivals(out, arrivals);
+  put(out, zigzag(view.at - arrivals.sent));
+  for (const angleDeg of [view.gaze.yawDeg, view.gaze.pitchDeg, ...view.velocityDegS]) {
+    put(out, zigzag(Math.sign(angleDeg) * Math.round(Math.abs(angleDeg) * 100)));
+  }
+  out.push(...view.fovDeg, view.decoders);
+  const integers = [
+    ...(due ? [due.take, due.frame, zigzag(due.at - arrivals.sent)] : []),
+    ...(start ? [start.count, start.rate, start.holds.length] : []),
+    ...(start?.holds.flatMap((id) => [id.track, id.frame]) ?? []),
+  ];
+  for (const integer of integers) put(out, integer);
+  return Uint8Array.from(out);
+}
+
+function encodeArrivals(out: number[], { sent, first, times }: Arrivals): void {
+  put(out, zigzag(sent));
+  put(out, first);
+  put(out, times.length);
+  let before = Math.floor(sent / TICK);
+  for (const time of times) {
+    const tick = time === null ? before : Math.floor(time / TICK);
+    put(out, time === null ? 0 : 1 + zigzag(tick - before));
+    before = tick;
+  }
+}
