@@ -1,0 +1,51 @@
+/** Where the viewer looks, and how widely. */
+
+import { clamp, degrees, type Fov, type Gaze, gaze, radians } from "../core/sphere";
+
+/** The angle across the longer side of the screen. */
+const SPAN_DEG = { least: 25, first: 90, most: 110 };
+/** A flung view loses speed with this time constant. */
+const GLIDE_S = 0.25;
+/** Slower than this, a glide has ended. */
+const REST_DEG_S = 1;
+
+/** A speed in yaw and in pitch, in degrees a second. */
+export type Spin = readonly [yaw: number, pitch: number];
+
+/** The one place that every kind of input steers. */
+export class Eye {
+  gaze: Gaze = gaze(0, 0);
+  /** The screen's width over its height. */
+  aspect = 16 / 9;
+  /** The speed that held keys ask for. */
+  push: Spin = [0, 0];
+  /** The present speed, which tends toward `push`. */
+  spin: Spin = [0, 0];
+  private spanDeg = SPAN_DEG.first;
+
+  get fov(): Fov {
+    const shorter = (ratio: number) =>
+      2 * degrees(Math.atan(Math.tan(radians(this.spanDeg / 2)) * ratio));
+    return this.aspect >= 1
+      ? [this.spanDeg, shorter(1 / this.aspect)]
+      : [shorter(this.aspect), this.spanDeg];
+  }
+
+  turn(yawDeg: number, pitchDeg: number): void {
+    this.gaze = gaze(this.gaze.yawDeg + yawDeg, this.gaze.pitchDeg + pitchDeg);
+  }
+
+  /** Magnifies the view; a factor under 1 widens it. */
+  zoom(factor: number): void {
+    this.spanDeg = clamp(this.spanDeg / factor, SPAN_DEG.least, SPAN_DEG.most);
+  }
+
+  /** Lets so many seconds pass. */
+  glide(spanS: number): void {
+    const kept = Math.exp(-spanS / GLIDE_S);
+    const ease = (axis: 0 | 1) => this.push[axis] + (this.spin[axis] - this.push[axis]) * kept;
+    this.spin = [ease(0), ease(1)];
+    if (Math.hypot(...this.spin) < REST_DEG_S && Math.hypot(...this.push) === 0) this.spin = [0, 0];
+    else this.turn(this.spin[0] * spanS, this.spin[1] * spanS);
+  }
+}

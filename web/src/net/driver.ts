@@ -1,0 +1,155 @@
+/** Runs a client on the browser's clock and connections. */
+
+import { Client } from "../core/client";
+import type { Path } from "../core/client/path";
+import type { Connection, Handler, NetEvent } from "../core/net";
+import { Screen } from "../core/screen";
+import { clamp, type Fov, gaze } from "../core/sphere";
+import { type Micros, ms, NEVER, type Unit } from "../core/unit";
+import type { Place } from "../core/wire/message";
+import type { Status } from "../status";
+import { Dialer } from "./dialer";
+import type { Invitation, News, Order } from "./mail";
+import { Throttle } from "./throttle";
+
+/** A native viewer's delay, less the time that a picture takes to decode and draw. */
+const DELAY = ms(245);
+/** How often the page is told about the link. */
+const LINK_EVERY = ms(250);
+/** A page that is hidden, or busy, sends no gaze. After this long its head is at rest. */
+const LOOK_EVERY = ms(100);
+/** While no relay is heard, the way in is asked for anew this often: certificates change. */
+const ENTRY_EVERY_MS = 2000;
+/** Units go to the page with the next picture, or alone when this many have gathered. */
+const MAX_UNSENT = 256;
+
+const clock = (): Micros => Math.round(performance.now() * 1000);
+
+/** Everything that a worker holds. */
+export class Driver {
+  private readonly screen = new Screen({ fovDeg: [90, 90], decoders: 0, delay: DELAY });
+  private readonly throttle = new Throttle<(now: Micros) => void>();
+  private readonly dialer: Dialer;
+  private readonly client: Client;
+  private units: Unit[] = [];
+  private status: Status = "connecting";
+  private linkAt = 0;
+  private timer: ReturnType<typeof setTimeout> | undefined;
+  private timerAt = NEVER;
+
+  constructor(
+    invitation: Invitation,
+    private readonly post: (news: News, transfer?: Transferable[]) => void,
+  ) {
+    const credentials = { call: invitation.call, token: invitation.token ?? "" };
+    this.dialer = new Dialer(invitation);
+    this.client = new Client(clock(), credentials, this.dial, this.screen, {
+      take: (take) => {
+        this.units = [];
+        post({ type: "take", take });
+      },
+      unit: (unit) => this.units.push(unit) >= MAX_UNSENT && this.postUnits(),
+      picture: (picture) => {
+        this.postUnits();
+        post({ type: "picture", picture });
+      },
+    });
+    void this.findEntries(new URL("entry", invitation.relay));
+  }
+
+  /** Carries out what the page says. */
+  obey(order: Order): void {
+    this.turn((now) => {
+      if (order.type === "look") {
+        const whole = (angleDeg: number) => clamp(Math.ceil(angleDeg), 1, 179);
+        const fov: Fov = [whole(order.fov[0]), whole(order.fov[1])];
+        this.screen.refit(fov, order.decoders);
+        this.client.look(now, gaze(order.gaze.yawDeg, order.gaze.pitchDeg));
+      } else if (order.type === "turned") {
+        this.client.turned(order.sharpMs);
+      } else if (order.type === "throttle") {
+        this.throttle.rate = order.rate;
+        this.throttle.delay = ms(order.delayMs);
+      }
+    });
+  }
+
+  private async findEntries(url: URL): Promise<void> {
+    if (this.status === "lost" || this.status === "connecting") {
+      const answer = fetch(url, { signal: AbortSignal.timeout(ENTRY_EVERY_MS * 3) });
+      const entry = await answer.then((it) => it.json()).catch(() => undefined);
+      this.turn(() => this.client.learn(entry?.places ?? []));
+    }
+    setTimeout(() => this.findEntries(url), ENTRY_EVERY_MS);
+  }
+
+  private readonly dial = (place: Place, handler: Handler): Connection => {
+    let open = true;
+    const close = () => {
+      open = false;
+      connection.close();
+    };
+    const deliver = (now: Micros, event: NetEvent) => {
+      try {
+        if (open) handler(now, event);
+      } catch (error) {
+        console.warn(`panorelay: leaving relay ${place.relay}:`, error);
+        if (open) handler(now, { type: "closed" });
+      }
+    };
+    const connection = this.dialer.dial(place, (event) =>
+      this.turn((now) => {
+        if (event.type !== "datagram" || this.throttle.isIdle()) deliver(now, event);
+        else this.throttle.offer(now, event.bytes.length, (at) => deliver(at, event));
+      }),
+    );
+    return {
+      send: (request) => connection.send(request),
+      sendDatagram: (bytes) => connection.sendDatagram(bytes),
+      close,
+    };
+  };
+
+  /** Does something now, after all that came before it and before all that it makes due. */
+  private turn(act: (now: Micros) => void = () => {}): void {
+    const [{ client, throttle }, now] = [this, clock()];
+    for (const { at, packet } of throttle.crossed(now)) packet(at);
+    act(now);
+    const head = this.screen.view();
+    if (now - head.at > LOOK_EVERY) client.look(now, head.gaze);
+    if (client.deadline() <= now) client.wake(now);
+    this.tell(now);
+    this.arm(now, Math.min(client.deadline(), throttle.deadline(), now + LINK_EVERY));
+  }
+
+  /** A timer is set again only to bring it forward: packets come too often for more. */
+  private arm(now: Micros, at: Micros): void {
+    if (at >= this.timerAt) return;
+    clearTimeout(this.timer);
+    this.timerAt = at;
+    const fire = () => {
+      this.timerAt = NEVER;
+      this.turn();
+    };
+    this.timer = setTimeout(fire, Math.ceil((at - now) / 1000));
+  }
+
+  private tell(now: Micros): void {
+    const status = this.client.status(now);
+    if (status !== this.status) this.post({ type: "status", status });
+    this.status = status;
+    if (now - this.linkAt < LINK_EVERY) return;
+    this.linkAt = now;
+    const { all, rate } = this.client.paths;
+    const describe = ({ place, welcomed }: Path) =>
+      welcomed === undefined ? undefined : { id: place.relay, address: place.address };
+    const [relay, standby] = all.map(describe);
+    this.post({ type: "link", link: { relay, standby, transport: this.dialer.transport, rate } });
+  }
+
+  private postUnits(): void {
+    const units = this.units.splice(0);
+    const buffers = units.map((unit) => unit.bytes.buffer);
+    this.post({ type: "units", units }, buffers);
+  }
+}

@@ -1,0 +1,111 @@
+/** One connection to one shard, over either transport. It moves bytes and reads none of them. */
+
+import { concat, Splitter, withLength } from "../core/wire/message";
+
+/** Chromium keeps one unread datagram unless told otherwise. This is a second of a fast link. */
+const UNREAD_DATAGRAMS = 4096;
+/** A report is worthless once another follows, so it never joins a queue longer than this. */
+const UNSENT = { datagrams: 8, bytes: 16 << 10 };
+/** The first byte of each WebSocket frame. */
+const [MESSAGE, DATAGRAM] = [0, 1];
+
+/** What a pipe tells its owner. If one of these throws, the pipe closes. */
+export interface Listener {
+  opened(): void;
+  message(json: Uint8Array): void;
+  datagram(bytes: Uint8Array): void;
+  /** It has ended, or never opened. */
+  closed(): void;
+}
+
+/** An attempt at a connection. Nothing may be sent before it has opened. */
+export interface Pipe {
+  send(json: Uint8Array): void;
+  sendDatagram(bytes: Uint8Array): void;
+  close(): void;
+}
+
+const ignore = () => {};
+
+/** Dials by WebTransport. `hashes` vouch, in hexadecimal, for certificates that nobody signed. */
+export function openWebTransport(url: string, hashes: string[], listener: Listener): Pipe {
+  let transport: WebTransport | undefined;
+  let stream: WritableStreamDefaultWriter | undefined;
+  let datagrams: WritableStreamDefaultWriter | undefined;
+  const run = async () => {
+    transport = new WebTransport(url, { serverCertificateHashes: hashes.map(certificateHash) });
+    transport.closed.catch(ignore);
+    await transport.ready;
+    const duplex: Duplex = transport.datagrams;
+    duplex.incomingHighWaterMark = duplex.incomingMaxBufferedDatagrams = UNREAD_DATAGRAMS;
+    datagrams = (duplex.createWritable?.() ?? duplex.writable).getWriter();
+    const { readable, writable } = await transport.createBidirectionalStream();
+    stream = writable.getWriter();
+    listener.opened();
+    const splitter = new Splitter();
+    await Promise.race([
+      pump(duplex.readable, (bytes) => listener.datagram(bytes)),
+      pump(readable, (chunk) => {
+        for (const json of splitter.push(chunk)) listener.message(json);
+      }),
+    ]);
+  };
+  const close = () => {
+    try {
+      transport?.close();
+    } catch {
+      // Chromium throws if it is still connecting, and closes all the same.
+    }
+  };
+  run().catch(ignore).finally(close).finally(listener.closed);
+  return {
+    send: (json) => void stream?.write(withLength(json)).catch(ignore),
+    sendDatagram: (bytes) => {
+      if ((datagrams?.desiredSize ?? 0) > -UNSENT.datagrams) datagrams?.write(bytes).catch(ignore);
+    },
+    close,
+  };
+}
+
+/** Dials by WebSocket. */
+export function openWebSocket(url: string, listener: Listener): Pipe {
+  const socket = new WebSocket(url);
+  socket.binaryType = "arraybuffer";
+  socket.onopen = listener.opened;
+  socket.onclose = listener.closed;
+  socket.onmessage = ({ data }: MessageEvent<ArrayBuffer>) => {
+    try {
+      const frame = new Uint8Array(data);
+      if (frame[0] === MESSAGE) listener.message(frame.subarray(1));
+      else listener.datagram(frame.subarray(1));
+    } catch {
+      socket.close();
+    }
+  };
+  const send = (kind: number, bytes: Uint8Array) => {
+    if (socket.readyState === WebSocket.OPEN) socket.send(concat([kind], bytes));
+  };
+  return {
+    send: (json) => send(MESSAGE, json),
+    sendDatagram: (bytes) => {
+      if (socket.bufferedAmount < UNSENT.bytes) send(DATAGRAM, bytes);
+    },
+    close: () => socket.close(),
+  };
+}
+
+/** The standard has renamed these, and browsers have one name or the other. */
+interface Duplex extends WebTransportDatagramDuplexStream {
+  incomingMaxBufferedDatagrams?: number;
+  createWritable?: () => WritableStream;
+}
+
+function certificateHash(hex: string): WebTransportHash {
+  const value = Uint8Array.from(hex.match(/../g) ?? [], (pair) => Number.parseInt(pair, 16));
+  return { algorithm: "sha-256", value };
+}
+
+async function pump(stream: ReadableStream<Uint8Array>, take: (bytes: Uint8Array) => void) {
+  const reader = stream.getReader();
+  for (let next = await reader.read(); !next.done; next = await reader.read()) take(next.value);
+}

@@ -1,0 +1,54 @@
+/** The patch of sphere that a rectangle of the picture covers, as triangles. */
+
+import { directionOf, type Layout, type Projection } from "../core/sphere";
+
+/** Cells are at most about three degrees wide, which bends no straight line visibly. */
+const CELLS = { erp: [120, 60], eac: [72, 48] } as const;
+
+/** A range of the picture, across it or down it, within 0 to 1. */
+type Range = readonly [from: number, to: number];
+
+/** Five numbers for each vertex: a direction, then a place in the rectangle from 0 to 1. */
+export interface Mesh {
+  readonly vertices: Float32Array;
+  /** Three vertices for each triangle. */
+  readonly indices: Uint16Array;
+}
+
+/** The mesh of the whole sphere. */
+export const sphereMesh = (projection: Projection) => mesh(projection, [0, 1], [0, 1]);
+
+/** The mesh of one tile. */
+export function tileMesh({ projection, columns, rows }: Layout, tile: number): Mesh {
+  const range = (cell: number, cells: number): Range => [cell / cells, (cell + 1) / cells];
+  return mesh(projection, range(tile % columns, columns), range(Math.floor(tile / columns), rows));
+}
+
+function mesh(projection: Projection, across: Range, down: Range): Mesh {
+  const vertices: number[] = [];
+  const indices: number[] = [];
+  const within = (at: number, [from, to]: Range) => (at - from) / (to - from);
+  const xs = cuts(across, CELLS[projection][0]);
+  // A cube's two strips of faces do not meet along the line between them, so each has its own rows.
+  const strips: Range[] = [
+    [down[0], Math.min(down[1], 0.5)],
+    [Math.max(down[0], 0.5), down[1]],
+  ];
+  for (const strip of strips.filter(([from, to]) => from < to)) {
+    for (const [row, y] of cuts(strip, CELLS[projection][1]).entries()) {
+      for (const [column, x] of xs.entries()) {
+        const [here, above] = [vertices.length / 5, vertices.length / 5 - xs.length];
+        if (row > 0 && column > 0) indices.push(above - 1, above, here, above - 1, here, here - 1);
+        const direction = directionOf(projection, [x, y], [x, strip[0]]);
+        vertices.push(...direction, within(x, across), within(y, down));
+      }
+    }
+  }
+  return { vertices: Float32Array.from(vertices), indices: Uint16Array.from(indices) };
+}
+
+/** A range's ends, and between them the lines of a grid that includes the edges of cube faces. */
+function cuts([from, to]: Range, cells: number): number[] {
+  const lines = Array.from({ length: cells }, (_, line) => line / cells);
+  return [from, ...lines.filter((at) => at > from && at < to), to];
+}

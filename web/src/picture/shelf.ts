@@ -1,0 +1,47 @@
+/** The compressed units that a decoder may yet need. */
+
+import { MAX_CHAIN_FRAMES, type Unit } from "../core/unit";
+
+/** Thrice what the longest chains take on a link of 100 Mbit/s. */
+const MAX_BYTES = 160 << 20;
+
+/**
+ * Keeps one take's units for as long as a chain can need them, on tracks out of view too: a relay
+ * never sends a viewer the same unit twice.
+ */
+export class Shelf {
+  private readonly frames = new Map<number, Map<number, Unit>>();
+  private bytes = 0;
+
+  add(unit: Unit): void {
+    const { track, frame, size } = unit.header;
+    if (this.bytes + size > MAX_BYTES || this.get(track, frame)) return;
+    this.frames.set(frame, (this.frames.get(frame) ?? new Map()).set(track, unit));
+    this.bytes += size;
+  }
+
+  get(track: number, frame: number): Unit | undefined {
+    return this.frames.get(frame)?.get(track);
+  }
+
+  /** A unit after its ancestors, from the keyframe on; nothing if one of them is missing. */
+  chain(track: number, frame: number): Unit[] | undefined {
+    const chain = [];
+    for (let at: number | null = frame; at !== null; ) {
+      const unit = this.get(track, at);
+      if (!unit) return undefined;
+      chain.push(unit);
+      at = unit.header.parent;
+    }
+    return chain.reverse();
+  }
+
+  /** Drops what no chain to `frame` or a later one can hold. */
+  advance(frame: number): void {
+    for (const [old, units] of this.frames) {
+      if (old >= frame - MAX_CHAIN_FRAMES) continue;
+      for (const unit of units.values()) this.bytes -= unit.header.size;
+      this.frames.delete(old);
+    }
+  }
+}

@@ -1,0 +1,49 @@
+import { expect, test } from "vitest";
+import { directionOf, type Layout, tileCount } from "../src/core/sphere";
+import { gazeOfDevice } from "../src/input/motion";
+import { type Mesh, sphereMesh, tileMesh } from "../src/picture/mesh";
+
+/** The middle of each triangle: three numbers of direction, and two of place. */
+function middles({ vertices, indices }: Mesh): number[][] {
+  return Array.from({ length: indices.length / 3 }, (_, triangle) => {
+    const corners = [...indices.subarray(triangle * 3, triangle * 3 + 3)];
+    const mean = (part: number) =>
+      corners.reduce((sum, c) => sum + (vertices[c * 5 + part] ?? 0), 0);
+    return [0, 1, 2, 3, 4].map((part) => mean(part) / 3);
+  });
+}
+
+test.each<Layout>([
+  { projection: "erp", columns: 7, rows: 3 },
+  { projection: "eac", columns: 6, rows: 4 },
+  { projection: "eac", columns: 5, rows: 3 },
+])(
+  "every triangle of $projection $columns by $rows shows its own part of the picture",
+  (layout) => {
+    const { projection, columns, rows } = layout;
+    const error = (mesh: Mesh, placed: (across: number, down: number) => [number, number]) =>
+      middles(mesh).reduce((worst, [x = 0, y = 0, z = 0, across = 0, down = 0]) => {
+        const should = directionOf(projection, placed(across, down));
+        return Math.max(worst, Math.hypot(x - should[0], y - should[1], z - should[2]));
+      }, 0);
+    expect(error(sphereMesh(projection), (across, down) => [across, down])).toBeLessThan(0.002);
+    for (let tile = 0; tile < tileCount(layout); tile++) {
+      const [column, row] = [tile % columns, Math.floor(tile / columns)];
+      const placed = (x: number, y: number): [number, number] => [
+        (column + x) / columns,
+        (row + y) / rows,
+      ];
+      expect(error(tileMesh(layout, tile), placed)).toBeLessThan(0.002);
+    }
+  },
+);
+
+test.each([
+  ["upright", [0, 90, 0], [0, 0]],
+  ["turned left", [30, 90, 0], [-30, 0]],
+  ["tilted up", [0, 120, 0], [0, 30]],
+  ["on its side, facing east", [0, 0, -90], [90, 0]],
+] as const)("a phone that is %s looks that way", (_, [alpha, beta, gamma], [yaw, pitch]) => {
+  const { yawDeg, pitchDeg } = gazeOfDevice(alpha, beta, gamma);
+  expect(Math.hypot(yawDeg - yaw, pitchDeg - pitch)).toBeLessThan(0.001);
+});
