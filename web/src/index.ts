@@ -1,0 +1,19 @@
+/**
+ * Watch a panorelay call in a browser.
+ *
+ * Importing this defines `<panorelay-viewer>`, a whole player. {@link Viewer} is the picture alone,
+ * for a page with controls of its own.
+ */
+
+import { ViewerElement } from "./ui/element";
+
+export type { Fov, Gaze } from "./core/sphere";
+export type { Take } from "./core/unit";
+export type { Invitation, Link, Transport } from "./net/mail";
+export type { Status } from "./status";
+export { Viewer, type ViewerEvents } from "./viewer";
+export { ViewerElement };
+
+if (!customElements.get("panorelay-viewer")) {
+  customElements.define("panorelay-viewer", ViewerElement);
+}

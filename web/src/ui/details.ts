@@ -1,0 +1,49 @@
+/** The overlay's panel: what the viewer is getting, and from where. */
+
+import type { Relay } from "../net/mail";
+import { TINTS } from "../picture/renderer";
+import type { Viewer } from "../viewer";
+
+const LEVEL_NAMES = ["Base", "Low", "Middle", "Top"];
+const TRANSPORT_NAMES = { webtransport: "WebTransport", websocket: "WebSocket" };
+/** The chart has a bar for each change of the link, which comes a few times a second. */
+const BARS = 60;
+
+/** Keeps a panel up to date for as long as a viewer lives. */
+export function bindDetails(panel: HTMLElement, viewer: Viewer): void {
+  const write = (name: string, text: string | undefined) =>
+    panel.querySelector(`[data-${name}]`)?.replaceChildren(text ?? "none");
+  let rates: number[] = Array(BARS).fill(0);
+  let [lastFrame, shownAtMs] = [-1, [] as number[]];
+
+  panel.querySelector(".legend")?.replaceChildren(...LEVEL_NAMES.map(swatch));
+  viewer.on("draw", ({ frame }) => {
+    if (frame !== lastFrame) shownAtMs.push(performance.now());
+    lastFrame = frame;
+  });
+  viewer.on("turn", ({ sharpMs }) => {
+    write("turn", Number.isFinite(sharpMs) ? `${Math.round(sharpMs)} ms` : "over 2 s");
+  });
+  viewer.on("change", () => {
+    const { link, decoders } = viewer;
+    rates = [...rates.slice(1), link.rate];
+    shownAtMs = shownAtMs.filter((atMs) => atMs > performance.now() - 2000);
+    write("rate", `${(link.rate / 1e6).toFixed(1)} Mbit/s`);
+    write("relay", describe(link.relay));
+    write("standby", describe(link.standby));
+    write("transport", link.transport && TRANSPORT_NAMES[link.transport]);
+    write("picture", `${decoders.used} tiles, ${Math.round(shownAtMs.length / 2)} frames/s`);
+    const top = Math.max(1, ...rates);
+    const bars = rates.map((rate, bar) => `M${bar + 0.5} 1V${0.97 - (0.97 * rate) / top}`);
+    panel.querySelector("path")?.setAttribute("d", bars.join(""));
+  });
+}
+
+const describe = (relay: Relay | undefined) => relay && `${relay.id} at ${relay.address}`;
+
+function swatch(name: string, index: number): HTMLElement {
+  const item = document.createElement("li");
+  item.textContent = name;
+  item.style.setProperty("--tint", `rgb(${TINTS[index]?.join(" ")})`);
+  return item;
+}

@@ -1,0 +1,136 @@
+/** `<panorelay-viewer>`: a viewer with its buttons, its messages and its overlay. */
+
+import { gaze } from "../core/sphere";
+import { bindMotion, hasMotion } from "../input/motion";
+import { canPlaySound } from "../sound";
+import { Viewer } from "../viewer";
+import { bindDetails } from "./details";
+import style from "./player.css?inline";
+import markup from "./player.html?raw";
+import { NOTICES } from "./words";
+
+/** The buttons fade when the user has done nothing for this long. */
+const IDLE_MS = 3500;
+const ZOOM_STEP = 1.3;
+const SHORTCUTS: Record<string, string> = { m: "sound", i: "details", f: "fullscreen" };
+
+/**
+ * Attributes: `call`; `relay`, the page's own origin if absent; `token`; `transport`; and
+ * `details`, which opens the overlay. They are read when the element joins a document.
+ */
+export class ViewerElement extends HTMLElement {
+  /** The picture, while the element is in a document. */
+  viewer: Viewer | undefined;
+  private readonly root = this.attachShadow({ mode: "open" });
+  private motion: AbortController | undefined;
+  private idleTimer: number | undefined;
+
+  connectedCallback(): void {
+    this.root.innerHTML = `<style>${style}</style>${markup}`;
+    const transport = this.getAttribute("transport");
+    const viewer = new Viewer(this.find("canvas"), {
+      relay: this.getAttribute("relay") ?? location.origin,
+      call: this.getAttribute("call") ?? "",
+      token: this.getAttribute("token") ?? undefined,
+      transport: transport === "websocket" || transport === "webtransport" ? transport : undefined,
+    });
+    this.viewer = viewer;
+    this.find(".name").textContent = this.getAttribute("call");
+    bindDetails(this.find(".details"), viewer);
+    this.bindButtons(viewer);
+    this.bindPresence(viewer);
+    viewer.on("change", () => this.showStatus(viewer));
+    viewer.on("draw", () => this.showHeading(viewer));
+    this.showStatus(viewer);
+    if (this.hasAttribute("details")) this.find("#details").click();
+  }
+
+  disconnectedCallback(): void {
+    this.viewer?.close();
+    this.viewer = undefined;
+    this.motion?.abort();
+  }
+
+  /** Gives the keys to the picture. */
+  override focus(): void {
+    this.find("canvas").focus({ preventScroll: true });
+  }
+
+  private bindButtons(viewer: Viewer): void {
+    const { eye } = viewer;
+    this.find("#zoom-in").onclick = () => eye.zoom(ZOOM_STEP);
+    this.find("#zoom-out").onclick = () => eye.zoom(1 / ZOOM_STEP);
+    this.find("#ahead").onclick = () => {
+      eye.gaze = gaze(0, 0);
+    };
+    this.toggle("#sound", (on) => {
+      viewer.sound = on;
+    });
+    this.toggle("#details", (on) => {
+      viewer.grid = on;
+      this.find(".details").hidden = !on;
+    });
+    this.toggle("#motion", async (on) => {
+      this.motion?.abort();
+      this.motion = new AbortController();
+      if (on && !(await bindMotion(eye, this.motion.signal))) this.find("#motion").click();
+    });
+    this.find("#motion").hidden = !hasMotion();
+    this.find("#fullscreen").hidden = !document.fullscreenEnabled;
+    this.find("#fullscreen").onclick = () =>
+      this.matches(":fullscreen") ? document.exitFullscreen() : this.requestFullscreen();
+  }
+
+  /** Shortcuts, and hiding what is not needed while the user only watches. */
+  private bindPresence({ canvas }: Viewer): void {
+    const player = this.find(".player");
+    const stir = () => {
+      player.classList.remove("idle");
+      clearTimeout(this.idleTimer);
+      this.idleTimer = window.setTimeout(() => player.classList.add("idle"), IDLE_MS);
+    };
+    player.onpointermove = stir;
+    player.onpointerdown = stir;
+    player.onkeydown = (event) => {
+      const button = SHORTCUTS[event.key];
+      if (button && !event.ctrlKey && !event.metaKey) this.find(`#${button}`).click();
+      stir();
+    };
+    // A click must not take the arrow keys away from the picture.
+    this.find("nav").onpointerup = () => this.focus();
+    canvas.onpointerdown = () => this.find(".hint").classList.add("learned");
+    canvas.ondblclick = () => this.find("#fullscreen").click();
+  }
+
+  private showStatus({ status, take }: Viewer): void {
+    this.find("#sound").hidden = !take?.sound || !canPlaySound();
+    const player = this.find(".player");
+    if (player.dataset.status === status) return;
+    player.dataset.status = status;
+    this.dispatchEvent(new CustomEvent("status", { detail: status }));
+    if (status === "live") return;
+    const { title, text, busy } = NOTICES[status];
+    this.find(".notice h2").textContent = title;
+    this.find(".notice p").textContent = text;
+    this.find(".notice").classList.toggle("busy", busy);
+  }
+
+  private showHeading({ eye }: Viewer): void {
+    this.find("#ahead svg").style.rotate = `${Math.round(eye.gaze.yawDeg)}deg`;
+  }
+
+  private toggle(selector: string, change: (on: boolean) => void): void {
+    const button = this.find(selector);
+    button.onclick = () => {
+      const on = button.getAttribute("aria-pressed") !== "true";
+      button.setAttribute("aria-pressed", String(on));
+      change(on);
+    };
+  }
+
+  private find<Kind extends HTMLElement = HTMLElement>(selector: string): Kind {
+    const element = this.root.querySelector<Kind>(selector);
+    if (!element) throw new Error(`the player's markup has no ${selector}`);
+    return element;
+  }
+}
