@@ -3,15 +3,20 @@
 PANORELAY := target/release/panorelay
 WEB_SOURCES := $(shell find web -type f -not -path 'web/node_modules/*' -not -path 'web/dist/*')
 
-.PHONY: build demo test lint test-rust test-web tools
+.PHONY: build demo measure-browser test lint test-rust test-web tools
 
 ## The binary, with the viewer's page inside it.
 build: tools web/dist/index.html
 	cargo build --release --locked -p panorelay
 
-## A cluster, a camera and some viewers, with their figures.
+## Three relays, the built-in scene, and a link for your browser. The scene is encoded only once.
 demo: build
-	$(PANORELAY) bench scenarios/demo.toml --out out/demo
+	$(PANORELAY) demo -- --reel target/hall.reel
+
+## Turn-to-sharp and the freeze at a failover, in Chromium: the table in docs/browser.md.
+measure-browser: build
+	scripts/need.sh chromium:chromium
+	PANORELAY=$(abspath $(PANORELAY)) npm --prefix web run measure -- --reel $(abspath target/hall.reel)
 
 ## Formatting, lints and all tests: exactly what CI runs.
 test: lint test-rust test-web

@@ -3,6 +3,7 @@
 mod bench;
 mod chaos;
 mod check;
+mod demo;
 mod experiment;
 mod failure;
 mod options;
@@ -34,6 +35,7 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    Demo(demo::Args),
     Up(up::Args),
     Relay(relay::Args),
     Publish(publish::Args),
@@ -48,6 +50,7 @@ enum Command {
 impl Command {
     fn run(self) -> Outcome {
         match self {
+            Self::Demo(args) => demo::run(args),
             Self::Up(args) => up::run(args),
             Self::Relay(args) => relay::run(args),
             Self::Publish(args) => publish::run(args),

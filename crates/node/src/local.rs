@@ -87,9 +87,15 @@ pub struct LocalCluster {
     processes: Vec<Process>,
 }
 
-struct Process(Child);
+/// A child that is killed when this is dropped.
+pub struct Process(pub Child);
 
 impl Process {
+    /// Whether it exists, if only paused.
+    pub fn is_running(&mut self) -> bool {
+        matches!(self.0.try_wait(), Ok(None))
+    }
+
     fn kill(&mut self) -> io::Result<()> {
         self.0.kill()?;
         self.0.wait().map(drop)
@@ -195,7 +201,7 @@ impl LocalCluster {
 
     /// Whether a relay's process exists, if only paused.
     pub fn is_running(&mut self, relay: usize) -> bool {
-        matches!(self.processes[relay].0.try_wait(), Ok(None))
+        self.processes[relay].is_running()
     }
 
     /// SIGKILL. Nobody is told.

@@ -1,0 +1,104 @@
+//! `panorelay demo`: three relays, the built-in scene, and a link to watch it by.
+
+use std::net::{Ipv4Addr, TcpListener};
+use std::process::{Command, ExitCode};
+use std::sync::mpsc::{self, Receiver};
+use std::time::{Duration, Instant};
+use std::{env, thread};
+
+use anyhow::ensure;
+use axum::Router;
+use axum::extract::Path;
+use axum::http::StatusCode;
+use axum::http::header::ACCESS_CONTROL_ALLOW_ORIGIN;
+use axum::routing::post;
+use console::style;
+use panorelay_node::local::{LocalCluster, Plan, Process};
+
+use crate::failure::Outcome;
+use crate::signals::{ASK_EVERY, Stop};
+
+const RELAYS: usize = 3;
+const CALL: &str = "hall";
+/// How long a killed relay stays dead.
+const DOWN_TIME: Duration = Duration::from_secs(3);
+
+/// Start three relays and a camera, and print a link for your browser
+#[derive(clap::Args)]
+pub struct Args {
+    /// More arguments for `publish`, such as a 360 video in place of the built-in scene
+    #[arg(last = true)]
+    publish: Vec<String>,
+}
+
+pub fn run(args: Args) -> Outcome {
+    let stop = Stop::listen()?;
+    let folder = tempfile::Builder::new().prefix("panorelay-").tempdir()?;
+    let plan = Plan::new(env::current_exe()?, folder.path().into(), RELAYS);
+    let mut cluster = LocalCluster::start(Plan { threads: 1, ..plan })?;
+    let (port, victims) = take_orders()?;
+    let mut camera = start_camera(&cluster, &args.publish)?;
+
+    let mut announced = false;
+    let mut down_since = [None; RELAYS];
+    while !stop.is_asked() {
+        ensure!(camera.is_running() || stop.is_asked(), "the camera has stopped");
+        if !announced && has_camera(&cluster) {
+            describe(&cluster, port);
+            announced = true;
+        }
+        if let Ok(relay) = victims.recv_timeout(ASK_EVERY) {
+            cluster.kill(relay)?;
+        }
+        for (relay, since) in down_since.iter_mut().enumerate() {
+            if since.is_none() && !cluster.is_running(relay) {
+                println!("{}", style(format!("Relay {relay} is dead.")).red());
+                *since = Some(Instant::now());
+            }
+            if since.take_if(|since| since.elapsed() > DOWN_TIME).is_some() {
+                cluster.restart(relay)?;
+                println!("Relay {relay} is back, as process {}.", cluster.pid(relay));
+            }
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn start_camera(cluster: &LocalCluster, more: &[String]) -> anyhow::Result<Process> {
+    let entries: Vec<_> = cluster.entries().iter().map(ToString::to_string).collect();
+    let mut command = Command::new(&cluster.plan().program);
+    command.args(["publish", "--call", CALL, "--relay", &entries.join(",")]).args(more);
+    Ok(Process(command.spawn()?))
+}
+
+fn has_camera(cluster: &LocalCluster) -> bool {
+    let shards = (0..RELAYS).flat_map(|relay| cluster.status(relay)).flat_map(|it| it.shards);
+    shards.flat_map(|it| it.shard.calls).any(|call| call.camera)
+}
+
+/// Serves the page's "Kill my relay" button. Returns the port, and the relays to be killed.
+fn take_orders() -> anyhow::Result<(u16, Receiver<usize>)> {
+    let (orders, victims) = mpsc::sync_channel(RELAYS);
+    let kill = async move |Path(relay): Path<usize>| {
+        let taken = relay < RELAYS && orders.try_send(relay).is_ok();
+        let status = if taken { StatusCode::ACCEPTED } else { StatusCode::NOT_FOUND };
+        (status, [(ACCESS_CONTROL_ALLOW_ORIGIN, "*")])
+    };
+    let router = Router::new().route("/kill/{relay}", post(kill));
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+    listener.set_nonblocking(true)?;
+    let port = listener.local_addr()?.port();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let serve = async { axum::serve(tokio::net::TcpListener::from_std(listener)?, router).await };
+    thread::spawn(move || runtime.block_on(serve));
+    Ok((port, victims))
+}
+
+fn describe(cluster: &LocalCluster, port: u16) {
+    let link = format!("http://{}/?call={CALL}&demo={port}", cluster.http(0));
+    println!("\n{}", style("Three relays and a camera are running. Open this:").bold());
+    println!("\n  {}\n", style(link).cyan().underlined());
+    println!("Drag to look around, and press I to see the tiles.");
+    println!("The panel at the lower left slows your link, and kills the relay that you are on.");
+    println!("Ctrl-C stops everything.\n");
+}
