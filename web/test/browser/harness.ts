@@ -1,0 +1,131 @@
+/** Real processes and a real browser. */
+
+import { type ChildProcess, spawn, spawnSync } from "node:child_process";
+import { once } from "node:events";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { type Browser, chromium, type Page } from "playwright-core";
+import type { Viewer, ViewerElement } from "../../src";
+
+/** Long enough for a slow machine that is doing much else. Nothing waits it out when all is well. */
+export const PATIENCE_MS = 60_000;
+
+const BINARY =
+  process.env.PANORELAY ??
+  fileURLToPath(new URL("../../../target/debug/panorelay", import.meta.url));
+
+declare global {
+  /** The viewer of a page that {@link openPage} opened. */
+  const viewer: Viewer;
+}
+
+/** One run of `panorelay`. */
+export class Program {
+  private readonly child: ChildProcess;
+  private output = "";
+
+  constructor(args: string[], env: Record<string, string> = {}) {
+    this.child = spawn(BINARY, args, { env: { ...process.env, ...env, NO_COLOR: "1" } });
+    for (const stream of [this.child.stdout, this.child.stderr]) {
+      stream?.on("data", (chunk) => {
+        this.output += chunk;
+      });
+    }
+  }
+
+  /** Waits until it has printed something, and returns all that it has printed. */
+  async printed(pattern: RegExp): Promise<string> {
+    while (!pattern.test(this.output)) {
+      if (!this.running) throw new Error(`panorelay ended, after this:\n${this.output}`);
+      await sleep(50);
+    }
+    return this.output;
+  }
+
+  /** Ctrl-C. */
+  async stop(): Promise<void> {
+    if (this.running && this.child.kill("SIGINT")) await once(this.child, "exit");
+  }
+
+  private get running(): boolean {
+    return this.child.exitCode === null && this.child.signalCode === null;
+  }
+}
+
+/** Three relays from `panorelay up`, and the cameras that have been started on them. */
+export class Cluster {
+  private readonly cameras: Program[] = [];
+
+  private constructor(
+    private readonly up: Program,
+    readonly relays: readonly { readonly pid: number; readonly url: string }[],
+    private readonly env: Record<string, string>,
+  ) {}
+
+  static async start(...args: string[]): Promise<Cluster> {
+    const up = new Program(["up", "--relays", "3", "--threads", "1", ...args]);
+    const text = await up.printed(/Ctrl-C/);
+    const rows = [...text.matchAll(/^ +\d+ +(\d+) .*(http:\S+)/gm)];
+    const relays = rows.map(([, pid, url]) => ({ pid: Number(pid), url: String(url) }));
+    const exported = [...text.matchAll(/export (\w+)=(\S+)/g)].map((match) => match.slice(1));
+    return new Cluster(up, relays, Object.fromEntries(exported));
+  }
+
+  publish(call: string, ...args: string[]): Program {
+    const camera = new Program(["publish", "--call", call, ...args], this.env);
+    this.cameras.push(camera);
+    return camera;
+  }
+
+  /** The page of a call on the first relay. */
+  link(call: string, settings = ""): string {
+    return `${this.relays[0]?.url}?call=${call}&${settings}#token=${this.env.PANORELAY_TOKEN ?? ""}`;
+  }
+
+  async stop(): Promise<void> {
+    await Promise.all(this.cameras.map((camera) => camera.stop()));
+    await this.up.stop();
+  }
+}
+
+/** Starts `panorelay demo`, and returns it with the link that it prints. */
+export async function startDemo(...publish: string[]): Promise<{ demo: Program; link: string }> {
+  const demo = new Program(["demo", "--", ...publish]);
+  return { demo, link: String((await demo.printed(/Ctrl-C/)).match(/http:\S+/)) };
+}
+
+/** The system's Chromium. Its one flag lets it draw without a GPU, and concerns no certificate. */
+export function launch(): Promise<Browser> {
+  const found = spawnSync("sh", ["-c", "command -v chromium"], { encoding: "utf8" }).stdout.trim();
+  const executablePath = process.env.CHROMIUM ?? found;
+  return chromium.launch({ executablePath, args: ["--enable-unsafe-swiftshader"] });
+}
+
+/** Opens a link in a window of its own. `prepare` runs in the page before its own scripts. */
+export async function openPage(
+  browser: Browser,
+  link: string,
+  { prepare = () => {}, viewport = { width: 560, height: 420 } } = {},
+): Promise<Page> {
+  const page = await browser.newPage({ viewport });
+  page.setDefaultTimeout(PATIENCE_MS);
+  page.on("pageerror", (error) => {
+    throw error;
+  });
+  await page.addInitScript(() => {
+    const get = () => document.querySelector<ViewerElement>("panorelay-viewer")?.viewer;
+    Object.defineProperty(globalThis, "viewer", { get });
+  });
+  await page.addInitScript(prepare);
+  await page.goto(link);
+  return page;
+}
+
+/** Waits until a page's viewer is live and has a standby, and returns its relay's number. */
+export async function settled(page: Page): Promise<number> {
+  const link = await page.waitForFunction(() => {
+    const { relay, standby } = viewer.link;
+    return viewer.status === "live" && standby && relay;
+  });
+  return link.evaluate((relay) => (relay ? relay.id : -1));
+}

@@ -1,0 +1,173 @@
+/** The promises, judged by the pixels that Chromium draws from real relays and a real encoder. */
+
+import type { Browser, Page } from "playwright-core";
+import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
+import { Cluster, launch, openPage, settled, startDemo } from "./harness";
+import { startProbe } from "./probe";
+
+/** Slow enough for two busy cores, and just fine enough for the stamps of the base to be read. */
+const STAMPED = ["--stamp", "--width", "1536", "--keep-size", "--fps", "10", "--top-mbps", "8"];
+
+let browser: Browser;
+
+beforeAll(async () => {
+  browser = await launch();
+});
+afterAll(() => browser.close());
+
+async function watch(link: string, prepare?: () => void): Promise<Page> {
+  const page = await openPage(browser, link, prepare && { prepare });
+  onTestFinished(() => page.close());
+  await startProbe(page);
+  return page;
+}
+
+async function startCall(...publish: string[]): Promise<Cluster> {
+  const cluster = await Cluster.start();
+  onTestFinished(() => cluster.stop());
+  cluster.publish("hall", ...STAMPED, ...publish);
+  return cluster;
+}
+
+/** Waits for a new screen on which every stamp is above the base. */
+async function sharp(page: Page): Promise<void> {
+  const from = await page.evaluate(() => shots.length);
+  await page.waitForFunction((from) => {
+    const later = shots.slice(from).map((shot) => shot.stamps);
+    return later.some((stamps) => stamps.length > 0 && stamps.every((it) => it.quality > 0));
+  }, from);
+}
+
+/** Waits until so many more source frames have been drawn. */
+async function frames(page: Page, count: number): Promise<void> {
+  const from = await page.evaluate(() => shots.length);
+  await page.waitForFunction(
+    ({ from, count }) => new Set(shots.slice(from).map((it) => it.stamps[0]?.frame)).size > count,
+    { from, count },
+  );
+}
+
+/** Turns at once to where no tile can have been fetched, and sees it become sharp. */
+async function turn(page: Page, yawDeg: number, pitchDeg = 0): Promise<void> {
+  await page.evaluate((gaze) => Object.assign(viewer.eye, { gaze }), { yawDeg, pitchDeg });
+  await sharp(page);
+}
+
+/** Checks every screen that was drawn, and returns them. */
+async function judge(page: Page) {
+  const drawn = await page.evaluate(() => shots);
+  let newest = 0;
+  for (const shot of drawn) {
+    const context = JSON.stringify(shot);
+    const numbers = new Set(shot.stamps.map((stamp) => stamp.frame));
+    expect(shot.blackShare, `a black region in ${context}`).toBe(0);
+    expect(
+      shot.stamps.filter((stamp) => !stamp.legible),
+      context,
+    ).toEqual([]);
+    expect(numbers.size, `two frames in ${context}`).toBeLessThanOrEqual(1);
+    const [frame = newest] = numbers;
+    expect(frame, `an older frame in ${context}`).toBeGreaterThanOrEqual(newest);
+    newest = frame;
+  }
+  return drawn;
+}
+
+test.each([
+  ["erp", "8x4"],
+  ["eac", "6x4"],
+])("on %s %s each turn becomes sharp, and no screen mixes two frames", async (projection, grid) => {
+  const cluster = await startCall("--projection", projection, "--grid", grid);
+  const page = await watch(cluster.link("hall"));
+  await sharp(page);
+  await turn(page, 180);
+  await turn(page, 90, 80);
+  await turn(page, -90);
+  // A steady pan keeps sharp tiles and soft ones side by side, and a thin link makes some late.
+  await page.evaluate(() => viewer.throttle(0.8));
+  await page.keyboard.down("ArrowRight");
+  await frames(page, 30);
+  await page.keyboard.up("ArrowRight");
+  await page.evaluate(() => viewer.throttle());
+  await page.waitForFunction(
+    () => {
+      const hasBoth = ({ stamps }: (typeof shots)[0]) =>
+        new Set(stamps.map((it) => !it.quality)).size > 1;
+      if (!shots.some(hasBoth)) viewer.eye.turn(47, 0);
+      return shots.some(hasBoth);
+    },
+    undefined,
+    { polling: 1000 },
+  );
+  await judge(page);
+});
+
+test.each(["webtransport", "websocket"])(
+  "by %s the picture goes on, with no black region, as one relay after another is killed",
+  async (transport) => {
+    const { demo, link } = await startDemo(...STAMPED);
+    onTestFinished(() => demo.stop());
+    const page = await watch(`${link}&transport=${transport}`);
+    for (const yawDeg of [180, 0]) {
+      await settled(page);
+      await sharp(page);
+      await page.getByRole("button", { name: "Kill my relay" }).click();
+      const report = await page.getByText(/Longest gap/).textContent();
+      await demo.printed(new RegExp(`Relay ${report?.match(/\d+/)} is dead`));
+      await frames(page, 10);
+      await turn(page, yawDeg);
+      await demo.printed(new RegExp(`Relay ${report?.match(/\d+/)} is back`));
+    }
+    await judge(page);
+  },
+);
+
+test("a relay that stays dead is replaced by the standby", async () => {
+  const cluster = await startCall();
+  const page = await watch(cluster.link("hall"));
+  const victim = await settled(page);
+  process.kill(Number(cluster.relays[victim]?.pid), "SIGKILL");
+  await frames(page, 20);
+  await turn(page, 180);
+  await page.waitForFunction((dead) => {
+    const { relay, standby } = viewer.link;
+    return relay && standby && relay.id !== dead && standby.id !== dead;
+  }, victim);
+  await judge(page);
+});
+
+test("where UDP is swallowed, the viewer falls back to a WebSocket by itself", async () => {
+  const cluster = await startCall();
+  const page = await watch(cluster.link("hall"), () => {
+    // The worker is made from a blob. In it, WebTransport now dials a port that never answers.
+    const swallow = `self.WebTransport = class extends WebTransport {
+      constructor() { super("https://127.0.0.1:65535/"); }
+      get ready() { super.ready.catch(() => {}); return new Promise(() => {}); }
+    };`;
+    globalThis.Blob = class extends Blob {
+      constructor(parts: BlobPart[] = [], options?: BlobPropertyBag) {
+        super([swallow, ...parts], options);
+      }
+    };
+  });
+  await sharp(page);
+  await turn(page, 180);
+  expect(await page.evaluate(() => viewer.link.transport)).toBe("websocket");
+  await judge(page);
+});
+
+test("frames that a GPU would hold are drawn alike, and so is a context that was lost", async () => {
+  const cluster = await startCall();
+  const page = await watch(cluster.link("hall"), () => {
+    Object.defineProperty(VideoFrame.prototype, "format", { value: null });
+  });
+  await sharp(page);
+  await page.evaluate(async () => {
+    const loser = viewer.canvas.getContext("webgl2")?.getExtension("WEBGL_lose_context");
+    loser?.loseContext();
+    await new Promise((resolve) => viewer.canvas.addEventListener("webglcontextlost", resolve));
+    setTimeout(() => loser?.restoreContext(), 300);
+  });
+  await turn(page, 180);
+  await judge(page);
+});

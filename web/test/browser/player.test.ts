@@ -1,0 +1,127 @@
+/** The player as its user meets it: its messages, its controls and its sound. */
+
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import type { Browser } from "playwright-core";
+import { afterAll, afterEach, beforeAll, expect, onTestFinished, test } from "vitest";
+import { Cluster, launch, openPage, settled } from "./harness";
+
+const SMALL = ["--width", "768", "--keep-size", "--fps", "10"];
+
+let browser: Browser;
+let cluster: Cluster;
+
+beforeAll(async () => {
+  [browser, cluster] = await Promise.all([launch(), Cluster.start()]);
+  cluster.publish("hall", ...SMALL);
+});
+afterEach(() => Promise.all(browser.contexts().map((context) => context.close())));
+afterAll(() => Promise.all([browser.close(), cluster.stop()]));
+
+test("it says when it waits for the camera and when the call has ended, and follows a new take", async () => {
+  const page = await openPage(browser, cluster.link("later"));
+  await page.getByText("Waiting for the camera").waitFor();
+  for (const grid of ["8x4", "4x2"]) {
+    const camera = cluster.publish("later", "--grid", grid, ...SMALL);
+    await page.waitForFunction(() => viewer.status === "live" && viewer.decoders.used > 0);
+    await page.getByRole("status").waitFor({ state: "hidden" });
+    await camera.stop();
+    await page.getByText("The call has ended").waitFor();
+  }
+});
+
+test("it says when the link is lost, and heals by itself", async () => {
+  const page = await openPage(browser, cluster.link("hall"));
+  await settled(page);
+  const signal = (name: string) => cluster.relays.map(({ pid }) => process.kill(pid, name));
+  signal("SIGSTOP");
+  await page
+    .getByText("Connection lost")
+    .waitFor()
+    .finally(() => signal("SIGCONT"));
+  await settled(page);
+});
+
+test("it says when the browser is not supported, and when the link is wrong", async () => {
+  const prepare = () => void Reflect.deleteProperty(globalThis, "VideoDecoder");
+  const old = await openPage(browser, cluster.link("hall"), { prepare });
+  await old.getByText("This browser is not supported").waitFor();
+  const astray = await openPage(browser, cluster.link("../hall"));
+  await astray.getByText("This link does not work").waitFor();
+});
+
+test("it says when the call is full", async () => {
+  const narrow = await Cluster.start("--egress-mbps", "1");
+  onTestFinished(() => narrow.stop());
+  narrow.publish("hall", "--synthetic", "still", "--grid", "1x1", "--top-mbps", "120");
+  for (let admitted = 0; ; admitted++) {
+    expect(admitted, "one base is more than a relay can send").toBeLessThanOrEqual(3);
+    const page = await openPage(browser, narrow.link("hall"));
+    await page.waitForFunction(() => viewer.take || viewer.status === "full");
+    if (await page.getByText("This call is full").isVisible()) break;
+  }
+});
+
+test("mouse, wheel, keys and buttons steer it, and the overlay is off until asked for", async () => {
+  const page = await openPage(browser, cluster.link("hall"));
+  await settled(page);
+  await page.mouse.move(400, 150);
+  await page.mouse.down();
+  await page.mouse.move(300, 200);
+  await page.waitForFunction(() => viewer.eye.gaze.yawDeg > 15 && viewer.eye.gaze.pitchDeg > 5);
+  await page.mouse.up();
+  await page.mouse.wheel(0, -300);
+  await page.waitForFunction(() => viewer.eye.fov[0] < 80);
+  await page.keyboard.down("ArrowDown");
+  await page.waitForFunction(() => viewer.eye.gaze.pitchDeg === -90);
+  await page.keyboard.up("ArrowDown");
+
+  expect(await page.getByText("Last turn sharp in").isVisible()).toBe(false);
+  await page.keyboard.press("i");
+  await page.getByText(/^\d+ ms|over 2 s$/).waitFor();
+  await page
+    .getByText(/^\d at 127.0.0.1/)
+    .first()
+    .waitFor();
+  await page.getByTitle("Full screen").click();
+  await page.waitForFunction(() => document.fullscreenElement);
+});
+
+declare global {
+  /** For each packet of sound that was played: its loudest sample, and when it starts. */
+  var played: { peak: number; startS: number }[];
+}
+
+test("it plays sound, each packet joined to the last", async () => {
+  const prepare = () => {
+    globalThis.played = [];
+    const { start } = AudioBufferSourceNode.prototype;
+    AudioBufferSourceNode.prototype.start = function (startS = 0) {
+      played.push({ peak: Math.max(...(this.buffer?.getChannelData(0) ?? [])), startS });
+      start.call(this, startS);
+    };
+  };
+  const page = await openPage(browser, cluster.link("hall"), { prepare });
+  await page.getByTitle("Sound").click();
+  await page.waitForFunction(() => {
+    const joined = played.filter(
+      (it, i) => Math.abs(it.startS - 0.02 - (played[i - 1]?.startS ?? 0)) < 1e-6,
+    );
+    return joined.length > 100 && joined.some(({ peak }) => peak > 0.01);
+  });
+});
+
+test("the lines in docs/embedding.md work on another site", async () => {
+  const guide = readFileSync(new URL("../../../docs/embedding.md", import.meta.url), "utf8");
+  const { origin, hash } = new URL(cluster.link("hall"));
+  const html = String(guide.match(/(?<=```html)[^`]+/))
+    .replaceAll("https://relay.example.com", origin)
+    .replace("eyJ...", hash.replace("#token=", ""));
+  const site = createServer((_, answer) => answer.setHeader("content-type", "text/html").end(html));
+  onTestFinished(() => void site.close());
+  await once(site.listen(0, "127.0.0.1"), "listening");
+  const page = await openPage(browser, `http://localhost:${(site.address() as AddressInfo).port}/`);
+  await page.waitForFunction(() => viewer.decoders.used > 0);
+});

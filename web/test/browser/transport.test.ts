@@ -1,0 +1,64 @@
+/** Chromium against real relays, as far as the units. */
+
+import type { Browser } from "playwright-core";
+import { afterAll, beforeAll, expect, test } from "vitest";
+import { checksum, type Header } from "../../src/core/unit";
+import type { News } from "../../src/net/mail";
+import { Cluster, launch, openPage } from "./harness";
+
+let browser: Browser;
+let cluster: Cluster;
+
+beforeAll(async () => {
+  [browser, cluster] = await Promise.all([launch(), Cluster.start()]);
+});
+afterAll(() => Promise.all([browser.close(), cluster.stop()]));
+
+declare global {
+  /** The latest units that a page's worker has handed it. */
+  var units: { header: Header; bytes: number[] }[];
+}
+
+/** Runs in the page. */
+function keepUnits(): void {
+  globalThis.units = [];
+  globalThis.Worker = class extends Worker {
+    constructor(url: string | URL, options?: WorkerOptions) {
+      super(url, options);
+      this.addEventListener("message", ({ data }: MessageEvent<News>) => {
+        const news = data.type === "units" ? data.units : [];
+        const kept = news.map(({ header, bytes }) => ({ header, bytes: [...bytes] }));
+        globalThis.units = [...units, ...kept].slice(-100);
+      });
+    }
+  };
+}
+
+test("WebTransport opens, sends a gaze, and gets that gaze's units with good checksums", async () => {
+  cluster.publish("units", "--synthetic", "walk", "--top-mbps", "4", "--fps", "10");
+  const link = cluster.link("units", "transport=webtransport");
+  const page = await openPage(browser, link, { prepare: keepUnits });
+  await page.getByText("Nothing to show").waitFor();
+  expect(await page.evaluate(() => viewer.link.transport)).toBe("webtransport");
+
+  // On a grid of 8 by 4, these are the middles of tiles 14 and 18, which face away from each other.
+  for (const [yawDeg, pitchDeg, tile, behind] of [
+    [112, 22, 14, 18],
+    [-68, -22, 18, 14],
+  ] as const) {
+    await page.evaluate((gaze) => Object.assign(viewer.eye, { gaze }), { yawDeg, pitchDeg });
+    const received = await page.waitForFunction(
+      ({ tile, behind }) => {
+        const tiles = units.map(({ header }) => Math.floor((header.track - 2) / 3));
+        return units.length === 100 && tiles.includes(tile) && !tiles.includes(behind) && units;
+      },
+      { tile, behind },
+    );
+    for (const { header, bytes } of (await received.jsonValue()) as typeof units) {
+      expect([bytes.length, checksum(Uint8Array.from(bytes))]).toEqual([
+        header.size,
+        header.checksum,
+      ]);
+    }
+  }
+});
