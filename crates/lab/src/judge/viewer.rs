@@ -186,8 +186,12 @@ impl Hearing<'_> {
         let gaps = stay.pictures.iter().map(|picture| [picture.at, picture.until]).chain(blank);
         for [from, until] in gaps {
             tally.longest_gap.see(until - from);
-            tally.violations.freeze +=
-                u64::from(until - from > LONGEST_GAP && self.is_freeze(from, until));
+            if until - from > LONGEST_GAP && self.is_freeze(from, until) {
+                let ViewerHistory { viewer, call, rtt, .. } = history;
+                let rtt_ms = rtt.as_ms();
+                tracing::debug!("{from} viewer {viewer} of call {call}, {rtt_ms:.0} ms away, froze until {until}");
+                tally.violations.freeze += 1;
+            }
         }
     }
 
