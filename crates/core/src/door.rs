@@ -7,18 +7,19 @@ use crate::quantity::{Span, Time};
 
 /// The next address is tried after this long without a handshake. The wait then doubles.
 const FIRST_WAIT: Span = Span::ms(200);
-const LONGEST_WAIT: Span = Span::ms(1000);
+const LONGEST_WAIT: Span = Span::ms(400);
 /// How long a relay that has shaken hands gets to answer, beyond the round trip.
 const ANSWER_WAIT: Span = Span::ms(500);
-/// The most attempts under way at once. Even a very long path gets three seconds.
-const MAX_ATTEMPTS: usize = 4;
-/// The most addresses remembered.
-const MAX_ENTRIES: usize = 64;
+/// The most attempts under way at once. Each gets over a second, for a very long path.
+const MAX_ATTEMPTS: usize = 6;
+/// How many addresses are remembered besides those given.
+const MAX_LEARNED: usize = 2;
 
 /// Dials one address after another, without giving up on those before, until one answers.
 #[derive(Debug)]
 pub(crate) struct Door {
     entries: Vec<SocketAddr>,
+    learned: Vec<SocketAddr>,
     turn: usize,
     attempts: Vec<Attempt>,
     wait: Span,
@@ -34,14 +35,28 @@ struct Attempt {
 impl Door {
     /// A door that knocks at `now`.
     pub fn new(now: Time, entries: Vec<SocketAddr>) -> Self {
-        Self { entries, turn: 0, attempts: Vec::new(), wait: FIRST_WAIT, next_at: now }
+        Self {
+            entries,
+            learned: Vec::new(),
+            turn: 0,
+            attempts: Vec::new(),
+            wait: FIRST_WAIT,
+            next_at: now,
+        }
     }
 
-    /// Adds an address to fall back on.
+    /// Makes an address one of the first to try when it next knocks.
     pub fn learn(&mut self, address: SocketAddr) {
-        if self.entries.len() < MAX_ENTRIES && !self.entries.contains(&address) {
-            self.entries.push(address);
-        }
+        self.learned.retain(|&other| other != address);
+        self.learned.insert(0, address);
+        self.learned.truncate(MAX_LEARNED);
+        self.turn = 0;
+    }
+
+    /// Lets go of an attempt that has been answered, and closes the others.
+    pub fn pass(&mut self, conn: ConnId, net: &mut dyn Net) {
+        self.attempts.retain(|attempt| attempt.conn != conn);
+        self.shut(net);
     }
 
     /// Starts knocking at `at`, unless it is knocking already.
@@ -89,15 +104,18 @@ impl Door {
             return;
         }
         self.next_at = now + self.wait;
+        let count = self.learned.len() + self.entries.len();
         // Every address gets a quick first try.
-        if self.turn + 1 >= self.entries.len() {
+        if self.turn + 1 >= count {
             self.wait = (self.wait * 2.0).min(LONGEST_WAIT);
         }
         if self.attempts.len() >= MAX_ATTEMPTS {
             net.close(self.attempts.remove(0).conn);
         }
-        if let Some(index) = self.turn.checked_rem(self.entries.len()) {
-            self.attempts.push(Attempt { conn: net.dial(self.entries[index]), dialled: now });
+        if let Some(&address) =
+            self.learned.iter().chain(&self.entries).nth(self.turn % count.max(1))
+        {
+            self.attempts.push(Attempt { conn: net.dial(address), dialled: now });
             self.turn += 1;
         }
     }

@@ -7,6 +7,10 @@ use crate::quantity::{Rate, Time};
 use crate::take::Take;
 use crate::trunk::{Priority, Trunk};
 use crate::unit::{Level, Track, Unit};
+use crate::wire::Holds;
+
+/// How many of a track's newest units may still be waiting for a parent that is on its way.
+const RECENT_UNITS: usize = 4;
 
 /// A set of tracks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -77,14 +81,16 @@ pub struct Outlet {
     pub trunk: Trunk,
     /// The tracks that viewers beyond it are being sent.
     pub watched: Tracks,
+    /// What the far end last said it holds.
+    pub holds: Holds,
     selection: Selection,
 }
 
 impl Outlet {
     /// An outlet through which nothing flows yet, on a link of about `rate`.
     pub fn new(now: Time, rate: Rate) -> Self {
-        let (watched, selection) = Default::default();
-        Self { trunk: Trunk::new(now, rate), watched, selection }
+        let (watched, holds, selection) = Default::default();
+        Self { trunk: Trunk::new(now, rate), watched, holds, selection }
     }
 
     /// What flows.
@@ -101,8 +107,29 @@ impl Outlet {
         }
         let is_new = |&track: &Track| selection.includes(track) && !before.includes(track);
         for track in cache.take().tracks().filter(is_new) {
-            opening(cache, track).into_iter().for_each(|unit| self.offer(now, unit));
+            if track.is_essential() {
+                // These are cheap and go whole: viewers are showing frames older than the newest.
+                cache.units(track).for_each(|unit| self.offer(now, unit));
+            } else {
+                self.open(now, track, cache);
+            }
         }
+    }
+
+    /// Starts afresh from the newest frame, after an outage. What was missed is too old to show.
+    pub fn resume(&mut self, now: Time, cache: &Cache) {
+        self.trunk.restart(now);
+        cache.take().tracks().for_each(|track| self.open(now, track, cache));
+    }
+
+    /// Queues what the far end lacks of a track's newest chain, oldest first.
+    fn open(&mut self, now: Time, track: Track, cache: &Cache) {
+        let Some(newest) = cache.units(track).next_back() else { return };
+        let held = self.holds.frames.get(track.index()).copied().flatten();
+        let held = held.filter(|_| self.holds.take == cache.take().id);
+        let chain = cache.chain(newest.header.id());
+        let lacking: Vec<_> = chain.take_while(|unit| Some(unit.header.frame) > held).collect();
+        lacking.into_iter().rev().for_each(|unit| self.offer(now, unit));
     }
 
     /// Lets nothing more flow, as when the take has changed.
@@ -125,14 +152,14 @@ impl Outlet {
     }
 }
 
-/// The units with which a track starts, oldest first. For a tile that is its newest chain. The
-/// base is cheap and goes whole, since viewers are showing frames older than the newest.
-fn opening(cache: &Cache, track: Track) -> Vec<&Arc<Unit>> {
-    if track.is_essential() {
-        return cache.units(track).collect();
-    }
-    let newest = cache.units(track).next_back().map(|unit| unit.header.id());
-    let mut chain: Vec<_> = newest.into_iter().flat_map(|id| cache.chain(id)).collect();
-    chain.reverse();
-    chain
+/// What a cache holds of the tiles. None if that is nothing.
+pub fn holds(cache: &Cache) -> Option<Holds> {
+    let is_whole = |id| cache.chain(id).last().is_some_and(|unit| unit.header.parent.is_none());
+    let newest = |track| {
+        let recent = cache.units(track).rev().take(RECENT_UNITS).map(|unit| unit.header.id());
+        recent.into_iter().find(|&id| is_whole(id)).map(|id| id.frame)
+    };
+    let frames: Vec<_> = (0..cache.take().track_count() as u16).map(Track).map(newest).collect();
+    let has_tiles = frames.iter().skip(Track::SOUND.index() + 1).any(Option::is_some);
+    has_tiles.then(|| Holds { take: cache.take().id, frames })
 }

@@ -82,6 +82,12 @@ impl Trunk {
         self.send_at = self.send_at.min(now);
     }
 
+    /// Forgets what is in flight, and what waits but for the backlog.
+    pub fn restart(&mut self, now: Time) {
+        self.sender.restart(now, self.sender.rate());
+        self.lanes[..Priority::Backlog as usize].fill_with(Lane::default);
+    }
+
     /// Takes in the inlet's feedback.
     pub fn on_arrivals(&mut self, now: Time, arrivals: &Arrivals) {
         self.sender.on_arrivals(now, arrivals);

@@ -125,7 +125,7 @@ impl Roster {
     fn edge(&self, outlook: Outlook<'_>, wish: &Wish, newcomer: bool) -> Option<RelayId> {
         let take = &outlook.homes.take;
         let is_edge = |relay: &&Candidate| relay.viewers > 0 || relay.id() == outlook.homes.ingest;
-        let allowed = self.allowed(wish).filter(|relay| !newcomer || relay.has_room(outlook));
+        let allowed = self.allowed(wish, None).filter(|relay| !newcomer || relay.has_room(outlook));
         let least = |a: &&Candidate, b: &&Candidate| a.usage(take).total_cmp(&b.usage(take));
         let old = allowed.clone().filter(is_edge).min_by(least);
         let new = allowed.filter(|relay| !is_edge(relay)).min_by(least);
@@ -146,7 +146,7 @@ impl Roster {
         random: &mut fastrand::Rng,
     ) -> Option<&Candidate> {
         let take = &outlook.homes.take;
-        let mut others: Vec<_> = self.allowed(wish).filter(|r| Some(r.id()) != edge).collect();
+        let mut others: Vec<_> = self.allowed(wish, edge).collect();
         let apart = |relay: &Candidate| relay.viewers == 0 && !outlook.homes.include(relay.id());
         let class = |relay: &Candidate| (!relay.can_take_over(take), apart(relay));
         others
@@ -157,8 +157,16 @@ impl Roster {
         random.choice(&others[..pool]).copied()
     }
 
-    fn allowed<'a>(&'a self, wish: &Wish) -> impl Iterator<Item = &'a Candidate> + Clone {
-        self.relays.values().filter(|relay| !wish.avoid.contains(&relay.id()))
+    /// The relays other than `edge`, less those to avoid if that leaves any.
+    fn allowed(
+        &self,
+        wish: &Wish,
+        edge: Option<RelayId>,
+    ) -> impl Iterator<Item = &Candidate> + Clone {
+        let is_liked = |relay: &Candidate| !wish.avoid.contains(&relay.id());
+        let others = self.relays.values().filter(move |relay| Some(relay.id()) != edge);
+        let has_choice = others.clone().any(is_liked);
+        others.filter(move |relay| !has_choice || is_liked(relay))
     }
 }
 

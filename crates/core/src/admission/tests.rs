@@ -113,7 +113,8 @@ fn a_new_standby_is_neither_the_edge_nor_a_relay_to_avoid() {
     let wish = Wish { edge: Some(RelayId(1)), avoid: vec![RelayId(0)] };
     let seats = Home::new(3, 1000.0).seat(20, &wish, false);
     assert!(seats.iter().all(|places| places.len() == 1 && places[0].relay == RelayId(2)));
-    assert_eq!(Home::new(2, 1000.0).seat(1, &wish, false), [[]]);
+    let last_resort = Home::new(2, 1000.0).seat(1, &wish, false);
+    assert_eq!(last_resort[0][0].relay, RelayId(0), "it may have been restarted");
 }
 
 #[test]

@@ -33,12 +33,21 @@ pub(super) struct Home {
     pub outlet: Outlet,
     /// When it was given the first unit since its last answer.
     owing_since: Option<Time>,
+    /// Silence before this is not held against it.
+    forgiven: Time,
     leaving_since: Option<Time>,
 }
 
 impl Home {
     pub fn new(now: Time, conn: ConnId, place: Place, rate: Rate) -> Self {
-        Self { conn, place, outlet: Outlet::new(now, rate), owing_since: None, leaving_since: None }
+        Self {
+            conn,
+            place,
+            outlet: Outlet::new(now, rate),
+            owing_since: None,
+            forgiven: now,
+            leaving_since: None,
+        }
     }
 
     pub fn offer(&mut self, now: Time, unit: &Arc<Unit>) {
@@ -55,7 +64,7 @@ impl Home {
 
     /// Counts its silence from now.
     pub fn forgive(&mut self, now: Time) {
-        self.owing_since = self.owing_since.map(|_| now);
+        self.forgiven = now;
     }
 
     pub fn told_to_leave(&mut self, now: Time) {
@@ -63,9 +72,13 @@ impl Home {
     }
 
     /// For how long an answer has been overdue.
-    pub fn silence(&self, now: Time) -> Span {
+    pub fn overdue(&self, now: Time) -> Span {
         let round_trip = self.outlet.trunk.round_trip().unwrap_or(FIRST_ROUND_TRIP);
         self.owing_since.map_or(Span::ZERO, |since| now - since - round_trip)
+    }
+
+    fn silence(&self, now: Time) -> Span {
+        self.overdue(now).min(now - self.forgiven)
     }
 
     pub fn is_silent(&self, now: Time) -> bool {

@@ -27,8 +27,8 @@ use crate::wire::{Datagram, Message, Reason, Refusal};
 
 /// How often it looks at the health of its homes.
 const REVIEW_EVERY: Span = Span::ms(20);
-/// After an outage this long, chains may have been dropped, so the base starts afresh.
-const LONG_OUTAGE: Span = Span::ms(1000);
+/// After an outage this long, it is quicker to start from the newest frame than to catch up.
+const LONG_OUTAGE: Span = Span::ms(400);
 /// How much of the uplink's time units sent again for the recording may queue for: a few reviews.
 const BACKLOG: Span = Span::ms(60);
 /// At the end of a take, what is undelivered by now is abandoned, unless it is being recorded.
@@ -221,11 +221,11 @@ impl Camera {
     fn on_home_event(&mut self, now: Time, index: usize, event: Event<'_>, net: &mut dyn Net) {
         match event {
             Event::Datagram(Datagram::Arrivals(arrivals)) => {
+                if self.homes[index].overdue(now) > LONG_OUTAGE {
+                    self.homes[index].outlet.resume(now, &self.cache);
+                }
                 // If all were silent, the fault was ours, and the others get a fresh chance.
                 if self.homes.iter().all(|home| home.is_silent(now)) {
-                    if self.homes[index].silence(now) > LONG_OUTAGE {
-                        self.outputs.push(Output::KeyframeWanted(Track::BASE));
-                    }
                     self.homes.iter_mut().for_each(|home| home.forgive(now));
                 }
                 self.homes[index].on_arrivals(now, &arrivals);
@@ -234,6 +234,7 @@ impl Camera {
                 self.watched = tracks.into_iter().collect();
                 self.homes.iter_mut().for_each(|home| home.outlet.watched = self.watched);
             }
+            Event::Message(Message::Holds(holds)) => self.homes[index].outlet.holds = holds,
             Event::Message(Message::Leave) => {
                 self.homes[index].told_to_leave(now);
                 self.review(now, net);

@@ -1,6 +1,6 @@
 //! One call's viewers on one shard, and the cache that they are fed from.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::context::Context;
@@ -29,8 +29,7 @@ enum Notice {
 pub(super) struct Audience {
     pub homes: Option<Arc<Homes>>,
     pub cache: Option<Cache>,
-    /// Each admission has one seat here, so a ticket that is passed around gains nothing.
-    pub seats: BTreeMap<ViewerId, ConnId>,
+    pub seats: BTreeSet<(ViewerId, ConnId)>,
     /// What the anchor was last told, and what is being counted for it now.
     pub told: Interest,
     pub counted: Interest,
@@ -107,6 +106,6 @@ impl Audience {
 
     fn announce(&mut self, notice: Notice, cx: &mut Context<'_>) {
         (self.notice, self.announced) = (notice, cx.now);
-        self.seats.values().for_each(|&conn| self.brief(conn, cx));
+        self.seats.iter().for_each(|&(_, conn)| self.brief(conn, cx));
     }
 }

@@ -66,7 +66,7 @@ pub(super) struct Guest {
     /// Its edge, if this is its standby.
     pub beside: Option<RelayId>,
     pub alarm: Alarm,
-    heard: Time,
+    pub heard: Time,
     /// Whether its request for seats is with the anchor. It may have only one there.
     asking: bool,
     reports: Quota,

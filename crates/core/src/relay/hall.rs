@@ -13,6 +13,10 @@ use crate::machine::{ConnId, Event};
 use crate::quantity::{Rate, Time};
 use crate::wire::{Datagram, Message, Wish};
 
+/// A ticket that is passed around gains next to nothing. One seat would be too few: after an outage
+/// a viewer dials afresh while its old connection may yet recover.
+const SEATS_PER_TICKET: usize = 2;
+
 /// The viewers' side of a shard. It knows the anchors only by mail.
 pub(super) struct Hall {
     pub guests: FxHashMap<ConnId, Guest>,
@@ -45,10 +49,15 @@ impl Hall {
             cx.shard.post_to_anchor(&call, interest);
             Audience::new(cx.now)
         });
-        if let Some(earlier) = audience.seats.insert(pass.viewer, conn) {
-            self.guests.remove(&earlier);
-            cx.close(earlier);
+        let same = audience.seats.range((pass.viewer, ConnId(0))..=(pass.viewer, ConnId(u64::MAX)));
+        if same.clone().count() >= SEATS_PER_TICKET {
+            let heard = |conn: &ConnId| self.guests.get(conn).map(|guest| guest.heard);
+            same.map(|&(_, conn)| conn)
+                .min_by_key(heard)
+                .into_iter()
+                .for_each(|conn| cx.close(conn));
         }
+        audience.seats.insert((pass.viewer, conn));
         cx.net.send(conn, Message::Welcome { relay: cx.shard.id() });
         audience.brief(conn, cx);
         if cx.shard.is_draining() {
@@ -97,7 +106,7 @@ impl Hall {
     pub fn forget(&mut self, conn: ConnId) {
         let Some(guest) = self.guests.remove(&conn).filter(|guest| guest.admitted) else { return };
         if let Some(audience) = self.audiences.get_mut(&guest.call) {
-            audience.seats.remove(&guest.pass.viewer);
+            audience.seats.remove(&(guest.pass.viewer, conn));
         }
     }
 

@@ -89,8 +89,8 @@ impl Shard {
         let homes = anchor.map(|it| &it.homes).or(audience.map(|it| &it.homes));
         let cache = anchor.map(|it| &it.cache).or(audience.map(|it| &it.cache));
         let homes = homes.and_then(Option::as_deref);
-        let seats = audience.into_iter().flat_map(|audience| audience.seats.values());
-        let guests = seats.filter_map(|conn| self.hall.guests.get(conn));
+        let seats = audience.into_iter().flat_map(|audience| &audience.seats);
+        let guests = seats.filter_map(|(_, conn)| self.hall.guests.get(conn));
         let present = guests.filter(|guest| guest.is_present(self.tick_at));
         let viewers = present.clone().filter(|it| it.active_feed(self.tick_at).is_some()).count();
         CallStatus {

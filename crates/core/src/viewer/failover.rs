@@ -7,16 +7,19 @@
 use super::path::Path;
 use super::{Output, Viewer};
 use crate::machine::Net;
-use crate::quantity::{Span, Time};
+use crate::quantity::{Rate, Span, Time};
 use crate::unit::Frame;
 use crate::wire::Message;
 
 /// An edge is doubted when nothing at all has come for this long beyond a frame.
 const SILENCE: Span = Span::ms(90);
-/// Or when packets come but no base is finished: one keyframe can take this long on a thin link.
-const STALL: Span = Span::ms(270);
+/// Or when packets come, but for this long no base is finished.
+const STALL: Span = Span::ms(170);
 /// Or when the picture has stood still for this long beyond a frame, whatever has come.
 const FROZEN: Span = Span::ms(170);
+/// But not while the base comes at this many times its rate. That is a keyframe on a thin link,
+/// which a second copy would only slow.
+const CATCHING_UP: f64 = 1.3;
 /// A relay that has only just been asked may have to fetch the call, and gets this much longer.
 const START_GRACE: Span = Span::ms(200);
 /// An edge that has not answered this long after the standby did is doubted.
@@ -27,6 +30,9 @@ const LEAD_FRAMES: Frame = 3;
 impl Viewer {
     /// Asks the standby, stops asking it, or makes it the edge.
     pub(super) fn choose_edge(&mut self, now: Time, net: &mut dyn Net) {
+        if !self.paths.is_empty() {
+            self.turn_to(now, 0);
+        }
         let [edge, standby] = &self.paths[..] else { return };
         let handed_over = edge.leaving && may_leave(now, edge, standby);
         if handed_over || (standby.is_active() && leads(standby, edge)) {
@@ -51,8 +57,10 @@ impl Viewer {
         self.outputs.push(Output::Moved(self.paths[0].relay));
     }
 
+    /// Makes sure that a path is being asked for media.
     pub(super) fn turn_to(&mut self, now: Time, index: usize) {
-        if !self.paths[index].is_active() {
+        if !self.paths[index].is_active() || self.paths[index].needs_restart(now, self.frame_span())
+        {
             self.starts += 1;
             self.paths[index].activate(now, self.starts);
         }
@@ -65,9 +73,11 @@ impl Viewer {
         let frame = self.frame_span();
         let started = edge.active_since.unwrap_or(now).max(welcomed) + START_GRACE;
         let quiet_for = |since: Time| now - since.max(started) - frame;
+        let base_rate = self.screen.take().map_or(Rate::ZERO, |take| take.base_rate);
+        let is_stuck = quiet_for(edge.vouched) > STALL
+            || self.shown_at.is_some_and(|shown| quiet_for(shown) > FROZEN);
         quiet_for(edge.heard) > SILENCE
-            || quiet_for(edge.vouched) > STALL
-            || self.shown_at.is_some_and(|shown| quiet_for(shown) > FROZEN)
+            || (is_stuck && edge.base_rate(now) < base_rate * CATCHING_UP)
     }
 }
 

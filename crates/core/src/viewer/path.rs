@@ -13,10 +13,15 @@ const REPORT_GAP: Span = Span::ms(5);
 /// It gets one this soon after a packet, or after this many, and this often in any case.
 const CONFIRM_AFTER: Span = Span::ms(20);
 const CONFIRM_PACKETS: usize = Arrivals::MAX_PACKETS / 3;
-const EDGE_EVERY: Span = Span::ms(50);
+const EDGE_EVERY: Span = Span::ms(33);
 /// A standby gets one this often, and again sooner if it has not answered.
 const STANDBY_EVERY: Span = Span::ms(1000);
 const STANDBY_RETRY: Span = Span::ms(250);
+
+/// How long the base's rate is averaged over.
+const BASE_MEMORY: Span = Span::ms(100);
+/// After this much silence, a new start is a round trip quicker than finding out what was lost.
+const RESTART_AFTER: Span = Span::ms(300);
 
 pub(super) struct Path {
     pub conn: ConnId,
@@ -29,7 +34,7 @@ pub(super) struct Path {
     pub has_camera: bool,
     /// When it was last turned to, while media is wanted from it.
     pub active_since: Option<Time>,
-    /// When the last datagram came.
+    /// When a unit's bytes last came, or any other answer.
     pub heard: Time,
     /// When it last showed that it has a live base, by sending some or by answering as a standby.
     pub vouched: Time,
@@ -39,6 +44,9 @@ pub(super) struct Path {
     pub beside: Option<RelayId>,
     /// The count to put in reports until media flows.
     start: Option<u32>,
+    /// The base's bytes lately, fading with time, and when the last came.
+    base_bytes: f64,
+    base_at: Time,
     receiver: Receiver,
     /// When the last report left, and when the next will. None until the connection opens.
     reports: Option<(Time, Time)>,
@@ -59,6 +67,8 @@ impl Path {
             newest: None,
             beside: None,
             start: None,
+            base_bytes: 0.0,
+            base_at: now,
             receiver: Receiver::default(),
             reports: None,
         }
@@ -78,9 +88,25 @@ impl Path {
         self.receiver.rate()
     }
 
+    /// The rate at which the base has been coming in the last moments.
+    pub fn base_rate(&self, now: Time) -> Rate {
+        Rate::of(self.recent_base_bytes(now) as usize, BASE_MEMORY)
+    }
+
+    fn recent_base_bytes(&self, now: Time) -> f64 {
+        self.base_bytes * (-((now - self.base_at) / BASE_MEMORY)).exp()
+    }
+
+    /// Whether media is wanted from it, and has stopped for so long that its relay's idea of the
+    /// viewer is of no more use.
+    pub fn needs_restart(&self, now: Time, frame: Span) -> bool {
+        self.is_active() && self.start.is_none() && now - self.heard > RESTART_AFTER + frame
+    }
+
     /// Asks for media, as the viewer's `count`th start.
     pub fn activate(&mut self, now: Time, count: u32) {
-        (self.active_since, self.start) = (Some(now), Some(count));
+        self.active_since.get_or_insert(now);
+        self.start = Some(count);
         self.report_by(now);
     }
 
@@ -120,14 +146,17 @@ impl Path {
 
     pub fn on_media(&mut self, now: Time, media: &Media<'_>) {
         self.receiver.on_media(now, media);
-        self.heard = now;
         for fragment in &media.fragments {
             let Header { take, track, frame, size, .. } = fragment.header;
             let ends_base = track == Track::BASE && fragment.offset + fragment.len == size;
             if ends_base && Some((take, frame)) > self.newest {
                 (self.newest, self.vouched) = (Some((take, frame)), now);
             }
-            self.start = None;
+            if track == Track::BASE {
+                self.base_bytes = self.recent_base_bytes(now) + f64::from(fragment.len);
+                self.base_at = now;
+            }
+            (self.heard, self.start) = (now, None);
         }
         // Media on a standby means that it has missed being told to stop.
         let many = self.receiver.untold() >= CONFIRM_PACKETS;

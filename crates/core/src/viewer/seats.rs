@@ -12,7 +12,7 @@ use crate::quantity::{Span, Time};
 use crate::wire::{Hello, Message, Refusal, Wish};
 
 /// A standby that has shown no live base for this long, while the edge has, is replaced.
-const STANDBY_PATIENCE: Span = Span::ms(2000);
+const STANDBY_PATIENCE: Span = Span::ms(1800);
 /// An edge that has just been left gets only this long to prove that it can be the standby.
 const SUSPECT_PATIENCE: Span = Span::ms(600);
 /// The edge is doing well if its base has advanced this recently, beyond a frame.
@@ -23,7 +23,7 @@ const MOVE_SPREAD: Span = Span::ms(400);
 const MOVE_RETRY: Span = Span::ms(700);
 /// A relay that has failed is avoided for this long, which is longer than a home takes to notice.
 const AVOID_FOR: Span = Span::ms(2500);
-/// With no base from either relay for this long, it enters the cluster afresh.
+/// With nothing from either relay for this long, it enters the cluster afresh.
 const LOST_AFTER: Span = Span::ms(1000);
 /// A relay that says `Waiting` at the door says so again well within this time.
 const WAITING_PATIENCE: Span = Span::ms(1000);
@@ -96,9 +96,9 @@ impl Viewer {
                 seats.door.opened(now, conn, net);
                 net.send(conn, seats.greeting());
             }
-            Event::Message(Message::Welcome { .. }) => {
-                seats.door.wait_until(now + WAITING_PATIENCE);
-                net.send(conn, Message::Move(Wish::default()));
+            Event::Message(Message::Welcome { relay }) => {
+                seats.door.pass(conn, net);
+                self.rejoin(now, Path::new(now, conn, relay), net);
             }
             Event::Message(Message::Seats { places, ticket, take }) if !places.is_empty() => {
                 seats.door.shut(net);
@@ -114,7 +114,7 @@ impl Viewer {
             Event::Message(Message::Refused(refusal)) if self.paths.is_empty() => {
                 self.on_refused(now, refusal, net);
             }
-            Event::Message(Message::Leave) if seats.ticket.is_some() => {}
+
             Event::Message(Message::Leave | Message::Refused(_)) | Event::Closed => {
                 seats.door.give_up(now, conn, net);
             }
@@ -186,6 +186,18 @@ impl Viewer {
         }
     }
 
+    /// Takes a new connection, made because all the others had failed, as the edge.
+    fn rejoin(&mut self, now: Time, mut path: Path, net: &mut dyn Net) {
+        path.on_opened(now);
+        path.on_welcome(now);
+        let spare = self.paths.iter().position(|old| old.relay != path.relay);
+        let spare = spare.map(|index| self.paths.remove(index));
+        self.paths.drain(..).for_each(|old| net.close(old.conn));
+        self.paths.push(path);
+        self.paths.extend(spare);
+        self.promote(now);
+    }
+
     fn take_seats(&mut self, now: Time, places: &[Place], is_first: bool, net: &mut dyn Net) {
         self.paths.drain(..).for_each(|path| net.close(path.conn));
         let count = 1 + usize::from(self.seats.wants_standby);
@@ -207,12 +219,12 @@ impl Viewer {
         standby.leaving || (edge_is_well && now - standby.vouched > STANDBY_PATIENCE)
     }
 
-    /// Whether no relay is sending the base, nor has said that there is none to send.
+    /// Whether no relay is sending anything, nor has said that there is none to send.
     fn is_lost(&self, now: Time) -> bool {
         let patience = LOST_AFTER + self.frame_span();
         self.paths.iter().all(|path| {
             match (path.has_camera, path.welcomed) {
-                (true, Some(_)) => now - path.vouched > patience,
+                (true, Some(_)) => now - path.heard > patience,
                 // A handshake and a greeting take up to three round trips of a long path.
                 (true, None) => now - path.dialled > patience * 2.0,
                 (false, _) => now - path.heard > NOTICE_PATIENCE,

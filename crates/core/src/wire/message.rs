@@ -12,7 +12,7 @@ use crate::call::{CallName, Homes};
 use crate::member::{Place, RelayId};
 use crate::recording::Note;
 use crate::take::Take;
-use crate::unit::{MAX_UNIT_BYTES, TakeId, Track, Unit};
+use crate::unit::{Frame, MAX_UNIT_BYTES, TakeId, Track, Unit};
 
 /// The protocol's version. The first message of every connection states it.
 pub const VERSION: u32 = 1;
@@ -122,6 +122,10 @@ pub enum Message {
         tracks: Vec<Track>,
     },
 
+    /// From a relay that is about to pull tiles, and from the second home to the camera: what it
+    /// holds already, and need not be sent when a track starts.
+    Holds(Holds),
+
     /// From relay to relay, twice a second or more: how busy the sender is.
     Load(Load),
     /// From the relay that dialled: what to send it from now on.
@@ -180,13 +184,22 @@ impl std::fmt::Debug for Hello {
     }
 }
 
+/// How far a relay can decode each track.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holds {
+    /// Of which take.
+    pub take: TakeId,
+    /// By track, the newest frame that it holds with its whole chain.
+    pub frames: Vec<Option<Frame>>,
+}
+
 /// The seats that a viewer needs.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Wish {
     /// The edge that it is keeping: it needs only a standby. If none, it needs both.
     #[serde(default)]
     pub edge: Option<RelayId>,
-    /// Relays that have failed it lately: at most [`Self::MAX_AVOIDED`].
+    /// Relays that have failed it lately, to be used only for want of others: at most [`Self::MAX_AVOIDED`].
     #[serde(default)]
     pub avoid: Vec<RelayId>,
 }

@@ -10,7 +10,7 @@ mod report;
 mod whole;
 
 pub use datagram::{Datagram, Fragment, Media};
-pub use message::{Hello, MAX_MESSAGE_BYTES, Message, Reason, Refusal, VERSION, Want, Wish};
+pub use message::{Hello, Holds, MAX_MESSAGE_BYTES, Message, Reason, Refusal, VERSION, Want, Wish};
 pub use report::{Arrivals, Due, Report, Start, View};
 
 /// Bytes that are not what the protocol says. They end the connection that carried them.

@@ -189,7 +189,9 @@ impl Hearing<'_> {
             if until - from > LONGEST_GAP && self.is_freeze(from, until) {
                 let ViewerHistory { viewer, call, rtt, .. } = history;
                 let rtt_ms = rtt.as_ms();
-                tracing::debug!("{from} viewer {viewer} of call {call}, {rtt_ms:.0} ms away, froze until {until}");
+                tracing::debug!(
+                    "{from} viewer {viewer} of call {call}, {rtt_ms:.0} ms away, froze until {until}"
+                );
                 tally.violations.freeze += 1;
             }
         }

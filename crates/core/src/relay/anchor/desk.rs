@@ -158,7 +158,8 @@ impl Anchor {
         }
         let too_few = self.desk.roster.choices() <= self.desk.roster.spread();
         // At the start of a call the camera names its second home a moment after its first.
-        let half_named = homes.epoch == 1 && homes.second.is_none() && self.desk.roster.choices() > 1;
+        let half_named =
+            homes.epoch == 1 && homes.second.is_none() && self.desk.roster.choices() > 1;
         if may_wait && (half_named || (too_few && self.links.is_settling(cx.now))) {
             return None;
         }

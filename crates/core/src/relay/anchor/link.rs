@@ -4,13 +4,13 @@ use crate::cache::Cache;
 use crate::call::Homes;
 use crate::machine::ConnId;
 use crate::member::RelayId;
-use crate::outlet::{Outlet, Selection, Tracks};
+use crate::outlet::{Outlet, Selection, Tracks, holds};
 use crate::quantity::{Rate, Span, Time};
 use crate::relay::context::Context;
 use crate::relay::egress::Ceiling;
 use crate::trunk::Inlet;
 use crate::unit::TakeId;
-use crate::wire::{Message, Want};
+use crate::wire::{Holds, Message, Want};
 
 /// Each end sends its load this often, which also shows it to be alive.
 pub(super) const HEARTBEAT: Span = Span::ms(300);
@@ -33,6 +33,8 @@ pub(super) struct Link {
     pub pull: (TakeId, Want),
     /// The last watched tracks, likewise.
     pub watched: Tracks,
+    /// What the far end has said it holds, until the outlet is told.
+    pub holds: Option<Holds>,
     pub inlet: Inlet,
     pub outlet: Option<Outlet>,
 }
@@ -48,6 +50,7 @@ impl Link {
             load_sent: None,
             pull: Default::default(),
             watched: Tracks::default(),
+            holds: None,
             inlet: Inlet::default(),
             outlet: None,
         }
@@ -84,14 +87,19 @@ impl Link {
         }
         if let Some(outlet) = &mut self.outlet {
             outlet.watched = self.watched;
+            self.holds.take().into_iter().for_each(|holds| outlet.holds = holds);
             outlet.select(cx.now, selection, cache);
         }
     }
 
     /// Asks the far end for other tracks, unless these are what it was last asked for.
-    pub fn ask_for(&mut self, conn: ConnId, take: TakeId, want: Want, cx: &mut Context<'_>) {
+    pub fn ask_for(&mut self, conn: ConnId, want: Want, cache: &Cache, cx: &mut Context<'_>) {
+        let take = cache.take().id;
         let idle = want == Want::Nothing && self.pull.1 == Want::Nothing;
         if !idle && std::mem::replace(&mut self.pull, (take, want)) != (take, want) {
+            if let Some(holds) = (want > Want::Base).then(|| holds(cache)).flatten() {
+                cx.net.send(conn, Message::Holds(holds));
+            }
             cx.net.send(conn, Message::Pull { take, want });
         }
     }

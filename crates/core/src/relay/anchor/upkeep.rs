@@ -9,7 +9,7 @@ use super::link::HEARTBEAT;
 use crate::admission::Load;
 use crate::call::Homes;
 use crate::member::RelayId;
-use crate::outlet::Tracks;
+use crate::outlet::{Tracks, holds};
 use crate::quantity::Span;
 use crate::relay::context::Context;
 use crate::relay::egress::{Ceiling, Usage};
@@ -19,7 +19,7 @@ use crate::wire::{Message, Want};
 const TILES_LINGER: Span = Span::ms(3000);
 /// With no new base for this long, the call may have moved, so the directory is asked.
 const DOUBT_AFTER: Span = Span::ms(300);
-/// Changes in what is watched go upstream this often.
+/// What is watched and what is held go upstream this often.
 const WATCHED_EVERY: Span = Span::ms(200);
 /// Sending or receiving all of a call's tiles takes about as much CPU as this many viewers.
 const TRUNK_WORK: u32 = 8;
@@ -34,6 +34,7 @@ impl Anchor {
         if cx.now - self.watched_sent >= WATCHED_EVERY {
             self.watched_sent = cx.now;
             self.send_watched(cx);
+            self.send_holds(cx);
         }
         let Some(homes) = &self.homes else { return };
         usage.work += TRUNK_WORK * u32::from(homes.ingest == cx.shard.id());
@@ -64,7 +65,7 @@ impl Anchor {
                     relay if Some(relay) == homes.second => from_second,
                     _ => Want::Nothing,
                 };
-                link.ask_for(conn, homes.take.id, want, cx);
+                link.ask_for(conn, want, cache, cx);
             }
         }
     }
@@ -127,6 +128,14 @@ impl Anchor {
         let (me, links) = (cx.shard.id(), &self.links);
         self.desk.roster.update(cx.now, load);
         self.desk.roster.retain(|relay| relay == me || links.is_alive(cx.now, relay));
+    }
+
+    /// Tells the camera how little it would have to send again, were this relay made the ingest.
+    fn send_holds(&self, cx: &mut Context<'_>) {
+        let is_second = self.homes.as_ref().is_some_and(|it| it.second == Some(cx.shard.id()));
+        if let Some(holds) = self.cache.as_ref().filter(|_| is_second).and_then(holds) {
+            self.sources.keys().for_each(|&conn| cx.net.send(conn, Message::Holds(holds.clone())));
+        }
     }
 
     /// Tells the camera, or the ingest, what is watched here and beyond.
