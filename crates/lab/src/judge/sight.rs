@@ -130,40 +130,52 @@ impl Region {
 
     fn shares(&self, layout: Layout, gaze: [i32; 2]) -> Shares {
         let [(sin_yaw, cos_yaw), (sin_pitch, cos_pitch)] = gaze.map(sin_cos);
-        let mut shares = [None; Layout::MAX_TILES];
-        for &([x, y], weight) in &self.0 {
+        let points = self.0.iter().map(|&([x, y], _)| {
             let (up, ahead) = (y * cos_pitch + sin_pitch, cos_pitch - y * sin_pitch);
-            let point = [x * cos_yaw + ahead * sin_yaw, up, ahead * cos_yaw - x * sin_yaw];
-            *shares[tile_at(layout, point)].get_or_insert(0.0) += weight;
+            [x * cos_yaw + ahead * sin_yaw, up, ahead * cos_yaw - x * sin_yaw]
+        });
+        // A loop of its own for each projection, without branches, is one that vectorises.
+        let places: Vec<_> = match layout.projection {
+            Projection::Erp => points.map(place_on_erp).collect(),
+            Projection::Eac => points.map(place_on_eac).collect(),
+        };
+        // Weights are never negative, so a sum keeps this sign only if nothing was added to it.
+        let mut shares = [-0.0_f32; Layout::MAX_TILES];
+        for (place, (_, weight)) in places.into_iter().zip(&self.0) {
+            shares[tile_at(layout, place)] += weight;
         }
-        let touched = shares.into_iter().enumerate();
-        Shares(touched.filter_map(|(tile, share)| Some((tile, share?))).collect())
+        let shares = shares.into_iter().take(layout.tile_count()).enumerate();
+        Shares(shares.filter(|(_, share)| share.is_sign_positive()).collect())
     }
 }
 
-/// The tile in which a vector of any length points.
-fn tile_at(layout: Layout, [x, y, z]: [f32; 3]) -> usize {
-    let [across, down] = match layout.projection {
-        Projection::Erp => {
-            [0.5 + atan2(x, z) / (2.0 * PI), 0.5 - atan2(y, (x * x + z * z).sqrt()) / PI]
-        }
-        Projection::Eac => {
-            let depth = x.abs().max(y.abs()).max(z.abs());
-            // Each face's column and row in the picture, and what runs right and down on it.
-            let (column, row, right, down) = match depth {
-                _ if depth == -x => (0.0, 0.0, z, -y),
-                _ if depth == z => (1.0, 0.0, x, -y),
-                _ if depth == x => (2.0, 0.0, -z, -y),
-                _ if depth == -y => (0.0, 1.0, -z, -x),
-                _ if depth == -z => (1.0, 1.0, y, -x),
-                _ => (2.0, 1.0, z, -x),
-            };
-            let within = |side: f32| (0.5 + atan(side / depth) / FRAC_PI_2).clamp(1e-5, 1.0 - 1e-5);
-            [(column + within(right)) / 3.0, (row + within(down)) / 2.0]
-        }
+/// The tile at a place in the picture.
+fn tile_at(layout: Layout, [across, down]: [f32; 2]) -> usize {
+    let cell = |at: f32, cells: u16| ((at * f32::from(cells)) as u16).min(cells - 1);
+    usize::from(cell(down, layout.rows) * layout.columns + cell(across, layout.columns))
+}
+
+/// How far across and down the picture a vector of any length points.
+#[inline(always)]
+fn place_on_erp([x, y, z]: [f32; 3]) -> [f32; 2] {
+    [0.5 + atan2(x, z) / (2.0 * PI), 0.5 - atan2(y, (x * x + z * z).sqrt()) / PI]
+}
+
+/// The same on a cube.
+#[inline(always)]
+fn place_on_eac([x, y, z]: [f32; 3]) -> [f32; 2] {
+    let depth = x.abs().max(y.abs()).max(z.abs());
+    // Each face's column and row in the picture, and what runs right and down on it.
+    let (column, row, right, down) = match depth {
+        _ if depth == -x => (0.0, 0.0, z, -y),
+        _ if depth == z => (1.0, 0.0, x, -y),
+        _ if depth == x => (2.0, 0.0, -z, -y),
+        _ if depth == -y => (0.0, 1.0, -z, -x),
+        _ if depth == -z => (1.0, 1.0, y, -x),
+        _ => (2.0, 1.0, z, -x),
     };
-    let cell = |at: f32, cells: u16| ((at * f32::from(cells)) as usize).min(usize::from(cells) - 1);
-    cell(down, layout.rows) * usize::from(layout.columns) + cell(across, layout.columns)
+    let within = |side: f32| (0.5 + atan(side / depth) / FRAC_PI_2).clamp(1e-5, 1.0 - 1e-5);
+    [(column + within(right)) / 3.0, (row + within(down)) / 2.0]
 }
 
 /// Good to a thousandth of a degree from -1 to 1 (Abramowitz and Stegun, 4.4.47), and several
@@ -173,6 +185,7 @@ fn atan(x: f32) -> f32 {
     x * (0.999_866 + s * (-0.330_299_5 + s * (0.180_141 + s * (-0.085_133 + s * 0.020_835_1))))
 }
 
+#[inline(always)]
 fn atan2(y: f32, x: f32) -> f32 {
     let (rise, run) = (y.abs(), x.abs());
     let octant = atan(rise.min(run) / rise.max(run).max(f32::MIN_POSITIVE));
@@ -232,12 +245,13 @@ mod tests {
     fn tiles_lie_where_the_protocol_puts_them() {
         for (projection, columns, rows) in [(Projection::Erp, 7, 5), (Projection::Eac, 9, 6)] {
             let layout = Layout { projection, columns, rows };
+            let place = if projection == Projection::Erp { place_on_erp } else { place_on_eac };
             for (yaw, pitch) in
                 (-178..180).step_by(13).flat_map(|y| [-83, -40, 1, 25, 67].map(|p| (y, p)))
             {
                 let theirs = layout.tile_at(Gaze::new(yaw as f32 + 0.3, pitch as f32).direction());
                 assert_eq!(
-                    tile_at(layout, direction([yaw * 100 + 30, pitch * 100])),
+                    tile_at(layout, place(direction([yaw * 100 + 30, pitch * 100]))),
                     theirs.index()
                 );
             }
