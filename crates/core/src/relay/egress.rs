@@ -12,6 +12,11 @@ use crate::wire::Want;
 const USABLE: f64 = 0.9;
 /// When egress is short, tiles to other relays get at most this share of what the bases leave.
 const TRUNK_SHARE: f64 = 0.5;
+/// A recorder that is restoring second copies may take this share of what is not the base's or a
+/// live recording's. It may always have this share of what nobody wants.
+const COPY_SHARE: f64 = 0.7;
+/// However full the relay, recordings can be read and copied with this share of the limit.
+const LEAST_COPY_SHARE: f64 = 0.03;
 /// Raising the ceiling costs a chain for every tile, so it needs this much slack, for this long.
 const RAISE_SLACK: f64 = 0.85;
 const RAISE_AFTER: Span = Span::ms(2000);
@@ -71,12 +76,16 @@ pub(super) struct Summary {
     pub ceiling: Ceiling,
     /// What each shard may send to its viewers.
     pub budgets: Vec<Rate>,
+    /// What the recorder may send.
+    pub copies: Rate,
 }
 
 /// The first shard's table of what all would send.
 #[derive(Debug)]
 pub(super) struct Accounts {
     pub shards: Vec<Usage>,
+    /// What the recorder needs.
+    pub copies: Rate,
     ceiling: Ceiling,
     /// When a higher ceiling last would not have fitted.
     held_at: Time,
@@ -84,11 +93,18 @@ pub(super) struct Accounts {
 
 impl Accounts {
     pub fn new(now: Time, shards: usize) -> Self {
-        Self { shards: vec![Usage::default(); shards], ceiling: Ceiling::Top, held_at: now }
+        Self {
+            shards: vec![Usage::default(); shards],
+            copies: Rate::ZERO,
+            ceiling: Ceiling::Top,
+            held_at: now,
+        }
     }
 
     pub fn settle(&mut self, now: Time, limit: Rate) -> Summary {
-        let usable = limit * USABLE;
+        let vital = self.sum(|shard| shard.bases) + self.trunks(Ceiling::Recording);
+        let claimed = self.copies.min((limit * USABLE - vital) * COPY_SHARE).max(Rate::ZERO);
+        let usable = limit * USABLE - claimed;
         let higher = self.fitting(usable * RAISE_SLACK);
         if higher <= self.ceiling {
             (self.ceiling, self.held_at) = (self.ceiling.min(self.fitting(usable)), now);
@@ -100,14 +116,17 @@ impl Accounts {
             *handovers.entry(edge).or_default() += rate;
         }
         let trunks = self.trunks(self.ceiling);
+        let demand = self.sum(|shard| shard.demand) + self.trunks(Ceiling::Top);
+        let unwanted = (usable - demand).max(Rate::ZERO);
         Summary {
             committed: self.sum(|shard| shard.bases) + trunks,
             reserved: handovers.into_values().max().unwrap_or_default(),
-            demand: self.sum(|shard| shard.demand) + self.trunks(Ceiling::Top),
+            demand,
             strained: 2 * self.shards.iter().filter(|it| it.strained).count() > self.shards.len(),
             work: self.shards.iter().map(|shard| shard.work).collect(),
             ceiling: self.ceiling,
             budgets: self.budgets(usable - trunks),
+            copies: (claimed + unwanted * COPY_SHARE).max(limit * LEAST_COPY_SHARE),
         }
     }
 

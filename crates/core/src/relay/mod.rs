@@ -156,6 +156,13 @@ impl Shard {
         self.settle(now, net);
     }
 
+    /// Tells the first shard what the relay's recorder needs, and returns what that may send. None
+    /// from other shards, and until it has been worked out.
+    pub fn share_egress(&mut self, needed: Rate) -> Option<Rate> {
+        self.accounts.as_mut()?.copies = needed;
+        Some(self.commons.summary.copies).filter(|&granted| granted > Rate::ZERO)
+    }
+
     /// Whether nobody depends on it any longer.
     pub fn is_drained(&self) -> bool {
         let needs_it = |guest: &guest::Guest| guest.admitted && guest.is_present(self.tick_at);

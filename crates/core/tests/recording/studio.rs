@@ -208,6 +208,7 @@ impl Studio {
         self.kill(relay);
         let mut recorder = Recorder::new(self.now, &self.members[relay], self.authority.clone());
         recorder.set_members(self.members.clone());
+        recorder.set_egress(Rate::mbps(100.0));
         recorder.on_disk(self.now, self.relays[relay].disk.boot(), self.wires.of(relay));
         self.relays[relay].recorder = Some(recorder);
     }

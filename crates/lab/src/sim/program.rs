@@ -22,8 +22,6 @@ pub enum Input {
     Drain,
     /// From a shard, for the recorder.
     Record(CallName, Arc<Unit>),
-    /// For the recorder: what the shards are sending.
-    LiveEgress(Rate),
 }
 
 /// What a thread is for. The recorder's port follows the shards'.
@@ -54,7 +52,6 @@ impl Program {
             (Role::Shard(shard), Input::Members(members)) => shard.set_members(now, members),
             (Role::Shard(shard), Input::Drain) => shard.drain(now, net),
             (Role::Recorder(it), Input::Members(members)) => it.recorder.set_members(members),
-            (Role::Recorder(it), Input::LiveEgress(rate)) => it.recorder.set_live_egress(rate),
             (Role::Recorder(it), Input::Record(call, unit)) => {
                 it.recorder.record(now, call, unit);
                 it.queue_requests(now);
@@ -85,6 +82,15 @@ impl Program {
         match &self.role {
             Role::Shard(shard) => shard.estimate(conn),
             Role::Recorder(_) => None,
+        }
+    }
+
+    /// Settles the egress between this, the relay's first shard, and its recorder.
+    pub fn share_egress(&mut self, recorder: &mut Self) {
+        if let (Role::Shard(shard), Role::Recorder(it)) = (&mut self.role, &mut recorder.role)
+            && let Some(granted) = shard.share_egress(it.recorder.needed_egress())
+        {
+            it.recorder.set_egress(granted);
         }
     }
 

@@ -26,8 +26,6 @@ use crate::scenario::Scenario;
 
 /// What is sent beyond the egress limit queues for up to this long, and is then dropped.
 const EGRESS_BUFFER: Span = Span::ms(50);
-/// How often the recorder is told what the shards are sending.
-const EGRESS_WINDOW: Span = Span::ms(200);
 /// How many packets the kernel keeps for a thread that is not reading: about 8 MiB of them.
 const SOCKET_BUFFER_PACKETS: usize = 4000;
 
@@ -144,8 +142,6 @@ pub struct Relay {
     state: State,
     threads: Vec<Thread>,
     queued_bytes: usize,
-    /// What the shards have sent in this [`EGRESS_WINDOW`].
-    live_bytes: usize,
     max_drift: f64,
     strategy: Strategy,
     rng: Rng,
@@ -167,7 +163,6 @@ impl Relay {
             state: State::Running,
             threads: Vec::new(),
             queued_bytes: 0,
-            live_bytes: 0,
             max_drift: options.max_drift,
             strategy: options.strategy,
             rng: stream(scenario.seed, "relay", index as u64),
@@ -216,7 +211,6 @@ impl Relay {
             let thread = &mut self.threads[index];
             let [to_clients, to_relays] = thread.sent_bytes;
             self.queued_bytes += to_clients + to_relays;
-            self.live_bytes += if index < recorder_port { to_clients + to_relays } else { 0 };
             self.egress.add(now, to_clients + to_relays);
             self.to_relays.add(now, to_relays);
             let mut outputs = std::mem::take(&mut thread.outputs);
@@ -224,9 +218,8 @@ impl Relay {
             self.threads[index].outputs = outputs;
         }
         self.queued_bytes = self.queued_bytes.saturating_sub(self.member.capacity.bytes_in(STEP));
-        if now.0 % EGRESS_WINDOW.0 == 0 && self.state == State::Running {
-            let live = Rate::of(std::mem::take(&mut self.live_bytes), EGRESS_WINDOW);
-            self.threads[recorder_port].inputs.push(Input::LiveEgress(live));
+        if let [first, .., recorder] = &mut self.threads[..] {
+            first.host.machine.share_egress(&mut recorder.host.machine);
         }
         let drained = |thread: &Thread| thread.host.machine.is_drained();
         if self.state == State::Draining && self.threads.iter().all(drained) {

@@ -10,6 +10,7 @@ use panorelay_core::call::CallName;
 use panorelay_core::member::Member;
 use panorelay_core::quantity::{Rate, Span, Time};
 use panorelay_core::recording::{DiskEvent, Recorder};
+use panorelay_core::relay::Shard;
 use panorelay_core::unit::Unit;
 
 use super::disk::Disk;
@@ -31,19 +32,23 @@ const COMPLAIN_EVERY: Span = Span::ms(60_000);
 #[derive(Clone)]
 pub(crate) struct Tap {
     units: Sender<(CallName, Arc<Unit>)>,
-    /// What each shard is sending, in bits a second.
-    egress: Arc<[AtomicI64]>,
+    egress: Arc<Egress>,
+}
+
+/// What the recorder needs and what it has been granted, in bits a second; 0 until known.
+#[derive(Default)]
+struct Egress {
+    needed: AtomicI64,
+    granted: AtomicI64,
 }
 
 impl Tap {
-    /// Hands over one unit.
-    pub fn record(&self, call: CallName, unit: Arc<Unit>) {
-        self.units.try_send((call, unit)).ok();
-    }
-
-    /// Says how much a shard is sending.
-    pub fn set_egress(&self, shard: usize, rate: Rate) {
-        self.egress[shard].store(rate.0, Relaxed);
+    /// Takes a shard's units for the recorder, and settles the egress between the two.
+    pub fn serve(&self, shard: &mut Shard) {
+        shard.recorded().for_each(|recorded| drop(self.units.try_send(recorded)));
+        if let Some(granted) = shard.share_egress(Rate(self.egress.needed.load(Relaxed))) {
+            self.egress.granted.store(granted.0, Relaxed);
+        }
     }
 }
 
@@ -59,7 +64,7 @@ pub(crate) fn start(
     let recorder = Recorder::new(clock::now(), member, authority);
     let runner = Runner::new(socket, Host::new(&transport.clone().bulk(), recorder), TURN)?;
     let (units, tapped) = crossbeam_channel::bounded(MAX_TAPPED);
-    let tap = Tap { units, egress: member.ports.iter().map(|_| 0.into()).collect() };
+    let tap = Tap { units, egress: Arc::default() };
     // Events answer requests, which the recorder bounds. None may be dropped.
     let (events, answers) = crossbeam_channel::unbounded();
     let (handle, egress) = (runner.handle(), tap.egress.clone());
@@ -76,7 +81,10 @@ pub(crate) fn start(
         for (call, unit) in tapped.try_iter().take(tapped.len()) {
             recorder.record(now, call, unit);
         }
-        recorder.set_live_egress(Rate(egress.iter().map(|rate| rate.load(Relaxed)).sum()));
+        egress.needed.store(recorder.needed_egress().0, Relaxed);
+        if let granted @ 1.. = egress.granted.load(Relaxed) {
+            recorder.set_egress(Rate(granted));
+        }
         recorder.disk_requests().for_each(|request| disk.ask(request));
     })?;
     Ok((running, tap))

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use panorelay_core::access::Authority;
 use panorelay_core::feed::Strategy;
 use panorelay_core::member::Member;
-use panorelay_core::quantity::{Rate, Span, Time};
+use panorelay_core::quantity::{Span, Time};
 use panorelay_core::relay::{self, Mail, Shard};
 
 use crate::clock;
@@ -53,26 +53,17 @@ struct Chores {
     bags: Vec<Vec<Mail>>,
     window_start: Time,
     busy_before: Span,
-    sent_before: u64,
     tap: Tap,
 }
 
 impl Chores {
     fn new(index: usize, shards: Vec<Handle<Shard>>, tap: Tap) -> Self {
         let bags = shards.iter().map(|_| Vec::new()).collect();
-        Self {
-            index,
-            shards,
-            bags,
-            window_start: clock::now(),
-            busy_before: Span::ZERO,
-            sent_before: 0,
-            tap,
-        }
+        Self { index, shards, bags, window_start: clock::now(), busy_before: Span::ZERO, tap }
     }
 
     fn post_mail(&mut self, shard: &mut Shard) {
-        shard.recorded().for_each(|(call, unit)| self.tap.record(call, unit));
+        self.tap.serve(shard);
         shard.outbox().for_each(|(to, mail)| self.bags[to].push(mail));
         for (bag, to) in self.bags.iter_mut().zip(&self.shards).filter(|(bag, _)| !bag.is_empty()) {
             let bag = std::mem::take(bag);
@@ -88,11 +79,7 @@ impl Chores {
         if now - self.window_start >= LOAD_WINDOW {
             let busy = self.shards[self.index].meter().busy();
             shard.set_cpu_load(((busy - self.busy_before) / (now - self.window_start)).min(1.0));
-            let counters = shard.status().counters;
-            let sent = counters.bytes_to_viewers + counters.bytes_to_relays;
-            let egress = Rate::of((sent - self.sent_before) as usize, now - self.window_start);
-            self.tap.set_egress(self.index, egress);
-            (self.window_start, self.busy_before, self.sent_before) = (now, busy, sent);
+            (self.window_start, self.busy_before) = (now, busy);
         }
     }
 }

@@ -34,6 +34,9 @@ const HEARTBEAT: Span = Span::ms(250);
 /// How many takes are looked at anew in one tick, when a partner or the member list changes.
 const STALE_PER_TICK: usize = 256;
 
+/// The share of the relay's egress that it uses until it is told what it may use.
+const FIRST_SHARE: f64 = 0.02;
+
 /// What a recorder tells its operator.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecorderStatus {
@@ -67,6 +70,8 @@ pub struct Recorder {
     partners: Partners,
     commit: Commit,
     outbox: Outbox,
+    /// Since when it has had frames to copy, and the highest rate that they have called for.
+    hurry: Option<(Time, Rate)>,
     requests: Vec<DiskRequest>,
     damaged_frames: u64,
     ticked: Time,
@@ -87,7 +92,8 @@ impl Recorder {
             guests: BTreeMap::new(),
             partners: Partners::default(),
             commit: Commit::default(),
-            outbox: Outbox::new(member.capacity),
+            outbox: Outbox::new(member.capacity * FIRST_SHARE),
+            hurry: None,
             requests: Vec::new(),
             damaged_frames: 0,
             ticked: now,
@@ -106,9 +112,9 @@ impl Recorder {
         }
     }
 
-    /// Tells it how much the relay's shards are sending. Copies and reads use what they leave.
-    pub fn set_live_egress(&mut self, rate: Rate) {
-        self.outbox.set_live_egress(rate);
+    /// Tells it how much copies and reads may send, as the first shard has granted.
+    pub fn set_egress(&mut self, granted: Rate) {
+        self.outbox.rate = granted;
     }
 
     /// Takes in a unit that has reached this relay as a home of a recorded call.

@@ -8,7 +8,7 @@ use super::reel::Consultation;
 use crate::machine::{ConnId, Event, Net};
 use crate::member::RelayId;
 use crate::placement;
-use crate::quantity::Time;
+use crate::quantity::{Rate, Span, Time};
 use crate::recording::{FrameSet, Holding, Key, Note};
 use crate::wire::Message;
 
@@ -17,17 +17,38 @@ use crate::wire::Message;
 const WITNESSES: usize = 2;
 /// How far down a call's ranking witnesses are looked for.
 const CANDIDATES: usize = 8;
-/// Repair has at most this much unconfirmed at one partner. It bounds how long a live frame's sync
-/// waits behind copies there, and still moves 1 Gbit/s if a confirmation takes 130 ms.
-const REPAIR_WINDOW_BYTES: usize = 16 << 20;
-/// Frames that a camera is waiting for do not wait for repair's window.
-const LIVE_WINDOW_BYTES: usize = 2 * REPAIR_WINDOW_BYTES;
+/// Repair's window bounds how long a live frame's sync waits behind copies at the partner, and
+/// still moves 1 Gbit/s if a confirmation takes 130 ms. It aims to be done well within the ten
+/// seconds after which the next failure may come, of which noticing the first has taken two.
+const REPAIR: Pace =
+    Pace { window_bytes: 16 << 20, backlog: Span::ms(100), within: Span::ms(5000) };
+/// Frames that a camera is waiting for have room beyond repair's.
+const LIVE: Pace = Pace { window_bytes: 32 << 20, backlog: Span::ms(200), within: Span::ms(1000) };
+/// A copy that takes longer than this, as of a whole archive, goes on in what viewers leave.
+const HURRY_FOR: Span = Span::ms(15_000);
+
+/// How hard one kind of errand is pressed.
+struct Pace {
+    /// The most that is unconfirmed at one partner, and that waits in the outbox.
+    window_bytes: usize,
+    backlog: Span,
+    /// How soon it should be done.
+    within: Span,
+}
+
+impl Pace {
+    fn rate_for(&self, errands: &[Errand]) -> Rate {
+        let bytes = errands.iter().map(|errand| errand.frames.len() * errand.frame_bytes);
+        Rate::of(bytes.sum(), self.within).min(Rate::UNLIMITED)
+    }
+}
 
 /// Frames of one take that one partner should be sent.
 struct Errand<'a> {
     key: &'a Key,
     to: RelayId,
     frames: FrameSet,
+    frame_bytes: usize,
 }
 
 impl Recorder {
@@ -119,21 +140,27 @@ impl Recorder {
         partners
     }
 
+    /// The egress that it needs even if viewers' tiles must make way. Mostly none.
+    pub fn needed_egress(&self) -> Rate {
+        let recent = self.hurry.filter(|&(since, _)| self.ticked - since < HURRY_FOR);
+        recent.map_or(Rate::ZERO, |(_, rate)| rate)
+    }
+
     /// Orders copies: first of the frames that cameras are waiting for, then of earlier ones.
     pub(super) fn copy(&mut self, now: Time, keys: &[Key]) {
-        for key in keys {
-            if let Some(errand) = self.live_errand(now, key) {
-                while self.run(now, &errand, LIVE_WINDOW_BYTES) {}
+        let live: Vec<_> = keys.iter().filter_map(|key| self.live_errand(now, key)).collect();
+        let repair: Vec<_> = keys.iter().filter_map(|key| self.repair(now, key)).collect();
+        let needed = LIVE.rate_for(&live).max(REPAIR.rate_for(&repair));
+        let (since, before) = self.hurry.unwrap_or((now, Rate::ZERO));
+        self.hurry = (needed > Rate::ZERO).then_some((since, needed.max(before)));
+
+        for (mut errands, pace) in [(live, LIVE), (repair, REPAIR)] {
+            // Takes go in turn, from a different one each time, as there may be room for only one.
+            let first = now.0.unsigned_abs() as usize / 1000 % errands.len().max(1);
+            errands.rotate_left(first);
+            while !errands.is_empty() {
+                errands.retain(|errand| self.run(now, errand, &pace));
             }
-        }
-        let mut errands: Vec<_> = keys.iter().filter_map(|key| self.repair(now, key)).collect();
-        // Takes go in turn, from a different one each time, as the outbox may have little room.
-        let first = now.0.unsigned_abs() as usize / 1000 % errands.len().max(1);
-        errands.rotate_left(first);
-        while !errands.is_empty() {
-            errands.retain(|errand| {
-                self.outbox.has_room_for_repair() && self.run(now, errand, REPAIR_WINDOW_BYTES)
-            });
         }
     }
 
@@ -152,7 +179,9 @@ impl Recorder {
         let pair = &reel.ledger.pair.relays;
         let &to = pair.iter().find(|&&relay| relay != self.me && pair.contains(&self.me))?;
         let needed = reel.ripe(now).without(&(0..from).into());
-        Some(Errand { key, to, frames: needed.without(&self.answer(key, to)?.has()) })
+        let frames = needed.without(&self.answer(key, to)?.has());
+        let errand = Errand { key, to, frames, frame_bytes: reel.ledger.frame_bytes() };
+        self.partners.get(to)?.is_willing().then_some(errand)
     }
 
     /// The frames that no live partner holds, and whom to send them to. Nothing is sent while a
@@ -176,23 +205,23 @@ impl Recorder {
             return None;
         }
         reel.lacking_copy = lonely.len();
+        let frame_bytes = reel.ledger.frame_bytes();
         let to = partners.into_iter().filter(|_| !lonely.is_empty()).find(|&relay| {
             let staying = self.members.iter().any(|member| member.id == relay && !member.draining);
             staying && self.partners.get(relay).is_some_and(|partner| partner.is_willing())
         })?;
-        self.answer(key, to).is_some().then_some(Errand { key, to, frames: lonely })
+        self.answer(key, to).is_some().then_some(Errand { key, to, frames: lonely, frame_bytes })
     }
 
     /// Orders the errand's newest frame that is not under way. False if there is none, or no room.
-    fn run(&mut self, now: Time, Errand { key, to, frames }: &Errand, window_bytes: usize) -> bool {
-        let Some(bytes) = self.reels.get(key).map(|reel| reel.ledger.frame_bytes()) else {
+    fn run(&mut self, now: Time, errand: &Errand, pace: &Pace) -> bool {
+        let &Errand { key, to, ref frames, frame_bytes: bytes } = errand;
+        if frames.is_empty() || self.outbox.backlog() > pace.backlog {
             return false;
-        };
-        let Some(conn) = frames.first().and_then(|_| self.partners.address(now, *to)) else {
-            return false;
-        };
-        let partner = self.partners.entry(now, *to);
-        if !partner.is_willing() || !partner.has_room(window_bytes) {
+        }
+        let Some(conn) = self.partners.address(now, to) else { return false };
+        let partner = self.partners.entry(now, to);
+        if !partner.has_room(pace.window_bytes) {
             return false;
         }
         let next = frames.iter().rev().find(|&frame| partner.launch(now, key, frame, bytes));
