@@ -106,11 +106,15 @@ impl Publisher {
     pub fn finish(mut self) -> anyhow::Result<()> {
         let ended = clock::now();
         self.camera.act(|now, camera, _| camera.finish(now))?;
-        let mut done = false;
-        while !done && clock::now() < ended + PATIENCE {
+        let (mut done, mut progress) = (false, (self.saved, ended));
+        while !done && clock::now() < progress.1 + PATIENCE {
             done = self.camera.ask(|_, camera, _| camera.is_done())? && self.end_earlier()?;
             std::thread::sleep(ASK_EVERY);
             self.hear()?;
+            // A recording that is still catching up is worth waiting for.
+            if self.saved > progress.0 {
+                progress = (self.saved, clock::now());
+            }
         }
         ensure!(self.live, "no relay answered");
         println!("Ended after {}", self.progress(ended));

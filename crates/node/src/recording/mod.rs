@@ -8,6 +8,8 @@ mod record;
 mod service;
 mod store;
 mod sync_log;
+#[cfg(test)]
+mod tests;
 
 pub use client::{Findings, operate};
 pub use fetched::{FetchedWriter, read_fetched};

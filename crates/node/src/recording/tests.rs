@@ -1,0 +1,170 @@
+//! The store on a real file system, with its files cut and damaged at every byte.
+
+use std::fs;
+use std::sync::Arc;
+
+use panorelay_core::quantity::{Rate, Time};
+use panorelay_core::recording::{DiskEvent, FrameSet, Key, Ledger, RecordedFrame};
+use panorelay_core::sphere::{Layout, Projection};
+use panorelay_core::take::Take;
+use panorelay_core::unit::{Frame, TakeId, Track, Unit, UnitId};
+use tempfile::TempDir;
+
+use super::{FetchedWriter, Record, Store, StoreConfig, log, read_fetched};
+
+const FRAMES: Frame = 4;
+
+fn ledger() -> Box<Ledger> {
+    let take = Take {
+        id: TakeId(7),
+        layout: Layout { projection: Projection::Erp, columns: 1, rows: 1 },
+        fps: 30.0,
+        base_rate: Rate::mbps(1.0),
+        level_rates: [Rate::mbps(1.0); 3],
+        pictures: None,
+        sound: false,
+    };
+    Box::new(Ledger::new("hall".parse().unwrap(), take))
+}
+
+fn key() -> Key {
+    ledger().key()
+}
+
+fn frame(frame: Frame) -> RecordedFrame {
+    let unit = |track| {
+        let (id, bytes) = (UnitId { track: Track(track), frame }, format!("Pan1 {track} {frame}"));
+        Arc::new(Unit::seal(key().take, id, frame.checked_sub(1), Time(5), bytes.into()))
+    };
+    RecordedFrame { frame, units: [unit(0), unit(4)].into() }
+}
+
+fn config(folder: &TempDir) -> StoreConfig {
+    StoreConfig { directory: folder.path().into(), limit_bytes: None, sync_log: None }
+}
+
+/// A store that has just started, and the frames that it claims. Each claim is checked.
+fn reopen(config: &StoreConfig) -> (Store, FrameSet) {
+    let mut store = Store::open(config).unwrap();
+    let held = store.load().pop().map(|(_, held)| held).unwrap_or_default();
+    for number in held.iter() {
+        let read = store.index().read(key(), number);
+        assert!(matches!(read, DiskEvent::Read(_, read) if read == frame(number)));
+    }
+    (store, held)
+}
+
+/// A log with a ledger before each frame, and where each frame's record starts and ends.
+fn written(folder: &TempDir) -> (Vec<u8>, Vec<[usize; 2]>) {
+    let (mut store, _) = reopen(&config(folder));
+    let path = log::path_of(folder.path(), &key());
+    let len = || fs::metadata(&path).unwrap().len() as usize;
+    let write = |number| {
+        store.note(ledger());
+        let start = len();
+        store.write(&key(), frame(number)).unwrap();
+        store.sync().unwrap();
+        [start, len()]
+    };
+    let extents = (0..FRAMES).map(write).collect();
+    (fs::read(&path).unwrap(), extents)
+}
+
+fn frames_where(extents: &[[usize; 2]], keep: impl Fn([usize; 2]) -> bool) -> FrameSet {
+    (0..FRAMES).filter(|&number| keep(extents[number as usize])).collect()
+}
+
+#[test]
+fn a_log_torn_anywhere_keeps_its_whole_frames_and_can_be_added_to() {
+    let folder = TempDir::new().unwrap();
+    let (bytes, extents) = written(&folder);
+    for cut in extents[1][1]..extents[2][1] + 2 {
+        // The file may have grown although the bytes never reached the disk.
+        let torn = [&bytes[..cut], &vec![0xff; cut % 2 * 500]].concat();
+        fs::write(log::path_of(folder.path(), &key()), torn).unwrap();
+        let (mut store, mut held) = reopen(&config(&folder));
+        assert_eq!(held, frames_where(&extents, |[_, end]| end <= cut), "cut at {cut}");
+
+        store.write(&key(), frame(9)).unwrap();
+        store.sync().unwrap();
+        drop(store);
+        held.insert(9);
+        assert_eq!(reopen(&config(&folder)).1, held, "cut at {cut}");
+    }
+}
+
+#[test]
+fn a_changed_byte_costs_the_frame_that_it_is_in_and_no_other() {
+    let folder = TempDir::new().unwrap();
+    let (bytes, extents) = written(&folder);
+    for at in 0..extents[0][1] + 40 {
+        let mut damaged = bytes.clone();
+        damaged[at] ^= 0x10;
+        fs::write(log::path_of(folder.path(), &key()), damaged).unwrap();
+        let intact = frames_where(&extents, |[start, end]| !(start..end).contains(&at));
+        assert_eq!(reopen(&config(&folder)).1, intact, "byte {at}");
+    }
+}
+
+#[test]
+fn damage_while_running_is_found_by_a_read() {
+    let folder = TempDir::new().unwrap();
+    let (mut bytes, extents) = written(&folder);
+    let (store, _) = reopen(&config(&folder));
+    bytes[extents[2][1] - 1] ^= 1;
+    fs::write(log::path_of(folder.path(), &key()), bytes).unwrap();
+    assert!(matches!(store.index().read(key(), 2), DiskEvent::Damaged(_, 2)));
+}
+
+#[test]
+fn a_full_store_refuses_frames_and_a_tombstone_makes_room() {
+    let folder = TempDir::new().unwrap();
+    let (bytes, _) = written(&folder);
+    let config = StoreConfig { limit_bytes: Some(bytes.len() as u64), ..config(&folder) };
+    let (mut store, _) = reopen(&config);
+    assert_eq!(store.write(&key(), frame(9)).unwrap_err().to_string(), "the disk is full");
+
+    store.note(Box::new(Ledger { deleted: true, ..*ledger() }));
+    store.sync().unwrap();
+    store.write(&Key { take: TakeId(8), ..key() }, frame(0)).unwrap();
+    drop(store);
+    let takes = Store::open(&config).unwrap().load();
+    assert!(matches!(&takes[..], [(ledger, held)] if ledger.deleted && held.is_empty()));
+}
+
+#[test]
+fn a_sync_vouches_for_nothing_if_a_ledger_could_not_be_written() {
+    let folder = TempDir::new().unwrap();
+    written(&folder);
+    let (mut store, held) = reopen(&config(&folder));
+    let blocked = Ledger { call: "blocked".parse().unwrap(), ..*ledger() };
+    fs::create_dir(log::path_of(folder.path(), &blocked.key())).unwrap();
+    store.write(&key(), frame(9)).unwrap();
+    store.note(Box::new(blocked));
+    assert!(store.sync().is_err());
+    drop(store);
+    assert_eq!(reopen(&config(&folder)).1, held);
+}
+
+#[test]
+fn two_relays_cannot_share_a_directory() {
+    let folder = TempDir::new().unwrap();
+    let _first = Store::open(&config(&folder)).unwrap();
+    assert!(Store::open(&config(&folder)).is_err());
+}
+
+#[test]
+fn a_fetched_file_reads_back_as_written_or_fails() {
+    let records = [Record::Ledger(ledger()), Record::Frame(frame(0)), Record::Frame(frame(1))];
+    let mut bytes = Vec::new();
+    let mut writer = FetchedWriter::new(&mut bytes);
+    records.iter().for_each(|record| writer.write(record).unwrap());
+    let read = |bytes: &[u8]| read_fetched(bytes).collect::<Result<Vec<_>, _>>();
+    assert_eq!(read(&bytes).unwrap(), records);
+    assert!(read(&bytes[..bytes.len() - 1]).is_err());
+    for at in 0..bytes.len() {
+        let mut damaged = bytes.clone();
+        damaged[at] ^= 1;
+        assert!(read(&damaged).is_err(), "byte {at}");
+    }
+}
