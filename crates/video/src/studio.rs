@@ -121,6 +121,7 @@ pub struct Studio {
     sizer: Sizer,
     pace: Pace,
     stamped: bool,
+    postponed: bool,
     /// None between takes.
     encoder: Option<Encoder>,
     next_take: TakeId,
@@ -144,6 +145,7 @@ impl Studio {
             sizer: Sizer::new(format, rayon::current_num_threads()),
             pace: Pace::new(clock, Span::secs(1.0 / format.fps)),
             stamped: false,
+            postponed: false,
             encoder: None,
             next_take: first_take,
             notices: VecDeque::new(),
@@ -156,6 +158,11 @@ impl Studio {
     /// Keeps to the format, even if frames are then late.
     pub fn keep_size(&mut self) {
         self.sizer.fix();
+    }
+
+    /// While `postponed`, the present take goes on at its size, late if need be.
+    pub fn postpone_resizing(&mut self, postponed: bool) {
+        self.postponed = postponed;
     }
 
     /// Burns a [`stamp`](crate::stamp) into every picture.
@@ -203,7 +210,9 @@ impl Studio {
     /// Takes stock after a frame whose encoding `began` then.
     fn review(&mut self, began: Time) {
         let (now, from) = ((self.pace.clock)(), self.sizer.format());
-        if let Some(verdict) = self.sizer.note(now - began) {
+        if !self.postponed
+            && let Some(verdict) = self.sizer.note(now - began)
+        {
             if !std::mem::replace(&mut self.measured, true) {
                 self.notices
                     .push_back(Notice::Capacity { load: verdict.load, format: verdict.capacity });

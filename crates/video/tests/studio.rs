@@ -51,7 +51,8 @@ fn a_machine_that_is_too_slow_says_so_and_goes_on_in_a_smaller_take() {
     let clock = || Time(START.elapsed().as_micros() as i64 + LABOUR_US.load(Ordering::Relaxed));
     let mut studio = Studio::new(Box::new(Laborious), format, TakeId(7), clock);
     let (mut takes, mut notices, mut frames) = (Vec::new(), Vec::new(), Vec::new());
-    for _ in 0..40 {
+    for step in 0..60 {
+        studio.postpone_resizing(step < 20);
         match studio.step(32).unwrap() {
             Step::Take(take) => takes.push((take.id.0, take.pictures.unwrap().tile_px[2])),
             Step::Notice(notice) => notices.push(notice),
@@ -62,6 +63,7 @@ fn a_machine_that_is_too_slow_says_so_and_goes_on_in_a_smaller_take() {
     assert_eq!(takes, [(7, [480, 480]), (8, [96, 96])]);
     assert!(matches!(notices[..], [Notice::Capacity { load: 4.0.., .. }, Notice::Resized { .. }]));
     assert!(notices[1].to_string().contains("960x480: lowering to 192x96"));
+    assert!(frames.iter().filter(|header| header.take == TakeId(7)).count() > 20);
     for take in frames.chunk_by(|a, b| a.take == b.take) {
         assert!(take.iter().map(|header| header.frame).eq(0..take.len() as u32));
         assert!(take.windows(2).all(|pair| pair[0].captured <= pair[1].captured));

@@ -61,6 +61,7 @@ fn live(args: &Args, format: Format, source: Box<dyn Source>) -> anyhow::Result<
     }
     let mut publisher = Publisher::start(args, studio.begin_take()?)?;
     while publisher.wait_until(clock::now())? {
+        studio.postpone_resizing(publisher.is_catching_up());
         match studio.step(args.keyframe_every.unwrap_or(SPACING)) {
             Ok(Step::Frame(units)) => publisher.push(units)?,
             Ok(Step::Take(take)) => publisher.begin(args, take)?,

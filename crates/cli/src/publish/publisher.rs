@@ -1,13 +1,14 @@
 //! A camera on its network thread, and what it has to tell the user.
 
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::sync::mpsc::{self, Receiver};
+use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use panorelay_core::camera::{self, Camera, Output};
 use panorelay_core::quantity::{Span, Time};
 use panorelay_core::take::Take;
-use panorelay_core::unit::{Level, TakeId, Track, Unit};
+use panorelay_core::unit::{Level, Track, Unit};
 use panorelay_node::clock;
 use panorelay_node::runner::{Runner, Running};
 
@@ -18,16 +19,16 @@ use crate::signals::{ASK_EVERY, Stop};
 const MAX_OUTPUTS: usize = 1 << 16;
 /// How long a relay has to answer at the start, and the last frames to be delivered at the end.
 const PATIENCE: Span = Span::secs(10.0);
+/// Short, because between two takes the viewers are waiting too.
+const END_POLL: Duration = Duration::from_millis(10);
+/// More unsaved frames than a healthy path has under way.
+const CATCHING_UP_FRAMES: u64 = 60;
 const PROGRESS_EVERY: Span = Span::secs(5.0);
 
 /// Publishes one take after another, whatever makes their units.
 pub struct Publisher {
     camera: Running<Camera>,
-    take: TakeId,
-    /// The cameras of earlier takes, which still have frames to deliver or to see saved.
-    earlier: Vec<Running<Camera>>,
-    sender: SyncSender<(TakeId, Output)>,
-    outputs: Receiver<(TakeId, Output)>,
+    outputs: Receiver<Output>,
     stop: Stop,
     started: Time,
     ends: Time,
@@ -36,6 +37,7 @@ pub struct Publisher {
     keyframes: Vec<Track>,
     frames: u64,
     saved: u64,
+    lost: u64,
     bytes: usize,
     next_progress: Time,
 }
@@ -43,12 +45,9 @@ pub struct Publisher {
 impl Publisher {
     /// Starts dialling.
     pub fn start(args: &Args, take: Take) -> anyhow::Result<Self> {
-        let (now, (sender, outputs)) = (clock::now(), mpsc::sync_channel(MAX_OUTPUTS));
+        let (now, (camera, outputs)) = (clock::now(), dial(args, take)?);
         Ok(Self {
-            take: take.id,
-            camera: dial(args, take, sender.clone())?,
-            earlier: Vec::new(),
-            sender,
+            camera,
             outputs,
             stop: Stop::listen()?,
             started: now,
@@ -58,18 +57,23 @@ impl Publisher {
             keyframes: Vec::new(),
             frames: 0,
             saved: 0,
+            lost: 0,
             bytes: 0,
             next_progress: now + PROGRESS_EVERY,
         })
     }
 
-    /// Goes on with a later take. The last one is ended only when this one is live, so that
-    /// viewers are not told in between that the call is over.
+    /// Goes on with a later take. Relays then refuse the last, so that one is first seen saved.
     pub fn begin(&mut self, args: &Args, take: Take) -> anyhow::Result<()> {
-        self.take = take.id;
-        let camera = dial(args, take, self.sender.clone())?;
-        self.earlier.push(std::mem::replace(&mut self.camera, camera));
+        self.camera.act(|now, camera, _| camera.hand_over(now))?;
+        self.see_out()?;
+        (self.camera, self.outputs) = dial(args, take)?;
         Ok(())
+    }
+
+    /// Whether so much is waiting to be saved that [`Self::begin`] would freeze the call.
+    pub fn is_catching_up(&self) -> bool {
+        self.record && self.frames > self.saved + self.lost + CATCHING_UP_FRAMES
     }
 
     /// Keeps the user informed until `time`, and says whether the take should go on.
@@ -106,16 +110,7 @@ impl Publisher {
     pub fn finish(mut self) -> anyhow::Result<()> {
         let ended = clock::now();
         self.camera.act(|now, camera, _| camera.finish(now))?;
-        let (mut done, mut progress) = (false, (self.saved, ended));
-        while !done && clock::now() < progress.1 + PATIENCE {
-            done = self.camera.ask(|_, camera, _| camera.is_done())? && self.end_earlier()?;
-            std::thread::sleep(ASK_EVERY);
-            self.hear()?;
-            // A recording that is still catching up is worth waiting for.
-            if self.saved > progress.0 {
-                progress = (self.saved, clock::now());
-            }
-        }
+        self.see_out()?;
         ensure!(self.live, "no relay answered");
         println!("Ended after {}", self.progress(ended));
         let unsaved = self.frames.saturating_sub(self.saved);
@@ -123,24 +118,27 @@ impl Publisher {
         Ok(())
     }
 
-    /// Ends the earlier takes, lets go of those that are done, and says whether all are.
-    fn end_earlier(&mut self) -> anyhow::Result<bool> {
-        for earlier in std::mem::take(&mut self.earlier) {
-            earlier.act(|now, camera, _| camera.finish(now))?;
-            if !earlier.ask(|_, camera, _| camera.is_done())? {
-                self.earlier.push(earlier);
+    /// Waits for a camera that is ending its take, for as long as it goes on saving frames.
+    fn see_out(&mut self) -> anyhow::Result<()> {
+        let mut gives_up = clock::now() + PATIENCE;
+        loop {
+            let (done, saved) = (self.camera.ask(|_, camera, _| camera.is_done())?, self.saved);
+            std::thread::sleep(END_POLL);
+            self.hear()?;
+            if self.saved > saved {
+                gives_up = clock::now() + PATIENCE;
+            }
+            if done || clock::now() >= gives_up {
+                return Ok(());
             }
         }
-        Ok(self.earlier.is_empty())
     }
 
     fn hear(&mut self) -> anyhow::Result<()> {
-        while let Ok((take, output)) = self.outputs.try_recv() {
+        for output in self.outputs.try_iter() {
             match output {
-                Output::Homes { .. } | Output::Refused(_) if take != self.take => {}
                 Output::Homes { ingest, second } => {
                     self.live = true;
-                    self.end_earlier()?;
                     match second {
                         Some(second) => println!("Live through relays {ingest} and {second}"),
                         None => println!("Live through relay {ingest} alone"),
@@ -148,6 +146,7 @@ impl Publisher {
                 }
                 Output::Saved { .. } => self.saved += 1,
                 Output::GaveUp(frames) => {
+                    self.lost += frames.len() as u64;
                     eprintln!(
                         "WARNING: frames {} to {} are lost unsaved",
                         frames.start,
@@ -173,11 +172,7 @@ impl Publisher {
 }
 
 /// Starts a camera for one take, on a thread of its own.
-fn dial(
-    args: &Args,
-    take: Take,
-    outputs: SyncSender<(TakeId, Output)>,
-) -> anyhow::Result<Running<Camera>> {
+fn dial(args: &Args, take: Take) -> anyhow::Result<(Running<Camera>, Receiver<Output>)> {
     let (cluster, id, layout) = (&args.cluster, take.id, take.layout);
     let trust = cluster.trust()?;
     let pixels = take.pictures.as_ref().map_or(String::new(), |pictures| {
@@ -196,7 +191,9 @@ fn dial(
     let config =
         camera::Config { entries, call: args.call.clone(), token, take, record: args.record };
     let runner = Runner::client(cluster.entries[0], trust, Camera::new(clock::now(), config))?;
-    Ok(runner.spawn("camera", move |_, camera, _| {
-        camera.outputs().for_each(|output| drop(outputs.try_send((id, output))));
-    })?)
+    let (sender, outputs) = mpsc::sync_channel(MAX_OUTPUTS);
+    let camera = runner.spawn("camera", move |_, camera, _| {
+        camera.outputs().for_each(|output| drop(sender.try_send(output)));
+    })?;
+    Ok((camera, outputs))
 }

@@ -96,6 +96,8 @@ pub struct Camera {
     watched: Tracks,
     review_at: Time,
     finish_by: Option<Time>,
+    /// Whether the call ends with this take.
+    last: bool,
     done: bool,
     outputs: Vec<Output>,
 }
@@ -114,6 +116,7 @@ impl Camera {
             watched: Tracks::default(),
             review_at: now,
             finish_by: None,
+            last: true,
             done: false,
             outputs: Vec::new(),
         }
@@ -132,6 +135,12 @@ impl Camera {
     pub fn finish(&mut self, now: Time) {
         self.finish_by.get_or_insert(now + FINISH_WAIT);
         self.saver.iter_mut().for_each(Saver::finish);
+    }
+
+    /// The same, before a later take: viewers are not told that the call is over.
+    pub fn hand_over(&mut self, now: Time) {
+        self.last = false;
+        self.finish(now);
     }
 
     /// Whether it has finished or been refused, and has no more to do.
@@ -308,7 +317,9 @@ impl Machine for Camera {
         let delivered = self.homes.first().is_some_and(Home::has_everything);
         let settled = self.saver.as_ref().is_none_or(Saver::is_done);
         if settled && self.finish_by.is_some_and(|by| delivered || now >= by) {
-            self.announce(true, net);
+            if self.last {
+                self.announce(true, net);
+            }
             self.stop(net);
         }
     }
