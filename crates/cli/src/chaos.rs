@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use panorelay_lab::chaos::{Sweep, Trial};
+use panorelay_lab::chaos::{Sweep, Trial, Verdict};
 use tracing::Level;
 use tracing::subscriber::with_default;
 
@@ -60,8 +60,13 @@ fn replay(seed: u64, messages: bool, out: Option<&Path>) -> Outcome {
     let folder = out.map(|out| out.join("history"));
     // One thread keeps the log in the same order every time.
     let alone = rayon::ThreadPoolBuilder::new().num_threads(1).build()?;
-    let report = alone.install(|| with_default(log, || trial.run(folder.as_deref())))?;
+    let Verdict { report, wrong } =
+        alone.install(|| with_default(log, || trial.run(folder.as_deref())))?;
     print!("{}", report.summary());
     out.map(|out| report.write(out)).transpose()?;
-    Ok(ExitCode::from(report.exit_code()))
+    if wrong.is_empty() {
+        return Ok(ExitCode::SUCCESS);
+    }
+    println!("seed {seed}: {}", wrong.join(", "));
+    Ok(ExitCode::FAILURE)
 }

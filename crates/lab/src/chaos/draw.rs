@@ -34,10 +34,16 @@ pub fn draw(seed: u64) -> (Cast, Options) {
         lease: dice.chance(0.5).then(|| dice.span(2.0, 6.0)),
         ..Options::default()
     };
-    dice.faults(&mut scenario, &mut options);
+    let crowding = &mut Dice(stream(seed, "crowding", 0));
+    let crowded = crowding.chance(0.1);
+    if crowded {
+        scenario.cluster.egress_mbps = crowding.scarce_egress_mbps(&scenario.calls);
+    }
+    dice.faults(&mut scenario, &mut options, crowded);
     dice.storms(&mut scenario);
     let mut cast = Cast::new(scenario, None).expect("every draw is a valid scenario");
     dice.upsets(&mut cast, &mut options);
+    dice.full_disk(&cast.scenario, &mut options);
     (cast, options)
 }
 
@@ -78,6 +84,14 @@ impl Dice {
         let share = if self.chance(0.2) { self.between(0.1, 1.0) } else { 4.0 };
         let (relays, threads) = (self.pick([1, 2, 2, 3, 3, 3, 4, 4, 5, 6]), self.0.usize(1..=3));
         Cluster { relays, threads, egress_mbps: (ample * share).ceil() }
+    }
+
+    /// About what the bases alone need, so that newcomers must be refused.
+    fn scarce_egress_mbps(&mut self, calls: &[Calls]) -> f64 {
+        let mut bases = |calls: &Calls| {
+            calls.camera.base_rate().as_mbps() * (8.0 + calls.viewers.high * self.between(0.2, 2.0))
+        };
+        calls.iter().map(&mut bases).sum::<f64>().ceil()
     }
 
     fn calls(&mut self) -> Calls {
@@ -136,8 +150,8 @@ impl Dice {
         }
     }
 
-    /// Relays' faults, one after another.
-    fn faults(&mut self, scenario: &mut Scenario, options: &mut Options) {
+    /// Relays' faults, one after another. A crowded cluster has room to lose only one for good.
+    fn faults(&mut self, scenario: &mut Scenario, options: &mut Options, crowded: bool) {
         let mut alive: Vec<usize> = (0..scenario.cluster.relays).collect();
         let mut at_s = self.between(1.0, 6.0);
         if options.lease.is_some() && alive.len() > 1 && self.chance(0.4) {
@@ -167,6 +181,9 @@ impl Dice {
                 scenario.events.push(Event { at_s, storm, fault });
             }
             if for_good {
+                if crowded {
+                    return;
+                }
                 alive.remove(index);
             }
             at_s = self.between(0.0, 3.0) + at_s + for_s.unwrap_or(0.0) + RECOVERY_S;
@@ -201,6 +218,19 @@ impl Dice {
         let start = from + (until - from) * self.between(0.0, 1.0);
         let longest_s = self.pick([1.0, 3.0, 13.0]);
         start..start + self.span(0.05, longest_s)
+    }
+
+    /// A disk is full for a while in the first third of the run.
+    fn full_disk(&mut self, scenario: &Scenario, options: &mut Options) {
+        if self.chance(0.1) {
+            let (relay, during) = (
+                self.0.usize(..scenario.cluster.relays),
+                self.range(0.0, scenario.duration_s / 3.0),
+            );
+            for (at_s, full) in [(during.low, true), (during.high, false)] {
+                options.mishaps.push((moment(at_s), Mishap::Disk { relay, full }));
+            }
+        }
     }
 
     /// What befalls cameras and viewers.

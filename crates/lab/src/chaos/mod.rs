@@ -3,6 +3,7 @@
 //! A seed stands for a whole trial, so one that fails can be replayed exactly.
 
 mod draw;
+mod stalls;
 #[cfg(test)]
 mod tests;
 
@@ -45,16 +46,31 @@ impl Trial {
     }
 
     /// Simulates and judges it, and stores its history in `folder` if there is one.
-    pub fn run(&self, folder: Option<&Path>) -> io::Result<Report> {
+    pub fn run(&self, folder: Option<&Path>) -> io::Result<Verdict> {
         let history = sim::run(&self.cast, &self.options, |_| {});
-        crate::judge::judge(&self.cast, history.run, &history.viewers, folder)
+        let stalls = stalls::counts(&self.cast, &history);
+        let report = crate::judge::judge(&self.cast, history.run, &history.viewers, folder)?;
+        let counts = report.violations.counts().into_iter().chain(stalls);
+        let wrong = counts.filter(|&(_, count)| count > 0);
+        Ok(Verdict {
+            wrong: wrong.map(|(name, count)| format!("{name} {count}")).collect(),
+            report,
+        })
     }
+}
+
+/// What one trial came to.
+pub struct Verdict {
+    /// The judge's report.
+    pub report: Report,
+    /// Each kind of violation or stall that there was, with its count.
+    pub wrong: Vec<String>,
 }
 
 /// What many trials came to.
 #[derive(Debug, Default)]
 pub struct Sweep {
-    /// Each seed that broke a promise or panicked, in order, with what went wrong.
+    /// Each seed that broke a promise, stalled or panicked, in order, with what went wrong.
     pub failures: Vec<(u64, String)>,
     /// Viewers admitted.
     pub admitted: u64,
@@ -72,8 +88,8 @@ impl Sweep {
         let work = || {
             while let Some(seed) = next() {
                 let trial = AssertUnwindSafe(|| Trial::new(seed, sabotage).run(None));
-                let report = catch_unwind(trial).ok().and_then(Result::ok);
-                sweep.lock().expect("adding up never panics").add(seed, report.as_ref());
+                let verdict = catch_unwind(trial).ok().and_then(Result::ok);
+                sweep.lock().expect("adding up never panics").add(seed, verdict);
                 done();
             }
         };
@@ -89,16 +105,15 @@ impl Sweep {
         sweep
     }
 
-    fn add(&mut self, seed: u64, report: Option<&Report>) {
-        let Some(report) = report else { return self.failures.push((seed, "panic".into())) };
+    fn add(&mut self, seed: u64, verdict: Option<Verdict>) {
+        let Some(Verdict { report, wrong }) = verdict else {
+            return self.failures.push((seed, "panic".into()));
+        };
         self.admitted += report.viewers.admitted;
         self.refused += report.viewers.refused;
         self.faults += report.faults.len();
-        let broken = report.violations.counts().into_iter().filter(|&(_, count)| count > 0);
-        let broken: Vec<_> = broken.map(|(name, count)| format!("{name} {count}")).collect();
-        if !broken.is_empty() {
-            let freeze = report.longest_freeze_ms;
-            self.failures.push((seed, format!("{}; longest gap {freeze} ms", broken.join(", "))));
+        if !wrong.is_empty() {
+            self.failures.push((seed, wrong.join(", ")));
         }
     }
 }

@@ -1,6 +1,10 @@
 //! The promises under random faults, and proof that these trials would notice a broken one.
 
+use panorelay_core::quantity::Time;
+
 use super::*;
+use crate::scenario::Scenario;
+use crate::sim::Mishap;
 
 /// Enough trials that every kind of fault meets every role of a relay.
 const SEEDS: Range<u64> = 0..200;
@@ -26,6 +30,26 @@ fn viewers_without_a_standby_are_caught_freezing() {
 }
 
 #[test]
+fn counting_a_frame_saved_with_one_holder_is_caught() {
+    assert_caught(Sabotage::OneHolder, "saved_early");
+}
+
+#[test]
+fn skipping_the_sync_is_caught_and_loses_frames() {
+    assert_caught(Sabotage::NoSync, "saved_early");
+    assert_caught(Sabotage::NoSync, "saved_lost");
+}
+
+#[test]
+fn a_cluster_that_answers_nobody_is_caught() {
+    let text = "name = 'x'\nduration_s = 9\n[[calls]]\nviewers = 3\nrecord = true";
+    let cast = Cast::new(Scenario::parse(text).unwrap(), None).unwrap();
+    let never_there = |relay| (Time::NEVER, Mishap::Arrive { relay });
+    let options = Options { mishaps: (0..4).map(never_there).collect(), ..Options::default() };
+    assert_eq!(Trial { cast, options }.run(None).unwrap().wrong, ["unanswered 3", "unsaved 1"]);
+}
+
+#[test]
 fn a_stale_tile_is_caught() {
     assert_caught(Sabotage::StaleTile, "corrupt");
 }
@@ -34,8 +58,8 @@ fn a_stale_tile_is_caught() {
 fn one_seed_gives_one_report_on_any_number_of_threads() {
     let report = |seed, threads| {
         let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
-        let report = pool.install(|| Trial::new(seed, None).run(None)).unwrap();
-        serde_json::to_string(&report).unwrap()
+        let verdict = pool.install(|| Trial::new(seed, None).run(None)).unwrap();
+        serde_json::to_string(&verdict.report).unwrap()
     };
     for seed in 0..4 {
         let alone = report(seed, 1);

@@ -60,6 +60,11 @@ impl ViewerLog {
         self.notes.iter().find(|(_, note)| *note == Note::Admitted).map(|&(at, _)| at)
     }
 
+    /// All that befell it.
+    pub fn notes(&self) -> &[(Time, Note)] {
+        &self.notes
+    }
+
     /// Something befell it.
     pub fn note(&mut self, now: Time, note: Note) {
         self.notes.push((now, note));

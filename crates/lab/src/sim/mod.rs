@@ -39,6 +39,10 @@ const STEP: Span = Span::ms(2);
 pub enum Sabotage {
     /// Viewers keep no second connection.
     NoStandby,
+    /// The first relay vouches for frames without keeping them, so they have only one holder.
+    OneHolder,
+    /// Every relay takes its writes for synced, and never syncs.
+    NoSync,
     /// A tile that is late stays on the screen, in place of the base.
     StaleTile,
 }

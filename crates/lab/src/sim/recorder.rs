@@ -20,6 +20,8 @@ pub struct Drive {
     pub disk: MemoryDisk,
     /// Every frame that it has synced, and when, by the run's clock. Wiping it leaves this.
     pub synced: Vec<(Time, CallName, RecordedFrame)>,
+    /// Sabotage: it says that it has synced, and has not.
+    pub lies: bool,
 }
 
 /// A recorder at work. All its times are by the relay's clock.
@@ -62,12 +64,16 @@ impl Recording {
 
     /// See [`Machine::wake`]. `truth` is the same moment by the run's clock.
     pub fn wake(&mut self, now: Time, truth: Time, net: &mut dyn Net) {
-        let Drive { disk, synced } = &mut self.drive;
+        let Drive { disk, synced, lies } = &mut self.drive;
         let boot = (!std::mem::replace(&mut self.booted, true)).then(|| disk.boot());
         let mut events: Vec<DiskEvent> = boot.into_iter().collect();
         for queue in &mut self.queues {
             while let Some((_, request)) = queue.pop_front_if(|(done, _)| *done <= now) {
                 if matches!(request, DiskRequest::Sync) {
+                    if *lies {
+                        events.push(DiskEvent::Synced(Ok(())));
+                        continue;
+                    }
                     let frames = disk.unsynced();
                     synced.extend(
                         frames.map(|(key, frame)| (truth, key.call.clone(), frame.clone())),

@@ -17,7 +17,7 @@ use super::packet::{Address, Packet};
 use super::post::Post;
 use super::program::{Input, Program, Role};
 use super::recorder::{Drive, Recording};
-use super::{Options, STEP};
+use super::{Options, STEP, Sabotage};
 use crate::actor::Clock;
 use crate::cast::stream;
 use crate::history::Meter;
@@ -176,8 +176,11 @@ impl Relay {
             last_departure: Time(0),
             sent_bytes: [0; 2],
         };
+        let lies = options.sabotage == Some(Sabotage::NoSync)
+            || (options.sabotage == Some(Sabotage::OneHolder) && index == 0);
+        let drive = Drive { lies, ..Drive::default() };
         relay.threads =
-            relay.programs(Time(0), Drive::default()).into_iter().enumerate().map(thread).collect();
+            relay.programs(Time(0), drive).into_iter().enumerate().map(thread).collect();
         relay
     }
 

@@ -27,6 +27,13 @@ pub enum Mishap {
         /// Its index.
         relay: usize,
     },
+    /// A relay's disk fills up, or has room again.
+    Disk {
+        /// Its index.
+        relay: usize,
+        /// Whether it refuses frames from now on.
+        full: bool,
+    },
     /// A camera dies, and later begins a new take.
     CameraRestart {
         /// Its call.
@@ -133,6 +140,7 @@ impl Script {
                 world.relays[relay].cut = cut;
             }
             Mishap::Arrive { relay } => recover(FaultKind::Kill, relay, world),
+            Mishap::Disk { relay, full } => world.relays[relay].drive().disk.full = full,
             Mishap::CameraRestart { call, span } => {
                 let (now, members) = (world.now, world.members());
                 let take = TakeId(now.0 as u64 + 2);

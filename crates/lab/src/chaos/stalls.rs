@@ -1,0 +1,58 @@
+//! A system that does nothing breaks no promise. These checks see that it went on working.
+
+use panorelay_core::quantity::{Span, Time};
+
+use crate::cast::{Cast, Party};
+use crate::history::{CameraLog, ViewerLog};
+use crate::sim::History;
+
+/// Several times what joining or finding a new pair of holders should take.
+const PATIENCE: Span = Span::ms(5000);
+
+/// How many viewers were neither let in nor turned away, and how many recordings had stopped
+/// being saved by the end, each with its name.
+pub fn counts(cast: &Cast, history: &History) -> [(&'static str, u64); 2] {
+    let unanswered = history.viewers.iter().filter(|log| is_unanswered(cast, history, log));
+    let unsaved = history.run.cameras.iter().filter(|log| is_unsaved(cast, history, log));
+    [("unanswered", unanswered.count() as u64), ("unsaved", unsaved.count() as u64)]
+}
+
+fn is_unanswered(cast: &Cast, history: &History, log: &ViewerLog) -> bool {
+    let viewer = cast.viewers[log.viewer()];
+    let camera = &history.run.cameras[viewer.call];
+    let from = viewer.leave - PATIENCE;
+    log.notes().is_empty()
+        && viewer.join <= from
+        && cast.outage(Party::Viewer(log.viewer())).end <= from
+        && is_filming(cast, camera, from, viewer.leave)
+}
+
+fn is_unsaved(cast: &Cast, history: &History, log: &CameraLog) -> bool {
+    let (cluster, end) = (&cast.scenario.cluster, cast.scenario.end());
+    let (spec, from) = (cast.spec(log.call), end - PATIENCE);
+    let is_well = |&relay: &usize| {
+        let mut faults = history.run.faults.iter().filter(|fault| fault.relay == relay);
+        faults.all(|fault| fault.until.is_some_and(|until| until <= from))
+    };
+    // The live tracks come first, and take over 1.55 times the top rate on each hop.
+    let all_mbps: f64 = cast.scenario.calls.iter().map(|calls| calls.camera.top_mbps).sum();
+    let has_room = cast.uplink(log.call).rate.at(end).0.as_mbps() >= 2.0 * spec.camera.top_mbps
+        && cluster.egress_mbps >= 8.0 * all_mbps;
+    spec.record
+        && has_room
+        && is_filming(cast, log, from, end)
+        && (0..cluster.relays).filter(is_well).count() >= 2
+        && log.saved.last().is_none_or(|saved| saved.at < from)
+}
+
+/// Whether one take ran, on a working uplink, all through a period.
+fn is_filming(cast: &Cast, log: &CameraLog, from: Time, until: Time) -> bool {
+    let (outage, frame) =
+        (cast.outage(Party::Camera(log.call)), cast.spec(log.call).camera.frame_span());
+    let covers = |captured: &[Time]| {
+        captured.first().is_some_and(|&first| first <= from)
+            && captured.last().is_some_and(|&last| until <= last + frame * 2.0)
+    };
+    (outage.end <= from || until <= outage.start)
+        && log.takes.iter().any(|take| covers(&take.captured))
+}
