@@ -95,10 +95,33 @@ impl Sights {
         let [yaw, pitch] = gaze.map(|angle| (i32::from(angle) + CELL / 2).div_euclid(CELL));
         let (yaw, pitch) =
             (yaw.rem_euclid(YAW_CELLS), pitch.clamp(-PITCH_CELLS / 2, PITCH_CELLS / 2));
-        self.cells[((pitch + PITCH_CELLS / 2) * YAW_CELLS + yaw) as usize].get_or_init(|| {
+        self.cell(yaw, pitch)
+    }
+
+    fn cell(&self, yaw: i32, pitch: i32) -> &Sight {
+        let index = (pitch + PITCH_CELLS / 2) * YAW_CELLS + yaw;
+        self.cells[index as usize].get_or_init(|| Box::new(self.work_out(yaw, pitch)))
+    }
+
+    fn work_out(&self, yaw: i32, pitch: i32) -> Sight {
+        let columns = usize::from(self.layout.columns);
+        let column_cells = YAW_CELLS / columns as i32;
+        let repeats = self.layout.projection == Projection::Erp && YAW_CELLS % columns as i32 == 0;
+        if !repeats || yaw < column_cells {
             let shares = |region: &Region| region.shares(self.layout, [yaw * CELL, pitch * CELL]);
-            Box::new(Sight { focus: shares(&self.focus), viewport: shares(&self.viewport) })
-        })
+            return Sight { focus: shares(&self.focus), viewport: shares(&self.viewport) };
+        }
+        // Turning by whole columns only renames the tiles.
+        let (like, turned) = (self.cell(yaw % column_cells, pitch), (yaw / column_cells) as usize);
+        let rename = |&(tile, share): &(usize, f32)| {
+            (tile - tile % columns + (tile + turned) % columns, share)
+        };
+        let [focus, viewport] = [&like.focus, &like.viewport].map(|shares| {
+            let mut shares: Vec<_> = shares.0.iter().map(rename).collect();
+            shares.sort_by_key(|&(tile, _)| tile);
+            Shares(shares)
+        });
+        Sight { focus, viewport }
     }
 }
 
