@@ -1,6 +1,6 @@
 # The link shaper: a packet's fate is settled as it enters
 
-**Problem.** Every simulated and every real packet of a run crosses a shaped link: some 400,000 a second in `swing`.
+**Problem.** Every simulated and every real packet of a run crosses a shaped link: hundreds of thousands a second.
 The kernel can shape, but not 20,000 links with their own traces, not without root, and not in virtual time. The
 simulator and the load driver must also shape alike, or their figures cannot be compared.
 
