@@ -1,16 +1,17 @@
 /** Plays a take's sound in step with its pictures. */
 
-import { SOUND } from "./core/unit";
+import type { Take, Unit } from "./core/unit";
 import { Malformed, Reader } from "./core/wire/bytes";
-import type { Shelf } from "./picture/shelf";
 
 const RATE_HZ = 48_000;
 const CHANNELS = 2;
 const PACKET_S = 0.02;
 /** Sound may drift this far from the picture before it is moved, which clicks. */
 const SLACK_S = 0.06;
-/** Sound is handed to the browser this far ahead, if it has come: more than loudspeakers lag. */
-const AHEAD_S = 0.3;
+/** A frame that is due reaches the screen about this much later. */
+const DRAW_S = 0.03;
+/** Units come about twice this long before they are due, so sound may be sent ahead by this. */
+const MAX_LEAD_S = 0.12;
 
 /** An Opus packet. Packet `number` starts that many times 20 ms after the take's frame 0. */
 export interface Packet {
@@ -40,25 +41,30 @@ export class Speaker {
   private starts: number[] = [];
   /** When the take's frame 0 would have been played. */
   private originS = Number.NEGATIVE_INFINITY;
-  private shelf: Shelf | undefined;
+  private take: Take | undefined;
+  /** By frame: the units that wait for an earlier one, since Opus is decoded in order. */
+  private readonly waiting = new Map<number, Unit>();
   /** The first frame whose sound has not been decoded. */
   private next = 0;
 
-  /** Notes that a frame is going onto the screen now, and queues the sound that follows it. */
-  follow(shelf: Shelf, frame: number, fps: number): void {
-    if (this.context.state !== "running") return;
-    const originS = this.context.currentTime - (this.context.outputLatency ?? 0) - frame / fps;
+  /** Notes that a frame is due now, and queues the sound that has come for those after it. */
+  follow(take: Take, frame: number, units: readonly Unit[]): void {
+    const { state, currentTime, outputLatency = 0 } = this.context;
+    if (state !== "running") return;
+    // Behind wireless headphones, sound cannot be early enough: it is late rather than lost.
+    const originS = currentTime + DRAW_S - Math.min(outputLatency, MAX_LEAD_S) - frame / take.fps;
     if (Math.abs(originS - this.originS) > SLACK_S) {
       // On a whole sample, so that one packet joins the next exactly.
       this.originS = Math.round(originS * RATE_HZ) / RATE_HZ;
     }
-    this.next = shelf === this.shelf ? Math.max(this.next, frame + 1) : frame + 1;
-    this.shelf = shelf;
-    for (; this.next <= frame + 1 + AHEAD_S * fps; this.next++) {
-      const unit = shelf.get(SOUND, this.next);
-      if (!unit) break;
+    if (take !== this.take) this.waiting.clear();
+    this.next = take === this.take ? Math.max(this.next, frame + 1) : frame + 1;
+    this.take = take;
+    for (const unit of units) this.waiting.set(unit.header.frame, unit);
+    for (let unit = this.waiting.get(this.next); unit; unit = this.waiting.get(++this.next)) {
       this.decode(unit.bytes);
     }
+    for (const old of this.waiting.keys()) if (old < this.next) this.waiting.delete(old);
   }
 
   close(): void {

@@ -1,6 +1,6 @@
 /** Times how long the view takes to become sharp after each turn. */
 
-import type { Atlas, Nearby } from "./core/atlas";
+import { Atlas, type Nearby } from "./core/atlas";
 import { angleDeg, type Fov, type Gaze, tileCount } from "./core/sphere";
 import type { Level, Take } from "./core/unit";
 
@@ -42,16 +42,16 @@ interface Turn {
 export class TurnMeter {
   /** The most tiles that the focus touches on the horizon. */
   private readonly horizonTiles: number;
+  private readonly atlas: Atlas;
   private recent: Moment[] = [];
   private anchor: Gaze | undefined;
   private turned = false;
   private turns: Turn[] = [];
 
-  constructor(
-    private readonly take: Take,
-    private readonly atlas: Atlas,
-  ) {
-    const tilesAt = (yawDeg: number) => touched(atlas.survey({ yawDeg, pitchDeg: 0 }, [90, 90]));
+  constructor(private readonly take: Take) {
+    this.atlas = new Atlas(take.layout);
+    const tilesAt = (yawDeg: number) =>
+      touched(this.atlas.survey({ yawDeg, pitchDeg: 0 }, [90, 90]));
     this.horizonTiles = Math.max(...Array.from({ length: 24 }, (_, step) => tilesAt(step * 4)));
   }
 

@@ -1,19 +1,18 @@
 /** Shows a call on a canvas. It has no buttons and no words: those are the element's. */
 
 import type { Take } from "./core/unit";
+import { release } from "./decode/image";
+import { type Decoded, imagesOf } from "./decode/pool";
+import DecodeWorker from "./decode/worker?worker&inline";
+import { Surface } from "./draw/surface";
 import { bindControls } from "./input/controls";
 import { Eye } from "./input/eye";
-import type { Invitation, Link, News, Order } from "./net/mail";
-import NetworkWorker from "./net/worker?worker&inline";
-import { Budget } from "./picture/budget";
-import { openContext } from "./picture/renderer";
-import { Stage } from "./picture/stage";
+import type { DecodeNews, DecodeOrder, Invitation, Link, NetNews, NetOrder } from "./mail";
+import NetWorker from "./net/worker?worker&inline";
 import { Speaker } from "./sound";
 import type { Status } from "./status";
 import { TurnMeter } from "./turns";
 
-/** Finer pixels than this cost a phone its battery and show nothing more. */
-const MAX_PIXEL_RATIO = 2;
 /** A picture that has stood for a frame and this long is frozen, and so not sharp. */
 const FROZEN_MS = 150;
 
@@ -25,6 +24,11 @@ export interface ViewerEvents {
   draw: { readonly frame: number };
   /** A turn of the head has become sharp, or never did: then the time is infinite. */
   turn: { readonly sharpMs: number };
+}
+
+/** A worker, and what it may be told. */
+interface Thread<Order> {
+  postMessage(order: Order, transfer?: Transferable[]): void;
 }
 
 /** One call on one canvas, which the user steers by mouse, touch and keys. */
@@ -39,29 +43,29 @@ export class Viewer {
 
   private readonly events = new EventTarget();
   private readonly life = new AbortController();
-  private readonly budget = new Budget(navigator.hardwareConcurrency ?? 4);
-  private readonly gl: WebGL2RenderingContext | null;
+  private readonly surface: Surface | undefined;
   private standing: Status = "connecting";
   /** Why the take cannot be shown here, however well it arrives. */
   private obstacle: Status | undefined;
-  private worker: Worker | undefined;
-  private stage: Stage | undefined;
+  private net: Thread<NetOrder> | undefined;
+  private decoder: Thread<DecodeOrder> | undefined;
+  /** The pictures that have been decoded since the last redraw. */
+  private readonly decoded: Decoded[] = [];
+  private affordable = 0;
   private meter: TurnMeter | undefined;
   private speaker: Speaker | undefined;
   private limit: number | undefined;
   private tickedMs = performance.now();
   private shownMs = 0;
-  /** All that the canvas was last drawn from, so that it is not drawn again for nothing. */
-  private drawn = "";
 
   constructor(
     readonly canvas: HTMLCanvasElement,
     invitation: Invitation,
   ) {
-    this.gl = openContext(canvas);
+    this.surface = Surface.open(canvas, this.life.signal);
     if (!isSecureContext) this.standing = "insecure";
-    else if (!this.gl || !("VideoDecoder" in window)) this.standing = "unsupported";
-    else this.start(invitation);
+    else if (!this.surface || !("VideoDecoder" in window)) this.standing = "unsupported";
+    else this.start(invitation, this.surface);
   }
 
   get status(): Status {
@@ -70,7 +74,7 @@ export class Viewer {
 
   /** How many tiles are being decoded, and how many this device can afford. */
   get decoders(): { readonly used: number; readonly affordable: number } {
-    return { used: this.stage?.levels.size ?? 0, affordable: this.budget.decoders };
+    return { used: this.surface?.levels.size ?? 0, affordable: this.affordable };
   }
 
   /** Off at first. Browsers let only a click or a tap turn it on. */
@@ -86,7 +90,8 @@ export class Viewer {
   /** Plays a link of so many Mbit/s and a longer round trip. With no rate, ends that. */
   throttle(mbps?: number, delayMs = 0): void {
     this.limit = mbps === undefined ? undefined : mbps * 1e6;
-    this.order({ type: "throttle", rate: this.limit ?? Number.POSITIVE_INFINITY, delayMs });
+    const rate = this.limit ?? Number.POSITIVE_INFINITY;
+    this.net?.postMessage({ type: "throttle", rate, delayMs });
   }
 
   /** Listens until the viewer is closed. */
@@ -98,32 +103,44 @@ export class Viewer {
   /** Leaves the call, and frees all that it held. */
   close(): void {
     this.life.abort();
-    this.worker?.terminate();
-    this.stage?.close();
+    this.discard();
     this.sound = false;
   }
 
-  private start(invitation: Invitation): void {
-    const [{ canvas }, { signal }] = [this, this.life];
-    this.worker = new NetworkWorker();
-    this.worker.onmessage = ({ data }: MessageEvent<News>) => this.hear(data);
-    const relay = new URL(invitation.relay, location.href).href;
-    this.order({ type: "join", invitation: { ...invitation, relay } });
-    bindControls(canvas, this.eye, signal);
-    // Only a page that asks for it gets a lost context back.
-    canvas.addEventListener("webglcontextlost", (event) => event.preventDefault(), { signal });
-    canvas.addEventListener("webglcontextrestored", () => this.stage?.restore(), { signal });
+  private start(invitation: Invitation, surface: Surface): void {
+    const { signal } = this.life;
+    const spawn = (worker: Worker) => {
+      worker.onmessage = ({ data }) => this.hear(data);
+      signal.addEventListener("abort", () => worker.terminate());
+      return worker;
+    };
+    const [{ port1, port2 }, relay] = [
+      new MessageChannel(),
+      new URL(invitation.relay, location.href),
+    ];
+    this.net = spawn(new NetWorker());
+    this.decoder = spawn(new DecodeWorker());
+    this.net.postMessage(
+      { type: "join", invitation: { ...invitation, relay: relay.href }, port: port1 },
+      [port1],
+    );
+    this.decoder.postMessage({ type: "listen", port: port2 }, [port2]);
+    bindControls(this.canvas, this.eye, signal);
     document.addEventListener("visibilitychange", () => this.look(), { signal });
-    requestAnimationFrame(() => this.tick());
+    const tick = () => {
+      if (signal.aborted) return;
+      requestAnimationFrame(tick);
+      this.tick(surface);
+    };
+    requestAnimationFrame(tick);
   }
 
-  private hear(news: News): void {
-    if (news.type === "units") {
-      for (const unit of news.units) this.stage?.shelf.add(unit);
-    } else if (news.type === "picture") {
-      this.stage?.shelf.advance(news.picture.frame);
-      if (document.hidden) this.onShown(news.picture.frame);
-      else this.stage?.offer(news.picture);
+  private hear(news: NetNews | DecodeNews): void {
+    if (news.type === "decoded") {
+      this.decoded.push(news.decoded);
+      this.affordable = news.affordable;
+    } else if (news.type === "sound") {
+      if (this.take) this.speaker?.follow(this.take, news.frame, news.units);
     } else {
       if (news.type === "take") this.begin(news.take);
       else if (news.type === "link") this.link = news.link;
@@ -133,64 +150,58 @@ export class Viewer {
   }
 
   private begin(take: Take): void {
-    const [{ gl, budget, eye }, { pictures }] = [this, take];
+    this.discard();
     this.take = take;
-    this.stage?.close();
-    this.stage = undefined;
-    this.obstacle = pictures ? undefined : "undecodable";
-    if (!pictures || !gl) return;
-    this.stage = new Stage(take, pictures, gl, budget, eye, (frame) => this.onShown(frame));
-    this.meter = new TurnMeter(take, this.stage.atlas);
-    void VideoDecoder.isConfigSupported({ codec: pictures.codec }).then(({ supported }) => {
+    this.surface?.begin(take.layout);
+    this.meter = new TurnMeter(take);
+    this.obstacle = take.pictures ? undefined : "undecodable";
+    if (!take.pictures) return;
+    void VideoDecoder.isConfigSupported({ codec: take.pictures.codec }).then(({ supported }) => {
       if (!supported) this.obstacle = "unsupported";
     });
   }
 
-  private onShown(frame: number): void {
-    this.shownMs = performance.now();
-    if (this.stage) this.speaker?.follow(this.stage.shelf, frame, this.stage.take.fps);
+  private tick(surface: Surface): void {
+    const [{ eye, canvas }, atMs] = [this, performance.now()];
+    eye.glide((atMs - this.tickedMs) / 1000);
+    eye.aspect = (canvas.clientWidth || 1) / (canvas.clientHeight || 1);
+    this.tickedMs = atMs;
+    this.look();
+    const newest = this.decoded.at(-1);
+    if (newest) {
+      surface.show(newest);
+      this.shownMs = atMs;
+      this.discard();
+    }
+    const frame = surface.draw(eye, this.grid);
+    if (frame !== undefined) this.emit("draw", { frame });
+    this.timeTurns(atMs, surface);
   }
 
-  private tick(): void {
-    if (this.life.signal.aborted) return;
-    requestAnimationFrame(() => this.tick());
-    const atMs = performance.now();
-    this.eye.glide((atMs - this.tickedMs) / 1000);
-    this.tickedMs = atMs;
-    this.eye.aspect = (this.canvas.clientWidth || 1) / (this.canvas.clientHeight || 1);
-    this.look();
-    if (this.stage?.frame === undefined || this.gl?.isContextLost()) return;
-    this.draw(this.stage, this.stage.frame);
-    const frozen = atMs - this.shownMs > 1000 / this.stage.take.fps + FROZEN_MS;
-    const [{ gaze, fov }, levels] = [this.eye, frozen ? new Map() : this.stage.levels];
+  private timeTurns(atMs: number, surface: Surface): void {
+    if (!this.take || this.status !== "live") return;
+    const frozen = atMs - this.shownMs > 1000 / this.take.fps + FROZEN_MS;
+    const [{ gaze, fov }, levels] = [this.eye, frozen ? new Map() : surface.levels];
     const moment = { atMs, gaze, fov, levels, linkRate: this.limit ?? this.link.rate };
     for (const sharpMs of this.meter?.note(moment) ?? []) {
-      this.order({ type: "turned", sharpMs });
+      this.net?.postMessage({ type: "turned", sharpMs });
       this.emit("turn", { sharpMs });
     }
   }
 
-  private draw(stage: Stage, frame: number): void {
-    const { canvas, eye, grid } = this;
-    const pixels = (css: number) => Math.round(css * Math.min(devicePixelRatio, MAX_PIXEL_RATIO));
-    const [width, height] = [pixels(canvas.clientWidth), pixels(canvas.clientHeight)];
-    const drawn = JSON.stringify([stage.take.id, frame, eye.gaze, eye.fov, width, height, grid]);
-    if (drawn === this.drawn) return;
-    this.drawn = drawn;
-    if (canvas.width !== width) canvas.width = width;
-    if (canvas.height !== height) canvas.height = height;
-    stage.draw(grid);
-    this.emit("draw", { frame });
+  private discard(): void {
+    for (const decoded of this.decoded.splice(0)) {
+      imagesOf(decoded).forEach(release);
+      this.decoder?.postMessage({ type: "taken", take: this.take?.id });
+    }
   }
 
   private look(): void {
     // A hidden page decodes nothing, and asks for as little as a report can.
-    const decoders = document.hidden ? 1 : this.budget.decoders;
-    this.order({ type: "look", gaze: this.eye.gaze, fov: this.eye.fov, decoders });
-  }
-
-  private order(order: Order): void {
-    this.worker?.postMessage(order);
+    const decoders = document.hidden ? 1 : this.affordable;
+    const look = { type: "look", gaze: this.eye.gaze, fov: this.eye.fov, decoders } as const;
+    this.net?.postMessage(look);
+    this.decoder?.postMessage(look);
   }
 
   private emit<Type extends keyof ViewerEvents>(type: Type, detail: ViewerEvents[Type]): void {

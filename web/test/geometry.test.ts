@@ -1,7 +1,7 @@
 import { expect, test } from "vitest";
 import { directionOf, type Layout, tileCount } from "../src/core/sphere";
+import { type Mesh, tileMesh } from "../src/draw/mesh";
 import { gazeOfDevice } from "../src/input/motion";
-import { type Mesh, sphereMesh, tileMesh } from "../src/picture/mesh";
 
 /** The middle of each triangle: three numbers of direction, and two of place. */
 function middles({ vertices, indices }: Mesh): number[][] {
@@ -26,7 +26,6 @@ test.each<Layout>([
         const should = directionOf(projection, placed(across, down));
         return Math.max(worst, Math.hypot(x - should[0], y - should[1], z - should[2]));
       }, 0);
-    expect(error(sphereMesh(projection), (across, down) => [across, down])).toBeLessThan(0.002);
     for (let tile = 0; tile < tileCount(layout); tile++) {
       const [column, row] = [tile % columns, Math.floor(tile / columns)];
       const placed = (x: number, y: number): [number, number] => [

@@ -1,17 +1,14 @@
 /** Turn-to-sharp, on cases worked out by hand. */
 
 import { expect, test } from "vitest";
-import { Atlas } from "../src/core/atlas";
 import { clamp, gaze } from "../src/core/sphere";
 import type { Level } from "../src/core/unit";
 import { TurnMeter } from "../src/turns";
 import { TAKE } from "./take";
 
-const atlas = new Atlas(TAKE.layout);
-
 /** The head turns 90 degrees from 100 to 300 ms, so over 50 ms it is slow from 340 ms. */
 function turnWith(linkMbps: number, levelAt: (atMs: number) => Level | undefined): number[] {
-  const meter = new TurnMeter(TAKE, atlas);
+  const meter = new TurnMeter(TAKE);
   return Array.from({ length: 300 }, (_, step) => step * 10).flatMap((atMs) => {
     const level = levelAt(atMs);
     const tiles = level === undefined ? [] : [...Array(32).keys()];

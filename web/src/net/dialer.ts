@@ -2,7 +2,7 @@
 
 import type { Connection, NetEvent } from "../core/net";
 import { decodeMessage, encodeMessage, type Place, type Request } from "../core/wire/message";
-import type { Invitation, Transport } from "./mail";
+import type { Invitation, Transport } from "../mail";
 import { type Listener, openWebSocket, openWebTransport, type Pipe } from "./pipe";
 
 /**

@@ -5,11 +5,11 @@ import type { Path } from "../core/client/path";
 import type { Connection, Handler, NetEvent } from "../core/net";
 import { Screen } from "../core/screen";
 import { clamp, type Fov, gaze } from "../core/sphere";
-import { type Micros, ms, NEVER, type Unit } from "../core/unit";
+import { type Micros, ms, NEVER, SOUND, type Unit } from "../core/unit";
 import type { Place } from "../core/wire/message";
+import type { Feed, Invitation, NetNews, NetOrder } from "../mail";
 import type { Status } from "../status";
 import { Dialer } from "./dialer";
-import type { Invitation, News, Order } from "./mail";
 import { Throttle } from "./throttle";
 
 /** A native viewer's delay, less the time that a picture takes to decode and draw. */
@@ -20,18 +20,19 @@ const LINK_EVERY = ms(250);
 const LOOK_EVERY = ms(100);
 /** While no relay is heard, the way in is asked for anew this often: certificates change. */
 const ENTRY_EVERY_MS = 2000;
-/** Units go to the page with the next picture, or alone when this many have gathered. */
+/** Units go to the decoders with the next picture, or alone when this many have gathered. */
 const MAX_UNSENT = 256;
 
 const clock = (): Micros => Math.round(performance.now() * 1000);
 
-/** Everything that a worker holds. */
+/** Everything that the network's thread holds. */
 export class Driver {
   private readonly screen = new Screen({ fovDeg: [90, 90], decoders: 0, delay: DELAY });
   private readonly throttle = new Throttle<(now: Micros) => void>();
   private readonly dialer: Dialer;
   private readonly client: Client;
   private units: Unit[] = [];
+  private sound: Unit[] = [];
   private status: Status = "connecting";
   private linkAt = 0;
   private timer: ReturnType<typeof setTimeout> | undefined;
@@ -39,26 +40,31 @@ export class Driver {
 
   constructor(
     invitation: Invitation,
-    private readonly post: (news: News, transfer?: Transferable[]) => void,
+    private readonly post: (news: NetNews) => void,
+    private readonly decoders: { postMessage(feed: Feed, transfer?: Transferable[]): void },
   ) {
     const credentials = { call: invitation.call, token: invitation.token ?? "" };
     this.dialer = new Dialer(invitation);
     this.client = new Client(clock(), credentials, this.dial, this.screen, {
       take: (take) => {
-        this.units = [];
-        post({ type: "take", take });
+        [this.units, this.sound] = [[], []];
+        decoders.postMessage({ type: "take", take });
       },
-      unit: (unit) => this.units.push(unit) >= MAX_UNSENT && this.postUnits(),
+      unit: (unit) => {
+        if (unit.header.track === SOUND) this.sound = [...this.sound.slice(-MAX_UNSENT), unit];
+        else if (this.units.push(unit) >= MAX_UNSENT) this.postUnits();
+      },
       picture: (picture) => {
         this.postUnits();
-        post({ type: "picture", picture });
+        decoders.postMessage({ type: "picture", picture });
+        post({ type: "sound", frame: picture.frame, units: this.sound.splice(0) });
       },
     });
     void this.findEntries(new URL("entry", invitation.relay));
   }
 
   /** Carries out what the page says. */
-  obey(order: Order): void {
+  obey(order: NetOrder): void {
     this.turn((now) => {
       if (order.type === "look") {
         const whole = (angleDeg: number) => clamp(Math.ceil(angleDeg), 1, 179);
@@ -150,6 +156,6 @@ export class Driver {
   private postUnits(): void {
     const units = this.units.splice(0);
     const buffers = units.map((unit) => unit.bytes.buffer);
-    this.post({ type: "units", units }, buffers);
+    this.decoders.postMessage({ type: "units", units }, buffers);
   }
 }

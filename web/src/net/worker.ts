@@ -1,14 +1,14 @@
 /**
  * The thread that talks to relays. They work out the link's rate from when packets arrive, so no
- * packet may wait while the page decodes or draws.
+ * packet may wait for decoding or drawing.
  */
 
+import type { NetOrder } from "../mail";
 import { Driver } from "./driver";
-import type { Order } from "./mail";
 
 let driver: Driver | undefined;
 
-self.onmessage = ({ data: order }: MessageEvent<Order>) => {
+self.onmessage = ({ data: order }: MessageEvent<NetOrder>) => {
   if (order.type !== "join") driver?.obey(order);
-  else driver = new Driver(order.invitation, (news, transfer) => postMessage(news, { transfer }));
+  else driver = new Driver(order.invitation, (news) => postMessage(news), order.port);
 };

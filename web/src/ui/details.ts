@@ -1,7 +1,7 @@
 /** The overlay's panel: what the viewer is getting, and from where. */
 
-import type { Relay } from "../net/mail";
-import { TINTS } from "../picture/renderer";
+import { TINTS } from "../draw/renderer";
+import type { Relay } from "../mail";
 import type { Viewer } from "../viewer";
 
 const LEVEL_NAMES = ["Base", "Low", "Middle", "Top"];

@@ -101,11 +101,11 @@ export function launch(): Promise<Browser> {
   return chromium.launch({ executablePath, args: ["--enable-unsafe-swiftshader"] });
 }
 
-/** Opens a link in a window of its own. `prepare` runs in the page before its own scripts. */
+/** Opens a link in a window of its own. First of all `prepare` runs in the page, and `prepareWorkers` in each of its workers. */
 export async function openPage(
   browser: Browser,
   link: string,
-  { prepare = () => {}, viewport = { width: 560, height: 420 } } = {},
+  { prepare = () => {}, prepareWorkers = () => {}, viewport = { width: 560, height: 420 } } = {},
 ): Promise<Page> {
   const page = await browser.newPage({ viewport });
   page.setDefaultTimeout(PATIENCE_MS);
@@ -117,6 +117,14 @@ export async function openPage(
     Object.defineProperty(globalThis, "viewer", { get });
   });
   await page.addInitScript(prepare);
+  await page.addInitScript((script) => {
+    // Workers are made from blobs.
+    globalThis.Blob = class extends Blob {
+      constructor(parts: BlobPart[] = [], options?: BlobPropertyBag) {
+        super([script, ...parts], options);
+      }
+    };
+  }, `(${prepareWorkers})();`);
   await page.goto(link);
   return page;
 }

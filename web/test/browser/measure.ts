@@ -9,12 +9,10 @@ import { launch, openPage, settled, startDemo } from "./harness";
 const TURNS = Number(process.env.TURNS ?? 100);
 const KILLS = Number(process.env.KILLS ?? 10);
 const VIEWPORT = { width: 1280, height: 720 };
-/** Mbit/s, and milliseconds of round trip. */
-const LINKS = [
-  [25, 40],
-  [8, 40],
-  [3, 100],
-] as const;
+/** Each is Mbit/s, and milliseconds of round trip. */
+const LINKS = (process.env.LINKS ?? "25/40 8/40 3/100")
+  .split(" ")
+  .map((link) => link.split("/").map(Number));
 
 /** Runs in the page: rests, and turns 70 to 150 degrees in 240 ms along a minimum-jerk curve. */
 async function snap(count: number) {
@@ -75,7 +73,7 @@ try {
   row(...Array(9).fill("---"));
   for (const [mbps, rttMs] of LINKS) {
     const page = await openPage(browser, link, { viewport: VIEWPORT });
-    await page.evaluate((link) => viewer.throttle(...link), [mbps, rttMs] as const);
+    await page.evaluate(([mbps, rttMs]) => viewer.throttle(mbps, rttMs), [mbps, rttMs]);
     await settled(page);
     await page.waitForTimeout(5000);
     row(

@@ -15,8 +15,8 @@ beforeAll(async () => {
 });
 afterAll(() => browser.close());
 
-async function watch(link: string, prepare?: () => void): Promise<Page> {
-  const page = await openPage(browser, link, prepare && { prepare });
+async function watch(link: string, prepareWorkers?: () => void): Promise<Page> {
+  const page = await openPage(browser, link, { prepareWorkers });
   onTestFinished(() => page.close());
   await startProbe(page);
   return page;
@@ -139,16 +139,13 @@ test("a relay that stays dead is replaced by the standby", async () => {
 test("where UDP is swallowed, the viewer falls back to a WebSocket by itself", async () => {
   const cluster = await startCall();
   const page = await watch(cluster.link("hall"), () => {
-    // The worker is made from a blob. In it, WebTransport now dials a port that never answers.
-    const swallow = `self.WebTransport = class extends WebTransport {
-      constructor() { super("https://127.0.0.1:65535/"); }
-      get ready() { super.ready.catch(() => {}); return new Promise(() => {}); }
-    };`;
-    globalThis.Blob = class extends Blob {
-      constructor(parts: BlobPart[] = [], options?: BlobPropertyBag) {
-        super([swallow, ...parts], options);
-      }
-    };
+    const never = new Promise(() => {});
+    class Swallowed {
+      readonly ready = never;
+      readonly closed = never;
+      close() {}
+    }
+    Object.assign(globalThis, { WebTransport: Swallowed });
   });
   await sharp(page);
   await turn(page, 180);

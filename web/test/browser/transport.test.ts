@@ -3,7 +3,7 @@
 import type { Browser } from "playwright-core";
 import { afterAll, beforeAll, expect, test } from "vitest";
 import { checksum, type Header } from "../../src/core/unit";
-import type { News } from "../../src/net/mail";
+import type { DecodeOrder, Feed } from "../../src/mail";
 import { Cluster, launch, openPage } from "./harness";
 
 let browser: Browser;
@@ -15,22 +15,22 @@ beforeAll(async () => {
 afterAll(() => Promise.all([browser.close(), cluster.stop()]));
 
 declare global {
-  /** The latest units that a page's worker has handed it. */
+  /** The latest units that have gone to the decoders. */
   var units: { header: Header; bytes: number[] }[];
 }
 
-/** Runs in the page. */
+/** Runs in the page, and listens in between its two workers. */
 function keepUnits(): void {
   globalThis.units = [];
-  globalThis.Worker = class extends Worker {
-    constructor(url: string | URL, options?: WorkerOptions) {
-      super(url, options);
-      this.addEventListener("message", ({ data }: MessageEvent<News>) => {
-        const news = data.type === "units" ? data.units : [];
-        const kept = news.map(({ header, bytes }) => ({ header, bytes: [...bytes] }));
-        globalThis.units = [...units, ...kept].slice(-100);
-      });
-    }
+  const { postMessage } = Worker.prototype;
+  Worker.prototype.postMessage = function (order: DecodeOrder, transfer) {
+    if (order.type !== "listen") return postMessage.call(this, order, transfer as object);
+    order.port.onmessage = ({ data }: MessageEvent<Feed>) => {
+      const news = data.type === "units" ? data.units : [];
+      const kept = news.map(({ header, bytes }) => ({ header, bytes: [...bytes] }));
+      globalThis.units = [...units, ...kept].slice(-100);
+      postMessage.call(this, data);
+    };
   };
 }
 

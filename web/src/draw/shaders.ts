@@ -5,12 +5,12 @@ const VERTEX = `#version 300 es
 layout(location = 0) in vec3 direction;
 layout(location = 1) in vec2 corner;
 uniform mat3 camera;
-uniform float radius;
+uniform vec4 crop;
 out vec2 place;
 void main() {
-  vec3 seen = direction * radius * camera;
+  vec3 seen = direction * camera;
   gl_Position = vec4(seen.xy, seen.z - 0.2, seen.z);
-  place = corner;
+  place = crop.xy + crop.zw * corner;
 }`;
 
 /** What a patch is drawn from: planes of luma and chroma, a frame of colours, or one tint. */

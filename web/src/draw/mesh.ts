@@ -15,9 +15,6 @@ export interface Mesh {
   readonly indices: Uint16Array;
 }
 
-/** The mesh of the whole sphere. */
-export const sphereMesh = (projection: Projection) => mesh(projection, [0, 1], [0, 1]);
-
 /** The mesh of one tile. */
 export function tileMesh({ projection, columns, rows }: Layout, tile: number): Mesh {
   const range = (cell: number, cells: number): Range => [cell / cells, (cell + 1) / cells];

@@ -4,7 +4,7 @@ import type { Picture } from "../core/screen";
 import { BASE, type Level, type Pictures, type Size, type Take, trackOf } from "../core/unit";
 import type { Budget } from "./budget";
 import { Decoder } from "./decoder";
-import type { Image } from "./image";
+import { type Image, release } from "./image";
 import type { Shelf } from "./shelf";
 
 /** How long a picture waits for a tile that it has been showing, which would else flicker. */
@@ -16,6 +16,12 @@ export interface Decoded {
   readonly base: Image;
   readonly tiles: ReadonlyMap<number, { readonly level: Level; readonly image: Image }>;
 }
+
+/** All of a picture's images. */
+export const imagesOf = ({ base, tiles }: Decoded) => [
+  base,
+  ...[...tiles.values()].map((it) => it.image),
+];
 
 const sleep = (spanMs: number) => new Promise((resolve) => setTimeout(resolve, spanMs));
 
@@ -41,7 +47,7 @@ export class Pool {
   /**
    * Decodes a picture's base, and those of its tiles that are `wanted`, as far down that list as
    * the budget goes. A tile that is slow or broken is left out, so that the base shows there.
-   * One picture at a time: the next call spoils this one's images.
+   * One picture at a time.
    */
   async decode(picture: Picture, wanted: Iterable<number>): Promise<Decoded | undefined> {
     const [{ frame }, began, spanMs] = [picture, performance.now(), 1000 / this.take.fps];
@@ -49,16 +55,22 @@ export class Pool {
     const chosen = this.choose(picture, wanted);
     const tiles = new Map<number, { level: Level; image: Image }>();
     const [patience, haste] = [sleep(PATIENCE_MS), sleep(spanMs)];
+    let late = false;
     const waits = chosen.map(({ tile, level, track, decoder }) => {
       const done = this.run(decoder, track, frame, this.pictures.tile_px[level]);
-      const kept = done.then((image) => image && tiles.set(tile, { level, image }));
+      const kept = done.then((image) =>
+        image && !late ? tiles.set(tile, { level, image }) : release(image),
+      );
       // A tile's first chain is long, and the rest of the picture should not stutter for it.
       return Promise.race([kept, this.asked.has(track) ? patience : haste]);
     });
     this.asked = new Set(chosen.map(({ track }) => track));
     const [image] = await Promise.all([base, ...waits]);
+    late = true;
     this.budget.note(chosen.length, (performance.now() - began) / spanMs);
-    return image && { frame, base: image, tiles: new Map(tiles) };
+    if (image) return { frame, base: image, tiles };
+    for (const tile of tiles.values()) release(tile.image);
+    return undefined;
   }
 
   close(): void {

@@ -1,13 +1,13 @@
 /** One video decoder, which can be moved onto any frame of any track by its chain. */
 
 import type { Size, Unit } from "../core/unit";
-import { Easel, type Image } from "./image";
+import { type Image, imageOf } from "./image";
 
 /** A decoder that gives nothing back for this long is taken to be broken. */
 const STALL_MS = 2000;
 
 /** The units of `chain` that a decoder still has to be fed, after those it has had. */
-export function missing(chain: readonly Unit[], fed: readonly Unit[]): readonly Unit[] {
+function missing(chain: readonly Unit[], fed: readonly Unit[]): readonly Unit[] {
   const shared = chain.findLastIndex((unit) => fed.includes(unit));
   const next = chain[shared + 1];
   const last = fed.at(-1);
@@ -30,7 +30,6 @@ export class Decoder {
   private fed: Unit[] = [];
   private stamp = 0;
   private job: Job | undefined;
-  private readonly easel = new Easel();
 
   constructor(
     private readonly codec: string,
@@ -67,7 +66,6 @@ export class Decoder {
     this.decoder = undefined;
     this.size = undefined;
     this.fed = [];
-    this.easel.clear();
     this.job?.finish(undefined);
   }
 
@@ -90,7 +88,7 @@ export class Decoder {
 
   private onFrame(frame: VideoFrame): void {
     if (frame.timestamp !== this.job?.stamp) frame.close();
-    else this.easel.take(frame).then(this.job.finish, (error) => this.fail(error));
+    else imageOf(frame).then(this.job.finish, (error) => this.fail(error));
   }
 
   private fail(error: unknown): void {

@@ -2,9 +2,9 @@
 
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
 import { BASE, type Level, type Pictures, type Take, trackOf } from "../src/core/unit";
-import { Budget } from "../src/picture/budget";
-import { Pool } from "../src/picture/pool";
-import { Shelf } from "../src/picture/shelf";
+import { Budget } from "../src/decode/budget";
+import { Pool } from "../src/decode/pool";
+import { Shelf } from "../src/decode/shelf";
 import { TAKE } from "./take";
 
 const PICTURES = TAKE.pictures as Pictures;

@@ -1,0 +1,78 @@
+/** What the three threads tell each other: the network's, the decoders' and the page's. */
+
+import type { Picture } from "./core/screen";
+import type { Fov, Gaze } from "./core/sphere";
+import type { Take, Unit } from "./core/unit";
+import type { Decoded } from "./decode/pool";
+import type { Status } from "./status";
+
+/** How a connection reaches its relay. */
+export type Transport = "webtransport" | "websocket";
+
+/** Which call to watch, and how to get in. */
+export interface Invitation {
+  /** The URL of any relay of the cluster, such as `https://relay.example.com`. */
+  readonly relay: string;
+  /** The call's name. */
+  readonly call: string;
+  /** A token with the right to watch it, if the cluster asks for one. */
+  readonly token?: string | undefined;
+  /** Use only this. If absent: WebTransport where it works, and else a WebSocket. */
+  readonly transport?: Transport | undefined;
+}
+
+/** A relay that a viewer is connected to. */
+export interface Relay {
+  readonly id: number;
+  readonly address: string;
+}
+
+/** The state of the network. */
+export interface Link {
+  /** The relay that sends the picture. */
+  readonly relay: Relay | undefined;
+  /** The relay that would take over. */
+  readonly standby: Relay | undefined;
+  readonly transport: Transport | undefined;
+  /** What the link seems able to carry, in bits a second. */
+  readonly rate: number;
+}
+
+/** A head and a screen, as the page has them now. */
+export interface Sight {
+  readonly gaze: Gaze;
+  readonly fov: Fov;
+}
+
+/** From the page to the network's thread. */
+export type NetOrder =
+  | { type: "join"; invitation: Invitation; port: MessagePort }
+  | ({ type: "look"; decoders: number } & Sight)
+  | { type: "turned"; sharpMs: number }
+  | { type: "throttle"; rate: number; delayMs: number };
+
+/** From the network's thread to the page. */
+export type NetNews =
+  | { type: "status"; status: Status }
+  | { type: "link"; link: Link }
+  /** A frame is due now, and these units of sound have come since the last was. */
+  | { type: "sound"; frame: number; units: Unit[] };
+
+/** From the network's thread to the decoders', by the port that the page gave each. */
+export type Feed =
+  | { type: "take"; take: Take }
+  | { type: "units"; units: Unit[] }
+  /** It is due now, and its units have been sent. */
+  | { type: "picture"; picture: Picture };
+
+/** To the decoders' thread. */
+export type DecodeOrder =
+  | Feed
+  | { type: "listen"; port: MessagePort }
+  | ({ type: "look" } & Sight)
+  /** The page is done with one picture of this take. */
+  | { type: "taken"; take: number | undefined };
+
+/** From the decoders' thread to the page. A take comes this way to stay ahead of its pictures. */
+export type DecodeNews =
+  { type: "take"; take: Take } | { type: "decoded"; decoded: Decoded; affordable: number };
