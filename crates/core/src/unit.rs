@@ -140,5 +140,5 @@ impl Unit {
 
 /// The checksum of a unit's bytes.
 pub fn checksum(bytes: &[u8]) -> u32 {
-    crc32c::crc32c(bytes)
+    crc_fast::crc32_iscsi(bytes)
 }
