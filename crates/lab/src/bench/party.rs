@@ -9,6 +9,7 @@
 
 use std::net::SocketAddr;
 
+use bytes::Bytes;
 use panorelay_core::machine::{ConnId, Event, Machine, Net};
 use panorelay_core::quantity::{Span, Time};
 use panorelay_node::transport::{Burst, Config, Host, Packet};
@@ -18,8 +19,8 @@ use crate::actor::{CameraActor, ViewerActor};
 use crate::history::Meter;
 use crate::link::{Lane, Link, Shaper};
 
-/// The share of the link's delay for which work waits for more. The rest is a margin.
-const PATIENCE: f64 = 0.4;
+/// A turn comes this long before it must, so that a crowd of turns makes no packet late.
+const MARGIN: Span = Span::ms(6);
 /// A machine that is still due after a wake gets its next this much later, so that time passes.
 const LEAST_STEP: Span = Span(50);
 
@@ -66,10 +67,12 @@ impl Machine for Actor {
 /// An actor, its QUIC connections, and the link that they share.
 pub(super) struct Party {
     host: Host<Actor>,
-    inbound: Shaper<(SocketAddr, Box<[u8]>)>,
+    inbound: Shaper<(SocketAddr, Bytes)>,
     outbound: Lane,
     /// The least that a packet takes either way.
     delay: Span,
+    /// How long work may wait for more.
+    patience: Span,
     /// The moment that it has reached.
     now: Time,
     /// When the last packet entered `inbound`.
@@ -86,11 +89,13 @@ impl Party {
             Actor::Camera(_) => (link.backward(), link.forward(), Some(Meter::default())),
             Actor::Viewer(_) => (link.forward(), link.backward(), None),
         };
+        let delay = Span(link.rtt.0 / 2);
         Self {
             host: Host::tagged(quic, tag, actor),
             inbound: Shaper::new(inbound),
             outbound,
-            delay: Span(link.rtt.0 / 2),
+            delay,
+            patience: (delay - MARGIN).max(Span::ZERO),
             now: Time(0),
             offered: Time(0),
             sent,
@@ -104,15 +109,14 @@ impl Party {
 
     /// Puts a packet on its link, as of the moment that a relay sent it. Says by when it wants a
     /// turn for that packet's sake.
-    pub fn offer(&mut self, sent: Time, packet: Packet<'_>) -> Time {
+    pub fn offer(&mut self, sent: Time, from: SocketAddr, bytes: Bytes) -> Time {
         self.offered = self.offered.max(sent);
         let wait = self.inbound.lane.wait(self.offered);
-        let bytes = packet.bytes;
-        let fate = self.inbound.push(self.offered, bytes.len(), (packet.from, bytes.into()));
+        let fate = self.inbound.push(self.offered, bytes.len(), (from, bytes));
         if let Actor::Viewer(viewer) = self.host.machine_mut() {
             viewer.log.shaped(self.offered, fate.map(|_| wait));
         }
-        fate.unwrap_or(Time::NEVER) + self.delay * PATIENCE
+        fate.unwrap_or(Time::NEVER) + self.patience
     }
 
     /// Lives through all that is certain, given every packet that relays sent before `heard`.
@@ -123,7 +127,7 @@ impl Party {
             let wake = self.host.deadline().max(earliest_wake);
             let next = wake.min(self.inbound.deadline());
             if next > heard + self.delay {
-                return next + self.delay * PATIENCE;
+                return next + self.patience;
             }
             self.now = self.now.max(next);
             let now = self.now;

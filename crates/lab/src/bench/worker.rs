@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use bytes::{Bytes, BytesMut};
 use panorelay_core::quantity::{Span, Time};
 use panorelay_node::socket::{Inbox, Socket};
 use panorelay_node::transport::tag_of;
@@ -19,6 +20,8 @@ const PARTING: Span = Span::ms(300);
 const LAST_WORDS: Span = Span::secs(5.0);
 /// A party with nothing to do still gets a turn this often, which keeps the wheel short.
 const LONGEST_REST: Span = Span::ms(250);
+/// Small enough that a packet stuck in a link's outage keeps little else alive.
+const SLAB_BYTES: usize = 32 << 10;
 
 pub(super) struct Worker<'a> {
     stage: &'a Stage,
@@ -26,6 +29,7 @@ pub(super) struct Worker<'a> {
     parties: Vec<Party>,
     agenda: Agenda,
     outbox: Outbox,
+    slab: BytesMut,
     /// Every packet that the kernel had by then is on its party's link.
     heard: Time,
 }
@@ -61,7 +65,15 @@ impl<'a> Worker<'a> {
     pub fn new(stage: &'a Stage, Troupe { socket, parties }: Troupe) -> Self {
         let mut agenda = Agenda { booked: vec![Time::NEVER; parties.len()], ..Agenda::default() };
         (0..parties.len()).for_each(|tag| agenda.book(tag, Time(0)));
-        Self { stage, socket, parties, agenda, outbox: Outbox::default(), heard: Time(0) }
+        Self {
+            stage,
+            socket,
+            parties,
+            agenda,
+            outbox: Outbox::default(),
+            slab: BytesMut::new(),
+            heard: Time(0),
+        }
     }
 
     /// Plays its parties from the start of the run until they have finished.
@@ -95,7 +107,10 @@ impl<'a> Worker<'a> {
                 self.heard = self.heard.max(sent);
                 let tag = tag_of(packet.bytes).map_or(usize::MAX, |tag| tag as usize);
                 if let Some(party) = self.parties.get_mut(tag) {
-                    self.agenda.book(tag, party.offer(sent, packet));
+                    self.agenda.book(
+                        tag,
+                        party.offer(sent, packet.from, keep(&mut self.slab, packet.bytes)),
+                    );
                 }
             });
             if !more {
@@ -142,4 +157,14 @@ impl<'a> Worker<'a> {
         }
         part
     }
+}
+
+/// Copies a packet to the end of a slab. Memory that is written in order is fetched ahead, where
+/// an allocation for each packet would stall on memory that was last used a round trip ago.
+fn keep(slab: &mut BytesMut, packet: &[u8]) -> Bytes {
+    if slab.capacity() < packet.len() {
+        *slab = BytesMut::with_capacity(SLAB_BYTES);
+    }
+    slab.extend_from_slice(packet);
+    slab.split().freeze()
 }
