@@ -12,7 +12,7 @@ use panorelay_lab::scenario::{Scenario, Target};
 
 use crate::experiment::{Experiment, progress_bar};
 use crate::failure::{Outcome, bad_input};
-use crate::options::Cluster;
+use crate::options::{Cluster, address};
 use crate::signals::Stop;
 
 /// Run a scenario against real relay processes, and judge it
@@ -27,6 +27,10 @@ pub struct Args {
     /// Start at this Unix time, to be in step with whoever strikes a running cluster's faults
     #[arg(long, value_name = "SECONDS", requires = "entries", conflicts_with = "follow")]
     start_at: Option<u32>,
+    /// To judge a running cluster's recordings: the HTTP address of each relay, run with --sync-log
+    #[arg(long, value_name = "HOST:PORT", requires = "entries", value_delimiter = ',')]
+    #[arg(value_parser = address)]
+    witness: Vec<SocketAddr>,
     #[command(flatten)]
     team: Team,
     #[command(flatten)]
@@ -69,10 +73,17 @@ impl Args {
             return Err(bad_input("--baseline cannot change a running cluster"));
         } else if scenario.faults().any(|(_, fault)| !matches!(fault.relay, Target::Index(_))) {
             return Err(bad_input("you strike a running cluster's faults: name relays by number"));
+        } else if self.witness.is_empty() && scenario.calls.iter().any(|calls| calls.record) {
+            return Err(bad_input("to judge a running cluster's recordings, give --witness"));
         } else {
             let Cluster { entries, token, .. } = &self.cluster;
             let trust = self.cluster.trust()?;
-            Relays::Running { entries: entries.clone(), trust, token: token.clone() }
+            Relays::Running {
+                entries: entries.clone(),
+                trust,
+                token: token.clone(),
+                witnesses: self.witness.clone(),
+            }
         };
         let start = |secs: u32| SystemTime::UNIX_EPOCH + Duration::from_secs(secs.into());
         Ok(Options {
@@ -109,7 +120,7 @@ pub fn run(args: Args) -> Outcome {
     let remarks = remarks(&history);
     let status =
         args.experiment.conclude("bench", &cast, history.run, &history.viewers, &remarks)?;
-    anyhow::ensure!(history.crashes.is_empty(), "{}", history.crashes.join("; "));
+    anyhow::ensure!(history.mishaps.is_empty(), "{}", history.mishaps.join("; "));
     Ok(status)
 }
 

@@ -65,7 +65,7 @@ impl Roots {
 }
 
 /// Resolves a name. IPv4 is preferred, because that is what a relay listens on by default.
-fn address(text: &str) -> Result<SocketAddr, String> {
+pub fn address(text: &str) -> Result<SocketAddr, String> {
     let found = text.to_socket_addrs().map_err(|error| error.to_string())?;
     found.min_by_key(SocketAddr::is_ipv6).ok_or_else(|| "the name has no address".into())
 }

@@ -71,7 +71,7 @@ pub struct Args {
     /// Count the disk as full once they take this much [default: all but 64 MiB of the disk]
     #[arg(long, value_name = "GB", requires = "recordings", value_parser = options::gigabytes)]
     recordings_gb: Option<u64>,
-    /// List each frame in this file as it is synced, as evidence for a judge
+    /// List each frame in this file as it is synced, and serve that to anyone: evidence for `bench`
     #[arg(long, value_name = "FILE", hide = true)]
     sync_log: Option<PathBuf>,
     /// Serve the page from this folder, in place of the built-in one
@@ -113,6 +113,7 @@ impl Args {
             authority: Arc::new(Open),
             strategy: self.strategy,
             page: self.page()?,
+            sync_log: self.sync_log.clone(),
             store: self.recordings.as_deref().map(|folder| self.store(folder)).transpose()?,
         })
     }

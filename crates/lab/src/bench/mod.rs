@@ -28,7 +28,6 @@ use panorelay_node::clock;
 use panorelay_node::tls::Trust;
 use serde::{Deserialize, Serialize};
 
-pub use self::read_back::enter_sync_log;
 use self::script::Script;
 use self::site::Site;
 use self::stage::Stage;
@@ -78,6 +77,8 @@ pub enum Relays {
         trust: Trust,
         /// What gives the right to publish and watch every call.
         token: String,
+        /// The HTTP address of every relay, to ask what its disk had synced when.
+        witnesses: Vec<SocketAddr>,
     },
 }
 
@@ -102,8 +103,8 @@ pub struct History {
     pub driver_load: f64,
     /// The most by which any other driver's clock can have differed from the leader's.
     pub clock_error: Span,
-    /// The last words of each relay that ended though no fault had struck it.
-    pub crashes: Vec<String>,
+    /// A line for each relay that ended though no fault had struck it, or kept its sync log back.
+    pub mishaps: Vec<String>,
 }
 
 /// What some of the cast saw: a thread's, a driver's, or a whole team's.
@@ -159,9 +160,9 @@ pub fn run(
     let mut run = Run { cameras, faults, lateness, ..Run::new(cast, "bench") };
     let began = SystemTime::now() - clock::duration(stage.now() - Time(0));
     read_back::read_back(cast, (&options.relays, &site.members()), stage.now(), &mut run.cameras)?;
-    let crashes = site.close(&mut run, began)?;
+    let mishaps = site.close(&mut run, began)?;
     let (viewers, driver_load, clock_error) = (part.viewers, part.load, part.clock_error);
-    Ok(Some(History { run, viewers, driver_load, clock_error, crashes }))
+    Ok(Some(History { run, viewers, driver_load, clock_error, mishaps }))
 }
 
 fn choose_start(asked: Option<SystemTime>) -> Time {

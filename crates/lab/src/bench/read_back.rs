@@ -1,13 +1,15 @@
 //! After the run: what the relays' disks had synced when, and what can be read back.
 
 use std::io;
+use std::net::SocketAddr;
 use std::time::SystemTime;
 
 use panorelay_core::member::Member;
 use panorelay_core::quantity::{Span, Time};
 use panorelay_core::recording::is_recorded;
 use panorelay_core::unit::{Track, UnitId};
-use panorelay_node::recording::{Synced, operate};
+use panorelay_node::local::get;
+use panorelay_node::recording::{Synced, Testimony, operate};
 use panorelay_node::tls::Trust;
 use rayon::prelude::*;
 
@@ -41,8 +43,28 @@ pub(super) fn read_back(
     })
 }
 
+/// Fetches the sync log of a relay on another machine, and enters it in the history.
+///
+/// Its clock is taken to have read `asked` when the request left, so its syncs seem earlier than
+/// they were by the time that the request took.
+pub(super) fn hear(
+    witness: SocketAddr,
+    start: SystemTime,
+    cameras: &mut [CameraLog],
+) -> io::Result<()> {
+    let elapsed = start.elapsed().unwrap_or_default();
+    let Testimony { relay, asked, log } = serde_json::from_str(&get(witness, "/sync-log")?)?;
+    enter_sync_log(relay.0 as usize, &log, asked.checked_sub(elapsed).unwrap_or(start), cameras);
+    Ok(())
+}
+
 /// Enters a relay's sync log in the history of a run that began at `start`.
-pub fn enter_sync_log(relay: usize, log: &[Synced], start: SystemTime, cameras: &mut [CameraLog]) {
+pub(super) fn enter_sync_log(
+    relay: usize,
+    log: &[Synced],
+    start: SystemTime,
+    cameras: &mut [CameraLog],
+) {
     for camera in cameras {
         let name = call_name(camera.call);
         for Synced { at, key, frames } in log.iter().filter(|synced| synced.key.call == name) {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::net::SocketAddr;
 use std::time::SystemTime;
 
 use panorelay_core::member::{Member, RelayId};
@@ -9,8 +10,9 @@ use panorelay_core::quantity::{Rate, Span};
 use panorelay_node::local::{LocalCluster, Plan};
 use panorelay_node::recording::read_sync_log;
 
+use super::Relays;
+use super::read_back::{enter_sync_log, hear};
 use super::usage::Usage;
-use super::{Relays, enter_sync_log};
 use crate::histogram::Histogram;
 use crate::history::{Cost, Run};
 use crate::scenario::{FaultKind, Scenario};
@@ -20,13 +22,14 @@ use crate::scenario::{FaultKind, Scenario};
 pub(super) struct Site {
     members: Vec<Member>,
     local: Option<LocalCluster>,
+    witnesses: Vec<SocketAddr>,
     /// By relay, for its present process.
     accounts: Vec<Account>,
     measuring: bool,
     cost: Cost,
     /// How long packets waited for their shards.
     waits: Histogram,
-    crashes: Vec<String>,
+    mishaps: Vec<String>,
 }
 
 /// A process's totals when they were last read, and what has been done to it.
@@ -56,11 +59,12 @@ impl Site {
                     (local.members().to_vec(), vec![Account::default(); spec.relays]);
                 Ok(Self { members, local: Some(local), accounts, ..Self::default() })
             }
-            Relays::Running { entries, .. } => {
-                let member = |entry: &std::net::SocketAddr| {
+            Relays::Running { entries, witnesses, .. } => {
+                let member = |entry: &SocketAddr| {
                     Member::new(RelayId::default(), entry.ip(), vec![entry.port()], Rate::ZERO)
                 };
-                Ok(Self { members: entries.iter().map(member).collect(), ..Self::default() })
+                let members = entries.iter().map(member).collect();
+                Ok(Self { members, witnesses: witnesses.clone(), ..Self::default() })
             }
         }
     }
@@ -79,7 +83,7 @@ impl Site {
                     let log = local.log(relay);
                     let panic = log.rfind("panicked").map(|start| &log[start..]);
                     let words = panic.or(log.lines().last()).unwrap_or_default();
-                    self.crashes.push(format!("relay {relay} ended by itself: {}", words.trim()));
+                    self.mishaps.push(format!("relay {relay} ended by itself: {}", words.trim()));
                 }
             } else if let Some(Usage { cpu_s, peak_mib }) = Usage::of(local.pid(relay)) {
                 let used_s = cpu_s - std::mem::replace(&mut account.cpu_s, cpu_s);
@@ -145,17 +149,24 @@ impl Site {
         }
     }
 
-    /// Ends the cluster, enters its accounts in the history, and says which relays crashed.
-    pub fn close(self, run: &mut Run, began: SystemTime) -> io::Result<Vec<String>> {
+    /// Ends the cluster, enters its accounts in the history, and tells of its mishaps.
+    pub fn close(mut self, run: &mut Run, began: SystemTime) -> io::Result<Vec<String>> {
         for (relay, local) in (0..self.accounts.len()).zip(self.local.iter().cycle()) {
             let log = read_sync_log(&local.plan().sync_log(relay))?;
             enter_sync_log(relay, &log, began, &mut run.cameras);
+        }
+        for &witness in &self.witnesses {
+            if let Err(error) = hear(witness, began, &mut run.cameras) {
+                let mishap =
+                    format!("no sync log from {witness}, so its saves count as early: {error}");
+                self.mishaps.push(mishap);
+            }
         }
         run.cost = self.cost;
         // A report is late by what the driver added and by what it then waited. The two are not
         // known for the same report, so every one is charged the driver's 99th percentile.
         let driver = run.lateness.percentile(99);
         self.waits.spans().for_each(|(wait, count)| run.gaze_lag.record_many(wait + driver, count));
-        Ok(self.crashes)
+        Ok(self.mishaps)
     }
 }

@@ -6,7 +6,9 @@ mod websocket;
 
 use std::io;
 use std::net::TcpListener;
+use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use axum::extract::State;
 use axum::http::header::{ACCESS_CONTROL_ALLOW_ORIGIN, CACHE_CONTROL};
@@ -18,6 +20,7 @@ pub use page::Page;
 use panorelay_core::member::Place;
 use serde::{Deserialize, Serialize};
 
+use crate::recording::{Testimony, read_sync_log};
 use crate::relay::{Control, RelayStatus};
 
 /// Enough that a browser can still get in when some relays are dead.
@@ -35,6 +38,7 @@ pub(crate) fn spawn(
     listener: TcpListener,
     control: Arc<Control>,
     page: Page,
+    sync_log: Option<PathBuf>,
 ) -> io::Result<()> {
     let identity = control.identity();
     let router = Router::new()
@@ -42,6 +46,7 @@ pub(crate) fn spawn(
         .route("/ready", get(ready))
         .route("/status", get(status))
         .route("/entry", get(entry))
+        .route("/sync-log", get(move |State(control)| testify(control, sync_log)))
         .route("/ws", get(websocket::upgrade))
         .fallback(get(move |uri: Uri| async move { page.respond(uri.path()) }))
         .layer(middleware::map_response(add_headers))
@@ -68,6 +73,16 @@ async fn ready(State(control): State<Arc<Control>>) -> (StatusCode, &'static str
 
 async fn status(State(control): State<Arc<Control>>) -> Result<Json<RelayStatus>, StatusCode> {
     control.status().await.map(Json).map_err(|_| StatusCode::SERVICE_UNAVAILABLE)
+}
+
+async fn testify(
+    control: Arc<Control>,
+    path: Option<PathBuf>,
+) -> Result<Json<Testimony>, StatusCode> {
+    let (asked, path) = (SystemTime::now(), path.ok_or(StatusCode::NOT_FOUND)?);
+    let log = tokio::task::block_in_place(|| read_sync_log(&path));
+    let log = log.map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?;
+    Ok(Json(Testimony { relay: control.member().id, asked, log }))
 }
 
 async fn entry(State(control): State<Arc<Control>>) -> Json<Entry> {

@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::path::Path;
 use std::time::SystemTime;
 
+use panorelay_core::member::RelayId;
 use panorelay_core::recording::{FrameSet, Key};
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +18,17 @@ pub struct Synced {
     pub key: Key,
     /// The frames.
     pub frames: FrameSet,
+}
+
+/// A relay's answer to `GET /sync-log`, which it serves only if it keeps one.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Testimony {
+    /// Whose log it is.
+    pub relay: RelayId,
+    /// When the request came, on the log's clock.
+    pub asked: SystemTime,
+    /// The log.
+    pub log: Vec<Synced>,
 }
 
 /// All the whole lines of a sync log. A relay that is killed may leave part of one.

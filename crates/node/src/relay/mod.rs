@@ -6,6 +6,7 @@ mod status;
 
 use std::io;
 use std::net::{IpAddr, SocketAddr, TcpListener};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 pub use members::{MembersError, read_members, write_members};
@@ -50,6 +51,8 @@ pub struct Settings {
     pub page: Page,
     /// Where it keeps recordings. Without a store it refuses to record.
     pub store: Option<Store>,
+    /// The store's sync log, to serve to a load driver on another machine.
+    pub sync_log: Option<PathBuf>,
 }
 
 /// Why a relay did not start.
@@ -126,7 +129,7 @@ impl Relay {
             .thread_name("http")
             .enable_all()
             .build()?;
-        http::spawn(runtime.handle(), listener, control.clone(), settings.page)?;
+        http::spawn(runtime.handle(), listener, control.clone(), settings.page, settings.sync_log)?;
         Ok(Self { control, threads, recorder, runtime })
     }
 
