@@ -34,7 +34,7 @@ export interface Link {
   /** The relay that would take over. */
   readonly standby: Relay | undefined;
   readonly transport: Transport | undefined;
-  /** What the link seems able to carry, in bits a second. */
+  /** What the relay reckons that the link can carry, in bits a second. */
   readonly rate: number;
 }
 

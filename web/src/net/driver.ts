@@ -146,7 +146,8 @@ export class Driver {
     this.status = status;
     if (now - this.linkAt < LINK_EVERY) return;
     this.linkAt = now;
-    const { all, rate } = this.client.paths;
+    const { all } = this.client.paths;
+    const rate = all[0]?.estimate ?? 0;
     const describe = ({ place, welcomed }: Path) =>
       welcomed === undefined ? undefined : { id: place.relay, address: place.address };
     const [relay, standby] = all.map(describe);

@@ -85,6 +85,7 @@ test("mouse, wheel, keys and buttons steer it, and the overlay is off until aske
     .getByText(/^\d at 127.0.0.1/)
     .first()
     .waitFor();
+  await page.getByText(/^[1-9][\d.]* Mbit\/s$/).waitFor();
   await page.getByTitle("Full screen").click();
   await page.waitForFunction(() => document.fullscreenElement);
 });

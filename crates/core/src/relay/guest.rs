@@ -139,6 +139,10 @@ impl Guest {
                 self.ask(conn, wish, cx)
             }
             Message::Standby { beside } => self.beside = Some(beside),
+            Message::Gauge => {
+                let rate = self.feed.as_ref().map(|feed| feed.rate()).unwrap_or_default();
+                cx.net.send(conn, Message::Estimate { rate });
+            }
             Message::Turns { sharp_ms } => {
                 let room = MAX_TURNS.min(MAX_TURNS_KEPT - cx.shard.turns_ms.len());
                 cx.shard.turns_ms.extend(sharp_ms.into_iter().take(room));

@@ -10,6 +10,7 @@ use crate::access::Ticket;
 use crate::admission::Load;
 use crate::call::{CallName, Homes};
 use crate::member::{Place, RelayId};
+use crate::quantity::Rate;
 use crate::recording::Note;
 use crate::take::Take;
 use crate::unit::{Frame, MAX_UNIT_BYTES, TakeId, Track, Unit};
@@ -106,6 +107,13 @@ pub enum Message {
     Turns {
         /// Each turn's time in milliseconds; 9,999 if it never became sharp.
         sharp_ms: Vec<u16>,
+    },
+    /// From a viewer: it would like to know how fast its link is. Answered by `Estimate`.
+    Gauge,
+    /// To a viewer that has asked.
+    Estimate {
+        /// The relay's estimate of its link; 0 if it has sent nothing on it.
+        rate: Rate,
     },
 
     /// To a camera: where its call should live, best first. Sent again when that changes.

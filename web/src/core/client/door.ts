@@ -9,18 +9,18 @@ import type { Place } from "../wire/message";
  * longer than a native viewer's, because browsers punish a page for each handshake that fails.
  */
 const FIRST_WAIT = ms(400);
-const LONGEST_WAIT = ms(1500);
+const LONGEST_WAIT = ms(1000);
 /** How long a relay that has shaken hands gets to answer, beyond the round trip. */
 const ANSWER_WAIT = ms(500);
 const MAX_ATTEMPTS = 4;
-const MAX_ENTRIES = 64;
+const MAX_ENTRIES = 8;
 
 /** Dials one place after another, without giving up on those before, until one answers. */
 export class Door {
   /** When {@link wake} is next needed. A relay that asks for patience puts it off. */
   deadline = NEVER;
-  /** By address. */
-  private readonly entries = new Map<string, Place>();
+  /** The latest learned first. */
+  private entries: Place[] = [];
   /** Oldest first. */
   private readonly attempts = new Set<Connection>();
   private turn = 0;
@@ -28,26 +28,38 @@ export class Door {
 
   constructor(
     private readonly dial: Dial,
-    private readonly handler: (now: Micros, connection: Connection, event: NetEvent) => void,
+    private readonly handler: (
+      now: Micros,
+      place: Place,
+      connection: Connection,
+      event: NetEvent,
+    ) => void,
   ) {}
 
-  /** Adds a place to fall back on, or renews its certificate. */
+  /** Makes a place the first to try when it next starts knocking. */
   learn(place: Place): void {
-    const fits = this.entries.size < MAX_ENTRIES || this.entries.has(place.address);
-    if (fits) this.entries.set(place.address, place);
+    const others = this.entries.filter(({ relay }) => relay !== place.relay);
+    this.entries = [place, ...others].slice(0, MAX_ENTRIES);
   }
 
   /** Starts knocking at `at`, unless it is knocking already. */
   knock(at: Micros): void {
-    if (this.deadline !== NEVER || this.entries.size === 0) return;
+    if (this.deadline !== NEVER || this.entries.length === 0) return;
     this.deadline = at;
     this.wait = FIRST_WAIT;
+    this.turn = 0;
   }
 
   /** Stops knocking, and closes its attempts. */
   shut(): void {
     for (const attempt of this.attempts) this.drop(attempt);
     this.deadline = NEVER;
+  }
+
+  /** Lets go of an attempt that has been answered, and closes the others. */
+  pass(attempt: Connection): void {
+    this.attempts.delete(attempt);
+    this.shut();
   }
 
   /** An attempt has failed. */
@@ -60,10 +72,10 @@ export class Door {
   wake(now: Micros): void {
     if (now < this.deadline) return;
     this.deadline = now + this.wait;
-    const place = [...this.entries.values()][this.turn % this.entries.size];
+    const place = this.entries[this.turn % this.entries.length];
     if (!place) return;
     // Every place gets a quick first try.
-    if (++this.turn >= this.entries.size) this.wait = Math.min(this.wait * 2, LONGEST_WAIT);
+    if (++this.turn >= this.entries.length) this.wait = Math.min(this.wait * 2, LONGEST_WAIT);
     const [oldest] = this.attempts;
     if (oldest && this.attempts.size >= MAX_ATTEMPTS) this.drop(oldest);
     const attempt: Connection = this.dial(place, (at, event) => {
@@ -71,7 +83,7 @@ export class Door {
         for (const other of this.attempts) if (other !== attempt) this.drop(other);
         this.deadline = at + (at - now) + ANSWER_WAIT;
       }
-      this.handler(at, attempt, event);
+      this.handler(at, place, attempt, event);
     });
     this.attempts.add(attempt);
   }

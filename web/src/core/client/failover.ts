@@ -6,15 +6,17 @@
  * broken link delays both alike, and so moves nobody.
  */
 
-import { type Micros, ms, NEVER } from "../unit";
+import { frameSpan, type Micros, ms, NEVER, type Take } from "../unit";
 import type { Path } from "./path";
 
 /** An edge is doubted when nothing at all has come for this long beyond a frame. */
 const SILENCE = ms(90);
-/** Or when packets come but no base is finished: one keyframe can take this long on a thin link. */
-const STALL = ms(270);
+/** Or when packets come, but for this long no base is finished. */
+const STALL = ms(170);
 /** Or when the picture has stood still for this long beyond a frame, whatever has come. */
 const FROZEN = ms(170);
+/** But not while the base comes at this many times its rate: that is a keyframe on a thin link. */
+const CATCHING_UP = 1.3;
 /** A relay that has only just been asked may have to fetch the call, and gets this much longer. */
 const START_GRACE = ms(200);
 /** An edge that has not answered this long after the standby did is doubted. */
@@ -22,12 +24,12 @@ const WELCOME_GAP = ms(150);
 /** The standby takes over when it has sent this many more frames of the base than the edge. */
 const LEAD_FRAMES = 3;
 /** A standby that has shown no live base for this long, while the edge has, is replaced. */
-const STANDBY_PATIENCE = ms(2000);
+const STANDBY_PATIENCE = ms(1800);
 /** An edge that has just been left gets only this long to prove that it can be the standby. */
 const SUSPECT_PATIENCE = ms(600);
 /** The edge is doing well if its base has advanced this recently, beyond a frame. */
 const EDGE_WELL = ms(300);
-/** With no base from either relay for this long, the viewer enters the cluster afresh. */
+/** With nothing from either relay for this long, the viewer enters the cluster afresh. */
 const LOST_AFTER = ms(1000);
 /** A relay that tells its audience that there is no camera says so again every second. */
 const NOTICE_PATIENCE = ms(2500);
@@ -36,12 +38,16 @@ const NOTICE_PATIENCE = ms(2500);
 export class Paths {
   /** The edge, then the standby. */
   readonly all: Path[] = [];
-  /** The time from one frame of the take to the next. */
-  frameSpan: Micros = 0;
+  take: Take | undefined;
   /** When the last picture was shown. */
   shownAt: Micros | undefined;
   /** Counts the times that the viewer has turned to a relay. */
   private starts = 0;
+
+  /** The time from one frame to the next. */
+  get frameSpan(): Micros {
+    return this.take ? frameSpan(this.take) : 0;
+  }
 
   /** The link's rate, as the viewer sees it. */
   get rate(): number {
@@ -55,20 +61,19 @@ export class Paths {
     this.turnTo(now, this.all[0]);
   }
 
-  /** Closes both. */
-  clear(): void {
-    for (const path of this.all.splice(0)) path.connection.close();
-  }
-
-  /** Adds a path: the edge if there is none, and else the standby. */
-  add(now: Micros, path: Path): void {
-    this.all.push(path);
-    this.turnTo(now, this.all[0]);
+  /** Starts again with a new edge. If it may, one old path to another relay stays as the standby. */
+  replace(now: Micros, edge: Path, keepSpare: boolean): void {
+    const old = this.all.splice(0);
+    const spare = old.find((path) => keepSpare && path.place.relay !== edge.place.relay);
+    for (const path of old) if (path !== spare) path.connection.close();
+    this.all.push(edge, ...(spare ? [spare] : []));
+    this.turnTo(now, edge);
   }
 
   /** Asks the standby, stops asking it, or makes it the edge. */
   chooseEdge(now: Micros): void {
     const [edge, standby] = this.all;
+    this.turnTo(now, edge);
     if (!edge || !standby) return;
     const handedOver = edge.leaving && mayLeave(now, edge, standby);
     if (handedOver || (standby.active && standby.leadOver(edge) >= LEAD_FRAMES)) {
@@ -93,19 +98,20 @@ export class Paths {
     return edgeIsWell && now - standby.vouched > STANDBY_PATIENCE;
   }
 
-  /** Whether no relay is sending the base, nor has said that there is none to send. */
+  /** Whether no relay is sending anything, nor has said that there is none to send. */
   isLost(now: Micros): boolean {
     const patience = LOST_AFTER + this.frameSpan;
     return this.all.every((path) => {
       if (!path.hasCamera) return now - path.heard > NOTICE_PATIENCE;
       // A handshake and a greeting take up to three round trips of a long path.
       if (path.welcomed === undefined) return now - path.dialled > patience * 2;
-      return now - path.vouched > patience;
+      return now - path.heard > patience;
     });
   }
 
   private turnTo(now: Micros, path: Path | undefined): void {
-    if (path && !path.active) path.activate(now, ++this.starts);
+    if (!path || (path.active && !path.needsRestart(now, this.frameSpan))) return;
+    path.activate(now, ++this.starts);
   }
 
   private tellStandby(): void {
@@ -119,11 +125,9 @@ export class Paths {
     if (edge.welcomed === undefined) return now - (standby.welcomed ?? NEVER) > WELCOME_GAP;
     const started = Math.max(edge.activeSince ?? now, edge.welcomed) + START_GRACE;
     const quietFor = (since: Micros) => now - Math.max(since, started) - this.frameSpan;
-    return (
-      quietFor(edge.heard) > SILENCE ||
-      quietFor(edge.vouched) > STALL ||
-      quietFor(this.shownAt ?? NEVER) > FROZEN
-    );
+    const stuck = quietFor(edge.vouched) > STALL || quietFor(this.shownAt ?? NEVER) > FROZEN;
+    const catchingUp = edge.baseRate(now) >= (this.take?.base_rate ?? 0) * CATCHING_UP;
+    return quietFor(edge.heard) > SILENCE || (stuck && !catchingUp);
   }
 }
 

@@ -9,7 +9,7 @@ import type { Status } from "../../status";
 import type { Dial, NetEvent } from "../net";
 import type { Picture, Screen } from "../screen";
 import type { Gaze } from "../sphere";
-import { frameSpan, type Micros, ms, NEVER, type Take, type Unit } from "../unit";
+import { type Micros, ms, NEVER, type Take, type Unit } from "../unit";
 import { decodeMedia, isSign } from "../wire/media";
 import type { Answer, Place, Refusal } from "../wire/message";
 import { Paths } from "./failover";
@@ -64,7 +64,7 @@ export class Client implements Guest {
 
   /** Adds places by which to enter the cluster. */
   learn(places: readonly Place[]): void {
-    for (const place of places) this.seats.door.learn(place);
+    for (const place of places.toReversed()) this.seats.door.learn(place);
   }
 
   status(now: Micros): Status {
@@ -123,7 +123,7 @@ export class Client implements Guest {
     if (!this.screen.begin(take)) return;
     this.notice = undefined;
     this.standing = { status: "connecting", until: now + PATIENCE.first };
-    this.paths.frameSpan = frameSpan(take);
+    this.paths.take = take;
     this.outputs.take(take);
   }
 
@@ -153,6 +153,9 @@ export class Client implements Guest {
       case "ended":
         path.onCamera(now, false);
         this.notice = "ended";
+        break;
+      case "estimate":
+        path.onEstimate(now, message.rate);
         break;
       case "leave":
         path.leaving = true;

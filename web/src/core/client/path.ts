@@ -13,10 +13,16 @@ const REPORT_GAP = ms(5);
 /** It gets one this soon after a packet, or after this many, and this often in any case. */
 const CONFIRM_AFTER = ms(20);
 const CONFIRM_PACKETS = MAX_PACKETS / 3;
-const EDGE_EVERY = ms(50);
+const EDGE_EVERY = ms(33);
 /** A standby gets one this often, and again sooner if it has not answered. */
 const STANDBY_EVERY = ms(1000);
 const STANDBY_RETRY = ms(250);
+/** How long the base's rate is averaged over. */
+const BASE_MEMORY = ms(100);
+/** After this much silence, a new start is a round trip quicker than finding out what was lost. */
+const RESTART_AFTER = ms(300);
+/** An edge is asked for its estimate of the link this long after its last answer. */
+const GAUGE_EVERY = ms(400);
 
 /** A frame of a take. */
 interface Mark {
@@ -37,7 +43,7 @@ export class Path {
   hasCamera = true;
   /** When it was last turned to, while media is wanted from it. */
   activeSince: Micros | undefined;
-  /** When the last datagram came. */
+  /** When a unit's bytes last came, or any other answer. */
   heard: Micros;
   /** When it last showed that it has a live base, by sending some or by answering as a standby. */
   vouched: Micros;
@@ -45,12 +51,17 @@ export class Path {
   beside: number | undefined;
   /** When the next report leaves. Never, until the connection opens. */
   deadline = NEVER;
+  /** What its relay last said that the link can carry, in bits a second. */
+  estimate = 0;
   readonly receiver = new Receiver();
   /** The newest base whose end has come on it. */
   private newest: Mark = { take: -1, frame: 0 };
   /** The count to put in reports until media flows. */
   private start: number | undefined;
   private reported = NEVER;
+  private gaugeAt = 0;
+  /** The base's bytes lately, fading with time, and when the last came. */
+  private base = { bytes: 0, at: 0 };
 
   constructor(
     readonly dialled: Micros,
@@ -74,9 +85,19 @@ export class Path {
     return this.vouched > (this.welcomed ?? NEVER) && now - this.vouched < STANDBY_EVERY * 1.5;
   }
 
+  /** The bits a second at which the base has been coming in the last moments. */
+  baseRate(now: Micros): number {
+    return (this.recentBaseBytes(now) * 8e6) / BASE_MEMORY;
+  }
+
+  /** Whether media has stopped for so long that its relay's idea of the viewer is of no more use. */
+  needsRestart(now: Micros, frameSpan: Micros): boolean {
+    return this.start === undefined && now - this.heard > RESTART_AFTER + frameSpan;
+  }
+
   /** Asks for media, as the viewer's `count`th start. */
   activate(now: Micros, count: number): void {
-    this.activeSince = now;
+    this.activeSince ??= now;
     this.start = count;
     this.reportBy(now);
   }
@@ -109,19 +130,26 @@ export class Path {
     this.deadline = this.reported + STANDBY_EVERY;
   }
 
+  onEstimate(now: Micros, rate: number): void {
+    this.estimate = rate;
+    this.gaugeAt = now + GAUGE_EVERY;
+  }
+
   onLook(now: Micros): void {
     if (this.active) this.reportBy(now);
   }
 
   onMedia(now: Micros, media: Media, bytes: number): void {
     this.receiver.onMedia(now, media.number, bytes);
-    this.heard = now;
     for (const { header, offset, bytes } of media.fragments) {
       const endsBase = header.track === BASE && offset + bytes.length === header.size;
       if (endsBase && lead(header, this.newest) > 0) {
         this.newest = header;
         this.vouched = now;
       }
+      if (header.track === BASE)
+        this.base = { bytes: this.recentBaseBytes(now) + bytes.length, at: now };
+      this.heard = now;
       this.start = undefined;
     }
     // Media on a standby means that it has missed being told to stop.
@@ -137,6 +165,13 @@ export class Path {
     const start = count === undefined ? null : { count, rate, holds: screen.holds() };
     const [arrivals, view, due] = [this.receiver.arrivals(now), screen.view(), screen.due()];
     this.connection.sendDatagram(encodeReport({ arrivals, active, view, due, start }));
+    if (!active || now < this.gaugeAt || this.welcomed === undefined) return;
+    this.gaugeAt = NEVER;
+    this.connection.send({ type: "gauge" });
+  }
+
+  private recentBaseBytes(now: Micros): number {
+    return this.base.bytes * Math.exp((this.base.at - now) / BASE_MEMORY);
   }
 
   private reportBy(at: Micros): void {

@@ -45,10 +45,12 @@ export class Seats {
     private readonly paths: Paths,
     private readonly guest: Guest,
   ) {
-    this.door = new Door(dial, (now, connection, event) => {
-      if (event.type === "opened") connection.send(this.greeting());
+    this.door = new Door(dial, (now, place, connection, event) => {
+      const path = paths.all.find((passed) => passed.connection === connection);
+      if (path) guest.onPathEvent(now, path, event);
+      else if (event.type === "opened") connection.send(this.greeting());
       else if (event.type === "closed") this.door.giveUp(now, connection);
-      else if (event.type === "message") this.onDoorMessage(now, connection, event.message);
+      else if (event.type === "message") this.onDoorMessage(now, place, connection, event.message);
     });
   }
 
@@ -77,7 +79,7 @@ export class Seats {
     const place = places.find(({ relay }) => relay !== edge?.place.relay);
     // A draining standby goes even if there is no other. A silent one may yet come back.
     if (old && (old.leaving || place)) this.paths.remove(now, old);
-    if (place) this.sit(now, place);
+    if (place) this.paths.all.push(this.sit(now, place));
   }
 
   /** Gives up a path, and, if that was refused and the last, its admission. */
@@ -87,16 +89,20 @@ export class Seats {
     if (refusal && this.paths.all.length === 0) this.onRefused(now, refusal);
   }
 
-  private onDoorMessage(now: Micros, connection: Connection, message: Answer): void {
+  private onDoorMessage(now: Micros, place: Place, connection: Connection, message: Answer): void {
     const outside = this.paths.all.length === 0;
     if (message.type === "welcome") {
-      this.door.deadline = now + WAITING_PATIENCE;
-      connection.send({ type: "move", edge: null, avoid: [] });
-    } else if (message.type === "seats" && message.places.length > 0) {
+      this.door.pass(connection);
+      const path = new Path(now, place, connection);
+      path.onOpened(now);
+      path.onWelcome(now);
+      this.paths.replace(now, path, true);
+    } else if (message.type === "seats" && message.places[0]) {
       this.door.shut();
       this.ticket = message.ticket;
-      this.paths.clear();
-      for (const place of message.places.slice(0, 2)) this.sit(now, place);
+      const [edge, standby] = message.places;
+      this.paths.replace(now, this.sit(now, edge), false);
+      if (standby) this.paths.all.push(this.sit(now, standby));
       if (message.take) this.guest.onTake(now, message.take);
     } else if (message.type === "waiting" && outside) {
       this.door.deadline = now + WAITING_PATIENCE;
@@ -104,7 +110,7 @@ export class Seats {
     } else if (message.type === "refused" && outside) {
       // While it has paths, one relay's refusal costs it nothing.
       this.onRefused(now, message);
-    } else if (message.type === "refused" || (message.type === "leave" && !this.ticket)) {
+    } else if (message.type === "refused" || message.type === "leave") {
       this.door.giveUp(now, connection);
     }
   }
@@ -116,12 +122,14 @@ export class Seats {
     this.guest.onRefused(refusal);
   }
 
-  private sit(now: Micros, place: Place): void {
+  private sit(now: Micros, place: Place): Path {
     this.door.learn(place);
-    const connection = this.dial(place, (at, event) => this.guest.onPathEvent(at, path, event));
+    const connection: Connection = this.dial(place, (at, event) =>
+      this.guest.onPathEvent(at, path, event),
+    );
     const path = new Path(now, place, connection);
     connection.send(this.greeting());
-    this.paths.add(now, path);
+    return path;
   }
 
   private avoid(now: Micros, { place: { relay } }: Path): void {

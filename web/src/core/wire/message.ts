@@ -36,12 +36,14 @@ export type Request =
   | { type: "join"; version: number; call: string; token: string; ticket: string | undefined }
   | { type: "move"; edge: number | null; avoid: number[] }
   | { type: "standby"; beside: number }
+  | { type: "gauge" }
   | { type: "turns"; sharp_ms: number[] };
 
 /** From a relay to a viewer. */
 export type Answer =
   | { type: "seats"; places: Place[]; ticket: string; take: Take | null }
   | { type: "welcome"; relay: number }
+  | { type: "estimate"; rate: number }
   | { type: "ticket"; ticket: string }
   | ({ type: "take" } & Take)
   | ({ type: "refused" } & Refusal)
