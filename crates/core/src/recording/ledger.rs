@@ -102,7 +102,11 @@ impl Ledger {
 
     /// Adds what another copy knows.
     pub fn merge(&mut self, other: &Self) {
-        self.saved.add(&other.saved);
+        let mut saved = self.saved.clone();
+        saved.add(&other.saved);
+        if saved.run_count() <= FrameSet::MAX_RUNS {
+            self.saved = saved;
+        }
         self.settled = self.settled.max(other.settled);
         self.ended = self.ended.max(other.ended);
         if other.pair > self.pair {

@@ -125,7 +125,8 @@ pub struct Holding {
     pub relay: RelayId,
     /// The take.
     pub key: Key,
-    /// The frames that it has synced. Nothing else counts as a copy.
+    /// The frames that it has synced. Nothing else counts as a copy. The camera is told only of
+    /// those that it still keeps.
     pub held: FrameSet,
     /// Frames on their way to its disk, which need not be sent again.
     pub coming: FrameSet,

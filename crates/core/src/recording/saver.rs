@@ -73,6 +73,7 @@ pub struct Saver {
     holders: Vec<Holder>,
     told: Time,
     finished: bool,
+    abandoned: bool,
     /// The reasons for not saving that have been reported since a frame was last saved.
     troubles: Vec<String>,
     outputs: VecDeque<Output>,
@@ -92,6 +93,7 @@ impl Saver {
             holders: Vec::new(),
             told: now,
             finished: false,
+            abandoned: false,
             troubles: Vec::new(),
             outputs: VecDeque::new(),
         }
@@ -126,7 +128,7 @@ impl Saver {
         }
         former.into_iter().filter_map(|holder| holder.conn).for_each(|conn| net.close(conn));
         let relays: Vec<_> = self.holders.iter().map(|holder| holder.relay).collect();
-        if relays != self.ledger.pair.relays {
+        if relays != self.ledger.pair.relays && !self.abandoned {
             self.ledger.pair = Pair { turn: self.ledger.pair.turn + 1, relays };
             self.tell(now, net);
         }
@@ -134,7 +136,7 @@ impl Saver {
 
     /// Takes in a unit that the camera is sending live. Each track's come in order.
     pub fn push(&mut self, now: Time, unit: &Arc<Unit>) {
-        let wanted = !self.ledger.deleted && unit.header.frame >= self.captured.end();
+        let wanted = !self.abandoned && unit.header.frame >= self.captured.end();
         let Some(whole) = wanted.then(|| self.intake.insert(Arc::clone(unit))).flatten() else {
             return;
         };
@@ -208,7 +210,7 @@ impl Saver {
 
     /// Whether the take has ended, each frame is saved or given up, and the holders were told.
     pub fn is_done(&self) -> bool {
-        self.ledger.deleted || self.ledger.is_closed()
+        self.abandoned || self.ledger.is_closed()
     }
 
     /// Whether a connection is the saver's.
@@ -305,11 +307,12 @@ impl Saver {
         }
     }
 
-    fn on_deleted(&mut self, relay: RelayId) {
-        self.ledger.deleted = true;
+    /// Nothing more of this take can ever be saved.
+    fn abandon(&mut self, relay: RelayId, why: &str) {
+        self.abandoned = true;
         self.unsaved = FrameSet::default();
         self.drop_below(Frame::MAX);
-        self.complain(relay, "the recording has been deleted".into());
+        self.complain(relay, why.into());
     }
 }
 
@@ -324,6 +327,9 @@ impl Machine for Saver {
             Event::Closed => (holder.conn, holder.holding) = (None, None),
             Event::Message(Message::Refused(refusal)) => self.complain(relay, refusal.detail),
             Event::Message(Message::Recording(note)) => match *note {
+                Note::Holding(holding) if holding.held.end() > self.captured.end() => {
+                    self.abandon(relay, "another take of this number has been recorded");
+                }
                 Note::Holding(holding) if holding.relay == relay => {
                     holder.holding = Some(holding);
                     self.count_saved();
@@ -332,9 +338,8 @@ impl Machine for Saver {
                     holder.refusing = refusal.is_some();
                     refusal.into_iter().for_each(|why| self.complain(relay, why));
                 }
-                Note::Ledger { ledger } if ledger.deleted => self.on_deleted(relay),
-                Note::Ledger { ledger } => {
-                    ledger.holders.into_iter().for_each(|holder| self.ledger.add_holder(holder));
+                Note::Ledger { ledger } if ledger.deleted => {
+                    self.abandon(relay, "the recording has been deleted")
                 }
                 _ => {}
             },

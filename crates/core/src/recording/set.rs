@@ -14,6 +14,15 @@ use crate::wire::Malformed;
 pub struct FrameSet(Vec<[Frame; 2]>);
 
 impl FrameSet {
+    /// The most runs that a relay keeps of one take, so that two sets fit a message. A camera
+    /// makes a gap only by giving frames up, which it does at most every half minute.
+    pub const MAX_RUNS: usize = 1 << 14;
+
+    /// How many unbroken runs it has.
+    pub fn run_count(&self) -> usize {
+        self.0.len()
+    }
+
     /// Whether it has no frame.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
@@ -90,6 +99,11 @@ impl FrameSet {
         Self(left)
     }
 
+    /// Its frames from `first` on.
+    pub fn since(&self, first: Frame) -> Self {
+        self.without(&(0..first).into())
+    }
+
     /// The frames that are also in `other`.
     pub fn common(&self, other: &Self) -> Self {
         self.without(&self.without(other))
@@ -130,7 +144,8 @@ impl TryFrom<Vec<[Frame; 2]>> for FrameSet {
 
     fn try_from(runs: Vec<[Frame; 2]>) -> Result<Self, Malformed> {
         let ascending = runs.as_flattened().is_sorted_by(|before, after| before < after);
-        if ascending { Ok(Self(runs)) } else { Err(Malformed("set of frames")) }
+        let small = runs.len() <= Self::MAX_RUNS;
+        if ascending && small { Ok(Self(runs)) } else { Err(Malformed("set of frames")) }
     }
 }
 

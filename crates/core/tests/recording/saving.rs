@@ -138,3 +138,13 @@ fn a_holder_that_lost_power_is_not_believed_to_have_what_it_had_not_synced() {
     studio.finish();
     assert_eq!(studio.saved(), all(&studio));
 }
+
+#[test]
+fn a_camera_that_reuses_a_takes_number_is_not_told_that_the_old_frames_are_its_own() {
+    let mut studio = Studio::new(2);
+    studio.run(3.0);
+    studio.outputs.clear();
+    studio.begin_call(studio.key.call.clone(), &[0, 1]);
+    studio.run(2.0);
+    assert!(matches!(&studio.outputs[..], [Output::NotSaving { .. }]), "{:?}", studio.outputs);
+}

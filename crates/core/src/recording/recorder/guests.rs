@@ -15,6 +15,8 @@ use crate::wire::{Message, Reason, Refusal, VERSION};
 
 /// Enough for every relay of the largest cluster and the cameras of a full relay.
 const MAX_GUESTS: usize = 4096;
+/// About a gigabyte of ledgers. Beyond it a relay takes no new camera.
+const MAX_TAKES: usize = 1 << 19;
 /// A guest that has shown no right by then is sent away.
 const GREET_WITHIN: Span = Span::ms(10_000);
 /// Twice what a reader keeps under way.
@@ -203,7 +205,11 @@ impl Recorder {
         if ledger.deleted || self.guest(conn).follows.first().is_some_and(|first| *first != key) {
             return Err(misbehaved("a camera saves one take, and deletes none"));
         }
-        self.follow(now, conn, &ledger)?;
+        if self.reels.len() >= MAX_TAKES && !self.reels.contains_key(&key) {
+            return Err(Refusal::new(Reason::Full, "the relay knows of too many takes"));
+        }
+        // Relays say for themselves whether they are holders.
+        self.follow(now, conn, &Ledger { holders: BTreeSet::new(), ..ledger })?;
         self.reels.get_mut(&key).expect("it is followed").attend(conn, from);
         Ok(())
     }

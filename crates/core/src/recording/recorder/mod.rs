@@ -189,7 +189,7 @@ impl Recorder {
         if reel.has(frame.frame) {
             return true;
         }
-        if reel.ledger.deleted || !self.commit.admit(now, key, &frame) {
+        if !reel.is_open() || !self.commit.admit(now, key, &frame) {
             return false;
         }
         reel.begin_write(now, self.me, frame.frame);

@@ -119,6 +119,12 @@ impl Reel {
         self.held.contains(frame) || self.coming.contains(frame)
     }
 
+    /// Whether it takes another frame.
+    pub fn is_open(&self) -> bool {
+        let runs = self.held.run_count() + self.coming.len();
+        !self.ledger.deleted && runs < FrameSet::MAX_RUNS
+    }
+
     pub fn begin_write(&mut self, now: Time, me: RelayId, frame: Frame) {
         self.ledger.add_holder(me);
         self.coming.insert(frame);
@@ -181,12 +187,12 @@ impl Reel {
 
     /// What to tell one follower.
     pub fn holding(&self, me: RelayId, conn: ConnId) -> Holding {
-        let session = self.session.iter().filter(|session| session.conn == conn);
-        let partials = session.flat_map(|session| session.intake.partials());
+        let session = self.session.as_ref().filter(|session| session.conn == conn);
+        let partials = session.into_iter().flat_map(|session| session.intake.partials());
         Holding {
             relay: me,
             key: self.ledger.key(),
-            held: self.held.clone(),
+            held: self.held.since(session.map_or(0, |session| session.from)),
             coming: self.coming.clone(),
             partials: partials.take(Holding::MAX_PARTIALS).collect(),
             erased: self.erased,

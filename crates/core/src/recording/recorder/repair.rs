@@ -178,7 +178,7 @@ impl Recorder {
         let from = reel.session.as_ref()?.from;
         let pair = &reel.ledger.pair.relays;
         let &to = pair.iter().find(|&&relay| relay != self.me && pair.contains(&self.me))?;
-        let needed = reel.ripe(now).without(&(0..from).into());
+        let needed = reel.ripe(now).since(from);
         let frames = needed.without(&self.answer(key, to)?.has());
         let errand = Errand { key, to, frames, frame_bytes: reel.ledger.frame_bytes() };
         self.partners.get(to)?.is_willing().then_some(errand)
