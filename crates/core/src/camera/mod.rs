@@ -198,6 +198,16 @@ impl Camera {
         self.search.seek(now, &sound, self.epoch > 0, net);
     }
 
+    /// Leaves a home on which saving is stuck, if the cluster has another relay to offer.
+    fn heed_saver(&mut self, now: Time) {
+        let objection = self.saver.as_mut().and_then(|saver| saver.objection(now));
+        let home = self.homes.iter_mut().find(|home| Some(home.place.relay) == objection);
+        if let Some(home) = home.filter(|_| self.search.has_choice()) {
+            home.told_to_leave(now);
+            self.search.pass_over(now, home.place.relay);
+        }
+    }
+
     /// Sends again, behind all that is live, what the recording lacks.
     fn catch_up(&mut self, now: Time) {
         let (Some(saver), Some(ingest)) = (&mut self.saver, self.homes.first_mut()) else { return };
@@ -309,6 +319,7 @@ impl Machine for Camera {
             self.review(now, net);
             self.saver.iter_mut().for_each(|saver| saver.wake(now, net));
             self.catch_up(now);
+            self.heed_saver(now);
         }
         // The second carries only the base, which should not queue behind the tiles.
         for home in self.homes.iter_mut().rev().filter(|it| it.outlet.trunk.deadline() <= now) {

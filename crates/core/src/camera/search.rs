@@ -56,6 +56,11 @@ impl Search {
         self.door.shut(net);
     }
 
+    /// Whether there are more candidates than homes.
+    pub fn has_choice(&self) -> bool {
+        self.candidates.len() > 2
+    }
+
     /// Puts a relay at the back of the queue.
     pub fn pass_over(&mut self, now: Time, relay: RelayId) {
         self.tried.insert(relay, now);

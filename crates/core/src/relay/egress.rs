@@ -12,8 +12,8 @@ use crate::wire::Want;
 const USABLE: f64 = 0.9;
 /// When egress is short, tiles to other relays get at most this share of what the bases leave.
 const TRUNK_SHARE: f64 = 0.5;
-/// A recorder that is restoring second copies may take this share of what is not the base's or a
-/// live recording's. It may always have this share of what nobody wants.
+/// A recorder that is restoring second copies may take this share of what bases and other relays
+/// leave, at the cost of viewers' tiles. It may always have this share of what nobody wants.
 const COPY_SHARE: f64 = 0.7;
 /// However full the relay, recordings can be read and copied with this share of the limit.
 const LEAST_COPY_SHARE: f64 = 0.03;
@@ -102,9 +102,7 @@ impl Accounts {
     }
 
     pub fn settle(&mut self, now: Time, limit: Rate) -> Summary {
-        let vital = self.sum(|shard| shard.bases) + self.trunks(Ceiling::Recording);
-        let claimed = self.copies.min((limit * USABLE - vital) * COPY_SHARE).max(Rate::ZERO);
-        let usable = limit * USABLE - claimed;
+        let usable = limit * USABLE;
         let higher = self.fitting(usable * RAISE_SLACK);
         if higher <= self.ceiling {
             (self.ceiling, self.held_at) = (self.ceiling.min(self.fitting(usable)), now);
@@ -117,15 +115,17 @@ impl Accounts {
         }
         let trunks = self.trunks(self.ceiling);
         let demand = self.sum(|shard| shard.demand) + self.trunks(Ceiling::Top);
-        let unwanted = (usable - demand).max(Rate::ZERO);
+        let committed = self.sum(|shard| shard.bases) + trunks;
+        let claimed = self.copies.min((usable - committed) * COPY_SHARE).max(Rate::ZERO);
+        let unwanted = (usable - claimed - demand).max(Rate::ZERO);
         Summary {
-            committed: self.sum(|shard| shard.bases) + trunks,
+            committed,
             reserved: handovers.into_values().max().unwrap_or_default(),
             demand,
             strained: 2 * self.shards.iter().filter(|it| it.strained).count() > self.shards.len(),
             work: self.shards.iter().map(|shard| shard.work).collect(),
             ceiling: self.ceiling,
-            budgets: self.budgets(usable - trunks),
+            budgets: self.budgets(usable - claimed - trunks),
             copies: (claimed + unwanted * COPY_SHARE).max(limit * LEAST_COPY_SHARE),
         }
     }

@@ -1,0 +1,275 @@
+//! The camera's side of recording: it keeps each frame until two relays have synced it.
+
+mod holder;
+mod spool;
+
+use std::sync::Arc;
+
+use self::holder::Holder;
+use self::spool::Spool;
+pub use self::spool::{MAX_UNSAVED, MAX_UNSAVED_BYTES};
+use super::{FrameSet, Greeting, Holding, Ledger, Note, Pair};
+use crate::access::Ticket;
+use crate::call::CallName;
+use crate::camera::Output;
+use crate::machine::{ConnId, Event, Machine, Net};
+use crate::member::{Place, RelayId};
+use crate::quantity::{Span, Time};
+use crate::take::Take;
+use crate::unit::{Frame, Unit};
+use crate::wire::Message;
+
+/// A unit that the ingest still lacks this much more than a round trip after it was sent is not
+/// on its way. It allows for the trunk's own resending and for the recorder's tick.
+const RESEND_AFTER: Span = Span::ms(250);
+/// How often holders hear how far saving has come.
+const TELL_EVERY: Span = Span::ms(250);
+/// Changing a home costs viewers a moment of sharpness, and may not help. So after each change
+/// that the recording asks for, it waits twice as long before the next, from the first of these
+/// to the second. The wait starts afresh after saving has gone well for the second.
+const FIRST_PAUSE: Span = Span::ms(1000);
+const LONGEST_PAUSE: Span = Span::ms(300_000);
+/// More reasons for not saving would tell nobody anything new.
+const MAX_TROUBLES: usize = 8;
+
+/// Saves one take. The camera gives it every unit, and its homes whenever they change.
+#[derive(Debug)]
+pub struct Saver {
+    greeting: Greeting,
+    ledger: Ledger,
+    spool: Spool,
+    /// The ingest first.
+    holders: Vec<Holder>,
+    told: Time,
+    finished: bool,
+    /// Whether nothing more of this take can ever be saved.
+    abandoned: bool,
+    /// When it last asked for another home, and how long it must then wait.
+    objected: (Time, Span),
+    /// Whether the second was the last to be blamed, since a frame was last saved.
+    blamed: bool,
+    /// The reasons for not saving that have been reported since then.
+    troubles: Vec<String>,
+    outputs: Vec<Output>,
+}
+
+impl Saver {
+    /// A saver without holders.
+    pub fn new(now: Time, call: CallName, token: String, take: Take) -> Self {
+        Self {
+            greeting: Greeting::new(token),
+            spool: Spool::new(&take),
+            ledger: Ledger::new(call, take),
+            holders: Vec::new(),
+            told: now,
+            finished: false,
+            abandoned: false,
+            objected: (now - LONGEST_PAUSE, Span::ZERO),
+            blamed: false,
+            troubles: Vec::new(),
+            outputs: Vec::new(),
+        }
+    }
+
+    /// The camera's latest ticket.
+    pub fn set_ticket(&mut self, ticket: Ticket) {
+        self.greeting.ticket = Some(ticket);
+    }
+
+    /// Saves to these homes from now on, the ingest first. What any other relay has said no
+    /// longer counts: it may have died since.
+    pub fn set_homes<'a>(
+        &mut self,
+        now: Time,
+        homes: impl IntoIterator<Item = &'a Place>,
+        net: &mut dyn Net,
+    ) {
+        let mut former = std::mem::take(&mut self.holders);
+        for place in homes.into_iter().take(2) {
+            let stays = former.extract_if(.., |holder| holder.relay == place.relay).next();
+            self.holders.push(stays.unwrap_or_else(|| Holder::new(now, place)));
+        }
+        former.iter_mut().for_each(|holder| holder.hang_up(net));
+        let relays: Vec<_> = self.holders.iter().map(|holder| holder.relay).collect();
+        if relays != self.ledger.pair.relays && !self.is_done() {
+            self.ledger.pair = Pair { turn: self.ledger.pair.turn + 1, relays };
+            self.tell(now, net);
+        }
+    }
+
+    /// Takes in a unit that the camera is sending live. Each track's come in order.
+    pub fn push(&mut self, now: Time, unit: &Arc<Unit>) {
+        if !self.abandoned {
+            self.spool.push(now, unit);
+            self.enforce_limit(now);
+        }
+    }
+
+    /// Units that the ingest should have had by now, oldest first, up to about `room_bytes`.
+    /// The camera sends them behind everything live.
+    pub fn overdue(&mut self, now: Time, round_trip: Span, room_bytes: usize) -> Vec<Arc<Unit>> {
+        let ingest = self.holders.first().filter(|ingest| !ingest.refusing);
+        let Some(Holding { partials, .. }) = ingest.and_then(|it| it.holding.as_ref()) else {
+            return Vec::new();
+        };
+        // Past the last partial frame that was listed, there may be more that were not.
+        let horizon = partials.get(Holding::MAX_PARTIALS - 1).map(|last| last.frame);
+        let end = horizon.unwrap_or(Frame::MAX).saturating_add(1).min(self.spool.end());
+        let mut lacking = FrameSet::from(self.spool.oldest_kept()..end);
+        // What either holder has, it gives the other.
+        for holding in self.holders.iter().filter_map(|holder| holder.holding.as_ref()) {
+            lacking = lacking.without(&holding.has());
+        }
+        self.spool.resend(now, (&lacking, partials), now - round_trip - RESEND_AFTER, room_bytes)
+    }
+
+    /// A home that should make way for another relay, because saving is stuck on it: its disk is
+    /// full, or it is cut off from the other home.
+    pub fn objection(&mut self, now: Time) -> Option<RelayId> {
+        let [ingest, second] = &mut self.holders[..] else { return None };
+        let from = self.spool.oldest_kept();
+        let (at_ingest, at_second) = (ingest.held().since(from), second.held().since(from));
+        let stuck = [ingest.is_stuck(now, &at_second), second.is_stuck(now, &at_ingest)];
+        let (since, pause) = (now - self.objected.0, self.objected.1);
+        let culprit = match stuck {
+            _ if since < pause || self.spool.oldest_unsaved().is_none() => return None,
+            [false, false] => return None,
+            // If a new second does no better than the last, it is the ingest that is cut off.
+            [false, true] if !second.refusing => {
+                self.blamed = !self.blamed;
+                if self.blamed { second } else { ingest }
+            }
+            [_, true] => second,
+            [true, false] => ingest,
+        };
+        let pause = if since >= LONGEST_PAUSE + pause { FIRST_PAUSE } else { pause * 2.0 };
+        self.objected = (now, pause.clamp(FIRST_PAUSE, LONGEST_PAUSE));
+        Some(culprit.relay)
+    }
+
+    /// No more units will come.
+    pub fn finish(&mut self) {
+        self.finished = true;
+    }
+
+    /// Gives up whatever is unsaved, and hangs up.
+    pub fn stop(&mut self, net: &mut dyn Net) {
+        self.give_up(Frame::MAX);
+        self.holders.drain(..).for_each(|mut holder| holder.hang_up(net));
+    }
+
+    /// Whether the take has ended, each frame is saved or given up, and the holders were told.
+    pub fn is_done(&self) -> bool {
+        self.abandoned || self.ledger.is_closed()
+    }
+
+    /// Whether a connection is the saver's.
+    pub fn owns(&self, conn: ConnId) -> bool {
+        self.holders.iter().any(|holder| holder.conn == Some(conn))
+    }
+
+    /// What has happened since this was last called.
+    pub fn outputs(&mut self) -> impl Iterator<Item = Output> + '_ {
+        self.outputs.drain(..)
+    }
+
+    fn count_saved(&mut self) {
+        let [one, other] = &self.holders[..] else { return };
+        if one.relay == other.relay {
+            return;
+        }
+        let holders = [one.relay, other.relay];
+        let saved = self.spool.settle(&one.held().common(&other.held()));
+        if !saved.is_empty() {
+            self.ledger.saved.add(&saved);
+            self.outputs.extend(saved.iter().map(|frame| Output::Saved { frame, holders }));
+            (self.blamed, self.troubles) = Default::default();
+        }
+    }
+
+    fn enforce_limit(&mut self, now: Time) {
+        if let Some(cut) = self.spool.overflow(now) {
+            self.give_up(if self.finished { Frame::MAX } else { cut });
+        }
+    }
+
+    fn give_up(&mut self, cut: Frame) {
+        self.outputs.extend(self.spool.give_up(cut).runs().map(Output::GaveUp));
+    }
+
+    fn tell(&mut self, now: Time, net: &mut dyn Net) {
+        self.told = now;
+        self.ledger.settled = self.spool.oldest_unsaved().unwrap_or(self.spool.end());
+        if self.finished && self.spool.oldest_unsaved().is_none() {
+            self.ledger.close(self.spool.end());
+        }
+        let from = self.spool.oldest_kept();
+        for holder in &mut self.holders {
+            if let Some(conn) = holder.reach(now, &self.greeting, net) {
+                Note::Save { ledger: self.ledger.clone(), from }.send(conn, net);
+            }
+        }
+    }
+
+    fn complain(&mut self, relay: RelayId, why: String) {
+        if !self.troubles.contains(&why) && self.troubles.len() < MAX_TROUBLES {
+            self.troubles.push(why.clone());
+            self.outputs.push(Output::NotSaving { relay, why });
+        }
+    }
+
+    fn abandon(&mut self, relay: RelayId, why: &str) {
+        self.abandoned = true;
+        self.spool.give_up(Frame::MAX);
+        self.complain(relay, why.into());
+    }
+}
+
+impl Machine for Saver {
+    fn handle(&mut self, now: Time, conn: ConnId, event: Event<'_>, _: &mut dyn Net) {
+        let Some(holder) = self.holders.iter_mut().find(|holder| holder.conn == Some(conn)) else {
+            return;
+        };
+        holder.heard = now;
+        let relay = holder.relay;
+        let note = match event {
+            Event::Closed => {
+                (holder.conn, holder.holding) = (None, None);
+                return;
+            }
+            Event::Message(Message::Refused(refusal)) => {
+                return self.complain(relay, refusal.detail);
+            }
+            Event::Message(Message::Recording(note)) => *note,
+            _ => return,
+        };
+        match note {
+            Note::Holding(holding) if holding.held.end() > self.spool.end() && !self.abandoned => {
+                self.abandon(relay, "another take of this number has been recorded");
+            }
+            Note::Holding(holding) if holding.relay == relay => {
+                holder.on_holding(now, holding);
+                self.count_saved();
+            }
+            Note::Alive { refusal } => {
+                holder.refusing = refusal.is_some();
+                refusal.into_iter().for_each(|why| self.complain(relay, why));
+            }
+            Note::Ledger { ledger } if ledger.deleted => {
+                self.abandon(relay, "the recording has been deleted");
+            }
+            _ => {}
+        }
+    }
+
+    fn wake(&mut self, now: Time, net: &mut dyn Net) {
+        if now >= self.deadline() {
+            self.enforce_limit(now);
+            self.tell(now, net);
+        }
+    }
+
+    fn deadline(&self) -> Time {
+        if self.is_done() { Time::NEVER } else { self.told + TELL_EVERY }
+    }
+}
