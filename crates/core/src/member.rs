@@ -45,11 +45,25 @@ pub struct Member {
 }
 
 impl Member {
+    /// The most shards in one relay.
+    pub const MAX_SHARDS: usize = 256;
+
     /// A relay in no particular zone, which serves no browsers. Its recorder follows its shards.
     pub fn new(id: RelayId, host: IpAddr, ports: Vec<u16>, capacity: Rate) -> Self {
         let recorder_port = ports.last().map_or(0, |last| last.wrapping_add(1));
         let zone = String::new();
         Self { id, host, ports, recorder_port, capacity, zone, draining: false, web: None }
+    }
+
+    /// Whether its record can be used. One that comes from a file or the network may be anything.
+    pub fn is_valid(&self) -> bool {
+        (1..=Self::MAX_SHARDS).contains(&self.ports.len())
+            && (Rate::ZERO..=Rate::UNLIMITED).contains(&self.capacity)
+    }
+
+    /// Whether it is listed only in case it still serves someone: it has left etcd.
+    pub fn is_gone(&self) -> bool {
+        self.draining && self.capacity == Rate::ZERO
     }
 
     /// Where its recorder listens.

@@ -4,6 +4,7 @@
 //! thread and a [`socket`]. A [`relay`] is one runner for each shard, and an [`http`] server.
 
 pub mod clock;
+pub mod etcd;
 pub mod http;
 pub mod local;
 pub mod meter;

@@ -40,6 +40,8 @@ pub struct Plan {
     pub threads: usize,
     /// Each one's egress limit.
     pub egress: Rate,
+    /// The URL of an etcd for them to meet in. Without one, they share a static list.
+    pub etcd: Option<String>,
     /// More arguments for every `panorelay relay`.
     pub arguments: Vec<OsString>,
 }
@@ -53,12 +55,16 @@ impl Plan {
             relays,
             threads: 2,
             egress: Rate::mbps(10_000.0),
+            etcd: None,
             arguments: vec![],
         }
     }
 
-    fn members_file(&self) -> PathBuf {
-        self.folder.join("members.jsonl")
+    fn members_file(&self, relay: usize) -> PathBuf {
+        match self.etcd {
+            Some(_) => self.folder.join(format!("members-{relay}.jsonl")),
+            None => self.folder.join("members.jsonl"),
+        }
     }
 
     fn certificate_file(&self) -> PathBuf {
@@ -113,16 +119,29 @@ impl LocalCluster {
     pub fn start(plan: Plan) -> io::Result<Self> {
         fs::create_dir_all(&plan.folder)?;
         fs::write(plan.certificate_file(), self_signed_pem())?;
-        write_members(&plan.members_file(), &[])?;
         let mut cluster = Self { plan, members: Vec::new(), processes: Vec::new() };
-        for relay in 0..cluster.plan.relays {
-            let (process, member) = cluster.launch(relay)?;
-            cluster.processes.push(process);
-            cluster.members.push(member);
-        }
-        write_members(&cluster.plan.members_file(), &cluster.members)?;
-        (0..cluster.members.len()).try_for_each(|relay| cluster.await_ready(relay))?;
+        cluster.list()?;
+        cluster.add(cluster.plan.relays)?;
         Ok(cluster)
+    }
+
+    /// Starts more relays, with the next numbers, and waits until they are ready.
+    pub fn add(&mut self, count: usize) -> io::Result<()> {
+        let mut added = self.members.len()..self.members.len() + count;
+        for relay in added.clone() {
+            let (process, member) = self.launch(relay)?;
+            self.processes.push(process);
+            self.members.push(member);
+        }
+        self.list()?;
+        added.try_for_each(|relay| self.await_ready(relay))
+    }
+
+    fn list(&self) -> io::Result<()> {
+        match self.plan.etcd {
+            Some(_) => Ok(()),
+            None => write_members(&self.plan.members_file(0), &self.members),
+        }
     }
 
     fn launch(&self, relay: usize) -> io::Result<(Process, Member)> {
@@ -133,7 +152,8 @@ impl LocalCluster {
             .args(["relay", "--supervised", "--port", "0", "--http-port", "0"])
             .args(["--id", &relay.to_string(), "--threads", &plan.threads.to_string()])
             .args(["--egress-mbps", &plan.egress.as_mbps().to_string()])
-            .args(["--members".into(), plan.members_file()])
+            .args(["--members".into(), plan.members_file(relay)])
+            .args(plan.etcd.iter().flat_map(|url| ["--etcd", url]))
             .args(["--certificate".into(), plan.certificate_file()])
             .args(["--recordings".into(), plan.recordings(relay)])
             .args(["--sync-log".into(), plan.sync_log(relay)])

@@ -9,7 +9,7 @@ use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-pub use members::{MembersError, read_members, write_members};
+pub use members::{MembersError, parse_member, read_members, write_members};
 use panorelay_core::access::Authority;
 use panorelay_core::feed::Strategy;
 use panorelay_core::member::{Member, Web};
@@ -79,6 +79,8 @@ pub struct Control {
     member: watch::Sender<Member>,
     /// As last given, whether or not it has this relay.
     members: watch::Sender<Arc<[Member]>>,
+    /// Why it is not following etcd, if it should be.
+    etcd_trouble: watch::Sender<Option<String>>,
     shards: Vec<Handle<Shard>>,
     recorder: Handle<Recorder>,
     identity: Identity,
@@ -119,6 +121,7 @@ impl Relay {
         let control = Arc::new(Control {
             member: watch::Sender::new(member),
             members: watch::Sender::new(Arc::from([])),
+            etcd_trouble: watch::Sender::new(None),
             shards: threads.iter().map(|thread| Handle::clone(thread)).collect(),
             recorder: Handle::clone(&recorder),
             identity,

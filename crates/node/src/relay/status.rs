@@ -20,6 +20,10 @@ pub struct RelayStatus {
     pub shards: Vec<ShardStatus>,
     /// Its recordings.
     pub recorder: RecorderStatus,
+    /// How many relays it would give work to, by its member list.
+    pub working_members: usize,
+    /// Why it is not following etcd, if it should be.
+    pub etcd_trouble: Option<String>,
 }
 
 /// One shard and its thread.
@@ -63,6 +67,8 @@ impl Control {
         let (answer, answered) = oneshot::channel();
         self.recorder.act(|_, recorder, _| drop(answer.send(recorder.status())))?;
         let recorder = answered.await.map_err(|_| Stopped)?;
-        Ok(RelayStatus { member: self.member(), shards, recorder })
+        let working_members = self.members().iter().filter(|member| !member.draining).count();
+        let etcd_trouble = self.etcd_trouble.borrow().clone();
+        Ok(RelayStatus { member: self.member(), shards, recorder, working_members, etcd_trouble })
     }
 }

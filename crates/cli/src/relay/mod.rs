@@ -1,5 +1,7 @@
 //! `panorelay relay`: one node of a cluster.
 
+mod membership;
+
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -13,7 +15,7 @@ use panorelay_core::member::{Member, RelayId};
 use panorelay_core::quantity::{Rate, Span};
 use panorelay_node::http::Page;
 use panorelay_node::recording::{Store, StoreConfig};
-use panorelay_node::relay::{Relay, Settings, read_members};
+use panorelay_node::relay::{Relay, Settings};
 use panorelay_node::tls::Identity;
 use panorelay_node::{clock, local, socket};
 
@@ -51,9 +53,6 @@ pub struct Args {
     /// Relays that may fail together share a zone
     #[arg(long, default_value = "", hide_default_value = true)]
     zone: String,
-    /// The static member list: each relay's line. Edits take effect at once [default: alone]
-    #[arg(long, value_name = "FILE")]
-    members: Option<PathBuf>,
     /// Its certificate chain, as PEM [default: a self-signed one]
     #[arg(long, value_name = "FILE")]
     certificate: Option<PathBuf>,
@@ -86,6 +85,8 @@ pub struct Args {
     /// Obey a local cluster's supervisor on standard input, and end when it does
     #[arg(long, hide = true)]
     supervised: bool,
+    #[command(flatten)]
+    membership: membership::Args,
 }
 
 fn strategy(name: &str) -> serde_json::Result<Strategy> {
@@ -98,8 +99,7 @@ impl Args {
         if host.is_unspecified() {
             return Err(bad_input(format!("others cannot dial {host}: give --advertise")));
         }
-        let listed = self.members.as_deref().map(read_members).transpose().map_err(bad_input)?;
-        let listed = listed.into_iter().flatten().find(|member| member.id == RelayId(self.id));
+        let listed = self.membership.listed(RelayId(self.id))?;
         let (ports, recorder_port) = self.ports(listed.as_ref())?;
         let member = Member::new(RelayId(self.id), host, ports, self.egress_mbps);
         let listed_http = listed.and_then(|member| member.web).filter(|_| self.http_port == 0);
@@ -150,13 +150,8 @@ impl Args {
 pub fn run(args: Args) -> Outcome {
     let stop = Stop::listen()?;
     let relay = Relay::start(args.settings()?)?;
-    let (control, member) = (relay.control().clone(), relay.control().member());
-    match args.members {
-        Some(path) => {
-            drop(relay.runtime().spawn(async move { control.follow_members(&path).await }))
-        }
-        None => control.set_members(vec![member.clone()]),
-    }
+    let member = relay.control().member();
+    let leave = args.membership.join(&relay, args.recordings.as_deref())?;
     if args.supervised {
         thread::spawn(obey_supervisor);
     }
@@ -168,6 +163,7 @@ pub fn run(args: Args) -> Outcome {
         thread::sleep(ASK_EVERY);
     }
     drain(&relay, args.drain_s);
+    leave();
     Ok(ExitCode::SUCCESS)
 }
 

@@ -1,0 +1,106 @@
+//! Those fields of etcd's messages that membership uses, so that building needs no `protoc`.
+
+use prost::Message;
+
+/// `RangeRequest` and `WatchCreateRequest`. The former leaves `from_revision` at 0.
+#[derive(Message)]
+pub(super) struct Range {
+    #[prost(bytes = "vec", tag = "1")]
+    key: Vec<u8>,
+    #[prost(bytes = "vec", tag = "2")]
+    end: Vec<u8>,
+    #[prost(int64, tag = "3")]
+    from_revision: i64,
+}
+
+impl Range {
+    pub fn under(prefix: &str, from_revision: i64) -> Self {
+        // No byte of UTF-8 is as high.
+        Self { key: prefix.into(), end: [prefix.as_bytes(), &[0xff]].concat(), from_revision }
+    }
+}
+
+/// `PutRequest`.
+#[derive(Message)]
+pub(super) struct Put {
+    #[prost(bytes = "vec", tag = "1")]
+    pub key: Vec<u8>,
+    #[prost(bytes = "vec", tag = "2")]
+    pub value: Vec<u8>,
+    #[prost(int64, tag = "3")]
+    pub lease: i64,
+}
+
+/// Any request about a lease: its life when it is granted, and afterwards its number.
+#[derive(Message)]
+pub(super) struct Number {
+    #[prost(int64, tag = "1")]
+    pub value: i64,
+}
+
+#[derive(Message)]
+pub(super) struct WatchRequest {
+    #[prost(message, required, tag = "1")]
+    pub create: Range,
+}
+
+/// `ResponseHeader`.
+#[derive(Message)]
+pub(super) struct Header {
+    #[prost(int64, tag = "3")]
+    pub revision: i64,
+}
+
+/// `PutResponse` and `LeaseRevokeResponse`.
+#[derive(Message)]
+pub(super) struct Done {
+    #[prost(message, required, tag = "1")]
+    pub header: Header,
+}
+
+/// `LeaseGrantResponse` and `LeaseKeepAliveResponse`.
+#[derive(Message)]
+pub(super) struct Lease {
+    #[prost(message, required, tag = "1")]
+    pub header: Header,
+    #[prost(int64, tag = "2")]
+    pub id: i64,
+    #[prost(int64, tag = "3")]
+    pub life_s: i64,
+}
+
+/// `RangeResponse`.
+#[derive(Message)]
+pub(super) struct Listing {
+    #[prost(message, required, tag = "1")]
+    pub header: Header,
+    #[prost(message, repeated, tag = "2")]
+    pub records: Vec<Record>,
+}
+
+/// `KeyValue`. A deleted key has an empty value.
+#[derive(Message)]
+pub(super) struct Record {
+    #[prost(bytes = "vec", tag = "1")]
+    pub key: Vec<u8>,
+    #[prost(int64, tag = "3")]
+    pub revision: i64,
+    #[prost(bytes = "vec", tag = "5")]
+    pub value: Vec<u8>,
+}
+
+/// `WatchResponse`.
+#[derive(Message)]
+pub(super) struct Changes {
+    /// Above all when etcd has forgotten the revisions that were asked for.
+    #[prost(bool, tag = "4")]
+    pub cancelled: bool,
+    #[prost(message, repeated, tag = "11")]
+    pub events: Vec<Event>,
+}
+
+#[derive(Message)]
+pub(super) struct Event {
+    #[prost(message, required, tag = "2")]
+    pub record: Record,
+}

@@ -1,0 +1,115 @@
+//! The member list that a relay makes of what etcd says.
+//!
+//! An expired lease shows only that a relay and etcd lost touch, and the relay may still be some
+//! call's home. So it fades: first it gets time to come back, then it is given no new work but can
+//! still be dialled, and only long after is it forgotten. Time passes only while etcd answers.
+
+use std::collections::BTreeMap;
+
+use panorelay_core::member::{Member, RelayId};
+use panorelay_core::quantity::Rate;
+
+/// How often in a lease's life [`Roll::tick`] is called.
+pub(super) const TICKS_PER_LEASE: u32 = 20;
+/// Long enough for every relay to find a restored etcd again.
+const GRACE_TICKS: u32 = TICKS_PER_LEASE;
+/// Long enough for a reboot, and for other relays to copy its recordings.
+const FORGET_TICKS: u32 = 60 * TICKS_PER_LEASE;
+/// Ten times the largest cluster that is planned for.
+const MAX_MEMBERS: usize = 10_000;
+
+#[derive(Debug, Default)]
+pub(super) struct Roll(BTreeMap<RelayId, Entry>);
+
+#[derive(Debug)]
+struct Entry {
+    member: Member,
+    /// For how many ticks etcd has lacked it.
+    absent: Option<u32>,
+}
+
+impl Roll {
+    pub fn enter(&mut self, member: Member) {
+        if self.0.len() < MAX_MEMBERS || self.0.contains_key(&member.id) {
+            self.0.insert(member.id, Entry { member, absent: None });
+        }
+    }
+
+    pub fn miss(&mut self, relay: RelayId) {
+        self.0.entry(relay).and_modify(|entry| _ = entry.absent.get_or_insert(0));
+    }
+
+    /// Comes before entering a whole new list.
+    pub fn miss_all(&mut self) {
+        self.0.values_mut().for_each(|entry| entry.absent = Some(0));
+    }
+
+    /// What etcd holds for a relay.
+    pub fn present(&self, relay: RelayId) -> Option<&Member> {
+        self.0.get(&relay).filter(|entry| entry.absent.is_none()).map(|entry| &entry.member)
+    }
+
+    /// Ages the absent. Returns whether that changed the list.
+    pub fn tick(&mut self) -> bool {
+        let working = self.0.values().filter(|entry| !entry.member.draining);
+        let missing = working.clone().filter(|entry| entry.absent.is_some()).count();
+        // Then it is likelier that etcd is out of their reach than that they have all died.
+        let most_are_missing = 2 * missing > working.count();
+        let mut changed = false;
+        self.0.retain(|_, Entry { member, absent }| {
+            let Some(ticks) = absent else { return true };
+            *ticks += 1;
+            let given_up = member.draining || (*ticks > GRACE_TICKS && !most_are_missing);
+            if given_up && !member.is_gone() {
+                (member.draining, member.capacity, changed) = (true, Rate::ZERO, true);
+            }
+            changed |= *ticks > FORGET_TICKS;
+            *ticks <= FORGET_TICKS
+        });
+        changed
+    }
+
+    pub fn members(&self) -> Vec<Member> {
+        self.0.values().map(|entry| entry.member.clone()).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn member(id: u32) -> Member {
+        Member::new(RelayId(id), [10, 0, 0, 1].into(), vec![1], Rate::mbps(1e3))
+    }
+
+    fn roll_missing(missing: &[u32]) -> Roll {
+        let mut roll = Roll::default();
+        (0..4).for_each(|id| roll.enter(member(id)));
+        missing.iter().for_each(|&id| roll.miss(RelayId(id)));
+        roll
+    }
+
+    /// How many changes there are in so many ticks, and who is then gone.
+    fn pass(roll: &mut Roll, ticks: u32) -> (usize, Vec<bool>) {
+        let changes = (0..ticks).filter(|_| roll.tick()).count();
+        (changes, roll.members().iter().map(Member::is_gone).collect())
+    }
+
+    #[test]
+    fn a_missing_member_is_waited_for_then_passed_over_then_forgotten() {
+        let mut roll = roll_missing(&[1]);
+        assert_eq!(pass(&mut roll, GRACE_TICKS), (0, vec![false; 4]));
+        assert_eq!(pass(&mut roll, 1), (1, vec![false, true, false, false]));
+        assert_eq!(pass(&mut roll, FORGET_TICKS), (1, vec![false; 3]));
+    }
+
+    #[test]
+    fn while_most_are_missing_none_is_passed_over() {
+        let mut roll = roll_missing(&[1, 2, 3]);
+        assert_eq!(pass(&mut roll, 10 * GRACE_TICKS), (0, vec![false; 4]));
+        roll.enter(member(2));
+        assert_eq!(pass(&mut roll, 1), (1, vec![false, true, false, true]));
+        roll.enter(member(3));
+        assert_eq!(roll.members()[3], member(3));
+    }
+}
