@@ -74,6 +74,9 @@ pub fn judge(
     let sample = liveliest.map(|log| story::sample(&stage, &log.unpack(cast)));
     let report = verdict::reach(&run, &all, sample);
     if let Some(store) = store {
+        for log in logs.iter().filter(|log| others.wronged.contains(&log.viewer())) {
+            store.write(Part::Viewer(log.viewer()), &log.unpack(cast))?;
+        }
         let stored = stored.iter().map(|log| log.viewer()).collect();
         store_rest(&store, cast, run, &Index { stored, others })?;
     }
@@ -124,8 +127,12 @@ fn is_stored(cast: &Cast, viewer: usize) -> bool {
 }
 
 fn store_rest(store: &Store, cast: &Cast, mut run: Run, index: &Index) -> io::Result<()> {
-    let watched: BTreeSet<_> =
-        index.stored.iter().map(|&viewer| cast.viewers[viewer].call).collect();
+    let watched: BTreeSet<_> = index
+        .stored
+        .iter()
+        .chain(&index.others.wronged)
+        .map(|&viewer| cast.viewers[viewer].call)
+        .collect();
     run.cameras.par_iter_mut().try_for_each(|camera| {
         if !watched.contains(&camera.call) && !cast.spec(camera.call).record {
             camera.takes.clear();

@@ -2,7 +2,7 @@
 //!
 //! It holds whole numbers only, so tallies add up to the same in any order, on any threads.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use panorelay_core::quantity::Span;
 use serde::{Deserialize, Serialize};
@@ -12,7 +12,7 @@ use crate::histogram::Histogram;
 use crate::history::{Meter, Run};
 use crate::report::{Cause, Example, Violations};
 
-/// So many late turns of each cause are named, for someone to look into.
+/// So many late turns of each cause, and so many wronged viewers, are named, for someone to look into.
 const EXAMPLES: usize = 8;
 
 /// Can take in another of its kind.
@@ -43,6 +43,8 @@ merged! {
         by_call_size: [TurnTally; 2],
         late: BTreeMap<Cause, LateTally>,
         violations: Violations,
+        /// The first few viewers to whom a promise was broken.
+        wronged: BTreeSet<usize>,
         longest_gap: Most<Span>,
         /// One for each fault of the run.
         faults: Vec<FaultTally>,
@@ -178,6 +180,12 @@ impl Merge for Examples {
         self.0.extend(&other.0);
         self.0.sort();
         self.0.truncate(EXAMPLES);
+    }
+}
+
+impl Merge for BTreeSet<usize> {
+    fn merge(&mut self, other: &Self) {
+        *self = self.union(other).copied().take(EXAMPLES).collect();
     }
 }
 

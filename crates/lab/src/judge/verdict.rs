@@ -39,6 +39,7 @@ pub fn reach(run: &Run, tally: &Tally, sample: Option<Sample>) -> Report {
         guards: Guards::worst(cohorts.iter().map(|cohort| &cohort.guards)),
         cohorts,
         violations,
+        wronged: tally.wronged.iter().copied().collect(),
         longest_freeze_ms: whole_ms(tally.longest_gap.0),
         faults: faults(run, tally),
         gaze: report::Gaze {

@@ -39,7 +39,11 @@ pub fn judge(stage: &Stage, history: &ViewerHistory, stored: bool, tally: &mut T
     hearing.frames(cohort);
     hearing.moments(cohort);
     hearing.turns(stored, tally);
+    let before = tally.violations;
     hearing.promises(tally);
+    if tally.violations != before {
+        tally.wronged.merge(&[history.viewer].into());
+    }
     hearing.faults(tally);
     hearing.traffic(tally);
 }

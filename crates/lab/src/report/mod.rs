@@ -52,6 +52,8 @@ pub struct Report {
     pub guards: Guards,
     /// Broken promises.
     pub violations: Violations,
+    /// The first few viewers to whom a promise was broken. Their histories are always stored.
+    pub wronged: Vec<usize>,
     /// The longest that any viewer went without a newer frame.
     pub longest_freeze_ms: u64,
     /// What each fault cost.
@@ -113,7 +115,14 @@ impl Report {
             [] => "Every guard holds.".into(),
             _ => format!("Guards that fail: {}.", failed.join(", ")),
         };
-        void.into_iter().chain([promises, guards]).collect::<Vec<_>>().join(" ")
+        let wronged =
+            (!self.wronged.is_empty()).then(|| format!("See viewers {:?}.", self.wronged));
+        void.into_iter()
+            .chain([promises])
+            .chain(wronged)
+            .chain([guards])
+            .collect::<Vec<_>>()
+            .join(" ")
     }
 }
 
