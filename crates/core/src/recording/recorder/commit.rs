@@ -123,7 +123,7 @@ impl Recorder {
             let Some(reel) = self.reels.get_mut(&key) else { continue };
             match outcome {
                 Ok(()) => reel.erased |= tombstone,
-                Err(_) => reel.forget_note(),
+                Err(_) => reel.forget_note(now),
             }
             touched.insert(key);
         }

@@ -49,6 +49,8 @@ pub(super) struct Reel {
     /// The ledger as it was last sent to the disk, when, and how many have been.
     noted: Option<(Ledger, Time)>,
     pub version: u64,
+    /// When to try again, after the disk has failed to keep it.
+    retry_at: Time,
     pub held: FrameSet,
     pub coming: FrameSet,
     pub erased: bool,
@@ -60,6 +62,8 @@ pub(super) struct Reel {
     pub candidates: Vec<RelayId>,
     /// How many frames no partner is known to hold.
     pub lacking_copy: usize,
+    /// Whether there is a partner to send them to.
+    pub copying: bool,
 }
 
 impl Reel {
@@ -70,6 +74,7 @@ impl Reel {
             changed: now,
             noted: None,
             version: 1,
+            retry_at: now,
             held: FrameSet::default(),
             coming: FrameSet::default(),
             erased: false,
@@ -79,6 +84,7 @@ impl Reel {
             consultations: BTreeMap::new(),
             candidates: Vec::new(),
             lacking_copy: 0,
+            copying: false,
         }
     }
 
@@ -146,7 +152,8 @@ impl Reel {
         let due = self.noted.as_ref().is_none_or(|(old, noted)| {
             self.ledger.is_urgent_after(old) || (now - *noted >= NOTE_EVERY && self.ledger != *old)
         });
-        due.then(|| {
+        // A frame is never synced without its ledger, so it cannot wait while any is coming.
+        (due && (now >= self.retry_at || !self.coming.is_empty())).then(|| {
             self.version += 1;
             self.noted = Some((self.ledger.clone(), now));
             self.ledger.clone()
@@ -154,8 +161,8 @@ impl Reel {
     }
 
     /// The disk may have lost the latest ledger.
-    pub fn forget_note(&mut self) {
-        self.noted = None;
+    pub fn forget_note(&mut self, now: Time) {
+        (self.noted, self.retry_at) = (None, now + NOTE_EVERY);
     }
 
     /// Ends the take for a camera that never did. Only a relay of the last pair can: it has
@@ -175,7 +182,7 @@ impl Reel {
     pub fn is_busy(&self, me: RelayId) -> bool {
         let unnoted = self.noted.as_ref().is_none_or(|(old, _)| self.ledger != *old);
         let writing = unnoted || !self.coming.is_empty() || !self.fresh.is_empty();
-        writing || self.session.is_some() || self.lacking_copy > 0 || self.could_close(me)
+        writing || self.session.is_some() || self.copying || self.could_close(me)
     }
 
     /// Forgets which frames were fresh, once none is.

@@ -201,6 +201,7 @@ impl Recorder {
         }
         let reel = self.reels.get_mut(key)?;
         reel.age(now);
+        reel.copying = false;
         if unsure {
             return None;
         }
@@ -210,7 +211,9 @@ impl Recorder {
             let staying = self.members.iter().any(|member| member.id == relay && !member.draining);
             staying && self.partners.get(relay).is_some_and(|partner| partner.is_willing())
         })?;
-        self.answer(key, to).is_some().then_some(Errand { key, to, frames: lonely, frame_bytes })
+        self.answer(key, to)?;
+        self.reels.get_mut(key)?.copying = true;
+        Some(Errand { key, to, frames: lonely, frame_bytes })
     }
 
     /// Orders the errand's newest frame that is not under way. False if there is none, or no room.

@@ -46,9 +46,7 @@ pub struct Saver {
     abandoned: bool,
     /// When it last asked for another home, and how long it must then wait.
     objected: (Time, Span),
-    /// Whether the second was the last to be blamed, since a frame was last saved.
-    blamed: bool,
-    /// The reasons for not saving that have been reported since then.
+    /// The reasons for not saving that have been reported since a frame was last saved.
     troubles: Vec<String>,
     outputs: Vec<Output>,
 }
@@ -65,7 +63,6 @@ impl Saver {
             finished: false,
             abandoned: false,
             objected: (now - LONGEST_PAUSE, Span::ZERO),
-            blamed: false,
             troubles: Vec::new(),
             outputs: Vec::new(),
         }
@@ -124,7 +121,7 @@ impl Saver {
     }
 
     /// A home that should make way for another relay, because saving is stuck on it: its disk is
-    /// full, or it is cut off from the other home.
+    /// full, failing or out of the camera's reach.
     pub fn objection(&mut self, now: Time) -> Option<RelayId> {
         let [ingest, second] = &mut self.holders[..] else { return None };
         let from = self.spool.oldest_kept();
@@ -134,11 +131,6 @@ impl Saver {
         let culprit = match stuck {
             _ if since < pause || self.spool.oldest_unsaved().is_none() => return None,
             [false, false] => return None,
-            // If a new second does no better than the last, it is the ingest that is cut off.
-            [false, true] if !second.refusing => {
-                self.blamed = !self.blamed;
-                if self.blamed { second } else { ingest }
-            }
             [_, true] => second,
             [true, false] => ingest,
         };
@@ -183,7 +175,7 @@ impl Saver {
         if !saved.is_empty() {
             self.ledger.saved.add(&saved);
             self.outputs.extend(saved.iter().map(|frame| Output::Saved { frame, holders }));
-            (self.blamed, self.troubles) = Default::default();
+            self.troubles.clear();
         }
     }
 
