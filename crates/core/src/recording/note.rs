@@ -72,7 +72,7 @@ pub enum Note {
     },
     /// What a recorder has of a take.
     Holding(Holding),
-    /// From a recorder to cameras and other recorders, several times a second.
+    /// From a recorder to cameras, other recorders and readers that it keeps waiting, several times a second.
     Alive {
         /// Why it takes no frames at present, if it takes none.
         refusal: Option<String>,

@@ -6,6 +6,7 @@ use panorelay_core::access::{Authority, Right, Secret};
 use panorelay_core::call::CallName;
 use panorelay_core::camera::Output;
 use panorelay_core::member::RelayId;
+use panorelay_core::quantity::Rate;
 use panorelay_core::recording::{Finding, FrameSet, OperatorError, Task};
 use panorelay_core::wire::Reason;
 
@@ -147,4 +148,19 @@ fn reading_and_deleting_each_need_their_right() {
     assert!(is_denied(Task::List, "watch") && is_denied(Task::Fetch, "publish"));
     assert!(is_denied(Task::Delete, "read"));
     assert!(!is_denied(Task::Fetch, "read") && !is_denied(Task::Delete, "administer"));
+}
+
+#[test]
+fn a_relay_with_almost_no_egress_to_spare_is_slow_and_not_taken_for_dead() {
+    let mut studio = Studio::new(3);
+    studio.run(0.2);
+    studio.finish();
+    studio.kill(1);
+    // Each unit takes eight seconds, longer than anyone's patience.
+    studio.grant(Rate(1000));
+    let began = studio.now;
+    assert_eq!(studio.verify().present, studio.saved());
+    assert!((studio.now - began).as_secs() > 100.0);
+    studio.run(300.0);
+    assert_eq!(studio.on_disk(2), studio.saved());
 }

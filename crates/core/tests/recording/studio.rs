@@ -187,6 +187,12 @@ impl Studio {
         self.saver = None;
     }
 
+    /// Tells every recorder what it may send.
+    pub fn grant(&mut self, rate: Rate) {
+        let recorders = self.relays.iter_mut().flat_map(|relay| &mut relay.recorder);
+        recorders.for_each(|recorder| recorder.set_egress(rate));
+    }
+
     pub fn kill(&mut self, relay: usize) {
         self.relays[relay].recorder = None;
         self.wires.forget(relay);

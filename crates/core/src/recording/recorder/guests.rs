@@ -71,16 +71,15 @@ impl Recorder {
         }
     }
 
-    /// Shows cameras and recorders that this one is alive, and sends idle strangers away.
+    /// Shows cameras, recorders and waiting readers that it is alive, and sends strangers away.
     pub(super) fn tend_guests(&mut self, now: Time, net: &mut dyn Net) {
         let mut strangers = Vec::new();
         for (&conn, guest) in &self.guests {
-            match guest.granted {
-                Some((Right::Peer | Right::Publish, _)) => {
-                    Note::Alive { refusal: self.commit.refusal() }.send(conn, net);
-                }
-                None if now - guest.since > GREET_WITHIN => strangers.push(conn),
-                _ => {}
+            let listens = matches!(guest.granted, Some((Right::Peer | Right::Publish, _)));
+            if listens || self.outbox.is_pacing(conn) {
+                Note::Alive { refusal: self.commit.refusal() }.send(conn, net);
+            } else if guest.granted.is_none() && now - guest.since > GREET_WITHIN {
+                strangers.push(conn);
             }
         }
         for conn in strangers {

@@ -214,6 +214,7 @@ impl Recorder {
             self.commit.expire_refusal(now);
             self.tend_guests(now, net);
         }
+        self.partners.excuse(now, |conn| self.outbox.is_pacing(conn));
         self.partners.tend(now, &self.members, &*self.authority, net);
         self.revisit_changed_partners();
         self.active.extend((0..STALE_PER_TICK).map_while(|_| self.stale.pop_first()));

@@ -11,7 +11,7 @@ use crate::unit::Frame;
 use crate::wire::Message;
 
 /// Sending may run this far ahead of its pace, so that it need not wake for every unit.
-const BURST: Span = Span::ms(2);
+const BURST: Span = Span::ms(4);
 
 /// What one connection is owed.
 #[derive(Debug, Default)]
@@ -31,7 +31,8 @@ pub(super) struct Outbox {
     /// The size of both.
     bytes: usize,
     served: ConnId,
-    free: Time,
+    /// How many bytes it was ahead of its pace, and when.
+    ahead: (usize, Time),
     pub sent_bytes: u64,
 }
 
@@ -41,8 +42,8 @@ fn payload(message: &Message) -> usize {
 
 impl Outbox {
     pub fn new(rate: Rate) -> Self {
-        let (reading, lanes, free) = Default::default();
-        Self { rate, reading, lanes, bytes: 0, served: ConnId(0), free, sent_bytes: 0 }
+        let (reading, lanes, ahead) = Default::default();
+        Self { rate, reading, lanes, bytes: 0, served: ConnId(0), ahead, sent_bytes: 0 }
     }
 
     /// How long it will take to send what has been ordered.
@@ -53,6 +54,11 @@ impl Outbox {
     /// How many frames a connection has asked for that have not begun to leave.
     pub fn owed(&self, conn: ConnId) -> usize {
         self.lanes.get(&conn).map_or(0, |lane| lane.frames)
+    }
+
+    /// Whether a connection is kept waiting only by the pace.
+    pub fn is_pacing(&self, conn: ConnId) -> bool {
+        self.lanes.get(&conn).is_some_and(|lane| !lane.messages.is_empty())
     }
 
     /// Has a frame sent to a connection. Returns the read that this needs, unless one is under way.
@@ -93,8 +99,8 @@ impl Outbox {
     }
 
     pub fn send(&mut self, now: Time, net: &mut dyn Net) {
-        self.free = self.free.max(now - BURST);
-        while self.free <= now + BURST
+        self.ahead = (self.ahead.0.saturating_sub(self.rate.bytes_in(now - self.ahead.1)), now);
+        while self.ahead.0 <= self.rate.bytes_in(BURST)
             && let Some(conn) = self.next_turn()
             && let Some(lane) = self.lanes.get_mut(&conn)
             && let Some(message) = lane.messages.pop_front()
@@ -103,7 +109,7 @@ impl Outbox {
             lane.frames -= usize::from(matches!(message, Message::Recording(_)));
             self.bytes -= bytes;
             self.sent_bytes += bytes as u64;
-            self.free += self.rate.time_for(bytes);
+            self.ahead.0 += bytes;
             self.served = conn;
             net.send(conn, message);
         }
@@ -111,7 +117,8 @@ impl Outbox {
     }
 
     pub fn deadline(&self) -> Time {
-        self.next_turn().map_or(Time::NEVER, |_| self.free)
+        self.next_turn()
+            .map_or(Time::NEVER, |_| self.ahead.1 + self.rate.time_for(self.ahead.0) - BURST * 0.5)
     }
 
     fn next_turn(&self) -> Option<ConnId> {

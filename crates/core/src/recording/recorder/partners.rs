@@ -147,6 +147,12 @@ impl Partners {
         }
     }
 
+    /// A partner is not to blame for a stall while its frames are `held_up` here.
+    pub fn excuse(&mut self, now: Time, held_up: impl Fn(ConnId) -> bool) {
+        let waiting = self.all.values_mut().filter(|partner| partner.conn.is_some_and(&held_up));
+        waiting.for_each(|partner| partner.progress = now);
+    }
+
     /// Forgets a connection, and so all that was said on it.
     pub fn hang_up(&mut self, conn: ConnId) {
         let Some(relay) = self.by_conn.remove(&conn) else { return };
