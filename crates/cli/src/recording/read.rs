@@ -91,10 +91,12 @@ pub fn gaps(account: &Account) -> Vec<String> {
 }
 
 /// What is worth knowing of a take although no saved frame is missing for it.
-pub fn remarks(Account { never_saved, single, .. }: &Account) -> Vec<String> {
+pub fn remarks(Account { never_saved, single, silent, .. }: &Account) -> Vec<String> {
     let never = (!never_saved.is_empty()).then(|| format!("frames {never_saved} were never saved"));
     let single = (!single.is_empty()).then(|| format!("frames {single} lack a second copy"));
-    never.into_iter().chain(single).collect()
+    let silent =
+        single.as_ref().and(silent.first()).map(|_| format!("no answer from {}", relays(silent)));
+    never.into_iter().chain(single).chain(silent).collect()
 }
 
 /// How long the frames that are present last, as `1:02:03`.

@@ -39,8 +39,10 @@ impl Stream {
     /// Hands QUIC as much as it takes, and with `last` ends the stream once that is everything.
     pub fn write(&mut self, quic: &mut quinn_proto::Connection, last: bool) {
         let Some(id) = self.id else { return };
-        if !self.unsent.is_empty() {
-            let written = quic.send_stream(id).write(&self.unsent).unwrap_or(0);
+        // quinn says when there is room again only after it has refused a write outright.
+        while !self.unsent.is_empty()
+            && let Ok(written) = quic.send_stream(id).write(&self.unsent)
+        {
             consume(&mut self.unsent, written);
         }
         if last && self.unsent.is_empty() {
