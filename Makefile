@@ -35,7 +35,7 @@ test-web: tools web/dist/index.html
 	cargo build --workspace --locked
 	npm --prefix web test
 
-# OpenH264 is C++. Without nasm it still builds, silently, but encodes several times more slowly.
+# OpenH264 is C++. Without nasm it still builds, silently, but takes twice the CPU.
 tools:
 	scripts/need.sh c++:g++ nasm:nasm
 

@@ -1,5 +1,7 @@
 //! A frame of a source, as one unit for every track of a take.
 
+use std::cmp::Reverse;
+
 use panorelay_core::quantity::Time;
 use panorelay_core::sphere::Tile;
 use panorelay_core::take::Take;
@@ -82,15 +84,18 @@ impl Encoder {
             Unit::seal(take, UnitId { track, frame }, parent, captured, bytes)
         };
         let tiles = self.tiles.iter_mut().flat_map(|(levels, _)| levels);
-        let lanes: Vec<_> = std::iter::once(&mut self.base).chain(tiles).collect();
+        let mut lanes: Vec<_> = tiles.chain([&mut self.base]).collect();
+        // Threads take the largest first, so that none is left alone with a long job at the end.
+        lanes.sort_by_key(|lane| Reverse(lane.picture.size().area()));
         let units = lanes
-            .into_par_iter()
-            .with_max_len(1)
+            .into_iter()
+            .par_bridge()
             .map(|lane| Ok(seal(lane.track, lane.encoder.encode(&lane.picture, frame, spacing)?)));
         let mut units = units.collect::<Result<Vec<_>, Error>>()?;
         if let Some(sound) = &mut self.sound {
-            units.insert(1, seal(Track::SOUND, (None, sound.encode(source.sound())?)));
+            units.push(seal(Track::SOUND, (None, sound.encode(source.sound())?)));
         }
+        units.sort_by_key(|unit| unit.header.track);
         self.next += 1;
         Ok(units)
     }

@@ -75,9 +75,10 @@ impl Source for Scene {
         let view = HALL.view(self.frames.saturating_sub(1) as f64 / self.fps * SPEED, self.pixel);
         let width = picture.size().width;
         let [y, u, v] = picture.planes_mut();
-        let colours = u.chunks_mut(width / 2).zip(v.chunks_mut(width / 2));
-        let rows = self.rays[tile.index()].chunks(2 * width).zip(y.chunks_mut(2 * width));
-        for ((rays, y), (u, v)) in rows.zip(colours) {
+        let colours = u.par_chunks_mut(width / 2).zip(v.par_chunks_mut(width / 2));
+        let rows = self.rays[tile.index()].par_chunks(2 * width).zip(y.par_chunks_mut(2 * width));
+        // Tiles that look down the hall cross many arches, so idle threads must be able to help.
+        rows.zip(colours).with_min_len(32).for_each(|((rays, y), (u, v))| {
             for (column, (u, v)) in u.iter_mut().zip(v).enumerate() {
                 let first = 2 * column;
                 [y[first], *u, *v] = view.shade(&rays[first]);
@@ -85,7 +86,7 @@ impl Source for Scene {
                     [y[at]] = view.shade(&rays[at]);
                 }
             }
-        }
+        });
     }
 
     fn sound(&self) -> &[Sample] {
