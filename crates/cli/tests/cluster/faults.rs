@@ -1,0 +1,62 @@
+//! The picture goes on, whatever happens to one relay or to the viewer's address.
+
+use panorelay_node::local::LocalCluster;
+
+use crate::stage::{Stage, edge, eventually, socket};
+
+/// Does something to the viewer's edge, undoes it, and then does the same to its next edge.
+fn survives(fault: fn(&mut LocalCluster, usize), repair: fn(&mut LocalCluster, usize)) {
+    let mut stage = Stage::new(3);
+    let (mut viewer, mut seen) = stage.watch();
+    for _ in 0..2 {
+        let victim = edge(&seen);
+        fault(&mut stage.cluster, victim);
+        let moved = viewer.sees("it changes relay", |seen| edge(seen) != victim);
+        viewer.sees_more(&moved);
+        repair(&mut stage.cluster, victim);
+        seen = viewer.sees("the relay is back", |_| true);
+        seen = viewer.sees_more(&seen);
+    }
+    stage.watch();
+}
+
+#[test]
+fn a_viewer_survives_kills() {
+    survives(|all, relay| all.kill(relay).unwrap(), |all, relay| all.restart(relay).unwrap());
+}
+
+#[test]
+fn a_viewer_survives_pauses() {
+    survives(|all, at| all.pause(at, true).unwrap(), |all, at| all.pause(at, false).unwrap());
+}
+
+#[test]
+fn a_viewer_survives_partitions() {
+    survives(|all, at| all.isolate(at, true).unwrap(), |all, at| all.isolate(at, false).unwrap());
+}
+
+#[test]
+fn a_drained_relay_ends_because_everyone_has_left() {
+    survives(
+        |cluster, relay| cluster.drain(relay).unwrap(),
+        |cluster, relay| {
+            eventually("the relay ends", || !cluster.is_running(relay));
+            let log = cluster.log(relay);
+            assert!(log.lines().last().unwrap().contains("drained"), "{log}");
+            cluster.restart(relay).unwrap();
+        },
+    );
+}
+
+#[test]
+fn a_viewer_keeps_its_connection_when_its_address_changes() {
+    let stage = Stage::new(1);
+    let mut viewer = stage.puppet();
+    viewer.watches_a_while();
+    for _ in 0..3 {
+        viewer.socket = socket();
+        viewer.watches_a_while();
+    }
+    let counters = &stage.cluster.status(0).unwrap().shards[0].shard.counters;
+    assert_eq!((counters.admitted, stage.viewers()), (1, 1));
+}

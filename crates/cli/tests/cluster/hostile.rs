@@ -1,0 +1,105 @@
+//! A hostile peer harms only itself.
+
+use std::io::Write;
+use std::net::{TcpStream, UdpSocket};
+
+use panorelay_core::machine::{ConnId, Event, Machine, Net};
+use panorelay_core::quantity::Time;
+use panorelay_core::wire::{Datagram, MAX_MESSAGE_BYTES, Media, Message, Reason, Refusal};
+use panorelay_node::clock;
+
+use crate::stage::{Puppet, Stage, edge, eventually};
+
+/// Says nothing by itself.
+#[derive(Default)]
+struct Mute {
+    opened: usize,
+    closed: usize,
+}
+
+impl Machine for Mute {
+    fn handle(&mut self, _: Time, _: ConnId, event: Event<'_>, _: &mut dyn Net) {
+        self.opened += usize::from(matches!(event, Event::Opened));
+        self.closed += usize::from(matches!(event, Event::Closed));
+    }
+
+    fn wake(&mut self, _: Time, _: &mut dyn Net) {}
+
+    fn deadline(&self) -> Time {
+        Time::NEVER
+    }
+}
+
+impl Puppet<Mute> {
+    fn act<T>(&mut self, action: impl FnOnce(&mut dyn Net) -> T) -> T {
+        self.host.act(clock::now(), &mut |burst| self.socket.send(burst), |_, net| action(net))
+    }
+
+    fn until(&mut self, what: &str, holds: impl Fn(&Mute) -> bool) {
+        eventually(what, || {
+            self.turn();
+            holds(self.host.machine())
+        });
+    }
+}
+
+#[test]
+fn malformed_input_ends_only_its_own_connection() {
+    let stage = Stage::new(2);
+    let (mut viewer, seen) = stage.watch();
+    let target = stage.cluster.entries()[edge(&seen)];
+
+    let (udp, mut rng) = (UdpSocket::bind("127.0.0.1:0").unwrap(), fastrand::Rng::with_seed(1));
+    let mut noise = |len| std::iter::repeat_with(|| rng.u8(..)).take(len).collect::<Vec<_>>();
+    (0..3000).for_each(|len| _ = udp.send_to(&noise(len), target).unwrap());
+    TcpStream::connect(stage.cluster.http(edge(&seen))).unwrap().write_all(&noise(4000)).unwrap();
+
+    let mut peer = Puppet::new(Mute::default());
+    let conns = peer.act(|net| [net.dial(target), net.dial(target)]);
+    peer.until("both connections open", |peer| peer.opened == 2);
+    let too_long = Refusal::new(Reason::Full, "x".repeat(MAX_MESSAGE_BYTES));
+    let number_too_large = Media { number: u64::MAX, fragments: Default::default(), padding: 0 };
+    peer.act(|net| {
+        net.send(conns[0], Message::Refused(too_long));
+        net.send_datagram(conns[1], Datagram::Media(number_too_large));
+    });
+    peer.until("both connections close", |peer| peer.closed == 2);
+    viewer.sees_more(&seen);
+}
+
+#[test]
+fn a_flood_of_handshakes_is_not_remembered_and_keeps_nobody_out() {
+    let stage = Stage::new(2);
+    let (mut viewer, seen) = stage.watch();
+    let mut most = 0;
+    for _ in 0..100 {
+        let mut flooder = Puppet::new(Mute::default());
+        for target in stage.cluster.entries() {
+            flooder.act(|net| (0..50).for_each(|_| _ = net.dial(target)));
+        }
+        most = most.max(stage.connections(0));
+    }
+    assert!((100..300).contains(&most), "{most} connections for 5,000 handshakes");
+    stage.watch();
+    viewer.sees_more(&seen);
+    eventually("the handshakes are forgotten", || stage.connections(0) < 20);
+}
+
+#[test]
+fn a_viewer_that_never_reads_is_let_go() {
+    let stage = Stage::new(2);
+    let (mut viewer, seen) = stage.watch();
+    let connections = || stage.connections(0) + stage.connections(1);
+    let before = connections();
+    let mut deaf = stage.puppet();
+    deaf.watches_a_while();
+    assert!(connections() > before);
+    deaf.reads = false;
+    eventually("the deaf viewer is let go", || {
+        deaf.look();
+        stage.viewers() == 1
+    });
+    viewer.sees_more(&seen);
+    drop(deaf);
+    eventually("its connections are forgotten", || connections() <= before);
+}

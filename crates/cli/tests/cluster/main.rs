@@ -1,0 +1,7 @@
+//! The `panorelay` command, as real processes on loopback.
+
+mod commands;
+mod faults;
+mod hostile;
+mod http;
+mod stage;

@@ -1,0 +1,180 @@
+//! Real relays, and cameras and viewers to put before them.
+//!
+//! These tests wait for things to happen, and never say how soon: `panorelay bench` judges that.
+
+use std::io::{BufRead, BufReader, Lines};
+use std::process::{Child, ChildStdout, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use panorelay_core::machine::Machine;
+use panorelay_core::sphere::Gaze;
+use panorelay_core::viewer::{self, Output, Viewer};
+use panorelay_node::clock;
+use panorelay_node::local::{LocalCluster, Plan};
+use panorelay_node::socket::{Inbox, Socket};
+use panorelay_node::tls::Trust;
+use panorelay_node::transport::{Config, Host};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+pub const PROGRAM: &str = env!("CARGO_BIN_EXE_panorelay");
+pub const CALL: &str = "hall";
+/// Light enough for a small machine that is running other tests.
+pub const CAMERA: &str = "publish --call hall --synthetic walk --top-mbps 6";
+pub const PATIENCE: Duration = Duration::from_secs(45);
+
+/// Waits until something holds.
+pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let started = Instant::now();
+    while !holds() {
+        assert!(started.elapsed() < PATIENCE, "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(5));
+    }
+}
+
+/// A `panorelay` command, killed when dropped.
+pub struct Process {
+    pub child: Child,
+    lines: Lines<BufReader<ChildStdout>>,
+}
+
+impl Process {
+    pub fn start(arguments: &str) -> Self {
+        let mut command = Command::new(PROGRAM);
+        let mut child = command.args(arguments.split(' ')).stdout(Stdio::piped()).spawn().unwrap();
+        Self { lines: BufReader::new(child.stdout.take().unwrap()).lines(), child }
+    }
+
+    pub fn line(&mut self) -> String {
+        self.lines.next().expect("the command has ended").unwrap()
+    }
+
+    /// The next line of `watch --json` of which something holds.
+    pub fn sees(&mut self, what: &str, holds: impl Fn(&Value) -> bool) -> Value {
+        let mut seen = Value::Null;
+        eventually(what, || {
+            seen = serde_json::from_str(&self.line()).unwrap();
+            holds(&seen)
+        });
+        seen
+    }
+
+    /// Waits for a standby, and for more sharp frames than in an earlier line.
+    pub fn sees_more(&mut self, before: &Value) -> Value {
+        let enough = before["sharp_frames"].as_u64().unwrap_or(0) + 60;
+        self.sees("more sharp frames come", |seen| {
+            seen["sharp_frames"].as_u64() >= Some(enough) && seen["standby"].is_u64()
+        })
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.child), signal).unwrap();
+    }
+
+    pub fn succeeds(&mut self) -> bool {
+        eventually("the command ends", || self.child.try_wait().unwrap().is_some());
+        self.child.wait().unwrap().success()
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.child.kill().ok();
+        self.child.wait().ok();
+    }
+}
+
+/// A cluster with a live call.
+pub struct Stage {
+    pub cluster: LocalCluster,
+    _camera: Process,
+    _folder: TempDir,
+}
+
+impl Stage {
+    pub fn new(relays: usize) -> Self {
+        let folder = TempDir::new().unwrap();
+        let plan = Plan::new(PROGRAM.into(), folder.path().into(), relays);
+        let cluster = LocalCluster::start(Plan { threads: 1, ..plan }).unwrap();
+        Self { _camera: Self::client(&cluster, CAMERA), cluster, _folder: folder }
+    }
+
+    fn client(cluster: &LocalCluster, arguments: &str) -> Process {
+        let entries: Vec<_> = cluster.entries().iter().map(ToString::to_string).collect();
+        Process::start(&format!("{arguments} --relay {}", entries.join(",")))
+    }
+
+    /// A new `watch`, once it has a sharp picture and a standby, and its latest line.
+    pub fn watch(&self) -> (Process, Value) {
+        let mut viewer = Self::client(&self.cluster, "watch --call hall --json");
+        let seen = viewer.sees_more(&Value::Null);
+        (viewer, seen)
+    }
+
+    pub fn connections(&self, relay: usize) -> usize {
+        self.cluster.status(relay).unwrap().shards.iter().map(|shard| shard.connections).sum()
+    }
+
+    pub fn viewers(&self) -> usize {
+        let relays = 0..self.cluster.members().len();
+        relays.map(|relay| self.cluster.status(relay).unwrap().viewers()).sum()
+    }
+
+    /// A viewer on the test's own thread.
+    pub fn puppet(&self) -> Puppet<Viewer> {
+        let (entries, call) = (self.cluster.entries(), CALL.parse().unwrap());
+        Puppet::new(Viewer::new(clock::now(), viewer::Config::new(entries, call, String::new(), 1)))
+    }
+}
+
+/// The relay that a line of `watch --json` names as its edge.
+pub fn edge(seen: &Value) -> usize {
+    seen["relay"].as_u64().unwrap() as usize
+}
+
+/// A client whose socket the test controls.
+pub struct Puppet<M> {
+    pub host: Host<M>,
+    pub socket: Socket,
+    pub reads: bool,
+    inbox: Inbox,
+}
+
+pub fn socket() -> Socket {
+    Socket::bind("127.0.0.1:0".parse().unwrap()).unwrap()
+}
+
+impl<M: Machine> Puppet<M> {
+    pub fn new(machine: M) -> Self {
+        let host = Host::new(&Config::client(Trust::loopback()), machine);
+        Self { host, socket: socket(), reads: true, inbox: Inbox::default() }
+    }
+
+    pub fn turn(&mut self) {
+        let Self { host, socket, inbox, .. } = self;
+        while self.reads
+            && socket.receive(inbox, |packet, _| {
+                host.receive(clock::now(), packet, &mut |burst| socket.send(burst));
+            })
+        {}
+        host.wake(clock::now(), &mut |burst| socket.send(burst));
+    }
+}
+
+impl Puppet<Viewer> {
+    /// Looks ahead for one turn, and counts the pictures shown.
+    pub fn look(&mut self) -> usize {
+        self.host.machine_mut().look(clock::now(), Gaze::default());
+        self.turn();
+        self.host.machine_mut().outputs().filter(|out| matches!(out, Output::Picture(_))).count()
+    }
+
+    pub fn watches_a_while(&mut self) {
+        let mut pictures = 0;
+        eventually("pictures come", || {
+            pictures += self.look();
+            pictures >= 60
+        });
+    }
+}
