@@ -54,7 +54,9 @@ impl Process {
     pub fn sees(&mut self, what: &str, holds: impl Fn(&Value) -> bool) -> Value {
         let mut seen = Value::Null;
         eventually(what, || {
-            seen = serde_json::from_str(&self.line()).unwrap();
+            let line = self.line();
+            println!("{}: {line}", self.child.id());
+            seen = serde_json::from_str(&line).unwrap();
             holds(&seen)
         });
         seen
