@@ -2,32 +2,37 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use panorelay_core::machine::ConnId;
 use panorelay_core::quantity::Time;
-use quinn_proto::{ClientConfig, ConnectionHandle};
+use quinn_proto::{ClientConfig, ConnectError, ConnectionHandle, Incoming, Transmit};
 use rustc_hash::FxHashMap;
 
 use super::config::Config;
 use super::connection::{Connection, Phase};
-use super::gate::{Burden, Gate};
+use super::gate::{Burden, Gate, Verdict};
+use super::ids::Ids;
 use super::stream::Stream;
-use super::tag::TaggedIds;
 use super::tunnel::Tunnel;
+use crate::clock;
 
-/// A [`ConnId`] is a serial number, then so many bits of the slot that QUIC gave the connection.
-const SLOT_BITS: u32 = 20;
+/// A [`ConnId`] is a serial number, then so many bits of slot.
+const SLOT_BITS: u32 = u16::BITS;
 
 pub(super) struct Endpoint {
     pub quic: quinn_proto::Endpoint,
-    pub client: ClientConfig,
-    /// None if it accepts no connections.
-    pub gate: Option<Gate>,
     pub tunnels: FxHashMap<ConnId, Tunnel>,
     /// Connections that ended in the middle of a call from the machine, which hears after it.
     pub failed: Vec<ConnId>,
-    slots: Vec<Option<Slot>>,
+    client: ClientConfig,
+    /// None if it accepts no connections.
+    gate: Option<Gate>,
+    ids: Ids,
+    slots: Vec<Option<Box<Connection>>>,
+    vacant: Vec<usize>,
+    slot_by_handle: FxHashMap<ConnectionHandle, usize>,
     /// An entry is stale unless its time is its connection's `armed`.
     timers: BinaryHeap<Reverse<(Time, usize)>>,
     handshakes: usize,
@@ -35,23 +40,21 @@ pub(super) struct Endpoint {
     max_unsent_bytes: usize,
 }
 
-struct Slot {
-    /// Kept here because machines ask for it without lending the connection.
-    max_datagram: usize,
-    connection: Box<Connection>,
-}
-
 impl Endpoint {
     pub fn new(config: &Config, tag: u32) -> Self {
-        let mut endpoint = config.endpoint.clone();
-        endpoint.cid_generator(move || Box::new(TaggedIds(tag)));
+        let (mut endpoint, ids) = (config.endpoint.clone(), Ids::new(tag));
+        let generator = ids.clone();
+        endpoint.cid_generator(move || Box::new(generator.clone()));
         Self {
             quic: quinn_proto::Endpoint::new(Arc::new(endpoint), config.server.clone(), true, None),
-            client: config.client.clone(),
-            gate: config.server.is_some().then(Gate::new),
             tunnels: FxHashMap::default(),
             failed: Vec::new(),
+            client: config.client.clone(),
+            gate: config.server.is_some().then(Gate::new),
+            ids,
             slots: Vec::new(),
+            vacant: Vec::new(),
+            slot_by_handle: FxHashMap::default(),
             timers: BinaryHeap::new(),
             handshakes: 0,
             serial: 0,
@@ -63,8 +66,59 @@ impl Endpoint {
         self.quic.open_connections() + self.tunnels.len()
     }
 
-    pub fn burden(&self) -> Burden {
-        Burden { handshakes: self.handshakes, connections: self.connections() }
+    /// Starts a connection, and gives its slot.
+    pub fn dial(&mut self, now: Time, address: SocketAddr) -> Result<usize, ConnectError> {
+        self.reserve_slot().ok_or(ConnectError::CidsExhausted)?;
+        let (config, name) = (self.client.clone(), address.ip().to_string());
+        let made = self.quic.connect(clock::instant(now), config, address, &name)?;
+        Ok(self.insert(now, made))
+    }
+
+    /// Answers a client's first packet: with a slot, or else with what is in `reply`, or not at all.
+    pub fn admit(
+        &mut self,
+        now: Time,
+        incoming: Incoming,
+        reply: &mut Vec<u8>,
+    ) -> Result<usize, Option<Transmit>> {
+        let (from, proven) = (incoming.remote_address().ip(), incoming.remote_address_validated());
+        let burden = Burden { handshakes: self.handshakes, connections: self.connections() };
+        match self.gate.as_mut().map(|gate| gate.judge(now, from, proven, burden)) {
+            Some(Verdict::Accept) if self.reserve_slot().is_some() => {
+                let made = self.quic.accept(incoming, clock::instant(now), reply, None);
+                Ok(self.insert(now, made.map_err(|error| error.response)?))
+            }
+            Some(Verdict::Retry) if incoming.may_retry() => {
+                Err(self.quic.retry(incoming, reply).ok())
+            }
+            _ => {
+                self.quic.ignore(incoming);
+                Err(None)
+            }
+        }
+    }
+
+    /// Chooses the slot that the next [`Self::insert`] fills.
+    fn reserve_slot(&mut self) -> Option<()> {
+        if self.vacant.is_empty() && self.slots.len() < 1 << SLOT_BITS {
+            self.vacant.push(self.slots.len());
+            self.slots.push(None);
+        }
+        self.vacant.last().map(|&slot| self.ids.issue_for(slot))
+    }
+
+    fn insert(
+        &mut self,
+        now: Time,
+        (handle, quic): (ConnectionHandle, quinn_proto::Connection),
+    ) -> usize {
+        let slot = self.vacant.pop().expect("a slot was reserved");
+        let stream = Stream::new(self.max_unsent_bytes);
+        let connection = Box::new(Connection::new(now, self.new_id(slot), handle, quic, stream));
+        self.handshakes += usize::from(connection.unfinished);
+        self.slot_by_handle.insert(handle, slot);
+        self.slots[slot] = Some(connection);
+        slot
     }
 
     pub fn new_id(&mut self, slot: usize) -> ConnId {
@@ -72,22 +126,16 @@ impl Endpoint {
         ConnId(self.serial << SLOT_BITS | slot as u64)
     }
 
-    pub fn insert(&mut self, now: Time, slot: usize, quic: quinn_proto::Connection) -> ConnId {
-        let stream = Stream::new(self.max_unsent_bytes);
-        let mut connection = Box::new(Connection::new(now, self.new_id(slot), quic, stream));
-        self.handshakes += usize::from(connection.unfinished);
-        let id = connection.id;
-        self.slots.resize_with(self.slots.len().max(slot + 1), || None);
-        self.slots[slot] = Some(Slot { max_datagram: connection.max_datagram(), connection });
-        id
-    }
-
     pub fn slot_count(&self) -> usize {
         self.slots.len()
     }
 
+    pub fn slot_with(&self, handle: ConnectionHandle) -> Option<usize> {
+        self.slot_by_handle.get(&handle).copied()
+    }
+
     pub fn get(&mut self, slot: usize) -> Option<&mut Connection> {
-        Some(&mut self.slots.get_mut(slot)?.as_mut()?.connection)
+        self.slots.get_mut(slot)?.as_deref_mut()
     }
 
     /// A connection that the machine may still use, and its slot.
@@ -97,41 +145,45 @@ impl Endpoint {
     }
 
     pub fn max_datagram(&self, conn: ConnId) -> usize {
-        let slot = self.slots.get(slot_of(conn)).and_then(Option::as_ref);
-        let slot = slot.filter(|slot| slot.connection.id == conn);
-        slot.map_or(Tunnel::MAX_DATAGRAM, |slot| slot.max_datagram)
+        let found = self.slots.get(slot_of(conn)).and_then(Option::as_deref);
+        found
+            .filter(|found| found.id == conn)
+            .map_or(Tunnel::MAX_DATAGRAM, Connection::max_datagram)
     }
 
-    /// Lets a connection have identifiers from QUIC's endpoint, or leave it.
+    /// Lets a connection have identifiers from quinn's endpoint, or leave it.
     pub fn exchange(&mut self, slot: usize) {
-        let Some(Slot { connection, .. }) = &mut self.slots[slot] else { return };
+        let Some(connection) = self.slots[slot].as_mut().filter(|found| found.stirred) else {
+            return;
+        };
+        let (over, drained) = (connection.phase == Phase::Over, connection.quic.is_drained());
         if connection.unfinished && connection.phase != Phase::Opening {
             // One that failed counts until it is gone, because it holds memory until then.
-            connection.unfinished =
-                connection.phase == Phase::Over && !connection.quic.is_drained();
+            connection.unfinished = over && !drained;
             self.handshakes -= usize::from(!connection.unfinished);
         }
         // A connection that drained before the machine heard of its end waits until it has.
-        if connection.quic.is_drained() && connection.phase != Phase::Over {
+        if drained && !over {
             return;
         }
+        self.ids.issue_for(slot);
         while let Some(event) = connection.quic.poll_endpoint_events() {
-            let drained = event.is_drained();
-            if let Some(answer) = self.quic.handle_event(ConnectionHandle(slot), event) {
+            let is_last = event.is_drained();
+            if let Some(answer) = self.quic.handle_event(connection.handle, event) {
                 connection.quic.handle_event(answer);
             }
-            if drained {
+            if is_last {
+                self.slot_by_handle.remove(&connection.handle);
                 self.slots[slot] = None;
-                return;
+                return self.vacant.push(slot);
             }
         }
     }
 
-    /// Notes what may have changed in a connection. A timer is only ever moved earlier.
-    pub fn rearm(&mut self, now: Time, slot: usize) {
-        let Some(Slot { connection, max_datagram }) = &mut self.slots[slot] else { return };
-        *max_datagram = connection.max_datagram();
-        let deadline = connection.deadline(now);
+    /// Notes a connection's deadline. A timer is only ever moved earlier.
+    pub fn rearm(&mut self, slot: usize) {
+        let Some(connection) = &mut self.slots[slot] else { return };
+        let deadline = connection.deadline();
         if deadline < connection.armed {
             connection.armed = deadline;
             self.timers.push(Reverse((deadline, slot)));

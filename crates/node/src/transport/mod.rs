@@ -7,8 +7,10 @@ mod config;
 mod connection;
 mod endpoint;
 mod gate;
+mod ids;
+mod lane;
+mod path;
 mod stream;
-mod tag;
 mod tunnel;
 mod turn;
 mod webtransport;
@@ -17,9 +19,9 @@ use std::net::{IpAddr, SocketAddr};
 
 pub use config::{Config, MAX_PACKET_BYTES, NATIVE_PROTOCOL};
 use endpoint::Endpoint;
+pub use ids::tag_of;
 use panorelay_core::machine::{ConnId, Event, Machine, Net};
 use panorelay_core::quantity::Time;
-pub use tag::tag_of;
 pub use tunnel::Tunnel;
 use turn::Turn;
 
@@ -86,11 +88,7 @@ impl<M: Machine> Host<M> {
 
     /// Takes in one packet.
     pub fn receive(&mut self, now: Time, packet: Packet<'_>, outlet: Outlet<'_>) {
-        self.turn(now, outlet, |machine, net| {
-            if let Some(slot) = net.receive(packet) {
-                net.deliver(slot, machine);
-            }
-        });
+        self.turn(now, outlet, |machine, net| net.receive(packet, machine));
     }
 
     /// Does whatever is due, for the machine and for its connections.
@@ -99,9 +97,7 @@ impl<M: Machine> Host<M> {
             if machine.deadline() <= now {
                 machine.wake(now, net);
             }
-            while let Some(slot) = net.expire_next() {
-                net.deliver(slot, machine);
-            }
+            net.expire(machine);
         });
     }
 

@@ -1,32 +1,28 @@
-//! One turn of a host: the [`Net`] that its machine sees, and the packets that result.
+//! One turn of a host: the packet that it takes in, and the [`Net`] that its machine sees.
 
 use std::cell::Cell;
 use std::net::SocketAddr;
-use std::time::Instant;
 
-use bytes::{Bytes, BytesMut};
+use bytes::BytesMut;
 use panorelay_core::machine::{ConnId, Event, Machine, Net};
 use panorelay_core::quantity::Time;
-use panorelay_core::wire::{Datagram, Message};
-use quinn_proto::{DatagramEvent, Incoming, Transmit};
+use panorelay_core::wire::{Datagram, Malformed, Message};
+use quinn_proto::{DatagramEvent, Transmit};
 
-use super::connection::{Arrival, Phase};
+use super::connection::Phase;
 use super::endpoint::Endpoint;
-use super::gate::Verdict;
-use super::{Burst, MAX_PACKET_BYTES, Outlet, Packet};
+use super::lane::{Opened, short_packet_start};
+use super::path::Draft;
+use super::{Burst, Outlet, Packet, ids};
 use crate::clock;
-
-/// As many full packets as one system call takes.
-const BURST_PACKETS: usize = 65_000 / MAX_PACKET_BYTES as usize;
 
 /// Buffers that all the hosts of a thread take turns with, so that they stay in the cache.
 #[derive(Default)]
 struct Scratch {
-    /// The datagrams of the burst being gathered, end to end, and where each ends.
-    datagrams: Vec<u8>,
-    ends: Vec<usize>,
-    /// Sealed packets.
-    packets: Vec<u8>,
+    opened: Opened,
+    draft: Draft,
+    /// For quinn's packets.
+    room: Vec<u8>,
     /// Slots to look at when the turn ends.
     touched: Vec<usize>,
 }
@@ -38,93 +34,142 @@ thread_local! {
 pub(super) struct Turn<'a> {
     pub endpoint: &'a mut Endpoint,
     now: Time,
-    instant: Instant,
     outlet: Outlet<'a>,
     scratch: Box<Scratch>,
-    /// Whose burst is being gathered.
-    gathering: Option<ConnId>,
+    /// The slot whose burst is being drafted.
+    drafting: Option<usize>,
 }
 
 impl<'a> Turn<'a> {
     pub fn new(endpoint: &'a mut Endpoint, now: Time, outlet: Outlet<'a>) -> Self {
-        let scratch = SCRATCH.take().unwrap_or_default();
-        Self { endpoint, now, instant: clock::instant(now), outlet, scratch, gathering: None }
+        Self { endpoint, now, outlet, scratch: SCRATCH.take().unwrap_or_default(), drafting: None }
     }
 
-    /// Gives a packet to QUIC, and says which slot it was for.
-    pub fn receive(&mut self, Packet { from, local_ip, bytes }: Packet<'_>) -> Option<usize> {
-        let (quic, reply) = (&mut self.endpoint.quic, &mut self.scratch.packets);
-        match quic.handle(self.instant, from, local_ip, None, BytesMut::from(bytes), reply)? {
-            DatagramEvent::ConnectionEvent(handle, event) => {
-                self.endpoint.get(handle.0)?.quic.handle_event(event);
-                Some(handle.0)
-            }
-            DatagramEvent::NewConnection(incoming) => self.admit(incoming),
-            DatagramEvent::Response(transmit) => {
-                emit(self.outlet, &transmit, reply);
-                None
-            }
+    /// Takes in a UDP payload: any packets of the handshake, then at most one other.
+    pub fn receive(&mut self, packet: Packet<'_>, machine: &mut impl Machine) {
+        let start = short_packet_start(packet.bytes);
+        if start != Some(0) {
+            self.give_quinn(packet, packet.bytes.into(), machine);
+        }
+        let Some(start) = start else { return };
+        let mut opened = std::mem::take(&mut self.scratch.opened);
+        let short = Packet { bytes: &packet.bytes[start..], ..packet };
+        let genuine = self.open(short, &mut opened, machine).is_some();
+        self.scratch.opened = opened;
+        if !genuine && start == 0 {
+            // It may be a stateless reset, or deserve one.
+            self.give_quinn(packet, packet.bytes.into(), machine);
         }
     }
 
-    fn admit(&mut self, incoming: Incoming) -> Option<usize> {
-        let (from, proven) = (incoming.remote_address().ip(), incoming.remote_address_validated());
-        let burden = self.endpoint.burden();
-        let verdict = self.endpoint.gate.as_mut()?.judge(self.now, from, proven, burden);
-        let (quic, reply) = (&mut self.endpoint.quic, &mut self.scratch.packets);
-        let response = match verdict {
-            Verdict::Accept => match quic.accept(incoming, self.instant, reply, None) {
-                Ok((handle, connection)) => {
-                    self.endpoint.insert(self.now, handle.0, connection);
-                    return Some(handle.0);
+    /// Deals with a packet of an established connection, if that is what it is.
+    fn open(
+        &mut self,
+        packet: Packet<'_>,
+        opened: &mut Opened,
+        machine: &mut impl Machine,
+    ) -> Option<()> {
+        let slot = ids::slot_of(packet.bytes)?;
+        let connection = self.endpoint.get(slot).filter(|connection| connection.established)?;
+        let (conn, prefix, peer) =
+            (connection.id, connection.datagram_prefix(), connection.path.peer);
+        let lane = connection.path.lane.as_mut()?;
+        match lane.open(self.now, packet.bytes, opened) {
+            Ok(genuine) => genuine.then_some(())?,
+            Err(malformed) => {
+                self.reject(slot, malformed);
+                return Some(());
+            }
+        }
+        // Only the newest packet can move a connection to another address.
+        let from = if opened.is_newest { packet.from } else { peer };
+        let unsettled = from != peer || peer != lane.proven || connection.phase == Phase::Over;
+        let inner = lane.inner_packet(packet.bytes, opened, unsettled && opened.is_newest);
+        if lane.is_crowded() {
+            self.acknowledge(slot);
+        }
+        if let Some(inner) = inner {
+            self.give_quinn(Packet { from, ..packet }, inner, machine);
+        }
+        for bytes in opened.datagrams.iter().map(|range| &opened.payload[range.clone()]) {
+            if self.endpoint.get(slot).is_some_and(|connection| connection.phase == Phase::Open) {
+                match bytes
+                    .strip_prefix(prefix)
+                    .ok_or(Malformed("session"))
+                    .and_then(Datagram::decode)
+                {
+                    Ok(datagram) => machine.handle(self.now, conn, Event::Datagram(datagram), self),
+                    Err(malformed) => self.reject(slot, malformed),
                 }
-                Err(error) => error.response,
-            },
-            Verdict::Retry if incoming.may_retry() => quic.retry(incoming, reply).ok(),
-            Verdict::Retry | Verdict::Ignore => {
-                quic.ignore(incoming);
-                None
             }
-        };
-        emit(self.outlet, &response?, reply);
-        None
-    }
-
-    /// Runs the next connection whose timer has gone off, and says which it was.
-    pub fn expire_next(&mut self) -> Option<usize> {
-        self.send_gathered();
-        let slot = self.endpoint.pop_due(self.now)?;
-        let connection = self.endpoint.get(slot)?;
-        if !connection.can_wait(self.now) {
-            connection.quic.handle_timeout(self.instant);
         }
-        Some(slot)
+        self.scratch.touched.push(slot);
+        Some(())
     }
 
-    /// Tells the machine all that a connection has for it.
-    pub fn deliver(&mut self, slot: usize, machine: &mut impl Machine) {
-        let now = self.now;
-        while let Some(connection) = self.endpoint.get(slot) {
+    fn give_quinn(&mut self, packet: Packet<'_>, bytes: BytesMut, machine: &mut impl Machine) {
+        self.send_draft();
+        let (at, room) = (clock::instant(self.now), &mut self.scratch.room);
+        let outcome =
+            match self.endpoint.quic.handle(at, packet.from, packet.local_ip, None, bytes, room) {
+                Some(DatagramEvent::ConnectionEvent(handle, event)) => {
+                    let slot =
+                        self.endpoint.slot_with(handle).expect("quinn knows only our connections");
+                    self.endpoint.get(slot).expect("the slot is in use").on_packet(event);
+                    Ok(slot)
+                }
+                Some(DatagramEvent::NewConnection(incoming)) => {
+                    self.endpoint.admit(self.now, incoming, room)
+                }
+                Some(DatagramEvent::Response(reply)) => Err(Some(reply)),
+                None => Err(None),
+            };
+        if let Err(Some(Transmit { destination: to, src_ip: local_ip, size, .. })) = outcome {
+            (self.outlet)(Burst { to, local_ip, bytes: &room[..size], packet_bytes: size });
+        }
+        room.clear();
+        if let Ok(slot) = outcome {
+            self.deliver(slot, machine);
+        }
+    }
+
+    /// Runs the connections whose timers have gone off.
+    pub fn expire(&mut self, machine: &mut impl Machine) {
+        self.send_draft();
+        while let Some(slot) = self.endpoint.pop_due(self.now) {
+            let connection = self.endpoint.get(slot).expect("the slot is in use");
+            connection.on_timer(self.now);
+            if connection.path.ack_due() <= self.now {
+                self.acknowledge(slot);
+            }
+            self.deliver(slot, machine);
+            self.send_draft();
+        }
+    }
+
+    fn acknowledge(&mut self, slot: usize) {
+        self.send_draft();
+        if let Some(connection) = self.endpoint.get(slot) {
+            connection.path.acknowledge(self.now, &mut self.scratch.draft, self.outlet);
+        }
+    }
+
+    /// Tells the machine all that quinn has for it on a connection.
+    fn deliver(&mut self, slot: usize, machine: &mut impl Machine) {
+        while let Some(connection) = self.endpoint.get(slot)
+            && let Some(event) = connection.poll(self.now)
+        {
             let conn = connection.id;
-            match connection.poll(now) {
-                None => break,
-                Some(Arrival::Opened) => {
-                    self.endpoint.rearm(now, slot);
-                    machine.handle(now, conn, Event::Opened, self);
-                }
-                Some(Arrival::Closed) => machine.handle(now, conn, Event::Closed, self),
-                Some(Arrival::Message(message)) => {
-                    machine.handle(now, conn, Event::Message(message), self);
-                }
-                Some(Arrival::Datagram(bytes)) => match Datagram::decode(&bytes) {
-                    Ok(datagram) => machine.handle(now, conn, Event::Datagram(datagram), self),
-                    Err(malformed) => {
-                        connection.reject(now, malformed);
-                        self.endpoint.failed.push(conn);
-                    }
-                },
-            }
+            machine.handle(self.now, conn, event, self);
         }
+        self.scratch.touched.push(slot);
+    }
+
+    /// Ends a connection because of what the peer did, and has the machine told.
+    fn reject(&mut self, slot: usize, malformed: Malformed) {
+        let Some(connection) = self.endpoint.get(slot) else { return };
+        let conn = connection.reject(self.now, malformed).map(|_| connection.id);
+        self.endpoint.failed.extend(conn);
         self.scratch.touched.push(slot);
     }
 
@@ -137,7 +182,6 @@ impl<'a> Turn<'a> {
     pub fn abort_all(&mut self) {
         self.endpoint.tunnels.clear();
         for slot in 0..self.endpoint.slot_count() {
-            self.transmit(slot);
             if let Some(connection) = self.endpoint.get(slot) {
                 connection.abort(self.now, "");
                 self.scratch.touched.push(slot);
@@ -150,62 +194,31 @@ impl<'a> Turn<'a> {
         while let Some(conn) = self.endpoint.failed.pop() {
             machine.handle(self.now, conn, Event::Closed, &mut self);
         }
-        self.send_gathered();
+        self.send_draft();
         while let Some(slot) = self.scratch.touched.pop() {
             self.endpoint.exchange(slot);
-            if self.endpoint.get(slot).is_some_and(|found| !found.can_wait(self.now)) {
-                self.transmit(slot);
+            if let Some(connection) = self.endpoint.get(slot).filter(|found| found.stirred) {
+                connection.transmit(self.now, &mut self.scratch.room, self.outlet);
+                connection.stirred = false;
             }
-            self.endpoint.rearm(self.now, slot);
+            self.endpoint.rearm(slot);
         }
         SCRATCH.set(Some(self.scratch));
     }
 
-    fn send_gathered(&mut self) {
-        let Some(conn) = self.gathering.take() else { return };
-        let all = Bytes::from(std::mem::take(&mut self.scratch.datagrams));
-        let mut start = 0;
-        let burst = self.scratch.ends.drain(..);
-        let burst = burst.map(|end| all.slice(std::mem::replace(&mut start, end)..end));
-        if let Some((slot, connection)) = self.endpoint.find(conn) {
-            connection.send_datagrams(self.now, self.instant, burst);
-            self.transmit(slot);
-            self.endpoint.rearm(self.now, slot);
+    fn send_draft(&mut self) {
+        if let Some(connection) = self.drafting.take().and_then(|slot| self.endpoint.get(slot)) {
+            connection.path.send(self.now, &mut self.scratch.draft, self.outlet);
         }
-        // QUIC has let go of every datagram, unless the peer has stopped acknowledging.
-        self.scratch.datagrams = all.try_into_mut().map(Vec::from).unwrap_or_default();
-        self.scratch.datagrams.clear();
     }
-
-    fn transmit(&mut self, slot: usize) {
-        let Some(connection) = self.endpoint.get(slot) else { return };
-        let packets = &mut self.scratch.packets;
-        while let Some(transmit) =
-            connection.quic.poll_transmit(self.instant, BURST_PACKETS, packets)
-        {
-            emit(self.outlet, &transmit, packets);
-        }
-        connection.urgent = false;
-    }
-}
-
-fn emit(outlet: Outlet<'_>, transmit: &Transmit, packets: &mut Vec<u8>) {
-    outlet(Burst {
-        to: transmit.destination,
-        local_ip: transmit.src_ip,
-        bytes: &packets[..transmit.size],
-        packet_bytes: transmit.segment_size.unwrap_or(transmit.size),
-    });
-    packets.clear();
 }
 
 impl Net for Turn<'_> {
     fn dial(&mut self, address: SocketAddr) -> ConnId {
-        let (config, name) = (self.endpoint.client.clone(), address.ip().to_string());
-        match self.endpoint.quic.connect(self.instant, config, address, &name) {
-            Ok((handle, connection)) => {
-                self.scratch.touched.push(handle.0);
-                self.endpoint.insert(self.now, handle.0, connection)
+        match self.endpoint.dial(self.now, address) {
+            Ok(slot) => {
+                self.scratch.touched.push(slot);
+                self.endpoint.get(slot).expect("the slot is in use").id
             }
             Err(error) => {
                 tracing::warn!(%address, %error, "cannot dial");
@@ -217,7 +230,6 @@ impl Net for Turn<'_> {
     }
 
     fn close(&mut self, conn: ConnId) {
-        self.send_gathered();
         self.endpoint.failed.retain(|&failed| failed != conn);
         self.endpoint.tunnels.remove(&conn);
         if let Some((slot, connection)) = self.endpoint.find(conn) {
@@ -227,41 +239,32 @@ impl Net for Turn<'_> {
     }
 
     fn send(&mut self, conn: ConnId, message: Message) {
-        self.send_gathered();
+        self.send_draft();
         if let Some((slot, connection)) = self.endpoint.find(conn) {
-            if let Err(malformed) = connection.send(&message) {
-                connection.reject(self.now, malformed);
-                self.endpoint.failed.push(conn);
-            }
             self.scratch.touched.push(slot);
+            connection.send(&message).unwrap_or_else(|malformed| self.reject(slot, malformed));
         } else if self.endpoint.tunnels.get(&conn).is_some_and(|to| to.send(&message).is_err()) {
             self.fail(conn);
         }
     }
 
     fn send_datagram(&mut self, conn: ConnId, datagram: Datagram<'_>) {
-        if self.gathering != Some(conn) || self.scratch.ends.len() == BURST_PACKETS {
-            self.send_gathered();
+        let Some((slot, _)) = self.endpoint.find(conn) else {
+            return self.endpoint.tunnels.get(&conn).map_or((), |to| to.send_datagram(&datagram));
+        };
+        let starts_burst = self.drafting != Some(slot) || self.scratch.draft.is_full();
+        if starts_burst {
+            self.send_draft();
         }
-        let Some((slot, connection)) = self.endpoint.find(conn) else {
-            if let Some(tunnel) = self.endpoint.tunnels.get(&conn) {
-                tunnel.send_datagram(&datagram);
-            }
+        let Some(connection) = self.endpoint.get(slot).filter(|it| it.phase == Phase::Open) else {
             return;
         };
-        if connection.phase != Phase::Open {
-            return;
+        if starts_burst && connection.stirred {
+            // A message must not be overtaken by the media that it announces.
+            connection.transmit(self.now, &mut self.scratch.room, self.outlet);
         }
-        let prefix = connection.datagram_prefix();
-        // QUIC puts datagrams before stream data, and a message must not be overtaken by the media
-        // that it announces.
-        if connection.urgent {
-            self.transmit(slot);
-        }
-        self.gathering = Some(conn);
-        self.scratch.datagrams.extend_from_slice(prefix);
-        datagram.encode(&mut self.scratch.datagrams);
-        self.scratch.ends.push(self.scratch.datagrams.len());
+        self.drafting = Some(slot);
+        connection.path.draft(connection.datagram_prefix(), &datagram, &mut self.scratch.draft);
     }
 
     fn max_datagram(&self, conn: ConnId) -> usize {

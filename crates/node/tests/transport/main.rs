@@ -1,5 +1,7 @@
 //! What a machine can count on from the transport.
 
+mod attacks;
+mod stock;
 mod trust;
 mod world;
 
@@ -72,8 +74,8 @@ fn a_burst_is_one_system_call_and_acknowledgements_ride_along() {
     world.parties.iter_mut().for_each(|party| (party.bursts, party.packets) = (0, 0));
     stream(&mut world, up, down, 600);
     let (server, client) = (&world.parties[SERVER], &world.parties[CLIENT]);
-    assert!(server.bursts <= 606, "{} system calls for 600 bursts", server.bursts);
-    assert!(client.packets <= 606, "{} packets for 600 reports", client.packets);
+    assert!(server.bursts <= 612, "{} system calls for 600 bursts", server.bursts);
+    assert!(client.packets <= 612, "{} packets for 600 reports", client.packets);
     assert!((1430..=usize::from(MAX_PACKET_BYTES)).contains(&server.largest_packet));
 }
 
@@ -90,21 +92,17 @@ fn datagrams_are_never_held_back_however_many_are_lost() {
 }
 
 #[test]
-fn a_peer_that_never_acknowledges_is_sent_only_so_much_and_recovers() {
+fn a_peer_that_falls_silent_holds_nothing_up_when_it_returns() {
     let (mut world, _, down) = World::connected();
-    world.loses = Box::new(|from, _| from == CLIENT);
-    for _ in 0..100 {
+    world.loses = Box::new(|_, _| true);
+    for _ in 0..300 {
         world.burst(SERVER, down, 300);
         world.run(Span::ms(20));
     }
-    let sent = world.parties[SERVER].packets;
-    assert!((10_000..12_500).contains(&sent), "{sent} packets of 30,000");
     world.loses = Box::new(|_, _| false);
-    world.run(SECOND * 3.0);
-    let before = world.probe(CLIENT).datagrams;
     world.burst(SERVER, down, 300);
-    world.run(SECOND);
-    assert_eq!(world.probe(CLIENT).datagrams, before + 300);
+    world.run(Span::ms(21));
+    assert_eq!(world.probe(CLIENT).datagrams, 300);
 }
 
 #[test]

@@ -96,15 +96,16 @@ impl World {
         self.with(party, |now, host, outlet| host.act(now, outlet, |_, net| action(net)))
     }
 
-    /// Sends so many datagrams, each as large as fits.
+    /// Sends so many datagrams, all but the last as large as fits.
     pub fn burst(&mut self, party: usize, conn: ConnId, count: usize) {
         self.act(party, |net| {
             let size = net.max_datagram(conn);
-            (0..count).for_each(|_| net.send_datagram(conn, datagram(size)));
+            (1..count).for_each(|_| net.send_datagram(conn, datagram(size)));
+            net.send_datagram(conn, datagram(size / 2));
         });
     }
 
-    /// Hands the server a packet that no host made.
+    /// Hands the server a packet that seems to be from the first client.
     pub fn inject(&mut self, bytes: &[u8]) {
         let (from, to) = (self.parties[1].address, self.parties[SERVER].address);
         self.flying.push_back((self.now + ONE_WAY, from, to, bytes.to_vec()));

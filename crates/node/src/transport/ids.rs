@@ -1,0 +1,59 @@
+//! Connection identifiers that say which host and which of its slots a packet is for, so that
+//! hosts can share a socket and a packet finds its connection without a search.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
+use std::time::Duration;
+
+use quinn_proto::{ConnectionId, ConnectionIdGenerator};
+
+/// Four bytes of tag, two of slot, and four at random.
+pub(super) const ID_BYTES: usize = 10;
+
+/// The tag of the host that a packet from a relay is for. It needs no keys.
+pub fn tag_of(packet: &[u8]) -> Option<u32> {
+    // A long header has the version and a length between its first byte and the identifier.
+    let start = if packet.first()? & 0x80 == 0 { 1 } else { 6 };
+    Some(u32::from_be_bytes(*packet.get(start..)?.first_chunk()?))
+}
+
+/// The slot that a packet with a short header claims to be for.
+pub(super) fn slot_of(packet: &[u8]) -> Option<usize> {
+    Some(u16::from_be_bytes(*packet.get(5..)?.first_chunk()?).into())
+}
+
+/// Makes a host's identifiers. Clones are the same generator.
+#[derive(Clone)]
+pub(super) struct Ids {
+    tag: u32,
+    slot: Arc<AtomicU16>,
+}
+
+impl Ids {
+    pub fn new(tag: u32) -> Self {
+        Self { tag, slot: Arc::default() }
+    }
+
+    /// Says whose the next identifiers are, which quinn does not.
+    pub fn issue_for(&self, slot: usize) {
+        self.slot.store(slot as u16, Relaxed);
+    }
+}
+
+impl ConnectionIdGenerator for Ids {
+    fn generate_cid(&mut self) -> ConnectionId {
+        let mut id = [0; ID_BYTES];
+        id[..4].copy_from_slice(&self.tag.to_be_bytes());
+        id[4..6].copy_from_slice(&self.slot.load(Relaxed).to_be_bytes());
+        aws_lc_rs::rand::fill(&mut id[6..]).expect("the system has randomness");
+        ConnectionId::new(&id)
+    }
+
+    fn cid_len(&self) -> usize {
+        ID_BYTES
+    }
+
+    fn cid_lifetime(&self) -> Option<Duration> {
+        None
+    }
+}

@@ -1,0 +1,126 @@
+//! Sealing and opening packets with short headers, and changing keys: RFC 9001, sections 5 and 6.
+
+use bytes::BytesMut;
+use quinn_proto::crypto::{self, HeaderKey, KeyPair, PacketKey};
+
+use super::session::SharedSession;
+use crate::transport::ids::ID_BYTES;
+
+/// The first byte of our packets, but for the key phase.
+pub const SHORT_HEADER: u8 = 0x40 | (NUMBER_BYTES as u8 - 1);
+pub const KEY_PHASE: u8 = 0x04;
+/// Our numbers always take the most room, so that any run of losses leaves them unambiguous.
+pub const NUMBER_BYTES: usize = 4;
+/// The same for every cipher of QUIC's, as is the sample that protects a header.
+pub const TAG_BYTES: usize = 16;
+
+/// Keys first change after so many packets, so that a peer that cannot follow shows at once.
+const FIRST_KEY_PACKETS: u64 = 1 << 12;
+/// AES-GCM is good for this many packets under one key. Keys change half way there.
+const MAX_KEY_PACKETS: u64 = 1 << 23;
+
+type PacketKeys = KeyPair<Box<dyn PacketKey>>;
+
+pub struct Keys {
+    header: KeyPair<Box<dyn HeaderKey>>,
+    current: PacketKeys,
+    /// The peer's last key, for packets that were overtaken.
+    previous: Option<Box<dyn PacketKey>>,
+    next: Option<PacketKeys>,
+    phase: u8,
+    /// The first number that came under the current key.
+    first_received: Option<u64>,
+    sealed: u64,
+    change_after: u64,
+    session: SharedSession,
+}
+
+impl Keys {
+    pub fn new(crypto::Keys { header, packet }: crypto::Keys, session: SharedSession) -> Self {
+        Self {
+            header,
+            current: packet,
+            previous: None,
+            next: None,
+            phase: 0,
+            first_received: None,
+            sealed: 0,
+            change_after: FIRST_KEY_PACKETS,
+            session,
+        }
+    }
+
+    pub fn are_spent(&self) -> bool {
+        self.sealed >= MAX_KEY_PACKETS
+    }
+
+    /// Fills in a packet's first byte, number and tag, and encrypts it.
+    pub fn seal(&mut self, packet: &mut [u8], number_at: usize, number: u64) {
+        if self.sealed >= self.change_after && self.first_received.is_some() {
+            self.change();
+        }
+        self.sealed += 1;
+        let header_bytes = number_at + NUMBER_BYTES;
+        packet[0] = SHORT_HEADER | self.phase;
+        packet[number_at..header_bytes].copy_from_slice(&(number as u32).to_be_bytes());
+        self.current.local.encrypt(number, packet, header_bytes);
+        self.header.local.encrypt(number_at, packet);
+    }
+
+    /// Decrypts a packet's frames into `payload`, and gives its number if it is genuine.
+    pub fn open(&mut self, packet: &[u8], expected: u64, payload: &mut BytesMut) -> Option<u64> {
+        const NUMBER_AT: usize = 1 + ID_BYTES;
+        let mut head: [u8; NUMBER_AT + NUMBER_BYTES + TAG_BYTES] = *packet.first_chunk()?;
+        self.header.remote.decrypt(NUMBER_AT, &mut head);
+        let header = &head[..=NUMBER_AT + usize::from(head[0] & 0x03)];
+        let number = expand(&header[NUMBER_AT..], expected);
+        payload.clear();
+        payload.extend_from_slice(&packet[header.len()..]);
+
+        if head[0] & KEY_PHASE == self.phase {
+            self.current.remote.decrypt(number, header, payload).ok()?;
+        } else if let Some(previous) = &self.previous
+            && self.first_received.is_none_or(|first| number < first)
+        {
+            return previous.decrypt(number, header, payload).ok().map(|()| number);
+        } else {
+            self.next().remote.decrypt(number, header, payload).ok()?;
+            self.change();
+        }
+        self.first_received.get_or_insert(number);
+        Some(number)
+    }
+
+    fn next(&mut self) -> &mut PacketKeys {
+        self.next.get_or_insert_with(|| self.session.next_keys())
+    }
+
+    fn change(&mut self) {
+        let next = self.next.take().unwrap_or_else(|| self.session.next_keys());
+        self.previous = Some(std::mem::replace(&mut self.current, next).remote);
+        (self.phase, self.first_received) = (self.phase ^ KEY_PHASE, None);
+        (self.sealed, self.change_after) = (0, MAX_KEY_PACKETS / 2);
+    }
+}
+
+/// The number nearest to `expected` that ends in these bytes.
+fn expand(low_bytes: &[u8], expected: u64) -> u64 {
+    let low = low_bytes.iter().fold(0, |value, &byte| value << 8 | u64::from(byte));
+    let span = 1 << (8 * low_bytes.len());
+    let lowest = (expected + 1).saturating_sub(span / 2);
+    lowest + (low.wrapping_sub(lowest) & (span - 1))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_number_is_expanded_to_the_nearest() {
+        assert_eq!(expand(&[0x9b, 0x32], 0xa82f_30eb), 0xa82f_9b32, "RFC 9000, appendix A.3");
+        assert_eq!(expand(&[0x01], 0x1ff), 0x201);
+        assert_eq!(expand(&[0xff], 0x201), 0x1ff);
+        assert_eq!(expand(&[0xff], 0), 0xff);
+        assert_eq!(expand(&[0, 0, 0, 2], (1 << 32) - 1), (1 << 32) + 2);
+    }
+}

@@ -1,0 +1,243 @@
+//! The packets of an established connection, which we number, seal and acknowledge ourselves.
+//!
+//! quinn spends more on tracking a packet than the kernel spends on sending it, and `hop` tracks
+//! media anyway. So datagrams never enter quinn. It keeps what is rare and hard: the handshake,
+//! streams, path validation, packet size and closing. Its packets pass through here in the clear,
+//! under *inner* numbers, and leave sealed under the lane's own. On the wire it is plain QUIC.
+
+mod acks;
+mod frames;
+mod keys;
+mod session;
+
+use std::net::SocketAddr;
+use std::ops::Range;
+
+use acks::{Carried, DATAGRAM_ACK_DELAY, Received};
+use bytes::BytesMut;
+pub(super) use frames::short_packet_start;
+use frames::{Frame, Frames};
+use keys::{KEY_PHASE, Keys, NUMBER_BYTES, SHORT_HEADER, TAG_BYTES};
+use panorelay_core::quantity::{Span, Time};
+use panorelay_core::wire::{Datagram, Malformed};
+use quinn_proto::ConnectionId;
+pub(super) use session::{Handover, Lending};
+use session::{INNER_MARK, Trailer};
+
+use super::ids::ID_BYTES;
+
+/// Room for opening a packet, and what it turned out to hold.
+#[derive(Default)]
+pub(super) struct Opened {
+    /// Its frames.
+    pub payload: BytesMut,
+    /// Where in those its datagrams are.
+    pub datagrams: Vec<Range<usize>>,
+    /// Its other frames, as quinn should see them.
+    inner: Vec<u8>,
+    /// Whether no packet with a higher number has come.
+    pub is_newest: bool,
+}
+
+/// One connection's packet protection and numbering, in both directions.
+pub(super) struct Lane {
+    keys: Keys,
+    next_number: u64,
+    /// The peer's identifier, as in quinn's last packet to it.
+    peer_id: Option<ConnectionId>,
+    /// The last address at which the peer has shown that it receives. Datagrams go nowhere else.
+    pub proven: SocketAddr,
+    /// quinn's latest challenge of another address.
+    challenge: Option<(SocketAddr, [u8; 8])>,
+    received: Received,
+    carried: Carried,
+    /// The number and key phase that quinn expects next.
+    inner_number: u32,
+    inner_phase: u8,
+}
+
+impl Lane {
+    pub fn new(keys: Keys, peer: SocketAddr) -> Self {
+        Self {
+            keys,
+            next_number: 0,
+            peer_id: None,
+            proven: peer,
+            challenge: None,
+            received: Received::default(),
+            carried: Carried::default(),
+            inner_number: 0,
+            inner_phase: 0,
+        }
+    }
+
+    /// Opens a packet, and says whether it was genuine. A repeat yields nothing.
+    pub fn open(&mut self, now: Time, packet: &[u8], out: &mut Opened) -> Result<bool, Malformed> {
+        out.datagrams.clear();
+        out.inner.clear();
+        out.is_newest = false;
+        let expected = self.received.expected();
+        let Some(number) = self.keys.open(packet, expected, &mut out.payload) else {
+            return Ok(false);
+        };
+        if !self.received.insert(now, number) {
+            return Ok(true);
+        }
+        out.is_newest = number >= expected;
+        for frame in Frames::new(&out.payload) {
+            match frame? {
+                (Frame::Padding, _) => {}
+                (Frame::Ack(ack), _) => self.carried.translate(ack, &mut out.inner),
+                (Frame::Datagram(bytes), _) => {
+                    self.received.owe_ack(now, DATAGRAM_ACK_DELAY);
+                    out.datagrams.push(bytes);
+                }
+                (frame, whole) => {
+                    self.received.owe_ack(now, Span::ZERO);
+                    let answers = |(_, token): &mut _| frame == Frame::PathResponse(*token);
+                    self.proven = self.challenge.take_if(answers).map_or(self.proven, |it| it.0);
+                    out.inner.extend_from_slice(&out.payload[whole]);
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    /// What quinn should see of an opened packet. With `anyway`, there is a packet even if the lane
+    /// has dealt with every frame, and it is as large as the real one.
+    pub fn inner_packet(&mut self, real: &[u8], opened: &Opened, anyway: bool) -> Option<BytesMut> {
+        if opened.inner.is_empty() && !anyway {
+            return None;
+        }
+        let mut packet = BytesMut::with_capacity(real.len() + INNER_MARK.len());
+        packet.extend_from_slice(&[SHORT_HEADER | self.inner_phase]);
+        packet.extend_from_slice(&real[1..=ID_BYTES]);
+        packet.extend_from_slice(&self.inner_number.to_be_bytes());
+        self.inner_number = self.inner_number.wrapping_add(1);
+        let frames = if opened.inner.is_empty() { &[frames::PING][..] } else { &opened.inner };
+        // Padding goes first, because the last frame may run to the end of the packet.
+        packet.resize(real.len().saturating_sub(frames.len() + TAG_BYTES).max(packet.len()), 0);
+        packet.extend_from_slice(frames);
+        packet.extend_from_slice(&*INNER_MARK);
+        Some(packet)
+    }
+
+    /// Turns a packet of quinn's into a real one of the same size. Says whether it is worth sending.
+    pub fn carry(&mut self, packet: &mut [u8], to: SocketAddr, is_peer: bool) -> bool {
+        let Trailer { number: inner_number, header_bytes } = Trailer::read(packet);
+        let number_at = header_bytes - 1 - usize::from(packet[0] & 0x03);
+        self.inner_phase = packet[0] & KEY_PHASE;
+        if is_peer {
+            self.peer_id = Some(ConnectionId::new(&packet[1..number_at]));
+        }
+        let (frames_at, end) = (header_bytes + NUMBER_BYTES - 1, packet.len() - TAG_BYTES);
+        packet.copy_within(header_bytes..end - (NUMBER_BYTES - 1), frames_at);
+        packet[number_at..frames_at].fill(0);
+
+        let payload = &mut packet[frames_at..end];
+        let (mut acks, mut worth_sending) = (0..0, false);
+        for (frame, whole) in Frames::new(payload).flatten() {
+            worth_sending |= !matches!(frame, Frame::Ack(_) | Frame::Padding);
+            match frame {
+                Frame::Ack(_) => acks = whole,
+                Frame::PathChallenge(token) if is_peer => self.challenge = Some((to, token)),
+                _ => {}
+            }
+        }
+        // It speaks of inner numbers, which mean nothing to the peer.
+        payload[acks].fill(0);
+        if worth_sending {
+            self.carried.push(self.next_number, inner_number);
+        }
+        self.seal_from(packet, number_at);
+        worth_sending
+    }
+
+    /// Whether packets of its own can be made: quinn has named the peer, and the keys are good.
+    pub fn can_send(&self) -> bool {
+        self.peer_id.is_some() && !self.keys.are_spent()
+    }
+
+    /// Whether the peer has ignored a change of keys for so long that the connection must end.
+    pub fn is_spent(&self) -> bool {
+        self.keys.are_spent()
+    }
+
+    /// Appends a packet with one datagram, to be sealed, unless that is over `max_bytes`.
+    pub fn write(
+        &self,
+        prefix: &[u8],
+        datagram: &Datagram<'_>,
+        max_bytes: usize,
+        out: &mut Vec<u8>,
+    ) -> bool {
+        let start = out.len();
+        self.write_header(out);
+        out.extend_from_slice(&[frames::DATAGRAM, 0, 0]);
+        let body = out.len();
+        out.extend_from_slice(prefix);
+        datagram.encode(out);
+        let len = out.len() - body;
+        if len > max_bytes {
+            out.truncate(start);
+            return false;
+        }
+        // The length always takes two bytes, so that equal datagrams make equal packets.
+        out[body - 2..body].copy_from_slice(&(0x4000 | len as u16).to_be_bytes());
+        out.extend_from_slice(&[0; TAG_BYTES]);
+        true
+    }
+
+    /// Appends a packet with no frames, for [`Self::add_ack`].
+    pub fn write_empty(&self, out: &mut Vec<u8>) {
+        self.write_header(out);
+        out.extend_from_slice(&[0; TAG_BYTES]);
+    }
+
+    fn write_header(&self, out: &mut Vec<u8>) {
+        out.push(SHORT_HEADER);
+        out.extend_from_slice(self.peer_id.as_deref().unwrap_or_default());
+        out.extend_from_slice(&[0; NUMBER_BYTES]);
+    }
+
+    /// When an acknowledgement must leave, if none has ridden along by then.
+    pub fn ack_due(&self) -> Time {
+        self.received.ack_due()
+    }
+
+    /// Whether an acknowledgement must leave before any more packets are opened.
+    pub fn is_crowded(&self) -> bool {
+        self.received.is_crowded()
+    }
+
+    /// Gives up an acknowledgement that cannot be sent. The next one covers the same packets.
+    pub fn forgo_ack(&mut self) {
+        self.received.settle();
+    }
+
+    /// Adds any acknowledgement that is owed to the last packet, if `out` stays within `limit`.
+    pub fn add_ack(&mut self, now: Time, out: &mut Vec<u8>, limit: usize) {
+        if self.ack_due() == Time::NEVER {
+            return;
+        }
+        let end = out.len() - TAG_BYTES;
+        out.truncate(end);
+        self.received.write_ack(now, out);
+        if out.len() + TAG_BYTES <= limit {
+            self.received.settle();
+        } else {
+            out.truncate(end);
+        }
+        out.extend_from_slice(&[0; TAG_BYTES]);
+    }
+
+    /// Numbers and seals a packet that was written here.
+    pub fn seal(&mut self, packet: &mut [u8]) {
+        self.seal_from(packet, 1 + self.peer_id.map_or(0, |id| id.len()));
+    }
+
+    fn seal_from(&mut self, packet: &mut [u8], number_at: usize) {
+        self.keys.seal(packet, number_at, self.next_number);
+        self.next_number += 1;
+    }
+}

@@ -1,0 +1,229 @@
+//! A TLS session that keeps the keys of the established connection for the lane, and gives quinn
+//! stand-ins that encrypt nothing.
+
+use std::any::Any;
+use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
+
+use aws_lc_rs::constant_time::verify_slices_are_equal;
+use bytes::BytesMut;
+use quinn_proto::crypto::rustls::{HandshakeData, QuicClientConfig, QuicServerConfig};
+use quinn_proto::crypto::{
+    self, CryptoError, ExportKeyingMaterialError, HeaderKey, KeyPair, PacketKey, Session,
+    UnsupportedVersion,
+};
+use quinn_proto::transport_parameters::TransportParameters;
+use quinn_proto::{ConnectError, ConnectionId, Side, TransportError};
+
+use super::keys::{Keys, NUMBER_BYTES, TAG_BYTES};
+
+/// The room after an inner packet: enough for the real tag, and for its number to grow.
+const TRAILER_BYTES: usize = TAG_BYTES + NUMBER_BYTES - 1;
+
+/// Ends each packet that the lane hands to quinn. It never leaves this process, so no packet from
+/// the network can pass for one that has been opened.
+pub static INNER_MARK: LazyLock<[u8; TRAILER_BYTES]> = LazyLock::new(|| {
+    let mut mark = [0; TRAILER_BYTES];
+    aws_lc_rs::rand::fill(&mut mark).expect("the system has randomness");
+    mark
+});
+
+/// What the lane needs to know about a packet of quinn's, left in place of its tag.
+pub struct Trailer {
+    pub number: u64,
+    pub header_bytes: usize,
+}
+
+impl Trailer {
+    pub fn read(packet: &[u8]) -> Self {
+        let &[number @ .., header_bytes] = packet.last_chunk::<9>().expect("quinn left room");
+        Self { number: u64::from_be_bytes(number), header_bytes: header_bytes.into() }
+    }
+}
+
+struct StandIn;
+
+impl StandIn {
+    fn packet_keys() -> KeyPair<Box<dyn PacketKey>> {
+        KeyPair { local: Box::new(Self), remote: Box::new(Self) }
+    }
+}
+
+impl PacketKey for StandIn {
+    fn encrypt(&self, number: u64, packet: &mut [u8], header_bytes: usize) {
+        let [room @ .., last] = packet.last_chunk_mut::<9>().expect("quinn left room");
+        (*room, *last) = (number.to_be_bytes(), header_bytes as u8);
+    }
+
+    fn decrypt(&self, _: u64, _: &[u8], payload: &mut BytesMut) -> Result<(), CryptoError> {
+        let len = payload.len().checked_sub(TRAILER_BYTES).ok_or(CryptoError)?;
+        verify_slices_are_equal(&payload[len..], &*INNER_MARK).map_err(|_| CryptoError)?;
+        payload.truncate(len);
+        Ok(())
+    }
+
+    fn tag_len(&self) -> usize {
+        TRAILER_BYTES
+    }
+
+    fn confidentiality_limit(&self) -> u64 {
+        u64::MAX
+    }
+
+    /// quinn sees every packet that the lane cannot open, so it is quinn that counts forgeries.
+    /// This is the lowest limit of any cipher.
+    fn integrity_limit(&self) -> u64 {
+        1 << 36
+    }
+}
+
+impl HeaderKey for StandIn {
+    fn decrypt(&self, _: usize, _: &mut [u8]) {}
+
+    fn encrypt(&self, _: usize, _: &mut [u8]) {}
+
+    fn sample_size(&self) -> usize {
+        TAG_BYTES
+    }
+}
+
+/// What a connection learns by asking its session for "handshake data".
+pub struct Handover {
+    /// What ALPN agreed.
+    pub protocol: Option<Vec<u8>>,
+    /// The real keys, the first time that there are any.
+    pub keys: Option<Keys>,
+}
+
+impl Handover {
+    pub fn take(quic: &quinn_proto::Connection) -> Option<Self> {
+        Some(*quic.crypto_session().handshake_data()?.downcast().ok()?)
+    }
+}
+
+/// One session, which quinn drives and from which the lane derives later keys.
+#[derive(Clone)]
+pub struct SharedSession(Arc<Mutex<State>>);
+
+struct State {
+    tls: Box<dyn Session>,
+    /// TLS yields keys twice: for the handshake, then for the connection.
+    has_handshake_keys: bool,
+    withheld: Option<crypto::Keys>,
+}
+
+impl SharedSession {
+    fn around(tls: Box<dyn Session>) -> Box<dyn Session> {
+        Box::new(Self(Arc::new(State { tls, has_handshake_keys: false, withheld: None }.into())))
+    }
+
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn next_keys(&self) -> KeyPair<Box<dyn PacketKey>> {
+        self.lock().tls.next_1rtt_keys().expect("a session that has had keys has more")
+    }
+}
+
+impl Session for SharedSession {
+    fn write_handshake(&mut self, out: &mut Vec<u8>) -> Option<crypto::Keys> {
+        let mut state = self.lock();
+        let keys = state.tls.write_handshake(out)?;
+        if !std::mem::replace(&mut state.has_handshake_keys, true) {
+            return Some(keys);
+        }
+        state.withheld = Some(keys);
+        let header: KeyPair<Box<dyn HeaderKey>> =
+            KeyPair { local: Box::new(StandIn), remote: Box::new(StandIn) };
+        Some(crypto::Keys { header, packet: StandIn::packet_keys() })
+    }
+
+    fn next_1rtt_keys(&mut self) -> Option<KeyPair<Box<dyn PacketKey>>> {
+        Some(StandIn::packet_keys())
+    }
+
+    fn handshake_data(&self) -> Option<Box<dyn Any>> {
+        let mut state = self.lock();
+        let data =
+            state.tls.handshake_data().and_then(|data| data.downcast::<HandshakeData>().ok());
+        let keys = state.withheld.take().map(|keys| Keys::new(keys, self.clone()));
+        Some(Box::new(Handover { protocol: data.and_then(|data| data.protocol), keys }))
+    }
+
+    fn early_crypto(&self) -> Option<(Box<dyn HeaderKey>, Box<dyn PacketKey>)> {
+        None
+    }
+
+    fn early_data_accepted(&self) -> Option<bool> {
+        self.lock().tls.early_data_accepted()
+    }
+
+    fn initial_keys(&self, id: &ConnectionId, side: Side) -> crypto::Keys {
+        self.lock().tls.initial_keys(id, side)
+    }
+
+    fn peer_identity(&self) -> Option<Box<dyn Any>> {
+        self.lock().tls.peer_identity()
+    }
+
+    fn is_handshaking(&self) -> bool {
+        self.lock().tls.is_handshaking()
+    }
+
+    fn read_handshake(&mut self, bytes: &[u8]) -> Result<bool, TransportError> {
+        self.lock().tls.read_handshake(bytes)
+    }
+
+    fn transport_parameters(&self) -> Result<Option<TransportParameters>, TransportError> {
+        self.lock().tls.transport_parameters()
+    }
+
+    fn is_valid_retry(&self, id: &ConnectionId, header: &[u8], payload: &[u8]) -> bool {
+        self.lock().tls.is_valid_retry(id, header, payload)
+    }
+
+    fn export_keying_material(
+        &self,
+        out: &mut [u8],
+        label: &[u8],
+        context: &[u8],
+    ) -> Result<(), ExportKeyingMaterialError> {
+        self.lock().tls.export_keying_material(out, label, context)
+    }
+}
+
+/// A TLS configuration whose sessions lend their keys to the lane.
+pub struct Lending<C>(pub Arc<C>);
+
+impl crypto::ClientConfig for Lending<QuicClientConfig> {
+    fn start_session(
+        self: Arc<Self>,
+        version: u32,
+        name: &str,
+        params: &TransportParameters,
+    ) -> Result<Box<dyn Session>, ConnectError> {
+        self.0.clone().start_session(version, name, params).map(SharedSession::around)
+    }
+}
+
+impl crypto::ServerConfig for Lending<QuicServerConfig> {
+    fn start_session(
+        self: Arc<Self>,
+        version: u32,
+        params: &TransportParameters,
+    ) -> Box<dyn Session> {
+        SharedSession::around(self.0.clone().start_session(version, params))
+    }
+
+    fn initial_keys(
+        &self,
+        version: u32,
+        id: &ConnectionId,
+    ) -> Result<crypto::Keys, UnsupportedVersion> {
+        self.0.initial_keys(version, id)
+    }
+
+    fn retry_tag(&self, version: u32, id: &ConnectionId, packet: &[u8]) -> [u8; 16] {
+        self.0.retry_tag(version, id, packet)
+    }
+}

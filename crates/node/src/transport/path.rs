@@ -1,0 +1,139 @@
+//! The way out of a connection: quinn's packets and bursts of datagrams, sealed by the lane.
+
+use std::net::{IpAddr, SocketAddr};
+
+use panorelay_core::quantity::Time;
+use panorelay_core::wire::Datagram;
+
+use super::lane::{Handover, Lane, short_packet_start};
+use super::{Burst, MAX_PACKET_BYTES, Outlet};
+use crate::clock;
+
+/// As many full packets as one system call takes.
+pub(super) const BURST_PACKETS: usize = 65_000 / MAX_PACKET_BYTES as usize;
+/// What every path carries.
+const MIN_PACKET_BYTES: usize = 1200;
+
+/// Packets of one connection, end to end, that have yet to be sealed.
+#[derive(Default)]
+pub(super) struct Draft {
+    bytes: Vec<u8>,
+    sizes: Vec<usize>,
+}
+
+impl Draft {
+    pub fn is_full(&self) -> bool {
+        self.sizes.len() >= BURST_PACKETS
+    }
+
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.sizes.clear();
+    }
+}
+
+/// A connection's lane, and a copy of what it needs from quinn, whose own state is large and cold.
+pub(super) struct Path {
+    /// None until the handshake has made keys.
+    pub lane: Option<Lane>,
+    pub peer: SocketAddr,
+    local_ip: Option<IpAddr>,
+    /// The most bytes that a DATAGRAM frame can hold.
+    pub capacity: usize,
+}
+
+impl Path {
+    pub fn new(quic: &quinn_proto::Connection) -> Self {
+        Self { lane: None, peer: quic.remote_address(), local_ip: quic.local_ip(), capacity: 0 }
+    }
+
+    /// Catches up with quinn, and gives the protocol agreed if keys have just been made.
+    pub fn follow(&mut self, quic: &mut quinn_proto::Connection) -> Option<Vec<u8>> {
+        (self.peer, self.capacity) =
+            (quic.remote_address(), quic.datagrams().max_size().unwrap_or(0));
+        let Handover { protocol, keys } = self.lane.is_none().then(|| Handover::take(quic))??;
+        self.lane = Some(Lane::new(keys?, self.peer));
+        protocol
+    }
+
+    /// Sends all that quinn has to send.
+    pub fn transmit(
+        &mut self,
+        now: Time,
+        quic: &mut quinn_proto::Connection,
+        room: &mut Vec<u8>,
+        outlet: Outlet<'_>,
+    ) {
+        while let Some(transmit) = quic.poll_transmit(clock::instant(now), BURST_PACKETS, room) {
+            let (to, local_ip) = (transmit.destination, transmit.src_ip);
+            let (packet_bytes, mut worth_sending) =
+                (transmit.segment_size.unwrap_or(transmit.size), false);
+            for payload in room.chunks_mut(packet_bytes) {
+                let start = short_packet_start(payload);
+                worth_sending |= start != Some(0);
+                if let Some(start) = start {
+                    let lane =
+                        self.lane.as_mut().expect("quinn's keys and the lane's come together");
+                    worth_sending |= lane.carry(&mut payload[start..], to, to == self.peer);
+                }
+            }
+            if worth_sending {
+                outlet(Burst { to, local_ip, bytes: room, packet_bytes });
+            }
+            room.clear();
+        }
+    }
+
+    fn usable_lane(&mut self) -> Option<&mut Lane> {
+        self.lane.as_mut().filter(|lane| lane.proven == self.peer && lane.can_send())
+    }
+
+    /// Adds a packet to a burst. One that the path cannot take now is lost like any other.
+    pub fn draft(&mut self, prefix: &[u8], datagram: &Datagram<'_>, draft: &mut Draft) {
+        let (capacity, start) = (self.capacity, draft.bytes.len());
+        if self
+            .usable_lane()
+            .is_some_and(|lane| lane.write(prefix, datagram, capacity, &mut draft.bytes))
+        {
+            draft.sizes.push(draft.bytes.len() - start);
+        }
+    }
+
+    pub fn ack_due(&self) -> Time {
+        self.lane.as_ref().map_or(Time::NEVER, Lane::ack_due)
+    }
+
+    /// Sends an acknowledgement that has found no burst to ride in.
+    pub fn acknowledge(&mut self, now: Time, draft: &mut Draft, outlet: Outlet<'_>) {
+        if let Some(lane) = self.usable_lane() {
+            lane.write_empty(&mut draft.bytes);
+            draft.sizes.push(draft.bytes.len());
+            self.send(now, draft, outlet);
+        }
+        self.lane.iter_mut().for_each(Lane::forgo_ack);
+    }
+
+    /// Seals and sends a burst, with an acknowledgement in its last packet if there is room.
+    pub fn send(&mut self, now: Time, draft: &mut Draft, outlet: Outlet<'_>) {
+        let (Some(lane), [earlier @ .., last]) = (&mut self.lane, &mut draft.sizes[..]) else {
+            return;
+        };
+        let last_start = draft.bytes.len() - *last;
+        let largest = earlier.last().copied().unwrap_or(MIN_PACKET_BYTES);
+        lane.add_ack(now, &mut draft.bytes, last_start + largest);
+        *last = draft.bytes.len() - last_start;
+
+        let (mut bytes, mut sizes) = (&mut draft.bytes[..], &draft.sizes[..]);
+        while let Some(&packet_bytes) = sizes.first() {
+            // One system call takes packets of one size, and one shorter packet after them.
+            let equal = sizes.iter().take_while(|&&size| size == packet_bytes).count();
+            let count =
+                equal + usize::from(sizes.get(equal).is_some_and(|&size| size < packet_bytes));
+            let (run, rest) = bytes.split_at_mut(sizes[..count].iter().sum());
+            run.chunks_mut(packet_bytes).for_each(|packet| lane.seal(packet));
+            outlet(Burst { to: self.peer, local_ip: self.local_ip, bytes: run, packet_bytes });
+            (bytes, sizes) = (rest, &sizes[count..]);
+        }
+        draft.clear();
+    }
+}

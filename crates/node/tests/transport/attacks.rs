@@ -1,0 +1,77 @@
+//! What someone on the path, or a peer that lies about its address, cannot do.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use panorelay_core::quantity::Span;
+use panorelay_core::wire::Message;
+
+use crate::world::{SERVER, World, datagram};
+use crate::{CLIENT, SECOND, message_of};
+
+/// Loses every packet from now on, and keeps a copy.
+fn intercept(world: &mut World) -> Rc<RefCell<Vec<Vec<u8>>>> {
+    let packets = Rc::new(RefCell::new(Vec::new()));
+    let copies = packets.clone();
+    world.loses = Box::new(move |_, packet| {
+        copies.borrow_mut().push(packet.to_vec());
+        true
+    });
+    packets
+}
+
+#[test]
+fn nothing_leaves_in_the_clear() {
+    let (mut world, up, _) = World::connected();
+    let packets = intercept(&mut world);
+    world.act(CLIENT, |net| net.send(up, message_of(9000)));
+    world.burst(CLIENT, up, 9);
+    world.run(SECOND);
+    let bytes = packets.borrow().concat();
+    assert!(bytes.len() > 20_000);
+    assert!(!bytes.windows(8).any(|run| run == b"xxxxxxxx" || run == [0; 8]));
+}
+
+#[test]
+fn a_packet_counts_once_and_only_as_it_was_sent() {
+    let (mut world, up, _) = World::connected();
+    let packets = intercept(&mut world);
+    world.act(CLIENT, |net| net.send_datagram(up, datagram(60)));
+    let packet = packets.borrow()[0].clone();
+    for bit in 0..packet.len() * 8 {
+        let mut altered = packet.clone();
+        altered[bit / 8] ^= 1 << (bit % 8);
+        world.inject(&altered);
+        world.inject(&packet[..bit / 8]);
+    }
+    world.run(Span::ms(50));
+    assert_eq!(world.probe(SERVER).datagrams, 0);
+    (0..3).for_each(|_| world.inject(&packet));
+    world.run(Span::ms(50));
+    assert_eq!((world.probe(SERVER).datagrams, world.probe(SERVER).closed.len()), (1, 0));
+}
+
+#[test]
+fn a_packet_dressed_as_already_opened_is_not_believed() {
+    let (mut world, up, _) = World::connected();
+    let packets = intercept(&mut world);
+    world.act(CLIENT, |net| net.send(up, Message::Waiting));
+    let id = packets.borrow()[0][1..11].to_vec();
+    let close_frame = [0x1d, 0, 0];
+    world.inject(&[&[0x43], &id[..], &[0, 0, 0, 99], &close_frame, &[0; 19]].concat());
+    world.run(SECOND);
+    assert_eq!(world.probe(SERVER).closed, []);
+}
+
+#[test]
+fn media_cannot_be_aimed_at_an_address_that_does_not_answer() {
+    let (mut world, up, down) = World::connected();
+    let home = world.parties[CLIENT].address;
+    world.parties[CLIENT].address = "127.6.6.6:6".parse().unwrap();
+    world.act(CLIENT, |net| net.send_datagram(up, datagram(60)));
+    world.parties[CLIENT].address = home;
+    world.run(Span::ms(21));
+    let packets = intercept(&mut world);
+    world.burst(SERVER, down, 100);
+    assert_eq!(packets.borrow().len(), 0);
+}

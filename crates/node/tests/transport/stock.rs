@@ -1,0 +1,87 @@
+//! The lane seals and acknowledges packets itself, so it is checked against an unaltered quinn.
+
+use std::net::UdpSocket;
+use std::sync::Arc;
+use std::time::Duration;
+
+use panorelay_core::machine::{ConnId, Event, Machine, Net};
+use panorelay_core::quantity::{Span, Time};
+use panorelay_node::runner::Runner;
+use panorelay_node::socket::Socket;
+use panorelay_node::tls::{Identity, Trust};
+use panorelay_node::transport::{Config, Host, NATIVE_PROTOCOL};
+use quinn::crypto::rustls::QuicClientConfig;
+use quinn::{ClientConfig, Connection, Endpoint};
+
+use crate::message_of;
+use crate::world::datagram;
+
+const ANY_PORT: &str = "127.0.0.1:0";
+
+struct Echo;
+
+impl Machine for Echo {
+    fn handle(&mut self, _: Time, conn: ConnId, event: Event<'_>, net: &mut dyn Net) {
+        match event {
+            Event::Message(message) => net.send(conn, message),
+            Event::Datagram(datagram) => net.send_datagram(conn, datagram),
+            Event::Opened | Event::Closed => {}
+        }
+    }
+
+    fn wake(&mut self, _: Time, _: &mut dyn Net) {}
+
+    fn deadline(&self) -> Time {
+        Time::NEVER
+    }
+}
+
+fn stock_client() -> Endpoint {
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let tls = rustls::ClientConfig::builder_with_provider(provider);
+    let tls = tls.with_safe_default_protocol_versions().unwrap().dangerous();
+    let tls = tls.with_custom_certificate_verifier(Arc::new(Trust::loopback()));
+    let mut tls = tls.with_no_client_auth();
+    tls.alpn_protocols = vec![NATIVE_PROTOCOL.into()];
+    let mut client = Endpoint::client(ANY_PORT.parse().unwrap()).unwrap();
+    let tls = QuicClientConfig::try_from(tls).unwrap();
+    client.set_default_client_config(ClientConfig::new(Arc::new(tls)));
+    client
+}
+
+async fn echo_datagrams(connection: &Connection, count: usize) {
+    let mut bytes = Vec::new();
+    datagram(100).encode(&mut bytes);
+    for _ in 0..count {
+        connection.send_datagram(bytes.clone().into()).unwrap();
+        assert_eq!(connection.read_datagram().await.unwrap(), bytes);
+    }
+}
+
+#[tokio::test]
+async fn a_stock_client_is_served_through_changes_of_key_and_address() {
+    let socket = Socket::bind(ANY_PORT.parse().unwrap()).unwrap();
+    let address = socket.address().unwrap();
+    let host = Host::new(&Config::server(Identity::self_signed(), Trust::loopback()), Echo);
+    let _server = Runner::new(socket, host, Span::ZERO).unwrap().spawn("echo", |_, _, _| {});
+
+    let talk = async {
+        let client = stock_client();
+        let connection = client.connect(address, "127.0.0.1").unwrap().await.unwrap();
+        let (mut to, mut from) = connection.open_bi().await.unwrap();
+        let mut message = Vec::new();
+        message_of(700_000).encode(&mut message);
+        for _ in 0..3 {
+            let mut echoed = vec![0; message.len()];
+            to.write_all(&message).await.unwrap();
+            from.read_exact(&mut echoed).await.unwrap();
+            assert!(echoed == message);
+            echo_datagrams(&connection, 1500).await;
+            connection.force_key_update();
+            echo_datagrams(&connection, 10).await;
+            client.rebind(UdpSocket::bind(ANY_PORT).unwrap()).unwrap();
+        }
+        assert_eq!(connection.close_reason(), None);
+    };
+    tokio::time::timeout(Duration::from_secs(60), talk).await.unwrap();
+}
