@@ -84,13 +84,15 @@ pub struct Outlet {
     /// What the far end last said it holds.
     pub holds: Holds,
     selection: Selection,
+    /// Tracks that are selected and yet held back, to leave room for a recording.
+    spared: Tracks,
 }
 
 impl Outlet {
     /// An outlet through which nothing flows yet, on a link of about `rate`.
     pub fn new(now: Time, rate: Rate) -> Self {
-        let (watched, holds, selection) = Default::default();
-        Self { trunk: Trunk::new(now, rate), watched, holds, selection }
+        let (watched, holds, selection, spared) = Default::default();
+        Self { trunk: Trunk::new(now, rate), watched, holds, selection, spared }
     }
 
     /// What flows.
@@ -111,6 +113,21 @@ impl Outlet {
                 // These are cheap and go whole: viewers are showing frames older than the newest.
                 cache.units(track).for_each(|unit| self.offer(now, unit));
             } else {
+                self.open(now, track, cache);
+            }
+        }
+    }
+
+    /// Holds back the tiles of these levels that nobody is watching, and no others.
+    pub fn spare(&mut self, now: Time, levels: &[Level], cache: &Cache) {
+        let is_spared = |&track: &Track| {
+            !self.watched.contains(track)
+                && track.tile().is_some_and(|(_, it)| levels.contains(&it))
+        };
+        let spared = cache.take().tracks().filter(is_spared).collect();
+        let before = std::mem::replace(&mut self.spared, spared);
+        for track in cache.take().tracks().filter(|&track| before.contains(track)) {
+            if !spared.contains(track) {
                 self.open(now, track, cache);
             }
         }
@@ -140,7 +157,7 @@ impl Outlet {
     /// Queues a unit, if its track flows.
     pub fn offer(&mut self, now: Time, unit: &Arc<Unit>) {
         let track = unit.header.track;
-        if !self.selection.includes(track) {
+        if !self.selection.includes(track) || self.spared.contains(track) {
             return;
         }
         let priority = match (track.is_essential(), self.watched.contains(track)) {

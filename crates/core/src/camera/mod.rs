@@ -5,6 +5,7 @@
 //! falls silent the two change places, and a new second is sought.
 
 mod home;
+mod saving;
 mod search;
 
 use std::net::SocketAddr;
@@ -21,7 +22,6 @@ use crate::outlet::{Selection, Tracks};
 use crate::quantity::{Span, Time};
 use crate::recording::Saver;
 use crate::take::Take;
-use crate::trunk::Priority;
 use crate::unit::{Frame, Track, Unit};
 use crate::wire::{Datagram, Message, Reason, Refusal};
 
@@ -29,8 +29,6 @@ use crate::wire::{Datagram, Message, Reason, Refusal};
 const REVIEW_EVERY: Span = Span::ms(20);
 /// After an outage this long, it is quicker to start from the newest frame than to catch up.
 const LONG_OUTAGE: Span = Span::ms(400);
-/// How much of the uplink's time units sent again for the recording may queue for: a few reviews.
-const BACKLOG: Span = Span::ms(60);
 /// At the end of a take, what is undelivered by now is abandoned, unless it is being recorded.
 const FINISH_WAIT: Span = Span::ms(3000);
 
@@ -85,6 +83,8 @@ pub enum Output {
 pub struct Camera {
     /// None unless the take is recorded.
     saver: Option<Saver>,
+    /// Whether unwatched tiles are making way for the recording.
+    sparing: bool,
     /// From which a new home gets the chains that it lacks.
     cache: Cache,
     search: Search,
@@ -108,6 +108,7 @@ impl Camera {
         let Config { call, token, take, .. } = config.clone();
         Self {
             saver: config.record.then(|| Saver::new(now, call, token, take)),
+            sparing: false,
             search: Search::new(now, &config),
             cache: Cache::new(config.take),
             homes: Vec::new(),
@@ -196,32 +197,6 @@ impl Camera {
         let sound = self.homes.iter().filter(|home| home.is_sound(now));
         let sound: Vec<_> = sound.map(|home| home.place.relay).collect();
         self.search.seek(now, &sound, self.epoch > 0, net);
-    }
-
-    /// Leaves a home on which saving is stuck, if the cluster has another relay to offer.
-    fn heed_saver(&mut self, now: Time) {
-        let objection = self.saver.as_mut().and_then(|saver| saver.objection(now));
-        let home = self.homes.iter_mut().find(|home| Some(home.place.relay) == objection);
-        if let Some(home) = home.filter(|_| self.search.has_choice()) {
-            home.told_to_leave(now);
-            self.search.pass_over(now, home.place.relay);
-        }
-    }
-
-    /// Sends again, behind all that is live, what the recording lacks.
-    fn catch_up(&mut self, now: Time) {
-        let (Some(saver), Some(ingest)) = (&mut self.saver, self.homes.first_mut()) else { return };
-        let trunk = &mut ingest.outlet.trunk;
-        let room = trunk.rate().bytes_in(BACKLOG);
-        // While live units queue, the ingest may lack a unit only because it is still among them.
-        if let Some(round_trip) =
-            trunk.round_trip().filter(|_| trunk.waiting(Priority::Live) < room)
-        {
-            let room = room.saturating_sub(trunk.waiting(Priority::Backlog));
-            for unit in saver.overdue(now, round_trip, room) {
-                trunk.push(now, unit, Priority::Backlog);
-            }
-        }
     }
 
     fn announce(&mut self, ended: bool, net: &mut dyn Net) {
@@ -317,9 +292,7 @@ impl Machine for Camera {
         }
         if now >= self.review_at {
             self.review(now, net);
-            self.saver.iter_mut().for_each(|saver| saver.wake(now, net));
-            self.catch_up(now);
-            self.heed_saver(now);
+            self.tend_recording(now, net);
         }
         // The second carries only the base, which should not queue behind the tiles.
         for home in self.homes.iter_mut().rev().filter(|it| it.outlet.trunk.deadline() <= now) {

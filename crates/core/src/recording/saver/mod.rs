@@ -139,6 +139,11 @@ impl Saver {
         Some(culprit.relay)
     }
 
+    /// The age of the oldest unsaved frame.
+    pub fn lag(&self, now: Time) -> Span {
+        self.spool.lag(now)
+    }
+
     /// No more units will come.
     pub fn finish(&mut self) {
         self.finished = true;

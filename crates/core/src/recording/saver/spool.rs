@@ -54,6 +54,11 @@ impl Spool {
         self.unsaved.first()
     }
 
+    /// The age of the oldest unsaved frame.
+    pub fn lag(&self, now: Time) -> Span {
+        self.oldest_unsaved().map_or(Span::ZERO, |oldest| now - self.kept[&oldest].captured)
+    }
+
     /// Takes in a unit that is being sent now. Each track's come in order.
     pub fn push(&mut self, now: Time, unit: &Arc<Unit>) {
         let is_new = unit.header.frame >= self.end();
@@ -94,8 +99,7 @@ impl Spool {
     /// spend a thin uplink on frames about to be dropped, and leave no chain whole.
     pub fn overflow(&self, now: Time) -> Option<Frame> {
         let oldest = self.oldest_unsaved()?;
-        let over =
-            now - self.kept[&oldest].captured > MAX_UNSAVED || self.bytes > MAX_UNSAVED_BYTES;
+        let over = self.lag(now) > MAX_UNSAVED || self.bytes > MAX_UNSAVED_BYTES;
         over.then(|| oldest + (self.end() - oldest).div_ceil(2))
     }
 

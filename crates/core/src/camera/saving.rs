@@ -1,0 +1,68 @@
+//! What a camera does with its homes and its uplink for the sake of its recording.
+
+use super::Camera;
+use crate::machine::{Machine, Net};
+use crate::outlet::Selection;
+use crate::quantity::{Span, Time};
+use crate::trunk::Priority;
+use crate::unit::Level;
+
+/// How much of the uplink's time units that are sent again may queue for: a few reviews.
+const BACKLOG: Span = Span::ms(60);
+/// Tiles make way for a recording that is this far behind, until it is back within the second.
+const FAR_BEHIND: Span = Span::ms(3000);
+const CAUGHT_UP: Span = Span::ms(1000);
+/// An uplink carries a set of tracks if it is this much faster than their nominal rate.
+const HEADROOM: f64 = 1.1;
+
+impl Camera {
+    pub(super) fn tend_recording(&mut self, now: Time, net: &mut dyn Net) {
+        let Some(saver) = &mut self.saver else { return };
+        saver.wake(now, net);
+        let (objection, lag) = (saver.objection(now), saver.lag(now));
+        let home = self.homes.iter_mut().find(|home| Some(home.place.relay) == objection);
+        if let Some(home) = home.filter(|_| self.search.has_choice()) {
+            home.told_to_leave(now);
+            self.search.pass_over(now, home.place.relay);
+        }
+        self.make_room(now, lag);
+        self.catch_up(now);
+    }
+
+    /// On an uplink that could carry the recording but not every track, holds back tiles that are
+    /// neither recorded nor watched. They were coming too late to be shown, and would otherwise
+    /// cost the whole recording.
+    fn make_room(&mut self, now: Time, lag: Span) {
+        let Some(ingest) = self.homes.first_mut() else { return };
+        let (trunk, take) = (&ingest.outlet.trunk, self.cache.take());
+        let carries =
+            |levels| trunk.rate() >= Selection { essentials: true, levels }.rate(take) * HEADROOM;
+        self.sparing = match self.sparing {
+            true => lag > CAUGHT_UP || !carries([true; 3]),
+            false => {
+                lag > FAR_BEHIND && trunk.waiting(Priority::Live) > trunk.rate().bytes_in(BACKLOG)
+            }
+        };
+        let levels: &[Level] = match self.sparing {
+            false => &[],
+            true if lag < FAR_BEHIND * 4.0 && carries([true, false, true]) => &[Level::Middle],
+            true => &[Level::Low, Level::Middle],
+        };
+        ingest.outlet.spare(now, levels, &self.cache);
+    }
+
+    /// Sends again, behind all that is live, what the recording lacks.
+    fn catch_up(&mut self, now: Time) {
+        let (Some(saver), Some(ingest)) = (&mut self.saver, self.homes.first_mut()) else { return };
+        let trunk = &mut ingest.outlet.trunk;
+        let room = trunk.rate().bytes_in(BACKLOG);
+        // While live units queue, the ingest may lack a unit only because it is still among them.
+        let is_clear = trunk.waiting(Priority::Live) < room;
+        if let Some(round_trip) = trunk.round_trip().filter(|_| is_clear) {
+            let room = room.saturating_sub(trunk.waiting(Priority::Backlog));
+            for unit in saver.overdue(now, round_trip, room) {
+                trunk.push(now, unit, Priority::Backlog);
+            }
+        }
+    }
+}

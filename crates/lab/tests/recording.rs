@@ -1,0 +1,55 @@
+//! Recordings in a whole simulated cluster, where they must share links with live video.
+
+use panorelay_core::quantity::Time;
+use panorelay_lab::cast::Cast;
+use panorelay_lab::history::CameraLog;
+use panorelay_lab::judge::judge;
+use panorelay_lab::scenario::{Scenario, moment};
+use panorelay_lab::sim::{self, Mishap, Options};
+
+/// Runs one recorded call of 12 Mbit/s, in which no promise may be broken.
+fn run(egress_mbps: u32, call: &str, events: &str, mishaps: Vec<(Time, Mishap)>) -> CameraLog {
+    let text = format!(
+        "name = 'recording'
+        duration_s = 36
+        cluster = {{ relays = 4, threads = 1, egress_mbps = {egress_mbps} }}
+        events = [{events}]
+        [[calls]]
+        record = true
+        audience = [{{ head = {{ model = 'snap' }}, link = {{ mbps = 5 }} }}]
+        camera.top_mbps = 12
+        {call}"
+    );
+    let cast = Cast::new(Scenario::parse(&text).unwrap(), None).unwrap();
+    let history = sim::run(&cast, &Options { mishaps, ..Options::default() }, |_| {});
+    let camera = history.run.cameras[0].clone();
+    let report = judge(&cast, history.run, &history.viewers, None).unwrap();
+    assert_eq!(report.exit_code(), 0, "{}", report.summary());
+    camera
+}
+
+fn assert_all_saved(camera: &CameraLog) {
+    let saved: usize = camera.saved.iter().map(|saved| saved.frames.len()).sum();
+    assert_eq!(saved, camera.takes[0].captured.len());
+}
+
+#[test]
+fn two_holders_may_be_wiped_ten_seconds_apart_while_viewers_want_all_the_egress() {
+    let events = "{ at_s = 20, fault = { kind = 'wipe', relay = 'recorder:0', for_s = 2 } },
+        { at_s = 30, fault = { kind = 'wipe', relay = 'ingest:0' } }";
+    assert_all_saved(&run(120, "viewers = 150", events, vec![]));
+}
+
+#[test]
+fn an_uplink_that_carries_the_recording_but_not_every_track_saves_every_frame() {
+    assert_all_saved(&run(1000, "viewers = 2\ncamera.uplink = { mbps = 18 }", "", vec![]));
+}
+
+#[test]
+fn a_recording_leaves_either_home_when_its_disk_is_full() {
+    let homes = run(1000, "viewers = 2", "", vec![]).homes.pop().unwrap().1;
+    for relay in homes {
+        let full = (moment(5.0), Mishap::Disk { relay, full: true });
+        assert_all_saved(&run(1000, "viewers = 2", "", vec![full]));
+    }
+}
