@@ -201,7 +201,7 @@ fn affordable(it: &Situation<'_>, rate: Rate, touched: usize, held: Option<Level
         (it.take.base_rate + it.take.tile_rate(level) * tiles as f64) / rate.max(Rate(1))
     };
     let fits = |&level: &Level| {
-        let slack = f64::from(if held >= Some(level) { knob!(KEEP, 1.1) } else { knob!(UP, 1.04) });
+        let slack = f64::from(if held == Some(level) { knob!(KEEP, 1.1) } else { knob!(UP, 1.04) });
         load(level, it.atlas.widest_focus()) <= 0.7 * slack
             && load(level, touched) <= f64::from(knob!(POLE, 0.95)) * slack
     };

@@ -67,7 +67,11 @@ impl Scheduler<'_, '_> {
         let sound = self.cache.take().sound.then_some(Track::SOUND);
         for track in [Track::BASE].into_iter().chain(sound) {
             let frames = !self.ledger.window(track, self.horizon.first);
-            claims.extend(self.claim(track, frames, Span::ms(knob!(PBASE, -100.0) as i64)));
+            // A keyframe may take longer than its lead on a thin link, and must then start at once.
+            let sending =
+                self.rate.time_for(self.cost(UnitId { track, frame: self.horizon.newest }));
+            let head_start = Span::ms(knob!(PBASE, 100.0) as i64) + sending * 4.0;
+            claims.extend(self.claim(track, frames, -head_start));
         }
         if room > 0 {
             self.claim_tiles(wants, &mut claims);
@@ -111,6 +115,14 @@ impl Scheduler<'_, '_> {
                     let frames = from(self.entry_frame(track, lacking));
                     claims.extend(self.claim(track, frames, want.patience));
                 }
+                Purpose::Fallback if sharp_from > self.horizon.first && self.is_warm(track, 1) => {
+                    let meanwhile = lacking & !from(sharp_from);
+                    claims.extend(self.claim(
+                        track,
+                        meanwhile,
+                        Span::ms(knob!(PFALL, -100.0) as i64),
+                    ));
+                }
                 Purpose::Fallback => {
                     claims.extend(self.claim(track, self.last_long_step(track), want.patience));
                 }
@@ -126,7 +138,9 @@ impl Scheduler<'_, '_> {
     /// Whether the first of `frames` needs little but itself.
     fn is_warm(&self, track: Track, frames: u64) -> bool {
         let frame = self.horizon.first + frames.trailing_zeros();
-        self.unsent(UnitId { track, frame }).nth(2).is_none()
+        let mut unsent = self.unsent(UnitId { track, frame }).enumerate();
+        !unsent
+            .any(|(depth, header)| depth > 2 || header.parent.is_none() && header.frame + 4 < frame)
     }
 
     /// The earliest frame for which the whole focus can arrive in time. Chains to earlier frames

@@ -3,42 +3,60 @@
 //! Every burst is a probe, so a rise is seen without sending more and a fall without waiting for
 //! a loss. Random loss says nothing here, and is not taken for congestion.
 
-use std::collections::VecDeque;
-
+use crate::knob;
 use crate::quantity::{Rate, Span};
 
-/// Busy time is summed in slices at least this long, or this full.
-const SLICE: Span = Span::ms(8);
-const SLICE_BYTES: usize = 256 << 10;
-/// Enough slices to tell a change from a few milliseconds of jitter.
-const RECENT_SLICES: usize = 3;
-/// Enough slices to know a steady rate within about 2%.
-const STEADY_SLICES: usize = 24;
-/// Recent slices this many times faster or slower than the rest mean that the link has changed.
-const CHANGE: f64 = 1.25;
+/// The rate is the mean over about this much busy time, which averages jitter down to about 2%.
+const MEMORY: Span = Span::ms(250);
 /// No estimate leaves these bounds, whatever a peer claims.
 const SLOWEST: Rate = Rate::mbps(0.02);
 const FASTEST: Rate = Rate::mbps(4000.0);
+/// A rate that was given, not measured, counts as this much busy time.
+const FIRST_WEIGHT: Span = Span::ms(5);
 
 /// Bytes, and how long the link was busy with them.
 #[derive(Clone, Copy, Debug, Default)]
-struct Slice {
-    bytes: usize,
-    busy: Span,
+struct Work {
+    bytes: f64,
+    busy_us: f64,
+}
+
+/// Adds up evidence that the link is slower than believed, or faster (a CUSUM test).
+#[derive(Debug, Default)]
+struct Suspicion {
+    /// The time that the rate does not explain, beyond a tolerance.
+    excess_us: f64,
+    /// The samples since that was last nothing.
+    since: Work,
+}
+
+impl Suspicion {
+    /// Returns the samples that show a change, once jitter cannot account for them.
+    fn weigh(&mut self, sample: Work, excess_us: f64) -> Option<Work> {
+        self.excess_us += excess_us;
+        self.since.bytes += sample.bytes;
+        self.since.busy_us += sample.busy_us;
+        if self.excess_us <= 0.0 {
+            *self = Self::default();
+        }
+        (self.excess_us > f64::from(knob!(CUSUM, 7.0)) * 1000.0).then_some(self.since)
+    }
 }
 
 #[derive(Debug)]
 pub(super) struct Estimate {
     rate: Rate,
-    open: Slice,
-    /// Newest first.
-    slices: VecDeque<Slice>,
+    work: Work,
+    slower: Suspicion,
+    faster: Suspicion,
 }
 
 impl Estimate {
     pub fn new(rate: Rate) -> Self {
         let rate = rate.clamp(SLOWEST, FASTEST);
-        Self { rate, open: Slice::default(), slices: VecDeque::new() }
+        let busy_us = FIRST_WEIGHT.0 as f64;
+        let work = Work { bytes: rate.as_mbps() * busy_us / 8.0, busy_us };
+        Self { rate, work, slower: Suspicion::default(), faster: Suspicion::default() }
     }
 
     pub fn rate(&self) -> Rate {
@@ -47,25 +65,22 @@ impl Estimate {
 
     /// Counts a packet that arrived `gap` after the one it queued behind.
     pub fn sample(&mut self, bytes: usize, gap: Span) {
-        self.open.bytes += bytes;
-        self.open.busy += gap;
-        // A link far faster than believed fills a slice with bytes long before it does with time.
-        let full = self.rate.bytes_in(SLICE * 3.0).clamp(6000, SLICE_BYTES);
-        if self.open.busy < SLICE && self.open.bytes < full {
-            return;
+        let sample = Work { bytes: bytes as f64, busy_us: gap.0 as f64 };
+        let expected_us = sample.bytes * 8e6 / self.rate.0 as f64;
+        let (surprise_us, tolerance_us) =
+            (sample.busy_us - expected_us, expected_us * f64::from(knob!(TOL, 0.15)));
+        let slower = self.slower.weigh(sample, surprise_us - tolerance_us);
+        let faster = self.faster.weigh(sample, -surprise_us - tolerance_us);
+        if let Some(since) = slower.or(faster) {
+            // Packets that arrive in one batch would otherwise show an endless rate.
+            let busy_us = since.busy_us.max(since.bytes * 8e6 / self.rate.0 as f64 / 3.0);
+            (self.slower, self.faster) = Default::default();
+            self.work = Work { busy_us, ..since };
+        } else {
+            let keep = (MEMORY.0 as f64 / self.work.busy_us).min(1.0);
+            self.work.bytes = self.work.bytes * keep + sample.bytes;
+            self.work.busy_us = self.work.busy_us * keep + sample.busy_us;
         }
-        self.slices.truncate(STEADY_SLICES - 1);
-        self.slices.push_front(std::mem::take(&mut self.open));
-        let change = self.mean(RECENT_SLICES) / self.rate;
-        if !(1.0 / CHANGE..=CHANGE).contains(&change) {
-            self.slices.truncate(RECENT_SLICES - 1);
-        }
-        self.rate = self.mean(STEADY_SLICES).min(self.rate * 3.0).clamp(SLOWEST, FASTEST);
-    }
-
-    fn mean(&self, count: usize) -> Rate {
-        let newest = self.slices.iter().take(count);
-        let (bytes, busy) = newest.fold((0, Span::ZERO), |(b, t), s| (b + s.bytes, t + s.busy));
-        Rate::of(bytes, busy)
+        self.rate = Rate::mbps(self.work.bytes * 8.0 / self.work.busy_us).clamp(SLOWEST, FASTEST);
     }
 }

@@ -8,6 +8,7 @@ use super::PACKET_OVERHEAD_BYTES;
 use super::buffer::Buffer;
 use super::estimate::Estimate;
 use crate::extreme::RecentMin;
+use crate::knob;
 use crate::machine::{ConnId, Net};
 use crate::quantity::{Rate, Span, Time};
 use crate::wire::{Arrivals, Datagram, Fragment, Media};
@@ -68,6 +69,8 @@ pub struct Sender<T> {
     round_trip: RecentMin<Span>,
     /// When the newest confirmed packet was sent and when it arrived.
     confirmed: Option<(Time, Time)>,
+    /// How long the link had been busy with our packets by then.
+    train: Span,
     /// When the link will have passed on all that we have sent.
     busy_until: Time,
     /// The same if nothing had to queue, and were sent at our rate.
@@ -89,6 +92,7 @@ impl<T: Clone> Sender<T> {
             buffer: Buffer::new(),
             round_trip: RecentMin::new(ROUND_TRIP_MEMORY),
             confirmed: None,
+            train: Span::ZERO,
             busy_until: now,
             paced_until: now,
             last_sent: now,
@@ -276,7 +280,13 @@ impl<T: Clone> Sender<T> {
             let unqueued = alone.map(|delay| packet.sent + delay + JITTER);
             if packet.sent == sent_before || unqueued.is_some_and(|at| at <= arrived_before) {
                 let gap = (arrived - arrived_before).clamp(Span::ZERO, PROBE_AFTER * 5.0);
-                self.estimate.sample(packet.bytes.into(), gap);
+                self.train += self.estimate.rate().time_for(packet.bytes.into());
+                // Packets keep their order, so a train takes on its jitter in its first moments.
+                if self.train > Span((knob!(SKIP, 1.5) * 1000.0) as i64).min(self.depth() * 0.25) {
+                    self.estimate.sample(packet.bytes.into(), gap);
+                }
+            } else {
+                self.train = Span::ZERO;
             }
         }
         self.confirmed = Some((packet.sent, arrived));

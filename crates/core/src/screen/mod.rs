@@ -156,7 +156,12 @@ impl Screen {
             if header.track == Track::BASE {
                 showing.enqueue(header.frame, header.captured);
             }
-            showing.retry_at = showing.retry_at.map(|_| now);
+            // It may be what a held frame waits for, or complete the next frame's focus.
+            if showing.waiting.front().is_some_and(|next| header.frame <= next.0 + 1)
+                && showing.is_near(now)
+            {
+                showing.retry_at = Some(now);
+            }
         }
         Ok(Some(unit))
     }
@@ -203,6 +208,12 @@ impl Showing {
         captured + self.transit.get().unwrap_or_default() + self.delay
     }
 
+    /// Whether the next frame is due within one frame's time.
+    fn is_near(&self, now: Time) -> bool {
+        let soon = now + self.take.frame_span();
+        self.waiting.front().is_some_and(|&(_, captured)| self.due_at(captured) <= soon)
+    }
+
     fn enqueue(&mut self, frame: Frame, captured: Time) {
         if self.shown.as_ref().is_none_or(|(_, picture)| frame > picture.frame) {
             let place = self.waiting.partition_point(|&(other, _)| other < frame);
@@ -212,18 +223,26 @@ impl Showing {
     }
 
     /// Shows the newest frame that is due, unless it would blur the focus and may be waited for.
+    /// A frame that sharpens the focus is shown as soon as it is next.
     fn choose(&mut self, now: Time, head: &Head) -> Option<Picture> {
         self.retry_at = None;
         let due = self.waiting.iter().take_while(|frame| self.due_at(frame.1) <= now).count();
-        self.waiting.drain(..due.checked_sub(1)?);
-        let (frame, captured) = self.waiting[0];
+        self.waiting.drain(..due.saturating_sub(1));
+        let &(frame, captured) = self.waiting.front().filter(|_| self.is_near(now))?;
         let tiles = self.take.layout.tiles();
         let levels = tiles.map(|tile| self.stock.best(tile, frame)).collect();
         let mut picture = Picture { take: self.take.id, frame, captured, levels };
         let span = self.take.frame_span();
+        let (before, after) = (
+            self.shown.as_ref().map(|(_, it)| self.sharpness(it, head)),
+            self.sharpness(&picture, head),
+        );
+        if due == 0 && (before.is_none_or(|before| after <= before) || knob!(EARLY, 1.0) <= 0.0) {
+            return None;
+        }
         if let Some((shown_at, shown)) = &self.shown {
             let give_up_at = *shown_at + span + MAX_HOLD.min(self.credit);
-            if now < give_up_at && self.blurs(shown, &picture, head) {
+            if now < give_up_at && Some(after) < before && head.speed_deg_s() < knob!(HOLD, 100.0) {
                 let next_due = self.waiting.get(1).map_or(Time::NEVER, |next| self.due_at(next.1));
                 self.retry_at = Some(give_up_at.min(next_due));
                 return None;
@@ -238,17 +257,14 @@ impl Showing {
         Some(picture)
     }
 
-    /// Whether the focus is sharp in `shown` and would be noticeably less so in `next`.
-    fn blurs(&self, shown: &Picture, next: &Picture, head: &Head) -> bool {
+    /// The level that nearly all of the focus has in a picture.
+    fn sharpness(&self, picture: &Picture, head: &Head) -> Option<Level> {
         let nearby = self.atlas.around(head.gaze);
-        let share_below = |picture: &Picture, level: Level| -> u32 {
+        let share_below = |level: Level| -> u32 {
             let soft = nearby.iter().filter(|it| picture.levels[it.tile.index()] < Some(level));
             soft.map(|near| u32::from(near.focus_share)).sum()
         };
-        let level = |picture| {
-            Level::ALL.into_iter().rfind(|&level| share_below(picture, level) <= NOTICEABLE_SHARE)
-        };
-        knob!(HOLD, 1.0) > 0.0 && head.speed_deg_s() < 100.0 && level(next) < level(shown)
+        Level::ALL.into_iter().rfind(|&level| share_below(level) <= NOTICEABLE_SHARE)
     }
 
     /// Lowers the tiles outside a resting view to the lowest level in its focus.
