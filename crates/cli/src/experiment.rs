@@ -32,6 +32,7 @@ pub struct Experiment {
     #[arg(long)]
     baseline: Option<Baseline>,
     /// Frames between keyframes: one number, or four for the base and the low, middle and top levels
+    /// [default: follows the footage]
     #[arg(long, value_name = "FRAMES", value_parser = spacings)]
     keyframe_spacing: Option<[Frame; 4]>,
     /// Encodes without temporal layers
@@ -71,11 +72,8 @@ impl Experiment {
 
     /// How cameras encode.
     pub fn structure(&self) -> Structure {
-        let mut structure = Structure { layers: !self.no_layers, ..Structure::default() };
-        if let Some([base, levels @ ..]) = self.keyframe_spacing {
-            (structure.base_spacing, structure.level_spacings) = (base, levels);
-        }
-        structure
+        let spacings = self.keyframe_spacing.map_or([None; 4], |spacings| spacings.map(Some));
+        Structure { layers: !self.no_layers, spacings }
     }
 
     /// Judges a run, prints its summary and the driver's `remarks`, and writes its report.

@@ -24,6 +24,7 @@ pub mod relay;
 #[cfg(test)]
 mod sample;
 pub mod screen;
+pub mod spacing;
 pub mod sphere;
 pub mod take;
 pub mod trunk;

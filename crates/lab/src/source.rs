@@ -3,11 +3,10 @@
 use bytes::Bytes;
 use fastrand::Rng;
 use panorelay_core::quantity::{Rate, Time};
+use panorelay_core::spacing::{Spacing, is_keyframe};
 use panorelay_core::sphere::Layout;
 use panorelay_core::take::Take;
-use panorelay_core::unit::{
-    Frame, Header, Level, MAX_CHAIN_FRAMES, MAX_UNIT_BYTES, TakeId, Track, Unit, UnitId,
-};
+use panorelay_core::unit::{Frame, Header, Level, MAX_UNIT_BYTES, TakeId, Track, Unit, UnitId};
 use serde::{Deserialize, Serialize};
 
 /// Each level's nominal rate as a share of the top level's, lowest first.
@@ -77,15 +76,14 @@ impl Footage {
 pub struct Structure {
     /// Three temporal layers, or each frame predicted from the one before.
     pub layers: bool,
-    /// Frames from one keyframe of the base to the next: from 1 to [`MAX_CHAIN_FRAMES`].
-    pub base_spacing: Frame,
-    /// The same for the tiles of each level, lowest first.
-    pub level_spacings: [Frame; 3],
+    /// Frames from one keyframe to the next, for the base and then each level, lowest first.
+    /// Where none is given, it follows the footage.
+    pub spacings: [Option<Frame>; 4],
 }
 
 impl Default for Structure {
     fn default() -> Self {
-        Self { layers: true, base_spacing: NOMINAL_SPACING, level_spacings: [NOMINAL_SPACING; 3] }
+        Self { layers: true, spacings: [None; 4] }
     }
 }
 
@@ -105,17 +103,18 @@ struct Encoder {
     /// The mean size of a predicted frame without layers.
     plain_bytes: f64,
     keyframe_ratio: f64,
-    spacing: Frame,
-    /// Periodic keyframes fall on frames that leave this remainder.
-    phase: Frame,
+    /// Where in each round of keyframes this track's falls, from 0 to 1.
+    phase: f64,
     /// The last keyframe; none when the next frame must be one.
     keyframe: Option<Frame>,
 }
 
 impl Encoder {
     /// The frame's parent and its mean size.
-    fn encode(&mut self, frame: Frame, layers: bool) -> (Option<Frame>, f64) {
-        let Some(keyframe) = self.keyframe.filter(|_| frame % self.spacing != self.phase) else {
+    fn encode(&mut self, frame: Frame, layers: bool, spacing: Frame) -> (Option<Frame>, f64) {
+        let Some(keyframe) =
+            self.keyframe.filter(|&last| !is_keyframe(frame, last, spacing, self.phase))
+        else {
             self.keyframe = Some(frame);
             return (None, self.plain_bytes * self.keyframe_ratio * if layers { 1.2 } else { 1.0 });
         };
@@ -135,6 +134,7 @@ pub struct Source {
     take: Take,
     layers: bool,
     payload: Payload,
+    spacing: Spacing,
     encoders: Vec<Encoder>,
     next_frame: Frame,
     rng: Rng,
@@ -154,24 +154,23 @@ impl Source {
         let weights = weights(footage.layout.tile_count(), &mut rng);
         let stagger = stagger(footage.layout);
         let encoder = |track: Track| {
-            let (rate, spacing, turn) = match track.tile() {
-                None => (take.base_rate, structure.base_spacing, 0.0),
-                Some((tile, level)) => (
-                    take.tile_rate(level) * weights[tile.index()],
-                    structure.level_spacings[level.index()],
-                    stagger[tile.index()],
-                ),
+            let (rate, phase) = match track.tile() {
+                None => (take.base_rate, 0.0),
+                Some((tile, level)) => {
+                    (take.tile_rate(level) * weights[tile.index()], stagger[tile.index()])
+                }
             };
-            let spacing = spacing.clamp(1, MAX_CHAIN_FRAMES);
+
             let keyframe_ratio = footage.motion.keyframe_ratio(track.tile().map(|tile| tile.1));
             let frames = f64::from(NOMINAL_SPACING);
             let run_bytes = rate.0 as f64 / 8.0 / footage.fps * frames;
             let plain_bytes = run_bytes / (keyframe_ratio + frames - 1.0);
-            let phase = (turn * f64::from(spacing)) as Frame;
-            Encoder { track, plain_bytes, keyframe_ratio, spacing, phase, keyframe: None }
+
+            Encoder { track, plain_bytes, keyframe_ratio, phase, keyframe: None }
         };
         let encoders = take.tracks().map(encoder).collect();
-        Self { take, layers: structure.layers, payload, encoders, next_frame: 0, rng }
+        let spacing = Spacing::new(&take, structure.spacings);
+        Self { take, spacing, layers: structure.layers, payload, encoders, next_frame: 0, rng }
     }
 
     /// What the camera declares.
@@ -197,7 +196,8 @@ impl Source {
         let (take, frame) = (self.take.id, self.next_frame);
         self.next_frame += 1;
         let unit = |encoder: &mut Encoder| {
-            let (track, (parent, mean_bytes)) = (encoder.track, encoder.encode(frame, self.layers));
+            let track = encoder.track;
+            let (parent, mean_bytes) = encoder.encode(frame, self.layers, self.spacing.of(track));
             let size = ((mean_bytes * log_normal(&mut self.rng)) as u32).clamp(1, MAX_UNIT_BYTES);
             let mut content = self.rng.fork();
             match self.payload {
@@ -212,7 +212,9 @@ impl Source {
                 }
             }
         };
-        self.encoders.iter_mut().map(unit).collect()
+        let units: Vec<Unit> = self.encoders.iter_mut().map(unit).collect();
+        units.iter().for_each(|unit| self.spacing.observe(&unit.header));
+        units
     }
 }
 
@@ -251,6 +253,8 @@ mod tests {
 
     use super::*;
 
+    const USUAL: Structure = Structure { layers: true, spacings: [Some(NOMINAL_SPACING); 4] };
+
     fn source(structure: Structure, payload: Payload) -> Source {
         let layout = Layout { projection: Projection::Erp, columns: 8, rows: 4 };
         let footage =
@@ -269,11 +273,10 @@ mod tests {
 
     #[test]
     fn each_structure_costs_what_its_definition_says() {
-        let plain = Structure { layers: false, ..Structure::default() };
-        let sparse = Structure { level_spacings: [128; 3], ..plain };
+        let plain = Structure { layers: false, ..USUAL };
+        let sparse = Structure { spacings: [Some(128); 4], ..plain };
         let layered = 60.0 * (1.2 * 9.0 + 7.0 * 2.0 + 8.0 * 0.9 + 16.0 * 0.45) / 40.0;
-        let cases =
-            [(plain, 60.0), (Structure::default(), layered), (sparse, 60.0 * 136.0 / 160.0)];
+        let cases = [(plain, 60.0), (USUAL, layered), (sparse, 60.0 * 136.0 / 160.0)];
         for (structure, mbps) in cases {
             assert!((top_mbps(structure) / mbps - 1.0).abs() < 0.01, "{structure:?}");
         }
@@ -281,7 +284,7 @@ mod tests {
 
     #[test]
     fn one_tile_of_a_level_has_a_keyframe_in_each_frame() {
-        let mut source = source(Structure::default(), Payload::Hollow);
+        let mut source = source(USUAL, Payload::Hollow);
         assert!(source.capture(Time(0)).iter().all(|unit| unit.header.parent.is_none()));
         for _ in 0..70 {
             let tiles = source.capture(Time(0)).into_iter().skip(1);
@@ -291,7 +294,7 @@ mod tests {
 
     #[test]
     fn layers_start_again_from_a_requested_keyframe() {
-        let mut source = source(Structure::default(), Payload::Hollow);
+        let mut source = source(USUAL, Payload::Hollow);
         let track = Track::of(Tile(0), Level::Low);
         let mut parents = Vec::new();
         for frame in 0..11 {
@@ -306,7 +309,7 @@ mod tests {
     #[test]
     fn random_payloads_differ_and_have_the_sizes_of_hollow_ones() {
         let [hollow, random] = [Payload::Hollow, Payload::Random]
-            .map(|payload| source(Structure::default(), payload).capture(Time(0)));
+            .map(|payload| source(USUAL, payload).capture(Time(0)));
         for (hollow, random) in hollow.iter().zip(&random) {
             assert_eq!(hollow.header.size as usize, random.bytes.len());
             assert_eq!(random.header.checksum, checksum(&random.bytes));

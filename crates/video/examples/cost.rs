@@ -38,7 +38,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             return Err("the input is too short".into());
         }
         let began = (ProcessTime::now(), Instant::now());
-        let units = encoder.encode(&*source, Time(0), spacing.parse()?)?;
+        let units = encoder.encode(&*source, Time(0), spacing.parse::<u32>()?)?;
         (cpu, wall) = (cpu + began.0.elapsed(), wall + began.1.elapsed());
 
         let (began, tiles) = (ProcessTime::now(), originals.par_iter_mut().enumerate());

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 
 use panorelay_core::quantity::Time;
+use panorelay_core::spacing::Spacing;
 use panorelay_core::sphere::Tile;
 use panorelay_core::take::Take;
 use panorelay_core::unit::{Frame, Level, MAX_CHAIN_FRAMES, TakeId, Track, Unit, UnitId};
@@ -28,6 +29,7 @@ pub struct Encoder {
     /// Each tile's levels, lowest first, and its cell of the base.
     tiles: Vec<([Lane; 3], Picture)>,
     sound: Option<sound::Encoder>,
+    spacing: Spacing,
     stamped: bool,
     next: Frame,
 }
@@ -59,6 +61,7 @@ impl Encoder {
             tiles: tiles.collect::<Result<_, Error>>()?,
             base: lane(Track::BASE, format.whole(None), take.base_rate, 0.0)?,
             sound: take.sound.then(sound::Encoder::new),
+            spacing: Spacing::new(&take, [None; 4]),
             take,
             stamped,
             next: 0,
@@ -70,15 +73,17 @@ impl Encoder {
         &self.take
     }
 
-    /// Encodes the source's present frame, with a keyframe every `spacing` frames on each track.
+    /// Encodes the source's present frame, with a keyframe every `spacing` frames on each track,
+    /// or as the footage calls for if there is none.
     /// The units come in the order of their tracks.
     pub fn encode(
         &mut self,
         source: &dyn Source,
         captured: Time,
-        spacing: Frame,
+        spacing: impl Into<Option<Frame>>,
     ) -> Result<Vec<Unit>, Error> {
-        let (take, frame, spacing) = (self.take.id, self.next, spacing.clamp(1, MAX_CHAIN_FRAMES));
+        let (take, frame) = (self.take.id, self.next);
+        let fixed = spacing.into().map(|frames| frames.clamp(1, MAX_CHAIN_FRAMES));
         self.paint(source);
         let seal = |track, (parent, bytes)| {
             Unit::seal(take, UnitId { track, frame }, parent, captured, bytes)
@@ -90,8 +95,10 @@ impl Encoder {
         let units = lanes
             .into_iter()
             .par_bridge()
-            .map(|lane| Ok(seal(lane.track, lane.encoder.encode(&lane.picture, frame, spacing)?)));
+            .map(|lane| { let spacing = fixed.unwrap_or_else(|| self.spacing.of(lane.track));
+Ok(seal(lane.track, lane.encoder.encode(&lane.picture, frame, spacing)?)) });
         let mut units = units.collect::<Result<Vec<_>, Error>>()?;
+        units.iter().for_each(|unit| self.spacing.observe(&unit.header));
         if let Some(sound) = &mut self.sound {
             units.push(seal(Track::SOUND, (None, sound.encode(source.sound())?)));
         }

@@ -171,8 +171,8 @@ impl Studio {
     }
 
     /// Waits for whatever comes next, for a few seconds at most. A frame's tracks each have a
-    /// keyframe every `spacing` frames.
-    pub fn step(&mut self, spacing: Frame) -> Result<Step, Error> {
+    /// keyframe every `spacing` frames, or as the footage calls for if there is none.
+    pub fn step(&mut self, spacing: impl Into<Option<Frame>>) -> Result<Step, Error> {
         if let Some(notice) = self.notices.pop_front() {
             return Ok(Step::Notice(notice));
         }

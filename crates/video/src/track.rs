@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use panorelay_core::quantity::Rate;
-use panorelay_core::unit::{Frame, MAX_CHAIN_FRAMES};
+use panorelay_core::spacing::is_keyframe;
+use panorelay_core::unit::Frame;
 
 use crate::{Error, Picture, Size, h264};
 
@@ -47,8 +48,7 @@ impl TrackEncoder {
         frame: Frame,
         spacing: Frame,
     ) -> Result<(Option<Frame>, Bytes), Error> {
-        let its_turn = frame % spacing == (self.phase * f64::from(spacing)) as Frame;
-        if its_turn || frame - self.keyframe >= MAX_CHAIN_FRAMES {
+        if is_keyframe(frame, self.keyframe, spacing, self.phase) {
             self.keyframe = frame;
         }
         let since_keyframe = frame - self.keyframe;

@@ -5,7 +5,6 @@ use std::path::Path;
 
 use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
-use panorelay_core::unit::Frame;
 use panorelay_node::clock;
 use panorelay_video::{Error, Format, Input, Pace, Reel, Scene, Source, Step, Studio};
 
@@ -15,8 +14,6 @@ use crate::failure::bad_input;
 
 /// The scene is painted finely enough for 4K.
 const SCENE_WIDTH: usize = 3840;
-/// Frames from one keyframe of a track to its next.
-const SPACING: Frame = 32;
 
 fn format(args: &Args, width: usize, fps: f64) -> anyhow::Result<Format> {
     let format = Format { layout: args.layout(), width, fps, top_rate: args.top_mbps };
@@ -62,7 +59,7 @@ fn live(args: &Args, format: Format, source: Box<dyn Source>) -> anyhow::Result<
     let mut publisher = Publisher::start(args, studio.begin_take()?)?;
     while publisher.wait_until(clock::now())? {
         studio.postpone_resizing(publisher.is_catching_up());
-        match studio.step(args.keyframe_every.unwrap_or(SPACING)) {
+        match studio.step(args.keyframe_every) {
             Ok(Step::Frame(units)) => publisher.push(units)?,
             Ok(Step::Take(take)) => publisher.begin(args, take)?,
             Ok(Step::Notice(notice)) => println!("{notice}"),

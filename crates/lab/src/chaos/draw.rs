@@ -74,8 +74,8 @@ impl Dice {
 
     fn structure(&mut self) -> Structure {
         let mut spacing = || self.pick([8, 32, 32, 32, 64, 128]);
-        let level_spacings = [spacing(), spacing(), spacing()];
-        Structure { level_spacings, ..Structure::default() }
+        let spacings = [None, Some(spacing()), Some(spacing()), Some(spacing())];
+        Structure { spacings, ..Structure::default() }
     }
 
     fn cluster(&mut self, calls: &[Calls]) -> Cluster {

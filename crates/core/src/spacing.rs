@@ -1,0 +1,136 @@
+//! How often a camera makes keyframes.
+//!
+//! Every viewer of a track pays for each keyframe, and every viewer who enters it pays for the
+//! chain since the last. The sum is least at a spacing that grows with the square root of a
+//! keyframe's size, so footage from a tripod gets few keyframes and busy footage many.
+
+use crate::knob;
+use crate::take::Take;
+use crate::unit::{Frame, Header, MAX_CHAIN_FRAMES, Track};
+
+/// The spacing until the footage has been measured, and the shortest ever chosen.
+const FIRST: Frame = 32;
+const SHORTEST: Frame = 8;
+/// Sizes are judged once they have been seen for a whole round of the temporal layers or two.
+const FIRST_FRAMES: Frame = 8;
+/// Each change of spacing costs some early keyframes, so small ones are not made.
+const WORTHWHILE: f32 = 1.2;
+
+/// A mean that follows the last few dozen values.
+#[derive(Clone, Copy, Debug, Default)]
+struct Mean {
+    value: f32,
+    count: u32,
+}
+
+impl Mean {
+    fn add(&mut self, value: f32, memory: u32) {
+        self.count = (self.count + 1).min(memory);
+        self.value += (value - self.value) / self.count as f32;
+    }
+}
+
+/// The base, or all the tiles of one level.
+#[derive(Clone, Copy, Debug)]
+struct Class {
+    frames: Frame,
+    fixed: bool,
+    keyframe_bytes: Mean,
+    other_bytes: Mean,
+}
+
+/// The keyframe spacing of one take's tracks.
+#[derive(Clone, Debug)]
+pub struct Spacing {
+    fps: f32,
+    tiles: u32,
+    classes: [Class; 4],
+}
+
+impl Spacing {
+    /// Spacings for the base and then each level, lowest first. Those not fixed follow the footage.
+    pub fn new(take: &Take, fixed: [Option<Frame>; 4]) -> Self {
+        let class = |fixed: Option<Frame>| Class {
+            frames: fixed.unwrap_or(FIRST).clamp(1, MAX_CHAIN_FRAMES),
+            fixed: fixed.is_some(),
+            keyframe_bytes: Mean::default(),
+            other_bytes: Mean::default(),
+        };
+        let (fps, tiles) = (take.fps as f32, take.layout.tile_count() as u32);
+        Self { fps, tiles, classes: fixed.map(class) }
+    }
+
+    /// Frames from one of a track's keyframes to the next.
+    pub fn of(&self, track: Track) -> Frame {
+        self.classes[class_of(track)].frames
+    }
+
+    /// Learns from a unit that has been encoded.
+    pub fn observe(&mut self, header: &Header) {
+        let index = class_of(header.track);
+        let class = &mut self.classes[index];
+        if class.fixed || header.track == Track::SOUND {
+            return;
+        }
+        let tracks = if header.track == Track::BASE { 1 } else { self.tiles };
+        match header.parent {
+            None => class.keyframe_bytes.add(header.size as f32, 8.max(2 * tracks)),
+            Some(_) => class.other_bytes.add(header.size as f32, MAX_CHAIN_FRAMES * tracks),
+        }
+        if class.other_bytes.count < FIRST_FRAMES * tracks {
+            return;
+        }
+        // Thin links need few bytes more than they need short chains, and the base is seldom entered.
+        let scale = [knob!(CB, 19.0), knob!(CL, 14.0), knob!(CM, 11.0), knob!(CT, 8.0)][index];
+        let ratio = class.keyframe_bytes.value / class.other_bytes.value;
+        let best = scale * (ratio * self.fps / 30.0).sqrt();
+        if !(1.0 / WORTHWHILE..WORTHWHILE).contains(&(best / class.frames as f32)) {
+            class.frames = ((best / 4.0).round() as Frame * 4).clamp(SHORTEST, MAX_CHAIN_FRAMES);
+        }
+    }
+}
+
+/// Whether a track's frame is a keyframe. `phase`, from 0 to 1, staggers the tracks.
+pub fn is_keyframe(frame: Frame, last_keyframe: Frame, spacing: Frame, phase: f64) -> bool {
+    frame % spacing == (phase * f64::from(spacing)) as Frame
+        || frame - last_keyframe >= MAX_CHAIN_FRAMES
+}
+
+fn class_of(track: Track) -> usize {
+    track.tile().map_or(0, |(_, level)| 1 + level.index())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::sample;
+    use crate::sphere::Tile;
+    use crate::unit::Level;
+
+    /// The top level's spacing after footage whose keyframes are so many times the usual size.
+    fn after(keyframe_factor: f32, fixed: Option<Frame>) -> Frame {
+        let mut spacing = Spacing::new(&sample::take(), [fixed; 4]);
+        for frame in 0..40 {
+            for track in sample::take().tracks() {
+                let mut header = sample::unit(track, frame).header;
+                if header.parent.is_none() {
+                    header.size = (header.size as f32 * keyframe_factor) as u32;
+                }
+                spacing.observe(&header);
+            }
+        }
+        spacing.of(Track::of(Tile(0), Level::Top))
+    }
+
+    #[test]
+    fn dearer_keyframes_are_rarer_within_the_limits() {
+        let spacings = [0.01, 1.0, 4.0, 400.0].map(|factor| after(factor, None));
+        assert_eq!([spacings[0], spacings[3]], [SHORTEST, MAX_CHAIN_FRAMES]);
+        assert!(spacings.is_sorted_by(|a, b| a < b), "{spacings:?}");
+    }
+
+    #[test]
+    fn a_fixed_spacing_stays() {
+        assert_eq!(after(400.0, Some(20)), 20);
+    }
+}
