@@ -33,8 +33,6 @@ pub(super) struct Predictor {
     path: [(Time, [f32; 2]); 3],
     /// How many of them belong to the movement.
     samples: usize,
-    /// The velocity as it was a moment ago, which tells whether the head is speeding up.
-    lagging_deg_s: [f32; 2],
 }
 
 impl Predictor {
@@ -46,11 +44,6 @@ impl Predictor {
         let before = std::mem::replace(&mut self.view, view);
         if view.at == before.at && self.samples > 0 {
             return;
-        }
-        let weight =
-            ((view.at - before.at) / Span::ms(knob!(LAG, 30.0) as i64)).clamp(0.0, 1.0) as f32;
-        for (lagging, was) in self.lagging_deg_s.iter_mut().zip(before.velocity_deg_s) {
-            *lagging += weight * (was - *lagging);
         }
         let step = [
             wrap_deg(view.gaze.yaw_deg - before.gaze.yaw_deg),
@@ -88,7 +81,6 @@ impl Predictor {
 
     fn coast(&self, seconds: f32) -> Gaze {
         let (gaze, [yaw, pitch]) = (self.view.gaze, self.view.velocity_deg_s);
-        let yaw = yaw + knob!(ACC, 1.0) * (yaw - self.lagging_deg_s[0]);
         let pitch_seconds = seconds * knob!(PITCHK, 0.7);
         Gaze::new(gaze.yaw_deg + yaw * seconds, gaze.pitch_deg + pitch * pitch_seconds)
     }

@@ -115,14 +115,6 @@ impl Scheduler<'_, '_> {
                     let frames = from(self.entry_frame(track, lacking));
                     claims.extend(self.claim(track, frames, want.patience));
                 }
-                Purpose::Fallback if sharp_from > self.horizon.first && self.is_warm(track, 1) => {
-                    let meanwhile = lacking & !from(sharp_from);
-                    claims.extend(self.claim(
-                        track,
-                        meanwhile,
-                        Span::ms(knob!(PFALL, -100.0) as i64),
-                    ));
-                }
                 Purpose::Fallback => {
                     claims.extend(self.claim(track, self.last_long_step(track), want.patience));
                 }

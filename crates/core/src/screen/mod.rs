@@ -237,7 +237,7 @@ impl Showing {
             self.shown.as_ref().map(|(_, it)| self.sharpness(it, head)),
             self.sharpness(&picture, head),
         );
-        if due == 0 && (before.is_none_or(|before| after <= before) || knob!(EARLY, 1.0) <= 0.0) {
+        if due == 0 && (before.is_none_or(|before| after <= before)) {
             return None;
         }
         if let Some((shown_at, shown)) = &self.shown {
