@@ -158,7 +158,7 @@ impl Feed {
             flow.ledger.write_off(horizon.first, cache);
             let link_room = self.sender.room(now);
             let room = link_room.min(flow.capped.earn(now, cap));
-            let essential_room = flow.essential.earn(now, cache.take().base_rate * ESSENTIAL_RATE);
+            let essential_room = flow.essential.earn(now, self.sender.rate().clamp(cache.take().base_rate * 0.5, cache.take().base_rate * ESSENTIAL_RATE));
             let mut scheduler = Scheduler {
                 cache,
                 ledger: &mut flow.ledger,

@@ -112,7 +112,10 @@ impl Plan {
                 spent += cost(Level::Low) * 0.6;
             }
         }
-        let before = std::mem::take(&mut self.extras);
+        if level == Level::Top && knob!(INS2, 0.0) > 0.0 {
+ for c in self.candidates.iter().filter(|c| c.is_focus()) { want(c.tile, Level::Middle, Purpose::Fallback, knob!(PINS2, 560.0));  spent += cost(Level::Middle) * 0.6;}
+}
+let before = std::mem::take(&mut self.extras);
         let mut extra = |c: &Candidate, level: Level, share: f32, patience_ms: f32| {
             let share = share + if before.contains(&c.tile) { knob!(STICK, 0.1) } else { 0.0 };
             if c.level < Some(level) && spent + cost(level) < rate * share {

@@ -14,6 +14,9 @@ const FASTEST: Rate = Rate::mbps(4000.0);
 /// A rate that was given, not measured, counts as this much busy time.
 const FIRST_WEIGHT: Span = Span::ms(5);
 
+/// One late packet, above all an empty one, is no evidence of a change.
+const MIN_EVIDENCE_BYTES: f64 = 2000.0;
+
 /// Bytes, and how long the link was busy with them.
 #[derive(Clone, Copy, Debug, Default)]
 struct Work {
@@ -39,7 +42,7 @@ impl Suspicion {
         if self.excess_us <= 0.0 {
             *self = Self::default();
         }
-        (self.excess_us > f64::from(knob!(CUSUM, 7.0)) * 1000.0).then_some(self.since)
+        (self.excess_us > f64::from(knob!(CUSUM, 7.0)) * 1000.0 && self.since.bytes >= MIN_EVIDENCE_BYTES).then_some(self.since)
     }
 }
 
