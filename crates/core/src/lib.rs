@@ -31,15 +31,3 @@ pub mod trunk;
 pub mod unit;
 pub mod viewer;
 pub mod wire;
-
-/// A constant of the policy that is still being chosen: `PANORELAY_K_NAME` overrides it.
-macro_rules! knob {
-    ($name:ident, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<f32> = std::sync::LazyLock::new(|| {
-            let value = std::env::var(concat!("PANORELAY_K_", stringify!($name)));
-            value.ok().and_then(|value| value.parse().ok()).unwrap_or($default)
-        });
-        *VALUE
-    }};
-}
-pub(crate) use knob;

@@ -4,7 +4,6 @@
 //! chain since the last. The sum is least at a spacing that grows with the square root of a
 //! keyframe's size, so footage from a tripod gets few keyframes and busy footage many.
 
-use crate::knob;
 use crate::take::Take;
 use crate::unit::{Frame, Header, MAX_CHAIN_FRAMES, Track};
 
@@ -15,6 +14,9 @@ const SHORTEST: Frame = 8;
 const FIRST_FRAMES: Frame = 8;
 /// Each change of spacing costs some early keyframes, so small ones are not made.
 const WORTHWHILE: f32 = 1.2;
+/// The spacing at 30 frames a second if keyframes cost no more than other frames, for the base and
+/// each level. The base is seldom entered, and thin links need few bytes more than short chains.
+const SCALES: [f32; 4] = [22.0, 9.0, 8.5, 6.0];
 
 /// A mean that follows the last few dozen values.
 #[derive(Clone, Copy, Debug, Default)]
@@ -80,10 +82,9 @@ impl Spacing {
         if class.other_bytes.count < FIRST_FRAMES * tracks {
             return;
         }
-        // Thin links need few bytes more than they need short chains, and the base is seldom entered.
-        let scale = [knob!(CB, 19.0), knob!(CL, 14.0), knob!(CM, 11.0), knob!(CT, 8.0)][index];
+
         let ratio = class.keyframe_bytes.value / class.other_bytes.value;
-        let best = scale * (ratio * self.fps / 30.0).sqrt();
+        let best = SCALES[index] * (ratio * self.fps / 30.0).sqrt();
         if !(1.0 / WORTHWHILE..WORTHWHILE).contains(&(best / class.frames as f32)) {
             class.frames = ((best / 4.0).round() as Frame * 4).clamp(SHORTEST, MAX_CHAIN_FRAMES);
         }

@@ -8,6 +8,7 @@
 mod ledger;
 mod plan;
 mod predict;
+mod rank;
 mod schedule;
 
 use std::sync::Arc;
@@ -22,7 +23,7 @@ use crate::atlas::Atlas;
 use crate::cache::Cache;
 use crate::extreme::RecentMin;
 use crate::hop::Sender;
-use crate::knob;
+
 use crate::machine::{ConnId, Net};
 use crate::quantity::{Rate, Span, Time};
 use crate::unit::{Frame, Level, TakeId, Track, UnitId};
@@ -40,6 +41,10 @@ const ALLOWANCE_MEMORY: Span = Span::ms(50);
 const FIRST_ROUND_TRIP: Span = Span::ms(80);
 /// A viewer may change to another atlas this often, since making one is dear.
 const ATLAS_HOLD: Span = Span::ms(500);
+/// A rate is relied on once the link has kept it up for this long.
+const SURE_AFTER: Span = Span::ms(800);
+/// A frame is still sent if it will be late by no more than this share of a frame's time.
+const LATE_SHARE: f64 = 0.15;
 
 /// How tiles are chosen and entered. All but the first are baselines, for benchmarks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -158,7 +163,12 @@ impl Feed {
             flow.ledger.write_off(horizon.first, cache);
             let link_room = self.sender.room(now);
             let room = link_room.min(flow.capped.earn(now, cap));
-            let essential_room = flow.essential.earn(now, self.sender.rate().clamp(cache.take().base_rate * 0.5, cache.take().base_rate * ESSENTIAL_RATE));
+            let essential_room = flow.essential.earn(
+                now,
+                self.sender
+                    .rate()
+                    .clamp(cache.take().base_rate * 0.5, cache.take().base_rate * ESSENTIAL_RATE),
+            );
             let mut scheduler = Scheduler {
                 cache,
                 ledger: &mut flow.ledger,
@@ -233,7 +243,7 @@ impl Feed {
             atlas: (now, Atlas::shared(take.layout, self.predictor.view().fov_deg)),
             ledger,
             plan: Plan::default(),
-            sure_rate: RecentMin::new(Span::ms(knob!(SURE, 600.0) as i64)),
+            sure_rate: RecentMin::new(SURE_AFTER),
             essential: allowance(),
             capped: allowance(),
             demand: take.base_rate,
@@ -277,9 +287,9 @@ impl Feed {
         let Some(due) = self.due.filter(|due| due.take == cache.take().id) else {
             return Horizon { first: newest, newest, slack: Span::ZERO, frame_span };
         };
-        // A frame that misses its time is still shown until the next one is due.
+
         let late = self.arrival(now) - due.at;
-        let missed = (late / frame_span + f64::from(knob!(MISS, 0.3))).clamp(0.0, 1e9) as Frame;
+        let missed = (late / frame_span + 1.0 - LATE_SHARE).clamp(0.0, 1e9) as Frame;
         let oldest = newest.saturating_sub(cache.reach());
         let first = due.frame.saturating_add(missed).clamp(oldest, newest);
         let slack = frame_span * (f64::from(first) - f64::from(due.frame)) - late;

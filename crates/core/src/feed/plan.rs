@@ -1,12 +1,51 @@
 //! Which tiles a viewer should get, at which levels, and how urgently.
+//!
+//! The rate is handed out in the order of sacrifice, reversed: the focus, the tiles that the focus
+//! may move to, the rest of the viewport, something to fall back on, and last of all higher levels.
+//! `journal/scheduling.md` says how the constants were found.
+
+use smallvec::SmallVec;
 
 use super::predict::Forecast;
-use crate::atlas::{Atlas, Nearby, touched};
-use crate::knob;
+use super::rank::{Candidate, rank};
+use crate::atlas::{Atlas, touched};
+
 use crate::quantity::{Rate, Span};
 use crate::sphere::Tile;
 use crate::take::Take;
 use crate::unit::Level;
+
+/// A level is taken up when the base and the widest focus need this share of the link, which
+/// leaves the rest for chains, and is held up to the next.
+const TAKE_UP_LOAD: f64 = 0.725;
+const HOLD_LOAD: f64 = 0.755;
+/// Near a pole the focus touches more tiles, and may need this many times that share.
+const POLE_ALLOWANCE: f64 = 1.37;
+
+/// Tiles this near the focus get its level, and a little farther for each degree a second.
+const MARGIN_DEG: f32 = 7.0;
+const MARGIN_S: f32 = 0.09;
+
+/// How full the link may be, at nominal rates, for a tile to be added. Tiles about to enter the
+/// focus may overfill it: they take the place of those that are leaving.
+const FILL_ENTERING: f32 = 1.2;
+const FILL_MARGIN: f32 = 0.9;
+const FILL_VIEW: f32 = 0.85;
+const FILL_RISING: f32 = 1.1;
+const FILL_SPARE: f32 = 0.65;
+/// A tile that has a higher level from the spare rate keeps it until the link is this much fuller.
+const FILL_HELD: f32 = 0.1;
+/// The share of a track's bytes that are in its keyframes and long steps.
+const FALLBACK_COST: f32 = 0.6;
+
+/// How long each kind of want gives way to the focus.
+const WAIT_LEAVING_MS: f32 = 20.0;
+const WAIT_MARGIN_MS: f32 = 70.0;
+const WAIT_MARGIN_MS_A_DEG: f32 = 26.0;
+const WAIT_VIEW_MS: f32 = 170.0;
+const WAIT_RISING_MS: f32 = 320.0;
+const WAIT_FALLBACK_MS: f32 = 475.0;
+const WAIT_SPARE_MS: f32 = 600.0;
 
 /// Why a track is sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,173 +79,220 @@ pub(super) struct Situation<'a> {
     pub decoders: u8,
 }
 
-#[derive(Clone, Copy, Debug)]
-struct Candidate {
-    tile: Tile,
-    focus_share: u8,
-    gap_deg: f32,
-    leaving: bool,
-    in_view: bool,
-    level: Option<Level>,
-}
-
 /// The present choice. It is held from one plan to the next, because changing level is dear.
 #[derive(Debug, Default)]
 pub(super) struct Plan {
     pub wants: Vec<Want>,
-    level: Option<Level>,
-    reach: Option<Level>,
-    candidates: Vec<Candidate>,
-    extras: Vec<Tile>,
+    /// The focus's level, which the link has afforded for a while, and the one it affords now.
+    levels: Option<[Level; 2]>,
+    /// The tiles that have a higher level from the spare rate.
+    raised: SmallVec<[Tile; 16]>,
 }
 
-fn ms(ms: f32) -> Span {
-    Span((ms * 1000.0) as i64)
+/// The rate, as it is handed out.
+struct Budget<'a> {
+    wants: &'a mut Vec<Want>,
+    /// A tile's share of the link at each level, and the share that is spoken for.
+    costs: [f32; 3],
+    spent: f32,
 }
 
 impl Plan {
-    /// The focus at the level that the link affords; then, as far as the rate goes, the rest of
-    /// the viewport, the tiles that the focus may move to, and higher levels.
     pub fn follow_gaze(&mut self, it: &Situation<'_>) {
         let next = it.atlas.around(it.forecast.next);
-        let level = affordable(it, it.sure_rate, touched(next), self.level);
-        let reach = affordable(it, it.rate, touched(next), self.reach).max(level);
-        (self.level, self.reach) = (Some(level), Some(reach));
-        self.rank(next, it.atlas.around(it.forecast.later));
+        let affordable = |index: usize, rate| {
+            affordable(it, rate, touched(next), self.levels.map(|held| held[index]))
+        };
+        let level = affordable(0, it.sure_rate);
+        let rising = affordable(1, it.rate).max(level);
+        self.levels = Some([level, rising]);
+
+        let mut candidates = rank(next, it.atlas.around(it.forecast.later));
         if it.decoders > 0 {
-            self.candidates.truncate(it.decoders.into());
+            candidates.truncate(it.decoders.into());
         }
         self.wants.clear();
-        let cost = |level| it.take.tile_rate(level).0 as f32;
-        let rate = it.rate.0 as f32;
-        let mut spent = it.take.base_rate.0 as f32;
-        let mut want = |tile, level, purpose, patience_ms| {
-            self.wants.push(Want { tile, level, purpose, patience: ms(patience_ms) });
-        };
-        for c in self.candidates.iter_mut().filter(|c| c.is_focus()) {
-            want(c.tile, level, Purpose::Focus, if c.leaving { knob!(LEAVE, 40.0) } else { 0.0 });
-            (c.level, spent) = (Some(level), spent + cost(level));
-        }
-        let in_view = self.candidates.iter().filter(|c| c.in_view && c.level.is_none()).count();
-        let mut reserved = in_view as f32 * cost(Level::Low) * f32::from(level > Level::Low);
-        let margin_deg =
-            knob!(MARGIN, 8.0) + knob!(MARGINV, 0.05) * it.forecast.speed_deg_s.min(100.0);
-        for c in self.candidates.iter_mut().filter(|c| c.level.is_none()) {
-            let patience_ms = knob!(P0, 80.0) + knob!(P1, 15.0) * (c.gap_deg + 5.0).max(0.0);
-            let share = if c.gap_deg < 0.0 { knob!(FILL0, 1.2) } else { knob!(FILL1, 0.9) };
-            let fits = spent + reserved + cost(level) < rate * share;
-            if c.in_view && level > Level::Low {
-                reserved -= cost(Level::Low);
-            }
-            if c.gap_deg < margin_deg && fits {
-                want(c.tile, level, Purpose::View, patience_ms);
-                (c.level, spent) = (Some(level), spent + cost(level));
-            } else if c.in_view && spent + cost(Level::Low) < rate * knob!(FILL2, 1.0) {
-                want(c.tile, Level::Low, Purpose::View, knob!(PVIEW, 350.0) + c.gap_deg);
-                (c.level, spent) = (Some(Level::Low), spent + cost(Level::Low));
-            }
-        }
-        if level > Level::Low && knob!(INSURE, 1.0) > 0.0 {
-            for c in self.candidates.iter().filter(|c| c.is_focus()) {
-                want(c.tile, Level::Low, Purpose::Fallback, knob!(PINS, 400.0));
-                spent += cost(Level::Low) * 0.6;
-            }
-        }
-        if level == Level::Top && knob!(INS2, 0.0) > 0.0 {
- for c in self.candidates.iter().filter(|c| c.is_focus()) { want(c.tile, Level::Middle, Purpose::Fallback, knob!(PINS2, 560.0));  spent += cost(Level::Middle) * 0.6;}
-}
-let before = std::mem::take(&mut self.extras);
-        let mut extra = |c: &Candidate, level: Level, share: f32, patience_ms: f32| {
-            let share = share + if before.contains(&c.tile) { knob!(STICK, 0.1) } else { 0.0 };
-            if c.level < Some(level) && spent + cost(level) < rate * share {
-                want(c.tile, level, Purpose::View, patience_ms + c.gap_deg);
-                self.extras.push(c.tile);
-                spent += cost(level);
-            }
-        };
-        if reach > level {
-            for c in self.candidates.iter().filter(|c| c.is_focus()) {
-                extra(c, reach, 1.1, knob!(PREACH, 250.0));
-            }
-        }
-        let higher = Level::ALL[(reach.index() + 1).min(2)];
-        for c in self.candidates.iter().filter(|c| c.in_view) {
-            extra(c, level, knob!(FILL3, 0.7), 600.0);
-        }
-        for c in self.candidates.iter().filter(|c| c.is_focus() && higher > reach) {
-            extra(c, higher, knob!(FILL3, 0.7), 700.0);
-        }
+        let share = |rate: Rate| (rate / it.rate.max(Rate(1))) as f32;
+        let costs = Level::ALL.map(|level| share(it.take.tile_rate(level)));
+        let mut budget = Budget { wants: &mut self.wants, costs, spent: share(it.take.base_rate) };
+        let focus = candidates.partition_point(|it| it.in_focus);
+        let (focus, around) = candidates.split_at(focus);
+        budget.focus(focus, level);
+        let margin_deg = MARGIN_DEG + MARGIN_S * it.forecast.speed_deg_s.min(100.0);
+        let soft = budget.surround(around, level, margin_deg);
+        budget.insure(focus, level, rising);
+        let higher = Level::ALL[(rising.index() + 1).min(2)];
+        let raises = soft.iter().map(|&tile| (tile, level));
+        let raises =
+            raises.chain(focus.iter().filter(|_| higher > rising).map(|c| (c.tile, higher)));
+        self.raised = budget.raise(raises, &self.raised);
     }
 
     /// The baseline that ignores the gaze: every tile, at the one level that fits.
     pub fn cover_sphere(&mut self, it: &Situation<'_>) {
         let fits = |level: &Level| it.take.base_rate + it.take.level_rates[level.index()] < it.rate;
-        let want =
-            |level| move |tile| Want { tile, level, purpose: Purpose::View, patience: ms(0.0) };
-        let level = Level::ALL.into_iter().rfind(fits);
-        self.wants = level.iter().flat_map(|&l| it.take.layout.tiles().map(want(l))).collect();
+        self.wants.clear();
+        if let Some(level) = Level::ALL.into_iter().rfind(fits) {
+            let want = |tile| Want { tile, level, purpose: Purpose::View, patience: Span::ZERO };
+            self.wants.extend(it.take.layout.tiles().map(want));
+        }
+    }
+}
+
+impl Budget<'_> {
+    fn fits(&self, level: Level, fill: f32) -> bool {
+        self.spent + self.costs[level.index()] < fill
     }
 
-    /// Lists the tiles near either gaze, the likeliest to be in the focus first.
-    fn rank(&mut self, next: &[Nearby], later: &[Nearby]) {
-        self.candidates.clear();
-        self.candidates.extend(next.iter().map(|near| Candidate {
-            tile: near.tile,
-            focus_share: near.focus_share,
-            gap_deg: f32::from(near.focus_gap_deg),
-            leaving: true,
-            in_view: near.view_gap_deg < knob!(VIEWGAP, -2.0) as i8,
-            level: None,
-        }));
-        for near in later {
-            let gap_deg = f32::from(near.focus_gap_deg);
-            match self.candidates.iter_mut().find(|it| it.tile == near.tile) {
-                Some(c) => {
-                    c.leaving = near.focus_share == 0;
-                    let weight =
-                        if gap_deg < c.gap_deg { knob!(WIN, 0.8) } else { knob!(WOUT, 0.4) };
-                    c.gap_deg += weight * (gap_deg - c.gap_deg);
+    fn spend(&mut self, tile: Tile, level: Level, purpose: Purpose, wait_ms: f32) {
+        let part = if purpose == Purpose::Fallback { FALLBACK_COST } else { 1.0 };
+        self.spent += self.costs[level.index()] * part;
+        self.want(tile, level, purpose, wait_ms);
+    }
+
+    fn want(&mut self, tile: Tile, level: Level, purpose: Purpose, wait_ms: f32) {
+        self.wants.push(Want { tile, level, purpose, patience: Span((wait_ms * 1000.0) as i64) });
+    }
+
+    /// The focus is wanted whatever it costs.
+    fn focus(&mut self, focus: &[Candidate], level: Level) {
+        for candidate in focus {
+            let wait_ms = if candidate.leaving { WAIT_LEAVING_MS } else { 0.0 };
+            self.spend(candidate.tile, level, Purpose::Focus, wait_ms);
+        }
+    }
+
+    /// Gives the margin the focus's level and the rest of the viewport the lowest. Returns the
+    /// tiles in view that are left below the focus's level.
+    fn surround(
+        &mut self,
+        around: &[Candidate],
+        level: Level,
+        margin_deg: f32,
+    ) -> SmallVec<[Tile; 16]> {
+        let reserve = if level > Level::Low { self.costs[Level::Low.index()] } else { 0.0 };
+        let mut reserved = reserve * around.iter().filter(|it| it.in_view).count() as f32;
+        let mut soft = SmallVec::new();
+        for &Candidate { tile, gap_deg, in_view, .. } in around {
+            let fill = if gap_deg < 0.0 { FILL_ENTERING } else { FILL_MARGIN };
+            if gap_deg < margin_deg && self.fits(level, fill - reserved) {
+                let wait_ms = WAIT_MARGIN_MS + WAIT_MARGIN_MS_A_DEG * (gap_deg + 5.0).max(0.0);
+                self.spend(tile, level, Purpose::View, wait_ms);
+                if in_view && level > Level::Low {
+                    // It costs next to nothing: it goes only while the higher level has yet to arrive.
+                    self.want(tile, Level::Low, Purpose::View, WAIT_VIEW_MS);
                 }
-                None if gap_deg < 0.0 => self.candidates.push(Candidate {
-                    tile: near.tile,
-                    focus_share: 0,
-                    gap_deg: gap_deg + 8.0,
-                    leaving: false,
-                    in_view: false,
-                    level: None,
-                }),
-                None => {}
+            } else if in_view && self.fits(Level::Low, FILL_VIEW) {
+                self.spend(tile, Level::Low, Purpose::View, WAIT_VIEW_MS + gap_deg);
+                soft.extend((level > Level::Low).then_some(tile));
+            }
+            reserved -= if in_view { reserve } else { 0.0 };
+        }
+        soft
+    }
+
+    /// Readies the focus for a fall of the link, and for a rise that has yet to prove lasting.
+    fn insure(&mut self, focus: &[Candidate], level: Level, rising: Level) {
+        for candidate in focus.iter().filter(|_| level > Level::Low) {
+            self.spend(candidate.tile, Level::Low, Purpose::Fallback, WAIT_FALLBACK_MS);
+        }
+        for candidate in focus.iter().filter(|_| rising > level) {
+            if self.fits(rising, FILL_RISING) {
+                self.spend(
+                    candidate.tile,
+                    rising,
+                    Purpose::View,
+                    WAIT_RISING_MS + candidate.gap_deg,
+                );
             }
         }
-        // Slivers are left out of the focus for as long as they add up to little.
-        let mut slivers = 0;
-        for c in self.candidates.iter_mut().rev() {
-            slivers += c.focus_share;
-            if slivers > knob!(SLIVER, 2.0) as u8 {
-                break;
+    }
+
+    /// Spends what is spare on higher levels, in order. Returns the tiles that got one.
+    fn raise(
+        &mut self,
+        raises: impl Iterator<Item = (Tile, Level)>,
+        held: &[Tile],
+    ) -> SmallVec<[Tile; 16]> {
+        let mut raised = SmallVec::new();
+        for (tile, level) in raises {
+            if self.fits(level, FILL_SPARE + if held.contains(&tile) { FILL_HELD } else { 0.0 }) {
+                self.spend(tile, level, Purpose::View, WAIT_SPARE_MS + 10.0 * raised.len() as f32);
+                raised.push(tile);
             }
-            c.focus_share = 0;
         }
-        let focus = self.candidates.partition_point(Candidate::is_focus);
-        self.candidates[focus..].sort_unstable_by(|a, b| a.gap_deg.total_cmp(&b.gap_deg));
+        raised
     }
 }
 
-impl Candidate {
-    fn is_focus(&self) -> bool {
-        self.focus_share > 0
-    }
-}
-
-/// The highest level at which the widest focus leaves a link of `rate` room for chains.
+/// The highest level that a link of `rate` affords. It does not follow the number of tiles in
+/// the focus, which changes all the time, unless they are far more than usual.
 fn affordable(it: &Situation<'_>, rate: Rate, touched: usize, held: Option<Level>) -> Level {
-    let load = |level, tiles: usize| {
-        (it.take.base_rate + it.take.tile_rate(level) * tiles as f64) / rate.max(Rate(1))
-    };
+    let need = |level, tiles: usize| it.take.base_rate + it.take.tile_rate(level) * tiles as f64;
     let fits = |&level: &Level| {
-        let slack = f64::from(if held == Some(level) { knob!(KEEP, 1.1) } else { knob!(UP, 1.04) });
-        load(level, it.atlas.widest_focus()) <= 0.7 * slack
-            && load(level, touched) <= f64::from(knob!(POLE, 0.95)) * slack
+        let limit = rate * if held == Some(level) { HOLD_LOAD } else { TAKE_UP_LOAD };
+        need(level, it.atlas.widest_focus()) <= limit
+            && need(level, touched) <= limit * POLE_ALLOWANCE
     };
     Level::ALL.into_iter().rfind(fits).unwrap_or(Level::Low)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::sample;
+    use crate::sphere::Gaze;
+
+    fn replan(plan: &mut Plan, [mbps, sure_mbps]: [f64; 2], decoders: u8) {
+        let take = sample::take();
+        plan.follow_gaze(&Situation {
+            atlas: &Atlas::shared(take.layout, [100, 90]),
+            take: &take,
+            forecast: Forecast { next: Gaze::default(), later: Gaze::default(), speed_deg_s: 0.0 },
+            rate: Rate::mbps(mbps),
+            sure_rate: Rate::mbps(sure_mbps),
+            decoders,
+        });
+    }
+
+    fn levels(plan: &Plan, purpose: Purpose) -> Vec<Level> {
+        plan.wants.iter().filter(|want| want.purpose == purpose).map(|want| want.level).collect()
+    }
+
+    #[test]
+    fn the_focus_gets_the_level_that_the_link_affords_and_holds_it_through_a_dip() {
+        let mut plan = Plan::default();
+        let focus = [3.0, 8.0, 16.5, 18.0, 16.5, 15.0].map(|mbps| {
+            replan(&mut plan, [mbps; 2], 0);
+            levels(&plan, Purpose::Focus)
+        });
+        use Level::{Low, Middle, Top};
+        assert_eq!(focus, [Low, Middle, Middle, Top, Top, Middle].map(|level| vec![level; 4]));
+    }
+
+    #[test]
+    fn a_thin_link_gets_the_focus_alone_and_nothing_ever_goes_before_the_focus() {
+        let mut plan = Plan::default();
+        replan(&mut plan, [2.5; 2], 0);
+        assert_eq!(plan.wants.len(), 4);
+        replan(&mut plan, [25.0; 2], 0);
+        let (focus, rest) = plan.wants.split_at(4);
+        assert!(rest.len() >= 8 && rest.iter().all(|want| want.patience > focus[0].patience));
+    }
+
+    #[test]
+    fn after_a_rise_the_old_level_stays_first_while_the_new_one_is_fetched() {
+        let mut plan = Plan::default();
+        replan(&mut plan, [25.0, 5.0], 0);
+        assert_eq!(levels(&plan, Purpose::Focus), [Level::Low; 4]);
+        assert!(levels(&plan, Purpose::View).ends_with(&[Level::Top; 4]));
+    }
+
+    #[test]
+    fn no_more_tiles_are_sent_than_the_viewer_can_decode() {
+        let mut plan = Plan::default();
+        replan(&mut plan, [25.0; 2], 5);
+        let tiles: std::collections::BTreeSet<_> = plan.wants.iter().map(|it| it.tile).collect();
+        assert_eq!(tiles.len(), 5);
+    }
 }

@@ -3,13 +3,24 @@
 //! A slow head keeps its velocity for a while. A fast one is in the middle of a single movement,
 //! whose shape tells where it will stop long before it does.
 
-use crate::knob;
 use crate::quantity::{Span, Time};
 use crate::sphere::{Gaze, wrap_deg};
 use crate::wire::View;
 
 /// A movement begins when the head leaves this speed, and is a fast turn above the next.
 const RESTING_DEG_S: f32 = 40.0;
+const FAST_DEG_S: f32 = 165.0;
+/// A slow head's velocity dies away with this time constant. Nods die sooner than turns.
+const DAMPING_S: f32 = 0.6;
+const PITCH_SHARE: f32 = 0.5;
+/// How far beyond a burst's arrival the two forecasts look.
+const NEXT_S: f32 = 0.1;
+const LATER_S: f32 = 0.4;
+/// A fast turn goes on for about this long at its present speed, and never longer than the next.
+const FAST_COAST_S: f32 = 0.135;
+const MAX_LEFT_S: f32 = 0.25;
+/// Before this share of their time, the curves of all movements look alike.
+const EARLIEST_PHASE: f32 = 0.14;
 /// Samples farther apart than this do not show a movement's shape.
 const MAX_SAMPLE_GAP: Span = Span::ms(60);
 
@@ -63,16 +74,15 @@ impl Predictor {
     /// The forecast for a burst that arrives `lead` after the newest sample.
     pub fn forecast(&self, lead: Span) -> Forecast {
         let speed_deg_s = self.speed_deg_s();
-        if speed_deg_s > knob!(FAST, 150.0) {
-            let landing = self.landing().unwrap_or_else(|| self.coast(knob!(FASTCOAST, 0.1)));
+        if speed_deg_s > FAST_DEG_S {
+            let landing = self.landing().unwrap_or_else(|| self.coast(FAST_COAST_S));
             return Forecast { next: landing, later: landing, speed_deg_s };
         }
         let after = |ahead_s: f32| {
-            let damping_s = knob!(TAU, 0.5);
             let ahead_s = lead.as_secs() as f32 + ahead_s;
-            self.coast(damping_s * (1.0 - (-ahead_s / damping_s).exp()))
+            self.coast(DAMPING_S * (1.0 - (-ahead_s / DAMPING_S).exp()))
         };
-        Forecast { next: after(knob!(H1, 0.08)), later: after(knob!(H2, 0.4)), speed_deg_s }
+        Forecast { next: after(NEXT_S), later: after(LATER_S), speed_deg_s }
     }
 
     fn speed_deg_s(&self) -> f32 {
@@ -81,7 +91,7 @@ impl Predictor {
 
     fn coast(&self, seconds: f32) -> Gaze {
         let (gaze, [yaw, pitch]) = (self.view.gaze, self.view.velocity_deg_s);
-        let pitch_seconds = seconds * knob!(PITCHK, 0.7);
+        let pitch_seconds = seconds * PITCH_SHARE;
         Gaze::new(gaze.yaw_deg + yaw * seconds, gaze.pitch_deg + pitch * pitch_seconds)
     }
 
@@ -100,7 +110,7 @@ impl Predictor {
             return None;
         }
         let whole = x1 / covered(phase(x1 * acceleration / (speed * speed)));
-        let left = (whole - x2).min(is * knob!(MAXLEFT, 0.25)).min(180.0 - x2).max(0.0);
+        let left = (whole - x2).min(is * MAX_LEFT_S).min(180.0 - x2).max(0.0);
         let [yaw, pitch] = newest.map(|moved| moved * (x2 + left) / x2);
         Some(Gaze::new(self.origin.yaw_deg + yaw, self.origin.pitch_deg + pitch))
     }
@@ -118,8 +128,8 @@ fn phase(shape: f32) -> f32 {
         let speed = 30.0 * (t * (1.0 - t)).powi(2);
         covered(t) * 60.0 * t * (1.0 - t) * (1.0 - 2.0 * t) / (speed * speed)
     };
-    // Earlier than this, the curves of all movements look alike.
-    let (mut low, mut high) = (knob!(MINPHASE, 0.15), 0.98);
+
+    let (mut low, mut high) = (EARLIEST_PHASE, 0.98);
     for _ in 0..10 {
         let middle = (low + high) / 2.0;
         if shape_at(middle) > shape { low = middle } else { high = middle }

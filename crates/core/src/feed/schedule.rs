@@ -7,13 +7,23 @@ use super::ledger::Ledger;
 use super::plan::{Purpose, Want};
 use crate::cache::Cache;
 use crate::hop::Run;
-use crate::knob;
+
 use crate::quantity::{Rate, Span};
 use crate::unit::{Frame, Header, Track, UnitId};
 use crate::wire::Fragment;
 
 /// A unit this many frames from its parent is one that long chains are made of.
 const LONG_STEP: Frame = 3;
+/// The base and the sound go as if they were due this much earlier than they are.
+const ESSENTIAL_HEAD_START: Span = Span::ms(235);
+/// So this share of their rate goes ahead of a chain.
+const BASE_AHEAD_SHARE: f64 = 0.7;
+/// While part of the focus waits for a chain, the rest of it gives way for this long.
+const MEANWHILE_PATIENCE: Span = Span::ms(200);
+/// A tile outside the focus waits this long for a keyframe rather than fetch a chain. Its chain
+/// shares the link, and takes this many times as long as it would alone.
+const KEYFRAME_WAIT: Span = Span::ms(285);
+const ENTRY_SLOWNESS: f64 = 3.0;
 
 /// The frames that can still reach the viewer in time.
 #[derive(Clone, Copy, Debug)]
@@ -70,7 +80,7 @@ impl Scheduler<'_, '_> {
             // A keyframe may take longer than its lead on a thin link, and must then start at once.
             let sending =
                 self.rate.time_for(self.cost(UnitId { track, frame: self.horizon.newest }));
-            let head_start = Span::ms(knob!(PBASE, 100.0) as i64) + sending * 4.0;
+            let head_start = ESSENTIAL_HEAD_START + sending * 4.0;
             claims.extend(self.claim(track, frames, -head_start));
         }
         if room > 0 {
@@ -106,8 +116,7 @@ impl Scheduler<'_, '_> {
                     claims.extend(self.claim(track, from(sharp_from), want.patience - wait));
                     let meanwhile = lacking & !from(sharp_from);
                     if meanwhile != 0 && self.is_warm(track, meanwhile) {
-                        let patience = Span::ms(knob!(PMEAN, 200.0) as i64);
-                        claims.extend(self.claim(track, meanwhile, patience));
+                        claims.extend(self.claim(track, meanwhile, MEANWHILE_PATIENCE));
                     }
                 }
                 Purpose::Focus => claims.extend(self.claim(track, lacking, want.patience)),
@@ -142,17 +151,15 @@ impl Scheduler<'_, '_> {
         let focus = wants.iter().filter(|want| want.purpose == Purpose::Focus);
         let focus: SmallVec<[_; 16]> =
             focus.map(|want| (Track::of(want.tile, want.level), self.lacking(want))).collect();
-        let rate =
-            (self.rate - self.cache.take().base_rate * f64::from(knob!(BASEK, 0.5))).max(Rate(1));
+        let rate = (self.rate - self.cache.take().base_rate * BASE_AHEAD_SHARE).max(Rate(1));
         let bytes_for = |frame: Frame| -> usize {
             let lacking = focus.iter().filter(|(_, bits)| bits >> (frame - first) & 1 == 1);
             lacking.map(|&(track, _)| self.cost(UnitId { track, frame })).sum()
         };
         let last = newest.min(first + 63);
-        let grace = Span::ms(knob!(GRACE, 15.0) as i64);
-        let in_time = |&frame: &Frame| {
-            rate.time_for(bytes_for(frame)) <= self.horizon.slack_of(frame) + grace
-        };
+
+        let in_time =
+            |&frame: &Frame| rate.time_for(bytes_for(frame)) <= self.horizon.slack_of(frame);
         if self.strategy == Strategy::Keyframe {
             return first;
         }
@@ -167,13 +174,11 @@ impl Scheduler<'_, '_> {
             return first;
         }
         let header = |frame| self.cache.get(UnitId { track, frame }).map(|unit| &unit.header);
-        let near = newest.min(
-            first + (Span::ms(knob!(KEYWAIT, 200.0) as i64) / self.horizon.frame_span) as Frame,
-        );
+        let near = newest.min(first + (KEYFRAME_WAIT / self.horizon.frame_span) as Frame);
         let keyframe = (first..=near).find(|&f| header(f).is_some_and(|it| it.parent.is_none()));
         keyframe.unwrap_or_else(|| {
-            let sending = self.rate.time_for(self.cost(UnitId { track, frame: first }))
-                * f64::from(knob!(ENTRYK, 2.0));
+            let sending =
+                self.rate.time_for(self.cost(UnitId { track, frame: first })) * ENTRY_SLOWNESS;
             newest.min(first + (sending / self.horizon.frame_span) as Frame)
         })
     }

@@ -3,7 +3,6 @@
 //! Every burst is a probe, so a rise is seen without sending more and a fall without waiting for
 //! a loss. Random loss says nothing here, and is not taken for congestion.
 
-use crate::knob;
 use crate::quantity::{Rate, Span};
 
 /// The rate is the mean over about this much busy time, which averages jitter down to about 2%.
@@ -13,6 +12,10 @@ const SLOWEST: Rate = Rate::mbps(0.02);
 const FASTEST: Rate = Rate::mbps(4000.0);
 /// A rate that was given, not measured, counts as this much busy time.
 const FIRST_WEIGHT: Span = Span::ms(5);
+/// The link has changed when packets have strayed this far from the estimate, beyond this share
+/// of their expected time. Jitter adds up to a few milliseconds and no more.
+const CHANGE_US: f64 = 9500.0;
+const TOLERANCE: f64 = 0.12;
 
 /// One late packet, above all an empty one, is no evidence of a change.
 const MIN_EVIDENCE_BYTES: f64 = 2000.0;
@@ -42,7 +45,7 @@ impl Suspicion {
         if self.excess_us <= 0.0 {
             *self = Self::default();
         }
-        (self.excess_us > f64::from(knob!(CUSUM, 7.0)) * 1000.0 && self.since.bytes >= MIN_EVIDENCE_BYTES).then_some(self.since)
+        (self.excess_us > CHANGE_US && self.since.bytes >= MIN_EVIDENCE_BYTES).then_some(self.since)
     }
 }
 
@@ -70,8 +73,7 @@ impl Estimate {
     pub fn sample(&mut self, bytes: usize, gap: Span) {
         let sample = Work { bytes: bytes as f64, busy_us: gap.0 as f64 };
         let expected_us = sample.bytes * 8e6 / self.rate.0 as f64;
-        let (surprise_us, tolerance_us) =
-            (sample.busy_us - expected_us, expected_us * f64::from(knob!(TOL, 0.15)));
+        let (surprise_us, tolerance_us) = (sample.busy_us - expected_us, expected_us * TOLERANCE);
         let slower = self.slower.weigh(sample, surprise_us - tolerance_us);
         let faster = self.faster.weigh(sample, -surprise_us - tolerance_us);
         if let Some(since) = slower.or(faster) {

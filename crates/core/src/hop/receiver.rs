@@ -8,8 +8,11 @@ use crate::wire::{Arrivals, Media};
 
 /// Each packet is described this many times, so that losing feedback seldom costs a resend.
 const REPEATS: usize = 3;
-/// The received rate is measured over this long.
-const RATE_WINDOW: Span = Span::ms(400);
+/// The received rate is a mean over about this long. A relay that takes over starts at this rate,
+/// so after a fall it must forget the old one before the viewer begins to doubt its edge.
+const RATE_MEMORY: Span = Span::ms(70);
+/// A longer gap between packets is silence, which says nothing about the link.
+const MAX_GAP: Span = Span::ms(30);
 
 /// Receives media on one connection.
 #[derive(Debug, Default)]
@@ -18,9 +21,8 @@ pub struct Receiver {
     times: VecDeque<Option<Time>>,
     /// Where each of the last few [`Arrivals`] ended, newest first.
     told: [u64; REPEATS],
-    window_start: Time,
-    window_bytes: usize,
-    rate: Rate,
+    last_arrival: Time,
+    recent_bytes: f64,
 }
 
 impl Receiver {
@@ -51,7 +53,12 @@ impl Receiver {
 
     /// The rate at which media last flowed, which the link can at least carry; 0 if unknown.
     pub fn rate(&self) -> Rate {
-        self.rate
+        Rate::of(self.recent_bytes as usize, RATE_MEMORY)
+    }
+
+    /// The rate at which media is flowing now, silence counted.
+    pub fn flow(&self, now: Time) -> Rate {
+        self.rate() * (-((now - self.last_arrival) / RATE_MEMORY)).exp()
     }
 
     fn end(&self) -> u64 {
@@ -65,14 +72,8 @@ impl Receiver {
     }
 
     fn measure(&mut self, now: Time, bytes: usize) {
-        let elapsed = now - self.window_start;
-        if elapsed >= RATE_WINDOW || elapsed < Span::ZERO {
-            // A window that ended in silence says nothing about the link.
-            if (RATE_WINDOW..RATE_WINDOW * 1.25).contains(&elapsed) {
-                self.rate = Rate::of(self.window_bytes, elapsed);
-            }
-            (self.window_start, self.window_bytes) = (now, 0);
-        }
-        self.window_bytes += bytes;
+        let gap = (now - self.last_arrival).clamp(Span::ZERO, MAX_GAP);
+        self.recent_bytes = self.recent_bytes * (1.0 - gap / RATE_MEMORY) + bytes as f64;
+        self.last_arrival = now;
     }
 }

@@ -8,7 +8,7 @@ use super::PACKET_OVERHEAD_BYTES;
 use super::buffer::Buffer;
 use super::estimate::Estimate;
 use crate::extreme::RecentMin;
-use crate::knob;
+
 use crate::machine::{ConnId, Net};
 use crate::quantity::{Rate, Span, Time};
 use crate::wire::{Arrivals, Datagram, Fragment, Media};
@@ -27,6 +27,8 @@ const MAX_BURST_BYTES: usize = 256 << 10;
 const PAYLOAD_SHARE: f64 = 0.94;
 /// A packet later than the least delay by no more than this may not have queued at all.
 const JITTER: Span = Span::ms(3);
+/// Packets keep their order, so a train takes on its jitter in its first moments.
+const TRAIN_SETTLES: Span = Span(600);
 /// A loss shows only when a later packet arrives, so one is sent after this much quiet.
 const PROBE_AFTER: Span = Span::ms(30);
 /// With nothing confirmed for this long beyond a round trip, only probes are sent.
@@ -281,8 +283,8 @@ impl<T: Clone> Sender<T> {
             if packet.sent == sent_before || unqueued.is_some_and(|at| at <= arrived_before) {
                 let gap = (arrived - arrived_before).clamp(Span::ZERO, PROBE_AFTER * 5.0);
                 self.train += self.estimate.rate().time_for(packet.bytes.into());
-                // Packets keep their order, so a train takes on its jitter in its first moments.
-                if self.train > Span((knob!(SKIP, 1.5) * 1000.0) as i64).min(self.depth() * 0.25) {
+
+                if self.train > TRAIN_SETTLES {
                     self.estimate.sample(packet.bytes.into(), gap);
                 }
             } else {

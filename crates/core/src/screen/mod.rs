@@ -14,13 +14,15 @@ use self::stock::Stock;
 use crate::atlas::Atlas;
 use crate::extreme::RecentMin;
 use crate::hop::{Assembler, BadUnit};
-use crate::knob;
+
 use crate::quantity::{Span, Time};
 use crate::sphere::Gaze;
 use crate::take::Take;
 use crate::unit::{Frame, Level, TakeId, Track, Unit, UnitId};
 use crate::wire::{Due, Fragment, View};
 
+/// The usual playout delay. A frame is then under 300 ms old, holds included.
+const DELAY: Span = Span::ms(270);
 /// The first picture waits only this long. Each frame then adds [`DELAY_STEP`] to the delay.
 const FIRST_DELAY: Span = Span::ms(120);
 const DELAY_STEP: f64 = 0.15;
@@ -36,6 +38,8 @@ const SAVED_HOLDS: f64 = 3.0;
 const NOTICEABLE_SHARE: u32 = 4;
 /// Slower than this, the head is at rest, and nothing outside the view outshines the focus.
 const REST_DEG_S: f32 = 30.0;
+/// Faster than this, the eye sees no detail, and nothing is held for its sake.
+const FAST_DEG_S: f32 = 100.0;
 /// The most frames waiting to be shown.
 const MAX_WAITING: usize = 256;
 
@@ -53,7 +57,7 @@ pub struct Settings {
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { fov_deg: [90, 90], decoders: 0, delay: Span::ms(knob!(DELAY, 270.0) as i64) }
+        Self { fov_deg: [90, 90], decoders: 0, delay: DELAY }
     }
 }
 
@@ -242,7 +246,7 @@ impl Showing {
         }
         if let Some((shown_at, shown)) = &self.shown {
             let give_up_at = *shown_at + span + MAX_HOLD.min(self.credit);
-            if now < give_up_at && Some(after) < before && head.speed_deg_s() < knob!(HOLD, 100.0) {
+            if now < give_up_at && Some(after) < before && head.speed_deg_s() < FAST_DEG_S {
                 let next_due = self.waiting.get(1).map_or(Time::NEVER, |next| self.due_at(next.1));
                 self.retry_at = Some(give_up_at.min(next_due));
                 return None;

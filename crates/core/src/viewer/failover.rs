@@ -17,8 +17,9 @@ const SILENCE: Span = Span::ms(90);
 const STALL: Span = Span::ms(170);
 /// Or when the picture has stood still for this long beyond a frame, whatever has come.
 const FROZEN: Span = Span::ms(170);
-/// But not while the base comes at this many times its rate. That is a keyframe on a thin link,
-/// which a second copy would only slow.
+/// But the base is not late while anything comes at this many times its rate, nor the picture
+/// while the base does. That is a queue after a fall, or a keyframe on a thin link, and a second
+/// copy would only slow it.
 const CATCHING_UP: f64 = 1.3;
 /// A relay that has only just been asked may have to fetch the call, and gets this much longer.
 const START_GRACE: Span = Span::ms(200);
@@ -74,10 +75,11 @@ impl Viewer {
         let started = edge.active_since.unwrap_or(now).max(welcomed) + START_GRACE;
         let quiet_for = |since: Time| now - since.max(started) - frame;
         let base_rate = self.screen.take().map_or(Rate::ZERO, |take| take.base_rate);
-        let is_stuck = quiet_for(edge.vouched) > STALL
-            || self.shown_at.is_some_and(|shown| quiet_for(shown) > FROZEN);
+        let busy = base_rate * CATCHING_UP;
+        let is_frozen = self.shown_at.is_some_and(|shown| quiet_for(shown) > FROZEN);
         quiet_for(edge.heard) > SILENCE
-            || (is_stuck && edge.base_rate(now) < base_rate * CATCHING_UP)
+            || (quiet_for(edge.vouched) > STALL && edge.flow(now) < busy)
+            || (is_frozen && edge.base_rate(now) < busy)
     }
 }
 

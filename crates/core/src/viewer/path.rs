@@ -88,6 +88,11 @@ impl Path {
         self.receiver.rate()
     }
 
+    /// The rate at which anything has been coming in the last moments.
+    pub fn flow(&self, now: Time) -> Rate {
+        self.receiver.flow(now)
+    }
+
     /// The rate at which the base has been coming in the last moments.
     pub fn base_rate(&self, now: Time) -> Rate {
         Rate::of(self.recent_base_bytes(now) as usize, BASE_MEMORY)
