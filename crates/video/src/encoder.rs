@@ -92,11 +92,10 @@ impl Encoder {
         let mut lanes: Vec<_> = tiles.chain([&mut self.base]).collect();
         // Threads take the largest first, so that none is left alone with a long job at the end.
         lanes.sort_by_key(|lane| Reverse(lane.picture.size().area()));
-        let units = lanes
-            .into_iter()
-            .par_bridge()
-            .map(|lane| { let spacing = fixed.unwrap_or_else(|| self.spacing.of(lane.track));
-Ok(seal(lane.track, lane.encoder.encode(&lane.picture, frame, spacing)?)) });
+        let units = lanes.into_iter().par_bridge().map(|lane| {
+            let spacing = fixed.unwrap_or_else(|| self.spacing.of(lane.track));
+            Ok(seal(lane.track, lane.encoder.encode(&lane.picture, frame, spacing)?))
+        });
         let mut units = units.collect::<Result<Vec<_>, Error>>()?;
         units.iter().for_each(|unit| self.spacing.observe(&unit.header));
         if let Some(sound) = &mut self.sound {
