@@ -14,6 +14,9 @@ const MAX_FRAMES: Frame = 2 * MAX_CHAIN_FRAMES;
 /// However large a camera's units, the cache holds no more than this much of its declared rate.
 const MAX_CONTENT: Span = Span::ms(12_000);
 
+/// How many of the base's keyframes their mean size is taken over.
+const KEYFRAMES_AVERAGED: u32 = 16;
+
 /// One track's units, by frame. Units arrive out of order, so there may be holes.
 #[derive(Debug, Default)]
 struct Shelf {
@@ -31,13 +34,15 @@ pub struct Cache {
     shelves: Vec<Shelf>,
     newest: Option<Frame>,
     bytes: usize,
+    /// The base's keyframes: their mean size, and how many that is of.
+    base_keyframes: (f32, u32),
 }
 
 impl Cache {
     /// An empty cache for a valid take.
     pub fn new(take: Take) -> Self {
         let shelves = (0..take.track_count()).map(|_| Shelf::default()).collect();
-        Self { take, shelves, newest: None, bytes: 0 }
+        Self { take, shelves, newest: None, bytes: 0, base_keyframes: (0.0, 0) }
     }
 
     /// The take that it holds.
@@ -62,7 +67,7 @@ impl Cache {
 
     /// Keeps a unit. False if it is held already, too old, over the limit or not of this take.
     pub fn insert(&mut self, unit: Arc<Unit>) -> bool {
-        let Header { take, track, frame, size, .. } = unit.header;
+        let Header { take, track, frame, size, parent, .. } = unit.header;
         if take != self.take.id || track.index() >= self.shelves.len() || frame == Frame::MAX {
             return false;
         }
@@ -78,7 +83,17 @@ impl Cache {
             return false;
         }
         self.bytes += size as usize;
+        if track == Track::BASE && parent.is_none() {
+            let (mean, count) = &mut self.base_keyframes;
+            *count = (*count + 1).min(KEYFRAMES_AVERAGED);
+            *mean += (size as f32 - *mean) / *count as f32;
+        }
         true
+    }
+
+    /// The usual size of a keyframe of the base.
+    pub fn base_keyframe_bytes(&self) -> usize {
+        self.base_keyframes.0 as usize
     }
 
     /// One unit, if held.

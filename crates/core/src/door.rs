@@ -5,13 +5,20 @@ use std::net::SocketAddr;
 use crate::machine::{ConnId, Net};
 use crate::quantity::{Span, Time};
 
-/// The next address is tried after this long without a handshake. The wait then doubles.
-const FIRST_WAIT: Span = Span::ms(200);
-const LONGEST_WAIT: Span = Span::ms(400);
+/// The next address is tried after this long without a handshake, so that little time is lost
+/// when a link comes back.
+const EAGER_WAIT: Span = Span::ms(150);
+/// After this many tries, about half a minute, the wait is longer.
+const EAGER_TRIES: usize = 200;
+const WEARY_WAIT: Span = Span::ms(2000);
 /// How long a relay that has shaken hands gets to answer, beyond the round trip.
 const ANSWER_WAIT: Span = Span::ms(500);
+/// A relay that says `Waiting` says so again well within this time. Each further relay is believed
+/// for one such step longer.
+const PATIENCE_STEP: Span = Span::ms(1000);
+const MAX_PATIENCE_STEPS: usize = 15;
 /// The most attempts under way at once. Each gets over a second, for a very long path.
-const MAX_ATTEMPTS: usize = 6;
+const MAX_ATTEMPTS: usize = 8;
 /// How many addresses are remembered besides those given.
 const MAX_LEARNED: usize = 2;
 
@@ -22,7 +29,7 @@ pub(crate) struct Door {
     learned: Vec<SocketAddr>,
     turn: usize,
     attempts: Vec<Attempt>,
-    wait: Span,
+
     next_at: Time,
 }
 
@@ -35,14 +42,7 @@ struct Attempt {
 impl Door {
     /// A door that knocks at `now`.
     pub fn new(now: Time, entries: Vec<SocketAddr>) -> Self {
-        Self {
-            entries,
-            learned: Vec::new(),
-            turn: 0,
-            attempts: Vec::new(),
-            wait: FIRST_WAIT,
-            next_at: now,
-        }
+        Self { entries, learned: Vec::new(), turn: 0, attempts: Vec::new(), next_at: now }
     }
 
     /// Makes an address one of the first to try when it next knocks.
@@ -50,7 +50,6 @@ impl Door {
         self.learned.retain(|&other| other != address);
         self.learned.insert(0, address);
         self.learned.truncate(MAX_LEARNED);
-        self.turn = 0;
     }
 
     /// Lets go of an attempt that has been answered, and closes the others.
@@ -62,7 +61,7 @@ impl Door {
     /// Starts knocking at `at`, unless it is knocking already.
     pub fn knock(&mut self, at: Time) {
         if self.next_at == Time::NEVER {
-            (self.next_at, self.wait) = (at, FIRST_WAIT);
+            (self.next_at, self.turn) = (at, 0);
         }
     }
 
@@ -86,16 +85,18 @@ impl Door {
         self.attempts.push(attempt);
     }
 
-    /// A relay has asked for patience.
-    pub fn wait_until(&mut self, at: Time) {
-        self.next_at = at;
+    /// A relay knows of no camera. It may only be cut off, so others are asked, ever less often.
+    pub fn be_patient(&mut self, now: Time) {
+        let Some(attempt) = self.attempts.first() else { return };
+        let patience = PATIENCE_STEP * self.turn.saturating_sub(1).min(MAX_PATIENCE_STEPS) as f64;
+        self.next_at = (attempt.dialled + patience).min(now + PATIENCE_STEP);
     }
 
     /// An attempt has failed.
     pub fn give_up(&mut self, now: Time, conn: ConnId, net: &mut dyn Net) {
         net.close(conn);
         self.attempts.retain(|attempt| attempt.conn != conn);
-        self.next_at = self.next_at.min(now + self.wait);
+        self.next_at = self.next_at.min(now + self.wait());
     }
 
     /// Dials the next address, if that is due.
@@ -103,12 +104,9 @@ impl Door {
         if now < self.next_at {
             return;
         }
-        self.next_at = now + self.wait;
+        self.next_at = now + self.wait();
         let count = self.learned.len() + self.entries.len();
-        // Every address gets a quick first try.
-        if self.turn + 1 >= count {
-            self.wait = (self.wait * 2.0).min(LONGEST_WAIT);
-        }
+
         if self.attempts.len() >= MAX_ATTEMPTS {
             net.close(self.attempts.remove(0).conn);
         }
@@ -118,6 +116,10 @@ impl Door {
             self.attempts.push(Attempt { conn: net.dial(address), dialled: now });
             self.turn += 1;
         }
+    }
+
+    fn wait(&self) -> Span {
+        if self.turn < EAGER_TRIES { EAGER_WAIT } else { WEARY_WAIT }
     }
 
     /// When [`Self::wake`] is next needed.

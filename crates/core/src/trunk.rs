@@ -13,6 +13,8 @@ use crate::wire::{Arrivals, Datagram, Fragment, Media};
 const LIVE_PATIENCE: Span = Span::ms(1500);
 /// The most that waits at each priority. Beyond it the oldest is dropped.
 const MAX_WAITING_BYTES: usize = 64 << 20;
+/// A trunk that its sender's limits held back tries again after this long.
+const HELD_BACK_FOR: Span = Span::ms(2);
 /// An inlet reports this soon after a packet, or after this many.
 const REPORT_AFTER: Span = Span::ms(10);
 const REPORT_PACKETS: usize = Arrivals::MAX_PACKETS / 3;
@@ -82,6 +84,12 @@ impl Trunk {
         self.send_at = self.send_at.min(now);
     }
 
+    /// Believes in at least `rate`. A trunk that carries little cannot measure a link that another
+    /// keeps full: it sees only the gaps that the other leaves it.
+    pub fn assume(&mut self, rate: Rate) {
+        self.sender.assume(rate);
+    }
+
     /// Forgets what is in flight, and what waits but for the backlog.
     pub fn restart(&mut self, now: Time) {
         self.sender.restart(now, self.sender.rate());
@@ -103,13 +111,27 @@ impl Trunk {
 
     /// Sends what the link has room for. Returns how many bytes of units that was.
     pub fn wake(&mut self, now: Time, conn: ConnId, net: &mut dyn Net) -> usize {
-        let (mut room, mut burst) = (self.sender.room(now), Vec::new());
-        for lane in &mut self.lanes {
+        self.wake_within(now, [usize::MAX; 2], conn, net)
+    }
+
+    /// The same, for a sender whose egress is shared: the burst stops at the first of `limits`, and
+    /// its tiles at the second.
+    pub fn wake_within(
+        &mut self,
+        now: Time,
+        limits: [usize; 2],
+        conn: ConnId,
+        net: &mut dyn Net,
+    ) -> usize {
+        let (link_room, mut sent, mut burst) = (self.sender.room(now), 0, Vec::new());
+        for (lane, limit) in self.lanes.iter_mut().zip([limits[0], limits[1], limits[1], limits[1]])
+        {
+            let limit = limit.min(link_room);
             while lane.runs.front().is_some_and(|run| run.unit.is_stale(now)) {
                 lane.pop(usize::MAX);
             }
-            while let Some(run) = (room > 0).then(|| lane.pop(room)).flatten() {
-                room -= run.len as usize;
+            while let Some(run) = (sent < limit).then(|| lane.pop(limit - sent)).flatten() {
+                sent += run.len as usize;
                 burst.push(run);
             }
         }
@@ -119,7 +141,10 @@ impl Trunk {
         self.sender.send(now, fragments, conn, net);
         self.sender.probe(now, conn, net);
         self.send_at = if self.is_empty() { Time::NEVER } else { self.sender.refill_at(now) };
-        burst.iter().map(|run| run.len as usize).sum()
+        if sent < link_room {
+            self.send_at = self.send_at.max(now + HELD_BACK_FOR);
+        }
+        sent
     }
 
     /// When [`Self::wake`] is next needed.

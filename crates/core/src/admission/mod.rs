@@ -11,14 +11,18 @@ use serde::{Deserialize, Serialize};
 
 pub use roster::{Outlook, Roster};
 
+use crate::cache::Cache;
 use crate::member::Member;
-use crate::quantity::Rate;
+use crate::quantity::{Rate, Span};
 
 /// How much of the egress that would remain after losing the largest relay may be promised.
 ///
 /// Every viewer of a call gets the base's keyframe at the same moment, and it is ten frames'
 /// worth. Much above this share, that burst outlasts the viewers' playout delay.
 const PROMISED_SHARE: f64 = 0.63;
+/// A viewer's claim carries a keyframe of the base in this long. With [`PROMISED_SHARE`], a full
+/// relay then sends one to everybody in half a second, which the playout delay half hides.
+const KEYFRAME_SPAN: Span = Span::ms(750);
 /// How full a relay may become by taking over another's viewers.
 const TAKEOVER_SHARE: f64 = 0.9;
 
@@ -27,7 +31,7 @@ const TAKEOVER_SHARE: f64 = 0.9;
 pub struct Load {
     /// The relay, in its own words.
     pub member: Member,
-    /// Its viewers' bases, and what it sends to other relays.
+    /// Its viewers' [`claim`]s, and what it sends to other relays.
     pub committed: Rate,
     /// The bases that it would take over if the worst one of the other relays died.
     pub reserved: Rate,
@@ -54,14 +58,18 @@ impl Load {
     }
 }
 
+/// The room that one viewer of a take needs: its base's rate, or more if the picture is so still
+/// that most of that comes in keyframes.
+pub fn claim(cache: &Cache) -> Rate {
+    cache.take().base_rate.max(Rate::of(cache.base_keyframe_bytes(), KEYFRAME_SPAN))
+}
+
 /// The share of each living relay's egress that may be committed, given the capacity of the
-/// members that are known to be `dead`. Their part falls to the others.
+/// members that are known to be `dead`.
 pub fn threshold(members: &[Member], dead: Rate) -> f64 {
-    let capacities = members.iter().map(|member| member.capacity);
-    let total = capacities.clone().fold(Rate::ZERO, |sum, capacity| sum + capacity);
-    let all_but_one = total - capacities.max().unwrap_or_default();
-    if all_but_one <= Rate::ZERO || total <= dead {
-        return PROMISED_SHARE;
-    }
-    PROMISED_SHARE * (all_but_one / (total - dead)).min(1.0)
+    let capacities = members.iter().filter(|member| !member.draining).map(|member| member.capacity);
+    let living = capacities.clone().fold(Rate::ZERO, |sum, capacity| sum + capacity) - dead;
+    let all_but_one = living - capacities.max().unwrap_or_default();
+    // A relay that is alone has no failure to prepare for.
+    PROMISED_SHARE * if all_but_one > Rate::ZERO { all_but_one / living } else { 1.0 }
 }

@@ -31,10 +31,10 @@ pub struct Outlook<'a> {
     pub call: &'a CallName,
     /// Where it lives.
     pub homes: &'a Homes,
+    /// From [`super::claim`].
+    pub claim: Rate,
     /// From [`super::threshold`].
     pub threshold: f64,
-    /// Whether a member is known to be dead. The room kept for a failure is then in use.
-    pub degraded: bool,
 }
 
 /// The living relays that a home has heard from, and the seats it has given on each.
@@ -132,7 +132,10 @@ impl Roster {
         let (Some(old), Some(new)) = (old, new) else { return old.or(new).map(Candidate::id) };
         let outgrown = self.relays.values().filter(is_edge).count() < self.spread();
         let pull = take.full_rate() / old.load.member.capacity;
-        let relieves = old.usage(take) > CROWDED && new.usage(take) + pull < old.usage(take);
+        // The ingest must keep room for the pulls of the edges that will relieve it.
+        let kept = if old.id() == outlook.homes.ingest { 2.0 * pull } else { 0.0 };
+        let relieves =
+            old.usage(take) + kept > CROWDED && new.usage(take) < old.usage(take) + kept - pull;
         Some(if outgrown || relieves { new.id() } else { old.id() })
     }
 
@@ -148,10 +151,10 @@ impl Roster {
         let take = &outlook.homes.take;
         let mut others: Vec<_> = self.allowed(wish, edge).collect();
         let apart = |relay: &Candidate| relay.viewers == 0 && !outlook.homes.include(relay.id());
-        let class = |relay: &Candidate| (!relay.can_take_over(take), apart(relay));
+        let class = |relay: &Candidate| (!relay.can_take_over(outlook.claim), apart(relay));
         others
             .sort_by(|a, b| class(a).cmp(&class(b)).then(a.usage(take).total_cmp(&b.usage(take))));
-        let roomy = others.iter().filter(|relay| relay.can_take_over(take)).count();
+        let roomy = others.iter().filter(|relay| relay.can_take_over(outlook.claim)).count();
         let carriers = others.iter().filter(|relay| class(relay) == (false, false)).count();
         let pool = if roomy == 0 { others.len() } else { carriers.max(self.spread()).min(roomy) };
         random.choice(&others[..pool]).copied()
@@ -181,18 +184,19 @@ impl Candidate {
         (self.load.demand + each * self.promised.len() as f64) / self.load.member.capacity
     }
 
-    fn committed(&self, take: &Take) -> Rate {
-        self.load.committed + take.base_rate * self.promised.len() as f64
+    fn committed(&self, claim: Rate) -> Rate {
+        self.load.committed + claim * self.promised.len() as f64
     }
 
-    fn can_take_over(&self, take: &Take) -> bool {
-        self.committed(take) + self.load.reserved < self.load.member.capacity * TAKEOVER_SHARE
+    fn can_take_over(&self, claim: Rate) -> bool {
+        self.committed(claim) + self.load.reserved < self.load.member.capacity * TAKEOVER_SHARE
     }
 
-    fn has_room(&self, Outlook { homes, threshold, degraded, .. }: Outlook<'_>) -> bool {
+    fn has_room(&self, Outlook { claim, threshold, .. }: Outlook<'_>) -> bool {
         !self.load.strained
-            && self.committed(&homes.take) < self.load.member.capacity * threshold
-            && (degraded || self.can_take_over(&homes.take))
+            && self.committed(claim) < self.load.member.capacity * threshold
+            && self.committed(claim) + claim < self.load.member.capacity * TAKEOVER_SHARE
+            && self.can_take_over(claim)
     }
 
     /// The shards for so many of a call's viewers. Each must be sent every unit, so they are few.

@@ -46,7 +46,7 @@ impl Home {
         let homes = &Homes { take, epoch: 1, ingest, second, record: false, ended: false };
         let members: Vec<_> = self.loads.iter().map(|load| load.member.clone()).collect();
         let (call, threshold) = (&"hall".parse().unwrap(), threshold(&members, Rate::ZERO));
-        let outlook = Outlook { call, homes, threshold, degraded: false };
+        let outlook = Outlook { call, homes, claim: homes.take.base_rate, threshold };
         self.loads.iter().for_each(|load| self.roster.update(Time(0), load.clone()));
         let seat = |_| self.roster.seat(Time(0), outlook, (wish, newcomer), &mut self.random);
         (0..count).map(seat).collect()
@@ -118,9 +118,9 @@ fn a_new_standby_is_neither_the_edge_nor_a_relay_to_avoid() {
 }
 
 #[test]
-fn the_living_take_up_a_dead_members_share() {
+fn room_is_kept_for_the_next_failure_too() {
     let members: Vec<_> = Home::new(3, 450.0).loads.into_iter().map(|load| load.member).collect();
     assert!((threshold(&members, Rate::ZERO) - PROMISED_SHARE * 2.0 / 3.0).abs() < 1e-9);
-    assert_eq!(threshold(&members, Rate::mbps(450.0)), PROMISED_SHARE);
+    assert_eq!(threshold(&members, Rate::mbps(450.0)), PROMISED_SHARE / 2.0);
     assert_eq!(threshold(&members, Rate::mbps(900.0)), PROMISED_SHARE);
 }

@@ -18,11 +18,14 @@ const FIRST_ROUND_TRIP: Span = Span::ms(400);
 const REPLACE_AFTER: Span = Span::ms(300);
 /// After this much silence, or this long after being told to leave, it goes even without one.
 const SPENT_AFTER: Span = Span::ms(1500);
+/// How long a new home may take to link with the other, and that one to say so.
+const LINK_WAIT: Span = Span::ms(1000);
 
 /// How fit a home is to be the ingest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Standing {
+enum Standing {
     Silent,
+    Alone,
     Leaving,
     Good,
 }
@@ -31,6 +34,9 @@ pub(super) struct Home {
     pub conn: ConnId,
     pub place: Place,
     pub outlet: Outlet,
+    /// Whether it has said that it is cut off from the other relays.
+    pub alone: bool,
+    adopted: Time,
     /// When it was given the first unit since its last answer.
     owing_since: Option<Time>,
     /// Silence before this is not held against it.
@@ -44,6 +50,8 @@ impl Home {
             conn,
             place,
             outlet: Outlet::new(now, rate),
+            alone: false,
+            adopted: now,
             owing_since: None,
             forgiven: now,
             leaving_since: None,
@@ -85,9 +93,17 @@ impl Home {
         self.silence(now) > SILENT_AFTER
     }
 
-    pub fn standing(&self, now: Time) -> Standing {
+    /// Whether it should be the ingest in place of `ingest`.
+    pub fn outranks(&self, now: Time, ingest: &Self) -> bool {
+        // An ingest that was the only relay alive is alone until this one has linked with it.
+        let is_early = ingest.standing(now) == Standing::Alone && now - self.adopted < LINK_WAIT;
+        self.standing(now) > ingest.standing(now) && !is_early
+    }
+
+    fn standing(&self, now: Time) -> Standing {
         match (self.is_silent(now), self.leaving_since) {
             (true, _) => Standing::Silent,
+            (false, _) if self.alone => Standing::Alone,
             (false, Some(_)) => Standing::Leaving,
             (false, None) => Standing::Good,
         }
@@ -95,7 +111,12 @@ impl Home {
 
     /// Whether it needs no replacement.
     pub fn is_sound(&self, now: Time) -> bool {
-        self.leaving_since.is_none() && self.silence(now) <= REPLACE_AFTER
+        self.is_there(now) && self.leaving_since.is_none() && !self.alone
+    }
+
+    /// Whether a new connection to the same relay would gain nothing.
+    pub fn is_there(&self, now: Time) -> bool {
+        self.silence(now) <= REPLACE_AFTER
     }
 
     pub fn is_spent(&self, now: Time) -> bool {

@@ -27,6 +27,8 @@ use crate::wire::{Datagram, Message, Reason, Refusal};
 
 /// How often it looks at the health of its homes.
 const REVIEW_EVERY: Span = Span::ms(20);
+/// The second home's trunk counts on this share of the uplink, as the ingest's measures it.
+const SECOND_SHARE: f64 = 0.5;
 /// After an outage this long, it is quicker to start from the newest frame than to catch up.
 const LONG_OUTAGE: Span = Span::ms(400);
 /// At the end of a take, what is undelivered by now is abandoned, unless it is being recorded.
@@ -177,7 +179,9 @@ impl Camera {
     fn review(&mut self, now: Time, net: &mut dyn Net) {
         self.review_at = now + REVIEW_EVERY;
         if let [ingest, second] = &mut self.homes[..] {
-            if second.standing(now) > ingest.standing(now) {
+            second.outlet.trunk.assume(ingest.outlet.trunk.rate() * SECOND_SHARE);
+            if second.outranks(now, ingest) {
+                second.outlet.trunk.assume(ingest.outlet.trunk.rate());
                 std::mem::swap(ingest, second);
             }
             if !ingest.is_silent(now) && second.is_spent(now) {
@@ -194,9 +198,7 @@ impl Camera {
                 saver.set_homes(now, self.homes.iter().map(|home| &home.place), net);
             }
         }
-        let sound = self.homes.iter().filter(|home| home.is_sound(now));
-        let sound: Vec<_> = sound.map(|home| home.place.relay).collect();
-        self.search.seek(now, &sound, self.epoch > 0, net);
+        self.search.seek(now, &self.homes, self.epoch > 0, net);
     }
 
     fn announce(&mut self, ended: bool, net: &mut dyn Net) {
@@ -229,6 +231,7 @@ impl Camera {
                 self.homes.iter_mut().for_each(|home| home.outlet.watched = self.watched);
             }
             Event::Message(Message::Holds(holds)) => self.homes[index].outlet.holds = holds,
+            Event::Message(Message::Alone { alone }) => self.homes[index].alone = alone,
             Event::Message(Message::Leave) => {
                 self.homes[index].told_to_leave(now);
                 self.review(now, net);

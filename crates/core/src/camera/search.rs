@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::Config;
+use super::home::Home;
 use crate::access::Ticket;
 use crate::door::Door;
 use crate::machine::{ConnId, Event, Net};
@@ -66,20 +67,21 @@ impl Search {
         self.tried.insert(relay, now);
     }
 
-    /// Tries candidates until, with the `sound` homes, there may be two. A take that is `running`
+    /// Tries candidates until, with those of `homes` that are sound, there may be two. A take that is `running`
     /// goes even to a busy relay.
-    pub fn seek(&mut self, now: Time, sound: &[RelayId], running: bool, net: &mut dyn Net) {
-        let is_over = |trial: &mut Trial| sound.len() >= 2 || now - trial.since > GIVE_UP_AFTER;
+    pub fn seek(&mut self, now: Time, homes: &[Home], running: bool, net: &mut dyn Net) {
+        let sound = homes.iter().filter(|home| home.is_sound(now)).count();
+        let is_over = |trial: &mut Trial| sound >= 2 || now - trial.since > GIVE_UP_AFTER;
         self.trials.extract_if(.., is_over).for_each(|trial| net.close(trial.conn));
         let hopes = self.trials.iter().filter(|trial| now - trial.since < HOPE_FOR).count();
-        for _ in sound.len() + hopes..2 {
-            let Some(place) = self.next(now, sound) else { break };
+        for _ in sound + hopes..2 {
+            let Some(place) = self.next(now, homes) else { break };
             let insist = self.tried.insert(place.relay, now).is_some() || running;
             let conn = net.dial(place.address);
             net.send(conn, self.greeting(insist));
             self.trials.push(Trial { conn, place, since: now });
         }
-        if sound.is_empty() {
+        if !homes.iter().any(|home| home.is_there(now)) {
             self.door.knock(now + ASK_AGAIN_AFTER);
         } else {
             self.door.shut(net);
@@ -119,10 +121,10 @@ impl Search {
     }
 
     /// The best candidate that has not been tried lately, or else the one tried longest ago.
-    fn next(&self, now: Time, sound: &[RelayId]) -> Option<Place> {
+    fn next(&self, now: Time, homes: &[Home]) -> Option<Place> {
         let tried = |place: &Place| self.tried.get(&place.relay).filter(|&&at| now - at < LATELY);
         let is_free = |place: &&Place| {
-            !sound.contains(&place.relay)
+            !homes.iter().any(|home| home.place.relay == place.relay && home.is_there(now))
                 && self.trials.iter().all(|trial| trial.place.relay != place.relay)
                 && tried(place).is_none_or(|&at| now - at >= RETRY_AFTER)
         };

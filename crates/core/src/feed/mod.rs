@@ -68,6 +68,7 @@ pub struct Feed {
     /// When the newest report was sent, on the viewer's clock, and when it came, on ours.
     reported: Option<(Time, Time)>,
     active: bool,
+    yielding: bool,
     due: Option<Due>,
     start: Start,
     flow: Option<Box<Flow>>,
@@ -112,6 +113,7 @@ impl Feed {
             predictor: Predictor::default(),
             reported: None,
             active: false,
+            yielding: false,
             due: None,
             start: Start::default(),
             flow: None,
@@ -163,6 +165,7 @@ impl Feed {
             flow.ledger.write_off(horizon.first, cache);
             let link_room = self.sender.room(now);
             let room = link_room.min(flow.capped.earn(now, cap));
+            let room = if std::mem::take(&mut self.yielding) { 0 } else { room };
             let essential_room = flow.essential.earn(
                 now,
                 self.sender
@@ -187,13 +190,23 @@ impl Feed {
             }
             flow.essential.bytes = flow.essential.bytes.max(0);
             self.sender.send(now, burst, conn, net);
-            if starved && room == link_room {
+            if starved && (room == link_room || sent >= link_room) {
                 self.deadline = self.deadline.min(self.sender.refill_at(now));
             }
         }
         self.sender.probe(now, conn, net);
         self.flow = Some(flow);
         sent
+    }
+
+    /// Leaves the tiles out of the next burst, because others' bases are waiting.
+    pub fn yield_tiles(&mut self) {
+        self.yielding = true;
+    }
+
+    /// Whether part of a unit of the base has yet to be sent.
+    pub fn owes_base(&self) -> bool {
+        self.flow.as_ref().is_some_and(|flow| flow.ledger.debts(Track::BASE).next().is_some())
     }
 
     /// Lets a wake-up pass when there is nothing to send from.

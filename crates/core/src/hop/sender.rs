@@ -29,6 +29,8 @@ const PAYLOAD_SHARE: f64 = 0.94;
 const JITTER: Span = Span::ms(3);
 /// Packets keep their order, so a train takes on its jitter in its first moments.
 const TRAIN_SETTLES: Span = Span(600);
+/// The gap before a smaller packet says more about jitter, and others' traffic, than about the rate.
+const LEAST_SAMPLE_BYTES: u16 = 600;
 /// A loss shows only when a later packet arrives, so one is sent after this much quiet.
 const PROBE_AFTER: Span = Span::ms(30);
 /// With nothing confirmed for this long beyond a round trip, only probes are sent.
@@ -107,6 +109,13 @@ impl<T: Clone> Sender<T> {
         *self = Self { next_number: self.next_number, ..Self::new(now, rate) };
     }
 
+    /// Believes in at least `rate`, which is known from elsewhere.
+    pub fn assume(&mut self, rate: Rate) {
+        if self.estimate.rate() < rate {
+            self.estimate = Estimate::new(rate);
+        }
+    }
+
     /// Our share of the link's rate, headers included.
     pub fn rate(&self) -> Rate {
         self.estimate.rate() * self.buffer.standing_queue().map_or(1.0, |_| SHARE_BESIDE_OTHERS)
@@ -135,7 +144,7 @@ impl<T: Clone> Sender<T> {
     /// Whether the receiver has gone quiet, so that nothing more should be sent to it.
     pub fn is_stalled(&self, now: Time) -> bool {
         let patience = STALL + self.round_trip().unwrap_or(STALL);
-        !self.in_flight.is_empty() && now - self.progressed > patience
+        !self.runs.is_empty() && now - self.progressed > patience
     }
 
     /// How many bytes of units the link has room for now.
@@ -192,6 +201,9 @@ impl<T: Clone> Sender<T> {
         conn: ConnId,
         net: &mut dyn Net,
     ) {
+        if self.runs.is_empty() {
+            self.progressed = now;
+        }
         let capacity = net.max_datagram(conn).clamp(256, 1500);
         let mut packet: SmallVec<[Fragment<'a>; 2]> = SmallVec::new();
         let mut free = 0;
@@ -225,9 +237,7 @@ impl<T: Clone> Sender<T> {
         conn: ConnId,
         net: &mut dyn Net,
     ) {
-        if self.in_flight.is_empty() {
-            self.progressed = now;
-        } else if self.in_flight.len() >= MAX_IN_FLIGHT {
+        if self.in_flight.len() >= MAX_IN_FLIGHT {
             self.settle(None);
         }
         let media = Media { number: self.next_number, fragments, padding: padding as u16 };
@@ -280,7 +290,8 @@ impl<T: Clone> Sender<T> {
             let alone =
                 self.buffer.least_delay().filter(|_| self.buffer.standing_queue().is_none());
             let unqueued = alone.map(|delay| packet.sent + delay + JITTER);
-            if packet.sent == sent_before || unqueued.is_some_and(|at| at <= arrived_before) {
+            let queued = unqueued.is_some_and(|at| at <= arrived_before);
+            if packet.sent == sent_before || (queued && packet.bytes >= LEAST_SAMPLE_BYTES) {
                 let gap = (arrived - arrived_before).clamp(Span::ZERO, PROBE_AFTER * 5.0);
                 self.train += self.estimate.rate().time_for(packet.bytes.into());
 

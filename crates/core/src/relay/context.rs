@@ -3,14 +3,15 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use super::egress::Summary;
+use super::egress::{Budget, Summary};
 use super::mail::{Letter, Mail};
+use super::pacer::Pacer;
 use super::{Config, Counters};
 use crate::call::CallName;
 use crate::machine::{ConnId, Net};
 use crate::member::{Member, RelayId};
 use crate::placement::anchor_shard;
-use crate::quantity::Time;
+use crate::quantity::{Rate, Time};
 use crate::unit::Unit;
 use crate::wire::{Message, Reason, Refusal};
 
@@ -19,6 +20,7 @@ pub(super) struct Commons {
     pub config: Config,
     pub members: Arc<[Member]>,
     pub summary: Arc<Summary>,
+    pub pacer: Pacer,
     pub random: fastrand::Rng,
     pub counters: Counters,
     pub outbox: Vec<(usize, Mail)>,
@@ -39,12 +41,14 @@ pub(super) struct Context<'a> {
 }
 
 impl Commons {
-    pub fn new(config: Config) -> Self {
+    pub fn new(now: Time, config: Config) -> Self {
         let shards = config.member.ports.len();
-        let budgets = vec![config.member.capacity * (1.0 / shards as f64); shards];
+        let share = config.member.capacity * (1.0 / shards as f64);
+        let budgets = vec![Budget { viewers: share, trunks: Rate::ZERO }; shards];
         Self {
             members: Arc::new([config.member.clone()]),
             summary: Arc::new(Summary { work: vec![0; shards], budgets, ..Summary::default() }),
+            pacer: Pacer::new(now, share),
             random: fastrand::Rng::with_seed(config.seed),
             counters: Counters::default(),
             outbox: Vec::new(),

@@ -17,6 +17,12 @@ const TRUNK_SHARE: f64 = 0.5;
 const COPY_SHARE: f64 = 0.7;
 /// However full the relay, recordings can be read and copied with this share of the limit.
 const LEAST_COPY_SHARE: f64 = 0.03;
+/// About how much of their demand viewers spend.
+const SPENT_SHARE: f64 = 0.75;
+/// An idle shard's claim on spare egress, as a share of an even split.
+const IDLE_WEIGHT: f64 = 0.1;
+/// The recorder cannot make way for a keyframe, so it leaves the bases this many times their rate.
+const BASE_BURST: f64 = 3.0;
 /// Raising the ceiling costs a chain for every tile, so it needs this much slack, for this long.
 const RAISE_SLACK: f64 = 0.85;
 const RAISE_AFTER: Span = Span::ms(2000);
@@ -56,11 +62,13 @@ pub(super) struct Usage {
     /// Its viewers and its trunks, counted in viewers.
     pub work: u32,
     pub bases: Rate,
+    /// The room that those bases need, which is more if their keyframes are huge.
+    pub claims: Rate,
     /// What its viewers would take, bases included.
     pub demand: Rate,
     /// What it would send to other relays under each ceiling.
     pub trunks: [Rate; 5],
-    /// The bases of its standbys, by the edge that they are on.
+    /// The claims of its standbys, by the edge that they are on.
     pub handovers: BTreeMap<RelayId, Rate>,
     pub strained: bool,
 }
@@ -74,10 +82,16 @@ pub(super) struct Summary {
     pub strained: bool,
     pub work: Vec<u32>,
     pub ceiling: Ceiling,
-    /// What each shard may send to its viewers.
-    pub budgets: Vec<Rate>,
+    pub budgets: Vec<Budget>,
     /// What the recorder may send.
     pub copies: Rate,
+}
+
+/// What one shard may send.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Budget {
+    pub viewers: Rate,
+    pub trunks: Rate,
 }
 
 /// The first shard's table of what all would send.
@@ -115,11 +129,12 @@ impl Accounts {
         }
         let trunks = self.trunks(self.ceiling);
         let demand = self.sum(|shard| shard.demand) + self.trunks(Ceiling::Top);
-        let committed = self.sum(|shard| shard.bases) + trunks;
-        let claimed = self.copies.min((usable - committed) * COPY_SHARE).max(Rate::ZERO);
-        let unwanted = (usable - claimed - demand).max(Rate::ZERO);
+        let bases = self.sum(|shard| shard.claims) + self.trunks(Ceiling::Base);
+        let kept = bases * BASE_BURST + trunks - self.trunks(Ceiling::Base);
+        let claimed = self.copies.min((usable - kept) * COPY_SHARE).max(Rate::ZERO);
+        let unwanted = (usable - claimed - demand.max(kept)).max(Rate::ZERO);
         Summary {
-            committed,
+            committed: self.sum(|shard| shard.claims) + trunks,
             reserved: handovers.into_values().max().unwrap_or_default(),
             demand,
             strained: 2 * self.shards.iter().filter(|it| it.strained).count() > self.shards.len(),
@@ -137,20 +152,28 @@ impl Accounts {
         let spare = usable - bases - recording;
         let fits = |&ceiling: &Ceiling| {
             let trunks = self.trunks(ceiling);
-            demand + trunks <= usable || trunks - recording <= spare * TRUNK_SHARE
+            demand * SPENT_SHARE + trunks <= usable || trunks - recording <= spare * TRUNK_SHARE
         };
         let highest = Ceiling::ALL.into_iter().rfind(fits).filter(|_| spare >= Rate::ZERO);
         highest.unwrap_or(Ceiling::Base)
     }
 
     /// Gives every viewer of the relay the same, whatever its shard, and spreads what is left.
-    fn budgets(&self, total: Rate) -> Vec<Rate> {
+    fn budgets(&self, total: Rate) -> Vec<Budget> {
         let level = water_level(self.shards.iter().map(|it| (it.demand, it.viewers)), total);
         let share = |shard: &Usage| shard.demand.min(level * shard.viewers.into());
         let left = (total - self.sum(share)).max(Rate::ZERO);
-        let heads: u32 = self.shards.iter().map(|shard| shard.viewers + 1).sum();
-        let extra = |shard: &Usage| left * (f64::from(shard.viewers + 1) / f64::from(heads));
-        self.shards.iter().map(|shard| share(shard) + extra(shard)).collect()
+        let trunks = |shard: &Usage| shard.trunks[self.ceiling as usize];
+        // The busy need room for their bursts, and the idle for whatever comes next.
+        let weight = |shard: &Usage| {
+            share(shard) + trunks(shard) + total * (IDLE_WEIGHT / self.shards.len() as f64)
+        };
+        let weights = self.sum(weight).max(Rate(1));
+        let budget = |shard| Budget {
+            viewers: share(shard) + left * (weight(shard) / weights),
+            trunks: trunks(shard),
+        };
+        self.shards.iter().map(budget).collect()
     }
 
     fn trunks(&self, ceiling: Ceiling) -> Rate {
@@ -233,8 +256,11 @@ mod tests {
         let mut accounts = accounts(vec![usage(30, 15.0, 1.0), usage(90, 15.0, 0.0)]);
         let summary = accounts.settle(Time(0), Rate::mbps(1000.0));
         assert_eq!(summary.ceiling, Ceiling::Top);
-        assert!((summary.budgets[1] / summary.budgets[0] - 3.0).abs() < 0.01);
-        assert!(summary.budgets[0] + summary.budgets[1] + Rate::mbps(93.0) <= Rate::mbps(900.0));
+        assert!((summary.budgets[1].viewers / summary.budgets[0].viewers - 3.0).abs() < 0.01);
+        assert!(
+            summary.budgets[0].viewers + summary.budgets[1].viewers + Rate::mbps(93.0)
+                <= Rate::mbps(900.0)
+        );
     }
 
     #[test]

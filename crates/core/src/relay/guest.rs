@@ -17,6 +17,8 @@ use crate::wire::{Arrivals, Datagram, Message, Reason, Refusal, Report, Wish};
 const REPORT_PATIENCE: Span = Span::ms(1000);
 /// After this long without a sign, its connection is closed.
 const GONE_AFTER: Span = Span::ms(30_000);
+/// A viewer that has been sent nothing for this long has its next report answered.
+const SIGN_AFTER: Span = Span::ms(45);
 /// Reports are used at up to 250 a second, and the rest dropped.
 const REPORT_COST: Span = Span::ms(4);
 const REPORT_BURST: Span = Span::ms(200);
@@ -66,7 +68,13 @@ pub(super) struct Guest {
     /// Its edge, if this is its standby.
     pub beside: Option<RelayId>,
     pub alarm: Alarm,
+    /// Whether it is in the pacer's queue.
+    pub waiting: bool,
+    /// Whether its last burst had to wait, and left some of the base unsent.
+    is_underway: bool,
     pub heard: Time,
+    /// When it was last sent anything.
+    spoke: Time,
     /// Whether its request for seats is with the anchor. It may have only one there.
     asking: bool,
     reports: Quota,
@@ -82,7 +90,10 @@ impl Guest {
             feed: None,
             beside: None,
             alarm: Alarm::OFF,
+            waiting: false,
+            is_underway: false,
             heard: now,
+            spoke: now,
             asking: false,
             reports: Quota::new(now, REPORT_BURST),
             messages: Quota::new(now, MESSAGE_BURST),
@@ -115,9 +126,13 @@ impl Guest {
             cx.shard.counters.takeovers += u64::from(self.beside.is_some() && !was_fed);
             let strategy = cx.shard.config.strategy;
             self.feed.get_or_insert_with(|| Box::new(Feed::new(cx.now, strategy)));
-        } else if live {
-            // A standby answers only while it has a base to take over with.
-            let sign = Arrivals { sent: cx.now, ..Arrivals::default() };
+        }
+        // An edge with nothing to send shows that it is alive. A standby does so only while it has
+        // a base to take over with. A `first` of 1 says that the viewer's burst is queued here.
+        let owes_sign = if report.active { cx.now - self.spoke >= SIGN_AFTER } else { live };
+        if owes_sign {
+            self.spoke = cx.now;
+            let sign = Arrivals { sent: cx.now, first: self.waiting.into(), times: Vec::new() };
             cx.net.send_datagram(conn, Datagram::Arrivals(sign));
         }
         if let Some(feed) = &mut self.feed {
@@ -186,25 +201,45 @@ impl Guest {
         }
     }
 
-    /// Sends a burst if one is due, and returns when the next may be.
-    pub fn wake(
+    /// When its next burst is due.
+    pub fn deadline(&self, now: Time) -> Time {
+        self.active_feed(now).map_or(Time::NEVER, Feed::deadline)
+    }
+
+    /// Joins the pacer's queue. One that is in the middle of a keyframe goes first: if all took
+    /// turns, all would be as late as the last.
+    pub fn wait(&mut self, conn: ConnId, cx: &mut Context<'_>) {
+        self.waiting = true;
+        if self.is_underway {
+            cx.shard.pacer.waiting.push_front(conn);
+        } else {
+            cx.shard.pacer.waiting.push_back(conn);
+        }
+    }
+
+    /// Sends a burst, and returns its size. One that has had to wait has no tiles.
+    pub fn serve(
         &mut self,
         conn: ConnId,
         audience: &Audience,
         cap: Rate,
         cx: &mut Context<'_>,
-    ) -> Time {
-        let fed = cx.now - self.heard < REPORT_PATIENCE;
-        let Some(feed) = self.feed.as_deref_mut().filter(|_| fed) else { return Time::NEVER };
-        if feed.deadline() <= cx.now {
-            match &audience.cache {
-                Some(cache) => {
-                    let sent = feed.wake(cx.now, cache, cap, conn, cx.net);
-                    cx.shard.counters.bytes_to_viewers += sent as u64;
-                }
-                None => feed.idle(cx.now),
-            }
+    ) -> usize {
+        let has_waited = std::mem::take(&mut self.waiting);
+        let Some(feed) = &mut self.feed else { return 0 };
+        let Some(cache) = &audience.cache else {
+            feed.idle(cx.now);
+            return 0;
+        };
+        if has_waited {
+            feed.yield_tiles();
         }
-        feed.deadline()
+        let sent = feed.wake(cx.now, cache, cap, conn, cx.net);
+        self.is_underway = has_waited && feed.owes_base();
+        if sent > 0 {
+            self.spoke = cx.now;
+            cx.shard.counters.bytes_to_viewers += sent as u64;
+        }
+        sent
     }
 }

@@ -7,7 +7,9 @@ use super::context::{Context, misbehaved};
 use super::egress::{Throttle, Usage, water_level};
 use super::guest::{Guest, Pass};
 use super::mail::{Answer, Letter};
+
 use super::timers::Timers;
+use crate::admission::claim;
 use crate::call::CallName;
 use crate::machine::{ConnId, Event};
 use crate::quantity::{Rate, Time};
@@ -25,6 +27,7 @@ pub(super) struct Hall {
     /// The most that one viewer is sent, and whether that holds any of them back.
     pub cap: Rate,
     pub is_short: bool,
+
     timers: Timers<ConnId>,
 }
 
@@ -83,7 +86,7 @@ impl Hall {
                     audience.told.viewers = 1;
                     tell(&guest.call, audience, cx);
                 }
-                let next = guest.feed.as_ref().map_or(Time::NEVER, |feed| feed.deadline());
+                let next = guest.deadline(cx.now);
                 self.timers.set(&conn, &mut guest.alarm, next);
             }
             (Event::Message(message), Some(_)) => {
@@ -111,14 +114,32 @@ impl Hall {
     }
 
     pub fn wake(&mut self, cx: &mut Context<'_>) {
+        while let Some(conn) = cx.shard.pacer.next(cx.now) {
+            self.serve(conn, cx);
+        }
         for (at, conn) in self.timers.take_due(cx.now) {
             let Some(guest) = self.guests.get_mut(&conn) else { continue };
-            let Some(audience) = self.audiences.get(&guest.call) else { continue };
-            if guest.alarm.rings(at) {
-                let next = guest.wake(conn, audience, self.cap, cx);
-                self.timers.set(&conn, &mut guest.alarm, next);
+            if !guest.alarm.rings(at) || guest.waiting {
+                continue;
+            }
+            let due = guest.deadline(cx.now);
+            if due > cx.now {
+                self.timers.set(&conn, &mut guest.alarm, due);
+            } else if cx.shard.pacer.has_room(cx.now) {
+                self.serve(conn, cx);
+            } else {
+                guest.wait(conn, cx);
             }
         }
+    }
+
+    fn serve(&mut self, conn: ConnId, cx: &mut Context<'_>) {
+        let Some(guest) = self.guests.get_mut(&conn) else { return };
+        let Some(audience) = self.audiences.get(&guest.call) else { return };
+        let sent = guest.serve(conn, audience, self.cap, cx);
+        cx.shard.pacer.spend(cx.now, sent);
+        let due = guest.deadline(cx.now);
+        self.timers.set(&conn, &mut guest.alarm, due);
     }
 
     pub fn deadline(&self) -> Time {
@@ -128,8 +149,13 @@ impl Hall {
     /// Counts the viewers, shares the shard's budget among them, and tells the anchors.
     pub fn tick(&mut self, cx: &mut Context<'_>) -> Usage {
         let (mut usage, demands) = self.count(cx);
-        let budget =
-            cx.shard.summary.budgets[cx.shard.config.shard].min(self.throttle.step(&usage));
+        let handover = usage.handovers.values().copied().max().unwrap_or_default();
+        let egress = cx.shard.summary.budgets[cx.shard.config.shard];
+        let budget = cx
+            .shard
+            .pacer
+            .set_budget(cx.now, egress, usage.claims + handover)
+            .min(self.throttle.step(&usage));
         usage.strained = self.throttle.is_strained(&usage);
         self.cap = water_level(demands.into_iter().map(|demand| (demand, 1)), budget);
         self.is_short = usage.demand > budget;
@@ -159,17 +185,19 @@ impl Hall {
             let audience = self.audiences.get_mut(&guest.call).filter(|_| guest.admitted);
             let Some(audience) = audience else { continue };
             guest.pass.renew(&guest.call, conn, cx);
-            let base = audience.cache.as_ref().map_or(Rate::ZERO, |cache| cache.take().base_rate);
+            let rates = audience.cache.as_ref().map(|cache| (cache.take().base_rate, claim(cache)));
+            let (base, claim) = rates.unwrap_or_default();
             if let Some(feed) = guest.active_feed(cx.now) {
                 let demand = feed.demand().max(base);
                 demands.push(demand);
                 usage.viewers += 1;
                 usage.bases += base;
+                usage.claims += claim;
                 usage.demand += demand;
                 audience.counted.viewers += 1;
                 audience.counted.watched.merge(&feed.watched().collect());
             } else if let Some(edge) = guest.beside.filter(|_| guest.is_present(cx.now)) {
-                *usage.handovers.entry(edge).or_default() += base;
+                *usage.handovers.entry(edge).or_default() += claim;
             }
         }
         usage.work = usage.viewers;

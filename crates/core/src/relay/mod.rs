@@ -13,6 +13,7 @@ mod guest;
 mod hall;
 mod limits;
 mod mail;
+mod pacer;
 mod status;
 mod timers;
 
@@ -111,7 +112,7 @@ impl Shard {
             strangers: FxHashMap::default(),
             accounts: (config.shard == 0).then(|| Accounts::new(now, config.member.ports.len())),
             tick_at: now,
-            commons: Commons::new(config),
+            commons: Commons::new(now, config),
         }
     }
 
@@ -320,6 +321,7 @@ impl Machine for Shard {
     }
 
     fn deadline(&self) -> Time {
-        self.tick_at.min(self.anchorage.timers.next()).min(self.hall.deadline())
+        let timers = self.anchorage.timers.next().min(self.hall.deadline());
+        timers.min(self.tick_at).min(self.commons.pacer.deadline())
     }
 }

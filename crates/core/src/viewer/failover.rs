@@ -11,16 +11,18 @@ use crate::quantity::{Rate, Span, Time};
 use crate::unit::Frame;
 use crate::wire::Message;
 
-/// An edge is doubted when nothing at all has come for this long beyond a frame.
-const SILENCE: Span = Span::ms(90);
+/// An edge is doubted when nothing at all has come for this long. One that is merely idle answers.
+const SILENCE: Span = Span::ms(120);
 /// Or when packets come, but for this long no base is finished.
-const STALL: Span = Span::ms(170);
+const STALL: Span = Span::ms(270);
 /// Or when the picture has stood still for this long beyond a frame, whatever has come.
 const FROZEN: Span = Span::ms(170);
 /// But the base is not late while anything comes at this many times its rate, nor the picture
 /// while the base does. That is a queue after a fall, or a keyframe on a thin link, and a second
 /// copy would only slow it.
 const CATCHING_UP: f64 = 1.3;
+/// An edge that is busy sending keyframes gets this much longer: its standby is busy with the same.
+const WORKING_GRACE: Span = Span::ms(300);
 /// A relay that has only just been asked may have to fetch the call, and gets this much longer.
 const START_GRACE: Span = Span::ms(200);
 /// An edge that has not answered this long after the standby did is doubted.
@@ -42,7 +44,14 @@ impl Viewer {
             self.promote(now);
             self.seats.suspect(now, &mut self.paths[1]);
         } else if standby.has_camera && self.doubts(now, edge, standby) {
-            self.turn_to(now, 1);
+            if standby.is_mute(now) {
+                // The fault is most likely in the viewer's own link. When that comes back, two
+                // relays sending at once would overflow it.
+                self.paths[1].deactivate(now);
+                self.paths[1].poll();
+            } else {
+                self.turn_to(now, 1);
+            }
         } else if standby.is_active() && (!standby.has_camera || edge.newest >= standby.newest) {
             self.paths[1].deactivate(now);
         }
@@ -60,8 +69,7 @@ impl Viewer {
 
     /// Makes sure that a path is being asked for media.
     pub(super) fn turn_to(&mut self, now: Time, index: usize) {
-        if !self.paths[index].is_active() || self.paths[index].needs_restart(now, self.frame_span())
-        {
+        if !self.paths[index].is_active() || self.paths[index].needs_restart(now) {
             self.starts += 1;
             self.paths[index].activate(now, self.starts);
         }
@@ -73,12 +81,14 @@ impl Viewer {
         };
         let frame = self.frame_span();
         let started = edge.active_since.unwrap_or(now).max(welcomed) + START_GRACE;
-        let quiet_for = |since: Time| now - since.max(started) - frame;
+        let quiet_for = |since: Time| now - since.max(started);
         let base_rate = self.screen.take().map_or(Rate::ZERO, |take| take.base_rate);
+        let is_working = edge.working.is_some_and(|at| now - at < SILENCE);
+        let patience = frame + if is_working { WORKING_GRACE } else { Span::ZERO };
         let busy = base_rate * CATCHING_UP;
-        let is_frozen = self.shown_at.is_some_and(|shown| quiet_for(shown) > FROZEN);
+        let is_frozen = self.shown_at.is_some_and(|shown| quiet_for(shown) > FROZEN + patience);
         quiet_for(edge.heard) > SILENCE
-            || (quiet_for(edge.vouched) > STALL && edge.flow(now) < busy)
+            || (quiet_for(edge.vouched) > STALL + patience && edge.flow(now) < busy)
             || (is_frozen && edge.base_rate(now) < busy)
     }
 }

@@ -86,6 +86,8 @@ pub struct Viewer {
     paths: Vec<Path>,
     /// Counts the times that it has turned to a relay.
     starts: u32,
+    /// The link's rate as last seen, which outlives the path that saw it.
+    rate: Rate,
     shown_at: Option<Time>,
     /// What it last said about the camera's absence, so that it does not repeat itself.
     notice: Option<Output>,
@@ -104,6 +106,7 @@ impl Viewer {
             seats: Seats::new(now, config),
             paths: Vec::new(),
             starts: 0,
+            rate: Rate::ZERO,
             shown_at: None,
             notice: None,
             turns_ms: Vec::new(),
@@ -135,7 +138,7 @@ impl Viewer {
 
     /// The link's rate, as it sees it.
     pub fn rate(&self) -> Rate {
-        self.paths.iter().map(Path::rate).find(|&rate| rate > Rate::ZERO).unwrap_or_default()
+        self.rate
     }
 
     /// What has happened since this was last called.
@@ -157,14 +160,22 @@ impl Viewer {
             Event::Closed => self.lose(now, index, net),
             Event::Message(message) => self.on_message(now, index, message, net),
             Event::Datagram(Datagram::Media(media)) => self.on_media(now, index, &media, net),
-            Event::Datagram(_) => self.paths[index].on_sign(now),
+            Event::Datagram(Datagram::Arrivals(sign)) => {
+                self.paths[index].on_sign(now, sign.first > 0)
+            }
+            Event::Datagram(Datagram::Report(_)) => {}
         }
     }
 
     fn on_message(&mut self, now: Time, index: usize, message: Message, net: &mut dyn Net) {
         let path = &mut self.paths[index];
         match message {
-            Message::Welcome { .. } => path.on_welcome(now),
+            Message::Welcome { relay } => {
+                path.on_welcome(now);
+                if std::mem::replace(&mut path.relay, relay) != relay && index == 0 {
+                    self.outputs.push(Output::Moved(relay));
+                }
+            }
             Message::Take(take) => {
                 path.on_camera(now, true);
                 self.begin(take);
@@ -179,6 +190,10 @@ impl Viewer {
             }
             Message::Leave => path.leaving = true,
             Message::Ticket { ticket } => self.seats.ticket = Some(ticket),
+            // Its ticket was no longer good, and it has been admitted afresh.
+            Message::Seats { places, ticket, .. } if path.welcomed.is_none() && index == 0 => {
+                self.take_seats(now, &places, ticket, net);
+            }
             Message::Seats { places, ticket, .. } => {
                 self.seats.ticket = Some(ticket);
                 self.on_spare_seat(now, places, net);
@@ -254,8 +269,9 @@ impl Machine for Viewer {
         self.choose_edge(now, net);
         self.keep_seats(now, net);
         self.send_turns(now, net);
-        let rate = self.rate();
-        self.paths.iter_mut().for_each(|path| path.report(now, &self.screen, rate, net));
+        let rate = self.paths.first().map(Path::rate).filter(|&rate| rate > Rate::ZERO);
+        self.rate = rate.unwrap_or(self.rate);
+        self.paths.iter_mut().for_each(|path| path.report(now, &self.screen, self.rate, net));
     }
 
     fn deadline(&self) -> Time {

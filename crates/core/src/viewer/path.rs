@@ -22,6 +22,7 @@ const STANDBY_RETRY: Span = Span::ms(250);
 const BASE_MEMORY: Span = Span::ms(100);
 /// After this much silence, a new start is a round trip quicker than finding out what was lost.
 const RESTART_AFTER: Span = Span::ms(300);
+const MUTE_AFTER: Span = Span::ms(400);
 
 pub(super) struct Path {
     pub conn: ConnId,
@@ -40,8 +41,12 @@ pub(super) struct Path {
     pub vouched: Time,
     /// The newest base whose end has come on it.
     pub newest: Option<(TakeId, Frame)>,
+    /// When it last showed that more of the base is on its way, unless that has come.
+    pub working: Option<Time>,
     /// The edge that it was last told it stands by for.
     pub beside: Option<RelayId>,
+    /// When the first report since the last answer left.
+    owing_since: Option<Time>,
     /// The count to put in reports until media flows.
     start: Option<u32>,
     /// The base's bytes lately, fading with time, and when the last came.
@@ -65,7 +70,9 @@ impl Path {
             heard: now,
             vouched: now,
             newest: None,
+            working: None,
             beside: None,
+            owing_since: None,
             start: None,
             base_bytes: 0.0,
             base_at: now,
@@ -82,6 +89,18 @@ impl Path {
     pub fn has_answered(&self, now: Time) -> bool {
         self.welcomed.is_some_and(|at| self.vouched > at)
             && now - self.vouched < STANDBY_EVERY * 1.5
+    }
+
+    /// Whether its reports have gone unanswered for longer than any round trip.
+    pub fn is_mute(&self, now: Time) -> bool {
+        self.owing_since.is_some_and(|since| now - since > MUTE_AFTER)
+    }
+
+    /// Has it report as often as an edge does, without asking for media.
+    pub fn poll(&mut self) {
+        if let Some((last, _)) = self.reports {
+            self.report_by(last + EDGE_EVERY);
+        }
     }
 
     pub fn rate(&self) -> Rate {
@@ -104,8 +123,8 @@ impl Path {
 
     /// Whether media is wanted from it, and has stopped for so long that its relay's idea of the
     /// viewer is of no more use.
-    pub fn needs_restart(&self, now: Time, frame: Span) -> bool {
-        self.is_active() && self.start.is_none() && now - self.heard > RESTART_AFTER + frame
+    pub fn needs_restart(&self, now: Time) -> bool {
+        self.is_active() && self.start.is_none() && now - self.heard > RESTART_AFTER
     }
 
     /// Asks for media, as the viewer's `count`th start.
@@ -116,8 +135,10 @@ impl Path {
     }
 
     pub fn deactivate(&mut self, now: Time) {
-        (self.active_since, self.start) = (None, None);
-        self.report_by(now);
+        self.start = None;
+        if self.active_since.take().is_some() {
+            self.report_by(now);
+        }
     }
 
     pub fn on_opened(&mut self, now: Time) {
@@ -126,6 +147,7 @@ impl Path {
 
     pub fn on_welcome(&mut self, now: Time) {
         (self.welcomed, self.heard, self.vouched) = (Some(now), now, now);
+        self.owing_since = None;
     }
 
     /// Its relay has said whether the call has a camera.
@@ -133,13 +155,15 @@ impl Path {
         if has_camera && !self.has_camera {
             self.vouched = now;
         }
-        (self.has_camera, self.heard) = (has_camera, now);
+        (self.has_camera, self.heard, self.owing_since) = (has_camera, now, None);
     }
 
-    /// A standby has answered a report.
-    pub fn on_sign(&mut self, now: Time) {
+    /// Its relay has answered a report without media.
+    pub fn on_sign(&mut self, now: Time, is_queued: bool) {
+        self.working = is_queued.then_some(now).or(self.working);
+        (self.heard, self.owing_since) = (now, None);
         if let Some((last, next)) = self.reports.as_mut().filter(|_| self.active_since.is_none()) {
-            (self.heard, self.vouched, *next) = (now, now, *last + STANDBY_EVERY);
+            (self.vouched, *next) = (now, *last + STANDBY_EVERY);
         }
     }
 
@@ -155,13 +179,16 @@ impl Path {
             let Header { take, track, frame, size, .. } = fragment.header;
             let ends_base = track == Track::BASE && fragment.offset + fragment.len == size;
             if ends_base && Some((take, frame)) > self.newest {
-                (self.newest, self.vouched) = (Some((take, frame)), now);
+                (self.newest, self.vouched, self.working) = (Some((take, frame)), now, None);
             }
             if track == Track::BASE {
                 self.base_bytes = self.recent_base_bytes(now) + f64::from(fragment.len);
                 self.base_at = now;
+                if Some((take, frame)) > self.newest {
+                    self.working = Some(now);
+                }
             }
-            (self.heard, self.start) = (now, None);
+            (self.heard, self.owing_since, self.start) = (now, None, None);
         }
         // Media on a standby means that it has missed being told to stop.
         let many = self.receiver.untold() >= CONFIRM_PACKETS;
@@ -180,6 +207,7 @@ impl Path {
             (false, false) => STANDBY_EVERY,
         };
         self.reports = Some((now, now + every));
+        self.owing_since.get_or_insert(now);
         let start = self.start.map(|count| Start { count, rate, holds: screen.holds() });
         let arrivals = self.receiver.arrivals(now);
         let report = Report { arrivals, active, view: screen.view(), due: screen.due(), start };

@@ -25,10 +25,12 @@ const MOVE_RETRY: Span = Span::ms(700);
 const AVOID_FOR: Span = Span::ms(2500);
 /// With nothing from either relay for this long, it enters the cluster afresh.
 const LOST_AFTER: Span = Span::ms(1000);
-/// A relay that says `Waiting` at the door says so again well within this time.
-const WAITING_PATIENCE: Span = Span::ms(1000);
-/// One that says so to its audience says so again every second.
+/// A path that has been silent for this long is about to time out at the relay's end.
+const DEAD_AFTER: Span = Span::ms(8000);
+/// A relay that has told its audience to wait says so again every second.
 const NOTICE_PATIENCE: Span = Span::ms(2500);
+/// Stands for a relay that has yet to say which it is.
+const UNKNOWN: RelayId = RelayId(u32::MAX);
 
 pub(super) struct Seats {
     pub door: Door,
@@ -92,6 +94,14 @@ impl Viewer {
     ) {
         let seats = &mut self.seats;
         match event {
+            // With nothing to lose, it asks for media at once. The welcome will say of whom.
+            Event::Opened if seats.ticket.is_some() && self.paths.is_empty() => {
+                seats.door.pass(conn, net);
+                net.send(conn, seats.greeting());
+                self.paths.push(Path::new(now, conn, UNKNOWN));
+                self.paths[0].on_opened(now);
+                self.turn_to(now, 0);
+            }
             Event::Opened => {
                 seats.door.opened(now, conn, net);
                 net.send(conn, seats.greeting());
@@ -100,14 +110,12 @@ impl Viewer {
                 seats.door.pass(conn, net);
                 self.rejoin(now, Path::new(now, conn, relay), net);
             }
-            Event::Message(Message::Seats { places, ticket, take }) if !places.is_empty() => {
-                seats.door.shut(net);
-                let is_first = seats.ticket.replace(ticket).is_none();
-                self.take_seats(now, &places, is_first, net);
+            Event::Message(Message::Seats { places, ticket, take }) => {
+                self.take_seats(now, &places, ticket, net);
                 take.into_iter().for_each(|take| self.begin(take));
             }
             Event::Message(Message::Waiting) if self.paths.is_empty() => {
-                seats.door.wait_until(now + WAITING_PATIENCE);
+                seats.door.be_patient(now);
                 self.notify(Output::Waiting);
             }
             // While it has paths, one relay's refusal costs it nothing.
@@ -166,6 +174,9 @@ impl Viewer {
 
     /// Replaces a standby that is missing, leaving or silent, and both paths if both have failed.
     pub(super) fn keep_seats(&mut self, now: Time, net: &mut dyn Net) {
+        if let Some(index) = self.paths.iter().rposition(|path| now - path.heard > DEAD_AFTER) {
+            self.lose(now, index, net);
+        }
         if self.is_lost(now) {
             self.seats.door.knock(now);
         } else {
@@ -198,12 +209,22 @@ impl Viewer {
         self.promote(now);
     }
 
-    fn take_seats(&mut self, now: Time, places: &[Place], is_first: bool, net: &mut dyn Net) {
+    /// Takes the answer to its request to be admitted.
+    pub(super) fn take_seats(
+        &mut self,
+        now: Time,
+        places: &[Place],
+        ticket: Ticket,
+        net: &mut dyn Net,
+    ) {
+        let Some(edge) = places.first().map(|place| place.relay) else { return };
+        let is_first = self.seats.ticket.replace(ticket).is_none();
+        self.seats.door.shut(net);
         self.paths.drain(..).for_each(|path| net.close(path.conn));
         let count = 1 + usize::from(self.seats.wants_standby);
         self.paths.extend(places.iter().take(count).map(|place| self.seats.dial(now, place, net)));
         self.turn_to(now, 0);
-        let edge = places[0].relay;
+
         self.outputs.push(if is_first { Output::Admitted(edge) } else { Output::Moved(edge) });
         self.outputs.extend(self.paths.get(1).map(|standby| Output::Standby(standby.relay)));
     }
@@ -216,7 +237,9 @@ impl Viewer {
             return self.seats.wants_standby || edge.leaving;
         };
         let edge_is_well = now - edge.vouched < EDGE_WELL + self.frame_span();
-        standby.leaving || (edge_is_well && now - standby.vouched > STANDBY_PATIENCE)
+        let is_dead =
+            standby.is_mute(now) && !edge.is_mute(now) && now - standby.heard > NOTICE_PATIENCE;
+        standby.leaving || is_dead || (edge_is_well && now - standby.vouched > STANDBY_PATIENCE)
     }
 
     /// Whether no relay is sending anything, nor has said that there is none to send.

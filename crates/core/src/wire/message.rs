@@ -121,6 +121,12 @@ pub enum Message {
         /// Some may be dead.
         places: Vec<Place>,
     },
+    /// From a home to the camera: whether it is cut off from all other relays. If it is, the camera
+    /// should look for a better home.
+    Alone {
+        /// Whether it is.
+        alone: bool,
+    },
     /// From a camera to its homes, and from relay to relay: where the call lives.
     Homes(Box<Homes>),
     /// From relay to relay, and from the ingest to the camera: the tracks that viewers are being

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 
 use super::Anchor;
 use super::links::MAX_WIDTH;
-use crate::admission::{Outlook, Roster, threshold};
+use crate::admission::{Outlook, Roster, claim, threshold};
 use crate::machine::ConnId;
 use crate::member::Place;
-use crate::quantity::{Rate, Span, Time};
+use crate::placement;
+use crate::quantity::{Span, Time};
 use crate::relay::context::Context;
 use crate::relay::mail::{Answer, Ask, Letter};
 use crate::wire::{Message, Wish};
@@ -137,7 +138,10 @@ impl Anchor {
         let (age, is_home) = (cx.now - request.since, self.is_home(cx));
         let is_local = matches!(request.from, Asker::Shard(..));
         if is_home || (is_local && !request.newcomer && age >= MOVER_WAIT) {
-            if let Some(places) = self.choose(&request, cx) {
+            if let Some(mut places) = self.choose(&request, cx) {
+                if places.is_empty() {
+                    places.extend(self.guess(&request.wish, cx));
+                }
                 return self.answer(&request, Some(places), cx);
             }
         } else if age >= NEWCOMER_WAIT {
@@ -165,7 +169,8 @@ impl Anchor {
         }
         let lost = self.links.lost_capacity(cx.now);
         let (call, threshold) = (&self.call, threshold(&cx.shard.members, lost));
-        let outlook = Outlook { call, homes: &homes, threshold, degraded: lost > Rate::ZERO };
+        let claim = self.cache.as_ref().map_or(homes.take.base_rate, claim);
+        let outlook = Outlook { call, homes: &homes, claim, threshold };
         let wanted = (&request.wish, request.newcomer);
         let places = self.desk.roster.seat(cx.now, outlook, wanted, &mut cx.shard.random);
         if places.is_empty() && request.newcomer {
@@ -174,6 +179,16 @@ impl Anchor {
             return (!self.links.is_settling(cx.now)).then_some(places);
         }
         Some(places)
+    }
+
+    /// A standby among the relays that this one cannot reach. The fault may be its own, and then
+    /// this is its viewers' only way out.
+    fn guess(&self, wish: &Wish, cx: &Context<'_>) -> Option<Place> {
+        let edge = wish.edge?;
+        let others = self.links.listed().filter(|&relay| relay != edge && relay != cx.shard.id());
+        let relay = others.min_by_key(|relay| wish.avoid.contains(relay))?;
+        let member = cx.shard.members.iter().find(|it| it.id == relay && !it.ports.is_empty())?;
+        Some(placement::anchor(&self.call, member))
     }
 
     fn widen(&mut self, width: usize, cx: &mut Context<'_>) {

@@ -20,6 +20,8 @@ const SUSPECT_AFTER: Span = Span::ms(750);
 const CLOSE_AFTER: Span = Span::ms(1500);
 /// A new trunk between relays takes its link to carry this many times the whole call.
 const FIRST_RATE: f64 = 3.0;
+/// It always takes it to carry this many times the base, so that a keyframe never crawls.
+const LEAST_RATE: f64 = 8.0;
 
 pub(super) struct Link {
     pub relay: RelayId,
@@ -87,6 +89,7 @@ impl Link {
         }
         if let Some(outlet) = &mut self.outlet {
             outlet.watched = self.watched;
+            outlet.trunk.assume(homes.take.base_rate * LEAST_RATE);
             self.holds.take().into_iter().for_each(|holds| outlet.holds = holds);
             outlet.select(cx.now, selection, cache);
         }
@@ -107,7 +110,10 @@ impl Link {
     pub fn wake(&mut self, conn: ConnId, cx: &mut Context<'_>) {
         self.inlet.wake(cx.now, conn, cx.net);
         if let Some(outlet) = self.outlet.as_mut().filter(|it| it.trunk.deadline() <= cx.now) {
-            cx.shard.counters.bytes_to_relays += outlet.trunk.wake(cx.now, conn, cx.net) as u64;
+            let sent =
+                outlet.trunk.wake_within(cx.now, cx.shard.pacer.trunk_limits(cx.now), conn, cx.net);
+            cx.shard.pacer.spend_on_trunk(cx.now, sent);
+            cx.shard.counters.bytes_to_relays += sent as u64;
         }
     }
 

@@ -16,6 +16,8 @@ use crate::wire::{Hello, Message};
 pub(super) const MAX_WIDTH: usize = 64;
 /// A relay that has not answered a dial by now is passed over, though the dial goes on.
 const ANSWER_WAIT: Span = Span::ms(250);
+/// Enough for a handshake and a greeting on the longest path.
+const ALONE_AFTER: Span = Span::ms(750);
 /// A relay is dialled at most this often, even if it hangs up at once.
 const REDIAL_AFTER: Span = Span::ms(500);
 
@@ -52,6 +54,21 @@ impl Links {
         overdue && !self.is_alive(now, relay)
     }
 
+    /// Whether it has tried other relays for a while, and hears from none.
+    pub fn is_alone(&self, now: Time) -> bool {
+        self.sought.values().any(|sought| now - sought.since > ALONE_AFTER)
+            && !self.open.values().any(|link| link.is_alive(now))
+    }
+
+    /// The call's best members, whether or not they answer here, but for those that are draining.
+    pub fn listed(&self) -> impl Iterator<Item = RelayId> {
+        self.ranking.best.iter().map(|&(relay, _)| relay).filter(|&relay| !self.is_draining(relay))
+    }
+
+    fn is_draining(&self, relay: RelayId) -> bool {
+        self.met.get(&relay).is_some_and(|member| member.draining)
+    }
+
     /// Whether some relay that has just been dialled may yet answer.
     pub fn is_settling(&self, now: Time) -> bool {
         let fresh = self.sought.iter().filter(|(_, it)| now - it.since < ANSWER_WAIT);
@@ -60,8 +77,7 @@ impl Links {
 
     /// The capacity of the listed members that are missing or draining.
     pub fn lost_capacity(&self, now: Time) -> Rate {
-        let draining = |relay| self.met.get(&relay).is_some_and(|member| member.draining);
-        let lost = |relay| self.is_missing(now, relay) || draining(relay);
+        let lost = |relay| self.is_missing(now, relay) || self.is_draining(relay);
         let lost = self.ranking.best.iter().filter(|&&(relay, _)| lost(relay));
         lost.fold(Rate::ZERO, |sum, &(_, capacity)| sum + capacity)
     }
@@ -89,8 +105,8 @@ impl Links {
         let mut found = 0;
         let wanted = self.ranking.best.iter().map(|&(relay, _)| relay).take_while(|&relay| {
             let more = found < width;
-            let draining = self.met.get(&relay).is_some_and(|member| member.draining);
-            found += usize::from(!draining && !self.is_missing(cx.now, relay));
+
+            found += usize::from(!self.is_draining(relay) && !self.is_missing(cx.now, relay));
             more
         });
         wanted.collect()

@@ -30,6 +30,8 @@ pub(super) struct Source {
     pub heard: Time,
     /// What it was last told is being watched.
     pub watched: Tracks,
+    /// Whether it was last told that this relay is cut off.
+    alone: bool,
     pass: Pass,
     /// The list from which it was last offered candidates.
     members: Arc<[Member]>,
@@ -43,6 +45,7 @@ impl Source {
             take: None,
             heard: cx.now,
             watched: Tracks::default(),
+            alone: false,
             pass,
             members: cx.shard.members.clone(),
             messages: Quota::new(cx.now, MESSAGE_BURST),
@@ -53,11 +56,14 @@ impl Source {
         self.messages.allows(now, MESSAGE_COST)
     }
 
-    pub fn tick(&mut self, call: &CallName, conn: ConnId, cx: &mut Context<'_>) {
+    pub fn tick(&mut self, call: &CallName, conn: ConnId, alone: bool, cx: &mut Context<'_>) {
         if cx.now - self.heard > GONE_AFTER {
             return cx.close(conn);
         }
         self.pass.renew(call, conn, cx);
+        if std::mem::replace(&mut self.alone, alone) != alone {
+            cx.net.send(conn, Message::Alone { alone });
+        }
         if !Arc::ptr_eq(&self.members, &cx.shard.members) {
             self.members = cx.shard.members.clone();
             cx.net.send(conn, candidates(call, &self.members));

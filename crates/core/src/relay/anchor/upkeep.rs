@@ -27,8 +27,9 @@ const TRUNK_WORK: u32 = 8;
 impl Anchor {
     /// Does the slow, regular work, and adds its trunks to the shard's usage.
     pub(in crate::relay) fn tick(&mut self, usage: &mut Usage, cx: &mut Context<'_>) {
+        let alone = self.links.is_alone(cx.now);
         for (&conn, source) in &mut self.sources {
-            source.tick(&self.call, conn, cx);
+            source.tick(&self.call, conn, alone, cx);
         }
         self.reconcile(cx);
         if cx.now - self.watched_sent >= WATCHED_EVERY {

@@ -1,0 +1,143 @@
+//! Holds what a shard sends within its share of the egress, moment by moment.
+//!
+//! Caps see to the mean. But all of a call's viewers want the base's keyframe at the same moment,
+//! and a network card drops what it cannot queue. So bursts wait here instead, and while any
+//! wait, only the base goes.
+
+use std::collections::VecDeque;
+
+use super::egress::Budget;
+use crate::machine::ConnId;
+use crate::quantity::{Rate, Span, Time};
+
+/// How much a shard may have queued in the network card when it sends to a viewer. It sends a base
+/// to another relay into a deeper queue, and tiles only into a shallower, which ranks the three.
+const DEPTH: Span = Span::ms(18);
+const TRUNK_DEPTHS: [Span; 2] = [Span::ms(26), Span::ms(12)];
+/// A trunk sends at least a packet's worth, or waits.
+const LEAST_BURST_BYTES: usize = 1200;
+/// Headers, as a share of a burst's units and for its last, short packet.
+const HEADER_SHARE: f64 = 0.06;
+const BURST_OVERHEAD_BYTES: usize = 90;
+/// Budgets leave this much of the limit unplanned, for headers and bursts.
+const HEADROOM: f64 = 1.06;
+/// Budgets lag behind a failure, so an idle shard keeps this much of an even share.
+const LEAST_SHARE: f64 = 0.4;
+/// Viewers spend less than their caps, so caps may add up to this many times the budget.
+const MAX_OVERBOOKING: f64 = 1.5;
+/// The share of the budget that overbooking aims to spend, and how fast it moves toward that.
+const AIM: f64 = 0.92;
+const GAIN: f64 = 0.15;
+
+#[derive(Debug)]
+pub(super) struct Pacer {
+    /// Viewers whose burst is due, in the order that they came.
+    pub waiting: VecDeque<ConnId>,
+    rate: Rate,
+    least: Rate,
+    /// When all that has been sent will have left.
+    done_at: Time,
+    /// What viewers have been sent since the budget was last set, and when that was.
+    spent: (usize, Time),
+    overbooking: f64,
+}
+
+impl Pacer {
+    /// A pacer for a shard whose even share of the limit is `rate`.
+    pub fn new(now: Time, rate: Rate) -> Self {
+        let rate = rate.max(Rate::mbps(0.01));
+        Self {
+            waiting: VecDeque::new(),
+            rate,
+            least: rate * LEAST_SHARE,
+            done_at: now,
+            spent: (0, now),
+            overbooking: 1.0,
+        }
+    }
+
+    /// Takes a new budget, and returns how much the viewers' caps may add up to.
+    pub fn set_budget(
+        &mut self,
+        now: Time,
+        Budget { viewers: budget, trunks }: Budget,
+        bases: Rate,
+    ) -> Rate {
+        let (bytes, since) = std::mem::replace(&mut self.spent, (0, now));
+        let spent = Rate::of(bytes, now - since) / budget.max(Rate(1));
+        self.overbooking = (self.overbooking + GAIN * (AIM - spent)).clamp(1.0, MAX_OVERBOOKING);
+        // Whatever else the relay has promised, the bases go, and those that may be handed to it.
+        let rate = (budget.max(bases * 1.2) + trunks).max(self.least) * HEADROOM;
+        self.done_at = now + (self.done_at - now) * (self.rate / rate);
+        self.rate = rate;
+        budget * self.overbooking
+    }
+
+    pub fn has_room(&self, now: Time) -> bool {
+        self.done_at - now <= DEPTH
+    }
+
+    /// The next waiting viewer, if there is room for it.
+    pub fn next(&mut self, now: Time) -> Option<ConnId> {
+        self.has_room(now).then(|| self.waiting.pop_front()).flatten()
+    }
+
+    /// The most that a trunk may send now, and the most of that which may be tiles.
+    pub fn trunk_limits(&self, now: Time) -> [usize; 2] {
+        TRUNK_DEPTHS.map(|depth| match depth - (self.done_at - now).max(Span::ZERO) {
+            free if free > Span::ZERO => self.rate.bytes_in(free).max(LEAST_BURST_BYTES),
+            _ => 0,
+        })
+    }
+
+    /// Counts a burst of so many bytes of units to a viewer.
+    pub fn spend(&mut self, now: Time, bytes: usize) {
+        self.spent.0 += with_headers(bytes);
+        self.spend_on_trunk(now, bytes);
+    }
+
+    /// Likewise, to another relay.
+    pub fn spend_on_trunk(&mut self, now: Time, bytes: usize) {
+        self.done_at = self.done_at.max(now) + self.rate.time_for(with_headers(bytes));
+    }
+
+    /// When the next waiting viewer may be served.
+    pub fn deadline(&self) -> Time {
+        if self.waiting.is_empty() { Time::NEVER } else { self.done_at - DEPTH }
+    }
+}
+
+fn with_headers(bytes: usize) -> usize {
+    bytes + (bytes as f64 * HEADER_SHARE) as usize + BURST_OVERHEAD_BYTES * usize::from(bytes > 0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BUDGET: Rate = Rate::mbps(100.0);
+
+    #[test]
+    fn a_rush_is_held_to_the_budget() {
+        let mut pacer = Pacer::new(Time(0), BUDGET);
+        let mut sent = 0;
+        for now in (0..1000).map(|ms| Time(ms * 1000)) {
+            while pacer.has_room(now) {
+                pacer.spend(now, 20_000);
+                sent += 20_000;
+            }
+        }
+        assert!((0.9..1.0).contains(&(Rate::of(sent, Span::ms(1000)) / BUDGET)));
+    }
+
+    #[test]
+    fn caps_grow_until_the_budget_is_nearly_spent() {
+        let (mut pacer, mut caps) = (Pacer::new(Time(0), BUDGET), BUDGET);
+        for now in (1..100).map(|tick| Time(tick * 100_000)) {
+            pacer.spend(now, (caps * 0.7).bytes_in(Span::ms(100)));
+            caps =
+                pacer.set_budget(now, Budget { viewers: BUDGET, trunks: Rate::ZERO }, Rate::ZERO);
+        }
+        assert!((0.85..0.95).contains(&(caps * 0.7 / BUDGET)));
+    }
+}
