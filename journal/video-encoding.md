@@ -37,8 +37,9 @@ a locked-off, clean picture in which nothing moves.
 drops silently when `nasm` is missing, scaling and encoding 4K took 12.6 cores in place of 6.4. With 32 tiles on 32
 threads the slowest tile set the pace: the walk took 24 ms a frame at 4K and 81 at 8K. Encoding the largest tracks first,
 and letting idle threads help paint a tile, made that 20 and 60. One track still runs on one thread, and every frame
-waits for all of them, so 8K from a file used only about 20 of 32 threads and missed real time by 11%. Letting each track run
-on without that barrier is the next thing to try.
+waits for all of them, so 8K from a file used only about 20 of 32 threads and missed real time by 11%. I guessed that finer tiles
+would close the gap: 12x6 still missed by 5%, and a 12x8 cube by 13%, its resampling costing more than its fewer pixels
+save. Letting each track run on without waiting for the others is the next thing to try.
 
 **Reading an input.** Probing with ffprobe and then opening with ffmpeg opens a camera twice, which a listening socket
 cannot do. Two outputs of one ffmpeg fail when there is no sound. So ffmpeg writes raw pictures and sound into one AVI
