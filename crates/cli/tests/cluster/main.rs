@@ -4,4 +4,5 @@ mod commands;
 mod faults;
 mod hostile;
 mod http;
+mod pictures;
 mod stage;

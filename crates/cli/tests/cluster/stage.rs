@@ -41,7 +41,10 @@ pub struct Process {
 
 impl Process {
     pub fn start(arguments: &str) -> Self {
-        let mut command = Command::new(PROGRAM);
+        Self::spawn(&mut Command::new(PROGRAM), arguments)
+    }
+
+    pub fn spawn(command: &mut Command, arguments: &str) -> Self {
         let mut child = command.args(arguments.split(' ')).stdout(Stdio::piped()).spawn().unwrap();
         Self { lines: BufReader::new(child.stdout.take().unwrap()).lines(), child }
     }
