@@ -17,6 +17,7 @@ let fed: string[];
 let broken: Set<string>;
 let slow: Set<string>;
 let open: number;
+let lastConfig: VideoDecoderConfig;
 
 class FakeDecoder {
   state = "configured";
@@ -26,7 +27,11 @@ class FakeDecoder {
     open++;
   }
 
-  configure() {}
+  static isConfigSupported = async () => ({ supported: true });
+
+  configure(config: VideoDecoderConfig) {
+    lastConfig = config;
+  }
 
   decode({ timestamp, data }: { timestamp: number; data: Uint8Array }) {
     const name = data.join("/");
@@ -91,13 +96,14 @@ test("a tile is entered by its chain, and then costs only the units that its dec
   expect(fedOf(trackOf(2, 2))).toEqual([]);
 });
 
-test("a decoder error costs one tile until its next keyframe", async () => {
+test("a decoder error costs one tile until its next keyframe, which is decoded in software", async () => {
   const decode = pool();
   broken.add(`${TOP_OF_1}/12`);
   const other = (frame: number) => [`0/${frame}`, `${trackOf(2, 2)}/${frame}`];
   expect(await decode(12, [1, 2])).toEqual(other(12));
   expect(await decode(13, [1, 2])).toEqual(other(13));
   expect(await decode(16, [1, 2])).toContain(`${TOP_OF_1}/16`);
+  expect(lastConfig.hardwareAcceleration).toBe("prefer-software");
 });
 
 test("a tile that is decoded too late appears neither in its picture nor in the next", async () => {

@@ -1,7 +1,7 @@
 //! `panorelay demo`: three relays, the built-in scene, and a link to watch it by.
 
 use std::net::{Ipv4Addr, TcpListener};
-use std::process::{Command, ExitCode};
+use std::process::{Command, ExitCode, Stdio};
 use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 use std::{env, thread};
@@ -68,7 +68,9 @@ fn start_camera(cluster: &LocalCluster, more: &[String]) -> anyhow::Result<Proce
     let entries: Vec<_> = cluster.entries().iter().map(ToString::to_string).collect();
     let mut command = Command::new(&cluster.plan().program);
     command.args(["publish", "--call", CALL, "--relay", &entries.join(",")]).args(more);
-    Ok(Process(command.spawn()?))
+    println!("Starting the camera. A scene that is new to it takes a minute or two.");
+    // Its running figures would scroll the link away.
+    Ok(Process(command.stdout(Stdio::null()).spawn()?))
 }
 
 fn has_camera(cluster: &LocalCluster) -> bool {

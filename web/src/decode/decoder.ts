@@ -32,7 +32,7 @@ export class Decoder {
   private job: Job | undefined;
 
   constructor(
-    private readonly codec: string,
+    private readonly config: VideoDecoderConfig,
     private readonly onError: (error: unknown) => void,
   ) {}
 
@@ -76,8 +76,7 @@ export class Decoder {
     });
     if (size !== this.size) {
       const [codedWidth, codedHeight] = size;
-      const config = { codec: this.codec, codedWidth, codedHeight, optimizeForLatency: true };
-      this.decoder.configure(config);
+      this.decoder.configure({ ...this.config, codedWidth, codedHeight });
       this.size = size;
     }
     const type = unit.header.parent === null ? "key" : "delta";
@@ -92,7 +91,8 @@ export class Decoder {
   }
 
   private fail(error: unknown): void {
+    // Browsers also take back a decoder that has long been idle, which is nobody's fault.
+    if (this.busy) this.onError(error);
     this.close();
-    this.onError(error);
   }
 }

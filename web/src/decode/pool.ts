@@ -9,6 +9,8 @@ import type { Shelf } from "./shelf";
 
 /** How long a picture waits for a tile that it has been showing, which would else flicker. */
 const PATIENCE_MS = 200;
+/** So many decoders stay on tiles just out of sight, in case the head turns back. */
+const SPARE_DECODERS = 4;
 
 /** A picture that is ready to draw. Every image in it is of the same source frame. */
 export interface Decoded {
@@ -27,11 +29,14 @@ const sleep = (spanMs: number) => new Promise((resolve) => setTimeout(resolve, s
 
 /** One take's decoders: one for the base, and one for each tile that was lately in sight. */
 export class Pool {
+  private readonly config: VideoDecoderConfig;
   private readonly base: Decoder;
   /** By tile, the longest unused first. */
   private readonly decoders = new Map<number, Decoder>();
   /** The tracks that the last picture asked for. */
   private asked = new Set<number>();
+  /** The most that any picture has asked for. */
+  private mostAsked = 0;
   /** For each track, the keyframe of the last chain that would not decode. */
   private readonly spoiled = new Map<number, number>();
 
@@ -41,6 +46,7 @@ export class Pool {
     private readonly shelf: Shelf,
     private readonly budget: Budget,
   ) {
+    this.config = { codec: pictures.codec, optimizeForLatency: true };
     this.base = this.open();
   }
 
@@ -85,7 +91,9 @@ export class Pool {
       })
       .slice(0, this.budget.decoders);
     const idle = [...this.decoders.keys()].filter((old) => chosen.every((c) => c.tile !== old));
-    const over = idle.length + chosen.length - this.budget.decoders;
+    this.mostAsked = Math.max(this.mostAsked, chosen.length);
+    const limit = Math.min(this.budget.decoders, this.mostAsked + SPARE_DECODERS);
+    const over = idle.length + chosen.length - limit;
     const spare = idle.slice(0, Math.max(over, 0)).map((tile) => this.remove(tile));
     const assigned = chosen.map((choice) => {
       const decoder = this.remove(choice.tile) ?? spare.pop() ?? this.open();
@@ -103,10 +111,17 @@ export class Pool {
   }
 
   private open(): Decoder {
-    return new Decoder(this.pictures.codec, (error) => {
+    return new Decoder(this.config, (error) => {
       const exhausted = error instanceof DOMException && error.name === "QuotaExceededError";
       if (exhausted) this.budget.refused(this.decoders.size);
+      else void this.preferSoftware();
     });
+  }
+
+  /** Units have good checksums, so a decoder that fails or stalls is likely to be at fault itself. */
+  private async preferSoftware(): Promise<void> {
+    const config = { ...this.config, hardwareAcceleration: "prefer-software" } as const;
+    if ((await VideoDecoder.isConfigSupported(config)).supported) Object.assign(this.config, config);
   }
 
   private async run(decoder: Decoder, track: number, frame: number, size: Size) {

@@ -29,7 +29,7 @@ export function addDemoPanel(player: ViewerElement, port: number): void {
       await new Promise((resolve) => setTimeout(resolve, WATCH_MS));
       const heir = viewer.link.relay?.id;
       const outcome = heir === victim ? "No other has taken over." : `Relay ${heir} took over.`;
-      output.value += ` ${outcome} Longest gap between frames: ${Math.round(longestGapMs())} ms.`;
+      output.value += ` ${outcome} Longest gap in the picture: ${Math.round(longestGapMs())} ms.`;
     }
     button.disabled = false;
   };

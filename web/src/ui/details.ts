@@ -28,7 +28,7 @@ export function bindDetails(panel: HTMLElement, viewer: Viewer): void {
     const { link, decoders } = viewer;
     rates = [...rates.slice(1), link.rate];
     shownAtMs = shownAtMs.filter((atMs) => atMs > performance.now() - 2000);
-    write("rate", `${(link.rate / 1e6).toFixed(1)} Mbit/s`);
+    write("rate", `${(link.rate / 1e6).toFixed(link.rate < 1e8 ? 1 : 0)} Mbit/s`);
     write("relay", describe(link.relay));
     write("standby", describe(link.standby));
     write("transport", link.transport && TRANSPORT_NAMES[link.transport]);
