@@ -121,7 +121,8 @@ export class Pool {
   /** Units have good checksums, so a decoder that fails or stalls is likely to be at fault itself. */
   private async preferSoftware(): Promise<void> {
     const config = { ...this.config, hardwareAcceleration: "prefer-software" } as const;
-    if ((await VideoDecoder.isConfigSupported(config)).supported) Object.assign(this.config, config);
+    if ((await VideoDecoder.isConfigSupported(config)).supported)
+      Object.assign(this.config, config);
   }
 
   private async run(decoder: Decoder, track: number, frame: number, size: Size) {

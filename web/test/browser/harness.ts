@@ -105,9 +105,14 @@ export function launch(): Promise<Browser> {
 export async function openPage(
   browser: Browser,
   link: string,
-  { prepare = () => {}, prepareWorkers = () => {}, viewport = { width: 560, height: 420 } } = {},
+  {
+    prepare = () => {},
+    prepareWorkers = () => {},
+    hasTouch = false,
+    viewport = { width: 560, height: 420 },
+  } = {},
 ): Promise<Page> {
-  const page = await browser.newPage({ viewport });
+  const page = await browser.newPage({ viewport, hasTouch });
   page.setDefaultTimeout(PATIENCE_MS);
   page.on("pageerror", (error) => {
     throw error;

@@ -90,6 +90,33 @@ test("mouse, wheel, keys and buttons steer it, and the overlay is off until aske
   await page.waitForFunction(() => document.fullscreenElement);
 });
 
+test("on a phone, two fingers zoom, and the sensors steer it once they are turned on", async () => {
+  const page = await openPage(browser, cluster.link("hall"), { hasTouch: true });
+  await settled(page);
+  const screen = await page.context().newCDPSession(page);
+  for (const [type, spread] of [
+    ["touchStart", 40],
+    ["touchMove", 80],
+    ["touchEnd", 80],
+  ] as const) {
+    const touchPoints = [-1, 1].map((side, id) => ({ x: 280 + side * spread, y: 150, id: id + 1 }));
+    await screen.send("Input.dispatchTouchEvent", { type, touchPoints });
+  }
+  await page.waitForFunction(() => Math.abs(viewer.eye.fov[0] - 45) < 1);
+
+  await page.getByTitle("Look by moving the phone").dispatchEvent("click");
+  await page.waitForFunction(() => {
+    const before = viewer.eye.gaze.yawDeg;
+    for (const alpha of [10, 50]) {
+      dispatchEvent(
+        new DeviceOrientationEvent("deviceorientation", { alpha, beta: 110, gamma: 0 }),
+      );
+    }
+    const { yawDeg, pitchDeg } = viewer.eye.gaze;
+    return Math.abs(yawDeg - before + 40) < 0.1 && Math.abs(pitchDeg - 20) < 0.1;
+  });
+});
+
 declare global {
   /** For each packet of sound that was played: its loudest sample, and when it starts. */
   var played: { peak: number; startS: number }[];
