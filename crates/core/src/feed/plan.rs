@@ -108,6 +108,8 @@ impl Plan {
         self.levels = Some([level, rising]);
 
         let mut candidates = rank(next, it.atlas.around(it.forecast.later));
+        let margin_deg = MARGIN_DEG + MARGIN_S * it.forecast.speed_deg_s.min(100.0);
+        candidates.retain(|it| it.in_focus || it.in_view || it.gap_deg < margin_deg);
         if it.decoders > 0 {
             candidates.truncate(it.decoders.into());
         }
@@ -118,7 +120,7 @@ impl Plan {
         let focus = candidates.partition_point(|it| it.in_focus);
         let (focus, around) = candidates.split_at(focus);
         budget.focus(focus, level);
-        let margin_deg = MARGIN_DEG + MARGIN_S * it.forecast.speed_deg_s.min(100.0);
+
         let soft = budget.surround(around, level, margin_deg);
         budget.insure(focus, level, rising);
         let higher = Level::ALL[(rising.index() + 1).min(2)];
