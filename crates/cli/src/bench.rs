@@ -26,7 +26,8 @@ pub struct Args {
     threads: Option<u16>,
     /// Start at this Unix time, to be in step with whoever strikes a running cluster's faults
     #[arg(long, value_name = "SECONDS", requires = "entries", conflicts_with = "follow")]
-    start_at: Option<u32>,
+    #[arg(value_parser = unix_time)]
+    start_at: Option<SystemTime>,
     /// To judge a running cluster's recordings: the HTTP address of each relay, run with --sync-log
     #[arg(long, value_name = "HOST:PORT", requires = "entries", value_delimiter = ',')]
     #[arg(value_parser = address)]
@@ -85,15 +86,20 @@ impl Args {
                 witnesses: self.witness.clone(),
             }
         };
-        let start = |secs: u32| SystemTime::UNIX_EPOCH + Duration::from_secs(secs.into());
         Ok(Options {
             relays,
             structure: self.experiment.structure(),
             threads: self.threads.map(usize::from),
             role: self.team.role(),
-            start: self.start_at.map(start),
+            start: self.start_at,
         })
     }
+}
+
+fn unix_time(text: &str) -> Result<SystemTime, &'static str> {
+    let since = text.parse().ok().and_then(|secs| Duration::try_from_secs_f64(secs).ok());
+    let time = since.and_then(|since| SystemTime::UNIX_EPOCH.checked_add(since));
+    time.ok_or("expected seconds since 1970, as from `date +%s`")
 }
 
 pub fn run(args: Args) -> Outcome {
