@@ -52,7 +52,7 @@ pub struct Args {
     /// Never lower the size, even if the machine cannot keep up
     #[arg(long)]
     keep_size: bool,
-    /// Give each track a keyframe every so many frames
+    /// Give each track a keyframe every so many frames [default: as the footage calls for]
     #[arg(long, value_name = "FRAMES")]
     #[arg(value_parser = clap::value_parser!(Frame).range(1..=i64::from(MAX_CHAIN_FRAMES)))]
     keyframe_every: Option<Frame>,
