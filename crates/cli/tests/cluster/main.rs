@@ -5,4 +5,5 @@ mod faults;
 mod hostile;
 mod http;
 mod pictures;
+mod recording;
 mod stage;

@@ -1,0 +1,201 @@
+//! Saved is saved, with real processes and real disks, as an operator would see it.
+
+use std::fs::{self, File};
+use std::io::BufReader;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::process::{Command, Output};
+
+use panorelay_core::recording::FrameSet;
+use panorelay_node::local::{LocalCluster, Plan};
+use panorelay_node::recording::{Record, read_fetched};
+use rustix::process::Signal;
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::stage::{CAMERA, PROGRAM, Process, eventually};
+
+/// A cluster that is recording a call, or has.
+struct Studio {
+    cluster: LocalCluster,
+    camera: Process,
+    folder: TempDir,
+}
+
+impl Studio {
+    fn new(relays: usize, arguments: &[&str]) -> Self {
+        let folder = TempDir::new().unwrap();
+        let plan = Plan::new(PROGRAM.into(), folder.path().into(), relays);
+        let arguments = arguments.iter().map(Into::into).collect();
+        let cluster = LocalCluster::start(Plan { threads: 1, arguments, ..plan }).unwrap();
+        let camera = Process::start(&format!("{CAMERA} --record --relay {}", entries(&cluster)));
+        Self { cluster, camera, folder }
+    }
+
+    /// A take that has ended with every frame saved, how many that is, and its two holders.
+    fn recorded(relays: usize) -> (Self, usize, [usize; 2]) {
+        let mut studio = Self::new(relays, &[]);
+        studio.saves_more();
+        let frames = studio.finish();
+        let holders = studio.holders();
+        (studio, frames, [holders[0], holders[1]])
+    }
+
+    fn run(&self, arguments: &str) -> Output {
+        let arguments = format!("recording {arguments} --relay {}", entries(&self.cluster));
+        let mut command = Command::new(PROGRAM);
+        command.args(arguments.split(' ')).current_dir(self.folder.path()).output().unwrap()
+    }
+
+    /// What a command that must fail complains of.
+    fn fails(&self, arguments: &str) -> String {
+        let output = self.run(arguments);
+        assert_eq!(output.status.code(), Some(1), "{output:?}");
+        String::from_utf8(output.stderr).unwrap()
+    }
+
+    /// The take, as `list` shows it; null if it does not.
+    fn listed(&self) -> Value {
+        serde_json::from_slice::<Value>(&self.run("list --json").stdout).unwrap()["takes"][0]
+            .clone()
+    }
+
+    /// The relays that answer and hold frames, those that hold most first.
+    fn holders(&self) -> Vec<usize> {
+        let listed = self.listed();
+        let mut held: Vec<_> = listed["held"].as_object().unwrap().iter().collect();
+        held.sort_by_key(|(_, frames)| std::cmp::Reverse(set(frames).len()));
+        held.iter().map(|(relay, _)| relay.parse().unwrap()).collect()
+    }
+
+    fn saves_more(&self) {
+        let saved = || set(&self.listed()["account"]["ledger"]["saved"]).len();
+        let enough = saved() + 60;
+        eventually("more frames are saved", || saved() >= enough);
+    }
+
+    /// Ends the take, and returns how many frames it had. All must have been saved.
+    fn finish(&mut self) -> usize {
+        self.camera.signal(Signal::INT);
+        let last = std::iter::repeat_with(|| self.camera.line()).find(|it| it.starts_with("Ended"));
+        assert!(self.camera.succeeds(), "{last:?}");
+        last.unwrap().split(' ').nth_back(1).unwrap().parse().unwrap()
+    }
+
+    fn gets_two_copies(&self) {
+        eventually("all has two copies", || self.run("verify hall --two-copies").status.success());
+    }
+
+    /// Fetches the recording, which must have exactly so many frames, whole and in order.
+    fn fetches(&self, frames: usize) {
+        let output = self.run("fetch hall");
+        assert!(output.status.success(), "{output:?}");
+        let file = BufReader::new(File::open(self.fetched()).unwrap());
+        let numbers = read_fetched(file).filter_map(|record| match record.unwrap() {
+            Record::Ledger(_) => None,
+            Record::Frame(whole) => Some((whole.frame as usize, whole.units.len())),
+        });
+        assert_eq!(Vec::from_iter(numbers), Vec::from_iter((0..frames).map(|frame| (frame, 33))));
+        fs::remove_file(self.fetched()).unwrap();
+    }
+
+    fn fetched(&self) -> PathBuf {
+        self.folder.path().join("hall.panorec")
+    }
+
+    /// A relay's file of the take.
+    fn log(&self, relay: usize) -> File {
+        let mut entries = fs::read_dir(self.cluster.plan().recordings(relay)).unwrap();
+        File::options().write(true).open(entries.next().unwrap().unwrap().path()).unwrap()
+    }
+
+    fn bytes_on_disk(&self, relay: usize) -> u64 {
+        let entries = fs::read_dir(self.cluster.plan().recordings(relay)).unwrap().flatten();
+        entries.filter_map(|entry| entry.metadata().ok()).map(|metadata| metadata.len()).sum()
+    }
+}
+
+fn entries(cluster: &LocalCluster) -> String {
+    cluster.entries().iter().map(ToString::to_string).collect::<Vec<_>>().join(",")
+}
+
+fn set(frames: &Value) -> FrameSet {
+    serde_json::from_value(frames.clone()).unwrap_or_default()
+}
+
+#[test]
+fn a_running_take_loses_nothing_when_each_first_holder_is_wiped_in_turn() {
+    let mut studio = Studio::new(4, &[]);
+    studio.saves_more();
+    for holder in studio.holders().into_iter().take(2) {
+        studio.cluster.wipe(holder).unwrap();
+        studio.saves_more();
+        studio.gets_two_copies();
+    }
+    let frames = studio.finish();
+    studio.fetches(frames);
+}
+
+#[test]
+fn a_recording_outlives_a_restart_of_the_whole_cluster_and_is_never_fetched_with_a_silent_gap() {
+    let (mut studio, frames, holders) = Studio::recorded(3);
+    (0..3).for_each(|relay| studio.cluster.kill(relay).unwrap());
+    assert!(studio.fails("list").contains("no relay answered"));
+
+    studio.cluster.restart(3 - holders[0] - holders[1]).unwrap();
+    assert!(studio.fails("fetch hall").contains("out of reach"));
+    assert!(!studio.fetched().exists());
+
+    studio.cluster.restart(holders[1]).unwrap();
+    studio.fetches(frames);
+}
+
+#[test]
+fn an_empty_a_torn_and_a_corrupted_disk_each_catch_up() {
+    let (mut studio, frames, _) = Studio::recorded(2);
+    let mishaps: [fn(File, u64); 3] = [
+        |log, _| log.set_len(0).unwrap(),
+        |log, len| log.set_len(len / 2 + 1).unwrap(),
+        |log, len| (1..4).for_each(|at| log.write_all_at(&[7; 90_000], len * at / 4).unwrap()),
+    ];
+    for mishap in mishaps {
+        studio.cluster.kill(0).unwrap();
+        studio.cluster.kill(1).unwrap();
+        mishap(studio.log(0), studio.bytes_on_disk(0));
+        studio.cluster.restart(0).unwrap();
+        // Alone, it must not pass off what it has as the whole.
+        studio.fails("fetch hall");
+
+        studio.cluster.restart(1).unwrap();
+        studio.gets_two_copies();
+        studio.cluster.kill(1).unwrap();
+        studio.fetches(frames);
+    }
+}
+
+#[test]
+fn a_full_disk_is_refused_aloud_and_the_call_goes_on() {
+    let mut studio = Studio::new(2, &["--recordings-gb", "0.002"]);
+    eventually("the relay says why", || studio.cluster.log(0).contains("the disk is full"));
+    let watch = format!("watch --call hall --json --relay {}", entries(&studio.cluster));
+    Process::start(&watch).sees_more(&Value::Null);
+    assert!(studio.run("verify hall --two-copies").status.success());
+    assert!((0..2).all(|relay| studio.bytes_on_disk(relay) < 2_100_000));
+
+    studio.camera.signal(Signal::INT);
+    assert!(!studio.camera.succeeds(), "the camera knows that not all was saved");
+}
+
+#[test]
+fn a_deleted_recording_stays_deleted_although_a_holder_was_down() {
+    let (mut studio, _, [down, _]) = Studio::recorded(3);
+    studio.cluster.kill(down).unwrap();
+    let output = studio.run("delete hall");
+    assert!(String::from_utf8(output.stdout).unwrap().contains("will go when it is back"));
+    assert!(studio.bytes_on_disk(down) > 100_000);
+
+    (0..3).for_each(|relay| studio.cluster.restart(relay).unwrap());
+    assert_eq!(studio.listed(), Value::Null);
+    assert!(studio.fails("fetch hall").contains("has been deleted"));
+    eventually("the frames are gone", || (0..3).all(|relay| studio.bytes_on_disk(relay) < 1000));
+}
