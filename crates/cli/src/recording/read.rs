@@ -85,7 +85,9 @@ pub fn gaps(account: &Account) -> Vec<String> {
     }
     if account.tail_unknown {
         let (from, pair) = (ledger.settled, relays(&ledger.pair.relays));
-        gaps.push(format!("frames from {from} on may have been saved on {pair}, now out of reach"));
+        gaps.push(format!(
+            "frames from {from} on may have been saved on {pair}, which cannot now say"
+        ));
     }
     gaps
 }

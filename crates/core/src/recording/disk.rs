@@ -35,7 +35,7 @@ pub enum DiskEvent {
 }
 
 /// A disk in memory, for simulations. It answers at once; delays are the caller's to add.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct MemoryDisk {
     ledgers: BTreeMap<Key, Ledger>,
     frames: BTreeMap<Key, BTreeMap<Frame, RecordedFrame>>,

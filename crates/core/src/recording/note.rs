@@ -83,6 +83,8 @@ pub enum Note {
         ledger: Ledger,
         /// The frames on its disk.
         held: FrameSet,
+        /// Whether it is sure that they reach the end of what was saved to it.
+        has_tail: bool,
     },
     /// The end of a survey.
     Surveyed {

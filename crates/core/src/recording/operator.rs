@@ -97,7 +97,7 @@ struct Line {
     heard: Time,
     /// Known once it has answered the survey; until then, its findings wait here.
     relay: Option<RelayId>,
-    found: Vec<(Ledger, FrameSet)>,
+    found: Vec<(Ledger, FrameSet, bool)>,
     intake: Option<Intake>,
 }
 
@@ -163,15 +163,15 @@ impl Operator {
                 *line = Line::new(now, address);
                 self.next_tick = now;
             }
-            (Note::Found { ledger, held }, _, None) if ledger.is_valid() => {
-                line.found.push((ledger, held));
+            (Note::Found { ledger, held, has_tail }, _, None) if ledger.is_valid() => {
+                line.found.push((ledger, held, has_tail));
             }
             (Note::Surveyed { relay, members }, _, None) => {
                 line.relay = Some(relay);
                 let wanted =
                     |ledger: &Ledger| self.request.take.is_none_or(|id| id == ledger.take.id);
-                for (ledger, held) in line.found.drain(..).filter(|(ledger, _)| wanted(ledger)) {
-                    self.survey.add(relay, ledger, held);
+                for (ledger, held, has_tail) in line.found.drain(..).filter(|it| wanted(&it.0)) {
+                    self.survey.add(relay, ledger, held, has_tail);
                 }
                 self.survey.answered.insert(relay);
                 self.survey.silent.remove(&relay);

@@ -25,6 +25,8 @@ pub struct Copies {
     pub ledger: Ledger,
     /// What each relay holds, if anything.
     pub held: BTreeMap<RelayId, FrameSet>,
+    /// The relays that are sure to have the end of what was saved to them.
+    with_tail: BTreeSet<RelayId>,
 }
 
 impl Copies {
@@ -87,10 +89,12 @@ impl Survey {
         self.account(copies, once, &twice)
     }
 
-    pub(super) fn add(&mut self, relay: RelayId, ledger: Ledger, held: FrameSet) {
-        let new = || Copies { ledger: ledger.clone(), held: BTreeMap::new() };
+    pub(super) fn add(&mut self, relay: RelayId, ledger: Ledger, held: FrameSet, has_tail: bool) {
+        let new =
+            || Copies { ledger: ledger.clone(), held: BTreeMap::new(), with_tail: BTreeSet::new() };
         let copies = self.takes.entry(ledger.key()).or_insert_with(new);
         copies.ledger.merge(&ledger);
+        copies.with_tail.extend(has_tail.then_some(relay));
         if !held.is_empty() {
             copies.held.insert(relay, held);
         }
@@ -105,13 +109,16 @@ impl Survey {
             true => (missing, FrameSet::default()),
             false => (FrameSet::default(), missing),
         };
-        // Either relay of the last pair has all that was saved after the ledger's latest news.
+        // Either relay of the last pair was given all that was saved after the ledger's latest
+        // news. One that has restarted since may have lost it, but then the other has not.
+        let pair = || ledger.pair.relays.iter();
+        let is_sure = |relay| !is_silent(relay) && copies.with_tail.contains(relay);
         let was_wiped = |relay| ledger.holders.contains(relay) && !copies.held.contains_key(relay);
-        let pair_failed = ledger.pair.relays.iter().all(|it| is_silent(it) || was_wiped(it));
+        let has_tail = pair().any(is_sure) || !(pair().any(is_silent) || pair().all(was_wiped));
         Account {
             single: present.common(&ledger.saved).without(twice),
             never_saved: FrameSet::from(0..ledger.settled).without(&ledger.saved).without(&present),
-            tail_unknown: pair_failed && !ledger.is_closed(),
+            tail_unknown: !has_tail && !ledger.is_closed(),
             ledger,
             present,
             unreachable,

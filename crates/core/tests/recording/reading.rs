@@ -164,3 +164,40 @@ fn a_relay_with_almost_no_egress_to_spare_is_slow_and_not_taken_for_dead() {
     studio.run(300.0);
     assert_eq!(studio.on_disk(2), studio.saved());
 }
+
+#[test]
+fn an_old_disk_is_not_passed_off_as_the_whole_take_while_the_other_holder_is_down() {
+    let mut studio = Studio::new(2);
+    studio.run(3.0);
+    let backup = studio.relays[0].disk.clone();
+    studio.run(3.0);
+    studio.finish();
+    studio.kill_camera();
+    studio.kill(1);
+    studio.relays[0].disk = backup;
+    studio.start(0);
+    studio.run(200.0);
+    assert!(studio.verify().tail_unknown);
+
+    studio.start(1);
+    studio.run(4.0);
+    studio.kill(1);
+    let account = studio.verify();
+    assert!(account.is_whole());
+    assert_eq!(account.present, studio.saved());
+}
+
+#[test]
+fn one_holder_that_has_run_all_along_or_has_compared_notes_can_vouch_for_an_open_take() {
+    for restarts in [false, true] {
+        let mut studio = Studio::new(2);
+        studio.run(3.0);
+        studio.kill_camera();
+        if restarts {
+            studio.start(0);
+            studio.run(2.0);
+        }
+        studio.kill(1);
+        assert!(studio.verify().is_whole());
+    }
+}

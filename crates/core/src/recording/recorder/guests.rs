@@ -248,8 +248,8 @@ impl Recorder {
             };
             last = Some((&key.call, shown));
             if shown {
-                Note::Found { ledger: reel.ledger.clone(), held: reel.held.clone() }
-                    .send(conn, net);
+                let (ledger, held) = (reel.ledger.clone(), reel.held.clone());
+                Note::Found { ledger, held, has_tail: reel.has_tail }.send(conn, net);
             }
         }
         let members = if members { self.members.to_vec() } else { Vec::new() };

@@ -222,6 +222,7 @@ impl Recorder {
         let keys: Vec<Key> = self.active.iter().cloned().collect();
         for key in &keys {
             if let Some(reel) = self.reels.get_mut(key) {
+                reel.compare_tails(self.me);
                 reel.close_if_abandoned(now, self.me);
             }
             self.note(now, key);

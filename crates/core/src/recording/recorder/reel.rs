@@ -54,6 +54,9 @@ pub(super) struct Reel {
     pub held: FrameSet,
     pub coming: FrameSet,
     pub erased: bool,
+    /// Whether it knows that it has the end of the take. A disk cannot tell that it is an old one,
+    /// so this takes the camera's word, or that of the other relay of the pair.
+    pub has_tail: bool,
     fresh: VecDeque<(Time, Frame)>,
     pub session: Option<Session>,
     pub followers: BTreeMap<ConnId, Follower>,
@@ -78,6 +81,7 @@ impl Reel {
             held: FrameSet::default(),
             coming: FrameSet::default(),
             erased: false,
+            has_tail: false,
             fresh: VecDeque::new(),
             session: None,
             followers: BTreeMap::new(),
@@ -110,6 +114,7 @@ impl Reel {
         let intake = self.session.take().map(|session| session.intake);
         let mut intake = intake.unwrap_or_else(|| Intake::new(&self.ledger.take));
         intake.remove_below(from);
+        self.has_tail = true;
         self.session = (!self.ledger.deleted).then_some(Session { conn, from, intake });
     }
 
@@ -173,9 +178,17 @@ impl Reel {
         }
     }
 
+    /// Sees whether the rest of the pair has said that it has nothing later than this relay has.
+    pub fn compare_tails(&mut self, me: RelayId) {
+        let end = |relay| Some(self.consultations.get(relay)?.answer.as_ref()?.held.end());
+        let mut others = self.ledger.pair.relays.iter().filter(|&&relay| relay != me);
+        let is_level = others.all(|relay| end(relay).is_some_and(|end| end <= self.held.end()));
+        self.has_tail |= is_level && !self.held.is_empty();
+    }
+
     fn could_close(&self, me: RelayId) -> bool {
         let ledger = &self.ledger;
-        !ledger.is_closed() && !self.held.is_empty() && ledger.pair.relays.contains(&me)
+        !ledger.is_closed() && self.has_tail && ledger.pair.relays.contains(&me)
     }
 
     /// Whether the next tick has something to do even if nothing happens.
