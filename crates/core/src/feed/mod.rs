@@ -5,6 +5,7 @@
 //! gone. Joining, turning, changing level, repairing a loss and taking over from another relay
 //! are all the same step: send the part of a chain that the ledger lacks.
 
+mod allowance;
 mod ledger;
 mod plan;
 mod predict;
@@ -15,10 +16,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use self::allowance::Allowance;
 use self::ledger::Ledger;
 use self::plan::{Plan, Situation};
 use self::predict::Predictor;
-use self::schedule::{Horizon, Scheduler};
+use self::schedule::{Burst, Horizon, Scheduler};
 use crate::atlas::Atlas;
 use crate::cache::Cache;
 use crate::extreme::RecentMin;
@@ -33,10 +35,12 @@ use crate::wire::{Due, Report, Start};
 const FIRST_RATE: f64 = 4.0;
 /// A feed looks for new units this often even if no report comes.
 const IDLE_WAKE: Span = Span::ms(25);
-/// Whatever the link's queue and the relay's limit, the base may go at this many times its rate.
-const ESSENTIAL_RATE: f64 = 1.5;
-/// An unused allowance is kept for this long.
-const ALLOWANCE_MEMORY: Span = Span::ms(50);
+/// Whatever the link's queue and the relay's limit, the base may go at the link's rate, kept
+/// between these multiples of its own.
+const ESSENTIAL_RATES: [f64; 2] = [0.5, 1.5];
+/// A slow head that has all it wants is looked at again with the next frame, or after this long.
+/// That halves the bursts, and a burst costs the relay more than its bytes do.
+const REST: Span = Span::ms(40);
 /// The round trip assumed until it has been measured.
 const FIRST_ROUND_TRIP: Span = Span::ms(80);
 /// A viewer may change to another atlas this often, since making one is dear.
@@ -86,21 +90,20 @@ struct Flow {
     essential: Allowance,
     capped: Allowance,
     demand: Rate,
+    /// When nothing more was wanted, and the newest frame then.
+    settled: Option<(Time, Frame)>,
 }
 
-/// Bytes that may be sent, earned at some rate.
-#[derive(Debug)]
-struct Allowance {
-    at: Time,
-    bytes: i64,
-}
-
-impl Allowance {
-    fn earn(&mut self, now: Time, rate: Rate) -> usize {
-        let most = rate.bytes_in(ALLOWANCE_MEMORY) as i64;
-        let earned = rate.bytes_in((now - self.at).min(ALLOWANCE_MEMORY)) as i64;
-        (self.at, self.bytes) = (now, (self.bytes + earned).clamp(-20 * most, most));
-        self.bytes.max(0) as usize
+impl Flow {
+    /// Takes a burst out of the allowances, and returns its size.
+    fn account(&mut self, burst: &Burst<'_>) -> usize {
+        let bytes = |essential_only: bool| {
+            let counted = burst.iter().filter(|(id, _)| !essential_only || id.track.is_essential());
+            counted.map(|(_, fragment)| fragment.len as usize).sum()
+        };
+        self.essential.spend(bytes(true));
+        self.capped.overdraw(bytes(false));
+        bytes(false)
     }
 }
 
@@ -157,40 +160,20 @@ impl Feed {
         let mut flow = flow.unwrap_or_else(|| self.begin(now, cache));
         while let Some(run) = self.sender.pop_lost() {
             flow.ledger.owe(run);
+            flow.settled = None;
         }
+        let is_settled = flow.settled.is_some_and(|(at, frame)| frame == newest && now - at < REST)
+            && self.predictor.is_slow();
         let mut sent = 0;
-        if !self.sender.is_stalled(now) {
+        if !is_settled && !self.sender.is_stalled(now) {
             self.replan(now, &mut flow, cache, cap);
             let horizon = self.horizon(now, cache, newest);
-            flow.ledger.write_off(horizon.first, cache);
+            let (burst, starved) = self.schedule(now, &mut flow, cache, cap, horizon);
+            flow.settled = (!starved).then_some((now, newest));
             let link_room = self.sender.room(now);
-            let room = link_room.min(flow.capped.earn(now, cap));
-            let room = if std::mem::take(&mut self.yielding) { 0 } else { room };
-            let essential_room = flow.essential.earn(
-                now,
-                self.sender
-                    .rate()
-                    .clamp(cache.take().base_rate * 0.5, cache.take().base_rate * ESSENTIAL_RATE),
-            );
-            let mut scheduler = Scheduler {
-                cache,
-                ledger: &mut flow.ledger,
-                horizon,
-                rate: self.sender.payload_rate().min(cap),
-                strategy: self.strategy,
-                burst: Vec::with_capacity(24),
-            };
-            let starved = scheduler.fill(&flow.plan.wants, room, essential_room.max(link_room));
-            let burst = scheduler.burst;
-            for (id, fragment) in &burst {
-                sent += fragment.len as usize;
-                flow.capped.bytes -= i64::from(fragment.len);
-                flow.essential.bytes -=
-                    i64::from(fragment.len) * i64::from(id.track.is_essential());
-            }
-            flow.essential.bytes = flow.essential.bytes.max(0);
+            sent = flow.account(&burst);
             self.sender.send(now, burst, conn, net);
-            if starved && (room == link_room || sent >= link_room) {
+            if starved && sent >= link_room {
                 self.deadline = self.deadline.min(self.sender.refill_at(now));
             }
         }
@@ -240,6 +223,33 @@ impl Feed {
         wants.map(|want| Track::of(want.tile, want.level))
     }
 
+    /// Chooses a burst, and says whether more was wanted than there was room for.
+    fn schedule<'c>(
+        &mut self,
+        now: Time,
+        flow: &mut Flow,
+        cache: &'c Cache,
+        cap: Rate,
+        horizon: Horizon,
+    ) -> (Burst<'c>, bool) {
+        let (link_room, base_rate) = (self.sender.room(now), cache.take().base_rate);
+        let room = link_room.min(flow.capped.earn(now, cap));
+        let room = if std::mem::take(&mut self.yielding) { 0 } else { room };
+        let [least, most] = ESSENTIAL_RATES.map(|times| base_rate * times);
+        let essential_room = flow.essential.earn(now, self.sender.rate().clamp(least, most));
+        flow.ledger.write_off(horizon.first, cache);
+        let mut scheduler = Scheduler {
+            cache,
+            ledger: &mut flow.ledger,
+            horizon,
+            rate: self.sender.payload_rate().min(cap),
+            strategy: self.strategy,
+            burst: Vec::with_capacity(24),
+        };
+        let starved = scheduler.fill(&flow.plan.wants, room, essential_room.max(link_room));
+        (scheduler.burst, starved)
+    }
+
     fn begin(&mut self, now: Time, cache: &Cache) -> Box<Flow> {
         let take = cache.take();
         let hint = std::mem::take(&mut self.start.rate).min(take.full_rate());
@@ -250,15 +260,16 @@ impl Feed {
         if self.due.is_some_and(|due| due.take == take.id) {
             holds.into_iter().for_each(|id| ledger.credit(id, cache));
         }
-        let allowance = || Allowance { at: now - ALLOWANCE_MEMORY, bytes: 0 };
+
         Box::new(Flow {
             take: take.id,
             atlas: (now, Atlas::shared(take.layout, self.predictor.view().fov_deg)),
             ledger,
             plan: Plan::default(),
             sure_rate: RecentMin::new(SURE_AFTER),
-            essential: allowance(),
-            capped: allowance(),
+            essential: Allowance::full(now),
+            capped: Allowance::full(now),
+            settled: None,
             demand: take.base_rate,
         })
     }

@@ -184,7 +184,7 @@ impl Budget<'_> {
                     // It costs next to nothing: it goes only while the higher level has yet to arrive.
                     self.want(tile, Level::Low, Purpose::View, WAIT_VIEW_MS);
                 }
-            } else if in_view && self.fits(Level::Low, FILL_VIEW) {
+            } else if in_view && (level > Level::Low || self.fits(Level::Low, FILL_VIEW)) {
                 self.spend(tile, Level::Low, Purpose::View, WAIT_VIEW_MS + gap_deg);
                 soft.extend((level > Level::Low).then_some(tile));
             }

@@ -10,6 +10,8 @@ use crate::wire::View;
 /// A movement begins when the head leaves this speed, and is a fast turn above the next.
 const RESTING_DEG_S: f32 = 40.0;
 const FAST_DEG_S: f32 = 165.0;
+/// Below this, it moves about two degrees in a frame.
+const SLOW_DEG_S: f32 = 60.0;
 /// A slow head's velocity dies away with this time constant. Nods die sooner than turns.
 const DAMPING_S: f32 = 0.6;
 const PITCH_SHARE: f32 = 0.5;
@@ -83,6 +85,11 @@ impl Predictor {
             self.coast(DAMPING_S * (1.0 - (-ahead_s / DAMPING_S).exp()))
         };
         Forecast { next: after(NEXT_S), later: after(LATER_S), speed_deg_s }
+    }
+
+    /// Whether the head moves so slowly that one forecast holds for a frame or two.
+    pub fn is_slow(&self) -> bool {
+        self.speed_deg_s() < SLOW_DEG_S
     }
 
     fn speed_deg_s(&self) -> f32 {

@@ -25,6 +25,9 @@ const MEANWHILE_PATIENCE: Span = Span::ms(200);
 const KEYFRAME_WAIT: Span = Span::ms(285);
 const ENTRY_SLOWNESS: f64 = 3.0;
 
+/// Runs of units, in the order of sending.
+pub(super) type Burst<'c> = Vec<(UnitId, Fragment<'c>)>;
+
 /// The frames that can still reach the viewer in time.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Horizon {
@@ -66,7 +69,7 @@ pub(super) struct Scheduler<'a, 'c> {
     pub horizon: Horizon,
     pub rate: Rate,
     pub strategy: Strategy,
-    pub burst: Vec<(UnitId, Fragment<'c>)>,
+    pub burst: Burst<'c>,
 }
 
 impl Scheduler<'_, '_> {

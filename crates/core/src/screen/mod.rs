@@ -40,6 +40,9 @@ const NOTICEABLE_SHARE: u32 = 4;
 const REST_DEG_S: f32 = 30.0;
 /// Faster than this, the eye sees no detail, and nothing is held for its sake.
 const FAST_DEG_S: f32 = 100.0;
+/// A usual link carries this many times the base, in packets of this size.
+const LINK_OVER_BASE: f64 = 12.0;
+const PACKET_BYTES: usize = 1400;
 /// The most frames waiting to be shown.
 const MAX_WAITING: usize = 256;
 
@@ -175,7 +178,10 @@ impl Screen {
         let showing = self.showing.as_mut()?;
         let picture = showing.choose(now, &self.head)?;
         let step = showing.take.frame_span() * DELAY_STEP;
-        showing.delay = (showing.delay + step).min(self.settings.delay);
+        // On the links that suit a thin take, even the quickest packet is long on its way.
+        let sending = (showing.take.base_rate * LINK_OVER_BASE).time_for(PACKET_BYTES);
+        let longest = self.settings.delay - sending.min(self.settings.delay * 0.25);
+        showing.delay = (showing.delay + step).min(longest);
         Some(picture)
     }
 

@@ -1,0 +1,37 @@
+//! Bytes that may be sent, earned at some rate.
+
+use crate::quantity::{Rate, Span, Time};
+
+/// An unused allowance is kept for this long, and an overdrawn one for this many times as long.
+const MEMORY: Span = Span::ms(50);
+const OVERDRAFT: i64 = 20;
+
+#[derive(Debug)]
+pub(super) struct Allowance {
+    at: Time,
+    bytes: i64,
+}
+
+impl Allowance {
+    pub fn full(now: Time) -> Self {
+        Self { at: now - MEMORY, bytes: 0 }
+    }
+
+    /// How much may be sent now.
+    pub fn earn(&mut self, now: Time, rate: Rate) -> usize {
+        let most = rate.bytes_in(MEMORY) as i64;
+        let earned = rate.bytes_in((now - self.at).min(MEMORY)) as i64;
+        (self.at, self.bytes) = (now, (self.bytes + earned).clamp(-OVERDRAFT * most, most));
+        self.bytes.max(0) as usize
+    }
+
+    /// Takes out what was sent. Any excess is made up for later.
+    pub fn overdraw(&mut self, bytes: usize) {
+        self.bytes -= bytes as i64;
+    }
+
+    /// Takes out what was sent. Any excess is forgiven.
+    pub fn spend(&mut self, bytes: usize) {
+        self.bytes = (self.bytes - bytes as i64).max(0);
+    }
+}
