@@ -12,18 +12,22 @@ const FIRST_WAIT = ms(400);
 const LONGEST_WAIT = ms(1000);
 /** How long a relay that has shaken hands gets to answer, beyond the round trip. */
 const ANSWER_WAIT = ms(500);
+/** A relay that says `waiting` says so again within this. Each further one is believed that longer. */
+const PATIENCE_STEP = ms(1000);
+const MAX_PATIENCE_STEPS = 15;
 const MAX_ATTEMPTS = 4;
 const MAX_ENTRIES = 8;
 
 /** Dials one place after another, without giving up on those before, until one answers. */
 export class Door {
-  /** When {@link wake} is next needed. A relay that asks for patience puts it off. */
+  /** When {@link wake} is next needed. */
   deadline = NEVER;
   /** The latest learned first. */
   private entries: Place[] = [];
   /** Oldest first. */
   private readonly attempts = new Set<Connection>();
   private turn = 0;
+  private openedAt: Micros = 0;
   private wait = FIRST_WAIT;
 
   constructor(
@@ -62,6 +66,12 @@ export class Door {
     this.shut();
   }
 
+  /** A relay knows of no camera. It may only be cut off, so others are asked, ever less often. */
+  bePatient(now: Micros): void {
+    const patience = PATIENCE_STEP * Math.min(this.turn - 1, MAX_PATIENCE_STEPS);
+    this.deadline = Math.min(this.openedAt + patience, now + PATIENCE_STEP);
+  }
+
   /** An attempt has failed. */
   giveUp(now: Micros, attempt: Connection): void {
     this.drop(attempt);
@@ -81,6 +91,7 @@ export class Door {
     const attempt: Connection = this.dial(place, (at, event) => {
       if (event.type === "opened") {
         for (const other of this.attempts) if (other !== attempt) this.drop(other);
+        this.openedAt = at;
         this.deadline = at + (at - now) + ANSWER_WAIT;
       }
       this.handler(at, place, attempt, event);

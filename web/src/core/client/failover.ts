@@ -9,14 +9,19 @@
 import { frameSpan, type Micros, ms, NEVER, type Take } from "../unit";
 import type { Path } from "./path";
 
-/** An edge is doubted when nothing at all has come for this long beyond a frame. */
-const SILENCE = ms(90);
+/** An edge is doubted when nothing at all has come for this long. One that is idle answers. */
+const SILENCE = ms(120);
 /** Or when packets come, but for this long no base is finished. */
-const STALL = ms(170);
+const STALL = ms(270);
 /** Or when the picture has stood still for this long beyond a frame, whatever has come. */
 const FROZEN = ms(170);
-/** But not while the base comes at this many times its rate: that is a keyframe on a thin link. */
+/**
+ * But the base is not late while anything comes at this many times its rate, nor the picture while
+ * the base does. That is a queue after a fall, or a keyframe on a thin link.
+ */
 const CATCHING_UP = 1.3;
+/** An edge that is busy sending keyframes gets this much longer: its standby has the same to send. */
+const WORKING_GRACE = ms(300);
 /** A relay that has only just been asked may have to fetch the call, and gets this much longer. */
 const START_GRACE = ms(200);
 /** An edge that has not answered this long after the standby did is doubted. */
@@ -49,11 +54,6 @@ export class Paths {
     return this.take ? frameSpan(this.take) : 0;
   }
 
-  /** The link's rate, as the viewer sees it. */
-  get rate(): number {
-    return this.all.map((path) => path.receiver.rate).find((rate) => rate > 0) ?? 0;
-  }
-
   /** Closes a path. If it was the edge, the standby takes its place. */
   remove(now: Micros, path: Path): void {
     path.connection.close();
@@ -82,7 +82,12 @@ export class Paths {
       edge.vouched = now + SUSPECT_PATIENCE - STANDBY_PATIENCE;
       this.turnTo(now, standby);
     } else if (standby.hasCamera && this.doubts(now, edge, standby)) {
-      this.turnTo(now, standby);
+      // If both are mute, the fault is most likely in the viewer's own link. When that comes back,
+      // two relays sending at once would overflow it.
+      if (standby.isMute(now)) {
+        standby.deactivate(now);
+        standby.poll();
+      } else this.turnTo(now, standby);
     } else if (standby.active && (!standby.hasCamera || standby.leadOver(edge) <= 0)) {
       standby.deactivate(now);
     }
@@ -94,6 +99,8 @@ export class Paths {
     const [edge, standby] = this.all;
     if (edge?.welcomed === undefined) return false;
     if (!standby || standby.leaving) return true;
+    if (standby.isMute(now) && !edge.isMute(now) && now - standby.heard > NOTICE_PATIENCE)
+      return true;
     const edgeIsWell = now - edge.vouched < EDGE_WELL + this.frameSpan;
     return edgeIsWell && now - standby.vouched > STANDBY_PATIENCE;
   }
@@ -110,7 +117,7 @@ export class Paths {
   }
 
   private turnTo(now: Micros, path: Path | undefined): void {
-    if (!path || (path.active && !path.needsRestart(now, this.frameSpan))) return;
+    if (!path || (path.active && !path.needsRestart(now))) return;
     path.activate(now, ++this.starts);
   }
 
@@ -124,10 +131,15 @@ export class Paths {
   private doubts(now: Micros, edge: Path, standby: Path): boolean {
     if (edge.welcomed === undefined) return now - (standby.welcomed ?? NEVER) > WELCOME_GAP;
     const started = Math.max(edge.activeSince ?? now, edge.welcomed) + START_GRACE;
-    const quietFor = (since: Micros) => now - Math.max(since, started) - this.frameSpan;
-    const stuck = quietFor(edge.vouched) > STALL || quietFor(this.shownAt ?? NEVER) > FROZEN;
-    const catchingUp = edge.baseRate(now) >= (this.take?.base_rate ?? 0) * CATCHING_UP;
-    return quietFor(edge.heard) > SILENCE || (stuck && !catchingUp);
+    const quietFor = (since: Micros) => now - Math.max(since, started);
+    const working = edge.working !== undefined && now - edge.working < SILENCE;
+    const patience = this.frameSpan + (working ? WORKING_GRACE : 0);
+    const busy = (this.take?.base_rate ?? 0) * CATCHING_UP;
+    return (
+      quietFor(edge.heard) > SILENCE ||
+      (quietFor(edge.vouched) > STALL + patience && edge.receiver.flow(now) < busy) ||
+      (quietFor(this.shownAt ?? NEVER) > FROZEN + patience && edge.baseRate(now) < busy)
+    );
   }
 }
 

@@ -10,7 +10,7 @@ import type { Dial, NetEvent } from "../net";
 import type { Picture, Screen } from "../screen";
 import type { Gaze } from "../sphere";
 import { type Micros, ms, NEVER, type Take, type Unit } from "../unit";
-import { decodeMedia, isSign } from "../wire/media";
+import { decodeMedia, decodeSign } from "../wire/media";
 import type { Answer, Place, Refusal } from "../wire/message";
 import { Paths } from "./failover";
 import type { Path } from "./path";
@@ -46,6 +46,8 @@ export class Client implements Guest {
   private notice: Status | undefined;
   /** How it stands if no relay has said anything, and until when. */
   private standing: { readonly status: Status; readonly until: Micros };
+  /** The link's rate as last seen, which outlives the path that saw it. */
+  private rate = 0;
   private turnsMs: number[] = [];
   private turnsSent = 0;
   private reviewAt: Micros;
@@ -101,7 +103,8 @@ export class Client implements Guest {
       this.turnsSent = now;
       paths.all[0]?.connection.send({ type: "turns", sharp_ms: this.turnsMs.splice(0) });
     }
-    for (const path of paths.all) path.report(now, screen, paths.rate);
+    this.rate = paths.all[0]?.receiver.rate || this.rate;
+    for (const path of paths.all) path.report(now, screen, this.rate);
   }
 
   /** When {@link wake} is next needed. Any call may change it. */
@@ -115,8 +118,11 @@ export class Client implements Guest {
     if (event.type === "opened") path.onOpened(now);
     else if (event.type === "closed") this.seats.lose(now, path);
     else if (event.type === "message") this.onMessage(now, path, event.message);
-    else if (isSign(event.bytes)) path.onSign(now);
-    else this.onMedia(now, path, event.bytes);
+    else {
+      const sign = decodeSign(event.bytes);
+      if (sign) path.onSign(now, sign);
+      else this.onMedia(now, path, event.bytes);
+    }
   }
 
   onTake(now: Micros, take: Take): void {
@@ -161,7 +167,10 @@ export class Client implements Guest {
         path.leaving = true;
         break;
       case "seats":
-        this.seats.onSpareSeat(now, message.places);
+        // In place of a welcome: its ticket was no longer good, and it has been admitted afresh.
+        if (path.welcomed === undefined && path === this.paths.all[0])
+          this.seats.take(now, message);
+        else this.seats.onSpareSeat(now, message.places);
         break;
       case "refused":
         this.seats.lose(now, path, message);

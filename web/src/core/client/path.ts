@@ -4,7 +4,7 @@ import { Receiver } from "../hop/receiver";
 import type { Connection } from "../net";
 import type { Screen } from "../screen";
 import { BASE, type Micros, ms, NEVER } from "../unit";
-import type { Media } from "../wire/media";
+import type { Fragment, Media, Sign } from "../wire/media";
 import type { Place } from "../wire/message";
 import { encodeReport, MAX_PACKETS } from "../wire/report";
 
@@ -21,6 +21,8 @@ const STANDBY_RETRY = ms(250);
 const BASE_MEMORY = ms(100);
 /** After this much silence, a new start is a round trip quicker than finding out what was lost. */
 const RESTART_AFTER = ms(300);
+/** Longer than any round trip. */
+const MUTE_AFTER = ms(400);
 /** An edge is asked for its estimate of the link this long after its last answer. */
 const GAUGE_EVERY = ms(400);
 
@@ -47,6 +49,8 @@ export class Path {
   heard: Micros;
   /** When it last showed that it has a live base, by sending some or by answering as a standby. */
   vouched: Micros;
+  /** When it last showed that more of the base is on its way, unless that has come. */
+  working: Micros | undefined;
   /** The edge that it was last told it stands by for. */
   beside: number | undefined;
   /** When the next report leaves. Never, until the connection opens. */
@@ -59,6 +63,8 @@ export class Path {
   /** The count to put in reports until media flows. */
   private start: number | undefined;
   private reported = NEVER;
+  /** When the first report since the last answer left. */
+  private owingSince = NEVER;
   private gaugeAt = 0;
   /** The base's bytes lately, fading with time, and when the last came. */
   private base = { bytes: 0, at: 0 };
@@ -85,14 +91,24 @@ export class Path {
     return this.vouched > (this.welcomed ?? NEVER) && now - this.vouched < STANDBY_EVERY * 1.5;
   }
 
+  /** Whether its reports have long gone unanswered. */
+  isMute(now: Micros): boolean {
+    return now - this.owingSince > MUTE_AFTER;
+  }
+
+  /** Has it report as often as an edge does, without asking for media. */
+  poll(): void {
+    this.reportBy(this.reported + EDGE_EVERY);
+  }
+
   /** The bits a second at which the base has been coming in the last moments. */
   baseRate(now: Micros): number {
     return (this.recentBaseBytes(now) * 8e6) / BASE_MEMORY;
   }
 
   /** Whether media has stopped for so long that its relay's idea of the viewer is of no more use. */
-  needsRestart(now: Micros, frameSpan: Micros): boolean {
-    return this.start === undefined && now - this.heard > RESTART_AFTER + frameSpan;
+  needsRestart(now: Micros): boolean {
+    return this.start === undefined && now - this.heard > RESTART_AFTER;
   }
 
   /** Asks for media, as the viewer's `count`th start. */
@@ -103,8 +119,8 @@ export class Path {
   }
 
   deactivate(now: Micros): void {
+    if (this.active) this.reportBy(now);
     this.activeSince = this.start = undefined;
-    this.reportBy(now);
   }
 
   onOpened(now: Micros): void {
@@ -113,20 +129,22 @@ export class Path {
   }
 
   onWelcome(now: Micros): void {
-    this.welcomed = this.heard = this.vouched = now;
+    this.welcomed = this.vouched = now;
+    this.hear(now);
   }
 
   /** Its relay has said whether the call has a camera. */
   onCamera(now: Micros, hasCamera: boolean): void {
     if (hasCamera && !this.hasCamera) this.vouched = now;
     this.hasCamera = hasCamera;
-    this.heard = now;
+    this.hear(now);
   }
 
-  /** A standby has answered a report. */
-  onSign(now: Micros): void {
+  onSign(now: Micros, { queued }: Sign): void {
+    this.hear(now);
+    if (queued) this.working = now;
     if (this.active) return;
-    this.heard = this.vouched = now;
+    this.vouched = now;
     this.deadline = this.reported + STANDBY_EVERY;
   }
 
@@ -141,15 +159,9 @@ export class Path {
 
   onMedia(now: Micros, media: Media, bytes: number): void {
     this.receiver.onMedia(now, media.number, bytes);
-    for (const { header, offset, bytes } of media.fragments) {
-      const endsBase = header.track === BASE && offset + bytes.length === header.size;
-      if (endsBase && lead(header, this.newest) > 0) {
-        this.newest = header;
-        this.vouched = now;
-      }
-      if (header.track === BASE)
-        this.base = { bytes: this.recentBaseBytes(now) + bytes.length, at: now };
-      this.heard = now;
+    for (const fragment of media.fragments) {
+      if (fragment.header.track === BASE) this.onBase(now, fragment);
+      this.hear(now);
       this.start = undefined;
     }
     // Media on a standby means that it has missed being told to stop.
@@ -161,6 +173,7 @@ export class Path {
     if (now < this.deadline) return;
     const { active, start: count } = this;
     this.reported = now;
+    this.owingSince = Math.min(this.owingSince, now);
     this.deadline = now + (active ? EDGE_EVERY : this.hasCamera ? STANDBY_RETRY : STANDBY_EVERY);
     const start = count === undefined ? null : { count, rate, holds: screen.holds() };
     const [arrivals, view, due] = [this.receiver.arrivals(now), screen.view(), screen.due()];
@@ -168,6 +181,21 @@ export class Path {
     if (!active || now < this.gaugeAt || this.welcomed === undefined) return;
     this.gaugeAt = NEVER;
     this.connection.send({ type: "gauge" });
+  }
+
+  private hear(now: Micros): void {
+    this.heard = now;
+    this.owingSince = NEVER;
+  }
+
+  private onBase(now: Micros, { header, offset, bytes }: Fragment): void {
+    this.base = { bytes: this.recentBaseBytes(now) + bytes.length, at: now };
+    if (lead(header, this.newest) <= 0) return;
+    this.working = now;
+    if (offset + bytes.length < header.size) return;
+    this.newest = header;
+    this.vouched = now;
+    this.working = undefined;
   }
 
   private recentBaseBytes(now: Micros): number {

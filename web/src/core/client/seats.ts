@@ -14,8 +14,8 @@ const MOVE_RETRY = ms(700);
 /** A relay that has failed is avoided for this long, which is longer than a home takes to notice. */
 const AVOID_FOR = ms(2500);
 const MAX_AVOIDED = 4;
-/** A relay that says `waiting` at the door says so again well within this time. */
-const WAITING_PATIENCE = ms(1000);
+/** A path that has been silent for this long is about to time out at the relay's end. */
+const DEAD_AFTER = ms(8000);
 
 /** What a viewer shows at the door. */
 export interface Credentials {
@@ -48,7 +48,7 @@ export class Seats {
     this.door = new Door(dial, (now, place, connection, event) => {
       const path = paths.all.find((passed) => passed.connection === connection);
       if (path) guest.onPathEvent(now, path, event);
-      else if (event.type === "opened") connection.send(this.greeting());
+      else if (event.type === "opened") this.onDoorOpened(now, place, connection);
       else if (event.type === "closed") this.door.giveUp(now, connection);
       else if (event.type === "message") this.onDoorMessage(now, place, connection, event.message);
     });
@@ -56,6 +56,8 @@ export class Seats {
 
   /** Replaces a standby that is missing, leaving or silent, and both paths if both have failed. */
   keep(now: Micros): void {
+    const dead = this.paths.all.findLast((path) => now - path.heard > DEAD_AFTER);
+    if (dead) this.lose(now, dead);
     if (this.paths.isLost(now)) this.door.knock(now);
     else this.door.shut();
     this.door.wake(now);
@@ -70,6 +72,16 @@ export class Seats {
       const avoid = this.avoided.filter(({ at }) => now - at < AVOID_FOR).map((it) => it.relay);
       edge.connection.send({ type: "move", edge: edge.place.relay, avoid });
     }
+  }
+
+  /** Takes the answer to its request to be admitted. */
+  take(now: Micros, { places: [edge, standby], ticket, take }: Answer & { type: "seats" }): void {
+    if (!edge) return;
+    this.door.shut();
+    this.ticket = ticket;
+    this.paths.replace(now, this.sit(now, edge), false);
+    if (standby) this.paths.all.push(this.sit(now, standby));
+    if (take) this.guest.onTake(now, take);
   }
 
   /** Takes the answer to its request for a standby. */
@@ -89,23 +101,29 @@ export class Seats {
     if (refusal && this.paths.all.length === 0) this.onRefused(now, refusal);
   }
 
+  private onDoorOpened(now: Micros, place: Place, connection: Connection): void {
+    connection.send(this.greeting());
+    // With nothing to lose, it asks for media without waiting for the welcome.
+    if (this.ticket && this.paths.all.length === 0) this.rejoin(now, place, connection);
+  }
+
+  /** Takes a connection that the door made, because all others had failed, as the edge. */
+  private rejoin(now: Micros, place: Place, connection: Connection): Path {
+    const path = new Path(now, place, connection);
+    this.door.pass(connection);
+    path.onOpened(now);
+    this.paths.replace(now, path, true);
+    return path;
+  }
+
   private onDoorMessage(now: Micros, place: Place, connection: Connection, message: Answer): void {
     const outside = this.paths.all.length === 0;
     if (message.type === "welcome") {
-      this.door.pass(connection);
-      const path = new Path(now, place, connection);
-      path.onOpened(now);
-      path.onWelcome(now);
-      this.paths.replace(now, path, true);
-    } else if (message.type === "seats" && message.places[0]) {
-      this.door.shut();
-      this.ticket = message.ticket;
-      const [edge, standby] = message.places;
-      this.paths.replace(now, this.sit(now, edge), false);
-      if (standby) this.paths.all.push(this.sit(now, standby));
-      if (message.take) this.guest.onTake(now, message.take);
+      this.rejoin(now, place, connection).onWelcome(now);
+    } else if (message.type === "seats") {
+      this.take(now, message);
     } else if (message.type === "waiting" && outside) {
-      this.door.deadline = now + WAITING_PATIENCE;
+      this.door.bePatient(now);
       this.guest.onWaiting();
     } else if (message.type === "refused" && outside) {
       // While it has paths, one relay's refusal costs it nothing.

@@ -7,19 +7,29 @@ import { type Arrivals, MAX_PACKETS } from "../wire/report";
 export const PACKET_OVERHEAD_BYTES = 58;
 /** Each packet is described this many times, so that losing feedback seldom costs a resend. */
 const REPEATS = 3;
-/** The received rate is measured over this long. */
-const RATE_WINDOW = ms(400);
+/** The received rate is a mean over about this long: a relay that takes over starts at it. */
+const RATE_MEMORY = ms(70);
+/** A longer gap between packets is silence, which says nothing about the link. */
+const MAX_GAP = ms(30);
 
 /** Receives media on one connection. */
 export class Receiver {
-  /** The bits a second at which media last flowed, which the link can at least carry. */
-  rate = 0;
   private first = 0;
   private readonly times: (Micros | null)[] = [];
   /** Where each of the last few runs of arrivals ended, oldest first. */
   private readonly told: number[] = Array(REPEATS).fill(0);
-  private windowStart = 0;
-  private windowBytes = 0;
+  private lastArrival: Micros = 0;
+  private recentBytes = 0;
+
+  /** The bits a second at which media last flowed, which the link can at least carry. */
+  get rate(): number {
+    return Math.trunc((Math.trunc(this.recentBytes) * 8e6) / RATE_MEMORY);
+  }
+
+  /** The bits a second at which media is flowing now, silence counted. */
+  flow(now: Micros): number {
+    return this.rate * Math.exp((this.lastArrival - now) / RATE_MEMORY);
+  }
 
   /** Notes the arrival of a packet of so many bytes. */
   onMedia(now: Micros, number: number, bytes: number): void {
@@ -54,13 +64,8 @@ export class Receiver {
   }
 
   private measure(now: Micros, bytes: number): void {
-    const elapsed = now - this.windowStart;
-    if (elapsed >= RATE_WINDOW) {
-      // A window that ended in silence says nothing about the link.
-      if (elapsed < RATE_WINDOW * 1.25) this.rate = Math.trunc((this.windowBytes * 8e6) / elapsed);
-      this.windowStart = now;
-      this.windowBytes = 0;
-    }
-    this.windowBytes += bytes;
+    const gap = Math.min(now - this.lastArrival, MAX_GAP);
+    this.recentBytes = this.recentBytes * (1 - gap / RATE_MEMORY) + bytes;
+    this.lastArrival = now;
   }
 }

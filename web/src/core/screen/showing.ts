@@ -102,7 +102,8 @@ export class Showing {
     const unit = this.assembler.push(now, fragment);
     for (const freed of unit ? this.stock.add(header) : []) {
       if (freed.track === BASE) this.enqueue(freed);
-      if (this.retryAt !== undefined) this.retryAt = now;
+      // It may be what a held frame waits for, or complete the next frame's focus.
+      if (freed.frame <= (this.near(now)?.frame ?? -2) + 1) this.retryAt = now;
     }
     return unit;
   }
@@ -132,6 +133,11 @@ export class Showing {
     return moment ? moment.captured + (this.transit.get() ?? 0) + this.delay : NEVER;
   }
 
+  /** The next frame, if it is due within one frame's time. */
+  private near(now: Micros): Moment | undefined {
+    return this.dueAt(this.waiting[0]) <= now + this.frames(1) ? this.waiting[0] : undefined;
+  }
+
   private enqueue(moment: Moment): void {
     if (this.shown && moment.frame <= this.shown.picture.frame) return;
     const place = this.waiting.findLastIndex((other) => other.frame < moment.frame) + 1;
@@ -139,18 +145,24 @@ export class Showing {
     this.waiting.splice(MAX_WAITING);
   }
 
-  /** Shows the newest frame that is due, unless it would blur the focus and may be waited for. */
+  /**
+   * Shows the newest frame that is due, unless it would blur the focus and may be waited for.
+   * A frame that sharpens the focus is shown as soon as it is next.
+   */
   private choose(now: Micros): Picture | undefined {
     this.retryAt = undefined;
-    if (this.dueAt(this.waiting[0]) > now) return undefined;
     while (this.dueAt(this.waiting[1]) <= now) this.waiting.shift();
-    const { frame, captured } = this.waiting[0] as Moment;
+    const next = this.near(now);
+    if (!next) return undefined;
+    const { frame, captured } = next;
     const length = tileCount(this.take.layout);
     const levels = Array.from({ length }, (_, tile) => this.stock.best(tile, frame));
     const best = { frame, captured, levels };
+    const gain = this.shown ? this.sharpness(best) - this.sharpness(this.shown.picture) : 0;
+    if (this.dueAt(next) > now && gain <= 0) return undefined;
     if (this.shown) {
       const giveUpAt = this.shown.at + this.frames(1) + Math.min(MAX_HOLD, this.credit);
-      if (now < giveUpAt && this.blurs(this.shown.picture, best)) {
+      if (now < giveUpAt && gain < 0 && this.head.speedDegS() < FAST_DEG_S) {
         this.retryAt = Math.min(giveUpAt, this.dueAt(this.waiting[1]));
         return undefined;
       }
@@ -167,15 +179,13 @@ export class Showing {
     return this.atlas.around(this.head.gaze, this.settings.fovDeg);
   }
 
-  /** Whether the focus is sharp in `shown` and would be noticeably less so in `next`. */
-  private blurs(shown: Picture, next: Picture): boolean {
-    const shareBelow = (picture: Picture, level: number) =>
+  /** The rank that nearly all of the focus has in a picture. */
+  private sharpness(picture: Picture): number {
+    const shareBelow = (level: number) =>
       this.nearby()
         .filter((near) => rank(picture, near.tile) < level)
         .reduce((sum, near) => sum + near.focusShare, 0);
-    const level = (picture: Picture) =>
-      [2, 1, 0].find((level) => shareBelow(picture, level) <= NOTICEABLE_SHARE) ?? -1;
-    return this.head.speedDegS() < FAST_DEG_S && level(next) < level(shown);
+    return [2, 1, 0].find((level) => shareBelow(level) <= NOTICEABLE_SHARE) ?? -1;
   }
 
   /** Lowers the tiles outside a resting view to the lowest level in its focus. */

@@ -6,8 +6,19 @@ import { Malformed, Reader } from "./bytes";
 const MEDIA = 1;
 const ARRIVALS = 3;
 
-/** Whether a datagram is the empty run of arrivals by which a standby shows that it is well. */
-export const isSign = (datagram: Uint8Array) => datagram[0] === ARRIVALS;
+/** A relay's answer to a report, when it has no media to send. It is an empty run of arrivals. */
+export interface Sign {
+  /** Whether media for this viewer is waiting for its turn. */
+  readonly queued: boolean;
+}
+
+/** Reads a datagram if it is a sign. Throws {@link Malformed}. */
+export function decodeSign(datagram: Uint8Array): Sign | undefined {
+  if (datagram[0] !== ARRIVALS) return undefined;
+  const reader = new Reader(datagram.subarray(1));
+  const [_sent, first] = [reader.unsigned(), reader.unsigned()];
+  return { queued: first > 0 };
+}
 
 /** A run of one unit's bytes. Never empty. */
 export interface Fragment {
