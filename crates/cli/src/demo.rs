@@ -13,6 +13,7 @@ use axum::http::StatusCode;
 use axum::http::header::ACCESS_CONTROL_ALLOW_ORIGIN;
 use axum::routing::post;
 use console::style;
+use panorelay_core::access::Right;
 use panorelay_node::local::{LocalCluster, Plan, Process};
 
 use crate::failure::Outcome;
@@ -35,7 +36,7 @@ pub fn run(args: Args) -> Outcome {
     let stop = Stop::listen()?;
     let folder = tempfile::Builder::new().prefix("panorelay-").tempdir()?;
     let plan = Plan::new(env::current_exe()?, folder.path().into(), RELAYS);
-    let mut cluster = LocalCluster::start(Plan { threads: 1, ..plan })?;
+    let mut cluster = LocalCluster::start(Plan { threads: 1, keyed: true, ..plan })?;
     let (port, victims) = take_orders()?;
     let mut camera = start_camera(&cluster, &args.publish)?;
 
@@ -44,7 +45,7 @@ pub fn run(args: Args) -> Outcome {
     while !stop.is_asked() {
         ensure!(camera.is_running() || stop.is_asked(), "the camera has stopped");
         if !announced && has_camera(&cluster) {
-            describe(&cluster, port);
+            describe(&cluster, port, &cluster.token(&[Right::Watch])?);
             announced = true;
         }
         if let Ok(relay) = victims.recv_timeout(ASK_EVERY) {
@@ -68,6 +69,7 @@ fn start_camera(cluster: &LocalCluster, more: &[String]) -> anyhow::Result<Proce
     let entries: Vec<_> = cluster.entries().iter().map(ToString::to_string).collect();
     let mut command = Command::new(&cluster.plan().program);
     command.args(["publish", "--call", CALL, "--relay", &entries.join(",")]).args(more);
+    command.env("PANORELAY_TOKEN", cluster.token(&[Right::Publish])?);
     println!("Starting the camera. A scene that is new to it takes a minute or two.");
     // Its running figures would scroll the link away.
     Ok(Process(command.stdout(Stdio::null()).spawn()?))
@@ -96,8 +98,8 @@ fn take_orders() -> anyhow::Result<(u16, Receiver<usize>)> {
     Ok((port, victims))
 }
 
-fn describe(cluster: &LocalCluster, port: u16) {
-    let link = format!("http://{}/?call={CALL}&demo={port}", cluster.http(0));
+fn describe(cluster: &LocalCluster, port: u16, token: &str) {
+    let link = format!("http://{}/?call={CALL}&demo={port}#token={token}", cluster.http(0));
     println!("\n{}", style("Three relays and a camera are running. Open this:").bold());
     println!("\n  {}\n", style(link).cyan().underlined());
     println!("Drag to look around, and press I to see the tiles.");

@@ -6,21 +6,23 @@ mod check;
 mod demo;
 mod experiment;
 mod failure;
+mod logging;
 mod options;
 mod publish;
 mod recording;
 mod relay;
 mod signals;
 mod sim;
+mod status;
+mod token;
 mod up;
 mod watch;
 
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
-use tracing_subscriber::EnvFilter;
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
-use crate::failure::Outcome;
+use crate::failure::{Outcome, bad_input};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -41,6 +43,10 @@ enum Command {
     Publish(publish::Args),
     Watch(watch::Args),
     Recording(recording::Args),
+    Status(status::Args),
+    /// Print a new key, for a line of the file of keys
+    Key,
+    Token(token::Args),
     Sim(sim::Args),
     Chaos(chaos::Args),
     Bench(bench::Args),
@@ -49,6 +55,10 @@ enum Command {
 
 impl Command {
     fn run(self) -> Outcome {
+        match &self {
+            Self::Relay(args) => args.logs.start(),
+            _ => logging::Args::from_environment().start(),
+        }
         match self {
             Self::Demo(args) => demo::run(args),
             Self::Up(args) => up::run(args),
@@ -56,6 +66,9 @@ impl Command {
             Self::Publish(args) => publish::run(args),
             Self::Watch(args) => watch::run(args),
             Self::Recording(args) => recording::run(args),
+            Self::Status(args) => status::run(args),
+            Self::Key => token::print_key(),
+            Self::Token(args) => token::run(args),
             Self::Sim(args) => sim::run(args),
             Self::Chaos(args) => chaos::run(args),
             Self::Bench(args) => bench::run(args),
@@ -64,20 +77,13 @@ impl Command {
     }
 }
 
-/// Logs go to standard error. `PANORELAY_LOG` chooses how much, as in `debug`.
-fn start_logging() {
-    let filter = EnvFilter::try_from_env("PANORELAY_LOG");
-    tracing_subscriber::fmt()
-        .with_env_filter(filter.unwrap_or_else(|_| "panorelay=info".into()))
-        .with_ansi(console::colors_enabled_stderr())
-        .with_target(false)
-        .with_writer(std::io::stderr)
-        .init();
-}
-
 fn main() -> ExitCode {
-    start_logging();
-    match Cli::try_parse() {
+    let program = relay::config::with_variables(Cli::command());
+    let arguments = match relay::config::arguments(&program) {
+        Ok(arguments) => arguments,
+        Err(error) => return failure::report(&bad_input(error)),
+    };
+    match program.try_get_matches_from(arguments).and_then(|given| Cli::from_arg_matches(&given)) {
         Ok(cli) => cli.command.run().unwrap_or_else(|error| failure::report(&error)),
         Err(error) => failure::report_usage(&error),
     }

@@ -46,7 +46,7 @@ impl Cluster {
 }
 
 /// How to verify relays whose certificates an authority has signed.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Roots {
     /// Believe relays whose certificates are signed for this name, which all must bear
     #[arg(long, value_name = "NAME", env = "PANORELAY_SERVER_NAME")]

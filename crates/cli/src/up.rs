@@ -1,10 +1,11 @@
 //! `panorelay up`: a cluster of separate processes on this machine.
 
 use std::process::ExitCode;
-use std::{env, thread};
+use std::{env, io, thread};
 
 use anyhow::ensure;
 use console::style;
+use panorelay_core::access::Right;
 use panorelay_core::quantity::Rate;
 use panorelay_node::local::{LocalCluster, Plan};
 
@@ -30,9 +31,9 @@ pub fn run(args: Args) -> Outcome {
     let stop = Stop::listen()?;
     let folder = tempfile::Builder::new().prefix("panorelay-").tempdir()?;
     let plan = Plan::new(env::current_exe()?, folder.path().into(), args.relays.into());
-    let plan = Plan { threads: args.threads.into(), egress: args.egress_mbps, ..plan };
+    let plan = Plan { threads: args.threads.into(), egress: args.egress_mbps, keyed: true, ..plan };
     let mut cluster = LocalCluster::start(plan)?;
-    describe(&cluster);
+    describe(&cluster)?;
 
     let mut running: Vec<usize> = (0..args.relays.into()).collect();
     while !stop.is_asked() {
@@ -45,19 +46,30 @@ pub fn run(args: Args) -> Outcome {
     Ok(ExitCode::SUCCESS)
 }
 
-fn describe(cluster: &LocalCluster) {
+fn describe(cluster: &LocalCluster) -> io::Result<()> {
+    let token = cluster.token(&[Right::Publish, Right::Watch, Right::Administer])?;
     let program = env::args().next().unwrap_or_else(|| "panorelay".into());
     let entries: Vec<_> = cluster.entries().iter().map(ToString::to_string).collect();
     println!("{}\n", style("The cluster is up.").bold().green());
-    println!("{}", style("  relay  process  address          page and status").dim());
+    println!("{}", style("  relay  process  address          page").dim());
     for (relay, entry) in entries.iter().enumerate() {
         let (pid, http) = (cluster.pid(relay), cluster.http(relay));
         println!("  {relay:>5}  {pid:>7}  {entry:<15}  http://{http}/");
     }
     println!("\nIn other terminals:\n");
     println!("  export PANORELAY_RELAY={}", entries.join(","));
+    let pages: Vec<_> = (0..entries.len()).map(|relay| cluster.http(relay).to_string()).collect();
+    println!("  export PANORELAY_HTTP={}", pages.join(","));
+    println!("  export PANORELAY_TOKEN={token}");
     println!("  {program} publish --call hall");
-    println!("  {program} watch --call hall\n");
+    println!("  {program} watch --call hall");
+    println!("  {program} status\n");
+    println!(
+        "In a browser: http://{}/?call=hall#token={}\n",
+        pages[0],
+        cluster.token(&[Right::Watch])?
+    );
     println!("Kill a relay's process, and the picture goes on.");
     println!("Logs are in {}. Ctrl-C removes everything.", cluster.plan().folder.display());
+    Ok(())
 }

@@ -14,10 +14,25 @@ pub enum Right {
     Watch,
     /// To read its recordings.
     Read,
-    /// To delete recordings and see the cluster's status.
+    /// To see the cluster's status and metrics.
+    Monitor,
+    /// To delete recordings, and also to read and to monitor.
     Administer,
     /// To act as a relay of this cluster.
     Peer,
+}
+
+impl Right {
+    /// Whether whoever has this right has `other`.
+    pub fn includes(self, other: Self) -> bool {
+        self == other || (self == Self::Administer && matches!(other, Self::Read | Self::Monitor))
+    }
+}
+
+impl std::fmt::Display for Right {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(out)
+    }
 }
 
 /// A secret that all relays of a cluster share.

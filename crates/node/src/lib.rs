@@ -6,6 +6,7 @@
 pub mod clock;
 pub mod etcd;
 pub mod http;
+pub mod keys;
 pub mod local;
 pub mod meter;
 pub mod recording;

@@ -4,23 +4,32 @@ use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Write};
 use std::net::SocketAddr;
+use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
+use panorelay_core::access::Right;
 use panorelay_core::member::Member;
 use panorelay_core::quantity::Rate;
 use rustix::process::{Pid, Signal, kill_process};
 
+use crate::http::Client;
+use crate::keys::Keys;
 use crate::relay::{RelayStatus, write_members};
-use crate::tls::self_signed_pem;
+use crate::tls::{Trust, self_signed_pem};
 
 /// What a supervised relay reads on its standard input, to start losing all its packets.
 pub const ISOLATE: &str = "isolate";
 /// The same, to stop losing them.
 pub const REJOIN: &str = "rejoin";
 
+/// What the names of the settings in the environment start with.
+pub const VARIABLE_PREFIX: &str = "PANORELAY_";
+
+/// Tokens for a local cluster last as long as its certificate.
+const TOKEN_LIFE: Duration = Duration::from_secs(12 * 24 * 3600);
 /// Generous, for a loaded machine.
 const START_TIME: Duration = Duration::from_secs(30);
 /// A paused relay accepts a connection and never answers.
@@ -40,6 +49,8 @@ pub struct Plan {
     pub threads: usize,
     /// Each one's egress limit.
     pub egress: Rate,
+    /// Whether the cluster makes itself a key, and so asks for tokens.
+    pub keyed: bool,
     /// The URL of an etcd for them to meet in. Without one, they share a static list.
     pub etcd: Option<String>,
     /// More arguments for every `panorelay relay`.
@@ -55,6 +66,7 @@ impl Plan {
             relays,
             threads: 2,
             egress: Rate::mbps(10_000.0),
+            keyed: false,
             etcd: None,
             arguments: vec![],
         }
@@ -65,6 +77,11 @@ impl Plan {
             Some(_) => self.folder.join(format!("members-{relay}.jsonl")),
             None => self.folder.join("members.jsonl"),
         }
+    }
+
+    /// Where its key is, if it has one.
+    pub fn keys_file(&self) -> Option<PathBuf> {
+        self.keyed.then(|| self.folder.join("keys"))
     }
 
     fn certificate_file(&self) -> PathBuf {
@@ -118,7 +135,10 @@ impl LocalCluster {
     /// Starts the relays on free ports, and waits until all are ready.
     pub fn start(plan: Plan) -> io::Result<Self> {
         fs::create_dir_all(&plan.folder)?;
-        fs::write(plan.certificate_file(), self_signed_pem())?;
+        write_secret(&plan.certificate_file(), &self_signed_pem())?;
+        if let Some(path) = plan.keys_file() {
+            write_secret(&path, &(Keys::generate() + "\n"))?;
+        }
         let mut cluster = Self { plan, members: Vec::new(), processes: Vec::new() };
         cluster.list()?;
         cluster.add(cluster.plan.relays)?;
@@ -157,7 +177,14 @@ impl LocalCluster {
             .args(["--certificate".into(), plan.certificate_file()])
             .args(["--recordings".into(), plan.recordings(relay)])
             .args(["--sync-log".into(), plan.sync_log(relay)])
+            .args(plan.keys_file().into_iter().flat_map(|path| ["--keys".into(), path]))
             .args(&plan.arguments);
+        // Settings that are meant for another cluster must not reach this one.
+        for (name, _) in std::env::vars_os() {
+            if name.to_string_lossy().starts_with(VARIABLE_PREFIX) && name != "PANORELAY_LOG" {
+                command.env_remove(name);
+            }
+        }
         // In a group of its own, so that Ctrl-C reaches only its supervisor.
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log).process_group(0);
         let mut process = Process(command.spawn()?);
@@ -168,7 +195,7 @@ impl LocalCluster {
 
     fn await_ready(&self, relay: usize) -> io::Result<()> {
         let started = Instant::now();
-        while get(self.http(relay), "/ready").is_err() {
+        while self.get(relay, "/ready").is_err() {
             if started.elapsed() > START_TIME {
                 return Err(self.failure(relay));
             }
@@ -204,9 +231,21 @@ impl LocalCluster {
         SocketAddr::new(member.host, member.web.as_ref().map_or(0, |web| web.http_port))
     }
 
+    /// A token that gives rights in every call. Empty if the cluster has no key.
+    pub fn token(&self, rights: &[Right]) -> io::Result<String> {
+        let Some(path) = self.plan.keys_file() else { return Ok(String::new()) };
+        Ok(Keys::load(&path).map_err(io::Error::other)?.issue(None, rights, TOKEN_LIFE))
+    }
+
+    /// The body of a relay's answer to an operator's HTTPS request, if that is a success.
+    pub fn get(&self, relay: usize, path: &str) -> io::Result<String> {
+        let (trust, token) = (Trust::loopback(), self.token(&[Right::Monitor])?);
+        Client { trust, token, patience: ANSWER_TIME }.get_blocking(self.http(relay), path)
+    }
+
     /// What a relay says about itself. It answers even while isolated.
     pub fn status(&self, relay: usize) -> io::Result<RelayStatus> {
-        Ok(serde_json::from_str(&get(self.http(relay), "/status")?)?)
+        Ok(serde_json::from_str(&self.get(relay, "/status/relay")?)?)
     }
 
     /// All that a relay has logged.
@@ -268,12 +307,8 @@ impl LocalCluster {
     }
 }
 
-/// The body of a relay's answer to a plain HTTP request, if that is a success.
-pub fn get(relay: SocketAddr, path: &str) -> io::Result<String> {
-    let request = ureq::get(format!("http://{relay}{path}"));
-    let request = request.config().proxy(None).timeout_global(Some(ANSWER_TIME)).build();
-    request
-        .call()
-        .and_then(|mut answer| answer.body_mut().read_to_string())
-        .map_err(|e| e.into_io())
+fn write_secret(path: &Path, text: &str) -> io::Result<()> {
+    let mut file =
+        File::options().write(true).create(true).truncate(true).mode(0o600).open(path)?;
+    file.write_all(text.as_bytes())
 }

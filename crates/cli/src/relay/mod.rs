@@ -1,34 +1,40 @@
 //! `panorelay relay`: one node of a cluster.
 
+pub mod config;
 mod membership;
+mod secrets;
 
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::sync::Arc;
 use std::{io, thread};
 
 use anyhow::ensure;
-use panorelay_core::access::Open;
 use panorelay_core::feed::Strategy;
 use panorelay_core::member::{Member, RelayId};
 use panorelay_core::quantity::{Rate, Span};
 use panorelay_node::http::Page;
 use panorelay_node::recording::{Store, StoreConfig};
 use panorelay_node::relay::{Relay, Settings};
-use panorelay_node::tls::Identity;
 use panorelay_node::{clock, local, socket};
 
 use crate::failure::{Outcome, bad_input};
-use crate::options::{self, Roots};
 use crate::signals::{ASK_EVERY, Stop};
+use crate::{logging, options};
 
 /// The files of `web/dist`, as they were when this was compiled.
 const PAGE: &[(&str, &[u8])] = include!(concat!(env!("OUT_DIR"), "/page.rs"));
 
+const SOURCES: &str = "Every flag is also a variable and a key in the file: --http-port 443 is \
+    PANORELAY_HTTP_PORT=443 and http-port = 443. Flags outrank variables, and those the file.";
+
 /// Run one relay. It prints its line of the member list; SIGTERM drains it
 #[derive(clap::Args)]
+#[command(after_help = SOURCES)]
 pub struct Args {
+    /// Read settings from this TOML file
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
     /// Its number: unique in the cluster, and the same after a restart
     #[arg(long, default_value_t = 0)]
     id: u32,
@@ -53,17 +59,6 @@ pub struct Args {
     /// Relays that may fail together share a zone
     #[arg(long, default_value = "", hide_default_value = true)]
     zone: String,
-    /// Its certificate chain, as PEM [default: a self-signed one]
-    #[arg(long, value_name = "FILE")]
-    certificate: Option<PathBuf>,
-    /// The certificate's private key, as PEM [default: in the certificate's file]
-    #[arg(long, value_name = "FILE", requires = "certificate")]
-    certificate_key: Option<PathBuf>,
-    /// Its own name in DNS and on its certificate, for browsers [default: they pin its hash]
-    #[arg(long, requires_all = ["certificate", "server_name"])]
-    name: Option<String>,
-    #[command(flatten)]
-    roots: Roots,
     /// Keep recordings in this folder, which no other relay may use [default: refuse to record]
     #[arg(long, value_name = "DIR")]
     recordings: Option<PathBuf>,
@@ -87,6 +82,10 @@ pub struct Args {
     supervised: bool,
     #[command(flatten)]
     membership: membership::Args,
+    #[command(flatten)]
+    secrets: secrets::Args,
+    #[command(flatten)]
+    pub logs: logging::Args,
 }
 
 fn strategy(name: &str) -> serde_json::Result<Strategy> {
@@ -107,10 +106,10 @@ impl Args {
             member: Member { zone: self.zone.clone(), recorder_port, ..member },
             listen: self.listen,
             http_port: listed_http.map_or(self.http_port, |web| web.http_port),
-            identity: self.identity()?,
-            name: self.name.clone(),
-            trust: self.roots.trust()?,
-            authority: Arc::new(Open),
+            identity: self.secrets.identity()?,
+            name: self.secrets.name.clone(),
+            trust: self.secrets.roots.trust()?,
+            keys: self.secrets.keys(self.listen)?,
             strategy: self.strategy,
             page: self.page()?,
             sync_log: self.sync_log.clone(),
@@ -136,11 +135,6 @@ impl Args {
         ports.ok_or_else(|| bad_input("--port leaves no room for a port for each shard"))
     }
 
-    fn identity(&self) -> anyhow::Result<Identity> {
-        let Some(chain) = &self.certificate else { return Ok(Identity::self_signed()) };
-        Identity::load(chain, self.certificate_key.as_ref().unwrap_or(chain)).map_err(bad_input)
-    }
-
     fn page(&self) -> anyhow::Result<Page> {
         let Some(folder) = &self.web else { return Ok(Page::embedded(PAGE)) };
         Page::load(folder).map_err(|error| bad_input(format!("{}: {error}", folder.display())))
@@ -149,7 +143,9 @@ impl Args {
 
 pub fn run(args: Args) -> Outcome {
     let stop = Stop::listen()?;
-    let relay = Relay::start(args.settings()?)?;
+    let settings = args.settings()?;
+    args.secrets.follow(&settings);
+    let relay = Relay::start(settings)?;
     let member = relay.control().member();
     let leave = args.membership.join(&relay, args.recordings.as_deref())?;
     if args.supervised {

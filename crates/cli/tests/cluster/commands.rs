@@ -29,7 +29,7 @@ impl Up {
     }
 
     fn relays_alive(&self) -> usize {
-        let pages = self.after("http://").map(|page| page.trim_end_matches('/'));
+        let pages = self.after("PANORELAY_HTTP=").flat_map(|all| all.split(','));
         pages.filter(|page| TcpStream::connect(page).is_ok()).count()
     }
 }
@@ -38,9 +38,12 @@ impl Up {
 fn up_publish_and_watch_make_a_call_and_leave_nothing_behind() {
     let mut up = Up::start();
     let entries: Vec<_> = up.after("PANORELAY_RELAY=").flat_map(|all| all.split(',')).collect();
-    let mut viewer = Process::start(&format!("watch --call hall --json --relay {}", entries[2]));
+    let token = up.after("PANORELAY_TOKEN=").next().unwrap();
+    let start =
+        |command, entry| Process::start(&format!("{command} --relay {entry} --token {token}"));
+    let mut viewer = start("watch --call hall --json", entries[2]);
     viewer.sees("it waits for the camera", |seen| seen["state"] == "waiting");
-    let mut camera = Process::start(&format!("{CAMERA} --relay {}", entries[0]));
+    let mut camera = start(CAMERA, entries[0]);
     viewer.sees_more(&Value::Null);
 
     camera.signal(Signal::INT);
@@ -74,6 +77,10 @@ fn bad_input_gets_one_line_and_status_2() {
         ("relay --members /no/such/file", "/no/such/file"),
         ("relay --certificate /no/such/file", "/no/such/file"),
         ("relay --port 65535 --threads 2", "--port"),
+        ("relay --listen 0.0.0.0 --advertise 127.0.0.1", "--keys"),
+        ("relay --keys /dev/null", "expected 1 to 8 keys"),
+        ("relay --etcd etcd:2379", "URL"),
+        ("token --keys /dev/null --call hall --right peer", "administer"),
         ("watch --call hall", "--relay"),
         ("watch --call ../hall --relay 127.0.0.1:1", "name"),
         ("watch --call hall --relay 192.0.2.1:1", "--pin"),

@@ -6,7 +6,6 @@ use panorelay_core::member::Place;
 use panorelay_core::wire::{Datagram, Hello, Message, Report, Start};
 use panorelay_node::clock;
 use panorelay_node::http::Entry;
-use panorelay_node::local::get;
 use tungstenite::WebSocket;
 
 use crate::stage::{CALL, PATIENCE, Stage, eventually};
@@ -45,7 +44,7 @@ impl Fallback {
 }
 
 fn entry(stage: &Stage) -> Entry {
-    serde_json::from_str(&get(stage.cluster.http(1), "/entry").unwrap()).unwrap()
+    serde_json::from_str(&stage.cluster.get(1, "/entry").unwrap()).unwrap()
 }
 
 #[test]
@@ -54,8 +53,8 @@ fn a_relay_tells_browsers_where_to_go_and_serves_no_files() {
     let places = entry(&stage).places;
     assert_eq!((places.len(), places[0].relay.0), (3, 1));
     assert!(places.iter().all(|place| place.web.as_ref().unwrap().certificate_hash.is_some()));
-    assert_eq!(get(stage.cluster.http(0), "/health").unwrap(), "ok\n");
-    assert!(get(stage.cluster.http(0), "/../../../../etc/passwd").is_err());
+    assert_eq!(stage.cluster.get(0, "/health").unwrap(), "ok\n");
+    assert!(stage.cluster.get(0, "/../../../../etc/passwd").is_err());
 }
 
 #[test]

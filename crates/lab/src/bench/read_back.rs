@@ -8,7 +8,7 @@ use panorelay_core::member::Member;
 use panorelay_core::quantity::{Span, Time};
 use panorelay_core::recording::is_recorded;
 use panorelay_core::unit::{Track, UnitId};
-use panorelay_node::local::get;
+use panorelay_node::http::Client;
 use panorelay_node::recording::{Synced, Testimony, operate};
 use panorelay_node::tls::Trust;
 use rayon::prelude::*;
@@ -48,12 +48,13 @@ pub(super) fn read_back(
 /// Its clock is taken to have read `asked` when the request left, so its syncs seem earlier than
 /// they were by the time that the request took.
 pub(super) fn hear(
-    witness: SocketAddr,
+    (witness, client): (SocketAddr, &Client),
     start: SystemTime,
     cameras: &mut [CameraLog],
 ) -> io::Result<()> {
     let elapsed = start.elapsed().unwrap_or_default();
-    let Testimony { relay, asked, log } = serde_json::from_str(&get(witness, "/sync-log")?)?;
+    let Testimony { relay, asked, log } =
+        serde_json::from_str(&client.get_blocking(witness, "/sync-log")?)?;
     enter_sync_log(relay.0 as usize, &log, asked.checked_sub(elapsed).unwrap_or(start), cameras);
     Ok(())
 }

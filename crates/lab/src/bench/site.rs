@@ -7,6 +7,7 @@ use std::time::SystemTime;
 
 use panorelay_core::member::{Member, RelayId};
 use panorelay_core::quantity::{Rate, Span};
+use panorelay_node::http::Client;
 use panorelay_node::local::{LocalCluster, Plan};
 use panorelay_node::recording::read_sync_log;
 
@@ -17,12 +18,15 @@ use crate::histogram::Histogram;
 use crate::history::{Cost, Run};
 use crate::scenario::{FaultKind, Scenario};
 
+/// How long a relay on another machine gets to send its sync log.
+const HEARING: std::time::Duration = std::time::Duration::from_secs(10);
+
 /// Faults and accounts are of a local cluster only. A running one is its operator's to strike.
 #[derive(Default)]
 pub(super) struct Site {
     members: Vec<Member>,
     local: Option<LocalCluster>,
-    witnesses: Vec<SocketAddr>,
+    witnesses: Vec<(SocketAddr, Client)>,
     /// By relay, for its present process.
     accounts: Vec<Account>,
     measuring: bool,
@@ -59,12 +63,16 @@ impl Site {
                     (local.members().to_vec(), vec![Account::default(); spec.relays]);
                 Ok(Self { members, local: Some(local), accounts, ..Self::default() })
             }
-            Relays::Running { entries, witnesses, .. } => {
+            Relays::Running { entries, witnesses, trust, token } => {
                 let member = |entry: &SocketAddr| {
                     Member::new(RelayId::default(), entry.ip(), vec![entry.port()], Rate::ZERO)
                 };
                 let members = entries.iter().map(member).collect();
-                Ok(Self { members, witnesses: witnesses.clone(), ..Self::default() })
+                let client =
+                    Client { trust: trust.clone(), token: token.clone(), patience: HEARING };
+                let witnesses =
+                    witnesses.iter().map(|&witness| (witness, client.clone())).collect();
+                Ok(Self { members, witnesses, ..Self::default() })
             }
         }
     }
@@ -155,8 +163,8 @@ impl Site {
             let log = read_sync_log(&local.plan().sync_log(relay))?;
             enter_sync_log(relay, &log, began, &mut run.cameras);
         }
-        for &witness in &self.witnesses {
-            if let Err(error) = hear(witness, began, &mut run.cameras) {
+        for (witness, client) in &self.witnesses {
+            if let Err(error) = hear((*witness, client), began, &mut run.cameras) {
                 let mishap =
                     format!("no sync log from {witness}, so its saves count as early: {error}");
                 self.mishaps.push(mishap);

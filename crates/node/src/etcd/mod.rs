@@ -86,8 +86,11 @@ impl Membership {
             _ = self.persist() => {}
             _ = stop => {}
         }
-        if let (Some(client), Some(lease)) = (&mut self.client, self.lease) {
-            client.revoke(lease).await.ok();
+        // Having last been seen draining, it is not waited for as one that may have lost touch.
+        if let Some(lease) = self.lease.filter(|_| self.client.is_some())
+            && self.register().await.is_ok()
+        {
+            self.client().revoke(lease).await.ok();
         }
     }
 

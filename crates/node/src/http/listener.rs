@@ -32,7 +32,16 @@ const TLS_HANDSHAKE: u8 = 0x16;
 /// The pause after running out of file descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
-pub(super) async fn serve(listener: TcpListener, identity: Identity, router: Router) {
+/// What is served to whom.
+#[derive(Clone)]
+pub(super) struct Routers {
+    /// Over TLS, and on loopback.
+    pub private: Router,
+    /// Where anyone on the way could read tokens and pictures.
+    pub exposed: Router,
+}
+
+pub(super) async fn serve(listener: TcpListener, identity: Identity, routers: Routers) {
     let tls = TlsAcceptor::from(Arc::new(identity.server_config()));
     let room = Arc::new(Semaphore::new(MAX_CLIENTS));
     while let Ok(seat) = room.clone().acquire_owned().await {
@@ -40,7 +49,7 @@ pub(super) async fn serve(listener: TcpListener, identity: Identity, router: Rou
             sleep(ACCEPT_PAUSE).await;
             continue;
         };
-        let visit = timeout(MAX_STAY, greet(stream, tls.clone(), router.clone()));
+        let visit = timeout(MAX_STAY, greet(stream, tls.clone(), routers.clone()));
         tokio::spawn(async move {
             if let Ok(Err(error)) = visit.await {
                 tracing::debug!(%peer, %error, "HTTP connection failed");
@@ -50,15 +59,19 @@ pub(super) async fn serve(listener: TcpListener, identity: Identity, router: Rou
     }
 }
 
-async fn greet(stream: TcpStream, tls: TlsAcceptor, router: Router) -> io::Result<()> {
+async fn greet(stream: TcpStream, tls: TlsAcceptor, routers: Routers) -> io::Result<()> {
     stream.set_nodelay(true)?;
     #[cfg(target_os = "linux")]
     socket2::SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES)?;
     let mut first = [0];
     timeout(PATIENCE, stream.peek(&mut first)).await??;
+    let is_local = stream.peer_addr()?.ip().to_canonical().is_loopback();
     match first {
-        [TLS_HANDSHAKE] => converse(timeout(PATIENCE, tls.accept(stream)).await??, router).await,
-        _ => converse(stream, router).await,
+        [TLS_HANDSHAKE] => {
+            converse(timeout(PATIENCE, tls.accept(stream)).await??, routers.private).await
+        }
+        _ if is_local => converse(stream, routers.private).await,
+        _ => converse(stream, routers.exposed).await,
     }
 }
 

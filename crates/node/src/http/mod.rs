@@ -1,6 +1,8 @@
 //! A relay's HTTP server: health, status, the viewer's page, and the WebSocket fallback.
 
+mod client;
 mod listener;
+mod operator;
 mod page;
 mod websocket;
 
@@ -8,20 +10,20 @@ use std::io;
 use std::net::TcpListener;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use axum::extract::State;
-use axum::http::header::{ACCESS_CONTROL_ALLOW_ORIGIN, CACHE_CONTROL};
-use axum::http::{HeaderValue, StatusCode, Uri};
-use axum::response::Response;
+use axum::http::header::{ACCESS_CONTROL_ALLOW_ORIGIN, CACHE_CONTROL, HOST};
+use axum::http::{HeaderMap, HeaderValue, StatusCode, Uri};
+use axum::response::{Redirect, Response};
 use axum::routing::get;
 use axum::{Json, Router, middleware};
+pub use client::Client;
 pub use page::Page;
 use panorelay_core::member::Place;
 use serde::{Deserialize, Serialize};
 
-use crate::recording::{Testimony, read_sync_log};
-use crate::relay::{Control, RelayStatus};
+use self::listener::Routers;
+use crate::relay::Control;
 
 /// Enough that a browser can still get in when some relays are dead.
 const MAX_ENTRIES: usize = 4;
@@ -41,19 +43,18 @@ pub(crate) fn spawn(
     sync_log: Option<PathBuf>,
 ) -> io::Result<()> {
     let identity = control.identity();
-    let router = Router::new()
-        .route("/health", get("ok\n"))
-        .route("/ready", get(ready))
-        .route("/status", get(status))
+    let probes = Router::new().route("/health", get("ok\n")).route("/ready", get(ready));
+    let exposed = probes.clone().fallback(to_https).with_state(control.clone());
+    let private = probes
         .route("/entry", get(entry))
-        .route("/sync-log", get(move |State(control)| testify(control, sync_log)))
         .route("/ws", get(websocket::upgrade))
+        .merge(operator::routes(&control, sync_log))
         .fallback(get(move |uri: Uri| async move { page.respond(uri.path()) }))
         .layer(middleware::map_response(add_headers))
         .with_state(control);
     let _entered = runtime.enter();
     listener.set_nonblocking(true)?;
-    runtime.spawn(listener::serve(listener.try_into()?, identity, router));
+    runtime.spawn(listener::serve(listener.try_into()?, identity, Routers { private, exposed }));
     Ok(())
 }
 
@@ -71,18 +72,10 @@ async fn ready(State(control): State<Arc<Control>>) -> (StatusCode, &'static str
     }
 }
 
-async fn status(State(control): State<Arc<Control>>) -> Result<Json<RelayStatus>, StatusCode> {
-    control.status().await.map(Json).map_err(|_| StatusCode::SERVICE_UNAVAILABLE)
-}
-
-async fn testify(
-    control: Arc<Control>,
-    path: Option<PathBuf>,
-) -> Result<Json<Testimony>, StatusCode> {
-    let (asked, path) = (SystemTime::now(), path.ok_or(StatusCode::NOT_FOUND)?);
-    let log = tokio::task::block_in_place(|| read_sync_log(&path));
-    let log = log.map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?;
-    Ok(Json(Testimony { relay: control.member().id, asked, log }))
+async fn to_https(headers: HeaderMap, uri: Uri) -> Result<Redirect, StatusCode> {
+    let host = headers.get(HOST).and_then(|host| host.to_str().ok());
+    let (host, path) = host.zip(uri.path_and_query()).ok_or(StatusCode::BAD_REQUEST)?;
+    Ok(Redirect::temporary(&format!("https://{host}{path}")))
 }
 
 async fn entry(State(control): State<Arc<Control>>) -> Json<Entry> {

@@ -1,6 +1,8 @@
 //! A running relay: a thread and a UDP port for each shard, and an HTTP server beside them.
 
+mod cluster;
 mod members;
+mod metrics;
 mod shard;
 mod status;
 
@@ -9,17 +11,20 @@ use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::Arc;
 
+pub use cluster::{CallLine, ClusterStatus, Health, LoneCopy, RelayLine};
 pub use members::{MembersError, parse_member, read_members, write_members};
-use panorelay_core::access::Authority;
+use panorelay_core::access::{Authority, Open};
 use panorelay_core::feed::Strategy;
 use panorelay_core::member::{Member, Web};
 use panorelay_core::recording::Recorder;
 use panorelay_core::relay::Shard;
+use prometheus_client::metrics::histogram::Histogram;
 pub use status::{RelayStatus, ShardStatus};
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
 use crate::http::{self, Page};
+use crate::keys::Keys;
 use crate::recording::{self, Store};
 use crate::runner::{Handle, Running};
 use crate::socket::Socket;
@@ -43,8 +48,8 @@ pub struct Settings {
     pub name: Option<String>,
     /// Whom it believes, besides members whose certificates are listed.
     pub trust: Trust,
-    /// Who may do what.
-    pub authority: Arc<dyn Authority>,
+    /// What tokens are signed with. Without keys, anyone may do anything.
+    pub keys: Option<Arc<Keys>>,
     /// How viewers are fed.
     pub strategy: Strategy,
     /// The viewer's page.
@@ -85,12 +90,14 @@ pub struct Control {
     recorder: Handle<Recorder>,
     identity: Identity,
     trust: Trust,
+    keys: Option<Arc<Keys>>,
+    turns: Histogram,
 }
 
 impl Relay {
     /// Binds the ports and starts the threads. It is not ready until [`Control::set_members`].
     pub fn start(settings: Settings) -> Result<Self, StartError> {
-        let Settings { mut member, listen, identity, name, trust, .. } = settings;
+        let Settings { mut member, listen, identity, name, trust, keys, .. } = settings;
         let bind = |port: &mut u16| {
             let address = SocketAddr::new(listen, *port);
             let socket =
@@ -107,16 +114,17 @@ impl Relay {
         member.web = Some(Web { name, certificate_hash, http_port: listener.local_addr()?.port() });
 
         let transport = Config::server(identity.clone(), trust.clone());
-        let (authority, store) = (settings.authority.clone(), settings.store);
+        let (authority, store) = (authority(&keys), settings.store);
+        let turns = metrics::turns();
         let (recorder, tap) =
-            recording::start(&member, authority, recorder_socket, &transport, store)?;
+            recording::start(&member, authority.clone(), recorder_socket, &transport, store)?;
         let threads = shard::spawn_all(
             &member,
             sockets,
             &transport,
-            &settings.authority,
+            &authority,
             settings.strategy,
-            &tap,
+            (&tap, &turns),
         )?;
         let control = Arc::new(Control {
             member: watch::Sender::new(member),
@@ -126,6 +134,8 @@ impl Relay {
             recorder: Handle::clone(&recorder),
             identity,
             trust,
+            keys,
+            turns,
         });
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(HTTP_THREADS)
@@ -198,6 +208,10 @@ impl Control {
         !self.members.borrow().is_empty() && !self.member.borrow().draining
     }
 
+    pub(crate) fn keys(&self) -> Option<&Keys> {
+        self.keys.as_deref()
+    }
+
     pub(crate) fn identity(&self) -> Identity {
         self.identity.clone()
     }
@@ -206,5 +220,12 @@ impl Control {
     pub(crate) fn shard_at(&self, port: u16) -> Option<Handle<Shard>> {
         let index = self.member.borrow().ports.iter().position(|&own| own == port)?;
         self.shards.get(index).cloned()
+    }
+}
+
+fn authority(keys: &Option<Arc<Keys>>) -> Arc<dyn Authority> {
+    match keys {
+        Some(keys) => keys.clone(),
+        None => Arc::new(Open),
     }
 }

@@ -8,6 +8,7 @@ use panorelay_core::feed::Strategy;
 use panorelay_core::member::Member;
 use panorelay_core::quantity::{Span, Time};
 use panorelay_core::relay::{self, Mail, Shard};
+use prometheus_client::metrics::histogram::Histogram;
 
 use crate::clock;
 use crate::recording::Tap;
@@ -26,7 +27,7 @@ pub(super) fn spawn_all(
     transport: &Config,
     authority: &Arc<dyn Authority>,
     strategy: Strategy,
-    tap: &Tap,
+    (tap, turns): (&Tap, &Histogram),
 ) -> io::Result<Vec<Running<Shard>>> {
     let prepare = |(shard, socket)| {
         let (member, authority) = (member.clone(), authority.clone());
@@ -36,7 +37,7 @@ pub(super) fn spawn_all(
     let runners = sockets.into_iter().enumerate().map(prepare).collect::<io::Result<Vec<_>>>()?;
     let shards: Vec<_> = runners.iter().map(Runner::handle).collect();
     let spawn = |(index, runner): (usize, Runner<Shard>)| {
-        let mut chores = Chores::new(index, shards.clone(), tap.clone());
+        let mut chores = Chores::new(index, shards.clone(), tap.clone(), turns.clone());
         runner.spawn(&format!("shard-{index}"), move |now, shard, _| {
             chores.post_mail(shard);
             chores.report_load(now, shard);
@@ -54,12 +55,21 @@ struct Chores {
     window_start: Time,
     busy_before: Span,
     tap: Tap,
+    turns: Histogram,
 }
 
 impl Chores {
-    fn new(index: usize, shards: Vec<Handle<Shard>>, tap: Tap) -> Self {
+    fn new(index: usize, shards: Vec<Handle<Shard>>, tap: Tap, turns: Histogram) -> Self {
         let bags = shards.iter().map(|_| Vec::new()).collect();
-        Self { index, shards, bags, window_start: clock::now(), busy_before: Span::ZERO, tap }
+        Self {
+            index,
+            shards,
+            bags,
+            window_start: clock::now(),
+            busy_before: Span::ZERO,
+            tap,
+            turns,
+        }
     }
 
     fn post_mail(&mut self, shard: &mut Shard) {
@@ -80,6 +90,10 @@ impl Chores {
             let busy = self.shards[self.index].meter().busy();
             shard.set_cpu_load(((busy - self.busy_before) / (now - self.window_start)).min(1.0));
             (self.window_start, self.busy_before) = (now, busy);
+            shard
+                .take_turns_ms()
+                .into_iter()
+                .for_each(|ms| self.turns.observe(f64::from(ms) / 1e3));
         }
     }
 }

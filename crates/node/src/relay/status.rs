@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use panorelay_core::member::Member;
+use panorelay_core::quantity::Rate;
 use panorelay_core::recording::RecorderStatus;
 use panorelay_core::relay::{CallStatus, Status};
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,8 @@ use crate::runner::Stopped;
 pub struct RelayStatus {
     /// Who it is.
     pub member: Member,
+    /// The release that it runs.
+    pub version: String,
     /// Each of its shards.
     pub shards: Vec<ShardStatus>,
     /// Its recordings.
@@ -49,6 +52,21 @@ impl RelayStatus {
     pub fn viewers(&self) -> usize {
         self.calls().map(|call| call.viewers).sum()
     }
+
+    /// How many viewers have it as their standby.
+    pub fn standbys(&self) -> usize {
+        self.calls().map(|call| call.standbys).sum()
+    }
+
+    /// How much more in bases it would admit.
+    pub fn room(&self) -> Rate {
+        self.shards.first().map_or(Rate::ZERO, |status| status.shard.room)
+    }
+
+    /// Whether a lack of egress or CPU holds any viewer's tiles back.
+    pub fn is_short(&self) -> bool {
+        self.shards.iter().any(|status| status.shard.cap.is_some())
+    }
 }
 
 impl Control {
@@ -69,6 +87,13 @@ impl Control {
         let recorder = answered.await.map_err(|_| Stopped)?;
         let working_members = self.members().iter().filter(|member| !member.draining).count();
         let etcd_trouble = self.etcd_trouble.borrow().clone();
-        Ok(RelayStatus { member: self.member(), shards, recorder, working_members, etcd_trouble })
+        Ok(RelayStatus {
+            member: self.member(),
+            version: env!("CARGO_PKG_VERSION").into(),
+            shards,
+            recorder,
+            working_members,
+            etcd_trouble,
+        })
     }
 }

@@ -47,6 +47,15 @@ impl Trust {
     pub fn pin(&self, pins: impl IntoIterator<Item = Fingerprint>) {
         *self.pins.write().unwrap_or_else(PoisonError::into_inner) = pins.into_iter().collect();
     }
+
+    pub(crate) fn client_config(self) -> rustls::ClientConfig {
+        rustls::ClientConfig::builder_with_provider(provider())
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .expect("the provider has TLS 1.3")
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(self))
+            .with_no_client_auth()
+    }
 }
 
 impl ServerCertVerifier for Trust {

@@ -7,11 +7,10 @@ use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn_proto::{
     ClientConfig, EndpointConfig, MtuDiscoveryConfig, ServerConfig, TransportConfig,
 };
-use rustls::version::TLS13;
 
 use super::lane::Lending;
 use super::webtransport;
-use crate::tls::{Identity, Trust, provider};
+use crate::tls::{Identity, Trust};
 
 /// What cameras, native viewers and relays offer in ALPN.
 pub const NATIVE_PROTOCOL: &[u8] = b"panorelay";
@@ -50,12 +49,7 @@ pub struct Config {
 impl Config {
     /// For a host that only dials.
     pub fn client(trust: Trust) -> Self {
-        let mut tls = rustls::ClientConfig::builder_with_provider(provider())
-            .with_protocol_versions(&[&TLS13])
-            .expect("the provider has TLS 1.3")
-            .dangerous()
-            .with_custom_certificate_verifier(Arc::new(trust))
-            .with_no_client_auth();
+        let mut tls = trust.client_config();
         tls.alpn_protocols = vec![NATIVE_PROTOCOL.into()];
         tls.resumption = rustls::client::Resumption::disabled();
         let tls = QuicClientConfig::try_from(tls).expect("the provider has AES-128-GCM");

@@ -167,18 +167,13 @@ impl Recorder {
         Ok(())
     }
 
-    /// An administrator may also read, and a camera's ticket stands in for its token.
+    /// A camera's ticket stands in for its token.
     fn check(&self, conn: ConnId, right: Right, call: &CallName) -> Result<(), Refusal> {
         let greeting = self.guests.get(&conn).and_then(|guest| guest.greeting.as_ref());
         let Greeting { token, ticket, .. } = greeting.ok_or(misbehaved("say hello first"))?;
         let keys = &*self.authority;
-        let stands_in = || match right {
-            Right::Read => keys.check(token, call, Right::Administer).is_ok(),
-            Right::Publish => {
-                ticket.as_ref().and_then(|it| it.check(keys, call, token)) == Some(ViewerId::CAMERA)
-            }
-            _ => false,
-        };
+        let bearer = || ticket.as_ref().and_then(|ticket| ticket.check(keys, call, token));
+        let stands_in = || right == Right::Publish && bearer() == Some(ViewerId::CAMERA);
         match keys.check(token, call, right) {
             Err(why) if !stands_in() => Err(Refusal::new(Reason::Denied, why)),
             _ => Ok(()),

@@ -1,0 +1,83 @@
+//! A relay's one configuration, from three sources.
+//!
+//! Its flags are the only list of settings. `--http-port 80` is also `PANORELAY_HTTP_PORT=80` in
+//! the environment, and `http-port = 80` in the file. A flag outranks the environment, and that
+//! outranks the file.
+
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+use std::{env, fs};
+
+use anyhow::{Context, bail};
+use clap::parser::ValueSource;
+use clap::{Arg, ArgMatches, Command};
+use panorelay_node::local::VARIABLE_PREFIX;
+use toml::{Table, Value};
+
+/// Gives each of the `relay` subcommand's flags its variable.
+pub fn with_variables(program: Command) -> Command {
+    let name = |long: &str| format!("{VARIABLE_PREFIX}{}", long.to_uppercase().replace('-', "_"));
+    program.mut_subcommand("relay", |relay| {
+        relay.mut_args(|flag| match flag.get_long().map(name) {
+            Some(variable) => flag.env(variable).hide_env(true),
+            None => flag,
+        })
+    })
+}
+
+/// The process's arguments and, if they start a relay, the flags that its file stands for.
+pub fn arguments(program: &Command) -> anyhow::Result<Vec<OsString>> {
+    let mut arguments: Vec<_> = env::args_os().collect();
+    // Whatever is wrong with them is reported when they are parsed in earnest.
+    let given = program.clone().ignore_errors(true).try_get_matches_from(&arguments);
+    let Some(given) = given.as_ref().ok().and_then(|it| it.subcommand_matches("relay")) else {
+        return Ok(arguments);
+    };
+    check_variables(program)?;
+    if let Some(path) = given.get_one::<PathBuf>("config") {
+        let relay = program.find_subcommand("relay").expect("it was matched");
+        arguments.extend(read(path, relay, given).with_context(|| path.display().to_string())?);
+    }
+    Ok(arguments)
+}
+
+/// A misspelt variable would otherwise be a setting that silently has no effect.
+fn check_variables(program: &Command) -> anyhow::Result<()> {
+    let flags = program.get_subcommands().flat_map(Command::get_arguments);
+    let known: Vec<_> = flags.filter_map(Arg::get_env).collect();
+    for (name, _) in env::vars_os() {
+        if name.to_string_lossy().starts_with(VARIABLE_PREFIX) && !known.contains(&&*name) {
+            bail!("{} is not a setting (see --help)", name.display());
+        }
+    }
+    Ok(())
+}
+
+fn read(path: &Path, relay: &Command, given: &ArgMatches) -> anyhow::Result<Vec<OsString>> {
+    let text = fs::read_to_string(path)?;
+    let table: Table = text.parse().map_err(|error: toml::de::Error| {
+        // Its own message would quote the line, which is a secret if this is the wrong file.
+        let before = text.get(..error.span().unwrap_or_default().start).unwrap_or_default();
+        anyhow::anyhow!("line {}: {}", before.split('\n').count(), error.message())
+    })?;
+    let mut flags = Vec::new();
+    for (key, value) in table {
+        let flag = relay.get_arguments().find(|flag| flag.get_long() == Some(&key));
+        let Some(flag) = flag.filter(|flag| flag.get_id() != "config") else {
+            bail!("{key:?} is not a setting: they are named as the flags are (see --help)");
+        };
+        let source = given.value_source(flag.get_id().as_str());
+        if source.is_none_or(|source| source == ValueSource::DefaultValue) {
+            flags.push(format!("--{key}={}", text_of(value)).into());
+        }
+    }
+    Ok(flags)
+}
+
+fn text_of(value: Value) -> String {
+    match value {
+        Value::String(text) => text,
+        Value::Array(items) => items.into_iter().map(text_of).collect::<Vec<_>>().join(","),
+        other => other.to_string(),
+    }
+}

@@ -1,0 +1,97 @@
+//! A relay's keys and certificate: read when it starts, and again whenever their files change.
+
+use std::net::IpAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::ensure;
+use panorelay_node::keys::Keys;
+use panorelay_node::relay::Settings;
+use panorelay_node::tls::Identity;
+
+use crate::failure::bad_input;
+use crate::options::Roots;
+
+/// Reading needs no signal, so it also works where files are swapped under a container.
+const READ_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Clone, clap::Args)]
+#[command(next_help_heading = "Access")]
+#[group(id = "secrets")]
+pub struct Args {
+    /// The cluster's keys, one on each line, as `panorelay key` prints them. Edits take effect at
+    /// once [default: anyone may do anything, on loopback only]
+    #[arg(long, value_name = "FILE")]
+    keys: Option<PathBuf>,
+    /// Its certificate chain, as PEM. With --server-name, a renewal takes effect at once
+    /// [default: a self-signed one, good for 12 days]
+    #[arg(long, value_name = "FILE")]
+    certificate: Option<PathBuf>,
+    /// The certificate's private key, as PEM [default: in the certificate's file]
+    #[arg(long, value_name = "FILE", requires = "certificate")]
+    certificate_key: Option<PathBuf>,
+    /// Its own name in DNS and on its certificate, for browsers [default: they pin its hash]
+    #[arg(long, requires_all = ["certificate", "server_name"])]
+    pub name: Option<String>,
+    #[command(flatten)]
+    pub roots: Roots,
+}
+
+impl Args {
+    pub fn keys(&self, listen: IpAddr) -> anyhow::Result<Option<Arc<Keys>>> {
+        match &self.keys {
+            Some(path) => Ok(Some(Arc::new(Keys::load(path).map_err(bad_input)?))),
+            None if listen.to_canonical().is_loopback() => Ok(None),
+            None => Err(bad_input(format!(
+                "listening on {listen} needs --keys, or anyone could watch: `panorelay key` makes one"
+            ))),
+        }
+    }
+
+    pub fn identity(&self) -> anyhow::Result<Identity> {
+        let Some(chain) = &self.certificate else { return Ok(Identity::self_signed()) };
+        Identity::load(chain, self.certificate_key.as_ref().unwrap_or(chain)).map_err(bad_input)
+    }
+
+    /// Follows the files on a thread of its own. While one is broken, what it last held stands.
+    pub fn follow(&self, settings: &Settings) {
+        let (files, keys, identity) =
+            (self.clone(), settings.keys.clone(), settings.identity.clone());
+        let mut complaints = [None, None];
+        std::thread::spawn(move || {
+            loop {
+                std::thread::sleep(READ_EVERY);
+                let results =
+                    [files.reload_keys(keys.as_deref()), files.reload_identity(&identity)];
+                for (result, said) in results.into_iter().zip(&mut complaints) {
+                    let why = result.err().map(|error| error.to_string());
+                    if why.is_some() && why != *said {
+                        tracing::error!(why, "a changed file is not used");
+                    }
+                    *said = why;
+                }
+            }
+        });
+    }
+
+    fn reload_keys(&self, keys: Option<&Keys>) -> anyhow::Result<()> {
+        if let Some((keys, path)) = keys.zip(self.keys.as_ref())
+            && keys.replace(Keys::load(path)?)
+        {
+            tracing::info!("keys reloaded");
+        }
+        Ok(())
+    }
+
+    fn reload_identity(&self, identity: &Identity) -> anyhow::Result<()> {
+        let latest = self.certificate.as_ref().map(|_| self.identity()).transpose()?;
+        if let Some(latest) = latest.filter(|it| it.fingerprint() != identity.fingerprint()) {
+            let signed = self.roots.server_name.is_some();
+            ensure!(signed, "clients pin the certificate, so only a restart replaces it");
+            identity.replace(&latest);
+            tracing::info!(fingerprint = %latest.fingerprint(), "certificate reloaded");
+        }
+        Ok(())
+    }
+}

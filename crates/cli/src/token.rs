@@ -1,0 +1,49 @@
+//! `panorelay token` and `panorelay key`: what opens a cluster, and what signs that.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use panorelay_core::access::Right;
+use panorelay_core::call::CallName;
+use panorelay_node::keys::{EVERY_CALL, Keys};
+
+use crate::failure::{Outcome, bad_input};
+use crate::options;
+
+/// Print a token that gives rights in a call, for a while
+#[derive(clap::Args)]
+pub struct Args {
+    /// The cluster's keys. The first signs
+    #[arg(long, value_name = "FILE", env = "PANORELAY_KEYS")]
+    keys: PathBuf,
+    /// The call, or '*' for every call
+    #[arg(long)]
+    call: String,
+    /// One or more, with commas: publish, watch, read (recordings), monitor (status and metrics,
+    /// for '*'), administer (read, monitor, and delete recordings)
+    #[arg(long, required = true, value_delimiter = ',', value_parser = right)]
+    right: Vec<Right>,
+    /// For how long it admits its bearer, as in 90s, 2h or 30days. Who is in by then may stay
+    #[arg(long, value_name = "TIME", default_value = "1h")]
+    #[arg(value_parser = humantime::parse_duration)]
+    valid: Duration,
+}
+
+fn right(word: &str) -> Result<Right, &'static str> {
+    let right = options::word(word).ok().filter(|&right| right != Right::Peer);
+    right.ok_or("expected publish, watch, read, monitor or administer")
+}
+
+pub fn run(args: Args) -> Outcome {
+    let keys = Keys::load(&args.keys).map_err(bad_input)?;
+    let call = (args.call != EVERY_CALL).then(|| args.call.parse::<CallName>());
+    let call = call.transpose().map_err(bad_input)?;
+    println!("{}", keys.issue(call.as_ref(), &args.right, args.valid));
+    Ok(ExitCode::SUCCESS)
+}
+
+pub fn print_key() -> Outcome {
+    println!("{}", Keys::generate());
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,64 @@
+//! Asks a relay something over HTTPS, believing the same certificates as over QUIC.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use http_body_util::{BodyExt, Limited};
+use hyper::Request;
+use hyper::client::conn::http1;
+use hyper::header::{AUTHORIZATION, HOST};
+use hyper_util::rt::TokioIo;
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+
+use crate::tls::Trust;
+
+/// A relay's status takes about 200 bytes for each call on each shard.
+const MAX_ANSWER_BYTES: usize = 64 << 20;
+
+/// How to ask.
+#[derive(Clone)]
+pub struct Client {
+    /// Which relays may be shown the token.
+    pub trust: Trust,
+    /// Empty will do for a cluster without keys.
+    pub token: String,
+    /// How long to wait. A paused relay accepts a connection and never answers.
+    pub patience: Duration,
+}
+
+impl Client {
+    /// The body of a relay's answer. If that is not a success, it is the text of the error.
+    pub async fn get(&self, relay: SocketAddr, path: &str) -> io::Result<String> {
+        let answer = tokio::time::timeout(self.patience, self.converse(relay, path)).await;
+        answer.map_err(|_| io::Error::new(io::ErrorKind::TimedOut, "no answer"))?
+    }
+
+    /// The same, for a thread that has no runtime.
+    pub fn get_blocking(&self, relay: SocketAddr, path: &str) -> io::Result<String> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        runtime.block_on(self.get(relay, path))
+    }
+
+    async fn converse(&self, relay: SocketAddr, path: &str) -> io::Result<String> {
+        let tls = TlsConnector::from(Arc::new(self.trust.clone().client_config()));
+        let stream = tls.connect(relay.ip().into(), TcpStream::connect(relay).await?).await?;
+        let (mut sender, connection) =
+            http1::handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
+        // It ends when the sender is dropped.
+        tokio::spawn(connection);
+        let request = Request::get(path)
+            .header(HOST, relay.to_string())
+            .header(AUTHORIZATION, format!("Bearer {}", self.token))
+            .body(String::new())
+            .map_err(io::Error::other)?;
+        let answer = sender.send_request(request).await.map_err(io::Error::other)?;
+        let succeeded = answer.status().is_success();
+        let body = Limited::new(answer.into_body(), MAX_ANSWER_BYTES).collect().await;
+        let text =
+            String::from_utf8_lossy(&body.map_err(io::Error::other)?.to_bytes()).into_owned();
+        if succeeded { Ok(text) } else { Err(io::Error::other(text.trim())) }
+    }
+}

@@ -1,0 +1,61 @@
+//! What operators and their tools ask a relay: status and metrics, for those with the right.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use axum::extract::{Request, State};
+use axum::http::StatusCode;
+use axum::http::header::{AUTHORIZATION, CONTENT_TYPE, WWW_AUTHENTICATE};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use panorelay_core::access::Right;
+
+use crate::recording::{Testimony, read_sync_log};
+use crate::relay::Control;
+use crate::runner::Stopped;
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+type Asked = State<Arc<Control>>;
+
+pub(super) fn routes(control: &Arc<Control>, sync_log: Option<PathBuf>) -> Router<Arc<Control>> {
+    Router::new()
+        .route("/status", get(async |relay: Asked| Json(relay.cluster_status().await)))
+        .route("/status/relay", get(async |relay: Asked| relay.status().await.map(Json)))
+        .route("/metrics", get(metrics))
+        .route("/sync-log", get(move |relay| testify(relay, sync_log)))
+        .route_layer(middleware::from_fn_with_state(control.clone(), guard))
+}
+
+async fn metrics(relay: Asked) -> Result<impl IntoResponse, Stopped> {
+    Ok(([(CONTENT_TYPE, OPEN_METRICS)], relay.metrics().await?))
+}
+
+async fn testify(relay: Asked, path: Option<PathBuf>) -> Result<Json<Testimony>, StatusCode> {
+    let (asked, path) = (SystemTime::now(), path.ok_or(StatusCode::NOT_FOUND)?);
+    let log = tokio::task::block_in_place(|| read_sync_log(&path));
+    let log = log.map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?;
+    Ok(Json(Testimony { relay: relay.member().id, asked, log }))
+}
+
+async fn guard(relay: Asked, request: Request, next: Next) -> Response {
+    let header = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+    let token = header.and_then(|value| value.strip_prefix("Bearer ")).unwrap_or_default();
+    if let Some(keys) = relay.keys()
+        && keys.verify(token, None, Right::Peer).is_err()
+        && let Err(why) = keys.verify(token, None, Right::Monitor)
+    {
+        return (StatusCode::UNAUTHORIZED, [(WWW_AUTHENTICATE, "Bearer")], why + "\n")
+            .into_response();
+    }
+    next.run(request).await
+}
+
+impl IntoResponse for Stopped {
+    fn into_response(self) -> Response {
+        (StatusCode::SERVICE_UNAVAILABLE, "the relay is stopping\n").into_response()
+    }
+}

@@ -1,0 +1,255 @@
+//! A cluster's keys, and the tokens that they sign.
+//!
+//! A token is a JWT signed with HS256. Every key verifies and the first signs, so a key can be
+//! replaced without a moment at which two relays disagree.
+
+use std::path::{Path, PathBuf};
+use std::sync::{PoisonError, RwLock, RwLockReadGuard};
+use std::time::{Duration, SystemTime};
+use std::{fmt, fs};
+
+use jsonwebtoken::errors::ErrorKind;
+use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
+use panorelay_core::access::{Authority, Right, Secret};
+use panorelay_core::call::CallName;
+use serde::{Deserialize, Serialize};
+
+/// What a token names in place of a call, to be good for all of them.
+pub const EVERY_CALL: &str = "*";
+/// A key should be as long as the hash, says RFC 7518.
+const MIN_KEY_BYTES: usize = 32;
+/// A bad token costs a shard one hash for each.
+const MAX_KEYS: usize = 8;
+/// A relay's token is used at once, but relays' clocks may differ by minutes.
+const PEER_TOKEN_LIFE: Duration = Duration::from_secs(600);
+
+/// A key file that cannot be used. It never quotes the file.
+#[derive(Debug, thiserror::Error)]
+#[error("keys in {0}: {1}")]
+pub struct KeysError(PathBuf, String);
+
+/// The keys of a cluster, which can be replaced while it runs.
+pub struct Keys(RwLock<Vec<Key>>);
+
+#[derive(PartialEq)]
+struct Key {
+    /// Signs the tokens of cameras, viewers and operators: the key's text as it stands.
+    text: Vec<u8>,
+    /// These are derived, so that no claim that a site can be talked into signing makes a relay.
+    peers: Secret,
+    tickets: Secret,
+}
+
+impl Key {
+    fn signing(&self, right: Right) -> &[u8] {
+        if right == Right::Peer { &self.peers } else { &self.text }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Claims {
+    call: String,
+    right: Rights,
+    /// Some libraries write a fraction.
+    exp: serde_json::Number,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum Rights {
+    One(Right),
+    Several(Vec<Right>),
+}
+
+impl Rights {
+    fn give(&self, wanted: Right) -> bool {
+        match self {
+            Self::One(right) => right.includes(wanted),
+            Self::Several(rights) => rights.iter().any(|right| right.includes(wanted)),
+        }
+    }
+}
+
+impl Keys {
+    /// The text of a new key.
+    pub fn generate() -> String {
+        let mut bytes = [0; MIN_KEY_BYTES];
+        aws_lc_rs::rand::fill(&mut bytes).expect("the system has randomness");
+        hex::encode(bytes)
+    }
+
+    /// Reads a file of keys.
+    pub fn load(path: &Path) -> Result<Self, KeysError> {
+        let text = fs::read_to_string(path).map_err(|why| why.to_string());
+        text.and_then(|text| Self::parse(&text)).map_err(|why| KeysError(path.into(), why))
+    }
+
+    /// Reads one key from each line that is not empty and does not start with `#`.
+    pub fn parse(text: &str) -> Result<Self, String> {
+        let lines = (1..).zip(text.lines().map(str::trim));
+        let mut keys = Vec::new();
+        for (number, line) in lines.filter(|(_, line)| !line.is_empty() && !line.starts_with('#')) {
+            if line.len() < MIN_KEY_BYTES {
+                return Err(format!("line {number} is shorter than {MIN_KEY_BYTES} characters"));
+            }
+            let peers = blake3::derive_key("panorelay 1 peer tokens", line.as_bytes());
+            let tickets = blake3::derive_key("panorelay 1 tickets", line.as_bytes());
+            keys.push(Key { text: line.into(), peers, tickets });
+        }
+        match keys.len() {
+            1..=MAX_KEYS => Ok(Self(RwLock::new(keys))),
+            _ => Err(format!("expected 1 to {MAX_KEYS} keys, as `panorelay key` makes them")),
+        }
+    }
+
+    /// Uses other keys from now on. Returns whether they differ.
+    pub fn replace(&self, other: Self) -> bool {
+        let other = other.0.into_inner().unwrap_or_else(PoisonError::into_inner);
+        let mut keys = self.0.write().unwrap_or_else(PoisonError::into_inner);
+        std::mem::replace(&mut *keys, other) != *keys
+    }
+
+    /// A token that gives rights in one call, or in [`EVERY_CALL`].
+    pub fn issue(&self, call: Option<&CallName>, rights: &[Right], life: Duration) -> String {
+        let (right, signed_as) = match rights {
+            &[right] => (Rights::One(right), right),
+            _ => (Rights::Several(rights.into()), Right::Watch),
+        };
+        let call = call.map_or(EVERY_CALL, CallName::as_str).into();
+        let exp = self.calendar_s().saturating_add(life.as_secs()).into();
+        let key = EncodingKey::from_secret(self.keys()[0].signing(signed_as));
+        let (header, claims) = (Header::new(Algorithm::HS256), Claims { call, right, exp });
+        key.and_then(|key| jsonwebtoken::encode(&header, &claims, &key))
+            .expect("a key is long enough")
+    }
+
+    /// Whether a token gives a right in one call, or in every call. If not, says why.
+    pub fn verify(&self, token: &str, call: Option<&CallName>, right: Right) -> Result<(), String> {
+        let claims = self.claims(token, right)?;
+        if claims.call != EVERY_CALL && Some(&*claims.call) != call.map(CallName::as_str) {
+            return Err(format!(
+                "the token is not for {}",
+                call.map_or("every call", |_| "this call")
+            ));
+        }
+        match claims.right.give(right) {
+            true => Ok(()),
+            false => Err(format!("the token does not give the right to {right}")),
+        }
+    }
+
+    fn claims(&self, token: &str, right: Right) -> Result<Claims, &'static str> {
+        if token.is_empty() {
+            return Err("this cluster asks for a token");
+        }
+        let mut validation = Validation::new(Algorithm::HS256);
+        (validation.leeway, validation.validate_nbf, validation.validate_aud) = (0, true, false);
+        for key in self.keys().iter() {
+            let key = DecodingKey::from_secret(key.signing(right));
+            let error = match key.and_then(|key| jsonwebtoken::decode(token, &key, &validation)) {
+                Ok(token) => return Ok(token.claims),
+                Err(error) => error,
+            };
+            return Err(match error.kind() {
+                ErrorKind::InvalidSignature => continue,
+                ErrorKind::ExpiredSignature => "the token has expired",
+                ErrorKind::ImmatureSignature => "the token is not valid yet",
+                _ => "the token is not a JWT signed with HS256 that has call, right and exp",
+            });
+        }
+        Err("the token is not signed with a key of this cluster")
+    }
+
+    fn keys(&self) -> RwLockReadGuard<'_, Vec<Key>> {
+        self.0.read().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl fmt::Debug for Keys {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str("Keys(..)")
+    }
+}
+
+impl Authority for Keys {
+    fn check(&self, token: &str, call: &CallName, right: Right) -> Result<(), String> {
+        self.verify(token, Some(call), right)
+    }
+
+    fn peer_token(&self) -> String {
+        self.issue(None, &[Right::Peer], PEER_TOKEN_LIFE)
+    }
+
+    fn secrets(&self) -> Vec<Secret> {
+        self.keys().iter().map(|key| key.tickets).collect()
+    }
+
+    fn calendar_s(&self) -> u64 {
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const KEY: &str = "0123456789abcdef0123456789abcdef0123456789abcdef0123456789abcdef";
+    const HOUR: Duration = Duration::from_secs(3600);
+
+    fn hall() -> CallName {
+        "hall".parse().unwrap()
+    }
+
+    fn signed(algorithm: Algorithm, claims: serde_json::Value) -> String {
+        let key = EncodingKey::from_secret(KEY.as_bytes()).unwrap();
+        jsonwebtoken::encode(&Header::new(algorithm), &claims, &key).unwrap()
+    }
+
+    #[test]
+    fn a_token_gives_only_its_rights_in_only_its_call() {
+        let keys = Keys::parse(KEY).unwrap();
+        let token = keys.issue(Some(&hall()), &[Right::Watch, Right::Administer], HOUR);
+        let gives = |call, right| keys.verify(&token, call, right).is_ok();
+        let (hall, yard) = (hall(), "yard".parse().unwrap());
+        assert!(gives(Some(&hall), Right::Watch) && gives(Some(&hall), Right::Read));
+        assert!(!gives(Some(&hall), Right::Publish) && !gives(Some(&hall), Right::Peer));
+        assert!(!gives(Some(&yard), Right::Watch) && !gives(None, Right::Monitor));
+        assert_eq!(keys.check(&keys.peer_token(), &yard, Right::Peer), Ok(()));
+        assert!(keys.check(&keys.peer_token(), &yard, Right::Watch).is_err());
+    }
+
+    #[test]
+    fn forged_stale_and_incomplete_tokens_are_refused() {
+        use serde_json::json;
+        let keys = Keys::parse(KEY).unwrap();
+        let soon = keys.calendar_s() + 60;
+        let why = |token: &str, right| keys.check(token, &hall(), right).unwrap_err();
+        let watch = |claims| why(&signed(Algorithm::HS256, claims), Right::Watch);
+        assert!(watch(json!({"call": "hall", "right": "watch", "exp": 9})).contains("expired"));
+        assert!(watch(json!({"call": "hall", "right": "watch"})).contains("exp"));
+        assert!(
+            watch(json!({"call": "*", "right": "watch", "exp": soon, "nbf": soon})).contains("yet")
+        );
+
+        let good = json!({"call": "*", "right": ["watch", "peer"], "exp": soon as f64 + 0.5});
+        let token = signed(Algorithm::HS256, good.clone());
+        assert_eq!(keys.check(&token, &hall(), Right::Watch), Ok(()));
+        assert!(why(&token, Right::Peer).contains("not signed with a key"));
+        assert!(why(&signed(Algorithm::HS384, good), Right::Watch).contains("HS256"));
+        let algorithm_none = format!("eyJhbGciOiJub25lIn0.{}.", token.split('.').nth(1).unwrap());
+        assert!(why(&algorithm_none, Right::Watch).contains("HS256"));
+    }
+
+    #[test]
+    fn every_key_verifies_and_the_first_signs() {
+        let new = Keys::generate();
+        let [old, both, new] = [KEY.into(), format!("# new\n{new}\n\n{KEY}\n"), new]
+            .map(|text: String| Keys::parse(&text).unwrap());
+        let accepts = |verifier: &Keys, signer: &Keys| {
+            verifier.check(&signer.peer_token(), &hall(), Right::Peer).is_ok()
+        };
+        assert!(accepts(&both, &old) && accepts(&new, &both) && !accepts(&new, &old));
+        assert!(Keys::parse("hunter2").is_err_and(|why| !why.contains("hunter2")));
+        assert!(Keys::parse("").is_err());
+    }
+}

@@ -1,0 +1,210 @@
+//! The whole cluster at one moment. Any relay works it out, when asked, by asking all the others.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use panorelay_core::call::CallName;
+use panorelay_core::member::{Member, RelayId};
+use panorelay_core::unit::TakeId;
+use serde::{Deserialize, Serialize};
+
+use super::{Control, RelayStatus, authority};
+use crate::http::Client;
+
+/// A handshake and a question take four round trips, perhaps across the world.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// How many relays are asked at once.
+const AT_ONCE: usize = 128;
+
+/// The answer to `GET /status`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    /// Every member, whether or not it answered.
+    pub relays: Vec<RelayLine>,
+    /// Every call in which a relay has any part.
+    pub calls: Vec<CallLine>,
+    /// Viewers in all.
+    pub viewers: usize,
+    /// How much more in bases the relays would admit.
+    pub room_mbps: f64,
+    /// Recordings with frames that only one living relay holds.
+    pub lacking_copy: Vec<LoneCopy>,
+}
+
+/// How a relay is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Health {
+    /// It answers and takes new work.
+    Ready,
+    /// It is sending everyone away.
+    Draining,
+    /// It is listed, but does not answer.
+    Silent,
+    /// It does not answer and has left etcd, and will soon be forgotten.
+    Gone,
+}
+
+/// One relay. The figures of one that does not answer are zero.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RelayLine {
+    /// Its number.
+    pub id: RelayId,
+    /// Its first shard.
+    pub address: SocketAddr,
+    /// Its zone.
+    pub zone: String,
+    /// How it is.
+    pub health: Health,
+    /// The release that it runs.
+    pub version: String,
+    /// The viewers that it is sending to.
+    pub viewers: usize,
+    /// The viewers whose standby it is.
+    pub standbys: usize,
+    /// How much more in bases it would admit.
+    pub room_mbps: f64,
+    /// Its egress limit.
+    pub capacity_mbps: f64,
+    /// What its operator should look into.
+    pub troubles: Vec<String>,
+}
+
+/// One call.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CallLine {
+    /// Its name.
+    pub call: CallName,
+    /// Its latest take.
+    pub take: Option<TakeId>,
+    /// That take's homes, the ingest first.
+    pub homes: Vec<RelayId>,
+    /// Whether its camera is connected.
+    pub live: bool,
+    /// Whether it is recorded.
+    pub recorded: bool,
+    /// Its viewers.
+    pub viewers: usize,
+    /// The relays that send to them.
+    pub edges: Vec<RelayId>,
+}
+
+/// Frames of a take that lack a second copy.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LoneCopy {
+    /// The call.
+    pub call: CallName,
+    /// The take.
+    pub take: TakeId,
+    /// The one relay that holds them.
+    pub relay: RelayId,
+    /// How many.
+    pub frames: usize,
+}
+
+impl Control {
+    /// Asks every member.
+    pub async fn cluster_status(&self) -> ClusterStatus {
+        let token = authority(&self.keys).peer_token();
+        let client = &Client { trust: self.trust.clone(), token, patience: PATIENCE };
+        let this = self.member();
+        let mut members = self.members().to_vec();
+        members.retain(|member| member.id != this.id);
+        let ask = |member: Member| async move { (ask(client, &member).await, member) };
+        let mut answers: Vec<_> =
+            stream::iter(members).map(ask).buffer_unordered(AT_ONCE).collect().await;
+        answers.push((self.status().await.map_err(io::Error::other), this));
+        answers.sort_by_key(|(_, member)| member.id);
+        ClusterStatus::of(&answers)
+    }
+}
+
+async fn ask(client: &Client, member: &Member) -> io::Result<RelayStatus> {
+    let port = member.web.as_ref().ok_or(io::Error::other("no HTTP port is listed"))?.http_port;
+    Ok(serde_json::from_str(&client.get((member.host, port).into(), "/status/relay").await?)?)
+}
+
+impl ClusterStatus {
+    fn of(answers: &[(io::Result<RelayStatus>, Member)]) -> Self {
+        let line = |(answer, member): &(io::Result<_>, _)| match answer {
+            Ok(status) => RelayLine::answering(status),
+            Err(error) => RelayLine::silent(member, error),
+        };
+        let relays: Vec<_> = answers.iter().map(line).collect();
+        let (mut calls, mut lacking_copy) = (BTreeMap::new(), Vec::new());
+        for status in answers.iter().flat_map(|(answer, _)| answer) {
+            let relay = status.member.id;
+            for part in status.calls() {
+                let call = calls.entry(&part.call).or_insert_with(|| CallLine::new(&part.call));
+                if part.take > call.take || (part.take == call.take && part.camera) {
+                    call.homes = part.ingest.into_iter().chain(part.second).collect();
+                    (call.take, call.recorded) = (part.take, part.record);
+                }
+                call.live |= part.camera;
+                call.viewers += part.viewers;
+                if part.viewers > 0 && call.edges.last() != Some(&relay) {
+                    call.edges.push(relay);
+                }
+            }
+            lacking_copy.extend(status.recorder.lacking_copy.iter().map(|(key, frames)| {
+                LoneCopy { call: key.call.clone(), take: key.take, relay, frames: *frames }
+            }));
+        }
+        Self {
+            viewers: relays.iter().map(|relay| relay.viewers).sum(),
+            room_mbps: relays.iter().map(|relay| relay.room_mbps).sum(),
+            relays,
+            calls: calls.into_values().collect(),
+            lacking_copy,
+        }
+    }
+}
+
+impl CallLine {
+    fn new(call: &CallName) -> Self {
+        let (take, homes, live, recorded, viewers, edges) = Default::default();
+        Self { call: call.clone(), take, homes, live, recorded, viewers, edges }
+    }
+}
+
+impl RelayLine {
+    fn listed(member: &Member, health: Health) -> Self {
+        Self {
+            id: member.id,
+            address: member.place(0).address,
+            zone: member.zone.clone(),
+            health,
+            version: String::new(),
+            viewers: 0,
+            standbys: 0,
+            room_mbps: 0.0,
+            capacity_mbps: member.capacity.as_mbps(),
+            troubles: Vec::new(),
+        }
+    }
+
+    fn silent(member: &Member, error: &io::Error) -> Self {
+        let health = if member.is_gone() { Health::Gone } else { Health::Silent };
+        Self { troubles: vec![error.to_string()], ..Self::listed(member, health) }
+    }
+
+    fn answering(status: &RelayStatus) -> Self {
+        let health = if status.member.draining { Health::Draining } else { Health::Ready };
+        let troubles = [
+            status.etcd_trouble.as_ref().map(|why| format!("not following etcd: {why}")),
+            status.recorder.refusal.as_ref().map(|why| format!("not recording: {why}")),
+            status.is_short().then(|| "short of egress or CPU: tiles are held back".into()),
+        ];
+        Self {
+            version: status.version.clone(),
+            viewers: status.viewers(),
+            standbys: status.standbys(),
+            room_mbps: status.room().as_mbps(),
+            troubles: troubles.into_iter().flatten().collect(),
+            ..Self::listed(&status.member, health)
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! A relay's status as Prometheus metrics. No label holds a call's name, so their number is fixed.
+
+use std::collections::BTreeSet;
+
+use panorelay_core::relay::Counters;
+use panorelay_core::wire::{Reason, VERSION};
+use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::histogram::Histogram;
+use prometheus_client::metrics::info::Info;
+use prometheus_client::registry::Registry;
+
+use super::{Control, RelayStatus};
+use crate::runner::Stopped;
+
+/// Finest around the 150 ms that a turn should take at most.
+const TURN_BUCKETS_S: [f64; 11] = [0.0, 0.05, 0.1, 0.15, 0.2, 0.3, 0.5, 1.0, 2.0, 4.0, 8.0];
+
+/// An empty histogram of turn-to-sharp. Clones count into the same buckets.
+pub(super) fn turns() -> Histogram {
+    Histogram::new(TURN_BUCKETS_S)
+}
+
+impl Control {
+    /// The answer to `GET /metrics`.
+    pub async fn metrics(&self) -> Result<String, Stopped> {
+        let status = self.status().await?;
+        let mut metrics = Metrics(Registry::with_prefix("panorelay"));
+        let labels = vec![
+            ("relay", status.member.id.to_string()),
+            ("version", status.version.clone()),
+            ("protocol", VERSION.to_string()),
+        ];
+        metrics.0.register("build", "Which relay this is, and what it runs", Info::new(labels));
+        let help = "From a turn of the head until the view is sharp, as viewers report it";
+        metrics.0.register("turn_to_sharp_seconds", help, self.turns.clone());
+        metrics.gauge("ready", "Whether it takes new work", self.is_ready().into());
+        metrics.load(&status);
+        metrics.totals(&status);
+        metrics.shards(&status);
+        metrics.recordings(&status);
+        let mut text = String::new();
+        encode(&mut text, &metrics.0).expect("a string takes any text");
+        Ok(text)
+    }
+}
+
+/// A family of metrics of one kind that one label tells apart.
+type Family<M> = prometheus_client::metrics::family::Family<[(&'static str, String); 1], M>;
+type Total = prometheus_client::metrics::counter::Counter<f64, std::sync::atomic::AtomicU64>;
+
+struct Metrics(Registry);
+
+impl Metrics {
+    fn gauge(&mut self, name: &str, help: &str, value: f64) {
+        self.0.register(name, help, ConstGauge::new(value));
+    }
+
+    fn counter(&mut self, name: &str, help: &str, value: u64) {
+        self.0.register(name, help, ConstCounter::new(value));
+    }
+
+    fn counters<V: ToString>(
+        &mut self,
+        (name, label): (&str, &'static str),
+        help: &str,
+        values: impl IntoIterator<Item = (V, f64)>,
+    ) {
+        let family = Family::<Total>::default();
+        for (which, value) in values {
+            family.get_or_create(&[(label, which.to_string())]).inc_by(value);
+        }
+        self.0.register(name, help, family);
+    }
+
+    fn load(&mut self, status: &RelayStatus) {
+        let calls: BTreeSet<_> = status.calls().map(|part| &part.call).collect();
+        let cameras = status.calls().filter(|part| part.camera).count();
+        let connections = status.shards.iter().map(|shard| shard.connections).sum();
+        for (name, help, count) in [
+            ("viewers", "Viewers that it sends to", status.viewers()),
+            ("standbys", "Viewers whose standby it is", status.standbys()),
+            ("calls", "Calls in which it has any part", calls.len()),
+            ("cameras", "Cameras for which it is a home", cameras),
+            ("connections", "Connections of every kind to its shards", connections),
+            ("members", "Relays that its member list offers for work", status.working_members),
+            ("short", "Whether egress or CPU holds its tiles back", status.is_short().into()),
+            ("etcd_lost", "Whether it cannot follow etcd", status.etcd_trouble.is_some().into()),
+        ] {
+            self.gauge(name, help, count as f64);
+        }
+        for (name, help, rate) in [
+            ("capacity_bytes_per_second", "Its egress limit", status.member.capacity),
+            ("room_bytes_per_second", "How much more in bases it would admit", status.room()),
+        ] {
+            self.gauge(name, help, rate.0 as f64 / 8.0);
+        }
+    }
+
+    fn totals(&mut self, status: &RelayStatus) {
+        let counters = status.shards.iter().map(|status| &status.shard.counters);
+        let sum = |part: fn(&Counters) -> u64| counters.clone().map(part).sum::<u64>();
+        self.counter("admitted", "Newcomers admitted", sum(|it| it.admitted));
+        self.counter("takeovers", "Viewers that turned to it as standby", sum(|it| it.takeovers));
+        self.counter("reports", "Gaze reports used", sum(|it| it.reports));
+        self.counter("reports_dropped", "Reports that came too fast", sum(|it| it.reports_dropped));
+        self.counter("received_bytes", "New media from cameras and relays", sum(|it| it.bytes_in));
+        let sent = [
+            ("viewers", sum(|it| it.bytes_to_viewers)),
+            ("relays", sum(|it| it.bytes_to_relays)),
+            ("recordings", status.recorder.sent_bytes),
+        ];
+        self.counters(("sent_bytes", "to"), "Media sent", sent.map(|(to, n)| (to, n as f64)));
+        // A series that appears only with its first refusal would hide that one from `rate`.
+        let expected = [Reason::Full, Reason::Denied, Reason::Version].map(|reason| (reason, 0));
+        let refused = counters.flat_map(|it| it.refused.clone()).chain(expected);
+        let refused = refused.map(|(reason, count)| (word(reason), count as f64));
+        self.counters(("refused", "reason"), "Refusals sent", refused);
+    }
+
+    fn shards(&mut self, status: &RelayStatus) {
+        let busy = status.shards.iter().map(|shard| shard.busy_s).enumerate();
+        self.counters(("busy_seconds", "shard"), "How long each shard has had work to do", busy);
+    }
+
+    fn recordings(&mut self, RelayStatus { recorder, .. }: &RelayStatus) {
+        let lone = recorder.lacking_copy.iter().map(|(_, frames)| frames).sum();
+        for (name, help, count) in [
+            ("recording_takes", "Takes of which it holds frames", recorder.takes),
+            ("recording_lone_frames", "Frames that it holds and that lack a second copy", lone),
+            ("recording_refused", "Whether it takes no frames", recorder.refusal.is_some().into()),
+        ] {
+            self.gauge(name, help, count as f64);
+        }
+        self.counter("recording_synced_bytes", "Frames synced to disk", recorder.synced_bytes);
+        self.counter("recording_damaged_frames", "Frames found damaged", recorder.damaged_frames);
+    }
+}
+
+/// A reason as the protocol spells it.
+fn word(reason: Reason) -> String {
+    serde_json::json!(reason).as_str().unwrap_or_default().into()
+}
