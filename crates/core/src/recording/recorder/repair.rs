@@ -18,12 +18,12 @@ const WITNESSES: usize = 2;
 /// How far down a call's ranking witnesses are looked for.
 const CANDIDATES: usize = 8;
 /// Repair's window bounds how long a live frame's sync waits behind copies at the partner, and
-/// still moves 1 Gbit/s if a confirmation takes 130 ms. It aims to be done well within the ten
+/// still moves 2 Gbit/s if a confirmation takes 130 ms. It aims to be done well within the ten
 /// seconds after which the next failure may come, of which noticing the first has taken 1.5.
 const REPAIR: Pace =
-    Pace { window_bytes: 16 << 20, backlog: Span::ms(100), within: Span::ms(6500) };
+    Pace { window_bytes: 32 << 20, backlog: Span::ms(100), within: Span::ms(6500) };
 /// Frames that a camera is waiting for have room beyond repair's.
-const LIVE: Pace = Pace { window_bytes: 32 << 20, backlog: Span::ms(200), within: Span::ms(1000) };
+const LIVE: Pace = Pace { window_bytes: 48 << 20, backlog: Span::ms(200), within: Span::ms(1000) };
 /// A copy that takes longer than this, as of a whole archive, goes on in what viewers leave.
 const HURRY_FOR: Span = Span::ms(15_000);
 
