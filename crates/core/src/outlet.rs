@@ -109,44 +109,31 @@ impl Outlet {
         }
         let is_new = |&track: &Track| selection.includes(track) && !before.includes(track);
         for track in cache.take().tracks().filter(is_new) {
-            if track.is_essential() {
-                // These are cheap and go whole: viewers are showing frames older than the newest.
-                cache.units(track).for_each(|unit| self.offer(now, unit));
-            } else {
-                self.open(now, track, cache);
-            }
-        }
-    }
-
-    /// Holds back the tiles of these levels that nobody is watching, and no others.
-    pub fn spare(&mut self, now: Time, levels: &[Level], cache: &Cache) {
-        let is_spared = |&track: &Track| {
-            !self.watched.contains(track)
-                && track.tile().is_some_and(|(_, it)| levels.contains(&it))
-        };
-        let spared = cache.take().tracks().filter(is_spared).collect();
-        let before = std::mem::replace(&mut self.spared, spared);
-        for track in cache.take().tracks().filter(|&track| before.contains(track)) {
-            if !spared.contains(track) {
-                self.open(now, track, cache);
-            }
+            // Viewers are showing frames older than the newest, and must have the base for those.
+            let frames = if track.is_essential() { cache.reach() } else { 1 };
+            self.open(now, track, frames as usize, cache);
         }
     }
 
     /// Starts afresh from the newest frame, after an outage. What was missed is too old to show.
     pub fn resume(&mut self, now: Time, cache: &Cache) {
         self.trunk.restart(now);
-        cache.take().tracks().for_each(|track| self.open(now, track, cache));
+        cache.take().tracks().for_each(|track| self.open(now, track, 1, cache));
     }
 
-    /// Queues what the far end lacks of a track's newest chain, oldest first.
-    fn open(&mut self, now: Time, track: Track, cache: &Cache) {
-        let Some(newest) = cache.units(track).next_back() else { return };
+    /// Queues what the far end lacks of the chains to a track's last few frames, the newest's first.
+    fn open(&mut self, now: Time, track: Track, frames: usize, cache: &Cache) {
         let held = self.holds.frames.get(track.index()).copied().flatten();
         let held = held.filter(|_| self.holds.take == cache.take().id);
-        let chain = cache.chain(newest.header.id());
-        let lacking: Vec<_> = chain.take_while(|unit| Some(unit.header.frame) > held).collect();
-        lacking.into_iter().rev().for_each(|unit| self.offer(now, unit));
+        let mut lacking: Vec<&Arc<Unit>> = Vec::new();
+        for last in cache.units(track).rev().take(frames) {
+            let is_new = |unit: &&Arc<Unit>| {
+                Some(unit.header.frame) > held && !lacking.iter().any(|it| Arc::ptr_eq(it, unit))
+            };
+            let chain: Vec<_> = cache.chain(last.header.id()).take_while(is_new).collect();
+            lacking.extend(chain.into_iter().rev());
+        }
+        lacking.into_iter().for_each(|unit| self.offer(now, unit));
     }
 
     /// Lets nothing more flow, as when the take has changed.
@@ -169,14 +156,13 @@ impl Outlet {
     }
 }
 
-/// What a cache holds of the tiles. None if that is nothing.
-pub fn holds(cache: &Cache) -> Option<Holds> {
+/// What a cache holds.
+pub fn holds(cache: &Cache) -> Holds {
     let is_whole = |id| cache.chain(id).last().is_some_and(|unit| unit.header.parent.is_none());
     let newest = |track| {
         let recent = cache.units(track).rev().take(RECENT_UNITS).map(|unit| unit.header.id());
         recent.into_iter().find(|&id| is_whole(id)).map(|id| id.frame)
     };
-    let frames: Vec<_> = (0..cache.take().track_count() as u16).map(Track).map(newest).collect();
-    let has_tiles = frames.iter().skip(Track::SOUND.index() + 1).any(Option::is_some);
-    has_tiles.then(|| Holds { take: cache.take().id, frames })
+    let frames = (0..cache.take().track_count() as u16).map(Track).map(newest).collect();
+    Holds { take: cache.take().id, frames }
 }

@@ -6,6 +6,7 @@ use super::limits::Quota;
 use super::mail::{Answer, Ask, Letter};
 use super::timers::Alarm;
 use crate::access::{Ticket, ViewerId};
+use crate::admission::claim;
 use crate::call::CallName;
 use crate::feed::Feed;
 use crate::machine::ConnId;
@@ -22,6 +23,15 @@ const SIGN_AFTER: Span = Span::ms(45);
 /// Reports are used at up to 250 a second, and the rest dropped.
 const REPORT_COST: Span = Span::ms(4);
 const REPORT_BURST: Span = Span::ms(200);
+/// A start makes the feed begin afresh, which is dear. Beyond five a second, reports that would
+/// cause one are dropped.
+const START_COST: Span = Span::ms(200);
+const START_BURST: Span = Span::ms(1000);
+/// The base is sent whatever the cap, and again if it is said to be lost. So that a liar gains
+/// little, no viewer keeps up more than this many times its cap, or its claim if that is more.
+const CAP_EXCESS: f64 = 1.2;
+const CLAIM_EXCESS: f64 = 3.0;
+const BYTES_BURST: Span = Span::ms(1000);
 /// More than 10 messages a second, for 3 seconds, end the connection.
 const MESSAGE_COST: Span = Span::ms(100);
 const MESSAGE_BURST: Span = Span::ms(3000);
@@ -77,6 +87,10 @@ pub(super) struct Guest {
     spoke: Time,
     /// Whether its request for seats is with the anchor. It may have only one there.
     asking: bool,
+    /// The count of its last start.
+    start: u32,
+    starts: Quota,
+    bytes: Quota,
     reports: Quota,
     messages: Quota,
 }
@@ -95,6 +109,9 @@ impl Guest {
             heard: now,
             spoke: now,
             asking: false,
+            start: 0,
+            starts: Quota::new(now, START_BURST),
+            bytes: Quota::new(now, BYTES_BURST),
             reports: Quota::new(now, REPORT_BURST),
             messages: Quota::new(now, MESSAGE_BURST),
         }
@@ -115,14 +132,18 @@ impl Guest {
     }
 
     pub fn on_report(&mut self, conn: ConnId, report: &Report, live: bool, cx: &mut Context<'_>) {
-        if !self.reports.allows(cx.now, REPORT_COST) {
+        let was_fed = self.feed.as_ref().is_some_and(|feed| feed.is_active());
+        let start = report.start.as_ref().map_or(self.start, |start| start.count);
+        let restarts = start != self.start || (report.active && !was_fed);
+        if !self.reports.allows(cx.now, REPORT_COST)
+            || (restarts && !self.starts.allows(cx.now, START_COST))
+        {
             cx.shard.counters.reports_dropped += 1;
             return;
         }
         cx.shard.counters.reports += 1;
-        self.heard = cx.now;
+        (self.heard, self.start) = (cx.now, start);
         if report.active {
-            let was_fed = self.feed.as_ref().is_some_and(|feed| feed.is_active());
             cx.shard.counters.takeovers += u64::from(self.beside.is_some() && !was_fed);
             let strategy = cx.shard.config.strategy;
             self.feed.get_or_insert_with(|| Box::new(Feed::new(cx.now, strategy)));
@@ -203,7 +224,7 @@ impl Guest {
 
     /// When its next burst is due.
     pub fn deadline(&self, now: Time) -> Time {
-        self.active_feed(now).map_or(Time::NEVER, Feed::deadline)
+        self.active_feed(now).map_or(Time::NEVER, Feed::deadline).max(self.bytes.free_at())
     }
 
     /// Joins the pacer's queue. One that is in the middle of a keyframe goes first: if all took
@@ -237,6 +258,8 @@ impl Guest {
         let sent = feed.wake(cx.now, cache, cap, conn, cx.net);
         self.is_underway = has_waited && feed.owes_base();
         if sent > 0 {
+            let most = (cap * CAP_EXCESS).max(claim(cache) * CLAIM_EXCESS);
+            self.bytes.spend(cx.now, most.time_for(sent));
             self.spoke = cx.now;
             cx.shard.counters.bytes_to_viewers += sent as u64;
         }

@@ -16,6 +16,16 @@ impl Quota {
         Self { done_at: now, burst }
     }
 
+    /// Counts something that has been done, whether or not there was room.
+    pub fn spend(&mut self, now: Time, cost: Span) {
+        self.done_at = self.done_at.max(now) + cost;
+    }
+
+    /// From when it is no longer overdrawn.
+    pub fn free_at(&self) -> Time {
+        self.done_at - self.burst
+    }
+
     /// Whether there is room for something that takes `cost` at the steady pace.
     pub fn allows(&mut self, now: Time, cost: Span) -> bool {
         let done_at = self.done_at.max(now) + cost;

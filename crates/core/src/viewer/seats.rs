@@ -26,7 +26,7 @@ const AVOID_FOR: Span = Span::ms(2500);
 /// With nothing from either relay for this long, it enters the cluster afresh.
 const LOST_AFTER: Span = Span::ms(1000);
 /// A path that has been silent for this long is about to time out at the relay's end.
-const DEAD_AFTER: Span = Span::ms(8000);
+const DEAD_AFTER: Span = Span::ms(9300);
 /// A relay that has told its audience to wait says so again every second.
 const NOTICE_PATIENCE: Span = Span::ms(2500);
 /// Stands for a relay that has yet to say which it is.

@@ -136,7 +136,7 @@ pub enum Message {
         tracks: Vec<Track>,
     },
 
-    /// From a relay that is about to pull tiles, and from the second home to the camera: what it
+    /// From a relay that is about to pull, and from the second home to the camera: what it
     /// holds already, and need not be sent when a track starts.
     Holds(Holds),
 

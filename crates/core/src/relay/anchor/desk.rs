@@ -6,7 +6,7 @@ use super::Anchor;
 use super::links::MAX_WIDTH;
 use crate::admission::{Outlook, Roster, claim, threshold};
 use crate::machine::ConnId;
-use crate::member::Place;
+use crate::member::{Place, RelayId};
 use crate::placement;
 use crate::quantity::{Span, Time};
 use crate::relay::context::Context;
@@ -16,9 +16,9 @@ use crate::wire::{Message, Wish};
 /// Waiting requests are looked at this often.
 const REVIEW_EVERY: Span = Span::ms(20);
 /// A request that one home has not answered by now goes to the other as well.
-const HOME_WAIT: Span = Span::ms(80);
+const HOME_WAIT: Span = Span::ms(140);
 /// A home holds a request at most this long for relays that it has just dialled.
-const SETTLE_WAIT: Span = Span::ms(120);
+const SETTLE_WAIT: Span = Span::ms(100);
 /// A mover that no home has answered by now is seated on the relays that this one knows.
 const MOVER_WAIT: Span = Span::ms(400);
 /// A newcomer that no home has answered by now is told that it is waiting for the camera.
@@ -135,13 +135,18 @@ impl Anchor {
 
     /// Answers a request, passes it on, or leaves it waiting.
     fn attend(&mut self, number: u64, mut request: Request, cx: &mut Context<'_>) {
-        let (age, is_home) = (cx.now - request.since, self.is_home(cx));
+        let age = cx.now - request.since;
         let is_local = matches!(request.from, Asker::Shard(..));
-        if is_home || (is_local && !request.newcomer && age >= MOVER_WAIT) {
+        // Neither home sees the other's seats until they are taken, so the second gives few.
+        let ingest = self.homes.as_ref().map(|homes| homes.ingest);
+        let defers =
+            is_local && age < HOME_WAIT && ingest.is_some_and(|it| self.links.is_alive(cx.now, it));
+        // A home without the camera may have been replaced while it was cut off.
+let decides = self.is_home(cx) && !defers && (self.has_camera() || !request.newcomer);
+if decides || (is_local && !request.newcomer && age >= MOVER_WAIT) {
             if let Some(mut places) = self.choose(&request, cx) {
-                if places.is_empty() {
-                    places.extend(self.guess(&request.wish, cx));
-                }
+                if let (Some(edge), []) | (None, &[Place { relay: edge, .. }]) = (request.wish.edge, &places[..]) {
+ places.extend(self.guess(edge, &request.wish, cx)); }
                 return self.answer(&request, Some(places), cx);
             }
         } else if age >= NEWCOMER_WAIT {
@@ -183,8 +188,8 @@ impl Anchor {
 
     /// A standby among the relays that this one cannot reach. The fault may be its own, and then
     /// this is its viewers' only way out.
-    fn guess(&self, wish: &Wish, cx: &Context<'_>) -> Option<Place> {
-        let edge = wish.edge?;
+    fn guess(&self, edge: RelayId, wish: &Wish, cx: &Context<'_>) -> Option<Place> {
+        
         let others = self.links.listed().filter(|&relay| relay != edge && relay != cx.shard.id());
         let relay = others.min_by_key(|relay| wish.avoid.contains(relay))?;
         let member = cx.shard.members.iter().find(|it| it.id == relay && !it.ports.is_empty())?;

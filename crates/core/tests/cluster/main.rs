@@ -1,0 +1,7 @@
+//! Cameras, relays and viewers together, on a perfect network with a fixed delay.
+//!
+//! These tell the stories one at a time. `panorelay chaos` mixes them, on imperfect links.
+
+mod calls;
+mod hostile;
+mod world;
