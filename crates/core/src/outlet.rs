@@ -115,6 +115,21 @@ impl Outlet {
         }
     }
 
+    /// Holds back the tiles of these levels that nobody is watching, and no others.
+    pub fn spare(&mut self, now: Time, levels: &[Level], cache: &Cache) {
+        let is_spared = |&track: &Track| {
+            !self.watched.contains(track)
+                && track.tile().is_some_and(|(_, it)| levels.contains(&it))
+        };
+        let spared = cache.take().tracks().filter(is_spared).collect();
+        let before = std::mem::replace(&mut self.spared, spared);
+        for track in cache.take().tracks().filter(|&track| before.contains(track)) {
+            if !spared.contains(track) {
+                self.open(now, track, 1, cache);
+            }
+        }
+    }
+
     /// Starts afresh from the newest frame, after an outage. What was missed is too old to show.
     pub fn resume(&mut self, now: Time, cache: &Cache) {
         self.trunk.restart(now);

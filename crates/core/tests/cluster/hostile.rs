@@ -189,7 +189,7 @@ fn a_viewer_that_never_confirms_anything_is_soon_sent_next_to_nothing() {
 #[test]
 fn a_viewer_that_lies_about_its_link_and_what_it_holds_gets_only_its_share() {
     // Each new field of view makes an atlas, and the last few of those are kept for everyone.
-withstand(24, |world| {
+    withstand(24, |world| {
         let (puppet, conn) = seated(world);
         for count in 1..=1000_u32 {
             let holds = (0..64).map(|n| UnitId { track: Track(n * 999), frame: u32::MAX - count });

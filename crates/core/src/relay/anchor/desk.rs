@@ -142,11 +142,14 @@ impl Anchor {
         let defers =
             is_local && age < HOME_WAIT && ingest.is_some_and(|it| self.links.is_alive(cx.now, it));
         // A home without the camera may have been replaced while it was cut off.
-let decides = self.is_home(cx) && !defers && (self.has_camera() || !request.newcomer);
-if decides || (is_local && !request.newcomer && age >= MOVER_WAIT) {
+        let decides = self.is_home(cx) && !defers && (self.has_camera() || !request.newcomer);
+        if decides || (is_local && !request.newcomer && age >= MOVER_WAIT) {
             if let Some(mut places) = self.choose(&request, cx) {
-                if let (Some(edge), []) | (None, &[Place { relay: edge, .. }]) = (request.wish.edge, &places[..]) {
- places.extend(self.guess(edge, &request.wish, cx)); }
+                if let (Some(edge), []) | (None, &[Place { relay: edge, .. }]) =
+                    (request.wish.edge, &places[..])
+                {
+                    places.extend(self.guess(edge, &request.wish, cx));
+                }
                 return self.answer(&request, Some(places), cx);
             }
         } else if age >= NEWCOMER_WAIT {
@@ -189,7 +192,6 @@ if decides || (is_local && !request.newcomer && age >= MOVER_WAIT) {
     /// A standby among the relays that this one cannot reach. The fault may be its own, and then
     /// this is its viewers' only way out.
     fn guess(&self, edge: RelayId, wish: &Wish, cx: &Context<'_>) -> Option<Place> {
-        
         let others = self.links.listed().filter(|&relay| relay != edge && relay != cx.shard.id());
         let relay = others.min_by_key(|relay| wish.avoid.contains(relay))?;
         let member = cx.shard.members.iter().find(|it| it.id == relay && !it.ports.is_empty())?;

@@ -100,7 +100,9 @@ impl Link {
         let take = cache.take().id;
         let idle = want == Want::Nothing && self.pull.1 == Want::Nothing;
         if !idle && std::mem::replace(&mut self.pull, (take, want)) != (take, want) {
-            if want > Want::Nothing && cache.newest().is_some() { cx.net.send(conn, Message::Holds(holds(cache))); }
+            if want > Want::Nothing && cache.newest().is_some() {
+                cx.net.send(conn, Message::Holds(holds(cache)));
+            }
             cx.net.send(conn, Message::Pull { take, want });
         }
     }

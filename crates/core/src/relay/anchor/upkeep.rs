@@ -134,8 +134,9 @@ impl Anchor {
     /// Tells the camera how little it would have to send again, were this relay made the ingest.
     fn send_holds(&self, cx: &mut Context<'_>) {
         let is_second = self.homes.as_ref().is_some_and(|it| it.second == Some(cx.shard.id()));
-        let has_tiles = self.links.open.values().any(|link| link.dialled && link.pull.1 > Want::Base);
-if let Some(holds) = self.cache.as_ref().filter(|_| is_second && has_tiles).map(holds) {
+        let has_tiles =
+            self.links.open.values().any(|link| link.dialled && link.pull.1 > Want::Base);
+        if let Some(holds) = self.cache.as_ref().filter(|_| is_second && has_tiles).map(holds) {
             self.sources.keys().for_each(|&conn| cx.net.send(conn, Message::Holds(holds.clone())));
         }
     }
