@@ -1,0 +1,57 @@
+# The browser's three threads, and drawing without a GPU
+
+**Problem.** A viewer has three jobs that get in each other's way. Packets must be timed to a fraction of a millisecond,
+because the relay's estimate of the link is made from those times. Decoding a picture takes several turns of an event
+loop (`decode`, the output callback, `copyTo`). And drawing may hold its thread for a long time.
+
+Figures are from headless Chromium 156 without a GPU, in a window of 1280x720, on 12 cores of a busy 2.3 GHz Xeon VM,
+with the 4K scene. Each is one run of five seconds, so they show sizes and no more.
+
+## Where to decode
+
+The first version had the network in a worker and all else on the page's thread. I reasoned that decoders run on threads
+of their own and that WebGL only queues commands, so the page's thread would be idle. Its JavaScript was indeed idle,
+at under 1 ms a frame. But without a GPU the compositor reads the canvas back *on that thread*, and waits for the whole
+redraw, about 35 ms. Each turn of the event loop that a picture needed waited behind one.
+
+| While panning | Redraws a second | Source frames a second | Decoding a picture, median | Decoders thought affordable |
+|---|---|---|---|---|
+| Decoding on the page's thread | 23 | 9.6 | 86 ms | 6, the least |
+| In its own worker, with the cheaper drawing below | 60 | 30 | under 5 ms | 32 |
+| The same on 4 cores, with three relays and the camera | 57 | 30 | 15 ms | 32 |
+| The same, but drawing every pixel of the window | 24 | 23 | | 32 |
+
+The last row shows the worker's own share: redraws as slow as before, and over twice the frames. It also shields the
+picture from whatever else an embedding page does.
+
+Not chosen: decoding in the network's worker, where copying a dozen frames would bunch the arrival times; and an
+`OffscreenCanvas` in the decoders' worker, which would only move the wait back in front of the decoders. Neither was built.
+
+## What drawing costs
+
+CPU in the GPU process for one redraw at 1280x720:
+
+| Drawn | ms |
+|---|---|
+| Tiles, then the whole base behind them with a depth test | 109 |
+| Tiles alone, with the depth test | 61 |
+| Tiles alone | 57 |
+| Tiles alone, sampling one texture and not three | 33 |
+| Nothing | 8 |
+
+I had counted on the depth test to spare the hidden base. The software rasteriser shades it all the same. So each tile
+is now drawn once, from its own image or from its part of the base, and tiles off the screen not at all. Packing the
+planes into one texture would save 24 ms here, but would cost every device a pass over each decoded pixel in JavaScript.
+Instead, where WebGL says that it is software, the canvas has at most 960x540 pixels, which is all that a 4K camera has
+in a 90-degree view.
+
+## Decoding after composing
+
+A frame is composed when it is due, exactly as in the native viewer, and only then decoded. The other way is to decode
+units as they come, up to 250 ms early. That would hold eight frames for each tile, which stalls a decoder, and decode
+tiles that the head never reaches. Decoding late costs less than I feared: over 28 turns, the screen became sharp a
+median of 17 ms after the composed pictures did, and at worst 74 ms. The playout delay is 25 ms shorter to pay for it.
+
+Pictures are decoded one at a time, the newest first. A slow device therefore skips frames, which temporal layers make
+cheap, and does not flicker between sharp and soft. A picture waits up to 200 ms for a tile that it has been showing,
+but only one frame's time for a new tile's chain.
