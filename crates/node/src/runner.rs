@@ -20,8 +20,11 @@ use crate::transport::{Burst, Config, Host, Outlet};
 
 /// Commands waiting for one thread: seconds of the mail between shards.
 const MAX_COMMANDS: usize = 1 << 16;
-/// Batches of packets read in one turn, so that a flood cannot keep the machine from waking.
-const MAX_BATCHES: usize = 32;
+/// Batches of packets read in one turn. A thread that falls behind reads all that is waiting, so
+/// that one burst answers several reports; but a flood cannot keep the machine from waking.
+const MAX_BATCHES: usize = 256;
+/// The most times that the machine is woken in one turn, for what was due when the turn began.
+const MAX_WAKES: usize = 256;
 /// A packet counts as having arrived when the kernel got it, but at most this long ago.
 const MAX_BACKDATING: Span = Span::ms(5);
 /// The longest sleep, so that an observer can keep time without a deadline of its own.
@@ -160,7 +163,8 @@ impl<M: Machine + Send + 'static> Runner<M> {
             for command in self.commands.try_iter().take(self.commands.len()) {
                 command(now, &mut self.host, outlet);
             }
-            self.host.wake(now, outlet);
+            self.wake();
+            let (now, outlet) = (self.now, &mut |burst: Burst<'_>| self.socket.send(burst));
             self.host.act(now, outlet, |machine, net| observe(now, machine, net));
             self.handle.meter.worked(clock::now() - started);
             if !flooded {
@@ -177,6 +181,17 @@ impl<M: Machine + Send + 'static> Runner<M> {
             self.now = self.now.max(read - waited.min(MAX_BACKDATING));
             self.host.receive(self.now, packet, &mut |burst| self.socket.send(burst));
         })
+    }
+
+    fn wake(&mut self) {
+        let due = self.now;
+        for _ in 0..MAX_WAKES {
+            if self.host.deadline() > due {
+                return;
+            }
+            self.now = clock::now();
+            self.host.wake(self.now, &mut |burst| self.socket.send(burst));
+        }
     }
 
     /// Waits until there is work, and at least until `next_turn`.

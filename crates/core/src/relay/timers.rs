@@ -5,6 +5,10 @@ use std::collections::BinaryHeap;
 
 use crate::quantity::Time;
 
+/// All that one wake-up sends is stamped with one time, so it must be short. `hop` would take the
+/// rest of a long one for a queue on the link.
+const MAX_AT_ONCE: usize = 48;
+
 /// One thing's place in [`Timers`].
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Alarm(Time);
@@ -43,9 +47,9 @@ impl<K: Ord + Clone> Timers<K> {
         self.0.peek().map_or(Time::NEVER, |entry| entry.0.0)
     }
 
-    /// Removes all that is due. What is then set for `now` waits for the next call.
+    /// Removes what is due, up to a limit. What is then set for `now` waits for the next call.
     pub fn take_due(&mut self, now: Time) -> Vec<(Time, K)> {
         let due = || (self.next() <= now).then(|| self.0.pop()).flatten().map(|entry| entry.0);
-        std::iter::from_fn(due).collect()
+        std::iter::from_fn(due).take(MAX_AT_ONCE).collect()
     }
 }

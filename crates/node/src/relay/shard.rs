@@ -17,7 +17,7 @@ use crate::socket::Socket;
 use crate::transport::{Config, Host};
 
 /// Waking a thread costs as much as sealing a burst, so a shard wakes at most this often.
-const TICK: Span = Span::ms(1);
+const TICK: Span = Span::ms(2);
 /// Long enough to span several frames, whose arrival makes the work uneven.
 const LOAD_WINDOW: Span = Span::ms(200);
 
