@@ -122,19 +122,22 @@ test.each(["webtransport", "websocket"])(
   },
 );
 
-test("a relay that stays dead is replaced by the standby", async () => {
-  const cluster = await startCall();
-  const page = await watch(cluster.link("hall"));
-  const victim = await settled(page);
-  process.kill(Number(cluster.relays[victim]?.pid), "SIGKILL");
-  await frames(page, 20);
-  await turn(page, 180);
-  await page.waitForFunction((dead) => {
-    const { relay, standby } = viewer.link;
-    return relay && standby && relay.id !== dead && standby.id !== dead;
-  }, victim);
-  await judge(page);
-});
+test.each(["SIGKILL", "SIGTERM"])(
+  "a relay that is gone for good by %s is replaced",
+  async (signal) => {
+    const cluster = await startCall();
+    const page = await watch(cluster.link("hall"));
+    const victim = await settled(page);
+    process.kill(Number(cluster.relays[victim]?.pid), signal);
+    await frames(page, 20);
+    await turn(page, 180);
+    await page.waitForFunction((dead) => {
+      const { relay, standby } = viewer.link;
+      return relay && standby && relay.id !== dead && standby.id !== dead;
+    }, victim);
+    await judge(page);
+  },
+);
 
 test("where UDP is swallowed, the viewer falls back to a WebSocket by itself", async () => {
   const cluster = await startCall();

@@ -48,8 +48,19 @@ test("it says when the browser is not supported, and when the link is wrong", as
   const prepare = () => void Reflect.deleteProperty(globalThis, "VideoDecoder");
   const old = await openPage(browser, cluster.link("hall"), { prepare });
   await old.getByText("This browser is not supported").waitFor();
-  const astray = await openPage(browser, cluster.link("../hall"));
-  await astray.getByText("This link does not work").waitFor();
+  for (const link of [cluster.link("../hall"), cluster.link("hall").slice(0, -4)]) {
+    await (await openPage(browser, link)).getByText("This link does not work").waitFor();
+  }
+});
+
+test("without a link, the page asks for the call and the token", async () => {
+  const { origin, hash } = new URL(cluster.link("hall"));
+  const page = await openPage(browser, origin);
+  await page.getByLabel("Call").fill("hall");
+  await page.getByLabel("Token").fill(hash.replace("#token=", ""));
+  await page.getByRole("button", { name: "Watch" }).click();
+  await page.waitForURL(/call=hall/);
+  await settled(page);
 });
 
 test("it says when the call is full", async () => {

@@ -36,6 +36,9 @@ const NOTICEABLE_SHARE = 4;
 const REST_DEG_S = 30;
 /** Faster than this, it sees no detail. */
 const FAST_DEG_S = 100;
+/** A usual link carries this many times the base, in packets of this size. */
+const LINK_OVER_BASE = 12;
+const PACKET_BYTES = 1400;
 /** The most frames waiting to be shown. */
 const MAX_WAITING = 256;
 
@@ -110,7 +113,11 @@ export class Showing {
 
   poll(now: Micros): Picture | undefined {
     const picture = this.choose(now);
-    if (picture) this.delay = Math.min(this.delay + this.frames(DELAY_STEP), this.settings.delay);
+    if (!picture) return undefined;
+    // On the links that suit a thin take, even the quickest packet is long on its way.
+    const sending = (PACKET_BYTES * 8e6) / (this.take.base_rate * LINK_OVER_BASE);
+    const longest = this.settings.delay - Math.trunc(Math.min(sending, this.settings.delay / 4));
+    this.delay = Math.min(this.delay + this.frames(DELAY_STEP), longest);
     return picture;
   }
 
