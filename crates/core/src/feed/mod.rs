@@ -320,3 +320,6 @@ impl Feed {
         Horizon { first, newest, slack: slack.clamp(-frame_span, Span::ms(1000)), frame_span }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -42,10 +42,14 @@ const FALLBACK_COST: f32 = 0.6;
 const WAIT_LEAVING_MS: f32 = 20.0;
 const WAIT_MARGIN_MS: f32 = 70.0;
 const WAIT_MARGIN_MS_A_DEG: f32 = 26.0;
-const WAIT_VIEW_MS: f32 = 170.0;
+
 const WAIT_RISING_MS: f32 = 320.0;
 const WAIT_FALLBACK_MS: f32 = 475.0;
 const WAIT_SPARE_MS: f32 = 600.0;
+/// The rest of the viewport waits in proportion to a tile's width. Small tiles let the focus fill
+/// the link with a high level, and a moving head would then starve the viewport for good.
+const WAIT_VIEW_MS_A_DEG: f32 = 4.1;
+const SPHERE_SQUARE_DEG: f32 = 41_253.0;
 
 /// Why a track is sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -121,7 +125,8 @@ impl Plan {
         let (focus, around) = candidates.split_at(focus);
         budget.focus(focus, level);
 
-        let soft = budget.surround(around, level, margin_deg);
+        let tile_deg = (SPHERE_SQUARE_DEG / it.take.layout.tile_count() as f32).sqrt();
+        let soft = budget.surround(around, level, margin_deg, WAIT_VIEW_MS_A_DEG * tile_deg);
         budget.insure(focus, level, rising);
         let higher = Level::ALL[(rising.index() + 1).min(2)];
         let raises = soft.iter().map(|&tile| (tile, level));
@@ -171,6 +176,7 @@ impl Budget<'_> {
         around: &[Candidate],
         level: Level,
         margin_deg: f32,
+        view_wait_ms: f32,
     ) -> SmallVec<[Tile; 16]> {
         let reserve = if level > Level::Low { self.costs[Level::Low.index()] } else { 0.0 };
         let mut reserved = reserve * around.iter().filter(|it| it.in_view).count() as f32;
@@ -182,10 +188,10 @@ impl Budget<'_> {
                 self.spend(tile, level, Purpose::View, wait_ms);
                 if in_view && level > Level::Low {
                     // It costs next to nothing: it goes only while the higher level has yet to arrive.
-                    self.want(tile, Level::Low, Purpose::View, WAIT_VIEW_MS);
+                    self.want(tile, Level::Low, Purpose::View, view_wait_ms);
                 }
             } else if in_view && (level > Level::Low || self.fits(Level::Low, FILL_VIEW)) {
-                self.spend(tile, Level::Low, Purpose::View, WAIT_VIEW_MS + gap_deg);
+                self.spend(tile, Level::Low, Purpose::View, view_wait_ms + gap_deg);
                 soft.extend((level > Level::Low).then_some(tile));
             }
             reserved -= if in_view { reserve } else { 0.0 };

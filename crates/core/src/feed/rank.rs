@@ -9,8 +9,7 @@ use crate::sphere::Tile;
 const SLIVERS_SHARE: u8 = 3;
 /// A tile is in view when it reaches this far into the viewport.
 const IN_VIEW_DEG: i8 = -2;
-/// Or this far into the later one.
-const COMING_INTO_VIEW_DEG: i8 = -6;
+
 /// How much the later gaze counts for a tile that it brings nearer, and for one that it leaves.
 /// Heads stop short of a forecast more often than they pass it.
 const TOWARD: f32 = 0.7;
@@ -49,12 +48,12 @@ pub(super) fn rank(next: &[Nearby], later: &[Nearby]) -> SmallVec<[Candidate; 32
             gap_deg: near.focus_gap_deg.into(),
         });
     }
-    for &Nearby { tile, focus_gap_deg, focus_share, view_gap_deg } in later {
+    for &Nearby { tile, focus_gap_deg, focus_share, .. } in later {
         let gap_deg = f32::from(focus_gap_deg);
         if let Some(index) = places[tile.index()].checked_sub(1) {
             let it = &mut candidates[usize::from(index)];
             it.leaving = focus_share == 0;
-            it.in_view |= view_gap_deg < COMING_INTO_VIEW_DEG;
+
             it.gap_deg += (gap_deg - it.gap_deg) * if gap_deg < it.gap_deg { TOWARD } else { AWAY };
         } else if gap_deg < 0.0 {
             let (gap_deg, [in_focus, in_view, leaving]) = (gap_deg + UNSEEN_GAP_DEG, [false; 3]);

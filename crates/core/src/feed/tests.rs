@@ -1,0 +1,141 @@
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use super::*;
+use crate::sample;
+use crate::sphere::{Gaze, Tile};
+use crate::wire::{Arrivals, Datagram, Message, View};
+
+/// The gaze rests on the corner between these four tiles.
+const FOCUS: [Tile; 4] = [Tile(11), Tile(12), Tile(19), Tile(20)];
+const NEWEST: Frame = 50;
+/// The frame that the viewer shows next. It is far enough off that nothing is ever late.
+const DUE: Frame = 43;
+
+/// A viewer on a link with no delay, which takes packets at a fixed rate.
+struct Bench {
+    feed: Feed,
+    cache: Cache,
+    now: Time,
+    mbps: f64,
+    arrivals: Vec<Option<Time>>,
+    free_at: Time,
+    lose: Option<u64>,
+    /// Each unit's bytes received, and the units in the order that they began.
+    bytes: BTreeMap<UnitId, u32>,
+    order: Vec<UnitId>,
+}
+
+impl Net for Bench {
+    fn dial(&mut self, _: SocketAddr) -> ConnId {
+        unreachable!("a feed only sends datagrams")
+    }
+
+    fn close(&mut self, _: ConnId) {}
+
+    fn send(&mut self, _: ConnId, _: Message) {}
+
+    fn send_datagram(&mut self, _: ConnId, datagram: Datagram<'_>) {
+        let Datagram::Media(media) = datagram else { return };
+        self.free_at = self.free_at.max(self.now) + Rate::mbps(self.mbps).time_for(1458);
+        let arrives = self.lose != Some(media.number);
+        self.arrivals.push(arrives.then_some(self.free_at));
+        for fragment in media.fragments.iter().filter(|_| arrives) {
+            let id = fragment.header.id();
+            self.order.extend((!self.bytes.contains_key(&id)).then_some(id));
+            *self.bytes.entry(id).or_default() += fragment.len;
+        }
+    }
+
+    fn max_datagram(&self, _: ConnId) -> usize {
+        1400
+    }
+}
+
+impl Bench {
+    fn new(strategy: Strategy, mbps: f64) -> Self {
+        Self {
+            feed: Feed::new(Time(0), strategy),
+            cache: sample::cache(NEWEST),
+            now: Time(0),
+            mbps,
+            arrivals: Vec::new(),
+            free_at: Time(0),
+            lose: None,
+            bytes: BTreeMap::new(),
+            order: Vec::new(),
+        }
+    }
+
+    /// Reports for two seconds, as a viewer that held `holds` when it turned to this relay.
+    fn run(mut self, holds: &[UnitId], cap: Rate) -> Self {
+        let mut feed = std::mem::replace(&mut self.feed, Feed::new(Time(0), Strategy::Chain));
+        let cache = std::mem::replace(&mut self.cache, Cache::new(sample::take()));
+        for _ in 0..100 {
+            self.now += Span::ms(20);
+            let sent = self.now;
+            let come = self.arrivals.iter().rposition(|at| at.is_some_and(|at| at <= sent));
+            let times = self.arrivals[..come.map_or(0, |last| last + 1)].to_vec();
+            let report = Report {
+                arrivals: Arrivals { sent, first: 0, times },
+                active: true,
+                view: View { at: sent, gaze: Gaze::default(), fov_deg: [90; 2], ..View::default() },
+                due: Some(Due { take: TakeId(1), frame: DUE, at: sent + Span::ms(900) }),
+                start: Some(Start { count: 1, rate: Rate::mbps(self.mbps), holds: holds.into() }),
+            };
+            feed.on_report(sent, &report);
+            feed.wake(sent, &cache, cap, ConnId(0), &mut self);
+        }
+        self
+    }
+
+    /// The frames of a track that came whole and only once, in the order that they began.
+    fn frames(&self, track: Track) -> Vec<Frame> {
+        let is_whole = |id: &&UnitId| self.bytes[id] == sample::unit(track, id.frame).header.size;
+        let of_track = self.order.iter().filter(|id| id.track == track);
+        of_track.filter(is_whole).map(|id| id.frame).collect()
+    }
+}
+
+/// The chain into the frame that is due, and every frame after it.
+const CHAIN_AND_ON: [Frame; 12] = [32, 36, 40, 42, 43, 44, 45, 46, 47, 48, 49, 50];
+
+#[test]
+fn a_new_viewer_gets_the_base_and_then_the_focus_each_by_its_chain() {
+    let bench = Bench::new(Strategy::Chain, 10.0).run(&[], Rate::UNLIMITED);
+    assert_eq!(bench.order[0], UnitId { track: Track::BASE, frame: 32 });
+    assert_eq!(bench.frames(Track::BASE), CHAIN_AND_ON);
+    for tile in FOCUS {
+        assert_eq!(bench.frames(Track::of(tile, Level::Middle)), CHAIN_AND_ON);
+    }
+    let first_tile = bench.order.iter().find_map(|id| id.track.tile()).unwrap();
+    assert!(FOCUS.contains(&first_tile.0));
+    assert!(bench.order.iter().all(|id| id.track.tile().is_none_or(|(tile, _)| tile != Tile(8))));
+}
+
+#[test]
+fn a_viewer_from_another_relay_is_not_sent_what_it_holds() {
+    let holds = [UnitId { track: Track::BASE, frame: 42 }];
+    let bench = Bench::new(Strategy::Chain, 10.0).run(&holds, Rate::UNLIMITED);
+    assert_eq!(bench.frames(Track::BASE), CHAIN_AND_ON[4..]);
+}
+
+#[test]
+fn a_lost_packet_is_made_good_and_nothing_else_is_sent_twice() {
+    let whole = Bench::new(Strategy::Chain, 4.0).run(&[], Rate::UNLIMITED);
+    let lossy = Bench { lose: Some(3), ..Bench::new(Strategy::Chain, 4.0) };
+    assert_eq!(lossy.run(&[], Rate::UNLIMITED).bytes, whole.bytes);
+}
+
+#[test]
+fn a_relay_with_nothing_to_spare_still_sends_the_base() {
+    let bench = Bench::new(Strategy::Chain, 10.0).run(&[], Rate::ZERO);
+    assert_eq!(bench.frames(Track::BASE), CHAIN_AND_ON);
+    assert!(bench.order.iter().all(|id| id.track == Track::BASE));
+}
+
+#[test]
+fn the_keyframe_baseline_sends_no_chain() {
+    let bench = Bench::new(Strategy::Keyframe, 10.0).run(&[], Rate::UNLIMITED);
+    assert!(bench.order.iter().all(|id| id.track == Track::BASE));
+}
