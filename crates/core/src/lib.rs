@@ -31,10 +31,3 @@ pub mod trunk;
 pub mod unit;
 pub mod viewer;
 pub mod wire;
-
-/// Whether `PANORELAY_WITHOUT` names this part of the policy, to measure what it is worth.
-pub(crate) fn without(part: &str) -> bool {
-    static PART: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("PANORELAY_WITHOUT").unwrap_or_default());
-    *PART == part
-}

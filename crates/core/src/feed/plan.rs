@@ -107,7 +107,7 @@ impl Plan {
         let affordable = |index: usize, rate| {
             affordable(it, rate, touched(next), self.levels.map(|held| held[index]))
         };
-        let level = affordable(0, if crate::without("sure") { it.rate } else { it.sure_rate });
+        let level = affordable(0, it.sure_rate);
         let rising = affordable(1, it.rate).max(level);
         self.levels = Some([level, rising]);
 
@@ -183,10 +183,7 @@ impl Budget<'_> {
         let mut soft = SmallVec::new();
         for &Candidate { tile, gap_deg, in_view, .. } in around {
             let fill = if gap_deg < 0.0 { FILL_ENTERING } else { FILL_MARGIN };
-            if !crate::without("margin")
-                && gap_deg < margin_deg
-                && self.fits(level, fill - reserved)
-            {
+            if gap_deg < margin_deg && self.fits(level, fill - reserved) {
                 let wait_ms = WAIT_MARGIN_MS + WAIT_MARGIN_MS_A_DEG * (gap_deg + 5.0).max(0.0);
                 self.spend(tile, level, Purpose::View, wait_ms);
                 if in_view && level > Level::Low {
@@ -204,8 +201,7 @@ impl Budget<'_> {
 
     /// Readies the focus for a fall of the link, and for a rise that has yet to prove lasting.
     fn insure(&mut self, focus: &[Candidate], level: Level, rising: Level) {
-        for candidate in focus.iter().filter(|_| level > Level::Low && !crate::without("fallback"))
-        {
+        for candidate in focus.iter().filter(|_| level > Level::Low) {
             self.spend(candidate.tile, Level::Low, Purpose::Fallback, WAIT_FALLBACK_MS);
         }
         for candidate in focus.iter().filter(|_| rising > level) {

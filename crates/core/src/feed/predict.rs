@@ -76,9 +76,6 @@ impl Predictor {
     /// The forecast for a burst that arrives `lead` after the newest sample.
     pub fn forecast(&self, lead: Span) -> Forecast {
         let speed_deg_s = self.speed_deg_s();
-        if crate::without("prediction") {
-            return Forecast { next: self.view.gaze, later: self.view.gaze, speed_deg_s };
-        }
         if speed_deg_s > FAST_DEG_S {
             let landing = self.landing().unwrap_or_else(|| self.coast(FAST_COAST_S));
             return Forecast { next: landing, later: landing, speed_deg_s };
@@ -108,12 +105,7 @@ impl Predictor {
     /// Where the movement ends, if it follows the minimum-jerk curve that human movements do.
     fn landing(&self) -> Option<Gaze> {
         let [(t2, newest), (t1, middle), (t0, oldest)] = self.path;
-        if crate::without("landing")
-            || self.samples < 3
-            || t2 <= t1
-            || t1 <= t0
-            || t2 - t0 > MAX_SAMPLE_GAP * 2.0
-        {
+        if self.samples < 3 || t2 <= t1 || t1 <= t0 || t2 - t0 > MAX_SAMPLE_GAP * 2.0 {
             return None;
         }
         let [x0, x1, x2] = [oldest, middle, newest].map(|[yaw, pitch]| yaw.hypot(pitch));

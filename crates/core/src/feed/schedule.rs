@@ -163,7 +163,7 @@ impl Scheduler<'_, '_> {
 
         let in_time =
             |&frame: &Frame| rate.time_for(bytes_for(frame)) <= self.horizon.slack_of(frame);
-        if self.strategy == Strategy::Keyframe || crate::without("joint") {
+        if self.strategy == Strategy::Keyframe {
             return first;
         }
         (first..=last).find(in_time).unwrap_or(last)
@@ -220,9 +220,7 @@ impl Scheduler<'_, '_> {
         let debt = self.ledger.debts(claim.track).map(|run| run.unit.frame).min();
         claim.indebted = debt.is_some_and(|debt| next.is_none_or(|next| debt <= next));
         let Some(frame) = (if claim.indebted { debt } else { next }) else { return false };
-        claim.rank =
-            if crate::without("deadline") { Span::ZERO } else { self.horizon.slack_of(frame) }
-                + claim.patience;
+        claim.rank = self.horizon.slack_of(frame) + claim.patience;
         true
     }
 

@@ -247,19 +247,12 @@ impl Showing {
             self.shown.as_ref().map(|(_, it)| self.sharpness(it, head)),
             self.sharpness(&picture, head),
         );
-        if due == 0 && crate::without("early") {
-            return None;
-        }
         if due == 0 && (before.is_none_or(|before| after <= before)) {
             return None;
         }
         if let Some((shown_at, shown)) = &self.shown {
             let give_up_at = *shown_at + span + MAX_HOLD.min(self.credit);
-            if !crate::without("hold")
-                && now < give_up_at
-                && Some(after) < before
-                && head.speed_deg_s() < FAST_DEG_S
-            {
+            if now < give_up_at && Some(after) < before && head.speed_deg_s() < FAST_DEG_S {
                 let next_due = self.waiting.get(1).map_or(Time::NEVER, |next| self.due_at(next.1));
                 self.retry_at = Some(give_up_at.min(next_due));
                 return None;
