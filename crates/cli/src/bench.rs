@@ -28,7 +28,7 @@ pub struct Args {
     #[arg(long, value_name = "SECONDS", requires = "entries", conflicts_with = "follow")]
     #[arg(value_parser = unix_time)]
     start_at: Option<SystemTime>,
-    /// To judge a running cluster's recordings: the HTTP address of each relay, run with --sync-log
+    /// The HTTP address of each running relay: for gaze lag, and with its --sync-log for recordings
     #[arg(long, value_name = "HOST:PORT", requires = "entries", value_delimiter = ',')]
     #[arg(value_parser = address)]
     witness: Vec<SocketAddr>,

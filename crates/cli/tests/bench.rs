@@ -45,6 +45,7 @@ fn judged(folder: &Path, output: &Output) -> Value {
     }
     assert_eq!(report["viewers"]["admitted"], 8, "{said}");
     assert!(report["cost"]["egress_gbit"].as_f64().unwrap() > 0.0, "{said}");
+    assert!(report["gaze"]["lag_p99_ms"].as_f64().unwrap() > 0.0, "{said}");
     report
 }
 
@@ -65,7 +66,6 @@ fn no_kind_of_fault_breaks_a_promise() {
         let report = judged(folder.path(), &output.unwrap());
         assert_eq!(report["faults"].as_array().unwrap().len(), 1);
         assert!(report["cost"]["relay_cpu_s"].as_f64().unwrap() > 0.0);
-        assert!(report["gaze"]["lag_p99_ms"].as_f64().unwrap() > 0.0);
     }
 }
 

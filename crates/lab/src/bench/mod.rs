@@ -77,7 +77,7 @@ pub enum Relays {
         trust: Trust,
         /// What gives the right to publish and watch every call.
         token: String,
-        /// The HTTP address of every relay, to ask what its disk had synced when.
+        /// The HTTP address of every relay, to ask how long packets waited and what it synced when.
         witnesses: Vec<SocketAddr>,
     },
 }

@@ -10,6 +10,8 @@ use panorelay_core::quantity::{Rate, Span};
 use panorelay_node::http::Client;
 use panorelay_node::local::{LocalCluster, Plan};
 use panorelay_node::recording::read_sync_log;
+use panorelay_node::relay::RelayStatus;
+use rayon::prelude::*;
 
 use super::Relays;
 use super::read_back::{enter_sync_log, hear};
@@ -18,16 +20,16 @@ use crate::histogram::Histogram;
 use crate::history::{Cost, Run};
 use crate::scenario::{FaultKind, Scenario};
 
-/// How long a relay on another machine gets to send its sync log.
+/// How long a relay on another machine gets to answer.
 const HEARING: std::time::Duration = std::time::Duration::from_secs(10);
 
-/// Faults and accounts are of a local cluster only. A running one is its operator's to strike.
+/// Faults and cost are of a local cluster only. A running one is its operator's to strike.
 #[derive(Default)]
 pub(super) struct Site {
     members: Vec<Member>,
     local: Option<LocalCluster>,
     witnesses: Vec<(SocketAddr, Client)>,
-    /// By relay, for its present process.
+    /// By relay, for its present process; or by witness.
     accounts: Vec<Account>,
     measuring: bool,
     cost: Cost,
@@ -70,9 +72,10 @@ impl Site {
                 let members = entries.iter().map(member).collect();
                 let client =
                     Client { trust: trust.clone(), token: token.clone(), patience: HEARING };
+                let accounts = vec![Account::default(); witnesses.len()];
                 let witnesses =
                     witnesses.iter().map(|&witness| (witness, client.clone())).collect();
-                Ok(Self { members, witnesses, ..Self::default() })
+                Ok(Self { members, witnesses, accounts, ..Self::default() })
             }
         }
     }
@@ -103,10 +106,14 @@ impl Site {
 
     /// Asks a relay how long packets have waited for it, which its death would take with it.
     pub fn settle(&mut self, relay: usize) {
-        let (Some(local), Some(account)) = (&self.local, self.accounts.get_mut(relay)) else {
-            return;
-        };
-        let Some(Ok(status)) = (!account.paused).then(|| local.status(relay)) else { return };
+        let awake = self.local.as_ref().filter(|_| !self.accounts[relay].paused);
+        if let Some(Ok(status)) = awake.map(|local| local.status(relay)) {
+            self.enter_waits(relay, &status);
+        }
+    }
+
+    fn enter_waits(&mut self, account: usize, status: &RelayStatus) {
+        let account = &mut self.accounts[account];
         let mut waits_us = BTreeMap::new();
         for (&wait_us, count) in status.shards.iter().flat_map(|shard| &shard.waits_us) {
             *waits_us.entry(wait_us).or_default() += count;
@@ -121,6 +128,13 @@ impl Site {
     /// Begins or ends the period that the accounts are of.
     pub fn measure(&mut self, measuring: bool) {
         (0..self.accounts.len()).for_each(|relay| self.settle(relay));
+        let ask = |(witness, client): &(SocketAddr, Client)| {
+            serde_json::from_str(&client.get_blocking(*witness, "/status/relay").ok()?).ok()
+        };
+        let statuses: Vec<Option<RelayStatus>> = self.witnesses.par_iter().map(ask).collect();
+        for (account, status) in statuses.iter().enumerate() {
+            status.iter().for_each(|status| self.enter_waits(account, status));
+        }
         self.watch();
         self.measuring = measuring;
     }
@@ -163,7 +177,8 @@ impl Site {
             let log = read_sync_log(&local.plan().sync_log(relay))?;
             enter_sync_log(relay, &log, began, &mut run.cameras);
         }
-        for (witness, client) in &self.witnesses {
+        let recorded = run.scenario.calls.iter().any(|calls| calls.record);
+        for (witness, client) in self.witnesses.iter().filter(|_| recorded) {
             if let Err(error) = hear((*witness, client), began, &mut run.cameras) {
                 let mishap =
                     format!("no sync log from {witness}, so its saves count as early: {error}");
