@@ -229,8 +229,9 @@ impl Connection {
         self.path.capacity.saturating_sub(self.datagram_prefix().len()).max(SAFE_DATAGRAM_BYTES)
     }
 
-    pub fn deadline(&self) -> Time {
-        self.timeout.min(self.expires).min(self.path.ack_due())
+    pub fn deadline(&self, now: Time) -> Time {
+        let lane = self.path.lane.as_ref().map_or(Time::NEVER, |lane| lane.deadline(now));
+        self.timeout.min(self.expires).min(lane)
     }
 
     /// Closes it for the machine, which hears no more of it.

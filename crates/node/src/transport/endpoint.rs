@@ -181,9 +181,9 @@ impl Endpoint {
     }
 
     /// Notes a connection's deadline. A timer is only ever moved earlier.
-    pub fn rearm(&mut self, slot: usize) {
+    pub fn rearm(&mut self, now: Time, slot: usize) {
         let Some(connection) = &mut self.slots[slot] else { return };
-        let deadline = connection.deadline();
+        let deadline = connection.deadline(now);
         if deadline < connection.armed {
             connection.armed = deadline;
             self.timers.push(Reverse((deadline, slot)));

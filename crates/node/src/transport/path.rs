@@ -10,7 +10,7 @@ use super::{Burst, MAX_PACKET_BYTES, Outlet};
 use crate::clock;
 
 /// As many full packets as one system call takes.
-pub(super) const BURST_PACKETS: usize = 65_000 / MAX_PACKET_BYTES as usize;
+const BURST_PACKETS: usize = 65_000 / MAX_PACKET_BYTES as usize;
 /// What every path carries.
 const MIN_PACKET_BYTES: usize = 1200;
 
@@ -24,11 +24,6 @@ pub(super) struct Draft {
 impl Draft {
     pub fn is_full(&self) -> bool {
         self.sizes.len() >= BURST_PACKETS
-    }
-
-    pub fn clear(&mut self) {
-        self.bytes.clear();
-        self.sizes.clear();
     }
 }
 
@@ -134,6 +129,7 @@ impl Path {
             outlet(Burst { to: self.peer, local_ip: self.local_ip, bytes: run, packet_bytes });
             (bytes, sizes) = (rest, &sizes[count..]);
         }
-        draft.clear();
+        draft.bytes.clear();
+        draft.sizes.clear();
     }
 }

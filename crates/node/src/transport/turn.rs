@@ -201,7 +201,7 @@ impl<'a> Turn<'a> {
                 connection.transmit(self.now, &mut self.scratch.room, self.outlet);
                 connection.stirred = false;
             }
-            self.endpoint.rearm(slot);
+            self.endpoint.rearm(self.now, slot);
         }
         SCRATCH.set(Some(self.scratch));
     }

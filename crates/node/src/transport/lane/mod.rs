@@ -205,6 +205,11 @@ impl Lane {
         self.received.ack_due()
     }
 
+    /// When to look at [`Self::ack_due`] again.
+    pub fn deadline(&self, now: Time) -> Time {
+        self.received.deadline(now)
+    }
+
     /// Whether an acknowledgement must leave before any more packets are opened.
     pub fn is_crowded(&self) -> bool {
         self.received.is_crowded()

@@ -1,0 +1,93 @@
+# The transport: QUIC without its congestion control, and then without its bookkeeping
+
+Figures marked *shared* were taken on a 32-core Xeon VM at 2.3 GHz that was busy with other work.
+They steered the design. The figures to quote are in [docs/cost.md](../docs/cost.md).
+
+## The problem
+
+`hop` numbers, paces and repairs media itself, from each packet's arrival time. What is left for a
+transport is encryption, one reliable stream, address changes, and being something that a browser
+can speak. It must also run without a socket, because the load driver puts a link shaper *below*
+QUIC and hosts 20,000 viewers within a limit of 20,000 open files.
+
+## A host for each machine, and a tag in the connection identifier
+
+One quinn endpoint could hold many viewers, but the shaper must know whose packet it has before
+QUIC sees it. The options were a loopback address for each viewer (useless across machines), a
+socket for each (too many), or the viewer's number in the first four bytes of its connection
+identifiers. The last makes a `Host` exactly one machine, for a relay's shard and for a viewer alike.
+The next two bytes are the connection's slot, so a packet finds its keys without a search. The price
+is that an observer can link a connection's identifiers across a change of address.
+
+## First version: datagrams through quinn
+
+quinn was given a controller with an endless window, which also turns its pacer off. Its timers and
+acknowledgements were made to wait for the next burst. That worked, and it is commit "Run any
+machine over QUIC and WebTransport, with or without a socket". But a relay on `capacity` spent its
+time like this (*shared*, `perf record`, fat LTO):
+
+| | Through quinn | Through the lane |
+|---|---|---|
+| quinn: building, remembering and forgetting packets | 26% | 2% |
+| Kernel | 18% | 22% |
+| AES-GCM and header protection | 14% | 20% |
+| Copying | 10% | 12% |
+| `core` | 19% | 28% |
+| The rest | 13% | 16% |
+| **Gbit/s a core** | **2.4 to 2.9** | **4.2 to 4.5** (without LTO) |
+
+A transport with no relay on it, sending bursts of 16 to 150 clients, reached only 4.6 Gbit/s a core
+where sealing and sending alone reach 11, and took 6.3 µs for a report. quinn puts every packet in
+a B-tree, walks its streams and control frames for each, and takes it out again on acknowledgement.
+All of that repeats what `hop` does.
+
+## Options
+
+| | For | Against |
+|---|---|---|
+| Stay | Least code | Under 30% of the floor, whatever `core` does |
+| Media beside QUIC, under exported keys, as SRTP is beside DTLS | About 150 lines | Browsers cannot do it, so only the benchmark would gain |
+| A QUIC of our own | Fastest | Handshake, flow control, path validation: thousands of lines that are not our idea |
+| A fork of quinn | Small patch | To be kept up for ever |
+| **The lane:** seal, number and acknowledge established packets ourselves; quinn keeps the rest | Plain QUIC on the wire, so browsers gain too | 900 lines, some of it security-critical |
+
+Only the first and last were built. noq was not tried.
+
+quinn's crypto traits make the lane possible without a fork. Its TLS session hands the real 1-RTT
+keys to the lane and gives quinn stand-ins that encrypt nothing. Frames other than DATAGRAM and ACK
+are passed to quinn in packets of their own numbering, and acknowledgements of quinn's few packets
+are translated. quinn's own congestion control came back, since it now sees only the stream.
+
+What had to be got right, each with a test in `crates/node/tests/transport`:
+
+- Stand-in keys accept anything, so a packet counts as opened only if it ends in a secret that never
+  leaves the process.
+- Media must not follow a change of address until the new one has answered quinn's challenge, or a
+  viewer could aim 25 Mbit/s at a stranger. That costs one more round trip of media at each change.
+- Keys change after 4,096 packets, and then every 4 million, so that every test and every browser
+  session goes through a change.
+- An unaltered quinn client is served through changes of key and address, and so is Chromium.
+
+Where the lane bends the standard: it holds the acknowledgement of a datagram for up to 45 ms where
+it promised 25, so that it can ride in the next burst. A path whose packet size shrinks in mid-call
+is no longer noticed by QUIC; the viewer sees silence and moves, and its new connection probes afresh.
+
+## Wrong guesses
+
+- **Start at 1,452 bytes and let black-hole detection fall back.** On a path of 1,280 bytes that took
+  over four seconds, because a sender that never pauses never reaches its probe timeout, and its
+  acknowledgements were riding in the packets that were lost. Now a connection starts at 1,200 and
+  probes 1,452 at once. It knows one round trip after opening, which is before media flows.
+- **quinn says when a stream has room again.** Only after it has refused a write outright, not after
+  a partial one. Messages over 512 KiB could stall for good. Our own client happened to hide it; the
+  test with an unaltered client found it on its first run.
+- **Read at most 1,024 packets a turn, to be fair to timers.** A shard that fell behind then answered
+  every report with a burst of its own, and never caught up. Now it reads all that is waiting, so one
+  burst answers several reports and the cost of a viewer falls as the shard falls behind.
+
+## Handshake floods
+
+A shard accepts one handshake each 0.7 ms, half of that from one source, with a rush of 250 ms
+allowed. Once 256 are unfinished or half the rush is spent, it answers with a Retry, so forged
+addresses get no further. In the test, 5,000 handshakes that are never finished leave under 300
+connections, for five seconds.

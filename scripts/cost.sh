@@ -1,0 +1,30 @@
+#!/usr/bin/env bash
+# Usage: cost.sh TRACES [KEY=VALUE]...
+# Runs scenarios/capacity.toml with some of its keys changed, and prints what the relays cost.
+set -euo pipefail
+root=$(dirname "$0")/..
+traces=$1
+shift
+out=$(mktemp -d)
+trap 'rm -rf "$out"' EXIT
+
+cp "$root/scenarios/capacity.toml" "$out/scenario.toml"
+for change in "$@"; do
+  grep -q "^${change%%=*} = " "$out/scenario.toml" || { echo "no key ${change%%=*}" >&2; exit 2; }
+  sed -i "s|^${change%%=*} = .*|${change%%=*} = ${change#*=}|" "$out/scenario.toml"
+done
+# A run that is void or breaks a promise still has a report, which says so.
+"${PANORELAY:-$root/target/release/panorelay}" bench "$out/scenario.toml" \
+  --traces "$traces" --out "$out" >/dev/null || true
+node -e '
+  const { cost, gaze, turns, violations, void: isVoid } = require(process.argv[1]);
+  console.log([
+    `${cost.gbit_per_core.toFixed(2)} Gbit/s a core`,
+    `${cost.viewers_per_core.toFixed(0)} viewers a core`,
+    `${cost.relay_cpu_s.toFixed(2)} CPU s`,
+    `${cost.relay_peak_mib} MiB`,
+    `gaze lag ${gaze.lag_p99_ms} ms`,
+    `${(100 * turns.all.within_150ms).toFixed(1)}% of turns`,
+    `${Object.values(violations).reduce((sum, count) => sum + count)} violations`,
+  ].join(", ") + (isVoid ? ", VOID" : ""));
+' "$out/report.json"
