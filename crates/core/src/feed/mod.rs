@@ -29,7 +29,7 @@ use crate::hop::Sender;
 use crate::machine::{ConnId, Net};
 use crate::quantity::{Rate, Span, Time};
 use crate::unit::{Frame, Level, TakeId, Track, UnitId};
-use crate::wire::{Due, Report, Start};
+use crate::wire::{Due, Fragment, Report, Start};
 
 /// Until the link has been measured, it is taken to carry this many times the base.
 const FIRST_RATE: f64 = 4.0;
@@ -238,13 +238,19 @@ impl Feed {
         let [least, most] = ESSENTIAL_RATES.map(|times| base_rate * times);
         let essential_room = flow.essential.earn(now, self.sender.rate().clamp(least, most));
         flow.ledger.write_off(horizon.first, cache);
+        let mut burst = Vec::with_capacity(24);
+        if self.due.is_none_or(|due| due.take != flow.take) {
+            // One byte of the newest frame sets the viewer's clock, before a chain that starts seconds back.
+            let id = UnitId { track: Track::BASE, frame: horizon.newest };
+            burst.extend(cache.get(id).map(|unit| (id, Fragment::of(unit, 0, 1))));
+        }
         let mut scheduler = Scheduler {
             cache,
             ledger: &mut flow.ledger,
             horizon,
             rate: self.sender.payload_rate().min(cap),
             strategy: self.strategy,
-            burst: Vec::with_capacity(24),
+            burst,
         };
         let starved = scheduler.fill(&flow.plan.wants, room, essential_room.max(link_room));
         (scheduler.burst, starved)

@@ -6,6 +6,7 @@
 mod head;
 mod stock;
 
+use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -31,6 +32,10 @@ const DELAY_STEP: f64 = 0.15;
 const TRANSIT_MEMORY: Span = Span::ms(4000);
 /// A sharp picture is held at most this long beyond its time, rather than replaced by a soft one.
 const MAX_HOLD: Span = Span::ms(135);
+/// A frame this late is a step in catching up, and is shown only so that the picture does not freeze.
+const STALE: Span = Span::ms(60);
+/// The first picture waits this long for the chain to reach the present.
+const FIRST_HOLD: Span = Span::ms(550);
 /// Holding may skip this share of the frames, and save up for this many holds.
 const SKIP_SHARE: f64 = 0.04;
 const SAVED_HOLDS: f64 = 3.0;
@@ -99,6 +104,8 @@ struct Showing {
     waiting: VecDeque<(Frame, Time)>,
     /// The newest frame of which some base has come.
     newest: Option<(Frame, Time)>,
+    /// When to show a first picture, however old. A take that follows another does not wait.
+    first_by: Time,
     shown: Option<(Time, Picture)>,
     /// When to look again at a frame that is being waited for.
     retry_at: Option<Time>,
@@ -124,6 +131,7 @@ impl Screen {
             delay: FIRST_DELAY.min(self.settings.delay),
             waiting: VecDeque::new(),
             newest: None,
+            first_by: if self.showing.is_none() { Time::NEVER } else { Time(i64::MIN) },
             shown: None,
             retry_at: None,
             credit: MAX_HOLD,
@@ -156,6 +164,7 @@ impl Screen {
         }
         if header.track == Track::BASE {
             showing.transit.push(now, now - header.captured);
+            showing.first_by = showing.first_by.min(now + FIRST_HOLD);
             showing.newest = showing.newest.max(Some((header.frame, header.captured)));
         }
         let Some(unit) = self.assembler.push(now, fragment)? else { return Ok(None) };
@@ -177,6 +186,7 @@ impl Screen {
     pub fn poll(&mut self, now: Time) -> Option<Picture> {
         let showing = self.showing.as_mut()?;
         let picture = showing.choose(now, &self.head)?;
+
         let step = showing.take.frame_span() * DELAY_STEP;
         // On the links that suit a thin take, even the quickest packet is long on its way.
         let sending = (showing.take.base_rate * LINK_OVER_BASE).time_for(PACKET_BYTES);
@@ -239,32 +249,39 @@ impl Showing {
         let due = self.waiting.iter().take_while(|frame| self.due_at(frame.1) <= now).count();
         self.waiting.drain(..due.saturating_sub(1));
         let &(frame, captured) = self.waiting.front().filter(|_| self.is_near(now))?;
-        let tiles = self.take.layout.tiles();
-        let levels = tiles.map(|tile| self.stock.best(tile, frame)).collect();
+        let levels = self.take.layout.tiles().map(|tile| self.stock.best(tile, frame)).collect();
         let mut picture = Picture { take: self.take.id, frame, captured, levels };
-        let span = self.take.frame_span();
-        let (before, after) = (
-            self.shown.as_ref().map(|(_, it)| self.sharpness(it, head)),
-            self.sharpness(&picture, head),
-        );
-        if due == 0 && (before.is_none_or(|before| after <= before)) {
+        let before = self.shown.as_ref().map(|(_, shown)| self.sharpness(shown, head));
+        let change = before.map(|before| self.sharpness(&picture, head).cmp(&before));
+        if due == 0 && change != Some(Ordering::Greater) {
             return None;
         }
-        if let Some((shown_at, shown)) = &self.shown {
-            let give_up_at = *shown_at + span + MAX_HOLD.min(self.credit);
-            if now < give_up_at && Some(after) < before && head.speed_deg_s() < FAST_DEG_S {
-                let next_due = self.waiting.get(1).map_or(Time::NEVER, |next| self.due_at(next.1));
-                self.retry_at = Some(give_up_at.min(next_due));
-                return None;
-            }
-            let skipped = span * f64::from(frame - shown.frame - 1);
-            let credit = self.credit + span * SKIP_SHARE - skipped;
+        let blurs = change == Some(Ordering::Less) && head.speed_deg_s() < FAST_DEG_S;
+        if let Some(until) = self.hold(now, captured, blurs).filter(|&until| now < until) {
+            let next_due = self.waiting.get(1).map_or(Time::NEVER, |next| self.due_at(next.1));
+            self.retry_at = Some(until.min(next_due));
+            return None;
+        }
+        if let Some((_, shown)) = &self.shown {
+            let skipped = f64::from(frame - shown.frame - 1);
+            let credit = self.credit + self.take.frame_span() * (SKIP_SHARE - skipped);
             self.credit = credit.clamp(-MAX_HOLD, MAX_HOLD * SAVED_HOLDS);
         }
         self.waiting.pop_front();
         self.dim_outside(&mut picture, head);
         self.shown = Some((now, picture.clone()));
         Some(picture)
+    }
+
+    /// Until when to wait for something better than a frame that is due, if at all.
+    fn hold(&self, now: Time, captured: Time, blurs: bool) -> Option<Time> {
+        let span = self.take.frame_span();
+        let is_stale = now - self.due_at(captured) > span.max(STALE);
+        match &self.shown {
+            None => is_stale.then_some(self.first_by),
+            Some((at, _)) if is_stale => Some(*at + span + MAX_HOLD),
+            Some((at, _)) => blurs.then(|| *at + span + MAX_HOLD.min(self.credit)),
+        }
     }
 
     /// The level that nearly all of the focus has in a picture.

@@ -89,3 +89,13 @@ fn an_earlier_take_cannot_come_back() {
     screen.begin(sample::take());
     assert_eq!(play(&mut screen, &punctual(3)), []);
 }
+
+#[test]
+fn the_old_frames_of_a_first_chain_are_not_shown() {
+    let mut screen = screen();
+    let newest = sample::unit(Track::BASE, 24);
+    screen.on_fragment(Time(0), &Fragment::of(&newest, 0, 1)).unwrap();
+    let chain: Vec<_> = (0..=6).map(|step| (step * 10, Track::BASE, step as Frame * 4)).collect();
+    let shown = play(&mut screen, &chain);
+    assert!(!shown.is_empty() && shown.iter().all(|(_, picture)| picture.frame >= 20));
+}

@@ -29,7 +29,7 @@ export class Screen {
   /** Follows a take from now on, and says so, unless it or a later one is being followed. */
   begin(take: Take): boolean {
     if (this.take && this.take.id >= take.id) return false;
-    this.showing = new Showing(take, this.settings, this.head);
+    this.showing = new Showing(take, this.settings, this.head, this.showing ? -NEVER : NEVER);
     return true;
   }
 

@@ -27,6 +27,10 @@ const DELAY_STEP = 0.15;
 const TRANSIT_MEMORY = ms(4000);
 /** A sharp picture is held at most this long beyond its time, rather than replaced by a soft one. */
 const MAX_HOLD = ms(135);
+/** A frame this late is a step in catching up, shown only so that the picture does not freeze. */
+const STALE = ms(60);
+/** The first picture waits this long for the chain to reach the present. */
+const FIRST_HOLD = ms(550);
 /** Holding may skip this share of the frames, and save up for this many holds. */
 const SKIP_SHARE = 0.04;
 const SAVED_HOLDS = 3;
@@ -89,6 +93,8 @@ export class Showing {
     readonly take: Take,
     private readonly settings: Settings,
     private readonly head: Head,
+    /** When to show a first picture, however old. A take that follows another does not wait. */
+    private firstBy: Micros,
   ) {
     this.atlas = new Atlas(take.layout);
     this.stock = new Stock(trackOf(tileCount(take.layout), 0));
@@ -100,6 +106,7 @@ export class Showing {
     if (!this.stock.lacks(header)) return undefined;
     if (header.track === BASE) {
       this.transit.push(now, now - header.captured);
+      this.firstBy = Math.min(this.firstBy, now + FIRST_HOLD);
       if (!this.newest || header.frame > this.newest.frame) this.newest = header;
     }
     const unit = this.assembler.push(now, fragment);
@@ -167,19 +174,27 @@ export class Showing {
     const best = { frame, captured, levels };
     const gain = this.shown ? this.sharpness(best) - this.sharpness(this.shown.picture) : 0;
     if (this.dueAt(next) > now && gain <= 0) return undefined;
+    const until = this.hold(now, next, gain < 0 && this.head.speedDegS() < FAST_DEG_S);
+    if (now < until) {
+      this.retryAt = Math.min(until, this.dueAt(this.waiting[1]));
+      return undefined;
+    }
     if (this.shown) {
-      const giveUpAt = this.shown.at + this.frames(1) + Math.min(MAX_HOLD, this.credit);
-      if (now < giveUpAt && gain < 0 && this.head.speedDegS() < FAST_DEG_S) {
-        this.retryAt = Math.min(giveUpAt, this.dueAt(this.waiting[1]));
-        return undefined;
-      }
-      const skipped = this.frames(frame - this.shown.picture.frame - 1);
-      const credit = this.credit + this.frames(SKIP_SHARE) - skipped;
+      const skipped = frame - this.shown.picture.frame - 1;
+      const credit = this.credit + this.frames(SKIP_SHARE - skipped);
       this.credit = clamp(credit, -MAX_HOLD, MAX_HOLD * SAVED_HOLDS);
     }
     this.waiting.shift();
     this.shown = { at: now, picture: this.dimOutside(best) };
     return this.shown.picture;
+  }
+
+  /** Until when to wait for something better than a frame that is due. */
+  private hold(now: Micros, next: Moment, blurs: boolean): Micros {
+    const isStale = now - this.dueAt(next) > Math.max(this.frames(1), STALE);
+    if (!this.shown) return isStale ? this.firstBy : now;
+    const longest = isStale ? MAX_HOLD : Math.min(MAX_HOLD, this.credit);
+    return isStale || blurs ? this.shown.at + this.frames(1) + longest : now;
   }
 
   private nearby(): readonly Nearby[] {
