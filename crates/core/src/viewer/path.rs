@@ -22,7 +22,9 @@ const STANDBY_RETRY: Span = Span::ms(250);
 const BASE_MEMORY: Span = Span::ms(100);
 /// After this much silence, a new start is a round trip quicker than finding out what was lost.
 const RESTART_AFTER: Span = Span::ms(300);
+/// With a report unanswered for the first of these a path is mute, and for the second, gone.
 const MUTE_AFTER: Span = Span::ms(400);
+const GONE_AFTER: Span = Span::ms(800);
 
 pub(super) struct Path {
     pub conn: ConnId,
@@ -94,6 +96,14 @@ impl Path {
     /// Whether its reports have gone unanswered for longer than any round trip.
     pub fn is_mute(&self, now: Time) -> bool {
         self.owing_since.is_some_and(|since| now - since > MUTE_AFTER)
+    }
+
+    /// Whether it has been mute for so long that its relay must be dead or out of reach.
+    pub fn is_gone(&self, now: Time) -> bool {
+        // A relay without a camera answers a standby only by saying so, once a second.
+        let by_notices = !self.has_camera && !self.is_active();
+        let patience = GONE_AFTER + if by_notices { STANDBY_EVERY } else { Span::ZERO };
+        self.owing_since.is_some_and(|since| now - since > patience)
     }
 
     /// Has it report as often as an edge does, without asking for media.

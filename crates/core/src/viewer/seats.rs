@@ -237,9 +237,8 @@ impl Viewer {
             return self.seats.wants_standby || edge.leaving;
         };
         let edge_is_well = now - edge.vouched < EDGE_WELL + self.frame_span();
-        let is_dead =
-            standby.is_mute(now) && !edge.is_mute(now) && now - standby.heard > NOTICE_PATIENCE;
-        standby.leaving || is_dead || (edge_is_well && now - standby.vouched > STANDBY_PATIENCE)
+        let has_no_base = !standby.has_camera || now - standby.vouched > STANDBY_PATIENCE;
+        standby.leaving || (standby.is_gone(now) && !edge.is_mute(now)) || (edge_is_well && has_no_base)
     }
 
     /// Whether no relay is sending anything, nor has said that there is none to send.

@@ -63,7 +63,7 @@ pub fn take(id: u64) -> Take {
 
 fn unit(take: &Take, track: Track, frame: Frame, captured: Time) -> Arc<Unit> {
     let rate = track.tile().map_or(take.base_rate, |(_, level)| take.tile_rate(level));
-    let parent = (frame % 16 != 0).then(|| frame - (1 << frame.trailing_zeros().min(2)));
+    let parent = (!frame.is_multiple_of(16)).then(|| frame - (1 << frame.trailing_zeros().min(2)));
     let bytes = vec![frame as u8; rate.bytes_in(FRAME)].into();
     Arc::new(Unit::seal(take.id, UnitId { track, frame }, parent, captured, bytes))
 }
