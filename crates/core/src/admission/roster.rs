@@ -19,6 +19,8 @@ const MAX_SPREAD: usize = 32;
 const VIEWERS_PER_SHARD: u32 = 48;
 /// Beyond this share of its egress, a relay passes even a small call's viewers on.
 const CROWDED: f64 = 0.5;
+/// An idle relay is drawn as a standby as if it had this share of the mean load.
+const LIGHTNESS_LIMIT: f64 = 0.3;
 /// A seat that nobody has taken by now is forgotten.
 const SEAT_KEPT: Span = Span::ms(1500);
 /// About how much of the top level's rate one viewer draws.
@@ -140,7 +142,7 @@ impl Roster {
     }
 
     /// One of the relays that carry the call anyway, drawn at random, so that a dead edge's
-    /// viewers scatter. Others are brought in when those are too few or too full.
+    /// viewers scatter, and mostly to the light. Others are brought in when those are too few or too full.
     fn standby(
         &self,
         outlook: Outlook<'_>,
@@ -157,7 +159,16 @@ impl Roster {
         let roomy = others.iter().filter(|relay| relay.can_take_over(outlook.claim)).count();
         let carriers = others.iter().filter(|relay| class(relay) == (false, false)).count();
         let pool = if roomy == 0 { others.len() } else { carriers.max(self.spread()).min(roomy) };
-        random.choice(&others[..pool]).copied()
+        let pool = &others[..pool];
+        let mean = pool.iter().map(|relay| relay.usage(take)).sum::<f64>() / pool.len() as f64;
+        let weight =
+            |relay: &Candidate| (relay.usage(take) + mean * LIGHTNESS_LIMIT + 1e-9).powi(-2);
+        let mut draw = random.f64() * pool.iter().map(|relay| weight(relay)).sum::<f64>();
+        let drawn = pool.iter().find(|relay| {
+            draw -= weight(relay);
+            draw <= 0.0
+        });
+        drawn.or(pool.last()).copied()
     }
 
     /// The relays other than `edge`, less those to avoid if that leaves any.

@@ -81,6 +81,16 @@ fn a_tour_spreads_evenly_over_relays_and_shards_and_would_scatter() {
 }
 
 #[test]
+fn a_relay_that_has_just_restarted_gets_most_new_standbys_of_a_tour() {
+    let mut home = Home::new(4, 10_000.0);
+    for load in &mut home.loads[..3] {
+        (load.demand, load.viewers) = (Rate::mbps(3600.0), vec![100; 3]);
+    }
+    let seats = home.seat(300, &Wish { edge: Some(RelayId(0)), avoid: Vec::new() }, false);
+    assert!(tally(seats.iter().map(|places| places[0].relay))[&RelayId(3)] > 240);
+}
+
+#[test]
 fn newcomers_are_refused_while_the_others_could_still_carry_every_base() {
     let mut home = Home::new(3, 450.0);
     let admitted = home.admit(1200).iter().filter(|places| !places.is_empty()).count();

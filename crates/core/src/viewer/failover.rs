@@ -38,9 +38,7 @@ impl Viewer {
         }
         let [edge, standby] = &self.paths[..] else { return };
         let handed_over = edge.leaving && may_leave(now, edge, standby);
-        // A standby without a base is no use for media, but it can still name another relay.
-let outlived = !standby.has_camera && edge.is_gone(now) && !standby.is_gone(now);
-if handed_over || outlived || (standby.is_active() && leads(standby, edge)) {
+        if handed_over || (standby.is_active() && leads(standby, edge)) {
             self.paths.swap(0, 1);
             self.paths[1].deactivate(now);
             self.promote(now);

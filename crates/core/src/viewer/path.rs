@@ -165,7 +165,11 @@ impl Path {
         if has_camera && !self.has_camera {
             self.vouched = now;
         }
-        (self.has_camera, self.heard, self.owing_since) = (has_camera, now, None);
+        (self.has_camera, self.heard) = (has_camera, now);
+        // This does not show that reports get through. An edge has signs of life to show that by.
+        if !self.is_active() {
+            self.owing_since = None;
+        }
     }
 
     /// Its relay has answered a report without media.

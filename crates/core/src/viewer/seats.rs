@@ -27,8 +27,7 @@ const AVOID_FOR: Span = Span::ms(2500);
 const LOST_AFTER: Span = Span::ms(1000);
 /// A path that has been silent for this long is about to time out at the relay's end.
 const DEAD_AFTER: Span = Span::ms(9300);
-/// A relay that has told its audience to wait says so again every second.
-const NOTICE_PATIENCE: Span = Span::ms(2500);
+
 /// Stands for a relay that has yet to say which it is.
 const UNKNOWN: RelayId = RelayId(u32::MAX);
 
@@ -238,10 +237,12 @@ impl Viewer {
         };
         let edge_is_well = now - edge.vouched < EDGE_WELL + self.frame_span();
         let has_no_base = !standby.has_camera || now - standby.vouched > STANDBY_PATIENCE;
-        standby.leaving || (standby.is_gone(now) && !edge.is_mute(now)) || (edge_is_well && has_no_base)
+        standby.leaving
+            || (standby.is_gone(now) && !edge.is_mute(now))
+            || (edge_is_well && has_no_base)
     }
 
-    /// Whether no relay is sending anything, nor has said that there is none to send.
+    /// Whether the edge is silent, and the standby is too or has nothing to send.
     fn is_lost(&self, now: Time) -> bool {
         let patience = LOST_AFTER + self.frame_span();
         self.paths.iter().all(|path| {
@@ -249,7 +250,7 @@ impl Viewer {
                 (true, Some(_)) => now - path.heard > patience,
                 // A handshake and a greeting take up to three round trips of a long path.
                 (true, None) => now - path.dialled > patience * 2.0,
-                (false, _) => now - path.heard > NOTICE_PATIENCE,
+                (false, _) => !path.is_active() || path.is_gone(now),
             }
         })
     }

@@ -201,3 +201,11 @@ fn expired_tokens_keep_newcomers_out_but_break_no_failover() {
     world.run(1000);
     assert_eq!(refusals(&world), [(Reason::Denied, None)]);
 }
+
+#[test]
+fn viewers_find_the_call_again_after_losing_both_relays_at_once() {
+    let mut world = running(4, 1000.0, 4);
+    ranked(&world.members)[..2].iter().for_each(|&relay| world.kill(relay));
+    world.run(3500);
+    world.assert_all_well(3000);
+}
