@@ -1,5 +1,6 @@
 //! `panorelay chaos`: random scenarios and faults in the simulator.
 
+use std::io::{Write, stdout};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -56,13 +57,15 @@ fn replay(seed: u64, messages: bool, out: Option<&Path>) -> Outcome {
     println!("{}", trial.describe());
     let level = if messages { Level::TRACE } else { Level::DEBUG };
     let log = tracing_subscriber::fmt().with_max_level(level).with_ansi(false);
-    let log = log.without_time().with_level(false).with_target(false).finish();
+    let log =
+        log.without_time().with_level(false).with_target(false).log_internal_errors(false).finish();
     let folder = out.map(|out| out.join("history"));
     // One thread keeps the log in the same order every time.
     let alone = rayon::ThreadPoolBuilder::new().num_threads(1).build()?;
     let Verdict { report, wrong } =
         alone.install(|| with_default(log, || trial.run(folder.as_deref())))?;
-    print!("{}", report.summary());
+    // The log is long, and often piped into something that stops reading.
+    write!(stdout(), "{}", report.summary())?;
     out.map(|out| report.write(out)).transpose()?;
     if wrong.is_empty() {
         return Ok(ExitCode::SUCCESS);

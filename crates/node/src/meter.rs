@@ -12,12 +12,13 @@ const STEPS: usize = 1000;
 /// Totals that one thread writes and any may read.
 pub struct Meter {
     busy_us: AtomicU64,
+    sent_bytes: AtomicU64,
     waits: [AtomicU64; STEPS],
 }
 
 impl Default for Meter {
     fn default() -> Self {
-        Self { busy_us: 0.into(), waits: std::array::from_fn(|_| 0.into()) }
+        Self { busy_us: 0.into(), sent_bytes: 0.into(), waits: std::array::from_fn(|_| 0.into()) }
     }
 }
 
@@ -32,6 +33,15 @@ impl Meter {
     pub fn waits_us(&self) -> BTreeMap<u32, u64> {
         let steps = (1..).map(|step| step * STEP.0 as u32);
         steps.zip(self.waits.iter().map(|count| count.load(Relaxed))).filter(|w| w.1 > 0).collect()
+    }
+
+    /// All that the thread's socket has sent, headers included.
+    pub fn sent_bytes(&self) -> u64 {
+        self.sent_bytes.load(Relaxed)
+    }
+
+    pub(crate) fn sent(&self, total_bytes: u64) {
+        self.sent_bytes.store(total_bytes, Relaxed);
     }
 
     pub(crate) fn worked(&self, span: Span) {

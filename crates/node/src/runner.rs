@@ -164,6 +164,7 @@ impl<M: Machine + Send + 'static> Runner<M> {
                 command(now, &mut self.host, outlet);
             }
             self.wake();
+            self.handle.meter.sent(self.socket.sent_bytes());
             let (now, outlet) = (self.now, &mut |burst: Burst<'_>| self.socket.send(burst));
             self.host.act(now, outlet, |machine, net| observe(now, machine, net));
             self.handle.meter.worked(clock::now() - started);

@@ -3,7 +3,7 @@
 use std::io::{self, IoSliceMut};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::SystemTime;
 
 use panorelay_core::quantity::Span;
@@ -15,6 +15,8 @@ use crate::transport::{Burst, Packet};
 const KERNEL_BUFFER_BYTES: usize = 8 << 20;
 /// The kernel may join up to this much from one sender.
 const JOINED_BYTES: usize = 1 << 16;
+/// What IPv4 and UDP add to each packet.
+const HEADER_BYTES: usize = 28;
 
 static ISOLATED: AtomicBool = AtomicBool::new(false);
 
@@ -30,6 +32,7 @@ pub struct Socket {
     state: UdpSocketState,
     /// Only a socket bound to every address must say which one an answer leaves from.
     wildcard: bool,
+    sent_bytes: AtomicU64,
 }
 
 /// Room for the packets of one system call. The sockets of a thread can share one.
@@ -49,7 +52,7 @@ impl Socket {
         // Some systems refuse what Linux would cap, and a smaller buffer still works.
         state.set_recv_buffer_size((&udp).into(), KERNEL_BUFFER_BYTES).ok();
         state.set_send_buffer_size((&udp).into(), KERNEL_BUFFER_BYTES).ok();
-        Ok(Self { udp, state, wildcard: address.ip().is_unspecified() })
+        Ok(Self { udp, state, wildcard: address.ip().is_unspecified(), sent_bytes: 0.into() })
     }
 
     /// Binds any free port from which `peer` can be reached.
@@ -65,11 +68,18 @@ impl Socket {
         self.udp.local_addr()
     }
 
+    /// All that it has sent, headers included.
+    pub fn sent_bytes(&self) -> u64 {
+        self.sent_bytes.load(Ordering::Relaxed)
+    }
+
     /// Sends a burst. What the kernel will not take is lost, as on any full link.
     pub fn send(&self, burst: Burst<'_>) {
         if ISOLATED.load(Ordering::Relaxed) {
             return;
         }
+        let headers = burst.bytes.len().div_ceil(burst.packet_bytes) * HEADER_BYTES;
+        self.sent_bytes.fetch_add((burst.bytes.len() + headers) as u64, Ordering::Relaxed);
         for contents in burst.bytes.chunks(burst.packet_bytes * self.state.max_gso_segments()) {
             let transmit = Transmit {
                 destination: burst.to,

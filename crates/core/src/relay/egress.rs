@@ -10,6 +10,10 @@ use crate::wire::Want;
 
 /// The share of the limit that is planned for. The rest is for headers, resends and newcomers.
 const USABLE: f64 = 0.9;
+/// The share of the limit that bursts may fill. The rest is for shards that were idle.
+const PACED: f64 = 0.97;
+/// A burst of the recorder's is remembered by this much at each settling.
+const RECORDER_FADE: f64 = 0.7;
 /// When egress is short, tiles to other relays get at most this share of what the bases leave.
 const TRUNK_SHARE: f64 = 0.5;
 /// A recorder that is restoring second copies may take this share of what bases and other relays
@@ -90,8 +94,10 @@ pub(super) struct Summary {
 /// What one shard may send.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Budget {
+    /// To its viewers, on average.
     pub viewers: Rate,
-    pub trunks: Rate,
+    /// In all, at any moment.
+    pub pace: Rate,
 }
 
 /// The first shard's table of what all would send.
@@ -100,6 +106,11 @@ pub(super) struct Accounts {
     pub shards: Vec<Usage>,
     /// What the recorder needs.
     pub copies: Rate,
+    /// All that the recorder has sent; the same when last settled, and when that was.
+    pub recorder_bytes: u64,
+    settled: (u64, Time),
+    /// The most that it has lately been sending.
+    recorder_rate: Rate,
     ceiling: Ceiling,
     /// When a higher ceiling last would not have fitted.
     held_at: Time,
@@ -110,6 +121,9 @@ impl Accounts {
         Self {
             shards: vec![Usage::default(); shards],
             copies: Rate::ZERO,
+            recorder_bytes: 0,
+            settled: (0, now),
+            recorder_rate: Rate::ZERO,
             ceiling: Ceiling::Top,
             held_at: now,
         }
@@ -117,6 +131,7 @@ impl Accounts {
 
     pub fn settle(&mut self, now: Time, limit: Rate) -> Summary {
         let usable = limit * USABLE;
+        let recorder = self.measure_recorder(now);
         let higher = self.fitting(usable * RAISE_SLACK);
         if higher <= self.ceiling {
             (self.ceiling, self.held_at) = (self.ceiling.min(self.fitting(usable)), now);
@@ -140,9 +155,18 @@ impl Accounts {
             strained: 2 * self.shards.iter().filter(|it| it.strained).count() > self.shards.len(),
             work: self.shards.iter().map(|shard| shard.work).collect(),
             ceiling: self.ceiling,
-            budgets: self.budgets(usable - claimed - trunks),
+            budgets: self
+                .budgets(usable - claimed.max(recorder) - trunks, limit * PACED - recorder),
             copies: (claimed + unwanted * COPY_SHARE).max(limit * LEAST_COPY_SHARE),
         }
+    }
+
+    /// Its notes to cameras and partners go whatever it is granted, so it is measured.
+    fn measure_recorder(&mut self, now: Time) -> Rate {
+        let (bytes, since) = std::mem::replace(&mut self.settled, (self.recorder_bytes, now));
+        let rate = Rate::of(self.recorder_bytes.saturating_sub(bytes) as usize, now - since);
+        self.recorder_rate = rate.max(self.recorder_rate * RECORDER_FADE);
+        self.recorder_rate
     }
 
     /// The highest ceiling that leaves the viewers their due.
@@ -159,7 +183,8 @@ impl Accounts {
     }
 
     /// Gives every viewer of the relay the same, whatever its shard, and spreads what is left.
-    fn budgets(&self, total: Rate) -> Vec<Budget> {
+    /// The shards' paces add up to `pace`.
+    fn budgets(&self, total: Rate, pace: Rate) -> Vec<Budget> {
         let level = water_level(self.shards.iter().map(|it| (it.demand, it.viewers)), total);
         let share = |shard: &Usage| shard.demand.min(level * shard.viewers.into());
         let left = (total - self.sum(share)).max(Rate::ZERO);
@@ -169,10 +194,14 @@ impl Accounts {
             share(shard) + trunks(shard) + total * (IDLE_WEIGHT / self.shards.len() as f64)
         };
         let weights = self.sum(weight).max(Rate(1));
-        let budget = |shard| Budget {
-            viewers: share(shard) + left * (weight(shard) / weights),
-            trunks: trunks(shard),
+        let viewers = |shard: &Usage| share(shard) + left * (weight(shard) / weights);
+        // Whatever else the relay has promised, the bases go, and those that may be handed to it.
+        let need = |shard: &Usage| {
+            let handover = shard.handovers.values().copied().max().unwrap_or_default();
+            viewers(shard).max(shard.claims + handover) + trunks(shard)
         };
+        let scale = pace / self.sum(need).max(Rate(1));
+        let budget = |shard| Budget { viewers: viewers(shard), pace: need(shard) * scale };
         self.shards.iter().map(budget).collect()
     }
 

@@ -149,13 +149,8 @@ impl Hall {
     /// Counts the viewers, shares the shard's budget among them, and tells the anchors.
     pub fn tick(&mut self, cx: &mut Context<'_>) -> Usage {
         let (mut usage, demands) = self.count(cx);
-        let handover = usage.handovers.values().copied().max().unwrap_or_default();
         let egress = cx.shard.summary.budgets[cx.shard.config.shard];
-        let budget = cx
-            .shard
-            .pacer
-            .set_budget(cx.now, egress, usage.claims + handover)
-            .min(self.throttle.step(&usage));
+        let budget = cx.shard.pacer.set_budget(cx.now, egress).min(self.throttle.step(&usage));
         usage.strained = self.throttle.is_strained(&usage);
         self.cap = water_level(demands.into_iter().map(|demand| (demand, 1)), budget);
         self.is_short = usage.demand > budget;

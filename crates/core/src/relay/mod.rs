@@ -128,6 +128,11 @@ impl Shard {
         self.hall.throttle.busy = busy;
     }
 
+    /// Tells it all that its socket has sent, headers included. Best called after every turn.
+    pub fn set_sent_bytes(&mut self, now: Time, sent_bytes: u64) {
+        self.commons.pacer.reconcile(now, sent_bytes);
+    }
+
     /// The mail that it has written, with the shard that each is for. Any call may add some.
     pub fn outbox(&mut self) -> impl Iterator<Item = (usize, Mail)> + '_ {
         self.commons.outbox.drain(..)
@@ -157,10 +162,11 @@ impl Shard {
         self.settle(now, net);
     }
 
-    /// Tells the first shard what the relay's recorder needs, and returns what that may send. None
-    /// from other shards, and until it has been worked out.
-    pub fn share_egress(&mut self, needed: Rate) -> Option<Rate> {
-        self.accounts.as_mut()?.copies = needed;
+    /// Tells the first shard what the relay's recorder needs and all that its socket has sent, and
+    /// returns what it may send. None from other shards, and until it has been worked out.
+    pub fn share_egress(&mut self, needed: Rate, sent_bytes: u64) -> Option<Rate> {
+        let accounts = self.accounts.as_mut()?;
+        (accounts.copies, accounts.recorder_bytes) = (needed, sent_bytes);
         Some(self.commons.summary.copies).filter(|&granted| granted > Rate::ZERO)
     }
 

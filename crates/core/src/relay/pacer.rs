@@ -19,8 +19,6 @@ const LEAST_BURST_BYTES: usize = 1200;
 /// Headers, as a share of a burst's units and for its last, short packet.
 const HEADER_SHARE: f64 = 0.06;
 const BURST_OVERHEAD_BYTES: usize = 90;
-/// Budgets leave this much of the limit unplanned, for headers and bursts.
-const HEADROOM: f64 = 1.06;
 /// Budgets lag behind a failure, so an idle shard keeps this much of an even share.
 const LEAST_SHARE: f64 = 0.4;
 /// Viewers spend less than their caps, so caps may add up to this many times the budget.
@@ -39,6 +37,8 @@ pub(super) struct Pacer {
     done_at: Time,
     /// What viewers have been sent since the budget was last set, and when that was.
     spent: (usize, Time),
+    /// What the socket should have sent by now, going by all that has been counted.
+    counted_bytes: u64,
     overbooking: f64,
 }
 
@@ -52,22 +52,17 @@ impl Pacer {
             least: rate * LEAST_SHARE,
             done_at: now,
             spent: (0, now),
+            counted_bytes: 0,
             overbooking: 1.0,
         }
     }
 
     /// Takes a new budget, and returns how much the viewers' caps may add up to.
-    pub fn set_budget(
-        &mut self,
-        now: Time,
-        Budget { viewers: budget, trunks }: Budget,
-        bases: Rate,
-    ) -> Rate {
+    pub fn set_budget(&mut self, now: Time, Budget { viewers: budget, pace }: Budget) -> Rate {
         let (bytes, since) = std::mem::replace(&mut self.spent, (0, now));
         let spent = Rate::of(bytes, now - since) / budget.max(Rate(1));
         self.overbooking = (self.overbooking + GAIN * (AIM - spent)).clamp(1.0, MAX_OVERBOOKING);
-        // Whatever else the relay has promised, the bases go, and those that may be handed to it.
-        let rate = (budget.max(bases * 1.2) + trunks).max(self.least) * HEADROOM;
+        let rate = pace.max(self.least);
         self.done_at = now + (self.done_at - now) * (self.rate / rate);
         self.rate = rate;
         budget * self.overbooking
@@ -98,7 +93,20 @@ impl Pacer {
 
     /// Likewise, to another relay.
     pub fn spend_on_trunk(&mut self, now: Time, bytes: usize) {
-        self.done_at = self.done_at.max(now) + self.rate.time_for(with_headers(bytes));
+        self.count(now, with_headers(bytes));
+    }
+
+    /// Given all that the socket has ever sent, counts what went round the pacer: messages,
+    /// answers to reports, handshakes.
+    pub fn reconcile(&mut self, now: Time, sent_bytes: u64) {
+        self.count(now, sent_bytes.saturating_sub(self.counted_bytes) as usize);
+        // A burst may be counted a moment before it leaves. Any more is an error of the estimate.
+        self.counted_bytes = self.counted_bytes.min(sent_bytes + self.rate.bytes_in(DEPTH) as u64);
+    }
+
+    fn count(&mut self, now: Time, bytes: usize) {
+        self.counted_bytes += bytes as u64;
+        self.done_at = self.done_at.max(now) + self.rate.time_for(bytes);
     }
 
     /// When the next waiting viewer may be served.
@@ -131,12 +139,26 @@ mod tests {
     }
 
     #[test]
+    fn what_goes_round_the_pacer_leaves_less_for_bursts() {
+        let mut pacer = Pacer::new(Time(0), BUDGET);
+        let mut sent = 0;
+        for now in (0..1000).map(|ms| Time(ms * 1000)) {
+            sent += 5000;
+            pacer.reconcile(now, sent as u64);
+            while pacer.has_room(now) {
+                pacer.spend(now, 20_000);
+                sent += with_headers(20_000);
+            }
+        }
+        assert!((0.98..1.03).contains(&(Rate::of(sent, Span::ms(1000)) / BUDGET)));
+    }
+
+    #[test]
     fn caps_grow_until_the_budget_is_nearly_spent() {
         let (mut pacer, mut caps) = (Pacer::new(Time(0), BUDGET), BUDGET);
         for now in (1..100).map(|tick| Time(tick * 100_000)) {
             pacer.spend(now, (caps * 0.7).bytes_in(Span::ms(100)));
-            caps =
-                pacer.set_budget(now, Budget { viewers: BUDGET, trunks: Rate::ZERO }, Rate::ZERO);
+            caps = pacer.set_budget(now, Budget { viewers: BUDGET, pace: BUDGET });
         }
         assert!((0.85..0.95).contains(&(caps * 0.7 / BUDGET)));
     }

@@ -36,12 +36,13 @@ pub enum Role {
 pub struct Program {
     clock: Clock,
     role: Role,
+    sent_bytes: u64,
 }
 
 impl Program {
     /// A machine that was made at the time that `clock` shows.
     pub fn new(clock: Clock, role: Role) -> Self {
-        Self { clock, role }
+        Self { clock, role, sent_bytes: 0 }
     }
 
     /// Takes in an input, if it is for a thread of this kind.
@@ -69,6 +70,14 @@ impl Program {
         }
     }
 
+    /// Its socket has sent so many more bytes by `now`.
+    pub fn count_sent(&mut self, now: Time, bytes: usize) {
+        self.sent_bytes += bytes as u64;
+        if let Role::Shard(shard) = &mut self.role {
+            shard.set_sent_bytes(self.clock.local(now), self.sent_bytes);
+        }
+    }
+
     /// Whether nobody depends on it any longer.
     pub fn is_drained(&self) -> bool {
         match &self.role {
@@ -88,7 +97,8 @@ impl Program {
     /// Settles the egress between this, the relay's first shard, and its recorder.
     pub fn share_egress(&mut self, recorder: &mut Self) {
         if let (Role::Shard(shard), Role::Recorder(it)) = (&mut self.role, &mut recorder.role)
-            && let Some(granted) = shard.share_egress(it.recorder.needed_egress())
+            && let Some(granted) =
+                shard.share_egress(it.recorder.needed_egress(), recorder.sent_bytes)
         {
             it.recorder.set_egress(granted);
         }

@@ -105,6 +105,9 @@ impl Thread {
                 self.unread.drain(..).chain(arrivals).for_each(|packet| self.host.receive(packet));
                 self.host.run_until(now + STEP);
                 self.host.machine.outputs(conditions.recorder_port, &mut self.outputs);
+                let sent =
+                    self.host.endpoint.sent.iter().map(|it| it.bytes as usize + HEADER_BYTES);
+                self.host.machine.count_sent(now + STEP, sent.sum());
                 self.send(conditions, post);
             }
         }

@@ -16,7 +16,7 @@ use panorelay_core::unit::Unit;
 use super::disk::Disk;
 use super::store::Store;
 use crate::clock;
-use crate::runner::{Runner, Running};
+use crate::runner::{Handle, Runner, Running};
 use crate::socket::Socket;
 use crate::transport::{Config, Host};
 
@@ -33,6 +33,7 @@ const COMPLAIN_EVERY: Span = Span::ms(60_000);
 pub(crate) struct Tap {
     units: Sender<(CallName, Arc<Unit>)>,
     egress: Arc<Egress>,
+    recorder: Handle<Recorder>,
 }
 
 /// What the recorder needs and what it has been granted, in bits a second; 0 until known.
@@ -46,7 +47,8 @@ impl Tap {
     /// Takes a shard's units for the recorder, and settles the egress between the two.
     pub fn serve(&self, shard: &mut Shard) {
         shard.recorded().for_each(|recorded| drop(self.units.try_send(recorded)));
-        if let Some(granted) = shard.share_egress(Rate(self.egress.needed.load(Relaxed))) {
+        let needed = Rate(self.egress.needed.load(Relaxed));
+        if let Some(granted) = shard.share_egress(needed, self.recorder.meter().sent_bytes()) {
             self.egress.granted.store(granted.0, Relaxed);
         }
     }
@@ -64,7 +66,7 @@ pub(crate) fn start(
     let recorder = Recorder::new(clock::now(), member, authority);
     let runner = Runner::new(socket, Host::new(&transport.clone().bulk(), recorder), TURN)?;
     let (units, tapped) = crossbeam_channel::bounded(MAX_TAPPED);
-    let tap = Tap { units, egress: Arc::default() };
+    let tap = Tap { units, egress: Arc::default(), recorder: runner.handle() };
     // Events answer requests, which the recorder bounds. None may be dropped.
     let (events, answers) = crossbeam_channel::unbounded();
     let (handle, egress) = (runner.handle(), tap.egress.clone());

@@ -86,6 +86,7 @@ impl Chores {
     }
 
     fn report_load(&mut self, now: Time, shard: &mut Shard) {
+        shard.set_sent_bytes(now, self.shards[self.index].meter().sent_bytes());
         if now - self.window_start >= LOAD_WINDOW {
             let busy = self.shards[self.index].meter().busy();
             shard.set_cpu_load(((busy - self.busy_before) / (now - self.window_start)).min(1.0));
