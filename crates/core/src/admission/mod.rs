@@ -21,9 +21,9 @@ use crate::quantity::{Rate, Span};
 /// worth. Much above this share, that burst outlasts the viewers' playout delay.
 const PROMISED_SHARE: f64 = 0.63;
 /// A viewer's claim carries a keyframe of the base in this long. With [`PROMISED_SHARE`], a full
-/// relay then sends one to everybody in a third of a second, and one that has taken over
+/// relay then sends one to everybody in under a third of a second, and one that has taken over
 /// another's viewers in under half.
-const KEYFRAME_SPAN: Span = Span::ms(520);
+const KEYFRAME_SPAN: Span = Span::ms(450);
 /// How full a relay may become by taking over another's viewers.
 const TAKEOVER_SHARE: f64 = 0.9;
 

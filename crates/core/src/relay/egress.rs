@@ -12,6 +12,10 @@ use crate::wire::Want;
 const USABLE: f64 = 0.9;
 /// The share of the limit that bursts may fill. The rest is for shards that were idle.
 const PACED: f64 = 0.97;
+/// Budgets lag behind a failure, so an idle shard keeps this much of an even share.
+const LEAST_SHARE: f64 = 0.4;
+/// A shard whose bases are queueing counts this many times, at the cost of others' tiles.
+const BEHIND_WEIGHT: f64 = 4.0;
 /// A burst of the recorder's is remembered by this much at each settling.
 const RECORDER_FADE: f64 = 0.7;
 /// When egress is short, tiles to other relays get at most this share of what the bases leave.
@@ -74,6 +78,8 @@ pub(super) struct Usage {
     pub trunks: [Rate; 5],
     /// The claims of its standbys, by the edge that they are on.
     pub handovers: BTreeMap<RelayId, Rate>,
+    /// Whether its bases are queueing in its pacer.
+    pub behind: bool,
     pub strained: bool,
 }
 
@@ -198,10 +204,15 @@ impl Accounts {
         // Whatever else the relay has promised, the bases go, and those that may be handed to it.
         let need = |shard: &Usage| {
             let handover = shard.handovers.values().copied().max().unwrap_or_default();
-            viewers(shard).max(shard.claims + handover) + trunks(shard)
+            let need = viewers(shard).max(shard.claims + handover) + trunks(shard);
+            if shard.behind { need * BEHIND_WEIGHT } else { need }
         };
         let scale = pace / self.sum(need).max(Rate(1));
-        let budget = |shard| Budget { viewers: viewers(shard), pace: need(shard) * scale };
+        let is_calm = !self.shards.iter().any(|shard| shard.behind);
+        let least =
+            if is_calm { pace * (LEAST_SHARE / self.shards.len() as f64) } else { Rate::ZERO };
+        let budget =
+            |shard| Budget { viewers: viewers(shard), pace: least.max(need(shard) * scale) };
         self.shards.iter().map(budget).collect()
     }
 
@@ -290,6 +301,15 @@ mod tests {
             summary.budgets[0].viewers + summary.budgets[1].viewers + Rate::mbps(93.0)
                 <= Rate::mbps(900.0)
         );
+    }
+
+    #[test]
+    fn a_shard_whose_bases_queue_gains_on_the_others_within_the_limit() {
+        let behind = Usage { behind: true, ..usage(30, 15.0, 0.0) };
+        let summary =
+            accounts(vec![behind, usage(30, 15.0, 0.0)]).settle(Time(0), Rate::mbps(200.0));
+        let [first, second] = [0, 1].map(|shard| summary.budgets[shard].pace);
+        assert!(first > second * 3.0 && first + second <= Rate::mbps(200.0));
     }
 
     #[test]

@@ -151,6 +151,7 @@ impl Hall {
         let (mut usage, demands) = self.count(cx);
         let egress = cx.shard.summary.budgets[cx.shard.config.shard];
         let budget = cx.shard.pacer.set_budget(cx.now, egress).min(self.throttle.step(&usage));
+        usage.behind = cx.shard.pacer.is_behind(cx.now);
         usage.strained = self.throttle.is_strained(&usage);
         self.cap = water_level(demands.into_iter().map(|demand| (demand, 1)), budget);
         self.is_short = usage.demand > budget;

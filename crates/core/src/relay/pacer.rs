@@ -19,8 +19,10 @@ const LEAST_BURST_BYTES: usize = 1200;
 /// Headers, as a share of a burst's units and for its last, short packet.
 const HEADER_SHARE: f64 = 0.06;
 const BURST_OVERHEAD_BYTES: usize = 90;
-/// Budgets lag behind a failure, so an idle shard keeps this much of an even share.
-const LEAST_SHARE: f64 = 0.4;
+/// A shard whose bases have left no room for tiles for this long is behind.
+const BEHIND_AFTER: Span = Span::ms(50);
+/// No budget stops a shard altogether.
+const SLOWEST: Rate = Rate::mbps(0.01);
 /// Viewers spend less than their caps, so caps may add up to this many times the budget.
 const MAX_OVERBOOKING: f64 = 1.5;
 /// The share of the budget that overbooking aims to spend, and how fast it moves toward that.
@@ -32,7 +34,8 @@ pub(super) struct Pacer {
     /// Viewers whose burst is due, in the order that they came.
     pub waiting: VecDeque<ConnId>,
     rate: Rate,
-    least: Rate,
+    /// When it last had room for tiles.
+    eased_at: Time,
     /// When all that has been sent will have left.
     done_at: Time,
     /// What viewers have been sent since the budget was last set, and when that was.
@@ -45,11 +48,11 @@ pub(super) struct Pacer {
 impl Pacer {
     /// A pacer for a shard whose even share of the limit is `rate`.
     pub fn new(now: Time, rate: Rate) -> Self {
-        let rate = rate.max(Rate::mbps(0.01));
+        let rate = rate.max(SLOWEST);
         Self {
             waiting: VecDeque::new(),
             rate,
-            least: rate * LEAST_SHARE,
+            eased_at: now,
             done_at: now,
             spent: (0, now),
             counted_bytes: 0,
@@ -62,7 +65,7 @@ impl Pacer {
         let (bytes, since) = std::mem::replace(&mut self.spent, (0, now));
         let spent = Rate::of(bytes, now - since) / budget.max(Rate(1));
         self.overbooking = (self.overbooking + GAIN * (AIM - spent)).clamp(1.0, MAX_OVERBOOKING);
-        let rate = pace.max(self.least);
+        let rate = pace.max(SLOWEST);
         self.done_at = now + (self.done_at - now) * (self.rate / rate);
         self.rate = rate;
         budget * self.overbooking
@@ -70,6 +73,11 @@ impl Pacer {
 
     pub fn has_room(&self, now: Time) -> bool {
         self.done_at - now <= DEPTH
+    }
+
+    /// Whether a burst of keyframes needs more than this shard's share of the egress.
+    pub fn is_behind(&self, now: Time) -> bool {
+        self.done_at > now && now - self.eased_at > BEHIND_AFTER
     }
 
     /// The next waiting viewer, if there is room for it.
@@ -105,6 +113,9 @@ impl Pacer {
     }
 
     fn count(&mut self, now: Time, bytes: usize) {
+        if self.done_at - now <= TRUNK_DEPTHS[1] {
+            self.eased_at = now;
+        }
         self.counted_bytes += bytes as u64;
         self.done_at = self.done_at.max(now) + self.rate.time_for(bytes);
     }

@@ -7,9 +7,11 @@ use super::Anchor;
 use super::desk::DIRECTORY_WIDTH;
 use super::link::HEARTBEAT;
 use crate::admission::Load;
+use crate::admission::claim;
 use crate::call::Homes;
 use crate::member::RelayId;
 use crate::outlet::{Tracks, holds};
+use crate::quantity::Rate;
 use crate::quantity::Span;
 use crate::relay::context::Context;
 use crate::relay::egress::{Ceiling, Usage};
@@ -38,9 +40,15 @@ impl Anchor {
             self.send_holds(cx);
         }
         let Some(homes) = &self.homes else { return };
+        // The base's keyframes need as much room on a trunk as on their way to a viewer.
+        let keyframes =
+            self.cache.as_ref().map_or(Rate::ZERO, |it| claim(it) - it.take().base_rate);
         usage.work += TRUNK_WORK * u32::from(homes.ingest == cx.shard.id());
         for link in self.links.open.values().filter(|link| link.is_alive(cx.now)) {
             usage.work += TRUNK_WORK * u32::from(link.pull.1 > Want::Base);
+            if link.pull.1 >= Want::Base {
+                usage.claims += keyframes;
+            }
             for (sum, ceiling) in usage.trunks.iter_mut().zip(Ceiling::ALL) {
                 *sum += link.selection(homes, ceiling).rate(&homes.take);
             }
