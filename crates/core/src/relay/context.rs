@@ -11,7 +11,7 @@ use crate::call::CallName;
 use crate::machine::{ConnId, Net};
 use crate::member::{Member, RelayId};
 use crate::placement::anchor_shard;
-use crate::quantity::{Rate, Time};
+use crate::quantity::Time;
 use crate::unit::Unit;
 use crate::wire::{Message, Reason, Refusal};
 

@@ -21,7 +21,8 @@ pub use self::viewer::ViewerActor;
 use crate::cast::Cast;
 
 /// How many relays' addresses a party is given, as a name with several records would.
-const ENTRIES: usize = 3;
+/// Some may be dead, but no random trial has so many relays that all of these could be.
+const ENTRIES: usize = 6;
 
 /// The name of a call of the cast.
 pub fn call_name(call: usize) -> CallName {
