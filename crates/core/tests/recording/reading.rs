@@ -123,7 +123,8 @@ struct Named;
 
 impl Authority for Named {
     fn check(&self, token: &str, _: &CallName, right: Right) -> Result<(), String> {
-        if token == format!("{right:?}").to_lowercase() { Ok(()) } else { Err("no".into()) }
+        let named = serde_json::from_value::<Right>(token.into());
+        if named.is_ok_and(|named| named.includes(right)) { Ok(()) } else { Err("no".into()) }
     }
     fn peer_token(&self) -> String {
         "peer".into()
