@@ -17,12 +17,12 @@ time. CUBIC is the window of RFC 9438, written out in the test.
 
 | | Bursts | CUBIC |
 |---|---|---|
-| Time to see 25 Mbit/s fall to 15 / 8 / 3 | 68 / 85 / 68 ms | 205 / 530 / 1,510 ms |
-| Time to see 3 rise to 25 | 103 ms | 3,052 ms |
-| Carried, of 20 Mbit/s, at 3% loss in runs of 3 | 18.7 | 3.1 |
+| Time to see 25 Mbit/s fall to 15 / 8 / 3 | 68 / 68 / 53 ms | 205 / 530 / 1,510 ms |
+| Time to see 3 rise to 25 | 154 ms | 3,052 ms |
+| Carried, of 20 Mbit/s, at 3% loss in runs of 3 | 18.9 | 3.1 |
 | Queue at p95 in a 2 s buffer (both carry 9.8 of 10) | 22 ms | 2,001 ms |
-| Carried, of 20, through an 8 ms buffer | 19.2 | 18.6 |
-| Share beside a CUBIC download, buffers of 50 / 200 / 1,000 ms | 59 / 46 / 45% | 39 / 52 / 53% |
+| Carried, of 20, through an 8 ms buffer | 19.3 | 18.6 |
+| Share beside a CUBIC download, buffers of 50 / 200 / 1,000 ms | 66 / 57 / 46% | 32 / 41 / 52% |
 
 **Chosen:** bursts. Since the core then does its own pacing and loss recovery, the simulator runs the real algorithm
 and needs no model of QUIC's.
