@@ -6,8 +6,8 @@
 import type { Page } from "playwright-core";
 import { launch, openPage, settled, startDemo } from "./harness";
 
-const TURNS = Number(process.env.TURNS ?? 150);
-const KILLS = Number(process.env.KILLS ?? 12);
+const TURNS = Number(process.env.TURNS ?? 100);
+const KILLS = Number(process.env.KILLS ?? 10);
 const VIEWPORT = { width: 1280, height: 720 };
 /** Each is Mbit/s, and milliseconds of round trip. */
 const LINKS = (process.env.LINKS ?? "25/40 8/40 4/150")
