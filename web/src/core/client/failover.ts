@@ -36,8 +36,6 @@ const SUSPECT_PATIENCE = ms(600);
 const EDGE_WELL = ms(300);
 /** With nothing from either relay for this long, the viewer enters the cluster afresh. */
 const LOST_AFTER = ms(1000);
-/** A relay that tells its audience that there is no camera says so again every second. */
-const NOTICE_PATIENCE = ms(2500);
 
 /** A viewer's two paths, and their health. */
 export class Paths {
@@ -99,17 +97,16 @@ export class Paths {
     const [edge, standby] = this.all;
     if (edge?.welcomed === undefined) return false;
     if (!standby || standby.leaving) return true;
-    if (standby.isMute(now) && !edge.isMute(now) && now - standby.heard > NOTICE_PATIENCE)
-      return true;
+    if (standby.isGone(now) && !edge.isMute(now)) return true;
     const edgeIsWell = now - edge.vouched < EDGE_WELL + this.frameSpan;
-    return edgeIsWell && now - standby.vouched > STANDBY_PATIENCE;
+    return edgeIsWell && (!standby.hasCamera || now - standby.vouched > STANDBY_PATIENCE);
   }
 
-  /** Whether no relay is sending anything, nor has said that there is none to send. */
+  /** Whether the edge is silent, and the standby is too or has nothing to send. */
   isLost(now: Micros): boolean {
     const patience = LOST_AFTER + this.frameSpan;
     return this.all.every((path) => {
-      if (!path.hasCamera) return now - path.heard > NOTICE_PATIENCE;
+      if (!path.hasCamera) return !path.active || path.isGone(now);
       // A handshake and a greeting take up to three round trips of a long path.
       if (path.welcomed === undefined) return now - path.dialled > patience * 2;
       return now - path.heard > patience;

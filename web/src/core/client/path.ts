@@ -21,8 +21,9 @@ const STANDBY_RETRY = ms(250);
 const BASE_MEMORY = ms(100);
 /** After this much silence, a new start is a round trip quicker than finding out what was lost. */
 const RESTART_AFTER = ms(300);
-/** Longer than any round trip. */
+/** With a report unanswered for the first of these a path is mute, and for the second, gone. */
 const MUTE_AFTER = ms(400);
+const GONE_AFTER = ms(800);
 /** An edge is asked for its estimate of the link this long after its last answer. */
 const GAUGE_EVERY = ms(400);
 
@@ -96,6 +97,13 @@ export class Path {
     return now - this.owingSince > MUTE_AFTER;
   }
 
+  /** Whether it has been mute for so long that its relay must be dead or out of reach. */
+  isGone(now: Micros): boolean {
+    // A relay without a camera answers a standby only by saying so, once a second.
+    const byNotices = !this.hasCamera && !this.active;
+    return now - this.owingSince > GONE_AFTER + (byNotices ? STANDBY_EVERY : 0);
+  }
+
   /** Has it report as often as an edge does, without asking for media. */
   poll(): void {
     this.reportBy(this.reported + EDGE_EVERY);
@@ -137,7 +145,9 @@ export class Path {
   onCamera(now: Micros, hasCamera: boolean): void {
     if (hasCamera && !this.hasCamera) this.vouched = now;
     this.hasCamera = hasCamera;
-    this.hear(now);
+    this.heard = now;
+    // This does not show that reports get through. An edge has signs to show that by.
+    if (!this.active) this.owingSince = NEVER;
   }
 
   onSign(now: Micros, { queued }: Sign): void {
