@@ -235,8 +235,10 @@ impl Showing {
     }
 
     fn enqueue(&mut self, frame: Frame, captured: Time) {
-        if self.shown.as_ref().is_none_or(|(_, picture)| frame > picture.frame) {
-            let place = self.waiting.partition_point(|&(other, _)| other < frame);
+        // A frame can come twice if one far ahead has made the stock forget it.
+        if self.shown.as_ref().is_none_or(|(_, picture)| frame > picture.frame)
+            && let Err(place) = self.waiting.binary_search_by_key(&frame, |&(other, _)| other)
+        {
             self.waiting.insert(place, (frame, captured));
             self.waiting.truncate(MAX_WAITING);
         }

@@ -47,6 +47,18 @@ fn frames_are_shown_once_each_and_a_fixed_delay_after_capture() {
 }
 
 #[test]
+fn a_frame_is_shown_once_even_if_an_absurd_number_makes_it_be_forgotten() {
+    let mut screen = screen();
+    for (frame, captured_us) in [(0, 0), (1001, 0), (0, -40_000)] {
+        let mut unit = sample::unit(Track::BASE, frame);
+        unit.header.captured = Time(captured_us);
+        screen.on_fragment(Time(0), &Fragment::of(&unit, 0, unit.header.size)).unwrap();
+    }
+    let frames: Vec<_> = play(&mut screen, &[]).iter().map(|shown| shown.1.frame).collect();
+    assert_eq!(frames, [0]);
+}
+
+#[test]
 fn tiles_without_their_base_are_never_shown() {
     let mut units = punctual(3);
     units.retain(|&(_, track, frame)| (track, frame) != (Track::BASE, 1));

@@ -155,6 +155,8 @@ export class Showing {
   private enqueue(moment: Moment): void {
     if (this.shown && moment.frame <= this.shown.picture.frame) return;
     const place = this.waiting.findLastIndex((other) => other.frame < moment.frame) + 1;
+    // A frame can come twice if one far ahead has made the stock forget it.
+    if (this.waiting[place]?.frame === moment.frame) return;
     this.waiting.splice(place, 0, moment);
     this.waiting.splice(MAX_WAITING);
   }
