@@ -1,0 +1,15 @@
+//! The messages of a stream. The two hostile targets alter real ones of every kind.
+#![no_main]
+
+use panorelay_core::wire::Message;
+
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    let with_length = [&(bytes.len() as u32).to_be_bytes(), bytes].concat();
+    for stream in [bytes, &with_length] {
+        let Ok(Some((message, len))) = Message::decode(stream) else { continue };
+        assert_eq!(Message::decode(&stream[..len - 1]).ok().flatten(), None);
+        let mut again = Vec::new();
+        message.encode(&mut again);
+        assert!(matches!(Message::decode(&again), Ok(Some(_))));
+    }
+});

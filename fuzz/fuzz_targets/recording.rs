@@ -1,0 +1,74 @@
+//! A take's log on a relay's disk, and a fetched recording: the same records, altered before and
+//! after their checksums are made.
+#![no_main]
+
+#[allow(dead_code, reason = "only its reading half is fuzzed")]
+#[path = "../../crates/node/src/recording/log.rs"]
+mod log;
+#[path = "../../crates/node/src/recording/record.rs"]
+mod record;
+
+use std::fs::File;
+use std::sync::Arc;
+
+use arbitrary::Arbitrary;
+use panorelay_core::quantity::Time;
+use panorelay_core::recording::{Ledger, RecordedFrame};
+use panorelay_core::unit::{Track, Unit, UnitId, checksum};
+use panorelay_fuzz::{Splice, take};
+use panorelay_node::recording::read_fetched;
+use record::{HEAD_BYTES, Record};
+
+#[derive(Arbitrary, Debug)]
+struct Piece {
+    /// None for a ledger.
+    frame: Option<u8>,
+    synced_bytes: u16,
+    before: Vec<Splice>,
+    after: Option<Splice>,
+}
+
+fn ledger() -> Ledger {
+    let mut ledger = Ledger::new("hall".parse().unwrap(), take());
+    ledger.saved = (0..100).into();
+    ledger.close(200);
+    ledger
+}
+
+impl Piece {
+    fn bytes(&self) -> Vec<u8> {
+        let record = self.frame.map(u32::from).map_or(Record::Ledger(ledger().into()), |frame| {
+            let id = UnitId { track: Track::BASE, frame };
+            let unit = Unit::seal(take().id, id, frame.checked_sub(1), Time(0), vec![7; 9].into());
+            Record::Frame(RecordedFrame { frame, units: vec![Arc::new(unit); 2].into() })
+        });
+        let mut head = Vec::new();
+        record.encode(self.synced_bytes.into(), &mut head);
+        let mut body = head.split_off(HEAD_BYTES);
+        self.before.iter().for_each(|splice| splice.apply(&mut body));
+        head[8..12].copy_from_slice(&(body.len() as u32).to_be_bytes());
+        head[20..24].copy_from_slice(&checksum(&body).to_be_bytes());
+        let sum = checksum(&head[..24]);
+        let mut bytes = [&head[..24], &sum.to_be_bytes(), &body].concat();
+        self.after.iter().for_each(|splice| splice.apply(&mut bytes));
+        bytes
+    }
+}
+
+libfuzzer_sys::fuzz_target!(|pieces: Vec<Piece>| {
+    let bytes: Vec<u8> = pieces.iter().flat_map(Piece::bytes).collect();
+    let whole = read_fetched(&bytes[..]).all(|record| record.is_ok());
+    assert!(whole || pieces.iter().any(|it| it.after.is_some() || !it.before.is_empty()));
+
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, bytes).unwrap();
+    let found = log::recover(file.path(), &ledger().key()).unwrap();
+    let again = log::recover(file.path(), &ledger().key()).unwrap();
+    assert_eq!((&found.offsets, found.bytes), (&again.offsets, again.bytes));
+    let file = File::open(&file).unwrap();
+    for (&listed, &offset) in &found.offsets {
+        if let Some((record, _)) = log::read(&file, offset) {
+            assert!(matches!(record, Record::Frame(frame) if frame.frame == listed));
+        }
+    }
+});

@@ -1,0 +1,24 @@
+//! What the fuzz targets share.
+
+mod tamper;
+mod world;
+
+use panorelay_core::quantity::Rate;
+use panorelay_core::sphere::{Layout, Projection};
+use panorelay_core::take::Take;
+use panorelay_core::unit::TakeId;
+pub use tamper::{Plot, Splice};
+pub use world::{Hostile, member, play, shard};
+
+/// A small take, so that a run is quick.
+pub fn take() -> Take {
+    Take {
+        id: TakeId(1),
+        layout: Layout { projection: Projection::Erp, columns: 2, rows: 1 },
+        fps: 10.0,
+        base_rate: Rate::mbps(0.1),
+        level_rates: [0.2, 0.4, 0.8].map(Rate::mbps),
+        pictures: None,
+        sound: true,
+    }
+}

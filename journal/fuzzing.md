@@ -1,0 +1,48 @@
+# Fuzzing
+
+**The problem.** A relay's port faces the world, and a panic in a shard ends the relay. Decoders
+are easy to fuzz and were written with it in mind. The likelier harm is a well-formed packet with
+one absurd number, arriving in mid-call; random bytes never get there, because a greeting, a ticket
+and a checksum stand in the way.
+
+So besides a target for each parser, two targets play a whole recorded call in memory (a camera, two
+relays with their recorders, a viewer and a reader: 2.4 s of virtual time). The
+fuzzer only alters, drops or repeats what one side would honestly have sent. They reach several
+times the code that a decoder's target does. Likewise, `recording` alters records before their
+checksums are made, and `credentials` signs what it has altered.
+
+## Runs
+
+Each for at least 10 minutes, with overflow checks and debug assertions, on a shared 32-core Xeon VM
+at 2.3 GHz. The hostile targets had two processes. [fuzz/README.md](../fuzz/README.md) has the commands.
+
+| Target | Input | Runs | Edges | Findings |
+|---|---|---|---|---|
+| `datagram` | Media, reports, arrivals | 306 million | 697 | |
+| `message` | A stream's messages and whole units | 57 million | 2,480 | |
+| `credentials` | Tokens, tickets, key files | 12 million | 2,061 | |
+| `member` | Member records | 47 million | 1,527 | |
+| `quic_frames` | The QUIC frames that are read beside quinn | 235 million | 202 | |
+| `connection` | Packets, WebTransport's streams, WebSocket frames | 428,000 | 8,977 | |
+| `recording` | Logs on disk, fetched files | 4.4 million | 3,341 | |
+| `hostile_clients` | A camera, a viewer and a reader, in mid-call | 100,000 | 11,511 | |
+| `hostile_relays` | Relays, to clients and to each other | 86,000 | 12,493 | 1 |
+
+**The finding.** A base frame numbered far ahead made the viewer forget which frames had arrived. An
+earlier frame could then be queued twice and, with another capture time, be shown twice, which breaks
+the promise that frame numbers only increase. It showed as an overflow. The native viewer and the
+browser's now queue a frame once.
+
+**What did not work at first.** With libFuzzer's usual slow growth of inputs, and datagrams altered
+only by splicing bytes, the hostile targets found nothing in 150 s. With long inputs from the start,
+and whole integers set to near powers of two, the finding came within two minutes.
+
+**Not fuzzed:** HTTP, TLS, WebSocket and protobuf framing, which are libraries'; and what only the
+user's own machine feeds in: scenarios, traces, histories, the cached reel and ffmpeg's output.
+
+## Hostile peers
+
+The fuzzer shows that nothing panics. That others are unharmed and memory is bounded is held by
+`crates/core/tests/cluster/hostile.rs` (floods of reports and messages, a viewer that lies or never
+confirms, absurd takes, sizes and parents, a call name that is a path) and, with real processes, by
+`crates/cli/tests/cluster/hostile.rs` (floods of handshakes, noise, a viewer that never reads).
