@@ -19,7 +19,11 @@ const FORGET_TICKS: u32 = 60 * TICKS_PER_LEASE;
 const MAX_MEMBERS: usize = 10_000;
 
 #[derive(Debug, Default)]
-pub(super) struct Roll(BTreeMap<RelayId, Entry>);
+pub(super) struct Roll {
+    entries: BTreeMap<RelayId, Entry>,
+    /// Ticks since a member came back in time. While they keep coming, the rest are waited for.
+    calm: u32,
+}
 
 #[derive(Debug)]
 struct Entry {
@@ -30,36 +34,40 @@ struct Entry {
 
 impl Roll {
     pub fn enter(&mut self, member: Member) {
-        if self.0.len() < MAX_MEMBERS || self.0.contains_key(&member.id) {
-            self.0.insert(member.id, Entry { member, absent: None });
+        if self.entries.len() < MAX_MEMBERS || self.entries.contains_key(&member.id) {
+            let before = self.entries.insert(member.id, Entry { member, absent: None });
+            if before.is_some_and(|it| it.absent.is_some() && !it.member.draining) {
+                self.calm = 0;
+            }
         }
     }
 
     pub fn miss(&mut self, relay: RelayId) {
-        self.0.entry(relay).and_modify(|entry| _ = entry.absent.get_or_insert(0));
+        self.entries.entry(relay).and_modify(|entry| _ = entry.absent.get_or_insert(0));
     }
 
     /// Comes before entering a whole new list.
     pub fn miss_all(&mut self) {
-        self.0.values_mut().for_each(|entry| entry.absent = Some(0));
+        self.entries.values_mut().for_each(|entry| entry.absent = Some(0));
     }
 
     /// What etcd holds for a relay.
     pub fn present(&self, relay: RelayId) -> Option<&Member> {
-        self.0.get(&relay).filter(|entry| entry.absent.is_none()).map(|entry| &entry.member)
+        self.entries.get(&relay).filter(|entry| entry.absent.is_none()).map(|entry| &entry.member)
     }
 
     /// Ages the absent. Returns whether that changed the list.
     pub fn tick(&mut self) -> bool {
-        let working = self.0.values().filter(|entry| !entry.member.draining);
+        let working = self.entries.values().filter(|entry| !entry.member.draining);
         let missing = working.clone().filter(|entry| entry.absent.is_some()).count();
         // Then it is likelier that etcd is out of their reach than that they have all died.
         let most_are_missing = 2 * missing > working.count();
-        let mut changed = false;
-        self.0.retain(|_, Entry { member, absent }| {
+        self.calm = self.calm.saturating_add(1);
+        let (settled, mut changed) = (self.calm > GRACE_TICKS && !most_are_missing, false);
+        self.entries.retain(|_, Entry { member, absent }| {
             let Some(ticks) = absent else { return true };
             *ticks += 1;
-            let given_up = member.draining || (*ticks > GRACE_TICKS && !most_are_missing);
+            let given_up = member.draining || (*ticks > GRACE_TICKS && settled);
             if given_up && !member.is_gone() {
                 (member.draining, member.capacity, changed) = (true, Rate::ZERO, true);
             }
@@ -70,7 +78,7 @@ impl Roll {
     }
 
     pub fn members(&self) -> Vec<Member> {
-        self.0.values().map(|entry| entry.member.clone()).collect()
+        self.entries.values().map(|entry| entry.member.clone()).collect()
     }
 }
 
@@ -104,10 +112,11 @@ mod tests {
     }
 
     #[test]
-    fn while_most_are_missing_none_is_passed_over() {
+    fn while_most_are_missing_or_coming_back_none_is_passed_over() {
         let mut roll = roll_missing(&[1, 2, 3]);
         assert_eq!(pass(&mut roll, 10 * GRACE_TICKS), (0, vec![false; 4]));
         roll.enter(member(2));
+        assert_eq!(pass(&mut roll, GRACE_TICKS), (0, vec![false; 4]));
         assert_eq!(pass(&mut roll, 1), (1, vec![false, true, false, true]));
         roll.enter(member(3));
         assert_eq!(roll.members()[3], member(3));
