@@ -40,7 +40,8 @@ pub type Secret = [u8; 32];
 
 /// The relay's keys and calendar, which the core cannot have of its own.
 pub trait Authority: Send + Sync {
-    /// Whether a token gives a right in a call. If not, says why, in words that its bearer sees.
+    /// Whether a token has a right that [includes](Right::includes) this one in a call. If not,
+    /// says why, in words that its bearer sees.
     fn check(&self, token: &str, call: &CallName, right: Right) -> Result<(), String>;
     /// A token that gives this relay [`Right::Peer`] at the others.
     fn peer_token(&self) -> String;

@@ -10,10 +10,10 @@ use tungstenite::WebSocket;
 
 use crate::stage::{CALL, PATIENCE, Stage, eventually};
 
-struct Fallback(WebSocket<TcpStream>);
+pub struct Fallback(WebSocket<TcpStream>);
 
 impl Fallback {
-    fn open(place: &Place) -> Self {
+    pub fn open(place: &Place) -> Self {
         let http = format!("{}:{}", place.address.ip(), place.web.as_ref().unwrap().http_port);
         let url = format!("ws://{http}/ws?shard={}", place.address);
         let stream = TcpStream::connect(http).unwrap();
@@ -21,12 +21,12 @@ impl Fallback {
         Self(tungstenite::client(url, stream).unwrap().0)
     }
 
-    fn send(&mut self, kind: u8, bytes: &[u8]) {
+    pub fn send(&mut self, kind: u8, bytes: &[u8]) {
         self.0.send([&[kind], bytes].concat().into()).unwrap();
     }
 
     /// The next frame of a kind, without its first byte. None once the relay has closed.
-    fn next(&mut self, kind: u8) -> Option<Vec<u8>> {
+    pub fn next(&mut self, kind: u8) -> Option<Vec<u8>> {
         loop {
             let frame = self.0.read().ok().filter(|frame| !frame.is_close())?.into_data();
             if frame.first() == Some(&kind) {

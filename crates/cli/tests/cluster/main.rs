@@ -1,9 +1,13 @@
 //! The `panorelay` command, as real processes on loopback.
 
+mod access;
 mod commands;
 mod faults;
 mod hostile;
 mod http;
+mod membership;
+mod operation;
 mod pictures;
+mod pki;
 mod recording;
 mod stage;

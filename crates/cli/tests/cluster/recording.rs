@@ -13,7 +13,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::stage::{CAMERA, PROGRAM, Process, eventually};
+use crate::stage::{CAMERA, PROGRAM, Process, entries, eventually};
 
 /// A cluster that is recording a call, or has.
 struct Studio {
@@ -113,10 +113,6 @@ impl Studio {
         let entries = fs::read_dir(self.cluster.plan().recordings(relay)).unwrap().flatten();
         entries.filter_map(|entry| entry.metadata().ok()).map(|metadata| metadata.len()).sum()
     }
-}
-
-fn entries(cluster: &LocalCluster) -> String {
-    cluster.entries().iter().map(ToString::to_string).collect::<Vec<_>>().join(",")
 }
 
 fn set(frames: &Value) -> FrameSet {

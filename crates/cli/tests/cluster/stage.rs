@@ -2,21 +2,27 @@
 //!
 //! These tests wait for things to happen, and never say how soon: `panorelay bench` judges that.
 
-use std::io::{BufRead, BufReader, Lines};
+use std::io::{self, BufRead, BufReader, Lines};
 use std::process::{Child, ChildStdout, Command, Stdio};
 use std::time::{Duration, Instant};
 
+use panorelay_core::access::Right;
 use panorelay_core::machine::Machine;
+use panorelay_core::member::Member;
 use panorelay_core::sphere::Gaze;
 use panorelay_core::viewer::{self, Output, Viewer};
 use panorelay_node::clock;
+use panorelay_node::http::Client;
 use panorelay_node::local::{LocalCluster, Plan};
+use panorelay_node::relay::ClusterStatus;
 use panorelay_node::socket::{Inbox, Socket};
 use panorelay_node::tls::Trust;
 use panorelay_node::transport::{Config, Host};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
+
+use crate::http::Fallback;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_panorelay");
 pub const CALL: &str = "hall";
@@ -37,6 +43,7 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
 pub struct Process {
     pub child: Child,
     lines: Lines<BufReader<ChildStdout>>,
+    started: Instant,
 }
 
 impl Process {
@@ -46,7 +53,19 @@ impl Process {
 
     pub fn spawn(command: &mut Command, arguments: &str) -> Self {
         let mut child = command.args(arguments.split(' ')).stdout(Stdio::piped()).spawn().unwrap();
-        Self { lines: BufReader::new(child.stdout.take().unwrap()).lines(), child }
+        Self {
+            lines: BufReader::new(child.stdout.take().unwrap()).lines(),
+            child,
+            started: Instant::now(),
+        }
+    }
+
+    /// A relay that belongs to no local cluster, on free ports.
+    pub fn relay(arguments: &str) -> (Self, Member) {
+        let mut relay =
+            Self::start(&format!("relay --port 0 --http-port 0 --threads 1 {arguments}"));
+        let member = serde_json::from_str(&relay.line()).unwrap();
+        (relay, member)
     }
 
     pub fn line(&mut self) -> String {
@@ -63,6 +82,18 @@ impl Process {
             holds(&seen)
         });
         seen
+    }
+
+    /// The first line that is written from now on. Those that have piled up prove nothing.
+    pub fn sees_now(&mut self) -> Value {
+        let now_s = self.started.elapsed().as_secs_f64();
+        self.sees("it has caught up", |seen| seen["seconds"].as_f64() >= Some(now_s))
+    }
+
+    /// Waits until it has a standby, and has shown sharp frames that are later than now.
+    pub fn goes_on(&mut self) -> Value {
+        let now = self.sees_now();
+        self.sees_more(&now)
     }
 
     /// Waits for a standby, and for more sharp frames than in an earlier line.
@@ -99,20 +130,41 @@ pub struct Stage {
 
 impl Stage {
     pub fn new(relays: usize) -> Self {
+        Self::with(relays, |plan| plan)
+    }
+
+    pub fn with(relays: usize, change: impl FnOnce(Plan) -> Plan) -> Self {
         let folder = TempDir::new().unwrap();
         let plan = Plan::new(PROGRAM.into(), folder.path().into(), relays);
-        let cluster = LocalCluster::start(Plan { threads: 1, ..plan }).unwrap();
+        let cluster = LocalCluster::start(change(Plan { threads: 1, ..plan })).unwrap();
         Self { _camera: Self::client(&cluster, CAMERA), cluster, _folder: folder }
     }
 
     fn client(cluster: &LocalCluster, arguments: &str) -> Process {
-        let entries: Vec<_> = cluster.entries().iter().map(ToString::to_string).collect();
-        Process::start(&format!("{arguments} --relay {}", entries.join(",")))
+        let token = cluster.token(&[Right::Publish, Right::Watch]).unwrap();
+        Process::start(&format!("{arguments} --relay {} --token={token}", entries(cluster)))
+    }
+
+    /// A camera or a viewer, with the right to be one.
+    pub fn start(&self, arguments: &str) -> Process {
+        Self::client(&self.cluster, arguments)
+    }
+
+    /// The whole cluster, as its first relay sees it.
+    pub fn status(&self) -> ClusterStatus {
+        serde_json::from_str(&self.cluster.get(0, "/status").unwrap()).unwrap()
+    }
+
+    /// What the first relay answers to a first message, which goes by the WebSocket fallback.
+    pub fn first_answer(&self, message: &Value) -> String {
+        let mut fallback = Fallback::open(&self.cluster.members()[0].place(0));
+        fallback.send(0, message.to_string().as_bytes());
+        String::from_utf8(fallback.next(0).unwrap()).unwrap()
     }
 
     /// A new `watch`, once it has a sharp picture and a standby, and its latest line.
     pub fn watch(&self) -> (Process, Value) {
-        let mut viewer = Self::client(&self.cluster, "watch --call hall --json");
+        let mut viewer = self.start("watch --call hall --json");
         let seen = viewer.sees_more(&Value::Null);
         (viewer, seen)
     }
@@ -131,6 +183,17 @@ impl Stage {
         let (entries, call) = (self.cluster.entries(), CALL.parse().unwrap());
         Puppet::new(Viewer::new(clock::now(), viewer::Config::new(entries, call, String::new(), 1)))
     }
+}
+
+/// What to give `--relay`.
+pub fn entries(cluster: &LocalCluster) -> String {
+    cluster.entries().iter().map(ToString::to_string).collect::<Vec<_>>().join(",")
+}
+
+/// Asks a relay without keys something over HTTPS.
+pub fn ask(relay: &Member, path: &str, trust: Trust) -> io::Result<String> {
+    let http = (relay.host, relay.web.as_ref().unwrap().http_port).into();
+    Client { trust, token: String::new(), patience: PATIENCE }.get_blocking(http, path)
 }
 
 /// The relay that a line of `watch --json` names as its edge.

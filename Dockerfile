@@ -1,0 +1,28 @@
+# docker build -t panorelay .   How to run it is in docs/operations.md.
+
+FROM node:22-bookworm-slim AS page
+WORKDIR /src/web
+COPY web/package.json web/package-lock.json ./
+RUN npm ci --no-audit --no-fund
+COPY web ./
+RUN npm run build
+
+FROM rust:1-bookworm AS program
+RUN apt-get update && apt-get install -y --no-install-recommends nasm
+WORKDIR /src
+COPY Cargo.toml Cargo.lock ./
+COPY crates crates
+COPY --from=page /src/web/dist web/dist
+RUN cargo build --release --locked -p panorelay
+
+FROM debian:bookworm-slim
+RUN apt-get update \
+    && apt-get install -y --no-install-recommends ca-certificates \
+    && rm -rf /var/lib/apt/lists/* \
+    && useradd --system --uid 4433 panorelay \
+    && install -d -o panorelay -m 700 /var/lib/panorelay
+COPY --from=program /src/target/release/panorelay /usr/local/bin/
+USER panorelay
+VOLUME /var/lib/panorelay
+ENTRYPOINT ["panorelay"]
+CMD ["relay", "--config", "/etc/panorelay/relay.toml"]
