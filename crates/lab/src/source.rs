@@ -97,7 +97,7 @@ pub enum Payload {
 }
 
 /// One track's place in its structure.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Encoder {
     track: Track,
     /// The mean size of a predicted frame without layers.
@@ -136,6 +136,8 @@ pub struct Source {
     payload: Payload,
     spacing: Spacing,
     encoders: Vec<Encoder>,
+    /// Each runs until its main track's next keyframe.
+    sides: Vec<Encoder>,
     next_frame: Frame,
     rng: Rng,
 }
@@ -170,7 +172,16 @@ impl Source {
         };
         let encoders = take.tracks().map(encoder).collect();
         let spacing = Spacing::new(&take, structure.spacings);
-        Self { take, spacing, layers: structure.layers, payload, encoders, next_frame: 0, rng }
+        Self {
+            take,
+            spacing,
+            layers: structure.layers,
+            payload,
+            encoders,
+            sides: Vec::new(),
+            next_frame: 0,
+            rng,
+        }
     }
 
     /// What the camera declares.
@@ -187,7 +198,14 @@ impl Source {
     /// cannot undo the stagger.
     pub fn request_keyframe(&mut self, track: Track) {
         if let Some(encoder) = self.encoders.iter_mut().find(|encoder| encoder.track == track) {
-            encoder.keyframe = None;
+            let most = panorelay_core::trial::TRIAL.side as usize;
+            if most == 0 {
+                encoder.keyframe = None;
+            } else if self.sides.len() < most
+                && self.sides.iter().all(|it| it.track != track.side())
+            {
+                self.sides.push(Encoder { track: track.side(), keyframe: None, ..encoder.clone() });
+            }
         }
     }
 
@@ -195,7 +213,7 @@ impl Source {
     pub fn capture(&mut self, captured: Time) -> Vec<Unit> {
         let (take, frame) = (self.take.id, self.next_frame);
         self.next_frame += 1;
-        let unit = |encoder: &mut Encoder| {
+        let mut unit = |encoder: &mut Encoder| {
             let track = encoder.track;
             let (parent, mean_bytes) = encoder.encode(frame, self.layers, self.spacing.of(track));
             let size = ((mean_bytes * log_normal(&mut self.rng)) as u32).clamp(1, MAX_UNIT_BYTES);
@@ -212,8 +230,12 @@ impl Source {
                 }
             }
         };
-        let units: Vec<Unit> = self.encoders.iter_mut().map(unit).collect();
+        let mut units: Vec<Unit> = self.encoders.iter_mut().map(&mut unit).collect();
+        let keyframes = || units.iter().filter(|it| it.header.parent.is_none());
+        self.sides.retain(|side| keyframes().all(|it| it.header.track != side.track.main()));
+        let sides: Vec<Unit> = self.sides.iter_mut().map(unit).collect();
         units.iter().for_each(|unit| self.spacing.observe(&unit.header));
+        units.extend(sides);
         units
     }
 }

@@ -65,7 +65,11 @@ pub struct Settings {
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { fov_deg: [90, 90], decoders: 0, delay: DELAY }
+        let delay = match crate::trial::TRIAL.delay {
+            0 => DELAY,
+            ms => Span::ms(ms.into()),
+        };
+        Self { fov_deg: [90, 90], decoders: 0, delay }
     }
 }
 

@@ -32,7 +32,8 @@ impl Stock {
     }
 
     pub fn has(&self, track: Track, frame: Frame) -> bool {
-        self.decodable[track.index()].contains(frame)
+        let has = |it: Track| self.decodable.get(it.index()).is_some_and(|set| set.contains(frame));
+        has(track) || (crate::trial::TRIAL.side > 0 && has(track.side()))
     }
 
     /// The highest level at which a tile of a frame can be decoded.
@@ -45,7 +46,7 @@ impl Stock {
         let track = header.track;
         self.arrived[track.index()].insert(header.frame);
         let mut freed = SmallVec::new();
-        if header.parent.is_some_and(|parent| !self.has(track, parent)) {
+        if header.parent.is_some_and(|parent| !self.decodable[track.index()].contains(parent)) {
             self.adopt(header);
             return freed;
         }

@@ -214,8 +214,7 @@ impl Viewer {
         if media.fragments.iter().any(|fragment| Some(fragment.header.take) > take) {
             return;
         }
-        self.paths[index].on_media(now, media);
-        for fragment in &media.fragments {
+        for fragment in &self.paths[index].on_media(now, media) {
             match self.screen.on_fragment(now, fragment) {
                 Ok(unit) => self.outputs.extend(unit.map(Output::Unit)),
                 Err(_) => return self.lose(now, index, net),
