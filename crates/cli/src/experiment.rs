@@ -86,20 +86,12 @@ impl Experiment {
         remarks: &str,
     ) -> Outcome {
         let run = Run { driver: self.heading(driver), ..run };
-        let slots = 600..(cast.scenario.end().0 / 10_000) as usize;
-        let sent =
-            run.cameras.iter().flat_map(|it| it.sent.0.iter().take(slots.end).skip(slots.start));
-        let uplink_mbps =
-            sent.sum::<u64>() as f64 * 8e-4 / (slots.len() * run.cameras.len()) as f64;
         let folder = self.out.as_ref().map(|out| out.join("history"));
         let spinner = ProgressBar::new_spinner().with_message("judging");
         spinner.enable_steady_tick(Duration::from_millis(100));
         let report = judge(cast, run, viewers, folder.as_deref())?;
         spinner.finish_and_clear();
         println!("{}{remarks}", report.summary());
-        if std::env::var_os("TRIAL").is_some() {
-            println!("trial {uplink_mbps:.1} {}", serde_json::to_string(&report)?);
-        }
         if let Some(out) = &self.out {
             report.write(out)?;
             println!("the report is {}", out.join("report.html").display());

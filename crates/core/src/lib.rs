@@ -27,7 +27,6 @@ pub mod screen;
 pub mod spacing;
 pub mod sphere;
 pub mod take;
-pub mod trial;
 pub mod trunk;
 pub mod unit;
 pub mod viewer;

@@ -19,7 +19,6 @@ pub struct Tracks([u64; 13]);
 impl Tracks {
     /// Whether a track is in it.
     pub fn contains(&self, track: Track) -> bool {
-        let track = track.main();
         self.0.get(track.index() / 64).is_some_and(|word| word >> (track.0 % 64) & 1 == 1)
     }
 
@@ -30,10 +29,7 @@ impl Tracks {
 
     /// Its tracks, in ascending order.
     pub fn to_vec(self) -> Vec<Track> {
-        (0..64 * self.0.len() as u16)
-            .map(Track)
-            .filter(|&it| it == it.main() && self.contains(it))
-            .collect()
+        (0..64 * self.0.len() as u16).map(Track).filter(|&track| self.contains(track)).collect()
     }
 }
 

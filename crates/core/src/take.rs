@@ -56,15 +56,12 @@ impl Take {
     /// One more than the highest track number.
     pub fn track_count(&self) -> usize {
         2 + 3 * self.layout.tile_count()
-            + usize::from(crate::trial::SIDE_OFFSET) * usize::from(crate::trial::TRIAL.side > 0)
     }
 
     /// Every track on which each frame has a unit.
     pub fn tracks(&self) -> impl Iterator<Item = Track> + use<> {
         let sound = self.sound;
-        (0..2 + 3 * self.layout.tile_count() as u16)
-            .map(Track)
-            .filter(move |&t| sound || t != Track::SOUND)
+        (0..self.track_count() as u16).map(Track).filter(move |&t| sound || t != Track::SOUND)
     }
 
     /// One tile's nominal rate at a level.

@@ -60,23 +60,8 @@ impl Track {
 
     /// The tile and level, unless this is the base or the sound.
     pub fn tile(self) -> Option<(Tile, Level)> {
-        let index = self.main().0.checked_sub(2)?;
+        let index = self.0.checked_sub(2)?;
         Some((Tile((index / 3) as u8), Level::ALL[usize::from(index % 3)]))
-    }
-
-    /// The track that a side track stands in for. Any other is its own.
-    pub fn main(self) -> Self {
-        let offset = crate::trial::SIDE_OFFSET;
-        if self.0 >= 2 + offset && crate::trial::TRIAL.side > 0 {
-            Self(self.0 - offset)
-        } else {
-            self
-        }
-    }
-
-    /// A tile's side track.
-    pub fn side(self) -> Self {
-        Self(self.0 + crate::trial::SIDE_OFFSET)
     }
 
     /// Whether this is the base or the sound, which are never sacrificed.

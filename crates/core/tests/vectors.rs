@@ -57,12 +57,7 @@ fn unit(track: Track, frame: Frame) -> Unit {
 
 fn packet(number: u64, fragments: &[Fragment<'_>]) -> Vec<u8> {
     let padding = draw(number, 3) as u16;
-    encode(&Datagram::Media(Media {
-        covered: Vec::new(),
-        number,
-        fragments: fragments.into(),
-        padding,
-    }))
+    encode(&Datagram::Media(Media { number, fragments: fragments.into(), padding }))
 }
 
 #[test]

@@ -97,7 +97,7 @@ pub enum Payload {
 }
 
 /// One track's place in its structure.
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 struct Encoder {
     track: Track,
     /// The mean size of a predicted frame without layers.
@@ -105,7 +105,7 @@ struct Encoder {
     keyframe_ratio: f64,
     /// Where in each round of keyframes this track's falls, from 0 to 1.
     phase: f64,
-    /// The last keyframe; none when the next frame must be one.
+    /// The last keyframe; none before the first frame.
     keyframe: Option<Frame>,
 }
 
@@ -136,8 +136,6 @@ pub struct Source {
     payload: Payload,
     spacing: Spacing,
     encoders: Vec<Encoder>,
-    /// Each runs until its main track's next keyframe.
-    sides: Vec<Encoder>,
     next_frame: Frame,
     rng: Rng,
 }
@@ -172,16 +170,7 @@ impl Source {
         };
         let encoders = take.tracks().map(encoder).collect();
         let spacing = Spacing::new(&take, structure.spacings);
-        Self {
-            take,
-            spacing,
-            layers: structure.layers,
-            payload,
-            encoders,
-            sides: Vec::new(),
-            next_frame: 0,
-            rng,
-        }
+        Self { take, spacing, layers: structure.layers, payload, encoders, next_frame: 0, rng }
     }
 
     /// What the camera declares.
@@ -194,26 +183,11 @@ impl Source {
         self.next_frame
     }
 
-    /// Makes a track's next unit a keyframe. Periodic keyframes keep their places, so requests
-    /// cannot undo the stagger.
-    pub fn request_keyframe(&mut self, track: Track) {
-        if let Some(encoder) = self.encoders.iter_mut().find(|encoder| encoder.track == track) {
-            let most = panorelay_core::trial::TRIAL.side as usize;
-            if most == 0 {
-                encoder.keyframe = None;
-            } else if self.sides.len() < most
-                && self.sides.iter().all(|it| it.track != track.side())
-            {
-                self.sides.push(Encoder { track: track.side(), keyframe: None, ..encoder.clone() });
-            }
-        }
-    }
-
     /// The next frame's unit of every track, the base first.
     pub fn capture(&mut self, captured: Time) -> Vec<Unit> {
         let (take, frame) = (self.take.id, self.next_frame);
         self.next_frame += 1;
-        let mut unit = |encoder: &mut Encoder| {
+        let unit = |encoder: &mut Encoder| {
             let track = encoder.track;
             let (parent, mean_bytes) = encoder.encode(frame, self.layers, self.spacing.of(track));
             let size = ((mean_bytes * log_normal(&mut self.rng)) as u32).clamp(1, MAX_UNIT_BYTES);
@@ -230,12 +204,8 @@ impl Source {
                 }
             }
         };
-        let mut units: Vec<Unit> = self.encoders.iter_mut().map(&mut unit).collect();
-        let keyframes = || units.iter().filter(|it| it.header.parent.is_none());
-        self.sides.retain(|side| keyframes().all(|it| it.header.track != side.track.main()));
-        let sides: Vec<Unit> = self.sides.iter_mut().map(unit).collect();
+        let units: Vec<Unit> = self.encoders.iter_mut().map(unit).collect();
         units.iter().for_each(|unit| self.spacing.observe(&unit.header));
-        units.extend(sides);
         units
     }
 }
@@ -270,7 +240,7 @@ fn log_normal(rng: &mut Rng) -> f64 {
 
 #[cfg(test)]
 mod tests {
-    use panorelay_core::sphere::{Projection, Tile};
+    use panorelay_core::sphere::Projection;
     use panorelay_core::unit::checksum;
 
     use super::*;
@@ -315,16 +285,10 @@ mod tests {
     }
 
     #[test]
-    fn layers_start_again_from_a_requested_keyframe() {
-        let mut source = source(USUAL, Payload::Hollow);
-        let track = Track::of(Tile(0), Level::Low);
-        let mut parents = Vec::new();
-        for frame in 0..11 {
-            if frame == 6 {
-                source.request_keyframe(track);
-            }
-            parents.push(source.capture(Time(0))[1].header.parent.map_or(-1, i64::from));
-        }
+    fn layers_start_again_from_each_keyframe() {
+        let mut source = source(Structure { spacings: [Some(6); 4], ..USUAL }, Payload::Hollow);
+        let parents =
+            [(); 11].map(|()| source.capture(Time(0))[0].header.parent.map_or(-1, i64::from));
         assert_eq!(parents, [-1, 0, 0, 2, 0, 4, -1, 6, 6, 8, 6]);
     }
 

@@ -34,7 +34,6 @@ pub struct Publisher {
     ends: Time,
     record: bool,
     live: bool,
-    keyframes: Vec<Track>,
     frames: u64,
     saved: u64,
     lost: u64,
@@ -54,7 +53,6 @@ impl Publisher {
             ends: args.duration_s.map_or(Time::NEVER, |duration| now + duration),
             record: args.record,
             live: false,
-            keyframes: Vec::new(),
             frames: 0,
             saved: 0,
             lost: 0,
@@ -92,11 +90,6 @@ impl Publisher {
             }
             std::thread::sleep(clock::duration(time - now).min(ASK_EVERY));
         }
-    }
-
-    /// The tracks whose next unit should be a keyframe.
-    pub fn keyframes_wanted(&mut self) -> impl Iterator<Item = Track> {
-        self.keyframes.drain(..)
     }
 
     /// Sends units of one frame.
@@ -156,7 +149,6 @@ impl Publisher {
                 Output::NotSaving { relay, why } => {
                     eprintln!("WARNING: relay {relay} is not saving the recording: {why}");
                 }
-                Output::KeyframeWanted(track) => self.keyframes.push(track),
                 Output::Refused(refusal) => bail!("refused: {refusal}"),
             }
         }

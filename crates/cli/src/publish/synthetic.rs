@@ -21,7 +21,6 @@ pub fn publish(args: &Args, motion: Motion) -> anyhow::Result<()> {
         if !publisher.wait_until(captured)? {
             return publisher.finish();
         }
-        publisher.keyframes_wanted().for_each(|track| source.request_keyframe(track));
         publisher.push(source.capture(captured))?;
     }
 }

@@ -22,7 +22,7 @@ use crate::outlet::{Selection, Tracks};
 use crate::quantity::{Span, Time};
 use crate::recording::Saver;
 use crate::take::Take;
-use crate::unit::{Frame, Track, Unit};
+use crate::unit::{Frame, Unit};
 use crate::wire::{Datagram, Message, Reason, Refusal};
 
 /// How often it looks at the health of its homes.
@@ -75,8 +75,6 @@ pub enum Output {
         /// Its reason, for people.
         why: String,
     },
-    /// The next unit of this track should be a keyframe.
-    KeyframeWanted(Track),
     /// The cluster will not have it. It has stopped.
     Refused(Refusal),
 }
@@ -96,9 +94,6 @@ pub struct Camera {
     announced: Vec<ConnId>,
     epoch: u32,
     watched: Tracks,
-    /// Until when the budget for requested keyframes is spent, and when each track last had one.
-    spent_until: Time,
-    granted: std::collections::BTreeMap<Track, Time>,
     review_at: Time,
     finish_by: Option<Time>,
     /// Whether the call ends with this take.
@@ -120,8 +115,6 @@ impl Camera {
             announced: Vec::new(),
             epoch: 0,
             watched: Tracks::default(),
-            spent_until: now,
-            granted: Default::default(),
             review_at: now,
             finish_by: None,
             last: true,
@@ -234,18 +227,6 @@ impl Camera {
             Event::Message(Message::Watched { tracks }) => {
                 self.watched = tracks.into_iter().collect();
                 self.homes.iter_mut().for_each(|home| home.outlet.watched = self.watched);
-            }
-            Event::Message(Message::Keyframes { tracks }) => {
-                for track in tracks {
-                    let rested =
-                        self.granted.get(&track).is_none_or(|&at| now - at > Span::ms(250));
-                    if rested && self.spent_until < now + Span::ms(500) {
-                        let cost = Span::secs(1.0 / f64::from(crate::trial::TRIAL.ask.max(1)));
-                        self.spent_until = self.spent_until.max(now) + cost;
-                        self.granted.insert(track, now);
-                        self.outputs.push(Output::KeyframeWanted(track));
-                    }
-                }
             }
             Event::Message(Message::Holds(holds)) => self.homes[index].outlet.holds = holds,
             Event::Message(Message::Alone { alone }) => self.homes[index].alone = alone,

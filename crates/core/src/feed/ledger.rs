@@ -37,8 +37,6 @@ impl Ledger {
     /// The same for a tile, at this level or a higher one that has no debt to spoil it.
     pub fn covered(&self, tile: Tile, level: Level, first: Frame) -> u64 {
         let higher = Level::ALL[level.index() + 1..].iter().map(|&level| Track::of(tile, level));
-        let sides = Level::ALL[level.index()..].iter().map(|&level| Track::of(tile, level).side());
-        let higher = higher.chain(sides.filter(|_| crate::trial::TRIAL.side > 0));
         higher.fold(self.window(Track::of(tile, level), first), |covered, track| {
             let sent = self.window(track, first);
             let debt = (sent != 0).then(|| self.debts(track).map(|run| run.unit.frame).min());

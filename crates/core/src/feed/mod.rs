@@ -77,9 +77,6 @@ pub struct Feed {
     start: Start,
     flow: Option<Box<Flow>>,
     deadline: Time,
-    /// The keyframes lately asked for, and those yet to be passed on.
-    asked: Vec<(Track, Time)>,
-    requests: Vec<Track>,
 }
 
 /// The state of sending one take.
@@ -124,8 +121,6 @@ impl Feed {
             start: Start::default(),
             flow: None,
             deadline: Time::NEVER,
-            asked: Vec::new(),
-            requests: Vec::new(),
         }
     }
 
@@ -164,9 +159,7 @@ impl Feed {
         let flow = self.flow.take().filter(|flow| flow.take == cache.take().id);
         let mut flow = flow.unwrap_or_else(|| self.begin(now, cache));
         while let Some(run) = self.sender.pop_lost() {
-            if crate::trial::TRIAL.no_resend == 0 {
-                flow.ledger.owe(run);
-            }
+            flow.ledger.owe(run);
             flow.settled = None;
         }
         let is_settled = flow.settled.is_some_and(|(at, frame)| frame == newest && now - at < REST)
@@ -179,14 +172,7 @@ impl Feed {
             flow.settled = (!starved).then_some((now, newest));
             let link_room = self.sender.room(now);
             sent = flow.account(&burst);
-            let round_trip = self.sender.round_trip().unwrap_or(FIRST_ROUND_TRIP);
-            let covers = |it: &crate::unit::Header| match crate::trial::TRIAL.cover {
-                0 => false,
-                1 => it.track.is_essential(),
-                2 => it.track.is_essential() || it.frame < horizon.first,
-                _ => horizon.slack_of(it.frame) < round_trip + Span::ms(30),
-            };
-            self.sender.send_covered(now, burst, covers, conn, net);
+            self.sender.send(now, burst, conn, net);
             if starved && sent >= link_room {
                 self.deadline = self.deadline.min(self.sender.refill_at(now));
             }
@@ -194,11 +180,6 @@ impl Feed {
         self.sender.probe(now, conn, net);
         self.flow = Some(flow);
         sent
-    }
-
-    /// The tracks whose keyframes it has come to want.
-    pub fn take_requests(&mut self) -> Vec<Track> {
-        std::mem::take(&mut self.requests)
     }
 
     /// Leaves the tiles out of the next burst, because others' bases are waiting.
@@ -270,20 +251,7 @@ impl Feed {
             rate: self.sender.payload_rate().min(cap),
             strategy: self.strategy,
             burst,
-            awaited: Vec::new(),
         };
-        if crate::trial::TRIAL.ask > 0 {
-            self.asked.retain(|&(_, at)| now - at < Span::ms(300));
-            for want in &flow.plan.wants {
-                let track = Track::of(want.tile, want.level);
-                if self.asked.iter().all(|it| it.0 != track) && scheduler.would_gain(want) {
-                    self.asked.push((track, now));
-                    self.requests.push(track);
-                }
-            }
-            let fresh = self.asked.iter().filter(|it| now - it.1 < Span::ms(100));
-            scheduler.awaited.extend(fresh.map(|it| it.0).filter(|_| crate::trial::TRIAL.wait > 0));
-        }
         let starved = scheduler.fill(&flow.plan.wants, room, essential_room.max(link_room));
         (scheduler.burst, starved)
     }

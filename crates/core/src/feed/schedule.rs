@@ -39,7 +39,7 @@ pub(super) struct Horizon {
 }
 
 impl Horizon {
-    pub fn slack_of(&self, frame: Frame) -> Span {
+    fn slack_of(&self, frame: Frame) -> Span {
         self.slack + Span(self.frame_span.0 * i64::from(frame.saturating_sub(self.first)))
     }
 
@@ -70,8 +70,6 @@ pub(super) struct Scheduler<'a, 'c> {
     pub rate: Rate,
     pub strategy: Strategy,
     pub burst: Burst<'c>,
-    /// Tracks whose requested keyframe is on its way.
-    pub awaited: Vec<Track>,
 }
 
 impl Scheduler<'_, '_> {
@@ -111,78 +109,29 @@ impl Scheduler<'_, '_> {
     fn claim_tiles(&self, wants: &[Want], claims: &mut SmallVec<[Claim; 32]>) {
         let sharp_from = self.first_sharp_frame(wants);
         for want in wants {
-            let main = Track::of(want.tile, want.level);
-            let (all, aside) = (self.lacking(want), self.side_frames(main));
-            let side = (aside != 0 && want.purpose != Purpose::Fallback)
-                .then_some((main.side(), all & aside));
-            for (track, lacking) in [(main, all & !aside)].into_iter().chain(side) {
-                let from = |frame| lacking & self.horizon.bits_from(frame);
-                match want.purpose {
-                    Purpose::Focus if sharp_from > self.horizon.first => {
-                        // The wait for the first sharp frame does not make it any less urgent.
-                        let wait = self.horizon.slack_of(sharp_from) - self.horizon.slack;
-                        claims.extend(self.claim(track, from(sharp_from), want.patience - wait));
-                        let meanwhile = lacking & !from(sharp_from);
-                        if meanwhile != 0 && self.is_warm(track, meanwhile) {
-                            claims.extend(self.claim(track, meanwhile, MEANWHILE_PATIENCE));
-                        }
+            let track = Track::of(want.tile, want.level);
+            let lacking = self.lacking(want);
+            let from = |frame| lacking & self.horizon.bits_from(frame);
+            match want.purpose {
+                Purpose::Focus if sharp_from > self.horizon.first => {
+                    // The wait for the first sharp frame does not make it any less urgent.
+                    let wait = self.horizon.slack_of(sharp_from) - self.horizon.slack;
+                    claims.extend(self.claim(track, from(sharp_from), want.patience - wait));
+                    let meanwhile = lacking & !from(sharp_from);
+                    if meanwhile != 0 && self.is_warm(track, meanwhile) {
+                        claims.extend(self.claim(track, meanwhile, MEANWHILE_PATIENCE));
                     }
-                    Purpose::Focus => claims.extend(self.claim(track, lacking, want.patience)),
-                    Purpose::View
-                        if crate::trial::TRIAL.wait > 0
-                            && track == main
-                            && lacking != 0
-                            && !self.is_warm(track, lacking)
-                            && (aside != 0 || self.awaited.contains(&main)) => {}
-                    Purpose::View => {
-                        let frames = from(self.entry_frame(track, lacking));
-                        claims.extend(self.claim(track, frames, want.patience));
-                    }
-                    Purpose::Fallback => {
-                        claims.extend(self.claim(track, self.last_long_step(track), want.patience));
-                    }
+                }
+                Purpose::Focus => claims.extend(self.claim(track, lacking, want.patience)),
+                Purpose::View => {
+                    let frames = from(self.entry_frame(track, lacking));
+                    claims.extend(self.claim(track, frames, want.patience));
+                }
+                Purpose::Fallback => {
+                    claims.extend(self.claim(track, self.last_long_step(track), want.patience));
                 }
             }
         }
-    }
-
-    /// Whether a fresh keyframe would be a cheaper way into a track than any that there is.
-    pub fn would_gain(&self, want: &Want) -> bool {
-        let (track, Horizon { first, newest, .. }) =
-            (Track::of(want.tile, want.level), self.horizon);
-        let lacking = self.lacking(want);
-        if want.purpose == Purpose::Fallback || lacking != self.horizon.bits_from(first) {
-            return false;
-        }
-        let id = UnitId { track, frame: newest.saturating_sub(1) };
-        let Some(root) = self.unsent(id).last().filter(|it| it.parent.is_none()) else {
-            return false;
-        };
-        let has_side = crate::trial::TRIAL.side > 0
-            && self.cache.get(UnitId { track: track.side(), ..id }).is_some();
-        let is_dear = self.strategy == Strategy::Keyframe
-            || self.cost(id) as f64 > 1.3 * f64::from(root.size);
-        root.frame < first && is_dear && !has_side
-    }
-
-    /// The frames that are cheaper to reach by a track's side track.
-    fn side_frames(&self, track: Track) -> u64 {
-        let (Horizon { first, newest, .. }, side) = (self.horizon, track.side());
-        let last = || self.cache.units(side).next_back();
-        if crate::trial::TRIAL.side == 0 || last().is_none_or(|unit| unit.header.frame < first) {
-            return 0;
-        }
-        let (mut aside, mut bits) = (false, 0);
-        for frame in first..=newest.min(first + 63) {
-            let (main, side) = (UnitId { track, frame }, UnitId { track: side, frame });
-            if self.cache.get(main).is_some_and(|unit| unit.header.parent.is_none()) {
-                aside = false;
-            } else if !aside && self.cache.get(side).is_some() {
-                aside = self.cost(side) < self.cost(main);
-            }
-            bits |= u64::from(aside) << (frame - first);
-        }
-        bits
     }
 
     fn lacking(&self, want: &Want) -> u64 {
@@ -203,13 +152,8 @@ impl Scheduler<'_, '_> {
     fn first_sharp_frame(&self, wants: &[Want]) -> Frame {
         let Horizon { first, newest, .. } = self.horizon;
         let focus = wants.iter().filter(|want| want.purpose == Purpose::Focus);
-        let focus: SmallVec<[_; 16]> = focus
-            .flat_map(|want| {
-                let (track, lacking) = (Track::of(want.tile, want.level), self.lacking(want));
-                let aside = self.side_frames(track);
-                [(track, lacking & !aside), (track.side(), lacking & aside)]
-            })
-            .collect();
+        let focus: SmallVec<[_; 16]> =
+            focus.map(|want| (Track::of(want.tile, want.level), self.lacking(want))).collect();
         let rate = (self.rate - self.cache.take().base_rate * BASE_AHEAD_SHARE).max(Rate(1));
         let bytes_for = |frame: Frame| -> usize {
             let lacking = focus.iter().filter(|(_, bits)| bits >> (frame - first) & 1 == 1);
@@ -233,9 +177,7 @@ impl Scheduler<'_, '_> {
             return first;
         }
         let header = |frame| self.cache.get(UnitId { track, frame }).map(|unit| &unit.header);
-        let near = newest.min(
-            first + (KEYFRAME_WAIT / self.horizon.frame_span) as Frame + crate::trial::TRIAL.wait,
-        );
+        let near = newest.min(first + (KEYFRAME_WAIT / self.horizon.frame_span) as Frame);
         let keyframe = (first..=near).find(|&f| header(f).is_some_and(|it| it.parent.is_none()));
         keyframe.unwrap_or_else(|| {
             let sending =

@@ -23,14 +23,11 @@ pub struct Receiver {
     told: [u64; REPEATS],
     last_arrival: Time,
     recent_bytes: f64,
-    /// The numbers that have lately come.
-    came: crate::frames::FrameSet,
 }
 
 impl Receiver {
     /// Notes a packet's arrival.
     pub fn on_media(&mut self, now: Time, media: &Media<'_>) {
-        self.came.insert(media.number as u32);
         self.measure(now, media.encoded_len() + PACKET_OVERHEAD_BYTES);
         self.forget_before((media.number + 1).saturating_sub(Arrivals::MAX_PACKETS as u64));
         let Some(index) = media.number.checked_sub(self.first) else { return };
@@ -38,12 +35,6 @@ impl Receiver {
             self.times.resize(index as usize + 1, None);
         }
         self.times[index as usize].get_or_insert(now);
-    }
-
-    /// The packet that a parity packet restores, if exactly one of its group is missing.
-    pub fn restore<'a>(&self, parity: &'a Media<'_>) -> Option<&'a Media<'static>> {
-        let mut missing = parity.covered.iter().filter(|it| !self.came.contains(it.number as u32));
-        missing.next().filter(|_| missing.next().is_none())
     }
 
     /// How many packets the sender has not been told of.

@@ -58,8 +58,6 @@ struct Packet {
     runs: u16,
     /// Whether it was sent into the deeper half of the queue.
     in_tail: bool,
-    /// The first packet of its parity group, and whether it is that group's parity.
-    group: Option<(u64, bool)>,
 }
 
 /// Sends media on one connection.
@@ -70,12 +68,6 @@ pub struct Sender<T> {
     in_flight: VecDeque<Packet>,
     runs: VecDeque<Run<T>>,
     lost: VecDeque<Run<T>>,
-    /// The open parity groups, whose turn it is, and whether the packet being filled is covered.
-    groups: Vec<Vec<Media<'static>>>,
-    turn: usize,
-    covering: bool,
-    /// Lost packets that a parity packet may yet restore, by group.
-    doubtful: Vec<(u64, Vec<Run<T>>)>,
     estimate: Estimate,
     buffer: Buffer,
     round_trip: RecentMin<Span>,
@@ -100,10 +92,6 @@ impl<T: Clone> Sender<T> {
             in_flight: VecDeque::new(),
             runs: VecDeque::new(),
             lost: VecDeque::new(),
-            groups: vec![Vec::new(); crate::trial::TRIAL.stride as usize],
-            turn: 0,
-            covering: false,
-            doubtful: Vec::new(),
             estimate: Estimate::new(rate),
             buffer: Buffer::new(),
             round_trip: RecentMin::new(ROUND_TRIP_MEMORY),
@@ -213,23 +201,10 @@ impl<T: Clone> Sender<T> {
         conn: ConnId,
         net: &mut dyn Net,
     ) {
-        self.send_covered(now, runs, |_| false, conn, net);
-    }
-
-    /// The same, with parity for the packets that hold part of a unit that it `covers`.
-    pub fn send_covered<'a>(
-        &mut self,
-        now: Time,
-        runs: impl IntoIterator<Item = (T, Fragment<'a>)>,
-        covers: impl Fn(&crate::unit::Header) -> bool,
-        conn: ConnId,
-        net: &mut dyn Net,
-    ) {
         if self.runs.is_empty() {
             self.progressed = now;
         }
-        let capacity = net.max_datagram(conn).clamp(256, 1500)
-            - if crate::trial::TRIAL.cover > 0 { 16 } else { 0 };
+        let capacity = net.max_datagram(conn).clamp(256, 1500);
         let mut packet: SmallVec<[Fragment<'a>; 2]> = SmallVec::new();
         let mut free = 0;
         for (unit, mut rest) in runs {
@@ -246,29 +221,12 @@ impl<T: Clone> Sender<T> {
                 let part = rest.split_off((free - overhead) as u32);
                 free -= overhead + part.len as usize;
                 self.runs.push_back(Run { unit: unit.clone(), offset: part.offset, len: part.len });
-                self.covering |= covers(&part.header);
                 packet.push(part);
             }
         }
         if !packet.is_empty() {
             self.emit(now, packet, 0, conn, net);
         }
-        (0..self.groups.len()).for_each(|lane| self.close_group(now, lane, conn, net));
-        self.turn = 0;
-    }
-
-    /// Sends a group's parity, which is as long as its longest packet and names the others.
-    fn close_group(&mut self, now: Time, lane: usize, conn: ConnId, net: &mut dyn Net) {
-        let covered = std::mem::take(&mut self.groups[lane]);
-        let Some(longest) = covered.iter().map(Media::encoded_len).max() else { return };
-        let group = Some((covered[0].number, true));
-        let media = Media {
-            number: self.next_number,
-            fragments: SmallVec::new(),
-            padding: longest as u16 + 4,
-            covered,
-        };
-        self.transmit(now, media, group, conn, net);
     }
 
     fn emit(
@@ -279,40 +237,14 @@ impl<T: Clone> Sender<T> {
         conn: ConnId,
         net: &mut dyn Net,
     ) {
-        let (number, padding) = (self.next_number, padding as u16);
-        let (lane, mut group) = (self.turn % self.groups.len(), None);
-        if std::mem::take(&mut self.covering) {
-            let fragments = fragments.iter().map(Fragment::hollow).collect();
-            self.groups[lane].push(Media { number, fragments, padding, covered: Vec::new() });
-            (group, self.turn) = (Some((self.groups[lane][0].number, false)), self.turn + 1);
-        }
-        self.transmit(
-            now,
-            Media { number, fragments, padding, covered: Vec::new() },
-            group,
-            conn,
-            net,
-        );
-        if self.groups[lane].len() >= crate::trial::TRIAL.group as usize {
-            self.close_group(now, lane, conn, net);
-        }
-    }
-
-    fn transmit(
-        &mut self,
-        now: Time,
-        media: Media<'_>,
-        group: Option<(u64, bool)>,
-        conn: ConnId,
-        net: &mut dyn Net,
-    ) {
         if self.in_flight.len() >= MAX_IN_FLIGHT {
             self.settle(None);
         }
+        let media = Media { number: self.next_number, fragments, padding: padding as u16 };
         let bytes = media.encoded_len() + PACKET_OVERHEAD_BYTES;
         let runs = media.fragments.len() as u16;
         let in_tail = self.backlog(now) > self.depth() * 0.5;
-        self.in_flight.push_back(Packet { sent: now, bytes: bytes as u16, runs, in_tail, group });
+        self.in_flight.push_back(Packet { sent: now, bytes: bytes as u16, runs, in_tail });
         self.next_number += 1;
         self.last_sent = now;
         let sending = self.rate().time_for(bytes);
@@ -348,17 +280,8 @@ impl<T: Clone> Sender<T> {
         let packet = self.in_flight.pop_front()?;
         let runs = self.runs.drain(..usize::from(packet.runs));
         self.buffer.on_fate(packet.in_tail, arrived.is_none());
-        if let Some((group, true)) = packet.group {
-            let missing: Vec<_> = self.doubtful.extract_if(.., |it| it.0 == group).collect();
-            if arrived.is_none() || missing.len() > 1 {
-                self.lost.extend(missing.into_iter().flat_map(|it| it.1));
-            }
-        }
         let Some(arrived) = arrived else {
-            match packet.group {
-                Some((group, false)) => self.doubtful.push((group, runs.collect())),
-                _ => self.lost.extend(runs),
-            }
+            self.lost.extend(runs);
             return None;
         };
         drop(runs);

@@ -256,10 +256,6 @@ impl Guest {
             feed.yield_tiles();
         }
         let sent = feed.wake(cx.now, cache, cap, conn, cx.net);
-        let tracks = feed.take_requests();
-        if !tracks.is_empty() {
-            cx.shard.post_to_anchor(&self.call, Letter::Keyframes(self.call.clone(), tracks));
-        }
         self.is_underway = has_waited && feed.owes_base();
         if sent > 0 {
             let most = (cap * CAP_EXCESS).max(claim(cache) * CLAIM_EXCESS);

@@ -25,8 +25,6 @@ pub(super) enum Letter {
     Interest(CallName, usize, Option<Box<Interest>>),
     /// To a call's anchor: a viewer needs seats.
     Ask(CallName, Ask),
-    /// To a call's anchor: a viewer wants keyframes.
-    Keyframes(CallName, Vec<crate::unit::Track>),
     /// From an anchor: the outcome.
     Answer(ConnId, Answer),
     /// From an anchor to each shard with an audience.

@@ -277,9 +277,6 @@ impl Shard {
                 self.anchorage.with(now, &call, |anchor| anchor.on_interest(shard, interest, cx));
             }
             Letter::Ask(call, ask) => self.anchorage.with(now, &call, |it| it.on_ask(ask, cx)),
-            Letter::Keyframes(call, tracks) => {
-                self.anchorage.with(now, &call, |it| it.on_keyframes(tracks, cx))
-            }
             Letter::Answer(conn, answer) => self.hall.on_answer(conn, answer, cx),
             Letter::Homes(call, homes) => {
                 audiences.entry(call).and_modify(|audience| audience.on_homes(homes, cx));

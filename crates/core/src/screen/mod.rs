@@ -65,11 +65,7 @@ pub struct Settings {
 
 impl Default for Settings {
     fn default() -> Self {
-        let delay = match crate::trial::TRIAL.delay {
-            0 => DELAY,
-            ms => Span::ms(ms.into()),
-        };
-        Self { fov_deg: [90, 90], decoders: 0, delay }
+        Self { fov_deg: [90, 90], decoders: 0, delay: DELAY }
     }
 }
 

@@ -32,8 +32,7 @@ impl Stock {
     }
 
     pub fn has(&self, track: Track, frame: Frame) -> bool {
-        let has = |it: Track| self.decodable.get(it.index()).is_some_and(|set| set.contains(frame));
-        has(track) || (crate::trial::TRIAL.side > 0 && has(track.side()))
+        self.decodable[track.index()].contains(frame)
     }
 
     /// The highest level at which a tile of a frame can be decoded.
@@ -46,7 +45,7 @@ impl Stock {
         let track = header.track;
         self.arrived[track.index()].insert(header.frame);
         let mut freed = SmallVec::new();
-        if header.parent.is_some_and(|parent| !self.decodable[track.index()].contains(parent)) {
+        if header.parent.is_some_and(|parent| !self.has(track, parent)) {
             self.adopt(header);
             return freed;
         }

@@ -214,7 +214,8 @@ impl Viewer {
         if media.fragments.iter().any(|fragment| Some(fragment.header.take) > take) {
             return;
         }
-        for fragment in &self.paths[index].on_media(now, media) {
+        self.paths[index].on_media(now, media);
+        for fragment in &media.fragments {
             match self.screen.on_fragment(now, fragment) {
                 Ok(unit) => self.outputs.extend(unit.map(Output::Unit)),
                 Err(_) => return self.lose(now, index, net),

@@ -187,13 +187,9 @@ impl Path {
         }
     }
 
-    /// Returns the fragments that have come: this packet's, or those of one that it restores.
-    pub fn on_media<'a>(&mut self, now: Time, media: &Media<'a>) -> Vec<crate::wire::Fragment<'a>> {
+    pub fn on_media(&mut self, now: Time, media: &Media<'_>) {
         self.receiver.on_media(now, media);
-        let restored = self.receiver.restore(media);
-        let fragments =
-            restored.map_or_else(|| media.fragments.to_vec(), |it| it.fragments.to_vec());
-        for fragment in &fragments {
+        for fragment in &media.fragments {
             let Header { take, track, frame, size, .. } = fragment.header;
             let ends_base = track == Track::BASE && fragment.offset + fragment.len == size;
             if ends_base && Some((take, frame)) > self.newest {
@@ -211,7 +207,6 @@ impl Path {
         // Media on a standby means that it has missed being told to stop.
         let many = self.receiver.untold() >= CONFIRM_PACKETS;
         self.report_by(if many { now } else { now + CONFIRM_AFTER });
-        fragments
     }
 
     /// Sends a report if one is due. `rate` is the link's, as seen on any path.

@@ -31,8 +31,6 @@ pub struct Media<'a> {
     pub fragments: SmallVec<[Fragment<'a>; 2]>,
     /// Zero bytes at the end. Packets of one size can leave in one system call.
     pub padding: u16,
-    /// The packets whose XOR its padding stands for. Only the simulator carries this.
-    pub covered: Vec<Media<'static>>,
 }
 
 /// A run of one unit's bytes.
@@ -137,7 +135,7 @@ impl<'a> Media<'a> {
             fragments.push(Fragment::decode(take, reader)?);
         }
         let padding = u16::try_from(reader.0.len()).map_err(|_| Malformed("padding"))?;
-        Ok(Self { number, fragments, padding, covered: Vec::new() })
+        Ok(Self { number, fragments, padding })
     }
 }
 

@@ -129,11 +129,6 @@ pub enum Message {
     },
     /// From a camera to its homes, and from relay to relay: where the call lives.
     Homes(Box<Homes>),
-    /// Toward the camera: viewers are about to enter these tracks.
-    Keyframes {
-        /// In any order.
-        tracks: Vec<Track>,
-    },
     /// From relay to relay, and from the ingest to the camera: the tracks that viewers are being
     /// sent, which go first when a link is short.
     Watched {

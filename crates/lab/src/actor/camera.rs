@@ -112,10 +112,6 @@ impl CameraActor {
                     frames: frame..frame + 1,
                     holders: holders.map(|holder| holder.0 as usize),
                 }),
-                Output::KeyframeWanted(track) => {
-                    self.log.keyframe_requests += 1;
-                    self.source.request_keyframe(track);
-                }
                 Output::GaveUp(_) | Output::NotSaving { .. } | Output::Refused(_) => {}
             }
         }

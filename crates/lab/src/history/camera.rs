@@ -29,8 +29,6 @@ pub struct CameraLog {
     pub sent: Meter,
     /// The relays that it sent to, from each moment on.
     pub homes: Vec<(Time, Vec<usize>)>,
-    /// How many keyframes it was asked for.
-    pub keyframe_requests: u64,
     /// What it was told is saved.
     pub saved: Vec<Saved>,
     /// When which relay's disk was seen to have synced which unit.

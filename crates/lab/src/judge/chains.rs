@@ -37,11 +37,6 @@ impl Chains {
                 Held { came, ready: came.max(ancestors) }
             });
         }
-        let sides = chains.units.iter().filter(|(key, _)| key.1 != key.1.main());
-        for ((take, track, frame), side) in sides.map(|(&key, &it)| (key, it)).collect::<Vec<_>>() {
-            let main = chains.units.entry((take, track.main(), frame)).or_insert(side);
-            *main = Held { came: main.came.min(side.came), ready: main.ready.min(side.ready) };
-        }
         chains
     }
 

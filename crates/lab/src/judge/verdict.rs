@@ -47,9 +47,7 @@ pub fn reach(run: &Run, tally: &Tally, sample: Option<Sample>) -> Report {
                 as u64,
             lag_p99_ms: run.gaze_lag.percentile(99).as_ms(),
         },
-        camera: report::Camera {
-            keyframe_requests: run.cameras.iter().map(|camera| camera.keyframe_requests).sum(),
-        },
+        camera: report::Camera { keyframe_requests: 0 },
         cost: cost(run, tally),
         distribution: [all.all, all.large, all.storm],
         sample,

@@ -223,7 +223,7 @@ pub struct Gaze {
 /// What was asked of the cameras.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Camera {
-    /// In all.
+    /// Always 0, as the protocol has no such request. Other systems are compared by it.
     pub keyframe_requests: u64,
 }
 

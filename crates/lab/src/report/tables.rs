@@ -169,7 +169,6 @@ fn cost(report: &Report) -> Table {
         ("relay's peak memory, MiB", cost.relay_peak_mib as f64, 0),
         ("gaze updates a second", report.gaze.updates_per_s as f64, 0),
         ("gaze lag p99, ms", report.gaze.lag_p99_ms, 1),
-        ("keyframe requests", report.camera.keyframe_requests as f64, 0),
         ("driver late p99, ms", report.driver_late_p99_ms, 1),
     ];
     for (name, value, digits) in figures.into_iter().filter(|&(_, value, _)| value > 0.0) {

@@ -245,12 +245,7 @@ impl Net for Endpoint {
     fn send_datagram(&mut self, conn: ConnId, datagram: Datagram<'_>) {
         let (bytes, body) = if let Datagram::Media(media) = &datagram {
             let fragments = media.fragments.iter().map(Fragment::hollow).collect();
-            let hollow = Media {
-                number: media.number,
-                fragments,
-                padding: media.padding,
-                covered: media.covered.clone(),
-            };
+            let hollow = Media { number: media.number, fragments, padding: media.padding };
             (media.encoded_len(), Body::Media(hollow))
         } else {
             self.scratch.clear();

@@ -98,8 +98,7 @@ impl Net for Wire<'_> {
     fn send_datagram(&mut self, _: ConnId, datagram: Datagram<'_>) {
         let Datagram::Media(media) = datagram else { return };
         let fragments = media.fragments.iter().map(Fragment::hollow).collect();
-        let media =
-            Media { covered: Vec::new(), number: media.number, fragments, padding: media.padding };
+        let media = Media { number: media.number, fragments, padding: media.padding };
         let arrives = self.lane.send(self.now, media.encoded_len() + QUIC_BYTES);
         self.flying.extend(arrives.map(|at| (at, media)));
     }

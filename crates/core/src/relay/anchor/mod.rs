@@ -57,8 +57,6 @@ pub(super) struct Anchor {
     watched_at: Option<Time>,
     watched_sent: Time,
     essentials: Quota,
-    /// When each track's keyframe was last asked for.
-    asked: BTreeMap<crate::unit::Track, Time>,
 }
 
 impl Anchor {
@@ -73,7 +71,6 @@ impl Anchor {
             desk: Desk::default(),
             audiences: BTreeMap::new(),
             fresh: Vec::new(),
-            asked: BTreeMap::new(),
             flush_at: None,
             advanced: now,
             watched_at: None,
@@ -163,22 +160,6 @@ impl Anchor {
         self.reconcile(cx);
     }
 
-    /// Passes requests on toward the camera, but for those whose keyframe is still on its way.
-    pub fn on_keyframes(&mut self, mut tracks: Vec<crate::unit::Track>, cx: &mut Context<'_>) {
-        let merged = crate::quantity::Span::ms(60);
-        tracks.retain(|track| self.asked.get(track).is_none_or(|&at| cx.now - at > merged));
-        self.asked.extend(tracks.iter().map(|&track| (track, cx.now)));
-        let pull = self
-            .links
-            .open
-            .iter()
-            .find(|(_, it)| it.dialled && it.pull.1 == crate::wire::Want::All);
-        let upstream = self.sources.keys().next_back().or(pull.map(|(conn, _)| conn));
-        if let Some(&conn) = upstream.filter(|_| !tracks.is_empty()) {
-            cx.net.send(conn, Message::Keyframes { tracks });
-        }
-    }
-
     pub fn has_camera(&self) -> bool {
         !self.sources.is_empty()
     }
@@ -239,7 +220,6 @@ impl Anchor {
             Message::Watched { tracks } if !link.dialled => {
                 link.watched = tracks.into_iter().collect();
             }
-            Message::Keyframes { tracks } if !link.dialled => self.on_keyframes(tracks, cx),
             Message::Holds(holds) if !link.dialled => link.holds = Some(holds),
             Message::Seat { ask, newcomer, wish } => self.on_seat((conn, ask), newcomer, wish, cx),
             Message::Seated { ask, places } => self.on_seated(ask, places, cx),
