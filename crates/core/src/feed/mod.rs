@@ -6,6 +6,7 @@
 //! are all the same step: send the part of a chain that the ledger lacks.
 
 mod allowance;
+mod echo;
 mod ledger;
 mod plan;
 mod predict;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use self::allowance::Allowance;
+use self::echo::Echoes;
 use self::ledger::Ledger;
 use self::plan::{Plan, Situation};
 use self::predict::Predictor;
@@ -85,6 +87,7 @@ struct Flow {
     take: TakeId,
     atlas: (Time, Arc<Atlas>),
     ledger: Ledger,
+    echoes: Echoes,
     plan: Plan,
     sure_rate: RecentMin<Rate>,
     essential: Allowance,
@@ -95,6 +98,19 @@ struct Flow {
 }
 
 impl Flow {
+    /// Turns what was lost, and the second copies that are due, into debts.
+    fn note_losses(&mut self, now: Time, sender: &mut Sender<UnitId>) {
+        while let Some(run) = sender.pop_lost() {
+            self.echoes.on_loss(now, run, sender.round_trip());
+            self.ledger.owe(run);
+            self.settled = None;
+        }
+        while let Some(run) = self.echoes.pop_due(now) {
+            self.ledger.owe(run);
+            self.settled = None;
+        }
+    }
+
     /// Takes a burst out of the allowances, and returns its size.
     fn account(&mut self, burst: &Burst<'_>) -> usize {
         let bytes = |essential_only: bool| {
@@ -158,10 +174,7 @@ impl Feed {
         let Some(newest) = cache.newest().filter(|_| self.active) else { return 0 };
         let flow = self.flow.take().filter(|flow| flow.take == cache.take().id);
         let mut flow = flow.unwrap_or_else(|| self.begin(now, cache));
-        while let Some(run) = self.sender.pop_lost() {
-            flow.ledger.owe(run);
-            flow.settled = None;
-        }
+        flow.note_losses(now, &mut self.sender);
         let is_settled = flow.settled.is_some_and(|(at, frame)| frame == newest && now - at < REST)
             && self.predictor.is_slow();
         let mut sent = 0;
@@ -271,6 +284,7 @@ impl Feed {
             take: take.id,
             atlas: (now, Atlas::shared(take.layout, self.predictor.view().fov_deg)),
             ledger,
+            echoes: Echoes::default(),
             plan: Plan::default(),
             sure_rate: RecentMin::new(SURE_AFTER),
             essential: Allowance::full(now),
