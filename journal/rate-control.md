@@ -17,12 +17,12 @@ time. CUBIC is the window of RFC 9438, written out in the test.
 
 | | Bursts | CUBIC |
 |---|---|---|
-| Time to see 25 Mbit/s fall to 15 / 8 / 3 | 68 / 68 / 53 ms | 205 / 530 / 1,510 ms |
-| Time to see 3 rise to 25 | 154 ms | 3,052 ms |
-| Carried, of 20 Mbit/s, at 3% loss in runs of 3 | 18.9 | 3.1 |
+| Time to see 25 Mbit/s fall to 15 / 8 / 3 | 85 / 68 / 68 ms | 205 / 530 / 1,510 ms |
+| Time to see 3 rise to 25 | 187 ms | 3,052 ms |
+| Carried, of 20 Mbit/s, at 3% loss in runs of 3 | 19.0 | 3.1 |
 | Queue at p95 in a 2 s buffer (both carry 9.8 of 10) | 22 ms | 2,001 ms |
 | Carried, of 20, through an 8 ms buffer | 19.3 | 18.6 |
-| Share beside a CUBIC download, buffers of 50 / 200 / 1,000 ms | 66 / 57 / 46% | 32 / 41 / 52% |
+| Share beside a CUBIC download, buffers of 50 / 200 / 1,000 ms | 61 / 52 / 46% | 37 / 46 / 52% |
 
 **Chosen:** bursts. Since the core then does its own pacing and loss recovery, the simulator runs the real algorithm
 and needs no model of QUIC's.
@@ -36,6 +36,10 @@ and needs no model of QUIC's.
   and so the estimate could never rise. A burst is now at least two packets.
 - *An 8 ms buffer halved the throughput* (9.4 of 20), because a burst is 22 ms long. Random loss falls anywhere in a
   burst and overflow only on its tail, so the two halves' loss rates are compared and bursts shrink when they differ.
+- *A sender that started into a full buffer stayed too fast for over a second.* It took the queue for the path's own
+  delay, and too few packets of a burst got through to be measured. On real machines that froze 2 of 3,000 viewers
+  whose link fell just as they changed relay. Heavy loss in several runs now sets the estimate to what came through:
+  from 821 ms to 429 at 0.3 Mbit/s.
 
 **Left open.** Half is a fair share beside one download and too much beside ten. Radio links that deliver in batches
 have been met only as rate traces in 100 ms bins, not packet by packet.

@@ -16,6 +16,7 @@ const FIRST_WEIGHT: Span = Span::ms(5);
 /// of their expected time. Jitter adds up to a few milliseconds and no more.
 const CHANGE_US: f64 = 9500.0;
 const TOLERANCE: f64 = 0.12;
+const JITTER_US: f64 = 2000.0;
 
 /// One late packet, above all an empty one, is no evidence of a change.
 const MIN_EVIDENCE_BYTES: f64 = 2000.0;
@@ -32,13 +33,17 @@ struct Work {
 struct Suspicion {
     /// The time that the rate does not explain, beyond a tolerance.
     excess_us: f64,
-    /// The samples since that was last nothing.
+    /// The samples since that was last within jitter.
     since: Work,
 }
 
 impl Suspicion {
     /// Returns the samples that show a change, once jitter cannot account for them.
     fn weigh(&mut self, sample: Work, excess_us: f64) -> Option<Work> {
+        if self.excess_us < JITTER_US {
+            // The samples so far may be from before the change.
+            self.since = Work::default();
+        }
         self.excess_us += excess_us;
         self.since.bytes += sample.bytes;
         self.since.busy_us += sample.busy_us;

@@ -7,6 +7,7 @@
 mod assembler;
 mod buffer;
 mod estimate;
+mod overrun;
 mod receiver;
 mod sender;
 

@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 use super::PACKET_OVERHEAD_BYTES;
 use super::buffer::Buffer;
 use super::estimate::Estimate;
+use super::overrun::Overrun;
 use crate::extreme::RecentMin;
 
 use crate::machine::{ConnId, Net};
@@ -69,6 +70,7 @@ pub struct Sender<T> {
     runs: VecDeque<Run<T>>,
     lost: VecDeque<Run<T>>,
     estimate: Estimate,
+    overrun: Overrun,
     buffer: Buffer,
     round_trip: RecentMin<Span>,
     /// When the newest confirmed packet was sent and when it arrived.
@@ -93,6 +95,7 @@ impl<T: Clone> Sender<T> {
             runs: VecDeque::new(),
             lost: VecDeque::new(),
             estimate: Estimate::new(rate),
+            overrun: Overrun::default(),
             buffer: Buffer::new(),
             round_trip: RecentMin::new(ROUND_TRIP_MEMORY),
             confirmed: None,
@@ -280,6 +283,10 @@ impl<T: Clone> Sender<T> {
         let packet = self.in_flight.pop_front()?;
         let runs = self.runs.drain(..usize::from(packet.runs));
         self.buffer.on_fate(packet.in_tail, arrived.is_none());
+        let carried = self.overrun.count(packet.bytes.into(), arrived);
+        if let Some(rate) = carried.filter(|&rate| rate < self.estimate.rate() * 0.5) {
+            self.estimate = Estimate::new(rate);
+        }
         let Some(arrived) = arrived else {
             self.lost.extend(runs);
             return None;

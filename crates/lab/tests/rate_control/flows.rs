@@ -32,9 +32,9 @@ pub struct Hop {
 }
 
 impl Hop {
-    pub fn new() -> Self {
+    pub fn new(mbps: f64) -> Self {
         Self {
-            sender: Sender::new(Time(0), Rate::mbps(4.0)),
+            sender: Sender::new(Time(0), Rate::mbps(mbps)),
             receiver: Receiver::default(),
             media: VecDeque::new(),
             feedback: VecDeque::new(),

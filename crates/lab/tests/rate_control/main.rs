@@ -72,7 +72,7 @@ fn share<const N: usize>(link: &Link, mut flows: [(&mut dyn Flow, Range<i64>); N
 
 /// The hop's figure, after printing it beside CUBIC's.
 fn compare(what: &str, link: &Link, figure: impl Fn(&Trace) -> f64) -> f64 {
-    let flows: [&mut dyn Flow; 2] = [&mut Hop::new(), &mut Cubic::new()];
+    let flows: [&mut dyn Flow; 2] = [&mut Hop::new(4.0), &mut Cubic::new()];
     let [hop, cubic] = flows.map(|flow| figure(&share(link, [(flow, 0..30_000)])[0]));
     println!("{what}: hop {hop:.1}, CUBIC {cubic:.1}");
     hop
@@ -118,12 +118,24 @@ fn a_download_neither_starves_a_hop_nor_is_starved() {
     for (mbps, buffer_ms) in [(5.0, 200), (20.0, 200), (20.0, 50), (20.0, 1000)] {
         let link = Link { buffer: Span::ms(buffer_ms), ..link(&[(0, mbps)]) };
         let [hop, download] =
-            share(&link, [(&mut Hop::new(), 0..70_000), (&mut Cubic::new(), 5000..60_000)]);
+            share(&link, [(&mut Hop::new(4.0), 0..70_000), (&mut Cubic::new(), 5000..60_000)]);
         let [ours, theirs] = [&hop, &download].map(|trace| trace.mbps(10_000..60_000) / mbps);
         let after = hop.mbps(63_000..70_000) / mbps;
         println!(
             "{mbps} Mbit/s, {buffer_ms} ms: hop {ours:.2}, CUBIC {theirs:.2}, hop after {after:.2}"
         );
         assert!(ours > 0.25 && theirs > 0.25 && after > 0.9);
+    }
+}
+
+#[test]
+fn a_hop_that_starts_too_fast_into_a_full_buffer_slows_down() {
+    for mbps in [0.3, 3.0] {
+        let link = link(&[(0, mbps)]);
+        let (mut old, mut new) = (Cubic::new(), Hop::new(8.0 * mbps));
+        let [_, hop] = share(&link, [(&mut old, 0..5000), (&mut new, 5000..9000)]);
+        let ms = hop.ms_until(5000, 0.0..mbps * 1.3);
+        println!("ms to come down from 8 times {mbps} Mbit/s: {ms}");
+        assert!(ms < 500);
     }
 }
