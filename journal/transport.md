@@ -22,8 +22,8 @@ is that an observer can link a connection's identifiers across a change of addre
 ## First version: datagrams through quinn
 
 quinn was given a controller with an endless window, which also turns its pacer off. Its timers and
-acknowledgements were made to wait for the next burst. That worked, and it is commit "Run any
-machine over QUIC and WebTransport, with or without a socket". But a relay on `capacity` spent its
+acknowledgements were made to wait for the next burst. That worked, and it is commit 103beb0.
+But a relay on `capacity` spent its
 time like this (*shared*, `perf record`, fat LTO):
 
 | | Through quinn | Through the lane |
@@ -49,7 +49,7 @@ All of that repeats what `hop` does.
 | Media beside QUIC, under exported keys, as SRTP is beside DTLS | About 150 lines | Browsers cannot do it, so only the benchmark would gain |
 | A QUIC of our own | Fastest | Handshake, flow control, path validation: thousands of lines that are not our idea |
 | A fork of quinn | Small patch | To be kept up for ever |
-| **The lane:** seal, number and acknowledge established packets ourselves; quinn keeps the rest | Plain QUIC on the wire, so browsers gain too | 900 lines, some of it security-critical |
+| **The lane:** seal, number and acknowledge established packets ourselves; quinn keeps the rest | Plain QUIC on the wire, so browsers gain too | 1,000 lines with its tests, some of it security-critical |
 
 Only the first and last were built. noq was not tried.
 

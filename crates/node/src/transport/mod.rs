@@ -2,6 +2,10 @@
 //!
 //! A [`Host`] is a machine with its connections. Whoever owns the socket feeds it, so a link
 //! shaper fits below it, and thousands of hosts can share one socket: see [`tag_of`].
+//!
+//! A packet comes in through `turn`, which has `lane` open it. Its datagrams go straight to the
+//! machine, and all else to quinn, whose state `connection` turns into events. Bursts leave
+//! through `path`.
 
 mod config;
 mod connection;
