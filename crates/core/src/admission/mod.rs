@@ -24,6 +24,9 @@ const PROMISED_SHARE: f64 = 0.63;
 /// relay then sends one to everybody in under a third of a second, and one that has taken over
 /// another's viewers in under half.
 const KEYFRAME_SPAN: Span = Span::ms(450);
+/// What the base's own rate does not carry in that time must go in this long, since a single
+/// keyframe may be half as large again as the usual one.
+const EXCESS_SPAN: Span = Span::ms(280);
 /// How full a relay may become by taking over another's viewers.
 const TAKEOVER_SHARE: f64 = 0.9;
 
@@ -62,7 +65,9 @@ impl Load {
 /// The room that one viewer of a take needs: its base's rate, or more if the picture is so still
 /// that most of that comes in keyframes.
 pub fn claim(cache: &Cache) -> Rate {
-    cache.take().base_rate.max(Rate::of(cache.base_keyframe_bytes(), KEYFRAME_SPAN))
+    let base = cache.take().base_rate;
+    let excess = cache.base_keyframe_bytes().saturating_sub(base.bytes_in(KEYFRAME_SPAN));
+    base + Rate::of(excess, EXCESS_SPAN)
 }
 
 /// The share of each living relay's egress that may be committed, given the capacity of the

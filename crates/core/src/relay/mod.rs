@@ -211,7 +211,11 @@ impl Shard {
             Party::Viewer(pass) => self.hall.seat(conn, call, pass, cx),
             Party::Camera { pass, insist } => {
                 cx.net.send(conn, anchor::candidates(&call, &cx.shard.members));
-                if cx.shard.anchors(&call) && !cx.shard.is_draining() && (has_room || insist) {
+                // A call that is here already needs no more room, and its viewers are waiting.
+                let is_known =
+                    self.anchorage.anchors.get(&call).is_some_and(|it| it.homes.is_some());
+                let is_welcome = has_room || insist || is_known;
+                if cx.shard.anchors(&call) && !cx.shard.is_draining() && is_welcome {
                     self.anchorage.with(now, &call, |anchor| anchor.add_camera(conn, pass, cx));
                     self.anchorage.calls.insert(conn, call);
                 } else {
