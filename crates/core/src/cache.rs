@@ -16,6 +16,10 @@ const MAX_CONTENT: Span = Span::ms(12_000);
 
 /// How many of the base's keyframes their mean size is taken over.
 const KEYFRAMES_AVERAGED: u32 = 16;
+/// On footage taken at a walk, a keyframe is this many frames' worth. Keyframes are seconds apart,
+/// so no less is assumed until a few have been seen.
+const USUAL_KEYFRAME_FRAMES: f64 = 10.5;
+const KEYFRAMES_TRUSTED: u32 = 3;
 
 /// One track's units, by frame. Units arrive out of order, so there may be holes.
 #[derive(Debug, Default)]
@@ -91,9 +95,11 @@ impl Cache {
         true
     }
 
-    /// The usual size of a keyframe of the base.
+    /// The usual size of a keyframe of the base: erring high while few have been seen.
     pub fn base_keyframe_bytes(&self) -> usize {
-        self.base_keyframes.0 as usize
+        let (mean, count) = self.base_keyframes;
+        let guess = self.take.base_rate.bytes_in(self.take.frame_span() * USUAL_KEYFRAME_FRAMES);
+        if count < KEYFRAMES_TRUSTED { guess.max(mean as usize) } else { mean as usize }
     }
 
     /// One unit, if held.

@@ -26,7 +26,7 @@ const PROMISED_SHARE: f64 = 0.63;
 const KEYFRAME_SPAN: Span = Span::ms(450);
 /// What the base's own rate does not carry in that time must go in this long, since a single
 /// keyframe may be half as large again as the usual one.
-const EXCESS_SPAN: Span = Span::ms(280);
+const EXCESS_SPAN: Span = Span::ms(200);
 /// How full a relay may become by taking over another's viewers.
 const TAKEOVER_SHARE: f64 = 0.9;
 
