@@ -4,9 +4,6 @@ use super::*;
 use crate::call::Homes;
 use crate::member::{Place, RelayId};
 use crate::quantity::Time;
-use crate::sphere::{Layout, Projection};
-use crate::take::Take;
-use crate::unit::TakeId;
 use crate::wire::Wish;
 
 /// A home, with relays 0 and 1 as the call's homes.
@@ -33,15 +30,7 @@ impl Home {
 
     /// The answers to so many viewers who ask at one moment.
     fn seat(&mut self, count: usize, wish: &Wish, newcomer: bool) -> Vec<Vec<Place>> {
-        let take = Take {
-            id: TakeId(1),
-            layout: Layout { projection: Projection::Erp, columns: 8, rows: 4 },
-            fps: 30.0,
-            base_rate: Rate::mbps(1.0),
-            level_rates: [9.6, 22.4, 60.0].map(Rate::mbps),
-            pictures: None,
-            sound: false,
-        };
+        let take = crate::sample::take();
         let (ingest, second) = (RelayId(0), Some(RelayId(1)));
         let homes = &Homes { take, epoch: 1, ingest, second, record: false, ended: false };
         let members: Vec<_> = self.loads.iter().map(|load| load.member.clone()).collect();

@@ -200,9 +200,10 @@ impl Feed {
         self.yielding = true;
     }
 
-    /// Whether part of a unit of the base has yet to be sent.
+    /// Whether part of a unit of the base has yet to be sent, or sent again.
     pub fn owes_base(&self) -> bool {
         self.flow.as_ref().is_some_and(|flow| flow.ledger.debts(Track::BASE).next().is_some())
+            || self.sender.lost().any(|run| run.unit.track == Track::BASE)
     }
 
     /// Lets a wake-up pass when there is nothing to send from.

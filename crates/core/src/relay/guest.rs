@@ -80,8 +80,7 @@ pub(super) struct Guest {
     pub alarm: Alarm,
     /// Whether it is in the pacer's queue.
     pub waiting: bool,
-    /// Whether its last burst had to wait, and left some of the base unsent.
-    is_underway: bool,
+
     pub heard: Time,
     /// When it was last sent anything.
     spoke: Time,
@@ -105,7 +104,7 @@ impl Guest {
             beside: None,
             alarm: Alarm::OFF,
             waiting: false,
-            is_underway: false,
+
             heard: now,
             spoke: now,
             asking: false,
@@ -231,7 +230,7 @@ impl Guest {
     /// turns, all would be as late as the last.
     pub fn wait(&mut self, conn: ConnId, cx: &mut Context<'_>) {
         self.waiting = true;
-        if self.is_underway {
+        if self.feed.as_ref().is_some_and(|feed| feed.owes_base()) {
             cx.shard.pacer.waiting.push_front(conn);
         } else {
             cx.shard.pacer.waiting.push_back(conn);
@@ -256,7 +255,7 @@ impl Guest {
             feed.yield_tiles();
         }
         let sent = feed.wake(cx.now, cache, cap, conn, cx.net);
-        self.is_underway = has_waited && feed.owes_base();
+
         if sent > 0 {
             let most = (cap * CAP_EXCESS).max(claim(cache) * CLAIM_EXCESS);
             self.bytes.spend(cx.now, most.time_for(sent));
