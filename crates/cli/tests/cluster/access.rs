@@ -11,6 +11,7 @@ use panorelay_node::http::Client;
 use panorelay_node::keys::Keys;
 use panorelay_node::local::Plan;
 use panorelay_node::tls::{Identity, Trust};
+use rustix::process::Signal;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -97,7 +98,7 @@ fn tokens_that_have_expired_break_no_failover() {
     let mut stage = keyed(3);
     let token = stage.token("--call yard --right publish,watch --valid 6s");
     let publish = "publish --call yard --synthetic walk --top-mbps 6 --record";
-    let _camera = stage.start_with(publish, &token);
+    let mut camera = stage.start_with(publish, &token);
     let mut viewer = stage.start_with("watch --call yard --json", &token);
     viewer.goes_on();
     eventually("it expires", || stage.ask(0, "/status", &token).unwrap_err().contains("expired"));
@@ -109,6 +110,8 @@ fn tokens_that_have_expired_break_no_failover() {
         assert_ne!(edge(&viewer.goes_on()), victim);
         stage.cluster.restart(victim).unwrap();
     }
+    camera.signal(Signal::INT);
+    assert!(camera.succeeds(), "every frame is saved");
 }
 
 #[test]
