@@ -11,7 +11,6 @@ camera's sake. Times are in microseconds. journal/outside-check.md has the resul
 import argparse
 import bisect
 import collections
-import copy
 import functools
 import gc
 import gzip
@@ -221,9 +220,10 @@ def check_admission(history, viewer, found, who):
             found.breach("refused_early", who, at)
     found.counts.update(admitted=int(admitted), refused=int(refused and not admitted))
     # Twice what a join may take at the 99th percentile.
-    waited_long = viewer["leave"] - viewer["join"] > 2 * (SECOND + 3 * viewer["rtt"])
+    since = next((at for at, note in viewer["notes"] if note == "admitted"), viewer["join"])
+    waited_long = viewer["leave"] - since > 2 * (SECOND + 3 * viewer["rtt"])
     if waited_long and not viewer["shown"] and (admitted or not refused):
-        found.breach("unanswered", who, viewer["join"])
+        found.breach("unanswered", who, since)
 
 
 def check_sacrifice(history, viewer, found, _who):
@@ -376,16 +376,17 @@ def doctor(history):
     camera = next(camera for camera in history.cameras if camera["saved"])
     viewer = history.read("viewers", history.viewers[0])
 
-    def count(name, spoiled):
-        own_viewer, own_camera = copy.deepcopy(viewer), copy.copy(camera)
-        own_camera["read_back"] = {**camera["read_back"], "units": list(camera["read_back"]["units"])}
-        if spoiled:
-            spoil(name, own_viewer, own_camera)
-        if name in ("saved_early", "saved_lost", "misplaced"):
-            return check_recording(history, own_camera).counts[name]
-        return close(history, check_viewer(history, own_viewer)).counts[name]
+    def counts(viewer, camera):
+        found = check_viewer(history, viewer) if viewer else check_recording(history, camera)
+        return close(history, found).counts
 
-    noticed = {name: count(name, True) > count(name, False) for name in BREACHES}
+    before, noticed = counts(viewer, None) + counts(None, camera), {}
+    for name in BREACHES:
+        own_viewer = history.read("viewers", viewer["viewer"])
+        own_camera = {**camera, "read_back": {**camera["read_back"], "units": list(camera["read_back"]["units"])}}
+        spoil(name, own_viewer, own_camera)
+        of_recording = name in ("saved_early", "saved_lost", "misplaced")
+        noticed[name] = counts(None if of_recording else own_viewer, own_camera)[name] > before[name]
     for name, caught in noticed.items():
         print(f"{name:14}{'caught' if caught else 'MISSED'}")
     return all(noticed.values())
