@@ -88,6 +88,7 @@ is no longer noticed by QUIC; the viewer sees silence and moves, and its new con
 ## Handshake floods
 
 A shard accepts one handshake each 0.7 ms, half of that from one source, with a rush of 250 ms
-allowed. Once 256 are unfinished or half the rush is spent, it answers with a Retry, so forged
-addresses get no further. In the test, 5,000 handshakes that are never finished leave under 300
+allowed. Once 256 are unfinished, or half the rush is spent by all or by one source, it answers with a
+Retry, so forged addresses get no further. (At first only the rush of all counted, and a thousand
+forged packets a second could use up one victim's share.) In the test, 5,000 handshakes that are never finished leave under 300
 connections, for five seconds.

@@ -48,15 +48,16 @@ impl Gate {
     }
 
     pub fn judge(&mut self, now: Time, from: IpAddr, proven: bool, burden: Burden) -> Verdict {
-        // Forged addresses can spend only the first half of the rush.
-        let calm = burden.handshakes < MAX_UNPROVEN_HANDSHAKES && self.all - now < RUSH * 0.5;
+        let bucket = self.hasher.hash_one(network(from)) as usize % SOURCE_BUCKETS;
+        let source = &mut self.sources[bucket];
+        let ahead = self.all.max(*source) - now;
+        // Forged addresses can spend only the first half of the rush: everyone's, or a victim's.
+        let calm = burden.handshakes < MAX_UNPROVEN_HANDSHAKES && ahead < RUSH * 0.5;
         if !proven && !calm {
             return Verdict::Retry;
         }
-        let bucket = self.hasher.hash_one(network(from)) as usize % SOURCE_BUCKETS;
-        let source = &mut self.sources[bucket];
         let full = burden.handshakes >= MAX_HANDSHAKES || burden.connections >= MAX_CONNECTIONS;
-        if full || self.all.max(*source) - now > RUSH {
+        if full || ahead > RUSH {
             return Verdict::Ignore;
         }
         self.all = self.all.max(now) + HANDSHAKE_SPACING;
@@ -96,5 +97,14 @@ mod tests {
         let flood = (0..100_000).filter(|&n| accepted(&mut gate, Time(n * 10), n as u32, false));
         assert!(flood.count() < 1700);
         assert!(accepted(&mut gate, Time(1_000_000), 7, true));
+    }
+
+    #[test]
+    fn forging_one_address_does_not_shut_its_holder_out() {
+        let mut gate = Gate::new();
+        for n in 0..100_000 {
+            accepted(&mut gate, Time(n * 10), 7, false);
+        }
+        assert!((0..50).all(|_| accepted(&mut gate, Time(1_000_000), 7, true)));
     }
 }
