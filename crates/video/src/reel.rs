@@ -32,18 +32,12 @@ impl Reel {
         Scene::LAP_S * format.fps as Frame + SPACING
     }
 
-    /// Encodes so many frames of the scene, calling `progress` after each. It can be replayed
-    /// without end if they are as many as [`Self::frames`].
-    pub fn shoot(
-        format: &Format,
-        frames: Frame,
-        stamped: bool,
-        mut progress: impl FnMut(),
-    ) -> Result<Self, Error> {
+    /// Encodes the scene, calling `progress` for each of [`Self::frames`].
+    pub fn shoot(format: &Format, mut progress: impl FnMut()) -> Result<Self, Error> {
         let mut scene = Scene::new(format.fps);
-        let mut encoder = Encoder::new(TakeId(1), format, &mut scene, stamped)?;
+        let mut encoder = Encoder::new(TakeId(1), format, &mut scene, false)?;
         let take = encoder.take().clone();
-        let frames = (0..frames).map(|frame| {
+        let frames = (0..Self::frames(format)).map(|frame| {
             scene.advance()?;
             progress();
             encoder.encode(&scene, Time(0) + take.frame_span() * frame.into(), SPACING)

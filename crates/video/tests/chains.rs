@@ -133,7 +133,7 @@ fn each_level_settles_near_its_declared_rate() {
 fn a_reel_loops_without_a_seam_and_is_not_loaded_if_damaged_or_of_another_format() {
     let format = Format { fps: 2.0, ..format(Projection::Erp, [4, 2], 384) };
     let file = tempfile::NamedTempFile::new().unwrap();
-    Reel::shoot(&format, Reel::frames(&format), false, || {}).unwrap().write(&file).unwrap();
+    Reel::shoot(&format, || {}).unwrap().write(&file).unwrap();
     let reel = Reel::load(file.path(), &format).unwrap();
     let replayed: Vec<_> = (0..250).map(|frame| reel.replay(TakeId(9), frame, Time(0))).collect();
     let (take, live) = shoot(&format, false, &[32; 250]);

@@ -99,10 +99,9 @@ fn shoot(path: &Path, format: &Format) -> anyhow::Result<Reel> {
     }
     let file = File::create(path).with_context(unwritable).map_err(bad_input)?;
     println!("Encoding the scene into {}. This is done only once.", path.display());
-    let frames = Reel::frames(format);
     let style = ProgressStyle::with_template("{wide_bar} {percent}%, {eta} left")?;
-    let bar = ProgressBar::new(frames.into()).with_style(style);
-    let reel = Reel::shoot(format, frames, false, || bar.inc(1))?;
+    let bar = ProgressBar::new(Reel::frames(format).into()).with_style(style);
+    let reel = Reel::shoot(format, || bar.inc(1))?;
     bar.finish_and_clear();
     reel.write(file).with_context(unwritable)?;
     Ok(reel)
