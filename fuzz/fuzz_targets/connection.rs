@@ -116,7 +116,7 @@ impl Pair {
         self.ms += 1;
         let (now, instant) = (self.now(), self.start + Duration::from_millis(self.ms.into()));
         let (mut bytes, mut answers) = (Vec::new(), Vec::new());
-        let outlet = &mut |burst: Burst<'_>| answers.extend(burst.packets().map(<[u8]>::to_vec));
+        let sink = &mut |burst: Burst<'_>| answers.extend(burst.packets().map(<[u8]>::to_vec));
         self.client.handle_timeout(instant);
         while self.client.poll_transmit(instant, 1, &mut bytes).is_some() {
             let mut forged = bytes.clone();
@@ -125,15 +125,11 @@ impl Pair {
                 (&forged, port.into())
             });
             for (bytes, port) in forged.into_iter().chain([(&bytes, 2)]) {
-                self.host.receive(
-                    now,
-                    Packet { from: address(port), local_ip: None, bytes },
-                    outlet,
-                );
+                self.host.receive(now, Packet { from: address(port), local_ip: None, bytes }, sink);
             }
             bytes.clear();
         }
-        self.host.wake(now, outlet);
+        self.host.wake(now, sink);
         for answer in answers {
             let event = self.endpoint.handle(
                 instant,

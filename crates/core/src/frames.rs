@@ -4,13 +4,13 @@ use crate::unit::Frame;
 
 /// Remembers at least the 192 frames up to the newest, which is more than any chain spans.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct FrameSet {
+pub(crate) struct RecentFrames {
     /// Which run of 64 frames `words[0]` stands for.
     first_word: u32,
     words: [u64; 4],
 }
 
-impl FrameSet {
+impl RecentFrames {
     pub fn insert(&mut self, frame: Frame) {
         let word = frame / 64;
         if word > self.first_word + 3 {
@@ -56,7 +56,7 @@ mod tests {
 
     #[test]
     fn it_slides_forward_and_forgets_the_oldest() {
-        let mut set = FrameSet::default();
+        let mut set = RecentFrames::default();
         [3, 63, 64, 66, 255].into_iter().for_each(|frame| set.insert(frame));
         assert_eq!(set.window(62), 0b10110);
         set.insert(256);

@@ -40,12 +40,12 @@ struct Parcel {
 }
 
 #[derive(Debug, Default)]
-struct Lane {
+struct Queue {
     runs: VecDeque<Run<Parcel>>,
     bytes: usize,
 }
 
-impl Lane {
+impl Queue {
     fn pop(&mut self, most: usize) -> Option<Run<Parcel>> {
         let first = self.runs.front_mut()?;
         let len = first.len.min(most.try_into().unwrap_or(u32::MAX));
@@ -63,23 +63,23 @@ impl Lane {
 #[derive(Debug)]
 pub struct Trunk {
     sender: Sender<Parcel>,
-    lanes: [Lane; 4],
+    queues: [Queue; 4],
     send_at: Time,
 }
 
 impl Trunk {
     /// A trunk that starts at `rate`: the rate last measured on a similar path, or a fair guess.
     pub fn new(now: Time, rate: Rate) -> Self {
-        Self { sender: Sender::new(now, rate), lanes: Default::default(), send_at: Time::NEVER }
+        Self { sender: Sender::new(now, rate), queues: Default::default(), send_at: Time::NEVER }
     }
 
     /// Queues a unit.
     pub fn push(&mut self, now: Time, unit: Arc<Unit>, priority: Priority) {
-        let (lane, len) = (&mut self.lanes[priority as usize], unit.header.size);
-        lane.bytes += len as usize;
-        lane.runs.push_back(Run { unit: Parcel { unit, priority, pushed: now }, offset: 0, len });
-        while lane.bytes > MAX_WAITING_BYTES {
-            lane.pop(usize::MAX);
+        let (queue, len) = (&mut self.queues[priority as usize], unit.header.size);
+        queue.bytes += len as usize;
+        queue.runs.push_back(Run { unit: Parcel { unit, priority, pushed: now }, offset: 0, len });
+        while queue.bytes > MAX_WAITING_BYTES {
+            queue.pop(usize::MAX);
         }
         self.send_at = self.send_at.min(now);
     }
@@ -93,16 +93,16 @@ impl Trunk {
     /// Forgets what is in flight, and what waits but for the backlog.
     pub fn restart(&mut self, now: Time) {
         self.sender.restart(now, self.sender.rate());
-        self.lanes[..Priority::Backlog as usize].fill_with(Lane::default);
+        self.queues[..Priority::Backlog as usize].fill_with(Queue::default);
     }
 
     /// Takes in the inlet's feedback.
     pub fn on_arrivals(&mut self, now: Time, arrivals: &Arrivals) {
         self.sender.on_arrivals(now, arrivals);
         while let Some(run) = self.sender.pop_lost() {
-            let lane = &mut self.lanes[run.unit.priority as usize];
-            lane.bytes += run.len as usize;
-            lane.runs.push_front(run);
+            let queue = &mut self.queues[run.unit.priority as usize];
+            queue.bytes += run.len as usize;
+            queue.runs.push_front(run);
         }
         if !self.is_empty() {
             self.send_at = now;
@@ -124,13 +124,14 @@ impl Trunk {
         net: &mut dyn Net,
     ) -> usize {
         let (link_room, mut sent, mut burst) = (self.sender.room(now), 0, Vec::new());
-        for (lane, limit) in self.lanes.iter_mut().zip([limits[0], limits[1], limits[1], limits[1]])
+        for (queue, limit) in
+            self.queues.iter_mut().zip([limits[0], limits[1], limits[1], limits[1]])
         {
             let limit = limit.min(link_room);
-            while lane.runs.front().is_some_and(|run| run.unit.is_stale(now)) {
-                lane.pop(usize::MAX);
+            while queue.runs.front().is_some_and(|run| run.unit.is_stale(now)) {
+                queue.pop(usize::MAX);
             }
-            while let Some(run) = (sent < limit).then(|| lane.pop(limit - sent)).flatten() {
+            while let Some(run) = (sent < limit).then(|| queue.pop(limit - sent)).flatten() {
                 sent += run.len as usize;
                 burst.push(run);
             }
@@ -164,11 +165,11 @@ impl Trunk {
 
     /// How many bytes wait at a priority.
     pub fn waiting(&self, priority: Priority) -> usize {
-        self.lanes[priority as usize].bytes
+        self.queues[priority as usize].bytes
     }
 
     fn is_empty(&self) -> bool {
-        self.lanes.iter().all(|lane| lane.runs.is_empty())
+        self.queues.iter().all(|queue| queue.runs.is_empty())
     }
 }
 

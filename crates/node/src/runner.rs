@@ -16,7 +16,7 @@ use crate::clock;
 use crate::meter::Meter;
 use crate::socket::{Inbox, Socket};
 use crate::tls::Trust;
-use crate::transport::{Burst, Config, Host, Outlet};
+use crate::transport::{Burst, Config, Host, Sink};
 
 /// Commands waiting for one thread: seconds of the mail between shards.
 const MAX_COMMANDS: usize = 1 << 16;
@@ -30,7 +30,7 @@ const MAX_BACKDATING: Span = Span::ms(5);
 /// The longest sleep, so that an observer can keep time without a deadline of its own.
 const MAX_SLEEP: Span = Span::ms(100);
 
-type Command<M> = Box<dyn FnOnce(Time, &mut Host<M>, Outlet<'_>) + Send>;
+type Command<M> = Box<dyn FnOnce(Time, &mut Host<M>, Sink<'_>) + Send>;
 
 /// The thread has ended, or is too far behind to be sent more.
 #[derive(Debug, thiserror::Error)]
@@ -73,8 +73,8 @@ impl<M: Machine> Handle<M> {
         &self,
         action: impl FnOnce(Time, &mut M, &mut dyn Net) + Send + 'static,
     ) -> Result<(), Stopped> {
-        self.command(|now, host, outlet| {
-            host.act(now, outlet, |machine, net| action(now, machine, net));
+        self.command(|now, host, sink| {
+            host.act(now, sink, |machine, net| action(now, machine, net));
         })
     }
 
@@ -100,7 +100,7 @@ impl<M: Machine> Handle<M> {
 
     pub(crate) fn command(
         &self,
-        command: impl FnOnce(Time, &mut Host<M>, Outlet<'_>) + Send + 'static,
+        command: impl FnOnce(Time, &mut Host<M>, Sink<'_>) + Send + 'static,
     ) -> Result<(), Stopped> {
         self.commands.try_send(Box::new(command)).map_err(|_| Stopped)?;
         self.bell.ring();
@@ -159,14 +159,14 @@ impl<M: Machine + Send + 'static> Runner<M> {
             let started = clock::now();
             let flooded = (0..MAX_BATCHES).all(|_| self.receive(&mut inbox));
             self.now = clock::now();
-            let (now, outlet) = (self.now, &mut |burst: Burst<'_>| self.socket.send(burst));
+            let (now, sink) = (self.now, &mut |burst: Burst<'_>| self.socket.send(burst));
             for command in self.commands.try_iter().take(self.commands.len()) {
-                command(now, &mut self.host, outlet);
+                command(now, &mut self.host, sink);
             }
             self.wake();
             self.handle.meter.sent(self.socket.sent_bytes());
-            let (now, outlet) = (self.now, &mut |burst: Burst<'_>| self.socket.send(burst));
-            self.host.act(now, outlet, |machine, net| observe(now, machine, net));
+            let (now, sink) = (self.now, &mut |burst: Burst<'_>| self.socket.send(burst));
+            self.host.act(now, sink, |machine, net| observe(now, machine, net));
             self.handle.meter.worked(clock::now() - started);
             if !flooded {
                 self.rest(started + self.tick);

@@ -1,7 +1,7 @@
 //! What a viewer has been sent.
 
 use crate::cache::Cache;
-use crate::frames::FrameSet;
+use crate::frames::RecentFrames;
 use crate::hop::Run;
 use crate::sphere::Tile;
 use crate::unit::{Frame, Level, Track, UnitId};
@@ -12,13 +12,13 @@ const MAX_DEBTS: usize = 512;
 /// A unit counts as sent from its first byte on. The rest of it, and what was lost, is a debt.
 #[derive(Debug)]
 pub(super) struct Ledger {
-    sent: Vec<FrameSet>,
+    sent: Vec<RecentFrames>,
     debts: Vec<Run<UnitId>>,
 }
 
 impl Ledger {
     pub fn new(tracks: usize) -> Self {
-        Self { sent: vec![FrameSet::default(); tracks], debts: Vec::new() }
+        Self { sent: vec![RecentFrames::default(); tracks], debts: Vec::new() }
     }
 
     pub fn has(&self, id: UnitId) -> bool {
@@ -64,7 +64,7 @@ impl Ledger {
         if self.debts.len() > MAX_DEBTS {
             let track = self.debts[0].unit.track;
             self.debts.retain(|run| run.unit.track != track);
-            self.sent[track.index()] = FrameSet::default();
+            self.sent[track.index()] = RecentFrames::default();
         }
     }
 

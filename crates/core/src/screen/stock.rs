@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use smallvec::SmallVec;
 
-use crate::frames::FrameSet;
+use crate::frames::RecentFrames;
 use crate::sphere::Tile;
 use crate::unit::{Frame, Header, Level, MAX_CHAIN_FRAMES, Track, UnitId};
 use crate::wire::Start;
@@ -14,15 +14,15 @@ const MAX_ORPHANS: usize = 2048;
 
 #[derive(Debug)]
 pub(super) struct Stock {
-    arrived: Vec<FrameSet>,
-    decodable: Vec<FrameSet>,
+    arrived: Vec<RecentFrames>,
+    decodable: Vec<RecentFrames>,
     /// Oldest first.
     orphans: Vec<Header>,
 }
 
 impl Stock {
     pub fn new(tracks: usize) -> Self {
-        let sets = vec![FrameSet::default(); tracks];
+        let sets = vec![RecentFrames::default(); tracks];
         Self { arrived: sets.clone(), decodable: sets, orphans: Vec::new() }
     }
 
@@ -71,7 +71,7 @@ impl Stock {
 
     /// The newest decodable unit of the base, and of the tracks that are most up to date.
     pub fn newest(&self) -> Vec<UnitId> {
-        let newest = |(track, set): (u16, &FrameSet)| {
+        let newest = |(track, set): (u16, &RecentFrames)| {
             Some(UnitId { track: Track(track), frame: set.newest()? })
         };
         let mut ids: Vec<_> = (0..).zip(&self.decodable).filter_map(newest).collect();

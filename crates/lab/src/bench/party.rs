@@ -131,7 +131,7 @@ impl Party {
             }
             self.now = self.now.max(next);
             let now = self.now;
-            let outlet = &mut |burst: Burst<'_>| {
+            let sink = &mut |burst: Burst<'_>| {
                 for packet in burst.packets() {
                     if let Ok(due) = self.outbound.send(now, packet.len()) {
                         outbox.push(due, burst.to, packet);
@@ -142,9 +142,9 @@ impl Party {
                 }
             };
             if let Some((_, (from, bytes))) = self.inbound.pop(now) {
-                self.host.receive(now, Packet { from, local_ip: None, bytes: &bytes }, outlet);
+                self.host.receive(now, Packet { from, local_ip: None, bytes: &bytes }, sink);
             } else {
-                self.host.wake(now, outlet);
+                self.host.wake(now, sink);
                 earliest_wake = now + LEAST_STEP;
             }
         }

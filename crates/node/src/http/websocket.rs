@@ -58,7 +58,7 @@ pub(super) async fn upgrade(
 async fn carry(socket: WebSocket, shard: Handle<Shard>) {
     let (tunnel, frames) = Tunnel::new();
     let conn = tunnel.conn();
-    if shard.command(|now, host, outlet| host.open_tunnel(now, tunnel, outlet)).is_err() {
+    if shard.command(|now, host, sink| host.open_tunnel(now, tunnel, sink)).is_err() {
         return;
     }
     let (sink, stream) = socket.split();
@@ -66,7 +66,7 @@ async fn carry(socket: WebSocket, shard: Handle<Shard>) {
         _ = to_viewer(frames, sink) => {}
         _ = to_shard(stream, &shard, conn) => {}
     }
-    shard.command(move |now, host, outlet| host.receive_frame(now, conn, &[], outlet)).ok();
+    shard.command(move |now, host, sink| host.receive_frame(now, conn, &[], sink)).ok();
 }
 
 async fn to_viewer(
@@ -105,8 +105,8 @@ async fn to_shard(
             Message::Text(_) | Message::Close(_) => return None,
         };
         let turn = under_way.clone().acquire_owned().await.ok()?;
-        let sent = shard.command(move |now, host, outlet| {
-            host.receive_frame(now, conn, &frame, outlet);
+        let sent = shard.command(move |now, host, sink| {
+            host.receive_frame(now, conn, &frame, sink);
             drop(turn);
         });
         sent.ok()?;

@@ -8,7 +8,7 @@ use quinn_proto::{
     ConnectionError, ConnectionEvent, ConnectionHandle, Dir, Side, StreamEvent, StreamId,
 };
 
-use super::Outlet;
+use super::Sink;
 use super::lane::Lane;
 use super::path::Path;
 use super::stream::Stream;
@@ -111,8 +111,8 @@ impl Connection {
     }
 
     /// Sends all that quinn has to send.
-    pub fn transmit(&mut self, now: Time, room: &mut Vec<u8>, outlet: Outlet<'_>) {
-        self.path.transmit(now, &mut self.quic, room, outlet);
+    pub fn transmit(&mut self, now: Time, room: &mut Vec<u8>, sink: Sink<'_>) {
+        self.path.transmit(now, &mut self.quic, room, sink);
         self.timeout = self.quic.poll_timeout().map_or(Time::NEVER, clock::time);
     }
 

@@ -61,7 +61,7 @@ impl<'a> Burst<'a> {
 }
 
 /// Where a host puts the packets that it sends. It may lose them, but must not wait.
-pub type Outlet<'a> = &'a mut dyn FnMut(Burst<'_>);
+pub type Sink<'a> = &'a mut dyn FnMut(Burst<'_>);
 
 /// A machine and its connections. Times are never negative and never go back.
 pub struct Host<M> {
@@ -91,13 +91,13 @@ impl<M: Machine> Host<M> {
     }
 
     /// Takes in one packet.
-    pub fn receive(&mut self, now: Time, packet: Packet<'_>, outlet: Outlet<'_>) {
-        self.turn(now, outlet, |machine, net| net.receive(packet, machine));
+    pub fn receive(&mut self, now: Time, packet: Packet<'_>, sink: Sink<'_>) {
+        self.turn(now, sink, |machine, net| net.receive(packet, machine));
     }
 
     /// Does whatever is due, for the machine and for its connections.
-    pub fn wake(&mut self, now: Time, outlet: Outlet<'_>) {
-        self.turn(now, outlet, |machine, net| {
+    pub fn wake(&mut self, now: Time, sink: Sink<'_>) {
+        self.turn(now, sink, |machine, net| {
             if machine.deadline() <= now {
                 machine.wake(now, net);
             }
@@ -114,15 +114,15 @@ impl<M: Machine> Host<M> {
     pub fn act<T>(
         &mut self,
         now: Time,
-        outlet: Outlet<'_>,
+        sink: Sink<'_>,
         action: impl FnOnce(&mut M, &mut dyn Net) -> T,
     ) -> T {
-        self.turn(now, outlet, |machine, net| action(machine, net))
+        self.turn(now, sink, |machine, net| action(machine, net))
     }
 
     /// Tells every peer that this host is gone. The machine hears nothing of it.
-    pub fn shut_down(&mut self, now: Time, outlet: Outlet<'_>) {
-        self.turn(now, outlet, |_, net| net.abort_all());
+    pub fn shut_down(&mut self, now: Time, sink: Sink<'_>) {
+        self.turn(now, sink, |_, net| net.abort_all());
     }
 
     /// How many connections it has, counting those that are opening or closing.
@@ -131,15 +131,15 @@ impl<M: Machine> Host<M> {
     }
 
     /// Gives the machine a connection that something other than QUIC carries.
-    pub fn open_tunnel(&mut self, now: Time, tunnel: Tunnel, outlet: Outlet<'_>) {
+    pub fn open_tunnel(&mut self, now: Time, tunnel: Tunnel, sink: Sink<'_>) {
         let conn = tunnel.conn();
         self.endpoint.tunnels.insert(conn, tunnel);
-        self.act(now, outlet, |machine, net| machine.handle(now, conn, Event::Opened, net));
+        self.act(now, sink, |machine, net| machine.handle(now, conn, Event::Opened, net));
     }
 
     /// Takes in one frame from a tunnel. One that is malformed, or empty, ends the tunnel.
-    pub fn receive_frame(&mut self, now: Time, conn: ConnId, frame: &[u8], outlet: Outlet<'_>) {
-        self.turn(now, outlet, |machine, net| match tunnel::decode(frame) {
+    pub fn receive_frame(&mut self, now: Time, conn: ConnId, frame: &[u8], sink: Sink<'_>) {
+        self.turn(now, sink, |machine, net| match tunnel::decode(frame) {
             _ if !net.endpoint.tunnels.contains_key(&conn) => {}
             Ok(event) => machine.handle(now, conn, event, net),
             Err(_) => net.fail(conn),
@@ -149,10 +149,10 @@ impl<M: Machine> Host<M> {
     fn turn<T>(
         &mut self,
         now: Time,
-        outlet: Outlet<'_>,
+        sink: Sink<'_>,
         work: impl FnOnce(&mut M, &mut Turn<'_>) -> T,
     ) -> T {
-        let mut net = Turn::new(&mut self.endpoint, now, outlet);
+        let mut net = Turn::new(&mut self.endpoint, now, sink);
         let result = work(&mut self.machine, &mut net);
         net.finish(&mut self.machine);
         result

@@ -6,7 +6,7 @@ use panorelay_core::quantity::Time;
 use panorelay_core::wire::Datagram;
 
 use super::lane::{Handover, Lane, short_packet_start};
-use super::{Burst, MAX_PACKET_BYTES, Outlet};
+use super::{Burst, MAX_PACKET_BYTES, Sink};
 use crate::clock;
 
 /// As many full packets as one system call takes.
@@ -57,7 +57,7 @@ impl Path {
         now: Time,
         quic: &mut quinn_proto::Connection,
         room: &mut Vec<u8>,
-        outlet: Outlet<'_>,
+        sink: Sink<'_>,
     ) {
         while let Some(transmit) = quic.poll_transmit(clock::instant(now), BURST_PACKETS, room) {
             let (to, local_ip) = (transmit.destination, transmit.src_ip);
@@ -73,7 +73,7 @@ impl Path {
                 }
             }
             if worth_sending {
-                outlet(Burst { to, local_ip, bytes: room, packet_bytes });
+                sink(Burst { to, local_ip, bytes: room, packet_bytes });
             }
             room.clear();
         }
@@ -99,17 +99,17 @@ impl Path {
     }
 
     /// Sends an acknowledgement that has found no burst to ride in.
-    pub fn acknowledge(&mut self, now: Time, draft: &mut Draft, outlet: Outlet<'_>) {
+    pub fn acknowledge(&mut self, now: Time, draft: &mut Draft, sink: Sink<'_>) {
         if let Some(lane) = self.usable_lane() {
             lane.write_empty(&mut draft.bytes);
             draft.sizes.push(draft.bytes.len());
-            self.send(now, draft, outlet);
+            self.send(now, draft, sink);
         }
         self.lane.iter_mut().for_each(Lane::forgo_ack);
     }
 
     /// Seals and sends a burst, with an acknowledgement in its last packet if there is room.
-    pub fn send(&mut self, now: Time, draft: &mut Draft, outlet: Outlet<'_>) {
+    pub fn send(&mut self, now: Time, draft: &mut Draft, sink: Sink<'_>) {
         let (Some(lane), [earlier @ .., last]) = (&mut self.lane, &mut draft.sizes[..]) else {
             return;
         };
@@ -126,7 +126,7 @@ impl Path {
                 equal + usize::from(sizes.get(equal).is_some_and(|&size| size < packet_bytes));
             let (run, rest) = bytes.split_at_mut(sizes[..count].iter().sum());
             run.chunks_mut(packet_bytes).for_each(|packet| lane.seal(packet));
-            outlet(Burst { to: self.peer, local_ip: self.local_ip, bytes: run, packet_bytes });
+            sink(Burst { to: self.peer, local_ip: self.local_ip, bytes: run, packet_bytes });
             (bytes, sizes) = (rest, &sizes[count..]);
         }
         draft.bytes.clear();

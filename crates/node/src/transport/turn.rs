@@ -13,7 +13,7 @@ use super::connection::Phase;
 use super::endpoint::Endpoint;
 use super::lane::{Opened, short_packet_start};
 use super::path::Draft;
-use super::{Burst, Outlet, Packet, ids};
+use super::{Burst, Packet, Sink, ids};
 use crate::clock;
 
 /// Buffers that all the hosts of a thread take turns with, so that they stay in the cache.
@@ -34,15 +34,15 @@ thread_local! {
 pub(super) struct Turn<'a> {
     pub endpoint: &'a mut Endpoint,
     now: Time,
-    outlet: Outlet<'a>,
+    sink: Sink<'a>,
     scratch: Box<Scratch>,
     /// The slot whose burst is being drafted.
     drafting: Option<usize>,
 }
 
 impl<'a> Turn<'a> {
-    pub fn new(endpoint: &'a mut Endpoint, now: Time, outlet: Outlet<'a>) -> Self {
-        Self { endpoint, now, outlet, scratch: SCRATCH.take().unwrap_or_default(), drafting: None }
+    pub fn new(endpoint: &'a mut Endpoint, now: Time, sink: Sink<'a>) -> Self {
+        Self { endpoint, now, sink, scratch: SCRATCH.take().unwrap_or_default(), drafting: None }
     }
 
     /// Takes in a UDP payload: any packets of the handshake, then at most one other.
@@ -125,7 +125,7 @@ impl<'a> Turn<'a> {
                 None => Err(None),
             };
         if let Err(Some(Transmit { destination: to, src_ip: local_ip, size, .. })) = outcome {
-            (self.outlet)(Burst { to, local_ip, bytes: &room[..size], packet_bytes: size });
+            (self.sink)(Burst { to, local_ip, bytes: &room[..size], packet_bytes: size });
         }
         room.clear();
         if let Ok(slot) = outcome {
@@ -150,7 +150,7 @@ impl<'a> Turn<'a> {
     fn acknowledge(&mut self, slot: usize) {
         self.send_draft();
         if let Some(connection) = self.endpoint.get(slot) {
-            connection.path.acknowledge(self.now, &mut self.scratch.draft, self.outlet);
+            connection.path.acknowledge(self.now, &mut self.scratch.draft, self.sink);
         }
     }
 
@@ -198,7 +198,7 @@ impl<'a> Turn<'a> {
         while let Some(slot) = self.scratch.touched.pop() {
             self.endpoint.exchange(slot);
             if let Some(connection) = self.endpoint.get(slot).filter(|found| found.stirred) {
-                connection.transmit(self.now, &mut self.scratch.room, self.outlet);
+                connection.transmit(self.now, &mut self.scratch.room, self.sink);
                 connection.stirred = false;
             }
             self.endpoint.rearm(self.now, slot);
@@ -208,7 +208,7 @@ impl<'a> Turn<'a> {
 
     fn send_draft(&mut self) {
         if let Some(connection) = self.drafting.take().and_then(|slot| self.endpoint.get(slot)) {
-            connection.path.send(self.now, &mut self.scratch.draft, self.outlet);
+            connection.path.send(self.now, &mut self.scratch.draft, self.sink);
         }
     }
 }
@@ -261,7 +261,7 @@ impl Net for Turn<'_> {
         };
         if starts_burst && connection.stirred {
             // A message must not be overtaken by the media that it announces.
-            connection.transmit(self.now, &mut self.scratch.room, self.outlet);
+            connection.transmit(self.now, &mut self.scratch.room, self.sink);
         }
         self.drafting = Some(slot);
         connection.path.draft(connection.datagram_prefix(), &datagram, &mut self.scratch.draft);

@@ -7,7 +7,7 @@ use panorelay_core::machine::{ConnId, Event, Machine, Net};
 use panorelay_core::quantity::{Span, Time};
 use panorelay_core::wire::{Datagram, Media, Message};
 use panorelay_node::tls::{Identity, Trust};
-use panorelay_node::transport::{Burst, Config, Host, Outlet, Packet, tag_of};
+use panorelay_node::transport::{Burst, Config, Host, Packet, Sink, tag_of};
 
 pub const SERVER: usize = 0;
 const ONE_WAY: Span = Span::ms(20);
@@ -93,7 +93,7 @@ impl World {
     }
 
     pub fn act<T>(&mut self, party: usize, action: impl FnOnce(&mut dyn Net) -> T) -> T {
-        self.with(party, |now, host, outlet| host.act(now, outlet, |_, net| action(net)))
+        self.with(party, |now, host, sink| host.act(now, sink, |_, net| action(net)))
     }
 
     /// Sends so many datagrams, all but the last as large as fits.
@@ -122,12 +122,12 @@ impl World {
                 let party = if for_server { SERVER } else { tag_of(&bytes).unwrap() as usize };
                 if self.parties.get(party).is_some_and(|party| party.address == to) {
                     let packet = Packet { from, local_ip: None, bytes: &bytes };
-                    self.with(party, |now, host, outlet| host.receive(now, packet, outlet));
+                    self.with(party, |now, host, sink| host.receive(now, packet, sink));
                 }
             }
             for party in 0..self.parties.len() {
                 if self.parties[party].host.deadline() <= self.now {
-                    self.with(party, |now, host, outlet| host.wake(now, outlet));
+                    self.with(party, |now, host, sink| host.wake(now, sink));
                 }
             }
         }
@@ -136,7 +136,7 @@ impl World {
     fn with<T>(
         &mut self,
         index: usize,
-        work: impl FnOnce(Time, &mut Host<Probe>, Outlet<'_>) -> T,
+        work: impl FnOnce(Time, &mut Host<Probe>, Sink<'_>) -> T,
     ) -> T {
         let party = &mut self.parties[index];
         work(self.now, &mut party.host, &mut |burst: Burst<'_>| {

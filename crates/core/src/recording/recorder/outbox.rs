@@ -15,7 +15,7 @@ const BURST: Span = Span::ms(4);
 
 /// What one connection is owed.
 #[derive(Debug, Default)]
-struct Lane {
+struct Queue {
     /// Frames that have not begun to leave, whether read yet or not.
     frames: usize,
     messages: VecDeque<Message>,
@@ -27,7 +27,7 @@ pub(super) struct Outbox {
     pub rate: Rate,
     /// Frames being read: whom they are for, and their likely size.
     reading: BTreeMap<(Key, Frame), (Vec<ConnId>, usize)>,
-    lanes: BTreeMap<ConnId, Lane>,
+    queues: BTreeMap<ConnId, Queue>,
     /// The size of both.
     bytes: usize,
     served: ConnId,
@@ -42,8 +42,8 @@ fn payload(message: &Message) -> usize {
 
 impl Outbox {
     pub fn new(rate: Rate) -> Self {
-        let (reading, lanes, ahead) = Default::default();
-        Self { rate, reading, lanes, bytes: 0, served: ConnId(0), ahead, sent_bytes: 0 }
+        let (reading, queues, ahead) = Default::default();
+        Self { rate, reading, queues, bytes: 0, served: ConnId(0), ahead, sent_bytes: 0 }
     }
 
     /// How long it will take to send what has been ordered.
@@ -53,12 +53,12 @@ impl Outbox {
 
     /// How many frames a connection has asked for that have not begun to leave.
     pub fn owed(&self, conn: ConnId) -> usize {
-        self.lanes.get(&conn).map_or(0, |lane| lane.frames)
+        self.queues.get(&conn).map_or(0, |queue| queue.frames)
     }
 
     /// Whether a connection is kept waiting only by the pace.
     pub fn is_pacing(&self, conn: ConnId) -> bool {
-        self.lanes.get(&conn).is_some_and(|lane| !lane.messages.is_empty())
+        self.queues.get(&conn).is_some_and(|queue| !queue.messages.is_empty())
     }
 
     /// Has a frame sent to a connection. Returns the read that this needs, unless one is under way.
@@ -68,7 +68,7 @@ impl Outbox {
         (key, frame): (&Key, Frame),
         likely_bytes: usize,
     ) -> Option<DiskRequest> {
-        self.lanes.entry(conn).or_default().frames += 1;
+        self.queues.entry(conn).or_default().frames += 1;
         let (conns, bytes) = self.reading.entry((key.clone(), frame)).or_default();
         conns.push(conn);
         *bytes += likely_bytes;
@@ -78,9 +78,9 @@ impl Outbox {
 
     pub fn on_read(&mut self, key: &Key, frame: &RecordedFrame) {
         for conn in self.end_read(key, frame.frame) {
-            if let Some(lane) = self.lanes.get_mut(&conn) {
+            if let Some(queue) = self.queues.get_mut(&conn) {
                 self.bytes += frame.bytes();
-                lane.messages.extend(carry(key, frame));
+                queue.messages.extend(carry(key, frame));
             }
         }
     }
@@ -88,13 +88,13 @@ impl Outbox {
     /// Returns the connections that were waiting for the frame.
     pub fn on_unreadable(&mut self, key: &Key, frame: Frame) -> Vec<ConnId> {
         let mut conns = self.end_read(key, frame);
-        conns.retain(|conn| self.lanes.get_mut(conn).map(|lane| lane.frames -= 1).is_some());
+        conns.retain(|conn| self.queues.get_mut(conn).map(|queue| queue.frames -= 1).is_some());
         conns
     }
 
     /// Drops all that is for a connection that has closed.
     pub fn forget(&mut self, conn: ConnId) {
-        let dropped = self.lanes.remove(&conn).unwrap_or_default().messages;
+        let dropped = self.queues.remove(&conn).unwrap_or_default().messages;
         self.bytes -= dropped.iter().map(payload).sum::<usize>();
     }
 
@@ -102,18 +102,18 @@ impl Outbox {
         self.ahead = (self.ahead.0.saturating_sub(self.rate.bytes_in(now - self.ahead.1)), now);
         while self.ahead.0 <= self.rate.bytes_in(BURST)
             && let Some(conn) = self.next_turn()
-            && let Some(lane) = self.lanes.get_mut(&conn)
-            && let Some(message) = lane.messages.pop_front()
+            && let Some(queue) = self.queues.get_mut(&conn)
+            && let Some(message) = queue.messages.pop_front()
         {
             let bytes = payload(&message);
-            lane.frames -= usize::from(matches!(message, Message::Recording(_)));
+            queue.frames -= usize::from(matches!(message, Message::Recording(_)));
             self.bytes -= bytes;
             self.sent_bytes += bytes as u64;
             self.ahead.0 += bytes;
             self.served = conn;
             net.send(conn, message);
         }
-        self.lanes.retain(|_, lane| lane.frames > 0 || !lane.messages.is_empty());
+        self.queues.retain(|_, queue| queue.frames > 0 || !queue.messages.is_empty());
     }
 
     pub fn deadline(&self) -> Time {
@@ -122,8 +122,11 @@ impl Outbox {
     }
 
     fn next_turn(&self) -> Option<ConnId> {
-        let later = self.lanes.range((Bound::Excluded(self.served), Bound::Unbounded));
-        later.chain(&self.lanes).find(|(_, lane)| !lane.messages.is_empty()).map(|(&conn, _)| conn)
+        let later = self.queues.range((Bound::Excluded(self.served), Bound::Unbounded));
+        later
+            .chain(&self.queues)
+            .find(|(_, queue)| !queue.messages.is_empty())
+            .map(|(&conn, _)| conn)
     }
 
     fn end_read(&mut self, key: &Key, frame: Frame) -> Vec<ConnId> {
