@@ -11,13 +11,16 @@ use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::tls::Identity;
+use crate::transport::network;
 
-/// Connections that have not become WebSockets.
-const MAX_CLIENTS: usize = 1024;
+/// What one source may hold once half the room is taken, so that it cannot shut out the others.
+/// A browser opens six connections at most.
+const CROWDED_SHARE: usize = 8;
 /// How long a client may take over its first byte, its handshake, or a request's headers.
 const PATIENCE: Duration = Duration::from_secs(5);
 /// How long such a connection may last at all, so that one that never reads is let go.
@@ -41,21 +44,34 @@ pub(super) struct Routers {
     pub exposed: Router,
 }
 
-pub(super) async fn serve(listener: TcpListener, identity: Identity, routers: Routers) {
+pub(super) async fn serve(
+    listener: TcpListener,
+    identity: Identity,
+    routers: Routers,
+    max_clients: usize,
+) {
     let tls = TlsAcceptor::from(Arc::new(identity.server_config()));
-    let room = Arc::new(Semaphore::new(MAX_CLIENTS));
+    let room = Arc::new(Semaphore::new(max_clients));
+    let mut visits = Vec::<(u64, JoinHandle<()>)>::new();
     while let Ok(seat) = room.clone().acquire_owned().await {
         let Ok((stream, peer)) = listener.accept().await else {
             sleep(ACCEPT_PAUSE).await;
             continue;
         };
+        visits.retain(|(_, task)| !task.is_finished());
+        let source = network(peer.ip());
+        let held = visits.iter().filter(|(other, _)| *other == source).count();
+        if visits.len() >= max_clients / 2 && held >= CROWDED_SHARE {
+            continue;
+        }
         let visit = timeout(MAX_STAY, greet(stream, tls.clone(), routers.clone()));
-        tokio::spawn(async move {
+        let task = tokio::spawn(async move {
             if let Ok(Err(error)) = visit.await {
                 tracing::debug!(%peer, %error, "HTTP connection failed");
             }
             drop(seat);
         });
+        visits.push((source, task));
     }
 }
 
@@ -87,4 +103,33 @@ async fn converse(
         .with_upgrades()
         .await
         .map_err(io::Error::other)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpSocket;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn one_source_that_dawdles_leaves_room_for_others() {
+        const ROOM: usize = 32;
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let routers = Routers { private: Router::new(), exposed: Router::new() };
+        tokio::spawn(serve(listener, Identity::self_signed(), routers, ROOM));
+        let mut dawdlers = Vec::new();
+        for _ in 0..2 * ROOM {
+            dawdlers.push(TcpStream::connect(address).await.unwrap());
+        }
+
+        let other = TcpSocket::new_v4().unwrap();
+        other.bind("127.0.0.2:0".parse().unwrap()).unwrap();
+        let mut other = other.connect(address).await.unwrap();
+        other.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+        assert_eq!(other.read_u8().await.unwrap(), b'H');
+        let first = dawdlers[0].try_read(&mut [0]).map_err(|error| error.kind());
+        assert_eq!(first, Err(io::ErrorKind::WouldBlock), "it had to wait for a dawdler to go");
+    }
 }

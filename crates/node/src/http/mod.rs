@@ -27,6 +27,8 @@ use crate::relay::Control;
 
 /// Enough that a browser can still get in when some relays are dead.
 const MAX_ENTRIES: usize = 4;
+/// Connections that have not become WebSockets.
+const MAX_CLIENTS: usize = 1024;
 
 /// The answer to `GET /entry`.
 #[derive(Debug, Serialize, Deserialize)]
@@ -54,7 +56,8 @@ pub(crate) fn spawn(
         .with_state(control);
     let _entered = runtime.enter();
     listener.set_nonblocking(true)?;
-    runtime.spawn(listener::serve(listener.try_into()?, identity, Routers { private, exposed }));
+    let routers = Routers { private, exposed };
+    runtime.spawn(listener::serve(listener.try_into()?, identity, routers, MAX_CLIENTS));
     Ok(())
 }
 

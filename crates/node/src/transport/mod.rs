@@ -23,6 +23,7 @@ use std::net::{IpAddr, SocketAddr};
 
 pub use config::{Config, MAX_PACKET_BYTES, NATIVE_PROTOCOL};
 use endpoint::Endpoint;
+pub(crate) use gate::network;
 pub use ids::tag_of;
 use panorelay_core::machine::{ConnId, Event, Machine, Net};
 use panorelay_core::quantity::Time;
