@@ -30,7 +30,7 @@ chains took. *Told* is a window set from the link's true rate and round trip, wh
 
 - **Streams repair a loss as quickly as we do.** We expected blocking within a stream and QUIC's timers to cost
   something. They do not, even with one stream for a frame's tiles, since a frame needs all its parts anyway. At 3% loss
-  their slowest chains are even 15 to 115 ms quicker.
+  and 100 ms or more, their slowest chains are even 8 to 115 ms quicker.
 - **What sinks streams is the default congestion control.** CUBIC takes random loss for congestion and falls behind for
   good. BBR does not, on this steady link.
 
@@ -82,7 +82,7 @@ Scattered loss. Groups of up to 4, or 8 for *late*, not interleaved:
   when the link is full, and costs 1 to 6 points with no loss at all. Its best is 2.5 points, at 3% of scattered loss.
 - **Parity cannot replace resending.** With resending off, at 1% in runs, 37 to 44% of turns were in time, with 9 to 463
   freezes: one loss that it cannot restore spoils a track until its next keyframe.
-- **Runs of loss defeat it.** A burst is a dozen or two packets. Interleaving so few makes groups of one or two, which is
+- **Runs of loss all but defeat it.** A burst is a dozen or two packets. Interleaving so few makes groups of one or two, which is
   nearly duplication, and not interleaving was no better (49% against 54% for *late* at 300 ms and 1%).
 - **It wins clearly in one corner:** a round trip longer than the playout delay, with scattered loss. There no resend is ever
   in time, and parity on everything lifts 33% to 75%, and 8% to 56%. We had guessed that the base and chains were what
