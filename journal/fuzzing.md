@@ -31,7 +31,8 @@ at 2.3 GHz. The hostile targets had two processes. [fuzz/README.md](../fuzz/READ
 **The finding.** A base frame numbered far ahead made the viewer forget which frames had arrived. An
 earlier frame could then be queued twice and, with another capture time, be shown twice, which breaks
 the promise that frame numbers only increase. It showed as an overflow. The native viewer and the
-browser's now queue a frame once.
+browser's now queue a frame once. After that fix, both hostile targets ran for another 10 minutes
+(97,000 and 86,000 runs) and found nothing.
 
 **What did not work at first.** With libFuzzer's usual slow growth of inputs, and datagrams altered
 only by splicing bytes, the hostile targets found nothing in 150 s. With long inputs from the start,

@@ -32,7 +32,7 @@ def measure(relays, members, folder):
         return out
 
     def lacks_copy(number):
-        status = http.open(f"http://127.0.0.1:{members[number]['web']['http_port']}/status")
+        status = http.open(f"http://127.0.0.1:{members[number]['web']['http_port']}/status/relay")
         return bool(json.load(status)["recorder"]["lacking_copy"])
 
     run(f"publish --call hall --synthetic walk --record --duration-s {seconds}")
