@@ -37,8 +37,7 @@ const MESSAGE_COST: Span = Span::ms(100);
 const MESSAGE_BURST: Span = Span::ms(3000);
 /// A newcomer that is refused for lack of room is told to wait between one and two times this.
 const RETRY_MS: u32 = 5000;
-/// The most turns taken from one message, and the most kept until they are collected.
-const MAX_TURNS: usize = 64;
+/// The most turns kept until they are collected.
 const MAX_TURNS_KEPT: usize = 1 << 16;
 
 /// A token and the admission that goes with it: all that is needed to issue a ticket.
@@ -179,7 +178,7 @@ impl Guest {
                 cx.net.send(conn, Message::Estimate { rate });
             }
             Message::Turns { sharp_ms } => {
-                let room = MAX_TURNS.min(MAX_TURNS_KEPT - cx.shard.turns_ms.len());
+                let room = Message::MAX_TURNS.min(MAX_TURNS_KEPT - cx.shard.turns_ms.len());
                 cx.shard.turns_ms.extend(sharp_ms.into_iter().take(room));
             }
             _ => return Err(misbehaved("a viewer may not send that")),

@@ -23,9 +23,8 @@ use crate::wire::{Datagram, Media, Message, Refusal};
 
 /// How often it looks at the health of its paths, if nothing else wakes it.
 const REVIEW_EVERY: Span = Span::ms(25);
-/// Turn-to-sharp times are sent this often, and at most this many.
+/// Turn-to-sharp times are sent this often.
 const TURNS_EVERY: Span = Span::ms(5000);
-const MAX_TURNS: usize = 64;
 
 /// What a viewer is told when it starts.
 #[derive(Clone)]
@@ -124,7 +123,7 @@ impl Viewer {
 
     /// Notes how long a turn took to become sharp, for the relay's metrics.
     pub fn turned(&mut self, sharp_after: Span) {
-        if self.turns_ms.len() < MAX_TURNS {
+        if self.turns_ms.len() < Message::MAX_TURNS {
             self.turns_ms.push(sharp_after.as_ms().min(9999.0) as u16);
         }
     }

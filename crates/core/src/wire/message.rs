@@ -277,6 +277,9 @@ pub enum Reason {
 }
 
 impl Message {
+    /// The most turns that one [`Self::Turns`] holds.
+    pub const MAX_TURNS: usize = 64;
+
     /// Appends its length, as four bytes in network order, and its JSON.
     pub fn encode(&self, out: &mut Vec<u8>) {
         if let Self::Unit(unit) = self {
