@@ -203,6 +203,8 @@ impl Viewer {
         let spare = self.paths.iter().position(|old| old.relay != path.relay);
         let spare = spare.map(|index| self.paths.remove(index));
         self.paths.drain(..).for_each(|old| net.close(old.conn));
+        // What the old path sent before it failed gives it no lead.
+        path.newest = spare.as_ref().and_then(|spare| spare.newest);
         self.paths.push(path);
         self.paths.extend(spare);
         self.promote(now);
