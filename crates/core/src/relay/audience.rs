@@ -10,11 +10,13 @@ use crate::cache::Cache;
 use crate::call::Homes;
 use crate::machine::ConnId;
 use crate::quantity::{Span, Time};
-use crate::unit::Unit;
+use crate::unit::{Track, Unit};
 use crate::wire::Message;
 
 /// With no new base for this long, and two frames, the call is taken to have no camera.
 const STALE_AFTER: Span = Span::ms(600);
+/// About the longest that a full relay takes to send everybody a keyframe.
+const KEYING_FOR: Span = Span::ms(500);
 /// With no media to show that this relay is alive, viewers are told so this often.
 const REPEAT_EVERY: Span = Span::ms(1000);
 
@@ -35,6 +37,8 @@ pub(super) struct Audience {
     pub counted: Interest,
     /// When the base last advanced.
     advanced: Time,
+    /// When a keyframe of it last came.
+    keyed: Time,
     notice: Notice,
     announced: Time,
 }
@@ -49,6 +53,7 @@ impl Audience {
             told,
             counted,
             advanced: now,
+            keyed: now,
             notice: Notice::Live,
             announced: now,
         }
@@ -57,6 +62,11 @@ impl Audience {
     /// Whether it could feed a viewer now.
     pub fn is_live(&self) -> bool {
         self.notice == Notice::Live && self.cache.as_ref().and_then(Cache::newest).is_some()
+    }
+
+    /// Whether its viewers may still be waiting for a keyframe of the base.
+    pub fn is_keying(&self, now: Time) -> bool {
+        now - self.keyed < KEYING_FOR
     }
 
     /// Tells a viewer that has just come what the others know.
@@ -85,7 +95,12 @@ impl Audience {
         let Some(cache) = &mut self.cache else { return };
         let before = cache.newest();
         for unit in units {
-            cache.insert(unit.clone());
+            if cache.insert(unit.clone())
+                && unit.header.track == Track::BASE
+                && unit.header.parent.is_none()
+            {
+                self.keyed = cx.now;
+            }
         }
         if cache.newest() > before {
             self.advanced = cx.now;

@@ -226,10 +226,11 @@ impl Guest {
     }
 
     /// Joins the pacer's queue. One that is in the middle of a keyframe goes first: if all took
-    /// turns, all would be as late as the last.
-    pub fn wait(&mut self, conn: ConnId, cx: &mut Context<'_>) {
+    /// turns, all would be as late as the last. So does one with no keyframe to wait for: it needs
+    /// little, and should not freeze behind another call's.
+    pub fn wait(&mut self, conn: ConnId, is_keying: bool, cx: &mut Context<'_>) {
         self.waiting = true;
-        if self.feed.as_ref().is_some_and(|feed| feed.owes_base()) {
+        if !is_keying || self.feed.as_ref().is_some_and(|feed| feed.owes_base()) {
             cx.shard.pacer.waiting.push_front(conn);
         } else {
             cx.shard.pacer.waiting.push_back(conn);

@@ -128,7 +128,8 @@ impl Hall {
             } else if cx.shard.pacer.has_room(cx.now) {
                 self.serve(conn, cx);
             } else {
-                guest.wait(conn, cx);
+                let audience = self.audiences.get(&guest.call);
+                guest.wait(conn, audience.is_some_and(|it| it.is_keying(cx.now)), cx);
             }
         }
     }
