@@ -92,6 +92,8 @@ pub enum Note {
         relay: RelayId,
         /// The member list, if it was asked for.
         members: Vec<Member>,
+        /// Whether it has heard from another relay since it started. If not, its disk may be old.
+        in_touch: bool,
     },
 }
 

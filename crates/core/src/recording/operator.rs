@@ -166,7 +166,7 @@ impl Operator {
             (Note::Found { ledger, held, has_tail }, _, None) if ledger.is_valid() => {
                 line.found.push((ledger, held, has_tail));
             }
-            (Note::Surveyed { relay, members }, _, None) => {
+            (Note::Surveyed { relay, members, in_touch }, _, None) => {
                 line.relay = Some(relay);
                 let wanted =
                     |ledger: &Ledger| self.request.take.is_none_or(|id| id == ledger.take.id);
@@ -174,6 +174,7 @@ impl Operator {
                     self.survey.add(relay, ledger, held, has_tail);
                 }
                 self.survey.answered.insert(relay);
+                self.survey.vouched |= in_touch;
                 self.survey.silent.remove(&relay);
                 if matches!(self.stage, Stage::Entering) {
                     self.ask_all(now, at, &members, net);

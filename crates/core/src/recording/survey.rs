@@ -16,6 +16,8 @@ pub struct Survey {
     pub answered: BTreeSet<RelayId>,
     /// Members that did not.
     pub silent: BTreeSet<RelayId>,
+    /// Whether some relay that answered has been in touch with another since it started.
+    pub vouched: bool,
 }
 
 /// One take, across the cluster.
@@ -80,7 +82,8 @@ impl Survey {
 
     /// Whether a saved take could exist of which no relay that answered has heard.
     pub fn may_hide_takes(&self) -> bool {
-        self.silent.len() >= Self::ENOUGH_TO_HIDE_A_TAKE
+        // A relay that came back alone cannot know whether its disk is an old one.
+        self.silent.len() >= if self.vouched { Self::ENOUGH_TO_HIDE_A_TAKE } else { 1 }
     }
 
     /// A take's account if what the relays say they hold can indeed be read.

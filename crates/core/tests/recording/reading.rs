@@ -202,3 +202,21 @@ fn one_holder_that_has_run_all_along_or_has_compared_notes_can_vouch_for_an_open
         assert!(studio.verify().is_whole());
     }
 }
+
+#[test]
+fn a_relay_that_comes_back_alone_does_not_pass_off_its_disk_as_everything() {
+    let mut studio = Studio::new(2);
+    let may_hide_takes = |studio: &mut Studio| {
+        let findings = studio.operate(Task::List, "").unwrap();
+        matches!(&findings[0], Finding::Surveyed(survey) if survey.may_hide_takes())
+    };
+    studio.begin_call("hall".parse().unwrap(), &[0, 1]);
+    studio.run(3.0);
+    studio.kill_camera();
+    studio.kill(1);
+    assert!(!may_hide_takes(&mut studio), "the survivor saw everything");
+    studio.wipe(0);
+    studio.start(0);
+    studio.run(4.0);
+    assert!(may_hide_takes(&mut studio));
+}

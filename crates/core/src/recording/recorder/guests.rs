@@ -248,7 +248,8 @@ impl Recorder {
             }
         }
         let members = if members { self.members.to_vec() } else { Vec::new() };
-        Note::Surveyed { relay: self.me, members }.send(conn, net);
+        Note::Surveyed { relay: self.me, members, in_touch: self.partners.in_touch }
+            .send(conn, net);
         Ok(())
     }
 

@@ -79,6 +79,8 @@ pub(super) struct Partners {
     by_conn: BTreeMap<ConnId, RelayId>,
     patient_until: Time,
     woken: Time,
+    /// Whether any partner has been heard from since this relay started.
+    pub in_touch: bool,
     /// Partners whose takes must be looked at again.
     pub changed: BTreeSet<RelayId>,
     /// Connections that have ended.
@@ -118,7 +120,7 @@ impl Partners {
     pub fn heard(&mut self, now: Time, conn: ConnId) -> Option<RelayId> {
         let &relay = self.by_conn.get(&conn)?;
         let partner = self.all.get_mut(&relay)?;
-        partner.heard = now;
+        (partner.heard, self.in_touch) = (now, true);
         if std::mem::take(&mut partner.down) {
             self.changed.insert(relay);
         }
