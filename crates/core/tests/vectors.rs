@@ -189,7 +189,12 @@ fn apply(now: Time, input: Input, screen: &mut Screen, receiver: &mut Receiver) 
             json!({ "at": now, "packet": hex(&bytes), "units": whole.count() })
         }
         Input::Report => {
-            let start = Some(Start { count: 1, rate: receiver.rate(), holds: screen.holds() });
+            let start = Some(Start {
+                count: 1,
+                rate: receiver.rate(),
+                holds: screen.holds(),
+                partial: None,
+            });
             let (arrivals, view, due) = (receiver.arrivals(now), screen.view(), screen.due());
             let report = Report { arrivals, active: true, view, due, start };
             json!({ "at": now, "report": hex(&encode(&Datagram::Report(report))) })

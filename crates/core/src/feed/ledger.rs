@@ -5,6 +5,7 @@ use crate::frames::RecentFrames;
 use crate::hop::Run;
 use crate::sphere::Tile;
 use crate::unit::{Frame, Level, Track, UnitId};
+use crate::wire::Partial;
 
 /// The most unsent or lost runs remembered. Beyond it, the oldest one's track starts over.
 const MAX_DEBTS: usize = 512;
@@ -50,6 +51,16 @@ impl Ledger {
         if id.track.index() < self.sent.len() {
             self.mark(id);
             cache.chain(id).for_each(|unit| self.mark(unit.header.id()));
+        }
+    }
+
+    /// Notes a unit of the base that another relay began: only its gaps are owed.
+    pub fn credit_part(&mut self, Partial { frame, gaps }: &Partial, cache: &Cache) {
+        let unit = UnitId { track: Track::BASE, frame: *frame };
+        let Some(size) = cache.get(unit).map(|unit| unit.header.size) else { return };
+        self.mark(unit);
+        for gap in gaps.iter().filter(|gap| !gap.is_empty() && gap.end <= size) {
+            self.owe(Run { unit, offset: gap.start, len: gap.end - gap.start });
         }
     }
 

@@ -276,9 +276,10 @@ impl Feed {
         let rate = if hint > Rate::ZERO { hint } else { take.base_rate * FIRST_RATE };
         self.sender.restart(now, rate.max(take.base_rate * 2.0));
         let mut ledger = Ledger::new(take.track_count());
-        let holds = std::mem::take(&mut self.start.holds);
+        let (holds, partial) = (std::mem::take(&mut self.start.holds), self.start.partial.take());
         if self.due.is_some_and(|due| due.take == take.id) {
             holds.into_iter().for_each(|id| ledger.credit(id, cache));
+            partial.iter().for_each(|partial| ledger.credit_part(partial, cache));
         }
 
         Box::new(Flow {

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use super::*;
 use crate::sample;
 use crate::sphere::{Gaze, Tile};
-use crate::wire::{Arrivals, Datagram, Message, View};
+use crate::wire::{Arrivals, Datagram, Message, Partial, View};
 
 /// The gaze rests on the corner between these four tiles.
 const FOCUS: [Tile; 4] = [Tile(11), Tile(12), Tile(19), Tile(20)];
@@ -21,6 +21,7 @@ struct Bench {
     arrivals: Vec<Option<Time>>,
     free_at: Time,
     lose: Option<u64>,
+    partial: Option<Partial>,
     /// Each unit's bytes received, and the units in the order that they began.
     bytes: BTreeMap<UnitId, u32>,
     order: Vec<UnitId>,
@@ -62,6 +63,7 @@ impl Bench {
             arrivals: Vec::new(),
             free_at: Time(0),
             lose: None,
+            partial: None,
             bytes: BTreeMap::new(),
             order: Vec::new(),
         }
@@ -81,9 +83,18 @@ impl Bench {
                 active: true,
                 view: View { at: sent, gaze: Gaze::default(), fov_deg: [90; 2], ..View::default() },
                 due: Some(Due { take: TakeId(1), frame: DUE, at: sent + Span::ms(900) }),
-                start: Some(Start { count: 1, rate: Rate::mbps(self.mbps), holds: holds.into() }),
+                start: Some(Start {
+                    count: 1,
+                    rate: Rate::mbps(self.mbps),
+                    holds: holds.into(),
+                    partial: self.partial.clone(),
+                }),
             };
-            feed.on_report(sent, &report);
+            let mut bytes = Vec::new();
+            Datagram::Report(Report { arrivals: Arrivals::default(), ..report.clone() })
+                .encode(&mut bytes);
+            let Ok(Datagram::Report(read)) = Datagram::decode(&bytes) else { panic!("unreadable") };
+            feed.on_report(sent, &Report { start: read.start, ..report });
             feed.wake(sent, &cache, cap, ConnId(0), &mut self);
         }
         self
@@ -138,4 +149,12 @@ fn a_relay_with_nothing_to_spare_still_sends_the_base() {
 fn the_keyframe_baseline_sends_no_chain() {
     let bench = Bench::new(Strategy::Keyframe, 10.0).run(&[], Rate::UNLIMITED);
     assert!(bench.order.iter().all(|id| id.track == Track::BASE));
+}
+
+#[test]
+fn a_keyframe_that_another_relay_began_is_finished_and_not_repeated() {
+    let partial = Some(Partial { frame: 32, gaps: vec![1000..1500, 9000..10_000] });
+    let bench = Bench { partial, ..Bench::new(Strategy::Chain, 10.0) }.run(&[], Rate::UNLIMITED);
+    assert_eq!(bench.bytes[&UnitId { track: Track::BASE, frame: 32 }], 1500);
+    assert_eq!(bench.frames(Track::BASE), CHAIN_AND_ON[1..]);
 }

@@ -72,6 +72,16 @@ impl Assembler {
         added.and_then(|_| checked(header, partial.bytes)).map(Some)
     }
 
+    /// The runs that a unit lacks, if some of it has come.
+    pub fn gaps(&self, take: TakeId, id: UnitId) -> Option<Vec<Range<u32>>> {
+        let Partial { header, pieces, .. } = self.partials.get(&(take, id))?;
+        let starts = [0].into_iter().chain(pieces.iter().map(|piece| piece.end));
+        let ends = pieces.iter().map(|piece| piece.start).chain([header.size]);
+        Some(
+            starts.zip(ends).map(|(start, end)| start..end).filter(|gap| !gap.is_empty()).collect(),
+        )
+    }
+
     fn sweep(&mut self, now: Time) {
         let keep_after = if self.partials.len() >= MAX_UNITS || self.bytes >= MAX_BYTES {
             let mut times: Vec<_> = self.partials.values().map(|partial| partial.touched).collect();

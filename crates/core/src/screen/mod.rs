@@ -20,7 +20,7 @@ use crate::quantity::{Span, Time};
 use crate::sphere::Gaze;
 use crate::take::Take;
 use crate::unit::{Frame, Level, TakeId, Track, Unit, UnitId};
-use crate::wire::{Due, Fragment, View};
+use crate::wire::{Due, Fragment, Partial, Start, View};
 
 /// The usual playout delay. A frame is then under 300 ms old, holds included.
 const DELAY: Span = Span::ms(270);
@@ -104,6 +104,8 @@ struct Showing {
     waiting: VecDeque<(Frame, Time)>,
     /// The newest frame of which some base has come.
     newest: Option<(Frame, Time)>,
+    /// The same among its keyframes.
+    keyframe: Option<Frame>,
     /// When to show a first picture, however old. A take that follows another does not wait.
     first_by: Time,
     shown: Option<(Time, Picture)>,
@@ -131,6 +133,7 @@ impl Screen {
             delay: FIRST_DELAY.min(self.settings.delay),
             waiting: VecDeque::new(),
             newest: None,
+            keyframe: None,
             first_by: if self.showing.is_none() { Time::NEVER } else { Time(i64::MIN) },
             shown: None,
             retry_at: None,
@@ -164,6 +167,8 @@ impl Screen {
         }
         if header.track == Track::BASE {
             showing.transit.push(now, now - header.captured);
+            showing.keyframe =
+                showing.keyframe.max(header.parent.is_none().then_some(header.frame));
             showing.first_by = showing.first_by.min(now + FIRST_HOLD);
             showing.newest = showing.newest.max(Some((header.frame, header.captured)));
         }
@@ -220,6 +225,17 @@ impl Screen {
     /// The newest unit that can be decoded on each recently used track, the base first.
     pub fn holds(&self) -> Vec<UnitId> {
         self.showing.as_ref().map(|showing| showing.stock.newest()).unwrap_or_default()
+    }
+
+    /// The newest keyframe of the base, if only part of it has come.
+    pub fn partial(&self) -> Option<Partial> {
+        let showing = self.showing.as_ref()?;
+        let id = UnitId { track: Track::BASE, frame: showing.keyframe? };
+        let mut gaps = self.assembler.gaps(showing.take.id, id)?;
+        let end = gaps.last()?.end;
+        gaps.truncate(Start::MAX_GAPS);
+        gaps.last_mut()?.end = end;
+        Some(Partial { frame: id.frame, gaps })
     }
 }
 

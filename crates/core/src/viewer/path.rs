@@ -222,7 +222,12 @@ impl Path {
         };
         self.reports = Some((now, now + every));
         self.owing_since.get_or_insert(now);
-        let start = self.start.map(|count| Start { count, rate, holds: screen.holds() });
+        let start = self.start.map(|count| Start {
+            count,
+            rate,
+            holds: screen.holds(),
+            partial: screen.partial(),
+        });
         let arrivals = self.receiver.arrivals(now);
         let report = Report { arrivals, active, view: screen.view(), due: screen.due(), start };
         net.send_datagram(self.conn, Datagram::Report(report));

@@ -11,7 +11,7 @@ mod whole;
 
 pub use datagram::{Datagram, Fragment, Media};
 pub use message::{Hello, Holds, MAX_MESSAGE_BYTES, Message, Reason, Refusal, VERSION, Want, Wish};
-pub use report::{Arrivals, Due, Report, Start, View};
+pub use report::{Arrivals, Due, Partial, Report, Start, View};
 
 /// Bytes that are not what the protocol says. They end the connection that carried them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

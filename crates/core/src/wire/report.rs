@@ -1,5 +1,7 @@
 //! What flows against the media: arrival times, and a viewer's state.
 
+use std::ops::Range;
+
 use super::Malformed;
 use super::bytes::{Reader, put, unzigzag, zigzag};
 use crate::quantity::{Rate, Span, Time};
@@ -102,16 +104,30 @@ pub struct Start {
     pub rate: Rate,
     /// Units of the take in [`Report::due`] that the viewer holds, each with its whole chain.
     pub holds: Vec<UnitId>,
+    /// A keyframe of the base that has partly come. On a thin link there is no time to repeat it.
+    pub partial: Option<Partial>,
+}
+
+/// A unit of the base, and the runs of its bytes that the viewer lacks.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Partial {
+    /// Its frame.
+    pub frame: Frame,
+    /// From 1 to [`Start::MAX_GAPS`] of them.
+    pub gaps: Vec<Range<u32>>,
 }
 
 impl Start {
     /// The most units that `holds` may name.
     pub const MAX_HOLDS: usize = 64;
+    /// The most gaps that `partial` may name.
+    pub const MAX_GAPS: usize = 8;
 }
 
 impl Report {
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
-        let flags = [self.active, self.due.is_some(), self.start.is_some()];
+        let partial = self.start.as_ref().and_then(|start| start.partial.as_ref());
+        let flags = [self.active, self.due.is_some(), self.start.is_some(), partial.is_some()];
         out.push(flags.iter().rev().fold(0, |bits, &flag| bits << 1 | u8::from(flag)));
         self.arrivals.encode(out);
         let (sent, view) = (self.arrivals.sent, &self.view);
@@ -135,6 +151,10 @@ impl Report {
                 put(out, id.frame.into());
             }
         }
+        if let Some(Partial { frame, gaps }) = partial {
+            let ends = gaps.iter().flat_map(|gap| [gap.start, gap.end]);
+            [*frame, gaps.len() as u32].into_iter().chain(ends).for_each(|n| put(out, n.into()));
+        }
     }
 
     pub(super) fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
@@ -150,7 +170,7 @@ impl Report {
             decoders: reader.byte()?,
         };
         let due = (flags & 2 != 0).then(|| Due::decode(arrivals.sent, reader)).transpose()?;
-        let start = (flags & 4 != 0).then(|| Start::decode(reader)).transpose()?;
+        let start = (flags & 4 != 0).then(|| Start::decode(flags & 8 != 0, reader)).transpose()?;
         Ok(Self { arrivals, active: flags & 1 != 0, view, due, start })
     }
 }
@@ -163,13 +183,30 @@ impl Due {
 }
 
 impl Start {
-    fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+    fn decode(has_partial: bool, reader: &mut Reader<'_>) -> Result<Self, Malformed> {
         let (count, rate) = (reader.unsigned()?, Rate(reader.unsigned()?));
         let held: usize = reader.unsigned()?;
         if held > Self::MAX_HOLDS {
             return Err(Malformed("count of units held"));
         }
         let id = |_| Ok(UnitId { track: Track(reader.unsigned()?), frame: reader.unsigned()? });
-        Ok(Self { count, rate, holds: (0..held).map(id).collect::<Result<_, _>>()? })
+        let holds = (0..held).map(id).collect::<Result<_, _>>()?;
+        Ok(Self {
+            count,
+            rate,
+            holds,
+            partial: has_partial.then(|| Partial::decode(reader)).transpose()?,
+        })
+    }
+}
+
+impl Partial {
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        let (frame, count): (Frame, usize) = (reader.unsigned()?, reader.unsigned()?);
+        if !(1..=Start::MAX_GAPS).contains(&count) {
+            return Err(Malformed("count of gaps"));
+        }
+        let gap = |_| Ok(reader.unsigned()?..reader.unsigned()?);
+        Ok(Self { frame, gaps: (0..count).map(gap).collect::<Result<_, _>>()? })
     }
 }
