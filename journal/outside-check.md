@@ -16,7 +16,8 @@ format: eight cases on 2, 3 and 5 relays, with kills, old copies of disks, flipp
 
 ## The first round
 
-Real processes on a busy 32-core Xeon VM. No run was void, and none was repeated. This was before the last fixes.
+Real processes on a busy 32-core Xeon VM. No run was void, and none was repeated. This was before the last fixes;
+[the second round](#the-second-round) came after them.
 
 | Run, seed | Admitted, refused | Pictures | Frames saved | Longest gap | Breaches |
 |---|---|---|---|---|---|
@@ -27,7 +28,7 @@ Real processes on a busy 32-core Xeon VM. No run was void, and none was repeated
 
 The judge had the same counts in all four. All 13 doctored histories were caught.
 
-| Promise | Result |
+| Promise | Result in the first round |
 |---|---|
 | Every picture has its base | Held |
 | No freeze over 500 ms when one relay fails, or without a failure | **Broken**: 1 and 2 below |
@@ -41,10 +42,13 @@ The judge had the same counts in all four. All 13 doctored histories were caught
 1. **A fixed camera on thin links.** The base's keyframe is then about a second's worth of the base. On links of 3 Mbit/s,
    a relay that dies near one freezes some viewers, at 30 frames/s too (`audit-still.toml`; in `sim`, seeds 911 and 913 of
    911 to 913). At 15 frames/s those seeds had 22 to 81 freezes, and 5 to 40 with no fault at all. Walking footage had
-   none, even on 2.2 Mbit/s.
-2. **Random trials.** `panorelay chaos --from 730000 --seeds 300` had freezes in 3.
+   none, even on 2.2 Mbit/s. *Partly fixed since:* the standby now finishes the keyframe that the edge had begun. The
+   rest is a known shortfall in [promises.md](../docs/promises.md).
+2. **Random trials.** `panorelay chaos --from 730000 --seeds 300` had freezes in 3. *Still open:* about one trial in a
+   hundred freezes ([random-trials.md](random-trials.md)).
 3. **Two relays, one with an old disk and the other down.** `recording fetch` succeeded without a whole take that the old
    disk had never heard of. It did say that a relay was silent. With three relays or more a witness knows the take.
+   *Fixed since:* a relay that came back alone no longer vouches for the list of takes.
 
 ## What this cannot see
 
@@ -68,3 +72,33 @@ The judge had the same counts in all four. All 13 doctored histories were caught
 
 Random trials draw links of at least three times the base, while `freeze` counts from twice. Between the two, only the
 runs above have looked.
+
+## The second round
+
+Commit 4439f62, after the last fixes, with the same scripts and scenarios on an otherwise quiet 32-core Xeon VM. Each ran
+once. The first two seeds are new. Seed 911 is the one that froze, so it tests the fix and is not a fresh sample.
+
+| Run, seed | Admitted, never admitted | Pictures | Frames saved | Longest gap | Breaches | The judge's guards that fail |
+|---|---|---|---|---|---|---|
+| `audit`, 321787 | 368, 0 | 378,639 | 3,840 of 3,840 | 240 ms | none | `sharp`, `fair`, `join` |
+| `overload`, 336592 | 383, 857 | 397,536 | | 217 ms | none | `sharp`, `quality` |
+| `audit-still`, 911 | 40, 0 | 66,940 | | 369 ms | none | `age`, `smooth`, `sharp`, `fair` |
+
+The judge found no broken promise either. It counts 890 refused in `overload`, because it includes 33 who got in later.
+`audit_commands.py` passed 24 of 24 cases, the silent gap among them. Random trials and 15 frames/s were not run again.
+
+**Sharp again within 1 s is still missed.** In `audit` the p99 was over 1 s at five of six faults, from 1.1 to 1.7 s. In
+the other two it was off the judge's scale, but they are seldom sharp at all: the focus was sharp 2% and 19% of the time.
+`audit`'s worst cohorts had it sharp 92.8% of the time, 24% of viewers mostly late, and a join p99 of 1,330 ms beyond three
+round trips. `audit-still` missed `age` and `smooth` narrowly: 304 ms, and frozen 0.51% of the time.
+
+**The lying viewer's heap limit** in `hostile.rs` went from 8 to 24 MiB, when 14 MiB was measured. This verdict is from
+reading the code: memory is bounded, but the test does not show it.
+
+- A process keeps 32 atlases for sharing, and each feed holds one, which may have left that list. An atlas starts at
+  0.56 MiB and grows with the gazes seen, by estimate to about 10 MiB on 256 tiles with the widest view.
+- The limit on restarts lets the liar make 25 atlases in the test's 4 s, and 25 times 0.56 MiB is the 14 MiB. So the
+  list never fills, and the test would pass with `MAX_SHARED` removed. No other test holds that limit, and this liar
+  never moves its gaze. The test does still show that it gets only its share and that others lose nothing.
+- 24 MiB is a fair limit, since a full list is 18 MiB. **Open:** the attack should last 20 s, so that only eviction can
+  keep it under that.
