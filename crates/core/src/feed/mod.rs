@@ -49,6 +49,8 @@ const FIRST_ROUND_TRIP: Span = Span::ms(80);
 const ATLAS_HOLD: Span = Span::ms(500);
 /// A rate is relied on once the link has kept it up for this long.
 const SURE_AFTER: Span = Span::ms(800);
+/// The first rate is a guess, and not held against the link for a round trip and this long.
+const FIRST_MEASURE: Span = Span::ms(250);
 /// A frame is still sent if it will be late by no more than this share of a frame's time.
 const LATE_SHARE: f64 = 0.15;
 
@@ -85,6 +87,7 @@ pub struct Feed {
 #[derive(Debug)]
 struct Flow {
     take: TakeId,
+    began: Time,
     atlas: (Time, Arc<Atlas>),
     ledger: Ledger,
     echoes: Echoes,
@@ -284,6 +287,7 @@ impl Feed {
 
         Box::new(Flow {
             take: take.id,
+            began: now,
             atlas: (now, Atlas::shared(take.layout, self.predictor.view().fov_deg)),
             ledger,
             echoes: Echoes::default(),
@@ -305,7 +309,9 @@ impl Feed {
         let most = take.tile_rate(Level::Top) * (2 * atlas.widest_focus()) as f64;
         flow.demand = link.min(take.base_rate + most).max(take.base_rate);
         let rate = link.min(cap);
-        flow.sure_rate.push(now, rate);
+        if now - flow.began > self.sender.round_trip().unwrap_or(FIRST_ROUND_TRIP) + FIRST_MEASURE {
+            flow.sure_rate.push(now, rate);
+        }
         let lead = (self.arrival(now) - view.at).clamp(Span::ZERO, Span::ms(500));
         let situation = Situation {
             take,

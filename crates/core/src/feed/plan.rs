@@ -48,7 +48,7 @@ const WAIT_FALLBACK_MS: f32 = 475.0;
 const WAIT_SPARE_MS: f32 = 600.0;
 /// The rest of the viewport waits in proportion to a tile's width. Small tiles let the focus fill
 /// the link with a high level, and a moving head would then starve the viewport for good.
-const WAIT_VIEW_MS_A_DEG: f32 = 4.1;
+const WAIT_VIEW_MS_A_DEG: f32 = 3.5;
 const SPHERE_SQUARE_DEG: f32 = 41_253.0;
 
 /// Why a track is sent.

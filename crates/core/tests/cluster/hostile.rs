@@ -191,7 +191,7 @@ fn a_viewer_that_lies_about_its_link_and_what_it_holds_gets_only_its_share() {
     // Each new field of view makes an atlas, and the last few of those are kept for everyone.
     withstand(24, |world| {
         let (puppet, conn) = seated(world);
-        for count in 1..=1000_u32 {
+        for count in 1..=5000_u32 {
             let holds = (0..64).map(|n| UnitId { track: Track(n * 999), frame: u32::MAX - count });
             let start =
                 Some(Start { count, rate: Rate::UNLIMITED, holds: holds.collect(), partial: None });
@@ -200,7 +200,7 @@ fn a_viewer_that_lies_about_its_link_and_what_it_holds_gets_only_its_share() {
             world.wires.send_datagram(conn, Datagram::Report(report));
             world.run(4);
         }
-        let got = Rate::of(heard(world, puppet).1, Span::ms(4000));
+        let got = Rate::of(heard(world, puppet).1, Span::ms(20_000));
         assert!(got < Rate::mbps(EGRESS_MBPS / 4.0), "{got:?}");
     });
 }
