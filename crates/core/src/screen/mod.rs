@@ -36,6 +36,10 @@ const MAX_HOLD: Span = Span::ms(135);
 const STALE: Span = Span::ms(60);
 /// The first picture waits this long for the chain to reach the present.
 const FIRST_HOLD: Span = Span::ms(550);
+/// When the base stops coming, the last frames in hand are spread out, so that the picture slows
+/// before it stands: up to this many of them, and this share of those that the delay holds.
+const MAX_RESERVE: usize = 2;
+const RESERVE_SHARE: f64 = 0.34;
 /// Holding may skip this share of the frames, and save up for this many holds.
 const SKIP_SHARE: f64 = 0.04;
 const SAVED_HOLDS: f64 = 3.0;
@@ -295,9 +299,11 @@ impl Showing {
     fn hold(&self, now: Time, captured: Time, blurs: bool) -> Option<Time> {
         let span = self.take.frame_span();
         let is_stale = now - self.due_at(captured) > span.max(STALE);
+        let reserve = ((self.delay / span * RESERVE_SHARE) as usize).min(MAX_RESERVE);
+        let is_running_dry = self.waiting.len() <= reserve;
         match &self.shown {
             None => is_stale.then_some(self.first_by),
-            Some((at, _)) if is_stale => Some(*at + span + MAX_HOLD),
+            Some((at, _)) if is_stale || is_running_dry => Some(*at + span + MAX_HOLD),
             Some((at, _)) => blurs.then(|| *at + span + MAX_HOLD.min(self.credit)),
         }
     }

@@ -111,3 +111,12 @@ fn the_old_frames_of_a_first_chain_are_not_shown() {
     let shown = play(&mut screen, &chain);
     assert!(!shown.is_empty() && shown.iter().all(|(_, picture)| picture.frame >= 20));
 }
+
+#[test]
+fn when_the_base_stops_the_last_frames_are_spread_out() {
+    let mut screen = Screen::new(Settings::default());
+    screen.begin(sample::take());
+    let shown = times_and_frames(&play(&mut screen, &punctual(12)));
+    let [.., (before, _), (last, 11)] = shown[..] else { panic!("{shown:?}") };
+    assert!((150..190).contains(&(last - before)), "{shown:?}");
+}

@@ -31,6 +31,9 @@ const MAX_HOLD = ms(135);
 const STALE = ms(60);
 /** The first picture waits this long for the chain to reach the present. */
 const FIRST_HOLD = ms(550);
+/** When the base stops coming, this many of the last frames, and this share, are spread out. */
+const MAX_RESERVE = 2;
+const RESERVE_SHARE = 0.34;
 /** Holding may skip this share of the frames, and save up for this many holds. */
 const SKIP_SHARE = 0.04;
 const SAVED_HOLDS = 3;
@@ -195,8 +198,13 @@ export class Showing {
   private hold(now: Micros, next: Moment, blurs: boolean): Micros {
     const isStale = now - this.dueAt(next) > Math.max(this.frames(1), STALE);
     if (!this.shown) return isStale ? this.firstBy : now;
-    const longest = isStale ? MAX_HOLD : Math.min(MAX_HOLD, this.credit);
-    return isStale || blurs ? this.shown.at + this.frames(1) + longest : now;
+    const reserve = Math.min(
+      Math.trunc((this.delay / this.frames(1)) * RESERVE_SHARE),
+      MAX_RESERVE,
+    );
+    const isShort = isStale || this.waiting.length <= reserve;
+    const longest = isShort ? MAX_HOLD : Math.min(MAX_HOLD, this.credit);
+    return isShort || blurs ? this.shown.at + this.frames(1) + longest : now;
   }
 
   private nearby(): readonly Nearby[] {
