@@ -83,7 +83,8 @@ impl Survey {
     /// Whether a saved take could exist of which no relay that answered has heard.
     pub fn may_hide_takes(&self) -> bool {
         // A relay that came back alone cannot know whether its disk is an old one.
-        self.silent.len() >= if self.vouched { Self::ENOUGH_TO_HIDE_A_TAKE } else { 1 }
+        let is_alone = self.answered.len() < 2 && !self.vouched;
+        self.silent.len() >= if is_alone { 1 } else { Self::ENOUGH_TO_HIDE_A_TAKE }
     }
 
     /// A take's account if what the relays say they hold can indeed be read.

@@ -141,6 +141,7 @@ impl Recorder {
             Note::Ledger { ledger } => {
                 self.authorise(conn, Right::Peer, &any_call())?;
                 self.follow(now, conn, &ledger)?;
+                self.partners.in_touch = true;
             }
             Note::Delete { ledger } => {
                 self.authorise(conn, Right::Administer, &ledger.call)?;

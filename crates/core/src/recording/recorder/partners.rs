@@ -79,7 +79,7 @@ pub(super) struct Partners {
     by_conn: BTreeMap<ConnId, RelayId>,
     patient_until: Time,
     woken: Time,
-    /// Whether any partner has been heard from since this relay started.
+    /// Whether any other relay has been heard from since this relay started.
     pub in_touch: bool,
     /// Partners whose takes must be looked at again.
     pub changed: BTreeSet<RelayId>,
