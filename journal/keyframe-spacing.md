@@ -18,7 +18,7 @@ No one number serves. The top level wants short chains on `walk` and few keyfram
 **Chosen.** Viewers of a track pay K / s a frame for keyframes of size K every s frames, and those who enter it pay in
 proportion to s. The sum is least at s proportional to the square root of K times the frame rate. The camera measures
 K from its own output, for the base and each level, and `core::spacing` has one scale for each. On `walk` that gives
-about 84 frames for the base, 32 for the low and middle levels and 20 for the top; on `still`, 128, 64, 60 and 32.
+about 84 frames for the base, 32 for the low and middle levels and 24 for the top; on `still`, 128, 64, 60 and 44.
 
 With it, and the other tuning, snap went to 99.8% and `still` to 96.5%.
 

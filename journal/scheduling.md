@@ -69,6 +69,11 @@ single run of the scenarios had shown it.
   on the base 13% of the time. I guessed that the plan's budget was the cause, and was wrong: it was the order of
   sending. A feedback loop that favoured the edge after it had been bare gave 92.0% of turns for 92% of coverage. A
   fixed shorter patience for smaller tiles gave 94.6% for 91.6%, and stayed.
+  Shortening it on 8x4 as well then cost a third of a point on steady, which I noticed only because the first version
+  beat the last one there. The patience now goes with a tile's area, and the top level's keyframes are a little rarer.
+- **Holding the first guess against the link.** For 800 ms after a join or a failover the level followed the guess.
+  Leaving it out of the least rate took viewers who stay 8 s from 95.6% to 97.9%.
+- **Sending the base's long steps twice** on paths of 250 to 300 ms with 1 to 3% loss: 16 and 4 freezes for 22 and 6. Not kept.
 - **Showing the first chain as it came.** It made the first picture 260 ms sooner at p99, but over a second old.
 
 ## What is left

@@ -16,7 +16,7 @@ const FIRST_FRAMES: Frame = 8;
 const WORTHWHILE: f32 = 1.2;
 /// The spacing at 30 frames a second if keyframes cost no more than other frames, for the base and
 /// each level. The base is seldom entered, and thin links need few bytes more than short chains.
-const SCALES: [f32; 4] = [22.0, 9.0, 8.5, 6.0];
+const SCALES: [f32; 4] = [22.0, 9.0, 8.5, 7.2];
 
 /// A mean that follows the last few dozen values.
 #[derive(Clone, Copy, Debug, Default)]

@@ -17,10 +17,10 @@ use crate::unit::Level;
 
 /// A level is taken up when the base and the widest focus need this share of the link, which
 /// leaves the rest for chains, and is held up to the next.
-const TAKE_UP_LOAD: f64 = 0.725;
-const HOLD_LOAD: f64 = 0.755;
+const TAKE_UP_LOAD: f64 = 0.718;
+const HOLD_LOAD: f64 = 0.74;
 /// Near a pole the focus touches more tiles, and may need this many times that share.
-const POLE_ALLOWANCE: f64 = 1.37;
+const POLE_ALLOWANCE: f64 = 1.33;
 
 /// Tiles this near the focus get its level, and a little farther for each degree a second.
 const MARGIN_DEG: f32 = 7.0;
@@ -46,10 +46,10 @@ const WAIT_MARGIN_MS_A_DEG: f32 = 26.0;
 const WAIT_RISING_MS: f32 = 320.0;
 const WAIT_FALLBACK_MS: f32 = 475.0;
 const WAIT_SPARE_MS: f32 = 600.0;
-/// The rest of the viewport waits in proportion to a tile's width. Small tiles let the focus fill
+/// The rest of the viewport waits in proportion to a tile's area. Small tiles let the focus fill
 /// the link with a high level, and a moving head would then starve the viewport for good.
-const WAIT_VIEW_MS_A_DEG: f32 = 3.5;
-const SPHERE_SQUARE_DEG: f32 = 41_253.0;
+const WAIT_VIEW_MS_A_SPHERE: f32 = 6000.0;
+const MAX_WAIT_VIEW_MS: f32 = 200.0;
 
 /// Why a track is sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -125,8 +125,8 @@ impl Plan {
         let (focus, around) = candidates.split_at(focus);
         budget.focus(focus, level);
 
-        let tile_deg = (SPHERE_SQUARE_DEG / it.take.layout.tile_count() as f32).sqrt();
-        let soft = budget.surround(around, level, margin_deg, WAIT_VIEW_MS_A_DEG * tile_deg);
+        let view_wait_ms = WAIT_VIEW_MS_A_SPHERE / it.take.layout.tile_count() as f32;
+        let soft = budget.surround(around, level, margin_deg, view_wait_ms.min(MAX_WAIT_VIEW_MS));
         budget.insure(focus, level, rising);
         let higher = Level::ALL[(rising.index() + 1).min(2)];
         let raises = soft.iter().map(|&tile| (tile, level));
@@ -270,7 +270,7 @@ mod tests {
     #[test]
     fn the_focus_gets_the_level_that_the_link_affords_and_holds_it_through_a_dip() {
         let mut plan = Plan::default();
-        let focus = [3.0, 8.0, 16.5, 18.0, 16.5, 15.0].map(|mbps| {
+        let focus = [3.0, 8.0, 16.8, 18.0, 16.8, 15.0].map(|mbps| {
             replan(&mut plan, [mbps; 2], 0);
             levels(&plan, Purpose::Focus)
         });
