@@ -34,8 +34,9 @@ const TRANSIT_MEMORY: Span = Span::ms(4000);
 const MAX_HOLD: Span = Span::ms(135);
 /// A frame this late is a step in catching up, and is shown only so that the picture does not freeze.
 const STALE: Span = Span::ms(60);
-/// The first picture waits this long for the chain to reach the present.
-const FIRST_HOLD: Span = Span::ms(550);
+/// The first picture waits this long for the chain to reach the present. One shown before that
+/// has nothing in hand behind it, and may stand for as long as a keyframe takes.
+const FIRST_HOLD: Span = Span::ms(1500);
 /// When the base stops coming, the last frames in hand are spread out, so that the picture slows
 /// before it stands: up to this many of them, and this share of those that the delay holds.
 const MAX_RESERVE: usize = 2;
@@ -180,6 +181,8 @@ impl Screen {
         for header in showing.stock.add(unit.header) {
             if header.track == Track::BASE {
                 showing.enqueue(header.frame, header.captured);
+                // A held frame may now have a successor.
+                showing.retry_at = showing.retry_at.map(|_| now);
             }
             // It may be what a held frame waits for, or complete the next frame's focus.
             if showing.waiting.front().is_some_and(|next| header.frame <= next.0 + 1)

@@ -30,7 +30,7 @@ const MAX_HOLD = ms(135);
 /** A frame this late is a step in catching up, shown only so that the picture does not freeze. */
 const STALE = ms(60);
 /** The first picture waits this long for the chain to reach the present. */
-const FIRST_HOLD = ms(550);
+const FIRST_HOLD = ms(1500);
 /** When the base stops coming, this many of the last frames, and this share, are spread out. */
 const MAX_RESERVE = 2;
 const RESERVE_SHARE = 0.34;
@@ -115,6 +115,8 @@ export class Showing {
     const unit = this.assembler.push(now, fragment);
     for (const freed of unit ? this.stock.add(header) : []) {
       if (freed.track === BASE) this.enqueue(freed);
+      // A held frame may now have a successor.
+      if (freed.track === BASE && this.retryAt !== undefined) this.retryAt = now;
       // It may be what a held frame waits for, or complete the next frame's focus.
       if (freed.frame <= (this.near(now)?.frame ?? -2) + 1) this.retryAt = now;
     }
