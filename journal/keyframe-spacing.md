@@ -22,6 +22,6 @@ about 84 frames for the base, 32 for the low and middle levels and 24 for the to
 
 With it, and the other tuning, snap went to 99.8% and `still` to 96.5%.
 
-**Costs.** A new viewer's first picture waits for a longer chain of the base: 490 ms at p99 beyond three round trips,
+**Costs.** A new viewer's first picture waits for a longer chain of the base: about 480 ms at p99 beyond three round trips,
 of the 1,000 allowed. A real encoder gains about half as much from long spacings as the synthetic source does
 (`docs/publishing.md`), and its keyframes are smaller, so it gets shorter ones by the same rule.

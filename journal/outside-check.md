@@ -100,5 +100,24 @@ reading the code: memory is bounded, but the test does not show it.
 - The limit on restarts lets the liar make 25 atlases in the test's 4 s, and 25 times 0.56 MiB is the 14 MiB. So the
   list never fills, and the test would pass with `MAX_SHARED` removed. No other test holds that limit, and this liar
   never moves its gaze. The test does still show that it gets only its share and that others lose nothing.
-- 24 MiB is a fair limit, since a full list is 18 MiB. **Open:** the attack should last 20 s, so that only eviction can
+- 24 MiB is a fair limit, since a full list is 18 MiB. The attack now lasts 20 s, so that only eviction can
   keep it under that.
+
+## The third round
+
+Commit 1ac2b3b, the last to change behaviour, on 8-core EPYC VMs. New seeds, each run once, none void.
+
+| Run, seed | Admitted, refused | Longest gap | Breaches | The judge's guards that fail |
+|---|---|---|---|---|
+| `audit`, 310816826 | 354, 0 | 176 ms | none; 3,840 of 3,840 frames saved | `sharp`, `fair`, `quality` |
+| `overload`, 519203892 | 289, 951 | 168 ms | none | `sharp`, `quality` |
+| `audit-still`, 317323055 | 40, 0 | 189 ms | none | `age`, `sharp`, `fair` |
+
+`audit_commands.py` passed 24 of 24. Sharp again within 1 s is still missed: 1,040 to 1,450 ms at p99 at five of six faults.
+`audit`'s worst cohort did worse than before (`fair` 57% for 24%, `quality` 47%); seed and machine differ, so the cause is not known.
+
+- Spreading out the last frames is a fair remedy for the 500 ms, but it hides short stalls from the time frozen.
+  [promises.md](../docs/promises.md) now says so.
+- Waiting longer for a first picture moves an early stall from `freeze` to `join`, which held in all three.
+- Any two relays now vouch for the list of takes. Two that both have old disks could miss one; that was not tested.
+- Random trials on this commit lost saved frames in 3 of 9,840, which these runs did not show: see promise 3.

@@ -17,6 +17,7 @@ under us. Something must decide, 30 to 60 times a second, which few kilobytes ar
   fetched behind it. While the level is high, the low level's keyframes and long steps are sent in idle time.
 - **The viewer holds a sharp picture** for up to 135 ms rather than flash a soft tile, within 4% of its frames, and shows
   the next frame early if that sharpens the focus.
+- **When the base stops, its last two frames are spread out** in the same way, which adds up to 270 ms before the picture stands.
 - **Fast turns are fitted to a minimum-jerk curve.** Distance × acceleration / speed² depends only on how far along
   the movement is, so three samples give its end, about 90 ms into a 240 ms turn.
 
