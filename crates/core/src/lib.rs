@@ -18,6 +18,7 @@ pub mod machine;
 pub mod member;
 pub mod outlet;
 pub mod placement;
+pub mod prefetch;
 pub mod quantity;
 pub mod recording;
 pub mod relay;

@@ -47,4 +47,6 @@ pub trait Machine {
     fn wake(&mut self, now: Time, net: &mut dyn Net);
     /// When [`Self::wake`] is next needed. Any call on the machine may change it.
     fn deadline(&self) -> Time;
+    /// Asks the processor for the state that its next calls will use. It changes nothing.
+    fn prefetch(&self) {}
 }
