@@ -41,14 +41,14 @@ what it hears does not grow with them.
 ## A read asks everyone
 
 Listing must anyway, reads are rare, and 1,000 short connections from a command are cheap. No index can then be wrong.
-What a read cannot learn from holders that are down, it learns from the *ledger*, which two more relays keep, and whose
+What a read cannot learn from holders that are down, it learns from the *manifest*, which two more relays keep, and whose
 fields only grow so that any copies merge. The tombstone is one more such field.
 
 ## What went wrong
 
-- **An old disk passed for a whole take.** The ledger lies in the same file as the frames, so a file cut back, or restored
+- **An old disk passed for a whole take.** The manifest lies in the same file as the frames, so a file cut back, or restored
   from a backup, agrees with itself. With the other holder down and no witness, a fetch returned the first half and said
-  nothing. The real-process test missed it by luck: its earlier step had put the final ledger at the file's start. It was
+  nothing. The real-process test missed it by luck: its earlier step had put the final manifest at the file's start. It was
   found by asking why that test passed. Now a relay vouches for the end of an open take only if it has heard from the
   camera or the other holder since it started.
 - **Verify reported the last 40 frames as single.** The last write to a QUIC stream had been taken in part, and the library

@@ -21,7 +21,7 @@ import time
 PROGRAM = pathlib.Path(sys.argv[1]).resolve()
 CAMERA = "publish --call hall --synthetic walk --grid 4x2 --top-mbps 2 --record --duration-s"
 RECORD = struct.Struct(">4sIIQII")  # See "On disk" in docs/recording.md.
-LEDGER = 0xFFFFFFFF
+MANIFEST = 0xFFFFFFFF
 SETTLE_S = 3
 REPAIR_S = 10
 LONGEST_FREEZE_MS = 500
@@ -43,7 +43,7 @@ def frames_in(data):
         _, frame, length, *_ = RECORD.unpack_from(data, at)
         body = data[at + RECORD.size : at + RECORD.size + length]
         at += RECORD.size + length
-        if frame == LEDGER:
+        if frame == MANIFEST:
             take = json.loads(body)["take"]["id"]
         else:
             yield (take, frame), body
@@ -100,7 +100,7 @@ class Cluster:
         return json.loads(self.client("recording list --json").communicate()[0])["takes"]
 
     def holders(self):
-        return self.takes()[-1]["account"]["ledger"]["pair"]["relays"]
+        return self.takes()[-1]["account"]["manifest"]["pair"]["relays"]
 
     def copy_disk(self, number):
         shutil.copytree(self.folder / str(number), self.folder / f"old{number}")

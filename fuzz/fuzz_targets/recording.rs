@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use arbitrary::Arbitrary;
 use panorelay_core::quantity::Time;
-use panorelay_core::recording::{Ledger, RecordedFrame};
+use panorelay_core::recording::{Manifest, RecordedFrame};
 use panorelay_core::unit::{Track, Unit, UnitId, checksum};
 use panorelay_fuzz::{Splice, take};
 use panorelay_node::recording::read_fetched;
@@ -21,27 +21,29 @@ use record::{HEAD_BYTES, Record};
 
 #[derive(Arbitrary, Debug)]
 struct Piece {
-    /// None for a ledger.
+    /// None for a manifest.
     frame: Option<u8>,
     synced_bytes: u16,
     before: Vec<Splice>,
     after: Option<Splice>,
 }
 
-fn ledger() -> Ledger {
-    let mut ledger = Ledger::new("hall".parse().unwrap(), take());
-    ledger.saved = (0..100).into();
-    ledger.close(200);
-    ledger
+fn manifest() -> Manifest {
+    let mut manifest = Manifest::new("hall".parse().unwrap(), take());
+    manifest.saved = (0..100).into();
+    manifest.close(200);
+    manifest
 }
 
 impl Piece {
     fn bytes(&self) -> Vec<u8> {
-        let record = self.frame.map(u32::from).map_or(Record::Ledger(ledger().into()), |frame| {
-            let id = UnitId { track: Track::BASE, frame };
-            let unit = Unit::seal(take().id, id, frame.checked_sub(1), Time(0), vec![7; 9].into());
-            Record::Frame(RecordedFrame { frame, units: vec![Arc::new(unit); 2].into() })
-        });
+        let record =
+            self.frame.map(u32::from).map_or(Record::Manifest(manifest().into()), |frame| {
+                let id = UnitId { track: Track::BASE, frame };
+                let unit =
+                    Unit::seal(take().id, id, frame.checked_sub(1), Time(0), vec![7; 9].into());
+                Record::Frame(RecordedFrame { frame, units: vec![Arc::new(unit); 2].into() })
+            });
         let mut head = Vec::new();
         record.encode(self.synced_bytes.into(), &mut head);
         let mut body = head.split_off(HEAD_BYTES);
@@ -62,8 +64,8 @@ libfuzzer_sys::fuzz_target!(|pieces: Vec<Piece>| {
 
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, bytes).unwrap();
-    let found = log::recover(file.path(), &ledger().key()).unwrap();
-    let again = log::recover(file.path(), &ledger().key()).unwrap();
+    let found = log::recover(file.path(), &manifest().key()).unwrap();
+    let again = log::recover(file.path(), &manifest().key()).unwrap();
     assert_eq!((&found.offsets, found.bytes), (&again.offsets, again.bytes));
     let file = File::open(&file).unwrap();
     for (&listed, &offset) in &found.offsets {

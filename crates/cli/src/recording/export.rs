@@ -46,7 +46,7 @@ pub fn run(args: Args) -> Outcome {
 }
 
 fn export(fetched: File, accounts: &[Account], out: &Path) -> anyhow::Result<Exported> {
-    let takes: Vec<Take> = accounts.iter().map(|account| account.ledger.take.clone()).collect();
+    let takes: Vec<Take> = accounts.iter().map(|account| account.manifest.take.clone()).collect();
     // Heeding Ctrl-C lets the half-written file be removed.
     let stop = Stop::listen()?;
     let mut export = Export::create(out, &takes).map_err(bad_input)?;
@@ -55,7 +55,7 @@ fn export(fetched: File, accounts: &[Account], out: &Path) -> anyhow::Result<Exp
     for record in read_fetched(BufReader::new(fetched)) {
         anyhow::ensure!(!stop.is_asked(), "interrupted");
         match record? {
-            Record::Ledger(ledger) => export.begin(&ledger.take)?,
+            Record::Manifest(manifest) => export.begin(&manifest.take)?,
             Record::Frame(frame) => {
                 export.push(frame.units.iter().map(|unit| &**unit))?;
                 progress.inc(1);

@@ -40,7 +40,7 @@ fn print_json(survey: &Survey) {
 }
 
 fn print_table(survey: &Survey) {
-    let width = survey.kept().map(|copies| copies.ledger.call.as_str().len()).max();
+    let width = survey.kept().map(|copies| copies.manifest.call.as_str().len()).max();
     let row = |cells: [&str; 8]| {
         let ([call, take, state, frames, length, size, held, copies], width) =
             (cells, width.unwrap_or(0).max(4));
@@ -53,13 +53,13 @@ fn print_table(survey: &Survey) {
         None => println!("No recordings."),
     }
     for copies in survey.kept() {
-        let (account, ledger) = (survey.expected(copies), &copies.ledger);
+        let (account, manifest) = (survey.expected(copies), &copies.manifest);
         let held: Vec<_> = copies.held.keys().map(ToString::to_string).collect();
-        let bytes = (account.present.len() * ledger.frame_bytes()) as u64;
+        let bytes = (account.present.len() * manifest.frame_bytes()) as u64;
         row([
-            ledger.call.as_str(),
-            &ledger.take.id.0.to_string(),
-            if ledger.is_closed() { "ended" } else { "open" },
+            manifest.call.as_str(),
+            &manifest.take.id.0.to_string(),
+            if manifest.is_closed() { "ended" } else { "open" },
             &account.present.len().to_string(),
             &read::length(&account),
             &format!("~{:.0}", indicatif::DecimalBytes(bytes)),
@@ -77,7 +77,7 @@ fn print_table(survey: &Survey) {
 }
 
 fn safety(account: &Account) -> &'static str {
-    match (account.is_whole(), account.single.is_empty() && !account.ledger.saved.is_empty()) {
+    match (account.is_whole(), account.single.is_empty() && !account.manifest.saved.is_empty()) {
         (true, true) => "two",
         (true, false) => "ONE",
         (false, _) => "INCOMPLETE",

@@ -23,7 +23,7 @@ impl Reading {
     }
 }
 
-/// Gives `keep` each take's ledger, then every frame of it that can be had, in order. After a gap
+/// Gives `keep` each take's manifest, then every frame of it that can be had, in order. After a gap
 /// come frames of which only some units have their chains.
 pub fn read(
     target: &Target,
@@ -44,13 +44,13 @@ pub fn read(
                 progress.set_length(frames.sum());
                 reading.gaps.extend(hidden_takes(&survey).filter(|_| target.take.is_none()));
             }
-            Finding::Take(ledger) => keep(Record::Ledger(Box::new(ledger)))?,
+            Finding::Take(manifest) => keep(Record::Manifest(Box::new(manifest)))?,
             Finding::Frame { frame, .. } => {
                 keep(Record::Frame(frame))?;
                 progress.inc(1);
             }
             Finding::Read(account) => {
-                let key = account.ledger.key();
+                let key = account.manifest.key();
                 reading.gaps.extend(gaps(&account).into_iter().map(|gap| format!("{key}: {gap}")));
                 reading.accounts.push(account);
             }
@@ -75,7 +75,7 @@ pub fn hidden_takes(survey: &Survey) -> Option<String> {
 
 /// The ways in which a take falls short of all that was saved.
 pub fn gaps(account: &Account) -> Vec<String> {
-    let Account { unreachable, lost, silent, ledger, .. } = account;
+    let Account { unreachable, lost, silent, manifest, .. } = account;
     let mut gaps = Vec::new();
     if !unreachable.is_empty() {
         gaps.push(format!("saved frames {unreachable} are out of reach on {}", relays(silent)));
@@ -84,7 +84,7 @@ pub fn gaps(account: &Account) -> Vec<String> {
         gaps.push(format!("saved frames {lost} are lost: no relay has them and their chains"));
     }
     if account.tail_unknown {
-        let (from, pair) = (ledger.settled, relays(&ledger.pair.relays));
+        let (from, pair) = (manifest.settled, relays(&manifest.pair.relays));
         gaps.push(format!(
             "frames from {from} on may have been saved on {pair}, which cannot now say"
         ));
@@ -103,15 +103,15 @@ pub fn remarks(Account { never_saved, single, silent, .. }: &Account) -> Vec<Str
 
 /// How long the frames that are present last, as `1:02:03`.
 pub fn length(account: &Account) -> String {
-    let seconds = (account.present.len() as f64 / account.ledger.take.fps).round() as u64;
+    let seconds = (account.present.len() as f64 / account.manifest.take.fps).round() as u64;
     format!("{}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60)
 }
 
 /// A line for each take, with its remarks.
 pub fn print(reading: &Reading) {
     for account in &reading.accounts {
-        let (key, frames) = (account.ledger.key(), account.present.len());
-        let running = if account.ledger.is_closed() { "" } else { " so far" };
+        let (key, frames) = (account.manifest.key(), account.present.len());
+        let running = if account.manifest.is_closed() { "" } else { " so far" };
         println!("{key}: {frames} frames{running} ({})", length(account));
         remarks(account).iter().for_each(|remark| println!("  {remark}"));
     }

@@ -69,7 +69,7 @@ impl Studio {
     }
 
     fn saves_more(&self) {
-        let saved = || set(&self.listed()["account"]["ledger"]["saved"]).len();
+        let saved = || set(&self.listed()["account"]["manifest"]["saved"]).len();
         let enough = saved() + 60;
         eventually("more frames are saved", || saved() >= enough);
     }
@@ -92,7 +92,7 @@ impl Studio {
         assert!(output.status.success(), "{output:?}");
         let file = BufReader::new(File::open(self.fetched()).unwrap());
         let numbers = read_fetched(file).filter_map(|record| match record.unwrap() {
-            Record::Ledger(_) => None,
+            Record::Manifest(_) => None,
             Record::Frame(whole) => Some((whole.frame as usize, whole.units.len())),
         });
         assert_eq!(Vec::from_iter(numbers), Vec::from_iter((0..frames).map(|frame| (frame, 33))));

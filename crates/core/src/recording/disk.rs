@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use super::{FrameSet, Key, Ledger, RecordedFrame};
+use super::{FrameSet, Key, Manifest, RecordedFrame};
 use crate::unit::Frame;
 
 /// Work for the disk. Writes, notes and syncs are done in order; a read may overtake them.
 #[derive(Clone, Debug)]
 pub enum DiskRequest {
-    /// Keeps this ledger. If it is a tombstone, erases the take's frames.
-    Note(Box<Ledger>),
+    /// Keeps this manifest. If it is a tombstone, erases the take's frames.
+    Note(Box<Manifest>),
     /// Keeps a frame of a take that has been noted. Answered only by [`DiskEvent::Refused`].
     Write(Key, RecordedFrame),
     /// Makes every earlier note and write survive a loss of power. Answered by
@@ -23,7 +23,7 @@ pub enum DiskRequest {
 #[derive(Clone, Debug)]
 pub enum DiskEvent {
     /// The first event: every take found on the disk, with the frames that are safely there.
-    Loaded(Vec<(Ledger, FrameSet)>),
+    Loaded(Vec<(Manifest, FrameSet)>),
     /// A frame was not written, for this reason. It comes before the next [`Self::Synced`].
     Refused(Key, Frame, String),
     /// On an error, nothing since the sync before may be counted on.
@@ -37,7 +37,7 @@ pub enum DiskEvent {
 /// A disk in memory, for simulations. It answers at once; delays are the caller's to add.
 #[derive(Clone, Debug, Default)]
 pub struct MemoryDisk {
-    ledgers: BTreeMap<Key, Ledger>,
+    manifests: BTreeMap<Key, Manifest>,
     frames: BTreeMap<Key, BTreeMap<Frame, RecordedFrame>>,
     unsynced: Vec<DiskRequest>,
     /// While set, it refuses frames.
@@ -49,7 +49,8 @@ impl MemoryDisk {
     pub fn boot(&mut self) -> DiskEvent {
         self.unsynced.clear();
         let held = |key| self.frames.get(key).into_iter().flat_map(BTreeMap::keys).copied();
-        let takes = self.ledgers.iter().map(|(key, ledger)| (ledger.clone(), held(key).collect()));
+        let takes =
+            self.manifests.iter().map(|(key, manifest)| (manifest.clone(), held(key).collect()));
         DiskEvent::Loaded(takes.collect())
     }
 
@@ -96,11 +97,11 @@ impl MemoryDisk {
 
     fn keep(&mut self, request: DiskRequest) {
         match request {
-            DiskRequest::Note(ledger) => {
-                if ledger.deleted {
-                    self.frames.remove(&ledger.key());
+            DiskRequest::Note(manifest) => {
+                if manifest.deleted {
+                    self.frames.remove(&manifest.key());
                 }
-                self.ledgers.insert(ledger.key(), *ledger);
+                self.manifests.insert(manifest.key(), *manifest);
             }
             DiskRequest::Write(key, frame) => {
                 self.frames.entry(key).or_default().insert(frame.frame, frame);

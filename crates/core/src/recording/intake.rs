@@ -31,14 +31,14 @@ impl RecordedFrame {
 
 /// A frame of which only some units have come.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Partial {
+pub struct Unfinished {
     /// Its number.
     pub frame: Frame,
     /// A bit for each recorded track, in ascending order, from the first word's lowest bit.
     pub has: Vec<u32>,
 }
 
-impl Partial {
+impl Unfinished {
     /// Whether it has the unit at this place among [`RecordedFrame::units`].
     pub(super) fn has(&self, place: usize) -> bool {
         self.has.get(place / 32).is_some_and(|word| word >> (place % 32) & 1 == 1)
@@ -105,12 +105,12 @@ impl Intake {
     }
 
     /// The unfinished frames, oldest first.
-    pub fn partials(&self) -> impl Iterator<Item = Partial> + '_ {
+    pub fn unfinished(&self) -> impl Iterator<Item = Unfinished> + '_ {
         let word = |slots: &[Option<Arc<Unit>>]| {
             slots.iter().rev().fold(0, |word, slot| word << 1 | u32::from(slot.is_some()))
         };
         let frames = self.frames.iter();
-        frames.map(move |(&frame, slots)| Partial {
+        frames.map(move |(&frame, slots)| Unfinished {
             frame,
             has: slots.chunks(32).map(word).collect(),
         })

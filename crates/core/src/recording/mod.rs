@@ -6,7 +6,7 @@
 
 mod disk;
 mod intake;
-mod ledger;
+mod manifest;
 mod note;
 mod operator;
 mod reading;
@@ -16,8 +16,8 @@ mod set;
 mod survey;
 
 pub use disk::{DiskEvent, DiskRequest, MemoryDisk};
-pub use intake::{Partial, RecordedFrame, is_recorded};
-pub use ledger::{Key, Ledger, Pair};
+pub use intake::{RecordedFrame, Unfinished, is_recorded};
+pub use manifest::{Key, Manifest, Pair};
 pub use note::{Greeting, Holding, Note};
 pub use operator::{Finding, Operator, OperatorError, Request, Task};
 pub use recorder::{Recorder, RecorderStatus};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{FrameSet, Key, Ledger, Partial, RecordedFrame};
+use super::{FrameSet, Key, Manifest, RecordedFrame, Unfinished};
 use crate::access::Ticket;
 use crate::call::CallName;
 use crate::machine::{ConnId, Net};
@@ -28,20 +28,20 @@ pub enum Note {
     /// From a camera: keep this take, and tell me what you hold of it.
     Save {
         /// How far saving has come, and who the other holder is.
-        ledger: Ledger,
+        manifest: Manifest,
         /// The oldest frame that an unsaved or future frame needs.
         from: Frame,
     },
     /// Between recorders: merge this. The one that was dialled answers with `Holding`, and goes on
     /// telling of changes to both.
-    Ledger {
+    Manifest {
         /// The sender's copy.
-        ledger: Ledger,
+        manifest: Manifest,
     },
     /// From an operator: erase this take for good. Answered by `Holding`, until that says so.
     Delete {
         /// The take, as far as it is known.
-        ledger: Ledger,
+        manifest: Manifest,
     },
     /// From an operator: what is there? Answered by `Found` for each take, then by `Surveyed`.
     Survey {
@@ -79,8 +79,8 @@ pub enum Note {
     },
     /// One take that a recorder knows of.
     Found {
-        /// Its copy of the ledger.
-        ledger: Ledger,
+        /// Its copy of the manifest.
+        manifest: Manifest,
         /// The frames on its disk.
         held: FrameSet,
         /// Whether it is sure that they reach the end of what was saved to it.
@@ -134,16 +134,16 @@ pub struct Holding {
     pub held: FrameSet,
     /// Frames on their way to its disk, which need not be sent again.
     pub coming: FrameSet,
-    /// For the camera alone: the oldest unfinished frames, at most [`Self::MAX_PARTIALS`].
+    /// For the camera alone: the oldest unfinished frames, at most [`Self::MAX_UNFINISHED`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub partials: Vec<Partial>,
+    pub unfinished: Vec<Unfinished>,
     /// Whether it has synced the take's tombstone.
     pub erased: bool,
 }
 
 impl Holding {
     /// More frames than a camera can send again in one round trip.
-    pub const MAX_PARTIALS: usize = 32;
+    pub const MAX_UNFINISHED: usize = 32;
 
     /// The frames that nobody need send it.
     pub(super) fn has(&self) -> FrameSet {

@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 
 use super::intake::Intake;
 use super::reading::Reading;
-use super::{Account, Copies, FrameSet, Greeting, Key, Ledger, Note, RecordedFrame, Survey};
+use super::{Account, Copies, FrameSet, Greeting, Key, Manifest, Note, RecordedFrame, Survey};
 use crate::call::CallName;
 use crate::machine::{ConnId, Event, Machine, Net};
 use crate::member::{Member, RelayId};
@@ -55,7 +55,7 @@ pub enum Finding {
     /// What the relays say.
     Surveyed(Survey),
     /// The frames that follow are of this take.
-    Take(Ledger),
+    Take(Manifest),
     /// The next frame that any relay could supply, with good checksums.
     Frame {
         /// It.
@@ -97,7 +97,7 @@ struct Line {
     heard: Time,
     /// Known once it has answered the survey; until then, its findings wait here.
     relay: Option<RelayId>,
-    found: Vec<(Ledger, FrameSet, bool)>,
+    found: Vec<(Manifest, FrameSet, bool)>,
     intake: Option<Intake>,
 }
 
@@ -163,15 +163,15 @@ impl Operator {
                 *line = Line::new(now, address);
                 self.next_tick = now;
             }
-            (Note::Found { ledger, held, has_tail }, _, None) if ledger.is_valid() => {
-                line.found.push((ledger, held, has_tail));
+            (Note::Found { manifest, held, has_tail }, _, None) if manifest.is_valid() => {
+                line.found.push((manifest, held, has_tail));
             }
             (Note::Surveyed { relay, members, in_touch }, _, None) => {
                 line.relay = Some(relay);
                 let wanted =
-                    |ledger: &Ledger| self.request.take.is_none_or(|id| id == ledger.take.id);
-                for (ledger, held, has_tail) in line.found.drain(..).filter(|it| wanted(&it.0)) {
-                    self.survey.add(relay, ledger, held, has_tail);
+                    |manifest: &Manifest| self.request.take.is_none_or(|id| id == manifest.take.id);
+                for (manifest, held, has_tail) in line.found.drain(..).filter(|it| wanted(&it.0)) {
+                    self.survey.add(relay, manifest, held, has_tail);
                 }
                 self.survey.answered.insert(relay);
                 self.survey.vouched |= in_touch;
@@ -181,7 +181,7 @@ impl Operator {
                 }
             }
             (Note::Frame { key }, Stage::Reading(reading), _) if key == reading.key => {
-                line.intake = Some(Intake::for_one_frame(&reading.copies.ledger.take));
+                line.intake = Some(Intake::for_one_frame(&reading.copies.manifest.take));
             }
             (Note::Missing { key, frame }, Stage::Reading(reading), Some(relay))
                 if key == reading.key =>
@@ -248,7 +248,7 @@ impl Operator {
                     if erased.len() < 2 && !self.survey.silent.is_empty() {
                         return self.finish(Err(OperatorError::DeletionUnsafe(key)), net);
                     }
-                    let holders = &self.survey.takes[&key].ledger.holders;
+                    let holders = &self.survey.takes[&key].manifest.holders;
                     let pending = holders.difference(erased).copied().collect();
                     self.findings.push_back(Ok(Finding::Deleted { key, pending }));
                 }
@@ -282,11 +282,11 @@ impl Operator {
         self.lines.iter_mut().for_each(|line| line.heard = now);
         if self.request.task == Task::Delete {
             for conn in self.lines.iter().filter_map(|line| line.conn) {
-                Note::Delete { ledger: copies.ledger.clone() }.send(conn, net);
+                Note::Delete { manifest: copies.manifest.clone() }.send(conn, net);
             }
-            self.stage = Stage::Deleting(copies.ledger.key(), BTreeSet::new());
+            self.stage = Stage::Deleting(copies.manifest.key(), BTreeSet::new());
         } else {
-            self.findings.push_back(Ok(Finding::Take(copies.ledger.clone())));
+            self.findings.push_back(Ok(Finding::Take(copies.manifest.clone())));
             let every_copy = self.request.task == Task::Verify;
             self.stage = Stage::Reading(Box::new(Reading::new(copies, every_copy)));
         }

@@ -10,7 +10,7 @@ use crate::unit::{Frame, MAX_CHAIN_FRAMES};
 /// The most frames under way at once, and their most bytes: 64 frames at 60 Mbit/s.
 pub(super) const READ_WINDOW: usize = 64;
 const READ_WINDOW_BYTES: usize = 16 << 20;
-/// While a call runs, a ledger can be newer than a holder's answer. So many saved frames past
+/// While a call runs, a manifest can be newer than a holder's answer. So many saved frames past
 /// those that anyone claimed are asked for all the same.
 const OVERTAKEN_FRAMES: Frame = 512;
 
@@ -42,9 +42,9 @@ impl Reading {
     pub fn new(copies: Copies, every_copy: bool) -> Self {
         let (mut to_read, twice) = copies.once_and_twice();
         let overtaken = to_read.end()..to_read.end().saturating_add(OVERTAKEN_FRAMES);
-        to_read.add(&copies.ledger.saved.common(&overtaken.into()));
+        to_read.add(&copies.manifest.saved.common(&overtaken.into()));
         Self {
-            key: copies.ledger.key(),
+            key: copies.manifest.key(),
             copies,
             every_copy,
             to_read,
@@ -67,7 +67,7 @@ impl Reading {
 
     /// The reads to send now, to the relays that still have a connection.
     pub fn asks(&mut self, conn_of: impl Fn(RelayId) -> Option<ConnId>) -> Vec<(ConnId, Frame)> {
-        let fit = READ_WINDOW_BYTES / self.copies.ledger.frame_bytes().max(1);
+        let fit = READ_WINDOW_BYTES / self.copies.manifest.frame_bytes().max(1);
         while self.window.len() < fit.clamp(2, READ_WINDOW)
             && let Some(frame) = self.to_read.next_from(self.next)
         {
@@ -123,7 +123,7 @@ impl Reading {
         let claims = held.iter().filter(|(_, frames)| frames.contains(frame));
         let mut holders: Vec<_> = claims.map(|(&relay, _)| relay).collect();
         if holders.is_empty() {
-            holders.extend(&self.copies.ledger.holders);
+            holders.extend(&self.copies.manifest.holders);
         }
         let turn = frame as usize % holders.len().max(1);
         holders.rotate_left(turn);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 
-use super::{FrameSet, Key, Ledger};
+use super::{FrameSet, Key, Manifest};
 use crate::member::RelayId;
 
 /// The answers of every relay that gave one.
@@ -23,8 +23,8 @@ pub struct Survey {
 /// One take, across the cluster.
 #[derive(Clone, Debug)]
 pub struct Copies {
-    /// All copies of its ledger, merged.
-    pub ledger: Ledger,
+    /// All copies of its manifest, merged.
+    pub manifest: Manifest,
     /// What each relay holds, if anything.
     pub held: BTreeMap<RelayId, FrameSet>,
     /// The relays that are sure to have the end of what was saved to them.
@@ -47,7 +47,7 @@ impl Copies {
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Account {
     /// The take.
-    pub ledger: Ledger,
+    pub manifest: Manifest,
     /// Frames that can be had.
     pub present: FrameSet,
     /// Those of them that were saved and now have only one copy within reach.
@@ -77,7 +77,7 @@ impl Survey {
 
     /// The takes that have not been deleted.
     pub fn kept(&self) -> impl Iterator<Item = &Copies> {
-        self.takes.values().filter(|copies| !copies.ledger.deleted)
+        self.takes.values().filter(|copies| !copies.manifest.deleted)
     }
 
     /// Whether a saved take could exist of which no relay that answered has heard.
@@ -93,11 +93,20 @@ impl Survey {
         self.account(copies, once, &twice)
     }
 
-    pub(super) fn add(&mut self, relay: RelayId, ledger: Ledger, held: FrameSet, has_tail: bool) {
-        let new =
-            || Copies { ledger: ledger.clone(), held: BTreeMap::new(), with_tail: BTreeSet::new() };
-        let copies = self.takes.entry(ledger.key()).or_insert_with(new);
-        copies.ledger.merge(&ledger);
+    pub(super) fn add(
+        &mut self,
+        relay: RelayId,
+        manifest: Manifest,
+        held: FrameSet,
+        has_tail: bool,
+    ) {
+        let new = || Copies {
+            manifest: manifest.clone(),
+            held: BTreeMap::new(),
+            with_tail: BTreeSet::new(),
+        };
+        let copies = self.takes.entry(manifest.key()).or_insert_with(new);
+        copies.manifest.merge(&manifest);
         copies.with_tail.extend(has_tail.then_some(relay));
         if !held.is_empty() {
             copies.held.insert(relay, held);
@@ -105,25 +114,28 @@ impl Survey {
     }
 
     pub(super) fn account(&self, copies: &Copies, present: FrameSet, twice: &FrameSet) -> Account {
-        let ledger = copies.ledger.clone();
+        let manifest = copies.manifest.clone();
         let is_silent = |relay: &RelayId| !self.answered.contains(relay);
-        let silent: Vec<_> = ledger.holders.iter().copied().filter(is_silent).collect();
-        let missing = ledger.saved.without(&present);
+        let silent: Vec<_> = manifest.holders.iter().copied().filter(is_silent).collect();
+        let missing = manifest.saved.without(&present);
         let (lost, unreachable) = match silent.is_empty() {
             true => (missing, FrameSet::default()),
             false => (FrameSet::default(), missing),
         };
-        // Either relay of the last pair was given all that was saved after the ledger's latest
+        // Either relay of the last pair was given all that was saved after the manifest's latest
         // news. One that has restarted since may have lost it, but then the other has not.
-        let pair = || ledger.pair.relays.iter();
+        let pair = || manifest.pair.relays.iter();
         let is_sure = |relay| !is_silent(relay) && copies.with_tail.contains(relay);
-        let was_wiped = |relay| ledger.holders.contains(relay) && !copies.held.contains_key(relay);
+        let was_wiped =
+            |relay| manifest.holders.contains(relay) && !copies.held.contains_key(relay);
         let has_tail = pair().any(is_sure) || !(pair().any(is_silent) || pair().all(was_wiped));
         Account {
-            single: present.common(&ledger.saved).without(twice),
-            never_saved: FrameSet::from(0..ledger.settled).without(&ledger.saved).without(&present),
-            tail_unknown: !has_tail && !ledger.is_closed(),
-            ledger,
+            single: present.common(&manifest.saved).without(twice),
+            never_saved: FrameSet::from(0..manifest.settled)
+                .without(&manifest.saved)
+                .without(&present),
+            tail_unknown: !has_tail && !manifest.is_closed(),
+            manifest,
             present,
             unreachable,
             lost,

@@ -19,7 +19,7 @@ fn a_read_during_the_call_has_every_frame_saved_before_it_began() {
     studio.run(5.0);
     let saved = studio.saved();
     let account = studio.verify();
-    assert!(account.is_whole() && !account.ledger.is_closed());
+    assert!(account.is_whole() && !account.manifest.is_closed());
     assert_eq!(saved.without(&account.present), FrameSet::default());
 }
 
@@ -64,7 +64,7 @@ fn a_missing_tail_is_never_silent() {
     studio.kill(4);
     studio.kill(5);
     let account = studio.verify();
-    assert!(account.ledger.saved.end() < studio.saved().end());
+    assert!(account.manifest.saved.end() < studio.saved().end());
     assert!(account.tail_unknown && !account.is_whole());
 }
 
@@ -75,7 +75,7 @@ fn a_take_whose_camera_died_is_ended_for_it_with_nothing_cut_off() {
     studio.kill_camera();
     studio.run(125.0);
     let account = studio.verify();
-    assert!(account.ledger.is_closed() && account.is_whole());
+    assert!(account.manifest.is_closed() && account.is_whole());
     assert_eq!(studio.saved().without(&account.present), FrameSet::default());
 }
 

@@ -79,7 +79,7 @@ fn write(
     loaded.send(()).ok();
     for request in requests {
         match request {
-            DiskRequest::Note(ledger) => store.note(ledger),
+            DiskRequest::Note(manifest) => store.note(manifest),
             DiskRequest::Write(key, whole) => {
                 let frame = whole.frame;
                 if let Err(error) = store.write(&key, whole) {

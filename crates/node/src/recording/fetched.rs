@@ -1,4 +1,4 @@
-//! A fetched recording: one file, in which each take's ledger is followed by its frames in order.
+//! A fetched recording: one file, in which each take's manifest is followed by its frames in order.
 
 use std::io::{self, BufRead, Write};
 

@@ -6,7 +6,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use panorelay_core::recording::{Key, Ledger};
+use panorelay_core::recording::{Key, Manifest};
 use panorelay_core::unit::{Frame, TakeId};
 
 use super::record::{HEAD_BYTES, Head, MAGIC, Record};
@@ -22,8 +22,8 @@ pub(super) type Offsets = BTreeMap<Frame, u64>;
 
 /// What a log held at the start.
 pub(super) struct Recovered {
-    /// Its intact ledgers, merged. Without one, its frames cannot be spoken of.
-    pub ledger: Option<Ledger>,
+    /// Its intact manifests, merged. Without one, its frames cannot be spoken of.
+    pub manifest: Option<Manifest>,
     pub offsets: Offsets,
     pub bytes: u64,
 }
@@ -53,16 +53,16 @@ pub(super) fn read(file: &File, offset: u64) -> Option<(Record, u64)> {
 pub(super) fn recover(path: &Path, key: &Key) -> io::Result<Recovered> {
     let file = File::options().read(true).write(true).open(path)?;
     let heads = walk(&file, file.metadata()?.len());
-    let mut ledger: Option<Ledger> = None;
+    let mut manifest: Option<Manifest> = None;
     for &(offset, _) in heads.iter().filter(|(_, head)| head.frame.is_none()) {
-        if let Some((Record::Ledger(found), _)) = read(&file, offset)
+        if let Some((Record::Manifest(found), _)) = read(&file, offset)
             && found.key() == *key
         {
-            ledger.get_or_insert_with(|| (*found).clone()).merge(&found);
+            manifest.get_or_insert_with(|| (*found).clone()).merge(&found);
         }
     }
     let mut trusted = heads.last().map_or(0, |(_, head)| head.synced_bytes);
-    if !ledger.as_ref().is_some_and(Ledger::is_closed) {
+    if !manifest.as_ref().is_some_and(Manifest::is_closed) {
         trusted = trusted.saturating_sub(LIVE_TAIL_BYTES);
     }
     let intact = heads.iter().filter(|(at, _)| *at < trusted || read(&file, *at).is_some());
@@ -70,7 +70,7 @@ pub(super) fn recover(path: &Path, key: &Key) -> io::Result<Recovered> {
     let bytes = heads.last().map_or(0, |(offset, head)| offset + head.record_bytes());
     file.set_len(bytes)?;
     file.sync_data()?;
-    Ok(Recovered { ledger, offsets, bytes })
+    Ok(Recovered { manifest, offsets, bytes })
 }
 
 fn read_head(file: &File, offset: u64) -> Option<Head> {

@@ -1,19 +1,19 @@
-//! The format of recordings in files: a run of records, each a ledger or a frame.
+//! The format of recordings in files: a run of records, each a manifest or a frame.
 //!
 //! A relay's logs and a fetched recording are the same in this. `docs/recording.md` has the bytes.
 
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
-use panorelay_core::recording::{Ledger, RecordedFrame};
+use panorelay_core::recording::{Manifest, RecordedFrame};
 use panorelay_core::unit::{Frame, Unit, checksum};
 
 /// Starts every record, so that a reader can find its way again after damage.
 pub(super) const MAGIC: [u8; 4] = *b"Pan1";
 /// The size of a [`Head`].
 pub(super) const HEAD_BYTES: usize = 28;
-/// Stands for the frame number in a ledger's head.
-const LEDGER: u32 = u32::MAX;
+/// Stands for the frame number in a manifest's head.
+const MANIFEST: u32 = u32::MAX;
 /// More than any frame that a recorder accepts. It bounds what a bad file can make us allocate.
 const MAX_BODY_BYTES: u32 = 80 << 20;
 
@@ -21,7 +21,7 @@ const MAX_BODY_BYTES: u32 = 80 << 20;
 #[derive(Clone, Debug, PartialEq)]
 pub enum Record {
     /// What is known of the take that the frames after it belong to.
-    Ledger(Box<Ledger>),
+    Manifest(Box<Manifest>),
     /// One frame.
     Frame(RecordedFrame),
 }
@@ -30,7 +30,7 @@ pub enum Record {
 /// without reading the bodies.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Head {
-    /// None for a ledger.
+    /// None for a manifest.
     pub frame: Option<Frame>,
     pub body_bytes: u32,
     /// How much of the file had been synced when this was written. Only the rest can be torn.
@@ -44,7 +44,7 @@ impl Head {
         let (covered, sum) = bytes.get(..HEAD_BYTES)?.split_last_chunk()?;
         let mut fields = covered.strip_prefix(&MAGIC)?;
         let head = Self {
-            frame: Some(fields.get_u32()).filter(|&frame| frame != LEDGER),
+            frame: Some(fields.get_u32()).filter(|&frame| frame != MANIFEST),
             body_bytes: fields.get_u32(),
             synced_bytes: fields.get_u64(),
             body_checksum: fields.get_u32(),
@@ -65,9 +65,10 @@ impl Record {
         out.clear();
         out.resize(HEAD_BYTES, 0);
         let frame = match self {
-            Self::Ledger(ledger) => {
-                serde_json::to_writer(&mut *out, ledger).expect("a ledger has only string keys");
-                LEDGER
+            Self::Manifest(manifest) => {
+                serde_json::to_writer(&mut *out, manifest)
+                    .expect("a manifest has only string keys");
+                MANIFEST
             }
             Self::Frame(frame) => {
                 frame.units.iter().for_each(|unit| unit.encode(out));
@@ -91,8 +92,8 @@ impl Record {
             return None;
         }
         let Some(frame) = head.frame else {
-            let ledger = serde_json::from_slice(&body).ok().filter(Ledger::is_valid)?;
-            return Some(Self::Ledger(Box::new(ledger)));
+            let manifest = serde_json::from_slice(&body).ok().filter(Manifest::is_valid)?;
+            return Some(Self::Manifest(Box::new(manifest)));
         };
         let mut units = Vec::new();
         while !body.is_empty() {

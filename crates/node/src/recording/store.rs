@@ -7,14 +7,14 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use panorelay_core::recording::{DiskEvent, FrameSet, Key, Ledger, RecordedFrame};
+use panorelay_core::recording::{DiskEvent, FrameSet, Key, Manifest, RecordedFrame};
 use panorelay_core::unit::Frame;
 
 use super::log::{self, Offsets};
 use super::record::Record;
 use super::sync_log::SyncLog;
 
-/// Frames are refused when less than this is free, so that ledgers and tombstones still fit.
+/// Frames are refused when less than this is free, so that manifests and tombstones still fit.
 const RESERVE_BYTES: u64 = 64 << 20;
 
 /// Where and how a relay keeps recordings.
@@ -113,19 +113,19 @@ impl Store {
     }
 
     /// Finds every take. A log that cannot be read is left as it is, and counts as empty.
-    pub(super) fn load(&mut self) -> Vec<(Ledger, FrameSet)> {
+    pub(super) fn load(&mut self) -> Vec<(Manifest, FrameSet)> {
         let entries = fs::read_dir(&self.index.directory).into_iter().flatten().flatten();
         let mut takes = Vec::new();
         for path in entries.map(|entry| entry.path()) {
             let Some(key) = log::key_of(&path) else { continue };
             match log::recover(&path, &key).and_then(|log| self.directory.sync_all().map(|()| log))
             {
-                Ok(log::Recovered { ledger, offsets, bytes }) => {
+                Ok(log::Recovered { manifest, offsets, bytes }) => {
                     let held: FrameSet = offsets.keys().copied().collect();
                     if let Some(sync_log) = &mut self.sync_log {
                         sync_log.add(&key, &held);
                     }
-                    takes.extend(ledger.map(|ledger| (ledger, held)));
+                    takes.extend(manifest.map(|manifest| (manifest, held)));
                     self.used_bytes += bytes;
                     self.sizes.insert(key.clone(), bytes);
                     self.index.lock().insert(key, offsets);
@@ -136,9 +136,9 @@ impl Store {
         takes
     }
 
-    /// Appends a ledger, or replaces the log with it if it is a tombstone.
-    pub(super) fn note(&mut self, ledger: Box<Ledger>) {
-        let (key, deleted, record) = (ledger.key(), ledger.deleted, Record::Ledger(ledger));
+    /// Appends a manifest, or replaces the log with it if it is a tombstone.
+    pub(super) fn note(&mut self, manifest: Box<Manifest>) {
+        let (key, deleted, record) = (manifest.key(), manifest.deleted, Record::Manifest(manifest));
         let outcome = if deleted { self.erase(&key, &record) } else { self.append(&key, record) };
         self.failure = self.failure.take().or(outcome.err());
     }

@@ -4,7 +4,7 @@ use std::fs;
 use std::sync::Arc;
 
 use panorelay_core::quantity::{Rate, Time};
-use panorelay_core::recording::{DiskEvent, FrameSet, Key, Ledger, RecordedFrame};
+use panorelay_core::recording::{DiskEvent, FrameSet, Key, Manifest, RecordedFrame};
 use panorelay_core::sphere::{Layout, Projection};
 use panorelay_core::take::Take;
 use panorelay_core::unit::{Frame, TakeId, Track, Unit, UnitId};
@@ -14,7 +14,7 @@ use super::{FetchedWriter, Record, Store, StoreConfig, log, read_fetched};
 
 const FRAMES: Frame = 4;
 
-fn ledger() -> Box<Ledger> {
+fn manifest() -> Box<Manifest> {
     let take = Take {
         id: TakeId(7),
         layout: Layout { projection: Projection::Erp, columns: 1, rows: 1 },
@@ -24,11 +24,11 @@ fn ledger() -> Box<Ledger> {
         pictures: None,
         sound: false,
     };
-    Box::new(Ledger::new("hall".parse().unwrap(), take))
+    Box::new(Manifest::new("hall".parse().unwrap(), take))
 }
 
 fn key() -> Key {
-    ledger().key()
+    manifest().key()
 }
 
 fn frame(frame: Frame) -> RecordedFrame {
@@ -54,13 +54,13 @@ fn reopen(config: &StoreConfig) -> (Store, FrameSet) {
     (store, held)
 }
 
-/// A log with a ledger before each frame, and where each frame's record starts and ends.
+/// A log with a manifest before each frame, and where each frame's record starts and ends.
 fn written(folder: &TempDir) -> (Vec<u8>, Vec<[usize; 2]>) {
     let (mut store, _) = reopen(&config(folder));
     let path = log::path_of(folder.path(), &key());
     let len = || fs::metadata(&path).unwrap().len() as usize;
     let write = |number| {
-        store.note(ledger());
+        store.note(manifest());
         let start = len();
         store.write(&key(), frame(number)).unwrap();
         store.sync().unwrap();
@@ -124,20 +124,20 @@ fn a_full_store_refuses_frames_and_a_tombstone_makes_room() {
     let (mut store, _) = reopen(&config);
     assert_eq!(store.write(&key(), frame(9)).unwrap_err().to_string(), "the disk is full");
 
-    store.note(Box::new(Ledger { deleted: true, ..*ledger() }));
+    store.note(Box::new(Manifest { deleted: true, ..*manifest() }));
     store.sync().unwrap();
     store.write(&Key { take: TakeId(8), ..key() }, frame(0)).unwrap();
     drop(store);
     let takes = Store::open(&config).unwrap().load();
-    assert!(matches!(&takes[..], [(ledger, held)] if ledger.deleted && held.is_empty()));
+    assert!(matches!(&takes[..], [(manifest, held)] if manifest.deleted && held.is_empty()));
 }
 
 #[test]
-fn a_sync_vouches_for_nothing_if_a_ledger_could_not_be_written() {
+fn a_sync_vouches_for_nothing_if_a_manifest_could_not_be_written() {
     let folder = TempDir::new().unwrap();
     written(&folder);
     let (mut store, held) = reopen(&config(&folder));
-    let blocked = Ledger { call: "blocked".parse().unwrap(), ..*ledger() };
+    let blocked = Manifest { call: "blocked".parse().unwrap(), ..*manifest() };
     fs::create_dir(log::path_of(folder.path(), &blocked.key())).unwrap();
     store.write(&key(), frame(9)).unwrap();
     store.note(Box::new(blocked));
@@ -155,7 +155,7 @@ fn two_relays_cannot_share_a_directory() {
 
 #[test]
 fn a_fetched_file_reads_back_as_written_or_fails() {
-    let records = [Record::Ledger(ledger()), Record::Frame(frame(0)), Record::Frame(frame(1))];
+    let records = [Record::Manifest(manifest()), Record::Frame(frame(0)), Record::Frame(frame(1))];
     let mut bytes = Vec::new();
     let mut writer = FetchedWriter::new(&mut bytes);
     records.iter().for_each(|record| writer.write(record).unwrap());

@@ -15,7 +15,7 @@ const REFUSE_FOR: Span = Span::ms(1000);
 #[derive(Debug, Default)]
 struct Batch {
     frames: Vec<(Key, Frame, usize)>,
-    /// Each ledger written, and whether it was a tombstone.
+    /// Each manifest written, and whether it was a tombstone.
     notes: Vec<(Key, bool)>,
 }
 
@@ -98,8 +98,8 @@ impl Recorder {
         net: &mut dyn Net,
     ) {
         self.commit.withdraw(key, frame);
-        if let Some(reel) = self.reels.get_mut(key) {
-            reel.coming.remove(frame);
+        if let Some(tape) = self.tapes.get_mut(key) {
+            tape.coming.remove(frame);
         }
         if self.commit.refuse(now, why) {
             self.tend_guests(now, net);
@@ -111,19 +111,19 @@ impl Recorder {
         let mut touched = std::collections::BTreeSet::new();
         for (key, frame, bytes) in batch.frames {
             self.commit.unsynced_bytes -= bytes;
-            let Some(reel) = self.reels.get_mut(&key) else { continue };
-            reel.coming.remove(frame);
-            if outcome.is_ok() && !reel.ledger.deleted {
-                reel.held.insert(frame);
+            let Some(tape) = self.tapes.get_mut(&key) else { continue };
+            tape.coming.remove(frame);
+            if outcome.is_ok() && !tape.manifest.deleted {
+                tape.held.insert(frame);
                 self.commit.synced_bytes += bytes as u64;
             }
             touched.insert(key);
         }
         for (key, tombstone) in batch.notes {
-            let Some(reel) = self.reels.get_mut(&key) else { continue };
+            let Some(tape) = self.tapes.get_mut(&key) else { continue };
             match outcome {
-                Ok(()) => reel.erased |= tombstone,
-                Err(_) => reel.forget_note(now),
+                Ok(()) => tape.erased |= tombstone,
+                Err(_) => tape.forget_note(now),
             }
             touched.insert(key);
         }

@@ -9,13 +9,13 @@ use crate::call::CallName;
 use crate::machine::{ConnId, Event, Net};
 use crate::quantity::{Span, Time};
 use crate::recording::intake::Intake;
-use crate::recording::{Greeting, Key, Ledger, Note};
+use crate::recording::{Greeting, Key, Manifest, Note};
 use crate::unit::{Frame, Unit};
 use crate::wire::{Message, Reason, Refusal, VERSION};
 
 /// Enough for every relay of the largest cluster and the cameras of a full relay.
 const MAX_GUESTS: usize = 4096;
-/// About a gigabyte of ledgers. Beyond it a relay takes no new camera.
+/// About a gigabyte of manifests. Beyond it a relay takes no new camera.
 const MAX_TAKES: usize = 1 << 19;
 /// A guest that has shown no right by then is sent away.
 const GREET_WITHIN: Span = Span::ms(10_000);
@@ -47,8 +47,8 @@ fn other_version(version: u32) -> Refusal {
     Refusal::new(Reason::Version, format!("this relay speaks version {VERSION}, not {version}"))
 }
 
-fn valid(ledger: &Ledger) -> Result<(), Refusal> {
-    if ledger.is_valid() { Ok(()) } else { Err(misbehaved("that ledger is not valid")) }
+fn valid(manifest: &Manifest) -> Result<(), Refusal> {
+    if manifest.is_valid() { Ok(()) } else { Err(misbehaved("that manifest is not valid")) }
 }
 
 impl Recorder {
@@ -90,27 +90,27 @@ impl Recorder {
 
     /// Tells a take's followers whatever has changed since they were last told.
     pub(super) fn report(&mut self, key: &Key, net: &mut dyn Net) {
-        let Some(reel) = self.reels.get_mut(key) else { return };
-        let mut followers = std::mem::take(&mut reel.followers);
+        let Some(tape) = self.tapes.get_mut(key) else { return };
+        let mut followers = std::mem::take(&mut tape.followers);
         for (&conn, told) in &mut followers {
-            if std::mem::replace(&mut told.version, reel.version) != reel.version {
-                Note::Ledger { ledger: reel.ledger.clone() }.send(conn, net);
+            if std::mem::replace(&mut told.version, tape.version) != tape.version {
+                Note::Manifest { manifest: tape.manifest.clone() }.send(conn, net);
             }
-            let holding = reel.holding(self.me, conn);
+            let holding = tape.holding(self.me, conn);
             if told.holding.as_ref() != Some(&holding) {
                 told.holding = Some(holding.clone());
                 Note::Holding(holding).send(conn, net);
             }
         }
-        reel.followers = followers;
+        tape.followers = followers;
     }
 
     fn forget_guest(&mut self, conn: ConnId) {
         self.outbox.forget(conn);
         for key in self.guests.remove(&conn).into_iter().flat_map(|guest| guest.follows) {
-            if let Some(reel) = self.reels.get_mut(&key) {
-                reel.followers.remove(&conn);
-                reel.session.take_if(|session| session.conn == conn);
+            if let Some(tape) = self.tapes.get_mut(&key) {
+                tape.followers.remove(&conn);
+                tape.session.take_if(|session| session.conn == conn);
             }
         }
     }
@@ -137,20 +137,20 @@ impl Recorder {
                 self.guest(conn).greeting = Some(Greeting { version: VERSION, token, ticket });
             }
             Note::Hello(greeting) => return Err(other_version(greeting.version)),
-            Note::Save { ledger, from } => self.on_save(now, conn, ledger, from)?,
-            Note::Ledger { ledger } => {
+            Note::Save { manifest, from } => self.on_save(now, conn, manifest, from)?,
+            Note::Manifest { manifest } => {
                 self.authorise(conn, Right::Peer, &any_call())?;
-                self.follow(now, conn, &ledger)?;
+                self.follow(now, conn, &manifest)?;
                 self.partners.in_touch = true;
             }
-            Note::Delete { ledger } => {
-                self.authorise(conn, Right::Administer, &ledger.call)?;
-                self.follow(now, conn, &Ledger { deleted: true, ..ledger })?;
+            Note::Delete { manifest } => {
+                self.authorise(conn, Right::Administer, &manifest.call)?;
+                self.follow(now, conn, &Manifest { deleted: true, ..manifest })?;
             }
             Note::Frame { key } => {
                 self.authorise(conn, Right::Peer, &any_call())?;
-                let reel = self.reels.get(&key).ok_or(misbehaved("a frame before its ledger"))?;
-                self.guest(conn).offer = Some((key, Intake::for_one_frame(&reel.ledger.take)));
+                let tape = self.tapes.get(&key).ok_or(misbehaved("a frame before its manifest"))?;
+                self.guest(conn).offer = Some((key, Intake::for_one_frame(&tape.manifest.take)));
             }
             Note::Survey { call, members } => self.on_survey(conn, call, members, net)?,
             Note::Read { key, frame } => self.on_read(conn, key, frame, net)?,
@@ -181,10 +181,10 @@ impl Recorder {
         }
     }
 
-    fn follow(&mut self, now: Time, conn: ConnId, ledger: &Ledger) -> Result<(), Refusal> {
-        valid(ledger)?;
-        self.guest(conn).follows.insert(ledger.key());
-        self.learn(now, ledger).followers.entry(conn).or_default();
+    fn follow(&mut self, now: Time, conn: ConnId, manifest: &Manifest) -> Result<(), Refusal> {
+        valid(manifest)?;
+        self.guest(conn).follows.insert(manifest.key());
+        self.learn(now, manifest).followers.entry(conn).or_default();
         Ok(())
     }
 
@@ -192,20 +192,20 @@ impl Recorder {
         &mut self,
         now: Time,
         conn: ConnId,
-        ledger: Ledger,
+        manifest: Manifest,
         from: Frame,
     ) -> Result<(), Refusal> {
-        self.authorise(conn, Right::Publish, &ledger.call)?;
-        let key = ledger.key();
-        if ledger.deleted || self.guest(conn).follows.first().is_some_and(|first| *first != key) {
+        self.authorise(conn, Right::Publish, &manifest.call)?;
+        let key = manifest.key();
+        if manifest.deleted || self.guest(conn).follows.first().is_some_and(|first| *first != key) {
             return Err(misbehaved("a camera saves one take, and deletes none"));
         }
-        if self.reels.len() >= MAX_TAKES && !self.reels.contains_key(&key) {
+        if self.tapes.len() >= MAX_TAKES && !self.tapes.contains_key(&key) {
             return Err(Refusal::new(Reason::Full, "the relay knows of too many takes"));
         }
         // Relays say for themselves whether they are holders.
-        self.follow(now, conn, &Ledger { holders: BTreeSet::new(), ..ledger })?;
-        self.reels.get_mut(&key).expect("it is followed").attend(conn, from);
+        self.follow(now, conn, &Manifest { holders: BTreeSet::new(), ..manifest })?;
+        self.tapes.get_mut(&key).expect("it is followed").attend(conn, from);
         Ok(())
     }
 
@@ -236,7 +236,7 @@ impl Recorder {
     ) -> Result<(), Refusal> {
         self.authorise(conn, Right::Read, call.as_ref().unwrap_or(&any_call()))?;
         let mut last: Option<(&CallName, bool)> = None;
-        for (key, reel) in &self.reels {
+        for (key, tape) in &self.tapes {
             let shown = match (&call, last) {
                 (Some(call), _) => *call == key.call,
                 (None, Some((checked, shown))) if *checked == key.call => shown,
@@ -244,8 +244,8 @@ impl Recorder {
             };
             last = Some((&key.call, shown));
             if shown {
-                let (ledger, held) = (reel.ledger.clone(), reel.held.clone());
-                Note::Found { ledger, held, has_tail: reel.has_tail }.send(conn, net);
+                let (manifest, held) = (tape.manifest.clone(), tape.held.clone());
+                Note::Found { manifest, held, has_tail: tape.has_tail }.send(conn, net);
             }
         }
         let members = if members { self.members.to_vec() } else { Vec::new() };
@@ -265,9 +265,9 @@ impl Recorder {
         if self.outbox.owed(conn) >= MAX_READS {
             return Err(misbehaved("too many reads at once"));
         }
-        match self.reels.get(&key).filter(|reel| reel.held.contains(frame)) {
-            Some(reel) => {
-                let bytes = reel.ledger.frame_bytes();
+        match self.tapes.get(&key).filter(|tape| tape.held.contains(frame)) {
+            Some(tape) => {
+                let bytes = tape.manifest.frame_bytes();
                 self.requests.extend(self.outbox.order(conn, (&key, frame), bytes));
             }
             None => Note::Missing { key, frame }.send(conn, net),

@@ -5,8 +5,8 @@ mod commit;
 mod guests;
 mod outbox;
 mod partners;
-mod reel;
 mod repair;
+mod tape;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,8 +17,8 @@ use self::commit::Commit;
 use self::guests::Guest;
 use self::outbox::Outbox;
 use self::partners::Partners;
-use self::reel::Reel;
-use super::{DiskEvent, DiskRequest, Key, Ledger, Note, RecordedFrame};
+use self::tape::Tape;
+use super::{DiskEvent, DiskRequest, Key, Manifest, Note, RecordedFrame};
 use crate::access::Authority;
 use crate::call::CallName;
 use crate::machine::{ConnId, Event, Machine, Net};
@@ -62,7 +62,7 @@ pub struct Recorder {
     members: Arc<[Member]>,
     /// Until the disk has said what is on it, the recorder answers nobody.
     loaded: bool,
-    reels: BTreeMap<Key, Reel>,
+    tapes: BTreeMap<Key, Tape>,
     /// The takes that need attention at every tick, and those that need it once.
     active: BTreeSet<Key>,
     stale: BTreeSet<Key>,
@@ -86,7 +86,7 @@ impl Recorder {
             authority,
             members: Arc::new([member.clone()]),
             loaded: false,
-            reels: BTreeMap::new(),
+            tapes: BTreeMap::new(),
             active: BTreeSet::new(),
             stale: BTreeSet::new(),
             guests: BTreeMap::new(),
@@ -105,8 +105,8 @@ impl Recorder {
     pub fn set_members(&mut self, members: Arc<[Member]>) {
         if members != self.members {
             self.members = members;
-            for (key, reel) in &mut self.reels {
-                reel.candidates.clear();
+            for (key, tape) in &mut self.tapes {
+                tape.candidates.clear();
                 self.stale.insert(key.clone());
             }
         }
@@ -120,7 +120,7 @@ impl Recorder {
     /// Takes in a unit that has reached this relay as a home of a recorded call.
     pub fn record(&mut self, now: Time, call: CallName, unit: Arc<Unit>) {
         let key = Key { call, take: unit.header.take };
-        if let Some(frame) = self.reels.get_mut(&key).and_then(|reel| reel.gather(unit)) {
+        if let Some(frame) = self.tapes.get_mut(&key).and_then(|tape| tape.gather(unit)) {
             self.write(now, &key, frame);
         }
     }
@@ -136,9 +136,9 @@ impl Recorder {
             DiskEvent::Loaded(takes) => {
                 self.loaded = true;
                 self.partners.allow_for_restart(now);
-                for (ledger, held) in takes {
-                    self.stale.insert(ledger.key());
-                    self.reels.insert(ledger.key(), Reel::found(now, ledger, held));
+                for (manifest, held) in takes {
+                    self.stale.insert(manifest.key());
+                    self.tapes.insert(manifest.key(), Tape::found(now, manifest, held));
                 }
             }
             DiskEvent::Refused(key, frame, why) => self.on_refused(now, &key, frame, why, net),
@@ -151,10 +151,10 @@ impl Recorder {
                         Note::Missing { key: key.clone(), frame }.send(conn, net);
                     }
                 }
-                if let Some(reel) =
-                    self.reels.get_mut(&key).filter(|reel| reel.held.contains(frame))
+                if let Some(tape) =
+                    self.tapes.get_mut(&key).filter(|tape| tape.held.contains(frame))
                 {
-                    reel.held.remove(frame);
+                    tape.held.remove(frame);
                     self.damaged_frames += 1;
                     self.active.insert(key);
                 }
@@ -164,10 +164,10 @@ impl Recorder {
 
     /// What it is doing.
     pub fn status(&self) -> RecorderStatus {
-        let lacking = self.reels.iter().filter(|(_, reel)| reel.lacking_copy > 0);
+        let lacking = self.tapes.iter().filter(|(_, tape)| tape.lacking_copy > 0);
         RecorderStatus {
-            takes: self.reels.values().filter(|reel| !reel.held.is_empty()).count(),
-            lacking_copy: lacking.map(|(key, reel)| (key.clone(), reel.lacking_copy)).collect(),
+            takes: self.tapes.values().filter(|tape| !tape.held.is_empty()).count(),
+            lacking_copy: lacking.map(|(key, tape)| (key.clone(), tape.lacking_copy)).collect(),
             refusal: self.commit.refusal(),
             synced_bytes: self.commit.synced_bytes,
             sent_bytes: self.outbox.sent_bytes,
@@ -175,35 +175,37 @@ impl Recorder {
         }
     }
 
-    /// Merges a valid ledger from anywhere, learning of the take if it is new.
-    fn learn(&mut self, now: Time, ledger: &Ledger) -> &mut Reel {
-        self.active.insert(ledger.key());
-        let reel = self.reels.entry(ledger.key()).or_insert_with(|| Reel::new(now, ledger.clone()));
-        reel.merge(now, ledger);
-        reel
+    /// Merges a valid manifest from anywhere, learning of the take if it is new.
+    fn learn(&mut self, now: Time, manifest: &Manifest) -> &mut Tape {
+        self.active.insert(manifest.key());
+        let tape =
+            self.tapes.entry(manifest.key()).or_insert_with(|| Tape::new(now, manifest.clone()));
+        tape.merge(now, manifest);
+        tape
     }
 
     /// Sends a frame to the disk, unless it is there already. False if it is not wanted.
     fn write(&mut self, now: Time, key: &Key, frame: RecordedFrame) -> bool {
-        let Some(reel) = self.reels.get_mut(key) else { return false };
-        if reel.has(frame.frame) {
+        let Some(tape) = self.tapes.get_mut(key) else { return false };
+        if tape.has(frame.frame) {
             return true;
         }
-        if !reel.is_open() || !self.commit.admit(now, key, &frame) {
+        if !tape.is_open() || !self.commit.admit(now, key, &frame) {
             return false;
         }
-        reel.begin_write(now, self.me, frame.frame);
+        tape.begin_write(now, self.me, frame.frame);
         self.active.insert(key.clone());
         self.note(now, key);
         self.requests.push(DiskRequest::Write(key.clone(), frame));
         true
     }
 
-    /// Sends a take's ledger to the disk, if it has changed enough.
+    /// Sends a take's manifest to the disk, if it has changed enough.
     fn note(&mut self, now: Time, key: &Key) {
-        if let Some(ledger) = self.reels.get_mut(key).and_then(|reel| reel.ledger_to_note(now)) {
-            self.commit.add_note(key, ledger.deleted);
-            self.requests.push(DiskRequest::Note(Box::new(ledger)));
+        if let Some(manifest) = self.tapes.get_mut(key).and_then(|tape| tape.manifest_to_note(now))
+        {
+            self.commit.add_note(key, manifest.deleted);
+            self.requests.push(DiskRequest::Note(Box::new(manifest)));
         }
     }
 
@@ -221,9 +223,9 @@ impl Recorder {
 
         let keys: Vec<Key> = self.active.iter().cloned().collect();
         for key in &keys {
-            if let Some(reel) = self.reels.get_mut(key) {
-                reel.compare_tails(self.me);
-                reel.close_if_abandoned(now, self.me);
+            if let Some(tape) = self.tapes.get_mut(key) {
+                tape.compare_tails(self.me);
+                tape.close_if_abandoned(now, self.me);
             }
             self.note(now, key);
             self.consult_partners(now, key, net);
@@ -233,8 +235,8 @@ impl Recorder {
         if self.commit.begin_sync() {
             self.requests.push(DiskRequest::Sync);
         }
-        let reels = &self.reels;
-        self.active.retain(|key| reels.get(key).is_some_and(|reel| reel.is_busy(self.me)));
+        let tapes = &self.tapes;
+        self.active.retain(|key| tapes.get(key).is_some_and(|tape| tape.is_busy(self.me)));
     }
 }
 

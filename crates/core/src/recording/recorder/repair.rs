@@ -4,7 +4,7 @@
 //! that relay sends it to another.
 
 use super::Recorder;
-use super::reel::Consultation;
+use super::tape::Consultation;
 use crate::machine::{ConnId, Event, Net};
 use crate::member::RelayId;
 use crate::placement;
@@ -13,7 +13,7 @@ use crate::recording::{FrameSet, Holding, Key, Note};
 use crate::wire::Message;
 
 /// How many relays that could take a copy are told of a take, besides its holders. They keep its
-/// ledger, so it takes three failures at once to hide that a take ever was.
+/// manifest, so it takes three failures at once to hide that a take ever was.
 const WITNESSES: usize = 2;
 /// How far down a call's ranking witnesses are looked for.
 const CANDIDATES: usize = 8;
@@ -61,7 +61,7 @@ impl Recorder {
         let Some(relay) = self.partners.heard(now, conn) else { return };
         match note {
             Note::Alive { refusal } => self.partners.set_refusing(now, relay, refusal.is_some()),
-            Note::Ledger { ledger } if ledger.is_valid() => drop(self.learn(now, &ledger)),
+            Note::Manifest { manifest } if manifest.is_valid() => drop(self.learn(now, &manifest)),
             Note::Missing { key, frame } => self.partners.landed(now, conn, &key, |f| f == frame),
             Note::Holding(holding) if holding.relay == relay => self.on_holding(now, conn, holding),
             _ => {
@@ -74,8 +74,8 @@ impl Recorder {
     fn on_holding(&mut self, now: Time, conn: ConnId, holding: Holding) {
         let done = |frame| holding.erased || holding.held.contains(frame);
         self.partners.landed(now, conn, &holding.key, done);
-        let reel = self.reels.get_mut(&holding.key);
-        if let Some(talk) = reel.and_then(|reel| reel.consultations.get_mut(&holding.relay)) {
+        let tape = self.tapes.get_mut(&holding.key);
+        if let Some(talk) = tape.and_then(|tape| tape.consultations.get_mut(&holding.relay)) {
             self.active.insert(holding.key.clone());
             talk.answer = Some(holding).filter(|_| talk.conn == conn);
         }
@@ -88,51 +88,53 @@ impl Recorder {
         if changed.is_empty() {
             return;
         }
-        for (key, reel) in self.reels.iter().filter(|(_, reel)| !reel.held.is_empty()) {
-            let concerned = reel.ledger.holders.iter().chain(&reel.candidates);
-            if concerned.chain(reel.consultations.keys()).any(|relay| changed.contains(relay)) {
+        for (key, tape) in self.tapes.iter().filter(|(_, tape)| !tape.held.is_empty()) {
+            let concerned = tape.manifest.holders.iter().chain(&tape.candidates);
+            if concerned.chain(tape.consultations.keys()).any(|relay| changed.contains(relay)) {
                 self.stale.insert(key.clone());
             }
         }
     }
 
-    /// Sends a take's ledger to each partner that has not seen it. Only a holder has partners.
+    /// Sends a take's manifest to each partner that has not seen it. Only a holder has partners.
     pub(super) fn consult_partners(&mut self, now: Time, key: &Key, net: &mut dyn Net) {
         for relay in self.partners_of(key) {
-            let reel = self.reels.get_mut(key).expect("it has partners");
+            let tape = self.tapes.get_mut(key).expect("it has partners");
             let latest = self.partners.entry(now, relay).conn;
-            let talk = reel.consultations.get(&relay).filter(|talk| Some(talk.conn) == latest);
-            if talk.is_some_and(|talk| talk.version == reel.version) {
+            let talk = tape.consultations.get(&relay).filter(|talk| Some(talk.conn) == latest);
+            if talk.is_some_and(|talk| talk.version == tape.version) {
                 continue;
             }
-            let earlier = reel.consultations.remove(&relay);
+            let earlier = tape.consultations.remove(&relay);
             let Some(conn) = self.partners.address(now, relay) else { continue };
-            Note::Ledger { ledger: reel.ledger.clone() }.send(conn, net);
+            Note::Manifest { manifest: tape.manifest.clone() }.send(conn, net);
             let answer = earlier.filter(|talk| talk.conn == conn).and_then(|talk| talk.answer);
-            reel.consultations.insert(relay, Consultation { conn, version: reel.version, answer });
+            tape.consultations.insert(relay, Consultation { conn, version: tape.version, answer });
         }
     }
 
     /// A take's partners, those first that are best given a copy: the camera's pair, earlier
     /// holders, then witnesses.
     fn partners_of(&mut self, key: &Key) -> Vec<RelayId> {
-        let reel = self.reels.get_mut(key);
-        let Some(reel) = reel.filter(|reel| !reel.held.is_empty() || reel.session.is_some()) else {
+        let tape = self.tapes.get_mut(key);
+        let Some(tape) = tape.filter(|tape| !tape.held.is_empty() || tape.session.is_some()) else {
             return Vec::new();
         };
-        if reel.candidates.is_empty() {
+        if tape.candidates.is_empty() {
             let ranked = placement::rank(&key.call, &self.members, CANDIDATES).into_iter();
-            reel.candidates = ranked.map(|member| member.id).filter(|&id| id != self.me).collect();
+            tape.candidates = ranked.map(|member| member.id).filter(|&id| id != self.me).collect();
         }
         let mut wanted = WITNESSES;
-        let witnesses = reel.candidates.iter().take_while(|&&relay| {
+        let witnesses = tape.candidates.iter().take_while(|&&relay| {
             let more = wanted > 0;
             let willing = self.partners.get(relay).is_none_or(|partner| partner.is_willing());
             wanted -= usize::from(more && willing);
             more
         });
         let mut partners = Vec::new();
-        for &relay in reel.ledger.pair.relays.iter().chain(&reel.ledger.holders).chain(witnesses) {
+        for &relay in
+            tape.manifest.pair.relays.iter().chain(&tape.manifest.holders).chain(witnesses)
+        {
             if relay != self.me && !partners.contains(&relay) {
                 partners.push(relay);
             }
@@ -167,20 +169,20 @@ impl Recorder {
     /// What a partner has said that it holds, if that is still to be believed.
     fn answer(&self, key: &Key, relay: RelayId) -> Option<&Holding> {
         let partner = self.partners.get(relay).filter(|partner| !partner.down)?;
-        let talk = self.reels.get(key)?.consultations.get(&relay)?;
+        let talk = self.tapes.get(key)?.consultations.get(&relay)?;
         talk.answer.as_ref().filter(|_| partner.conn == Some(talk.conn))
     }
 
     /// What the other relay of the camera's pair lacks, though the live path should have brought
     /// it: frames lost on the way, and the ancestors that a new holder needs.
     fn live_errand<'a>(&self, now: Time, key: &'a Key) -> Option<Errand<'a>> {
-        let reel = self.reels.get(key)?;
-        let from = reel.session.as_ref()?.from;
-        let pair = &reel.ledger.pair.relays;
+        let tape = self.tapes.get(key)?;
+        let from = tape.session.as_ref()?.from;
+        let pair = &tape.manifest.pair.relays;
         let &to = pair.iter().find(|&&relay| relay != self.me && pair.contains(&self.me))?;
-        let needed = reel.ripe(now).since(from);
+        let needed = tape.ripe(now).since(from);
         let frames = needed.without(&self.answer(key, to)?.has());
-        let errand = Errand { key, to, frames, frame_bytes: reel.ledger.frame_bytes() };
+        let errand = Errand { key, to, frames, frame_bytes: tape.manifest.frame_bytes() };
         self.partners.get(to)?.is_willing().then_some(errand)
     }
 
@@ -188,31 +190,31 @@ impl Recorder {
     /// partner that may hold them has yet to answer.
     fn repair<'a>(&mut self, now: Time, key: &'a Key) -> Option<Errand<'a>> {
         let partners = self.partners_of(key);
-        let reel = self.reels.get(key)?;
-        let (mut lonely, mut unsure) = (reel.ripe(now), false);
+        let tape = self.tapes.get(key)?;
+        let (mut lonely, mut unsure) = (tape.ripe(now), false);
         for &relay in &partners {
             match self.answer(key, relay) {
                 Some(holding) => lonely = lonely.without(&holding.has()),
-                None if reel.ledger.holders.contains(&relay) => {
+                None if tape.manifest.holders.contains(&relay) => {
                     unsure |= self.partners.get(relay).is_none_or(|partner| !partner.down);
                 }
                 None => {}
             }
         }
-        let reel = self.reels.get_mut(key)?;
-        reel.age(now);
-        reel.copying = false;
+        let tape = self.tapes.get_mut(key)?;
+        tape.age(now);
+        tape.copying = false;
         if unsure {
             return None;
         }
-        reel.lacking_copy = lonely.len();
-        let frame_bytes = reel.ledger.frame_bytes();
+        tape.lacking_copy = lonely.len();
+        let frame_bytes = tape.manifest.frame_bytes();
         let to = partners.into_iter().filter(|_| !lonely.is_empty()).find(|&relay| {
             let staying = self.members.iter().any(|member| member.id == relay && !member.draining);
             staying && self.partners.get(relay).is_some_and(|partner| partner.is_willing())
         })?;
         self.answer(key, to)?;
-        self.reels.get_mut(key)?.copying = true;
+        self.tapes.get_mut(key)?.copying = true;
         Some(Errand { key, to, frames: lonely, frame_bytes })
     }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use self::holder::Holder;
 use self::spool::Spool;
 pub use self::spool::{MAX_UNSAVED, MAX_UNSAVED_BYTES};
-use super::{FrameSet, Greeting, Holding, Ledger, Note, Pair};
+use super::{FrameSet, Greeting, Holding, Manifest, Note, Pair};
 use crate::access::Ticket;
 use crate::call::CallName;
 use crate::camera::Output;
@@ -36,7 +36,7 @@ const MAX_TROUBLES: usize = 8;
 #[derive(Debug)]
 pub struct Saver {
     greeting: Greeting,
-    ledger: Ledger,
+    manifest: Manifest,
     spool: Spool,
     /// The ingest first.
     holders: Vec<Holder>,
@@ -57,7 +57,7 @@ impl Saver {
         Self {
             greeting: Greeting::new(token),
             spool: Spool::new(&take),
-            ledger: Ledger::new(call, take),
+            manifest: Manifest::new(call, take),
             holders: Vec::new(),
             told: now,
             finished: false,
@@ -88,8 +88,8 @@ impl Saver {
         }
         former.iter_mut().for_each(|holder| holder.hang_up(net));
         let relays: Vec<_> = self.holders.iter().map(|holder| holder.relay).collect();
-        if relays != self.ledger.pair.relays && !self.is_done() {
-            self.ledger.pair = Pair { turn: self.ledger.pair.turn + 1, relays };
+        if relays != self.manifest.pair.relays && !self.is_done() {
+            self.manifest.pair = Pair { turn: self.manifest.pair.turn + 1, relays };
             self.tell(now, net);
         }
     }
@@ -106,18 +106,18 @@ impl Saver {
     /// The camera sends them behind everything live.
     pub fn overdue(&mut self, now: Time, round_trip: Span, room_bytes: usize) -> Vec<Arc<Unit>> {
         let ingest = self.holders.first().filter(|ingest| !ingest.refusing);
-        let Some(Holding { partials, .. }) = ingest.and_then(|it| it.holding.as_ref()) else {
+        let Some(Holding { unfinished, .. }) = ingest.and_then(|it| it.holding.as_ref()) else {
             return Vec::new();
         };
-        // Past the last partial frame that was listed, there may be more that were not.
-        let horizon = partials.get(Holding::MAX_PARTIALS - 1).map(|last| last.frame);
+        // Past the last unfinished frame that was listed, there may be more that were not.
+        let horizon = unfinished.get(Holding::MAX_UNFINISHED - 1).map(|last| last.frame);
         let end = horizon.unwrap_or(Frame::MAX).saturating_add(1).min(self.spool.end());
         let mut lacking = FrameSet::from(self.spool.oldest_kept()..end);
         // What either holder has, it gives the other.
         for holding in self.holders.iter().filter_map(|holder| holder.holding.as_ref()) {
             lacking = lacking.without(&holding.has());
         }
-        self.spool.resend(now, (&lacking, partials), now - round_trip - RESEND_AFTER, room_bytes)
+        self.spool.resend(now, (&lacking, unfinished), now - round_trip - RESEND_AFTER, room_bytes)
     }
 
     /// A home that should make way for another relay, because saving is stuck on it: its disk is
@@ -157,7 +157,7 @@ impl Saver {
 
     /// Whether the take has ended, each frame is saved or given up, and the holders were told.
     pub fn is_done(&self) -> bool {
-        self.abandoned || self.ledger.is_closed()
+        self.abandoned || self.manifest.is_closed()
     }
 
     /// Whether a connection is the saver's.
@@ -178,7 +178,7 @@ impl Saver {
         let holders = [one.relay, other.relay];
         let saved = self.spool.settle(&one.held().common(&other.held()));
         if !saved.is_empty() {
-            self.ledger.saved.add(&saved);
+            self.manifest.saved.add(&saved);
             self.outputs.extend(saved.iter().map(|frame| Output::Saved { frame, holders }));
             self.troubles.clear();
         }
@@ -196,14 +196,14 @@ impl Saver {
 
     fn tell(&mut self, now: Time, net: &mut dyn Net) {
         self.told = now;
-        self.ledger.settled = self.spool.oldest_unsaved().unwrap_or(self.spool.end());
+        self.manifest.settled = self.spool.oldest_unsaved().unwrap_or(self.spool.end());
         if self.finished && self.spool.oldest_unsaved().is_none() {
-            self.ledger.close(self.spool.end());
+            self.manifest.close(self.spool.end());
         }
         let from = self.spool.oldest_kept();
         for holder in &mut self.holders {
             if let Some(conn) = holder.reach(now, &self.greeting, net) {
-                Note::Save { ledger: self.ledger.clone(), from }.send(conn, net);
+                Note::Save { manifest: self.manifest.clone(), from }.send(conn, net);
             }
         }
     }
@@ -252,7 +252,7 @@ impl Machine for Saver {
                 holder.refusing = refusal.is_some();
                 refusal.into_iter().for_each(|why| self.complain(relay, why));
             }
-            Note::Ledger { ledger } if ledger.deleted => {
+            Note::Manifest { manifest } if manifest.deleted => {
                 self.abandon(relay, "the recording has been deleted");
             }
             _ => {}

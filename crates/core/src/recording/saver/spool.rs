@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crate::quantity::{Span, Time};
 use crate::recording::intake::Intake;
-use crate::recording::{FrameSet, Partial, RecordedFrame};
+use crate::recording::{FrameSet, RecordedFrame, Unfinished};
 use crate::take::Take;
 use crate::unit::{Frame, Unit};
 
@@ -112,24 +112,24 @@ impl Spool {
         doomed
     }
 
-    /// The units of `frames` that are not among `partials` and were last sent before `sent_before`,
+    /// The units of `frames` that are not among `unfinished` and were last sent before `sent_before`,
     /// oldest first, up to about `room_bytes`. They count as sent now.
     pub fn resend(
         &mut self,
         now: Time,
-        (frames, partials): (&FrameSet, &[Partial]),
+        (frames, unfinished): (&FrameSet, &[Unfinished]),
         sent_before: Time,
         mut room_bytes: usize,
     ) -> Vec<Arc<Unit>> {
         let mut units = Vec::new();
         for frame in frames.iter() {
             let Some(kept) = self.kept.get_mut(&frame) else { continue };
-            let partial = partials.iter().find(|partial| partial.frame == frame);
+            let begun = unfinished.iter().find(|begun| begun.frame == frame);
             for (place, (unit, sent)) in kept.whole.units.iter().zip(&mut kept.sent).enumerate() {
                 if room_bytes == 0 {
                     return units;
                 }
-                if *sent <= sent_before && !partial.is_some_and(|partial| partial.has(place)) {
+                if *sent <= sent_before && !begun.is_some_and(|begun| begun.has(place)) {
                     *sent = now;
                     room_bytes = room_bytes.saturating_sub(unit.header.size as usize);
                     units.push(Arc::clone(unit));

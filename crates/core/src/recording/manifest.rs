@@ -11,7 +11,7 @@ use crate::member::RelayId;
 use crate::take::Take;
 use crate::unit::{Frame, TakeId};
 
-/// More relays than will hold parts of one take in its life. It bounds a ledger's size.
+/// More relays than will hold parts of one take in its life. It bounds a manifest's size.
 const MAX_HOLDERS: usize = 256;
 
 /// Names one recorded take.
@@ -44,7 +44,7 @@ pub struct Pair {
 /// harm. Relays that hold no frame keep it too, so that a take whose holders are all down is
 /// reported as unreachable and not as absent.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Ledger {
+pub struct Manifest {
     /// The call.
     pub call: CallName,
     /// What the camera declared.
@@ -59,12 +59,12 @@ pub struct Ledger {
     pub pair: Pair,
     /// Every relay that has ever held a frame.
     pub holders: BTreeSet<RelayId>,
-    /// The tombstone: whoever learns of it erases the frames and keeps the ledger.
+    /// The tombstone: whoever learns of it erases the frames and keeps the manifest.
     pub deleted: bool,
 }
 
-impl Ledger {
-    /// The ledger of a take that has just begun.
+impl Manifest {
+    /// The manifest of a take that has just begun.
     pub fn new(call: CallName, take: Take) -> Self {
         Self {
             call,

@@ -7,10 +7,10 @@ use crate::machine::ConnId;
 use crate::member::RelayId;
 use crate::quantity::{Span, Time};
 use crate::recording::intake::Intake;
-use crate::recording::{FrameSet, Holding, Ledger, RecordedFrame};
+use crate::recording::{FrameSet, Holding, Manifest, RecordedFrame};
 use crate::unit::{Frame, Unit};
 
-/// A ledger whose only news is more saved frames is written and passed on this rarely.
+/// A manifest whose only news is more saved frames is written and passed on this rarely.
 const NOTE_EVERY: Span = Span::ms(2000);
 /// A frame that came this lately is most likely reaching the other holder by the live path.
 const FRESH: Span = Span::ms(250);
@@ -30,7 +30,7 @@ pub(super) struct Session {
 #[derive(Debug)]
 pub(super) struct Consultation {
     pub conn: ConnId,
-    /// The version of the ledger that the partner was last sent.
+    /// The version of the manifest that the partner was last sent.
     pub version: u64,
     pub answer: Option<Holding>,
 }
@@ -43,11 +43,11 @@ pub(super) struct Follower {
 }
 
 #[derive(Debug)]
-pub(super) struct Reel {
-    pub ledger: Ledger,
+pub(super) struct Tape {
+    pub manifest: Manifest,
     changed: Time,
-    /// The ledger as it was last sent to the disk, when, and how many have been.
-    noted: Option<(Ledger, Time)>,
+    /// The manifest as it was last sent to the disk, when, and how many have been.
+    noted: Option<(Manifest, Time)>,
     pub version: u64,
     /// When to try again, after the disk has failed to keep it.
     retry_at: Time,
@@ -69,11 +69,11 @@ pub(super) struct Reel {
     pub copying: bool,
 }
 
-impl Reel {
+impl Tape {
     /// A take that is not on the disk yet.
-    pub fn new(now: Time, ledger: Ledger) -> Self {
+    pub fn new(now: Time, manifest: Manifest) -> Self {
         Self {
-            ledger,
+            manifest,
             changed: now,
             noted: None,
             version: 1,
@@ -93,18 +93,18 @@ impl Reel {
     }
 
     /// A take that was on the disk at the start.
-    pub fn found(now: Time, ledger: Ledger, held: FrameSet) -> Self {
-        let (erased, noted) = (ledger.deleted, Some((ledger.clone(), now)));
+    pub fn found(now: Time, manifest: Manifest, held: FrameSet) -> Self {
+        let (erased, noted) = (manifest.deleted, Some((manifest.clone(), now)));
         let held = if erased { FrameSet::default() } else { held };
-        Self { held, erased, noted, ..Self::new(now, ledger) }
+        Self { held, erased, noted, ..Self::new(now, manifest) }
     }
 
-    pub fn merge(&mut self, now: Time, other: &Ledger) {
-        if other.settled > self.ledger.settled {
+    pub fn merge(&mut self, now: Time, other: &Manifest) {
+        if other.settled > self.manifest.settled {
             self.changed = now;
         }
-        self.ledger.merge(other);
-        if self.ledger.deleted {
+        self.manifest.merge(other);
+        if self.manifest.deleted {
             (self.held, self.coming, self.session) = Default::default();
         }
     }
@@ -112,10 +112,10 @@ impl Reel {
     /// Serves the take's camera, in place of any earlier connection of it.
     pub fn attend(&mut self, conn: ConnId, from: Frame) {
         let intake = self.session.take().map(|session| session.intake);
-        let mut intake = intake.unwrap_or_else(|| Intake::new(&self.ledger.take));
+        let mut intake = intake.unwrap_or_else(|| Intake::new(&self.manifest.take));
         intake.remove_below(from);
         self.has_tail = true;
-        self.session = (!self.ledger.deleted).then_some(Session { conn, from, intake });
+        self.session = (!self.manifest.deleted).then_some(Session { conn, from, intake });
     }
 
     /// Takes in a unit from the live path. Returns the frame that it finishes.
@@ -133,11 +133,11 @@ impl Reel {
     /// Whether it takes another frame.
     pub fn is_open(&self) -> bool {
         let runs = self.held.run_count() + self.coming.len();
-        !self.ledger.deleted && runs < FrameSet::MAX_RUNS
+        !self.manifest.deleted && runs < FrameSet::MAX_RUNS
     }
 
     pub fn begin_write(&mut self, now: Time, me: RelayId, frame: Frame) {
-        self.ledger.add_holder(me);
+        self.manifest.add_holder(me);
         self.coming.insert(frame);
         if let Some(session) = &mut self.session {
             session.intake.remove(frame);
@@ -152,48 +152,49 @@ impl Reel {
         self.held.without(&fresh.map(|&(_, frame)| frame).collect())
     }
 
-    /// The ledger, if it is time to write it.
-    pub fn ledger_to_note(&mut self, now: Time) -> Option<Ledger> {
+    /// The manifest, if it is time to write it.
+    pub fn manifest_to_note(&mut self, now: Time) -> Option<Manifest> {
         let due = self.noted.as_ref().is_none_or(|(old, noted)| {
-            self.ledger.is_urgent_after(old) || (now - *noted >= NOTE_EVERY && self.ledger != *old)
+            self.manifest.is_urgent_after(old)
+                || (now - *noted >= NOTE_EVERY && self.manifest != *old)
         });
-        // A frame is never synced without its ledger, so it cannot wait while any is coming.
+        // A frame is never synced without its manifest, so it cannot wait while any is coming.
         (due && (now >= self.retry_at || !self.coming.is_empty())).then(|| {
             self.version += 1;
-            self.noted = Some((self.ledger.clone(), now));
-            self.ledger.clone()
+            self.noted = Some((self.manifest.clone(), now));
+            self.manifest.clone()
         })
     }
 
-    /// The disk may have lost the latest ledger.
+    /// The disk may have lost the latest manifest.
     pub fn forget_note(&mut self, now: Time) {
         (self.noted, self.retry_at) = (None, now + NOTE_EVERY);
     }
 
     /// Ends the take for a camera that never did. Only a relay of the last pair can: it has
-    /// every frame that was saved after the ledger's latest news.
+    /// every frame that was saved after the manifest's latest news.
     pub fn close_if_abandoned(&mut self, now: Time, me: RelayId) {
         if self.could_close(me) && self.session.is_none() && now - self.changed > ABANDONED_AFTER {
-            self.ledger.close(self.held.end());
+            self.manifest.close(self.held.end());
         }
     }
 
     /// Sees whether the rest of the pair has said that it has nothing later than this relay has.
     pub fn compare_tails(&mut self, me: RelayId) {
         let end = |relay| Some(self.consultations.get(relay)?.answer.as_ref()?.held.end());
-        let mut others = self.ledger.pair.relays.iter().filter(|&&relay| relay != me);
+        let mut others = self.manifest.pair.relays.iter().filter(|&&relay| relay != me);
         let is_level = others.all(|relay| end(relay).is_some_and(|end| end <= self.held.end()));
         self.has_tail |= is_level && !self.held.is_empty();
     }
 
     fn could_close(&self, me: RelayId) -> bool {
-        let ledger = &self.ledger;
-        !ledger.is_closed() && self.has_tail && ledger.pair.relays.contains(&me)
+        let manifest = &self.manifest;
+        !manifest.is_closed() && self.has_tail && manifest.pair.relays.contains(&me)
     }
 
     /// Whether the next tick has something to do even if nothing happens.
     pub fn is_busy(&self, me: RelayId) -> bool {
-        let unnoted = self.noted.as_ref().is_none_or(|(old, _)| self.ledger != *old);
+        let unnoted = self.noted.as_ref().is_none_or(|(old, _)| self.manifest != *old);
         let writing = unnoted || !self.coming.is_empty() || !self.fresh.is_empty();
         writing || self.session.is_some() || self.copying || self.could_close(me)
     }
@@ -208,13 +209,13 @@ impl Reel {
     /// What to tell one follower.
     pub fn holding(&self, me: RelayId, conn: ConnId) -> Holding {
         let session = self.session.as_ref().filter(|session| session.conn == conn);
-        let partials = session.into_iter().flat_map(|session| session.intake.partials());
+        let unfinished = session.into_iter().flat_map(|session| session.intake.unfinished());
         Holding {
             relay: me,
-            key: self.ledger.key(),
+            key: self.manifest.key(),
             held: self.held.since(session.map_or(0, |session| session.from)),
             coming: self.coming.clone(),
-            partials: partials.take(Holding::MAX_PARTIALS).collect(),
+            unfinished: unfinished.take(Holding::MAX_UNFINISHED).collect(),
             erased: self.erased,
         }
     }
