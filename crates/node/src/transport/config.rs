@@ -4,9 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
-use quinn_proto::{
-    ClientConfig, EndpointConfig, MtuDiscoveryConfig, ServerConfig, TransportConfig,
-};
+use quinn_proto::{ClientConfig, MtuDiscoveryConfig, ServerConfig, TransportConfig};
 
 use super::lane::Lending;
 use super::webtransport;
@@ -29,21 +27,28 @@ const KEEP_ALIVE: Duration = Duration::from_millis(2500);
 const SMALL_PACKET_SPELL: Duration = Duration::from_secs(10);
 /// Over half of the way from 1,200 bytes to the largest size, so that the first probe is of that.
 const SIZE_STEP_BYTES: u16 = 127;
-/// Stream bytes under way in each direction. It allows 40 Mbit/s at 100 ms of round trip.
-const STREAM_WINDOW_BYTES: u32 = 512 << 10;
-/// The same for bulk: 330 Mbit/s.
-const BULK_WINDOW_BYTES: u32 = 4 << 20;
-/// A peer that leaves this much unread is dropped. Bulk's is well above a recorder's windows.
-const MAX_UNSENT_BYTES: usize = 4 << 20;
-const MAX_UNSENT_BULK_BYTES: usize = 128 << 20;
+/// The longest first message, token and all. It is also the window until that has been accepted.
+pub const MAX_GREETING_BYTES: u32 = 16 << 10;
+/// It allows 40 Mbit/s at 100 ms of round trip.
+const ORDINARY: Allowance = Allowance { window_bytes: 512 << 10, unsent_bytes: 4 << 20 };
+/// It allows 330 Mbit/s, and a backlog well above a recorder's own windows.
+const BULK: Allowance = Allowance { window_bytes: 4 << 20, unsent_bytes: 128 << 20 };
+
+/// What a connection's stream may hold.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Allowance {
+    /// Under way, in each direction.
+    pub window_bytes: u32,
+    /// A peer that leaves more than this unread is dropped.
+    pub unsent_bytes: usize,
+}
 
 /// What the hosts of one process share. Cheap to clone.
 #[derive(Clone)]
 pub struct Config {
-    pub(super) endpoint: EndpointConfig,
     pub(super) client: ClientConfig,
     pub(super) server: Option<Arc<ServerConfig>>,
-    pub(super) max_unsent_bytes: usize,
+    pub(super) allowance: Allowance,
 }
 
 impl Config {
@@ -54,10 +59,8 @@ impl Config {
         tls.resumption = rustls::client::Resumption::disabled();
         let tls = QuicClientConfig::try_from(tls).expect("the provider has AES-128-GCM");
         let mut client = ClientConfig::new(Arc::new(Lending(Arc::new(tls))));
-        client.transport_config(Arc::new(transport(0, 0)));
-        let mut endpoint = EndpointConfig::default();
-        endpoint.grease_quic_bit(false);
-        Self { endpoint, client, server: None, max_unsent_bytes: MAX_UNSENT_BYTES }
+        client.transport_config(Arc::new(dialling(ORDINARY)));
+        Self { client, server: None, allowance: ORDINARY }
     }
 
     /// For a host that also accepts connections, from native peers and from browsers.
@@ -67,41 +70,43 @@ impl Config {
         tls.send_tls13_tickets = 0;
         let tls = QuicServerConfig::try_from(tls).expect("the provider has AES-128-GCM");
         let mut server = ServerConfig::with_crypto(Arc::new(Lending(Arc::new(tls))));
-        let streams = transport(webtransport::TWO_WAY_STREAMS, webtransport::ONE_WAY_STREAMS);
+        let streams =
+            accepting(ORDINARY, webtransport::TWO_WAY_STREAMS, webtransport::ONE_WAY_STREAMS);
         server.transport_config(Arc::new(streams));
         Self { server: Some(Arc::new(server)), ..Self::client(trust) }
     }
 
     /// The same for machines that send bulk as messages.
     pub fn bulk(mut self) -> Self {
-        let bulk = |two_way_streams| {
-            let mut config = transport(two_way_streams, 0);
-            config
-                .stream_receive_window(BULK_WINDOW_BYTES.into())
-                .receive_window(BULK_WINDOW_BYTES.into())
-                .send_window(BULK_WINDOW_BYTES.into());
-            Arc::new(config)
-        };
-        self.max_unsent_bytes = MAX_UNSENT_BULK_BYTES;
-        self.client.transport_config(bulk(0));
+        self.allowance = BULK;
+        self.client.transport_config(Arc::new(dialling(BULK)));
         if let Some(server) = &mut self.server {
-            Arc::make_mut(server).transport_config(bulk(1));
+            Arc::make_mut(server).transport_config(Arc::new(accepting(BULK, 1, 0)));
         }
         self
     }
 }
 
-fn transport(two_way_streams: u8, one_way_streams: u8) -> TransportConfig {
+fn accepting(allowance: Allowance, two_way_streams: u8, one_way_streams: u8) -> TransportConfig {
+    let mut config = dialling(allowance);
+    config
+        .max_concurrent_bidi_streams(two_way_streams.into())
+        .max_concurrent_uni_streams(one_way_streams.into())
+        .receive_window(MAX_GREETING_BYTES.into());
+    config
+}
+
+fn dialling(Allowance { window_bytes, .. }: Allowance) -> TransportConfig {
     let mut discovery = MtuDiscoveryConfig::default();
     discovery.upper_bound(MAX_PACKET_BYTES).minimum_change(SIZE_STEP_BYTES);
     discovery.interval(SMALL_PACKET_SPELL).black_hole_cooldown(SMALL_PACKET_SPELL);
     let mut config = TransportConfig::default();
     config
-        .max_concurrent_bidi_streams(two_way_streams.into())
-        .max_concurrent_uni_streams(one_way_streams.into())
-        .stream_receive_window(STREAM_WINDOW_BYTES.into())
-        .receive_window(STREAM_WINDOW_BYTES.into())
-        .send_window(STREAM_WINDOW_BYTES.into())
+        .max_concurrent_bidi_streams(0u8.into())
+        .max_concurrent_uni_streams(0u8.into())
+        .stream_receive_window(window_bytes.into())
+        .receive_window(window_bytes.into())
+        .send_window(window_bytes.into())
         .initial_rtt(INITIAL_RTT)
         .max_idle_timeout(IDLE_TIMEOUT.try_into().ok())
         .keep_alive_interval(Some(KEEP_ALIVE))

@@ -104,6 +104,12 @@ impl Connection {
         }
     }
 
+    /// Goes back to the smallest packets, and finds out anew how large they may be.
+    pub fn measure_path(&mut self, now: Time) {
+        self.quic.path_changed(clock::instant(now));
+        self.follow_quinn();
+    }
+
     fn follow_quinn(&mut self) {
         self.stirred = true;
         self.is_browser |=
@@ -140,7 +146,7 @@ impl Connection {
         }
         if self.phase == Phase::Open
             && self.readable
-            && let Some(message) = self.stream.next()?
+            && let Some(message) = self.stream.next(&mut self.quic)?
         {
             return Ok(Some(Event::Message(message)));
         }

@@ -7,10 +7,12 @@ use std::sync::Arc;
 
 use panorelay_core::machine::ConnId;
 use panorelay_core::quantity::Time;
-use quinn_proto::{ClientConfig, ConnectError, ConnectionHandle, Incoming, Transmit};
+use quinn_proto::{
+    ClientConfig, ConnectError, ConnectionHandle, EndpointConfig, Incoming, Transmit,
+};
 use rustc_hash::FxHashMap;
 
-use super::config::Config;
+use super::config::{Allowance, Config};
 use super::connection::{Connection, Phase};
 use super::gate::{Burden, Gate, Verdict};
 use super::ids::Ids;
@@ -37,14 +39,16 @@ pub(super) struct Endpoint {
     timers: BinaryHeap<Reverse<(Time, usize)>>,
     handshakes: usize,
     serial: u64,
-    max_unsent_bytes: usize,
+    allowance: Allowance,
 }
 
 impl Endpoint {
     pub fn new(config: &Config, tag: u32) -> Self {
-        let (mut endpoint, ids) = (config.endpoint.clone(), Ids::new(tag));
+        // Each host has its own key for resets, or one would reset another's connections for anyone
+        // who asked: RFC 9000, section 21.11.
+        let (mut endpoint, ids) = (EndpointConfig::default(), Ids::new(tag));
         let generator = ids.clone();
-        endpoint.cid_generator(move || Box::new(generator.clone()));
+        endpoint.grease_quic_bit(false).cid_generator(move || Box::new(generator.clone()));
         Self {
             quic: quinn_proto::Endpoint::new(Arc::new(endpoint), config.server.clone(), true, None),
             tunnels: FxHashMap::default(),
@@ -58,7 +62,7 @@ impl Endpoint {
             timers: BinaryHeap::new(),
             handshakes: 0,
             serial: 0,
-            max_unsent_bytes: config.max_unsent_bytes,
+            allowance: config.allowance,
         }
     }
 
@@ -113,7 +117,7 @@ impl Endpoint {
         (handle, quic): (ConnectionHandle, quinn_proto::Connection),
     ) -> usize {
         let slot = self.vacant.pop().expect("a slot was reserved");
-        let stream = Stream::new(self.max_unsent_bytes);
+        let stream = Stream::new(self.allowance, quic.side());
         let connection = Box::new(Connection::new(now, self.new_id(slot), handle, quic, stream));
         self.handshakes += usize::from(connection.unfinished);
         self.slot_by_handle.insert(handle, slot);

@@ -33,13 +33,21 @@ pub(super) struct Path {
     pub lane: Option<Lane>,
     pub peer: SocketAddr,
     local_ip: Option<IpAddr>,
+    /// Whether the peer's address may change. Only a client's can.
+    may_move: bool,
     /// The most bytes that a DATAGRAM frame can hold.
     pub capacity: usize,
 }
 
 impl Path {
     pub fn new(quic: &quinn_proto::Connection) -> Self {
-        Self { lane: None, peer: quic.remote_address(), local_ip: quic.local_ip(), capacity: 0 }
+        let (peer, local_ip) = (quic.remote_address(), quic.local_ip());
+        Self { lane: None, peer, local_ip, may_move: quic.side().is_server(), capacity: 0 }
+    }
+
+    /// Whether quinn would listen to this address. What it would drop must not be acknowledged.
+    pub fn hears(&self, from: SocketAddr) -> bool {
+        self.may_move || from == self.peer
     }
 
     /// Catches up with quinn, and gives the protocol agreed if keys have just been made.
@@ -100,7 +108,7 @@ impl Path {
 
     /// Sends an acknowledgement that has found no burst to ride in.
     pub fn acknowledge(&mut self, now: Time, draft: &mut Draft, sink: Sink<'_>) {
-        if let Some(lane) = self.usable_lane() {
+        if let Some(lane) = self.usable_lane().filter(|lane| lane.ack_due() != Time::NEVER) {
             lane.write_empty(&mut draft.bytes);
             draft.sizes.push(draft.bytes.len());
             self.send(now, draft, sink);
@@ -125,6 +133,9 @@ impl Path {
             let count =
                 equal + usize::from(sizes.get(equal).is_some_and(|&size| size < packet_bytes));
             let (run, rest) = bytes.split_at_mut(sizes[..count].iter().sum());
+            if packet_bytes > MIN_PACKET_BYTES {
+                lane.announce_large(equal);
+            }
             run.chunks_mut(packet_bytes).for_each(|packet| lane.seal(packet));
             sink(Burst { to: self.peer, local_ip: self.local_ip, bytes: run, packet_bytes });
             (bytes, sizes) = (rest, &sizes[count..]);

@@ -2,7 +2,19 @@
 
 use bytes::{Buf, BytesMut};
 use panorelay_core::wire::{Malformed, Message};
-use quinn_proto::{ReadError, StreamId};
+use quinn_proto::{ReadError, Side, StreamId};
+
+use super::config::{Allowance, MAX_GREETING_BYTES};
+
+/// How far a peer has come with its first message.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Standing {
+    Stranger,
+    /// The machine has the message, and closes the connection if it gives no right.
+    Heard,
+    #[default]
+    Known,
+}
 
 /// Buffers on both sides of QUIC's, which hold no memory while they are empty.
 #[derive(Default)]
@@ -16,19 +28,20 @@ pub(super) struct Stream {
     /// Whether a message was ever queued.
     pub used: bool,
     unsent: BytesMut,
-    /// A peer that leaves more than this unread is dropped.
-    max_unsent_bytes: usize,
+    allowance: Allowance,
+    standing: Standing,
 }
 
 impl Stream {
-    pub fn new(max_unsent_bytes: usize) -> Self {
-        Self { max_unsent_bytes, ..Self::default() }
+    pub fn new(allowance: Allowance, side: Side) -> Self {
+        let standing = if side.is_server() { Standing::Stranger } else { Standing::Known };
+        Self { allowance, standing, ..Self::default() }
     }
 
     pub fn queue(&mut self, message: &Message) -> Result<(), Malformed> {
         let mut bytes = Vec::new();
         message.encode(&mut bytes);
-        if self.unsent.len() + bytes.len() > self.max_unsent_bytes {
+        if self.unsent.len() + bytes.len() > self.allowance.unsent_bytes {
             return Err(Malformed("reading: messages are piling up"));
         }
         self.unsent.extend_from_slice(&bytes);
@@ -58,9 +71,27 @@ impl Stream {
         }
     }
 
-    pub fn next(&mut self) -> Result<Option<Message>, Malformed> {
+    /// The next message. It is asked for only while the machine keeps the connection open.
+    pub fn next(
+        &mut self,
+        quic: &mut quinn_proto::Connection,
+    ) -> Result<Option<Message>, Malformed> {
+        let len = self.unread.first_chunk().map_or(0, |len| u32::from_be_bytes(*len));
+        match self.standing {
+            Standing::Stranger if len > MAX_GREETING_BYTES => {
+                return Err(Malformed("length of first message"));
+            }
+            Standing::Heard => {
+                quic.set_receive_window(self.allowance.window_bytes.into());
+                self.standing = Standing::Known;
+            }
+            _ => {}
+        }
         let Some((message, len)) = Message::decode(&self.unread)? else { return Ok(None) };
         consume(&mut self.unread, len);
+        if self.standing == Standing::Stranger {
+            self.standing = Standing::Heard;
+        }
         Ok(Some(message))
     }
 }

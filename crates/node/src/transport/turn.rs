@@ -70,7 +70,8 @@ impl<'a> Turn<'a> {
         machine: &mut impl Machine,
     ) -> Option<()> {
         let slot = ids::slot_of(packet.bytes)?;
-        let connection = self.endpoint.get(slot).filter(|connection| connection.established)?;
+        let connection =
+            self.endpoint.get(slot).filter(|it| it.established && it.path.hears(packet.from))?;
         let (conn, prefix, peer) =
             (connection.id, connection.datagram_prefix(), connection.path.peer);
         let lane = connection.path.lane.as_mut()?;
@@ -85,7 +86,11 @@ impl<'a> Turn<'a> {
         let from = if opened.is_newest { packet.from } else { peer };
         let unsettled = from != peer || peer != lane.proven || connection.phase == Phase::Over;
         let inner = lane.inner_packet(packet.bytes, opened, unsettled && opened.is_newest);
-        if lane.is_crowded() {
+        let is_crowded = lane.is_crowded();
+        if opened.has_narrowed {
+            connection.measure_path(self.now);
+        }
+        if is_crowded {
             self.acknowledge(slot);
         }
         if let Some(inner) = inner {

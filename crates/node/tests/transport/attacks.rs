@@ -3,10 +3,12 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use panorelay_core::quantity::Span;
+use panorelay_core::quantity::{Span, Time};
 use panorelay_core::wire::Message;
+use panorelay_node::tls::{Identity, Trust};
+use panorelay_node::transport::{Config, Host, Packet};
 
-use crate::world::{SERVER, World, datagram};
+use crate::world::{Probe, SERVER, World, datagram};
 use crate::{CLIENT, SECOND, message_of};
 
 /// Loses every packet from now on, and keeps a copy.
@@ -74,4 +76,41 @@ fn media_cannot_be_aimed_at_an_address_that_does_not_answer() {
     let packets = intercept(&mut world);
     world.burst(SERVER, down, 100);
     assert_eq!(packets.borrow().len(), 0);
+}
+
+#[test]
+fn a_copy_that_comes_first_from_elsewhere_does_not_swallow_a_message() {
+    let (mut world, up, down) = World::connected();
+    world.act(CLIENT, |net| net.send(up, Message::Waiting));
+    world.run(SECOND);
+    let packets = intercept(&mut world);
+    world.act(SERVER, |net| net.send(down, Message::Leave));
+    world.inject_from("127.6.6.6:6".parse().unwrap(), CLIENT, &packets.borrow()[0]);
+    world.loses = Box::new(|_, _| false);
+    world.run(SECOND);
+    assert_eq!(world.probe(CLIENT).messages, [Message::Leave]);
+}
+
+#[test]
+fn one_shard_cannot_be_asked_to_reset_a_connection_of_another() {
+    let config = Config::server(Identity::self_signed(), Trust::loopback());
+    let overheard =
+        Packet { from: "127.6.6.6:6".parse().unwrap(), local_ip: None, bytes: &[64; 99] };
+    let [first, second] = [(); 2].map(|()| {
+        let mut reset = Vec::new();
+        let mut shard = Host::new(&config, Probe::default());
+        shard.receive(Time(0), overheard, &mut |burst| reset.extend_from_slice(burst.bytes));
+        *reset.last_chunk::<16>().expect("a reset ends in its token")
+    });
+    assert_ne!(first, second);
+}
+
+#[test]
+fn a_stranger_cannot_start_with_a_long_message() {
+    let (mut world, up, down) = World::connected();
+    let before = world.parties[CLIENT].packets;
+    world.act(CLIENT, |net| net.send(up, message_of(900_000)));
+    world.run(SECOND);
+    assert_eq!(world.probe(SERVER).closed, [down]);
+    assert!(world.parties[CLIENT].packets - before < 20);
 }

@@ -127,6 +127,27 @@ fn a_path_that_swallows_large_packets_loses_no_datagram() {
 }
 
 #[test]
+fn a_path_that_narrows_in_mid_call_loses_a_quarter_of_a_second() {
+    let (mut world, up, down) = World::connected();
+    stream(&mut world, up, down, 60);
+    world.loses = Box::new(|_, packet| packet.len() > 1280);
+    stream(&mut world, up, down, 1200);
+    world.run(SECOND);
+    let missed = 1260 * 16 - world.probe(CLIENT).datagrams;
+    assert!(missed <= 15 * 16, "{missed} missed");
+}
+
+#[test]
+fn packets_are_soon_large_again_after_an_outage() {
+    let (mut world, up, down) = World::connected();
+    for share in [0.9, 0.0] {
+        lose_share(&mut world, share);
+        stream(&mut world, up, down, 60);
+    }
+    assert!(world.act(SERVER, |net| net.max_datagram(down)) > 1400);
+}
+
+#[test]
 fn a_client_that_changes_address_misses_only_what_was_under_way() {
     let (mut world, up, down) = World::connected();
     stream(&mut world, up, down, 60);

@@ -1,12 +1,12 @@
 //! The lane seals and acknowledges packets itself, so it is checked against an unaltered quinn.
 
-use std::net::UdpSocket;
+use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
 
 use panorelay_core::machine::{ConnId, Event, Machine, Net};
 use panorelay_core::quantity::{Span, Time};
-use panorelay_node::runner::Runner;
+use panorelay_node::runner::{Runner, Running};
 use panorelay_node::socket::Socket;
 use panorelay_node::tls::{Identity, Trust};
 use panorelay_node::transport::{Config, Host, NATIVE_PROTOCOL};
@@ -58,18 +58,31 @@ async fn echo_datagrams(connection: &Connection, count: usize) {
     }
 }
 
-#[tokio::test]
-async fn a_stock_client_is_served_through_changes_of_key_and_address() {
+fn serve() -> (SocketAddr, Running<Echo>) {
     let socket = Socket::bind(ANY_PORT.parse().unwrap()).unwrap();
     let address = socket.address().unwrap();
     let host = Host::new(&Config::server(Identity::self_signed(), Trust::loopback()), Echo);
-    let _server = Runner::new(socket, host, Span::ZERO).unwrap().spawn("echo", |_, _, _| {});
+    (address, Runner::new(socket, host, Span::ZERO).unwrap().spawn("echo", |_, _, _| {}).unwrap())
+}
 
+/// Or it could leave a gap, and have the relay hold all that follows.
+#[tokio::test]
+async fn a_stranger_has_a_small_window() {
+    let (address, _server) = serve();
+    let connection = stock_client().connect(address, "127.0.0.1").unwrap().await.unwrap();
+    let (mut to, _) = connection.open_bi().await.unwrap();
+    assert_eq!(to.write(&vec![0; 1 << 20]).await.unwrap(), 16 << 10);
+}
+
+#[tokio::test]
+async fn a_stock_client_is_served_through_changes_of_key_and_address() {
+    let (address, _server) = serve();
     let talk = async {
         let client = stock_client();
         let connection = client.connect(address, "127.0.0.1").unwrap().await.unwrap();
         let (mut to, mut from) = connection.open_bi().await.unwrap();
         let mut message = Vec::new();
+        message_of(1).encode(&mut message);
         message_of(700_000).encode(&mut message);
         for _ in 0..3 {
             let mut echoed = vec![0; message.len()];

@@ -107,8 +107,12 @@ impl World {
 
     /// Hands the server a packet that seems to be from the first client.
     pub fn inject(&mut self, bytes: &[u8]) {
-        let (from, to) = (self.parties[1].address, self.parties[SERVER].address);
-        self.flying.push_back((self.now + ONE_WAY, from, to, bytes.to_vec()));
+        self.inject_from(self.parties[1].address, SERVER, bytes);
+    }
+
+    /// Hands a party a packet from any address.
+    pub fn inject_from(&mut self, from: SocketAddr, to: usize, bytes: &[u8]) {
+        self.flying.push_back((self.now + ONE_WAY, from, self.parties[to].address, bytes.to_vec()));
     }
 
     pub fn run(&mut self, span: Span) {

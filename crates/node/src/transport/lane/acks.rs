@@ -8,8 +8,9 @@ use panorelay_core::quantity::{Span, Time};
 use super::frames::Ack;
 
 /// How long the acknowledgement of a datagram waits for a packet to ride in: over a frame's time.
-/// QUIC promised 25 ms, but a peer that is sending all the while never starts to probe.
 pub const DATAGRAM_ACK_DELAY: Span = Span::ms(45);
+/// What the handshake promises instead of QUIC's usual 25: that, and a shard's tick or two.
+pub const MAX_ACK_DELAY_MS: u8 = 50;
 /// An acknowledgement is due at once after this many packets, so that each is named twice.
 const ACK_EVERY_PACKETS: u32 = u128::BITS / 2;
 /// The most runs in one of our acknowledgements.

@@ -98,7 +98,7 @@ fn skip(kind: u64, rest: &mut Reader<'_>) -> Option<()> {
 }
 
 /// The runs of packet numbers that an ACK frame names, from the highest down.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Ack<'a> {
     pub largest: u64,
     /// The length of the first run, then the gap before and the length of each other.
@@ -170,7 +170,7 @@ fn put(out: &mut Vec<u8>, value: u64) {
 }
 
 /// The bytes not yet read. Every method gives none if they run out.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Reader<'a>(&'a [u8]);
 
 impl<'a> Reader<'a> {

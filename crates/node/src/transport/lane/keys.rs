@@ -1,14 +1,18 @@
 //! Sealing and opening packets with short headers, and changing keys: RFC 9001, sections 5 and 6.
 
 use bytes::BytesMut;
+use panorelay_core::wire::Malformed;
 use quinn_proto::crypto::{self, HeaderKey, KeyPair, PacketKey};
 
-use super::session::SharedSession;
 use crate::transport::ids::ID_BYTES;
 
 /// The first byte of our packets, but for the key phase.
 pub const SHORT_HEADER: u8 = 0x40 | (NUMBER_BYTES as u8 - 1);
 pub const KEY_PHASE: u8 = 0x04;
+/// The bits of a first byte that are the same in all short headers: the fixed and the reserved.
+const CONSTANT_BITS: u8 = 0x58;
+/// No packet's number reaches this.
+const NUMBERS: u64 = 1 << 62;
 /// Our numbers always take the most room, so that any run of losses leaves them unambiguous.
 pub const NUMBER_BYTES: usize = 4;
 /// The same for every cipher of QUIC's, as is the sample that protects a header.
@@ -18,48 +22,74 @@ pub const TAG_BYTES: usize = 16;
 const FIRST_KEY_PACKETS: u64 = 1 << 12;
 /// AES-GCM is good for this many packets under one key. Keys change half way there.
 const MAX_KEY_PACKETS: u64 = 1 << 23;
+/// A connection that has not managed to by now ends, with more to spare than it can send meanwhile.
+const SPENT_KEY_PACKETS: u64 = MAX_KEY_PACKETS / 4 * 3;
+/// ChaCha20-Poly1305 withstands this many forgeries, and AES-GCM more.
+const MAX_FORGERIES: u64 = 1 << 36;
 
 type PacketKeys = KeyPair<Box<dyn PacketKey>>;
+/// The keys of each later generation, without end.
+type Later = Box<dyn Iterator<Item = PacketKeys> + Send>;
 
 pub struct Keys {
     header: KeyPair<Box<dyn HeaderKey>>,
     current: PacketKeys,
     /// The peer's last key, for packets that were overtaken.
     previous: Option<Box<dyn PacketKey>>,
-    next: Option<PacketKeys>,
+    /// Made beforehand, or the time that a forgery takes would give its key phase away.
+    next: PacketKeys,
     phase: u8,
     /// The first number that came under the current key.
     first_received: Option<u64>,
-    sealed: u64,
+    /// The number of the first packet that left under it, and of the next to leave.
+    first_sealed: u64,
+    next_number: u64,
     change_after: u64,
-    session: SharedSession,
+    forgeries: u64,
+    later: Later,
 }
 
 impl Keys {
-    pub fn new(crypto::Keys { header, packet }: crypto::Keys, session: SharedSession) -> Self {
+    pub fn new(crypto::Keys { header, packet }: crypto::Keys, mut later: Later) -> Self {
         Self {
             header,
             current: packet,
             previous: None,
-            next: None,
+            next: later.next().expect("keys never run out"),
             phase: 0,
             first_received: None,
-            sealed: 0,
+            first_sealed: 0,
+            next_number: 0,
             change_after: FIRST_KEY_PACKETS,
-            session,
+            forgeries: 0,
+            later,
         }
+    }
+
+    pub fn next_number(&self) -> u64 {
+        self.next_number
     }
 
     pub fn are_spent(&self) -> bool {
-        self.sealed >= MAX_KEY_PACKETS
+        self.next_number - self.first_sealed >= SPENT_KEY_PACKETS || self.forgeries >= MAX_FORGERIES
+    }
+
+    /// Notes the highest number that the peer has had. Keys change only here, once it has shown
+    /// that it holds the current ones.
+    pub fn on_ack(&mut self, largest: u64) -> Result<(), Malformed> {
+        if largest >= self.next_number {
+            return Err(Malformed("acknowledgement of a packet never sent"));
+        }
+        if largest >= self.first_sealed + self.change_after && self.first_received.is_some() {
+            self.change();
+        }
+        Ok(())
     }
 
     /// Fills in a packet's first byte, number and tag, and encrypts it.
-    pub fn seal(&mut self, packet: &mut [u8], number_at: usize, number: u64) {
-        if self.sealed >= self.change_after && self.first_received.is_some() {
-            self.change();
-        }
-        self.sealed += 1;
+    pub fn seal(&mut self, packet: &mut [u8], number_at: usize) {
+        let number = self.next_number;
+        self.next_number += 1;
         let header_bytes = number_at + NUMBER_BYTES;
         packet[0] = SHORT_HEADER | self.phase;
         packet[number_at..header_bytes].copy_from_slice(&(number as u32).to_be_bytes());
@@ -68,7 +98,26 @@ impl Keys {
     }
 
     /// Decrypts a packet's frames into `payload`, and gives its number if it is genuine.
-    pub fn open(&mut self, packet: &[u8], expected: u64, payload: &mut BytesMut) -> Option<u64> {
+    pub fn open(
+        &mut self,
+        packet: &[u8],
+        expected: u64,
+        payload: &mut BytesMut,
+    ) -> Result<Option<u64>, Malformed> {
+        let Some((first_byte, number)) = self.decrypt(packet, expected, payload) else {
+            self.forgeries += 1;
+            return Ok(None);
+        };
+        let lawful = (first_byte ^ SHORT_HEADER) & CONSTANT_BITS == 0 && number < NUMBERS;
+        if lawful && !payload.is_empty() { Ok(Some(number)) } else { Err(Malformed("QUIC packet")) }
+    }
+
+    fn decrypt(
+        &mut self,
+        packet: &[u8],
+        expected: u64,
+        payload: &mut BytesMut,
+    ) -> Option<(u8, u64)> {
         const NUMBER_AT: usize = 1 + ID_BYTES;
         let mut head: [u8; NUMBER_AT + NUMBER_BYTES + TAG_BYTES] = *packet.first_chunk()?;
         self.header.remote.decrypt(NUMBER_AT, &mut head);
@@ -82,24 +131,21 @@ impl Keys {
         } else if let Some(previous) = &self.previous
             && self.first_received.is_none_or(|first| number < first)
         {
-            return previous.decrypt(number, header, payload).ok().map(|()| number);
+            return previous.decrypt(number, header, payload).ok().map(|()| (head[0], number));
         } else {
-            self.next().remote.decrypt(number, header, payload).ok()?;
+            self.next.remote.decrypt(number, header, payload).ok()?;
             self.change();
         }
         self.first_received.get_or_insert(number);
-        Some(number)
-    }
-
-    fn next(&mut self) -> &mut PacketKeys {
-        self.next.get_or_insert_with(|| self.session.next_keys())
+        Some((head[0], number))
     }
 
     fn change(&mut self) {
-        let next = self.next.take().unwrap_or_else(|| self.session.next_keys());
+        let later = self.later.next().expect("keys never run out");
+        let next = std::mem::replace(&mut self.next, later);
         self.previous = Some(std::mem::replace(&mut self.current, next).remote);
         (self.phase, self.first_received) = (self.phase ^ KEY_PHASE, None);
-        (self.sealed, self.change_after) = (0, MAX_KEY_PACKETS / 2);
+        (self.first_sealed, self.change_after) = (self.next_number, MAX_KEY_PACKETS / 2);
     }
 }
 

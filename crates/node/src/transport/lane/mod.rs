@@ -9,6 +9,9 @@ mod acks;
 mod frames;
 mod keys;
 mod session;
+#[cfg(test)]
+mod tests;
+mod width;
 
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -23,6 +26,7 @@ use panorelay_core::wire::{Datagram, Malformed};
 use quinn_proto::ConnectionId;
 pub(super) use session::{Handover, Lending};
 use session::{INNER_MARK, Trailer};
+use width::Width;
 
 use super::ids::ID_BYTES;
 
@@ -35,14 +39,16 @@ pub(super) struct Opened {
     pub datagrams: Vec<Range<usize>>,
     /// Its other frames, as quinn should see them.
     inner: Vec<u8>,
+    number: u64,
     /// Whether no packet with a higher number has come.
     pub is_newest: bool,
+    /// Whether it showed that large packets no longer reach the peer.
+    pub has_narrowed: bool,
 }
 
 /// One connection's packet protection and numbering, in both directions.
 pub(super) struct Lane {
     keys: Keys,
-    next_number: u64,
     /// The peer's identifier, as in quinn's last packet to it.
     peer_id: Option<ConnectionId>,
     /// The last address at which the peer has shown that it receives. Datagrams go nowhere else.
@@ -51,6 +57,10 @@ pub(super) struct Lane {
     challenge: Option<(SocketAddr, [u8; 8])>,
     received: Received,
     carried: Carried,
+    width: Width,
+    /// Our identifier in the latest packet that had frames for quinn, after that packet's number.
+    /// quinn would drop an overtaken packet whose own had been retired, yet it is acknowledged.
+    own_id: (u64, [u8; ID_BYTES]),
     /// The number and key phase that quinn expects next.
     inner_number: u32,
     inner_phase: u8,
@@ -60,12 +70,13 @@ impl Lane {
     pub fn new(keys: Keys, peer: SocketAddr) -> Self {
         Self {
             keys,
-            next_number: 0,
             peer_id: None,
             proven: peer,
             challenge: None,
             received: Received::default(),
             carried: Carried::default(),
+            width: Width::default(),
+            own_id: Default::default(),
             inner_number: 0,
             inner_phase: 0,
         }
@@ -75,19 +86,23 @@ impl Lane {
     pub fn open(&mut self, now: Time, packet: &[u8], out: &mut Opened) -> Result<bool, Malformed> {
         out.datagrams.clear();
         out.inner.clear();
-        out.is_newest = false;
+        (out.is_newest, out.has_narrowed) = (false, false);
         let expected = self.received.expected();
-        let Some(number) = self.keys.open(packet, expected, &mut out.payload) else {
+        let Some(number) = self.keys.open(packet, expected, &mut out.payload)? else {
             return Ok(false);
         };
         if !self.received.insert(now, number) {
             return Ok(true);
         }
-        out.is_newest = number >= expected;
+        (out.number, out.is_newest) = (number, number >= expected);
         for frame in Frames::new(&out.payload) {
             match frame? {
                 (Frame::Padding, _) => {}
-                (Frame::Ack(ack), _) => self.carried.translate(ack, &mut out.inner),
+                (Frame::Ack(ack), _) => {
+                    self.keys.on_ack(ack.largest)?;
+                    out.has_narrowed |= self.width.has_narrowed(ack);
+                    self.carried.translate(ack, &mut out.inner);
+                }
                 (Frame::Datagram(bytes), _) => {
                     self.received.owe_ack(now, DATAGRAM_ACK_DELAY);
                     out.datagrams.push(bytes);
@@ -109,9 +124,12 @@ impl Lane {
         if opened.inner.is_empty() && !anyway {
             return None;
         }
+        if opened.number >= self.own_id.0 {
+            self.own_id = (opened.number, *real[1..].first_chunk()?);
+        }
         let mut packet = BytesMut::with_capacity(real.len() + INNER_MARK.len());
         packet.extend_from_slice(&[SHORT_HEADER | self.inner_phase]);
-        packet.extend_from_slice(&real[1..=ID_BYTES]);
+        packet.extend_from_slice(&self.own_id.1);
         packet.extend_from_slice(&self.inner_number.to_be_bytes());
         self.inner_number = self.inner_number.wrapping_add(1);
         let frames = if opened.inner.is_empty() { &[frames::PING][..] } else { &opened.inner };
@@ -147,9 +165,9 @@ impl Lane {
         // It speaks of inner numbers, which mean nothing to the peer.
         payload[acks].fill(0);
         if worth_sending {
-            self.carried.push(self.next_number, inner_number);
+            self.carried.push(self.keys.next_number(), inner_number);
         }
-        self.seal_from(packet, number_at);
+        self.keys.seal(packet, number_at);
         worth_sending
     }
 
@@ -158,7 +176,7 @@ impl Lane {
         self.peer_id.is_some() && !self.keys.are_spent()
     }
 
-    /// Whether the peer has ignored a change of keys for so long that the connection must end.
+    /// Whether it must end: the peer has long ignored a change of keys, or forgeries abound.
     pub fn is_spent(&self) -> bool {
         self.keys.are_spent()
     }
@@ -238,11 +256,12 @@ impl Lane {
 
     /// Numbers and seals a packet that was written here.
     pub fn seal(&mut self, packet: &mut [u8]) {
-        self.seal_from(packet, 1 + self.peer_id.map_or(0, |id| id.len()));
+        self.keys.seal(packet, 1 + self.peer_id.map_or(0, |id| id.len()));
     }
 
-    fn seal_from(&mut self, packet: &mut [u8], number_at: usize) {
-        self.keys.seal(packet, number_at, self.next_number);
-        self.next_number += 1;
+    /// Notes that the next `count` packets to be sealed are larger than some paths take.
+    pub fn announce_large(&mut self, count: usize) {
+        let first = self.keys.next_number();
+        self.width.watch(first..first + count as u64);
     }
 }

@@ -14,6 +14,7 @@ use quinn_proto::crypto::{
 use quinn_proto::transport_parameters::TransportParameters;
 use quinn_proto::{ConnectError, ConnectionId, Side, TransportError};
 
+use super::acks::MAX_ACK_DELAY_MS;
 use super::keys::{Keys, NUMBER_BYTES, TAG_BYTES};
 
 /// The room after an inner packet: enough for the real tag, and for its number to grow.
@@ -69,10 +70,8 @@ impl PacketKey for StandIn {
         u64::MAX
     }
 
-    /// quinn sees every packet that the lane cannot open, so it is quinn that counts forgeries.
-    /// This is the lowest limit of any cipher.
     fn integrity_limit(&self) -> u64 {
-        1 << 36
+        u64::MAX
     }
 }
 
@@ -102,7 +101,7 @@ impl Handover {
 
 /// One session, which quinn drives and from which the lane derives later keys.
 #[derive(Clone)]
-pub struct SharedSession(Arc<Mutex<State>>);
+struct SharedSession(Arc<Mutex<State>>);
 
 struct State {
     tls: Box<dyn Session>,
@@ -118,10 +117,6 @@ impl SharedSession {
 
     fn lock(&self) -> MutexGuard<'_, State> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    pub fn next_keys(&self) -> KeyPair<Box<dyn PacketKey>> {
-        self.lock().tls.next_1rtt_keys().expect("a session that has had keys has more")
     }
 }
 
@@ -143,10 +138,12 @@ impl Session for SharedSession {
     }
 
     fn handshake_data(&self) -> Option<Box<dyn Any>> {
-        let mut state = self.lock();
-        let data =
-            state.tls.handshake_data().and_then(|data| data.downcast::<HandshakeData>().ok());
-        let keys = state.withheld.take().map(|keys| Keys::new(keys, self.clone()));
+        let data = self.lock().tls.handshake_data();
+        let data = data.and_then(|data| data.downcast::<HandshakeData>().ok());
+        let withheld = self.lock().withheld.take();
+        let session = self.clone();
+        let later = std::iter::from_fn(move || session.lock().tls.next_1rtt_keys());
+        let keys = withheld.map(|keys| Keys::new(keys, Box::new(later)));
         Some(Box::new(Handover { protocol: data.and_then(|data| data.protocol), keys }))
     }
 
@@ -192,6 +189,15 @@ impl Session for SharedSession {
     }
 }
 
+/// quinn's parameters, with the lane's delay of acknowledgements, for which it has no setting.
+fn with_ack_delay(params: &TransportParameters) -> TransportParameters {
+    const MAX_ACK_DELAY: u8 = 0x0b;
+    let mut bytes = vec![MAX_ACK_DELAY, 1, MAX_ACK_DELAY_MS];
+    params.write(&mut bytes);
+    // A client reads the parameters of either side.
+    TransportParameters::read(Side::Client, &mut &bytes[..]).expect("quinn states no delay itself")
+}
+
 /// A TLS configuration whose sessions lend their keys to the lane.
 pub struct Lending<C>(pub Arc<C>);
 
@@ -202,7 +208,10 @@ impl crypto::ClientConfig for Lending<QuicClientConfig> {
         name: &str,
         params: &TransportParameters,
     ) -> Result<Box<dyn Session>, ConnectError> {
-        self.0.clone().start_session(version, name, params).map(SharedSession::around)
+        self.0
+            .clone()
+            .start_session(version, name, &with_ack_delay(params))
+            .map(SharedSession::around)
     }
 }
 
@@ -212,7 +221,7 @@ impl crypto::ServerConfig for Lending<QuicServerConfig> {
         version: u32,
         params: &TransportParameters,
     ) -> Box<dyn Session> {
-        SharedSession::around(self.0.clone().start_session(version, params))
+        SharedSession::around(self.0.clone().start_session(version, &with_ack_delay(params)))
     }
 
     fn initial_keys(
@@ -225,5 +234,17 @@ impl crypto::ServerConfig for Lending<QuicServerConfig> {
 
     fn retry_tag(&self, version: u32, id: &ConnectionId, packet: &[u8]) -> [u8; 16] {
         self.0.retry_tag(version, id, packet)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_handshake_states_how_long_acknowledgements_really_wait() {
+        let usual = TransportParameters::read(Side::Client, &mut &[][..]).unwrap();
+        let stated = format!("{:?}", with_ack_delay(&usual));
+        assert!(stated.contains(&format!("max_ack_delay: {MAX_ACK_DELAY_MS},")), "{stated}");
     }
 }
