@@ -21,11 +21,32 @@ const KEYFRAMES_AVERAGED: u32 = 16;
 const USUAL_KEYFRAME_FRAMES: f64 = 10.5;
 const KEYFRAMES_TRUSTED: u32 = 3;
 
+/// A unit's place in its chain, and its size: all that choosing it takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Step {
+    /// The unit.
+    pub id: UnitId,
+    /// The frame that it is predicted from; none for a keyframe.
+    pub parent: Option<Frame>,
+    /// How many bytes it has.
+    pub size: u32,
+}
+
+/// A unit, beside a copy of its [`Step`]. Chains are walked for every viewer and frame, and four
+/// of these share a line of the processor's cache, where each unit has one of its own.
+#[derive(Clone, Debug)]
+struct Held {
+    unit: Arc<Unit>,
+    size: u32,
+    /// How far back its parent is; 0 for a keyframe.
+    back: Frame,
+}
+
 /// One track's units, by frame. Units arrive out of order, so there may be holes.
 #[derive(Debug, Default)]
 struct Shelf {
     first: Frame,
-    units: VecDeque<Option<Arc<Unit>>>,
+    units: VecDeque<Option<Held>>,
     /// Mean bytes a frame, over about the last two chains.
     mean_bytes: f32,
     counted: u32,
@@ -104,20 +125,30 @@ impl Cache {
 
     /// One unit, if held.
     pub fn get(&self, id: UnitId) -> Option<&Arc<Unit>> {
-        self.shelves.get(id.track.index())?.get(id.frame)
+        Some(&self.shelves.get(id.track.index())?.get(id.frame)?.unit)
+    }
+
+    /// The same as [`Self::chain`], without touching the units themselves.
+    pub fn steps(&self, id: UnitId) -> impl Iterator<Item = Step> {
+        let (shelf, mut next) = (self.shelves.get(id.track.index()), Some(id.frame));
+        std::iter::from_fn(move || {
+            let frame = next?;
+            let &Held { size, back, .. } = shelf?.get(frame)?;
+            next = (back > 0).then(|| frame - back);
+            Some(Step { id: UnitId { frame, ..id }, parent: next, size })
+        })
     }
 
     /// A unit and its ancestors, newest first. It ends early, on a unit that has a parent, where
     /// the chain is not all held.
     pub fn chain(&self, id: UnitId) -> impl Iterator<Item = &Arc<Unit>> {
-        std::iter::successors(self.get(id), move |unit| {
-            self.get(UnitId { track: id.track, frame: unit.header.parent? })
-        })
+        self.steps(id).filter_map(|step| self.get(step.id))
     }
 
     /// Every unit held of a track, oldest first.
     pub fn units(&self, track: Track) -> impl DoubleEndedIterator<Item = &Arc<Unit>> {
-        self.shelves.get(track.index()).into_iter().flat_map(|shelf| shelf.units.iter().flatten())
+        let shelf = self.shelves.get(track.index()).into_iter();
+        shelf.flat_map(|shelf| shelf.units.iter().flatten()).map(|held| &held.unit)
     }
 
     /// What a track has lately cost, in bytes a frame.
@@ -127,12 +158,12 @@ impl Cache {
 }
 
 impl Shelf {
-    fn get(&self, frame: Frame) -> Option<&Arc<Unit>> {
+    fn get(&self, frame: Frame) -> Option<&Held> {
         self.units.get(frame.checked_sub(self.first)? as usize)?.as_ref()
     }
 
     fn put(&mut self, unit: Arc<Unit>) -> bool {
-        let Header { frame, size, .. } = unit.header;
+        let Header { frame, size, parent, .. } = unit.header;
         if self.units.is_empty() {
             self.first = frame;
         }
@@ -150,7 +181,8 @@ impl Shelf {
         if self.units[index].is_some() {
             return false;
         }
-        self.units[index] = Some(unit);
+        let back = parent.map_or(0, |parent| frame.saturating_sub(parent));
+        self.units[index] = Some(Held { unit, size, back });
         self.counted = (self.counted + 1).min(MAX_CHAIN_FRAMES);
         self.mean_bytes += (size as f32 - self.mean_bytes) / self.counted as f32;
         true
@@ -159,14 +191,14 @@ impl Shelf {
     /// Drops what no chain from `oldest_shown` on can need, and makes room for `incoming`.
     /// Returns the bytes freed.
     fn trim(&mut self, oldest_shown: Frame, incoming: Frame) -> usize {
-        let is_keyframe = |frame| self.get(frame).is_some_and(|unit| unit.header.parent.is_none());
+        let is_keyframe = |frame| self.get(frame).is_some_and(|held| held.back == 0);
         // Looking at a few frames is enough, as this runs for every unit that arrives.
         let recent = oldest_shown.saturating_sub(3)..=oldest_shown;
         let keyframe = recent.rev().find(|&frame| is_keyframe(frame)).unwrap_or(0);
         let keep_from = keyframe.max(incoming.saturating_sub(MAX_FRAMES - 1));
         let surplus = (keep_from.saturating_sub(self.first) as usize).min(self.units.len());
         self.first += surplus as Frame;
-        self.units.drain(..surplus).flatten().map(|unit| unit.header.size as usize).sum()
+        self.units.drain(..surplus).flatten().map(|held| held.size as usize).sum()
     }
 }
 

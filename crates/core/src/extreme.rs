@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use crate::prefetch::prefetch;
 use crate::quantity::{Span, Time};
 
 /// The least value seen within a sliding window.
@@ -31,6 +32,11 @@ impl<T: Copy + Ord> RecentMin<T> {
         while self.candidates.front().is_some_and(|&(at, _)| now - at > self.window) {
             self.candidates.pop_front();
         }
+    }
+
+    /// Asks the processor for the two ends, which are all that a call looks at as a rule.
+    pub fn prefetch(&self) {
+        self.candidates.front().into_iter().chain(self.candidates.back()).for_each(prefetch);
     }
 
     /// The least as of the last push.

@@ -37,6 +37,8 @@ pub trait Net {
     fn send_datagram(&mut self, conn: ConnId, datagram: Datagram<'_>);
     /// The largest encoded datagram that fits one packet of this connection.
     fn max_datagram(&self, conn: ConnId) -> usize;
+    /// Asks the processor for what sending on a connection needs. It changes nothing.
+    fn prefetch(&self, _conn: ConnId) {}
 }
 
 /// A camera, a relay's shard or a viewer.
@@ -49,4 +51,6 @@ pub trait Machine {
     fn deadline(&self) -> Time;
     /// Asks the processor for the state that its next calls will use. It changes nothing.
     fn prefetch(&self) {}
+    /// The same for a datagram on each of these connections.
+    fn prefetch_for(&self, _conns: &[ConnId]) {}
 }

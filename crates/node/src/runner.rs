@@ -177,10 +177,13 @@ impl<M: Machine + Send + 'static> Runner<M> {
 
     fn receive(&mut self, inbox: &mut Inbox) -> bool {
         let read = clock::now();
-        self.socket.receive(inbox, |packet, waited| {
-            self.handle.meter.waited(waited);
-            self.now = self.now.max(read - waited.min(MAX_BACKDATING));
-            self.host.receive(self.now, packet, &mut |burst| self.socket.send(burst));
+        self.socket.receive_batch(inbox, |batch| {
+            self.host.prefetch_for(batch.iter().map(|(packet, _)| packet.bytes));
+            for &(packet, waited) in batch {
+                self.handle.meter.waited(waited);
+                self.now = self.now.max(read - waited.min(MAX_BACKDATING));
+                self.host.receive(self.now, packet, &mut |burst| self.socket.send(burst));
+            }
         })
     }
 

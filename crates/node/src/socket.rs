@@ -97,6 +97,15 @@ impl Socket {
     /// Passes on the packets of one system call, each with how long it waited in the kernel.
     /// Says whether more may be waiting.
     pub fn receive(&self, inbox: &mut Inbox, mut take: impl FnMut(Packet<'_>, Span)) -> bool {
+        self.receive_batch(inbox, |batch| batch.iter().for_each(|it| take(it.0, it.1)))
+    }
+
+    /// The same, all at once.
+    pub fn receive_batch(
+        &self,
+        inbox: &mut Inbox,
+        take: impl FnOnce(&[(Packet<'_>, Span)]),
+    ) -> bool {
         let mut rooms = inbox.0.chunks_mut(JOINED_BYTES);
         let mut buffers: [_; BATCH_SIZE] =
             std::array::from_fn(|_| IoSliceMut::new(rooms.next().unwrap_or_default()));
@@ -106,13 +115,15 @@ impl Socket {
             return count == BATCH_SIZE;
         }
         let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let mut batch = Vec::with_capacity(count);
         for (meta, buffer) in metas.iter().zip(&buffers).take(count) {
             let waited = wall.saturating_sub(meta.timestamp.unwrap_or(wall));
             let waited = Span(waited.as_micros() as i64);
             for bytes in buffer[..meta.len].chunks(meta.stride.max(1)) {
-                take(Packet { from: meta.addr, local_ip: meta.dst_ip, bytes }, waited);
+                batch.push((Packet { from: meta.addr, local_ip: meta.dst_ip, bytes }, waited));
             }
         }
+        take(&batch);
         count == BATCH_SIZE
     }
 }

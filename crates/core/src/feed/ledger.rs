@@ -3,6 +3,7 @@
 use crate::cache::Cache;
 use crate::frames::RecentFrames;
 use crate::hop::Run;
+use crate::prefetch::prefetch;
 use crate::sphere::Tile;
 use crate::unit::{Frame, Level, Track, UnitId};
 use crate::wire::Partial;
@@ -20,6 +21,17 @@ pub(super) struct Ledger {
 impl Ledger {
     pub fn new(tracks: usize) -> Self {
         Self { sent: vec![RecentFrames::default(); tracks], debts: Vec::new() }
+    }
+
+    /// Asks the processor for what every burst looks at.
+    pub fn prefetch(&self) {
+        prefetch(&self.sent[..=Track::SOUND.index()]);
+        prefetch(&self.debts[..]);
+    }
+
+    /// The same for what [`Self::covered`] looks at.
+    pub fn prefetch_tile(&self, tile: Tile, level: Level) {
+        prefetch(&self.sent[Track::of(tile, level).index()..=Track::of(tile, Level::Top).index()]);
     }
 
     pub fn has(&self, id: UnitId) -> bool {
@@ -50,7 +62,7 @@ impl Ledger {
     pub fn credit(&mut self, id: UnitId, cache: &Cache) {
         if id.track.index() < self.sent.len() {
             self.mark(id);
-            cache.chain(id).for_each(|unit| self.mark(unit.header.id()));
+            cache.steps(id).for_each(|step| self.mark(step.id));
         }
     }
 
@@ -94,10 +106,9 @@ impl Ledger {
     pub fn write_off(&mut self, first: Frame, cache: &Cache) {
         let sent = &mut self.sent;
         self.debts.retain(|&Run { unit: id, .. }| {
-            let mut chain = cache.chain(UnitId { frame: first, ..id }).peekable();
-            let needed = id.frame >= first
-                || chain.peek().is_none()
-                || chain.any(|unit| unit.header.frame == id.frame);
+            let mut chain = cache.steps(UnitId { frame: first, ..id }).peekable();
+            let needed =
+                id.frame >= first || chain.peek().is_none() || chain.any(|step| step.id == id);
             let keep = needed && cache.get(id).is_some();
             if !keep {
                 sent[id.track.index()].remove(id.frame);

@@ -29,6 +29,7 @@ use crate::extreme::RecentMin;
 use crate::hop::Sender;
 
 use crate::machine::{ConnId, Net};
+use crate::prefetch::prefetch;
 use crate::quantity::{Rate, Span, Time};
 use crate::unit::{Frame, Level, TakeId, Track, UnitId};
 use crate::wire::{Due, Fragment, Report, Start};
@@ -178,10 +179,8 @@ impl Feed {
         let flow = self.flow.take().filter(|flow| flow.take == cache.take().id);
         let mut flow = flow.unwrap_or_else(|| self.begin(now, cache));
         flow.note_losses(now, &mut self.sender);
-        let is_settled = flow.settled.is_some_and(|(at, frame)| frame == newest && now - at < REST)
-            && self.predictor.is_slow();
         let mut sent = 0;
-        if !is_settled && !self.sender.is_stalled(now) {
+        if !self.rests(now, &flow, cache) && !self.sender.is_stalled(now) {
             self.replan(now, &mut flow, cache, cap);
             let horizon = self.horizon(now, cache, newest);
             let (burst, starved) = self.schedule(now, &mut flow, cache, cap, horizon);
@@ -196,6 +195,30 @@ impl Feed {
         self.sender.probe(now, conn, net);
         self.flow = Some(flow);
         sent
+    }
+
+    /// Asks the processor for what a report needs beyond the feed's own bytes.
+    pub fn prefetch_for_report(&self) {
+        self.sender.prefetch();
+        self.flow.as_deref().into_iter().for_each(prefetch);
+    }
+
+    /// The same for a burst, unless none is likely, and says whether one is.
+    pub fn prefetch_for_burst(&self, now: Time, cache: &Cache) -> bool {
+        let flow = self.flow.as_deref().filter(|flow| !self.rests(now, flow, cache));
+        flow.inspect(|flow| {
+            prefetch(&flow.plan.wants[..]);
+            flow.ledger.prefetch();
+            flow.sure_rate.prefetch();
+        })
+        .is_some()
+    }
+
+    /// The same for the tiles that it wanted last time. Best called a while after
+    /// [`Self::prefetch_for_burst`], which fetches the list of them.
+    pub fn prefetch_tiles(&self) {
+        let Some(Flow { plan, ledger, .. }) = self.flow.as_deref() else { return };
+        plan.wants.iter().for_each(|want| ledger.prefetch_tile(want.tile, want.level));
     }
 
     /// Leaves the tiles out of the next burst, because others' bases are waiting.
@@ -238,6 +261,12 @@ impl Feed {
     pub fn watched(&self) -> impl Iterator<Item = Track> {
         let wants = self.flow.iter().flat_map(|flow| &flow.plan.wants);
         wants.map(|want| Track::of(want.tile, want.level))
+    }
+
+    /// Whether the last burst left nothing wanting, and nothing has changed since.
+    fn rests(&self, now: Time, flow: &Flow, cache: &Cache) -> bool {
+        flow.settled.is_some_and(|(at, frame)| Some(frame) == cache.newest() && now - at < REST)
+            && self.predictor.is_slow()
     }
 
     /// Chooses a burst, and says whether more was wanted than there was room for.

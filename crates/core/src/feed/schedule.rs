@@ -5,11 +5,11 @@ use smallvec::SmallVec;
 use super::Strategy;
 use super::ledger::Ledger;
 use super::plan::{Purpose, Want};
-use crate::cache::Cache;
+use crate::cache::{Cache, Step};
 use crate::hop::Run;
 
 use crate::quantity::{Rate, Span};
-use crate::unit::{Frame, Header, Track, UnitId};
+use crate::unit::{Frame, Track, UnitId};
 use crate::wire::Fragment;
 
 /// A unit this many frames from its parent is one that long chains are made of.
@@ -143,8 +143,7 @@ impl Scheduler<'_, '_> {
     fn is_warm(&self, track: Track, frames: u64) -> bool {
         let frame = self.horizon.first + frames.trailing_zeros();
         let mut unsent = self.unsent(UnitId { track, frame }).enumerate();
-        !unsent
-            .any(|(depth, header)| depth > 2 || header.parent.is_none() && header.frame + 4 < frame)
+        !unsent.any(|(depth, step)| depth > 2 || step.parent.is_none() && step.id.frame + 4 < frame)
     }
 
     /// The earliest frame for which the whole focus can arrive in time. Chains to earlier frames
@@ -176,9 +175,9 @@ impl Scheduler<'_, '_> {
         if lacking == 0 || self.is_warm(track, lacking) {
             return first;
         }
-        let header = |frame| self.cache.get(UnitId { track, frame }).map(|unit| &unit.header);
+        let step = |frame| self.cache.steps(UnitId { track, frame }).next();
         let near = newest.min(first + (KEYFRAME_WAIT / self.horizon.frame_span) as Frame);
-        let keyframe = (first..=near).find(|&f| header(f).is_some_and(|it| it.parent.is_none()));
+        let keyframe = (first..=near).find(|&f| step(f).is_some_and(|it| it.parent.is_none()));
         keyframe.unwrap_or_else(|| {
             let sending =
                 self.rate.time_for(self.cost(UnitId { track, frame: first })) * ENTRY_SLOWNESS;
@@ -190,21 +189,20 @@ impl Scheduler<'_, '_> {
     fn last_long_step(&self, track: Track) -> u64 {
         let Horizon { first, newest, .. } = self.horizon;
         let unsent = !self.ledger.window(track, first);
-        let is_long = |it: &Header| it.parent.is_none_or(|parent| it.frame - parent >= LONG_STEP);
-        let newest = self.cache.chain(UnitId { track, frame: newest.saturating_sub(1) });
-        let step = newest.map(|unit| &unit.header).find(|header| is_long(header));
-        step.map_or(0, |step| 1u64.unbounded_shl(step.frame.wrapping_sub(first))) & unsent
+        let is_long = |it: &Step| it.parent.is_none_or(|parent| it.id.frame - parent >= LONG_STEP);
+        let step =
+            self.cache.steps(UnitId { track, frame: newest.saturating_sub(1) }).find(is_long);
+        step.map_or(0, |step| 1u64.unbounded_shl(step.id.frame.wrapping_sub(first))) & unsent
     }
 
     /// The part of a unit's chain that has not been sent, newest first.
-    fn unsent(&self, id: UnitId) -> impl Iterator<Item = &Header> {
-        let headers = self.cache.chain(id).map(|unit| &unit.header);
-        headers.take_while(|header| !self.ledger.has(header.id()))
+    fn unsent(&self, id: UnitId) -> impl Iterator<Item = Step> {
+        self.cache.steps(id).take_while(|step| !self.ledger.has(step.id))
     }
 
     fn cost(&self, id: UnitId) -> usize {
         let debts = self.ledger.debts(id.track).filter(|run| run.unit.frame <= id.frame);
-        let lens = self.unsent(id).map(|header| header.size).chain(debts.map(|run| run.len));
+        let lens = self.unsent(id).map(|step| step.size).chain(debts.map(|run| run.len));
         lens.map(|len| len as usize).sum()
     }
 
@@ -244,20 +242,20 @@ impl Scheduler<'_, '_> {
     fn advance(&mut self, claim: &mut Claim) -> Option<Run<UnitId>> {
         let frame = self.horizon.first + claim.frames.trailing_zeros();
         let id = UnitId { track: claim.track, frame };
-        let rooted = |oldest: &Header| match oldest.parent {
+        let rooted = |oldest: &Step| match oldest.parent {
             Some(frame) => self.ledger.has(UnitId { frame, ..id }),
-            None => self.may_enter_at(oldest),
+            None => self.may_enter_at(oldest.id),
         };
-        let oldest = self.unsent(id).last().copied().filter(rooted);
-        if oldest.is_none_or(|oldest| oldest.frame == frame) {
+        let oldest = self.unsent(id).last().filter(rooted);
+        if oldest.is_none_or(|oldest| oldest.id.frame == frame) {
             claim.frames &= claim.frames - 1;
         }
         let oldest = oldest?;
-        self.ledger.mark(oldest.id());
-        Some(Run { unit: oldest.id(), offset: 0, len: oldest.size })
+        self.ledger.mark(oldest.id);
+        Some(Run { unit: oldest.id, offset: 0, len: oldest.size })
     }
 
-    fn may_enter_at(&self, keyframe: &Header) -> bool {
+    fn may_enter_at(&self, keyframe: UnitId) -> bool {
         self.strategy != Strategy::Keyframe
             || keyframe.track.is_essential()
             || keyframe.frame >= self.horizon.first

@@ -47,6 +47,11 @@ impl Buffer {
         }
     }
 
+    pub fn prefetch(&self) {
+        self.least_delay.prefetch();
+        self.recent_delay.prefetch();
+    }
+
     /// How much of our own may wait in it.
     pub fn depth(&self) -> Span {
         self.depth

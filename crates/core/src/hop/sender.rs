@@ -11,6 +11,7 @@ use super::overrun::Overrun;
 use crate::extreme::RecentMin;
 
 use crate::machine::{ConnId, Net};
+use crate::prefetch::prefetch;
 use crate::quantity::{Rate, Span, Time};
 use crate::wire::{Arrivals, Datagram, Fragment, Media};
 
@@ -110,6 +111,15 @@ impl<T: Clone> Sender<T> {
     /// Starts afresh at `rate` after a pause, forgetting all that was sent.
     pub fn restart(&mut self, now: Time, rate: Rate) {
         *self = Self { next_number: self.next_number, ..Self::new(now, rate) };
+    }
+
+    /// Asks the processor for what [`Self::on_arrivals`] needs beyond the sender's own bytes.
+    pub fn prefetch(&self) {
+        let (packets, runs) = (self.in_flight.as_slices(), self.runs.as_slices());
+        [packets.0, packets.1].into_iter().for_each(prefetch);
+        [runs.0, runs.1].into_iter().for_each(prefetch);
+        self.round_trip.prefetch();
+        self.buffer.prefetch();
     }
 
     /// Believes in at least `rate`, which is known from elsewhere.

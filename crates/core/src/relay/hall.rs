@@ -1,6 +1,7 @@
 //! All the viewers of one shard.
 
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use super::audience::Audience;
 use super::context::{Context, misbehaved};
@@ -8,16 +9,20 @@ use super::egress::{Throttle, Usage, water_level};
 use super::guest::{Guest, Pass};
 use super::mail::{Answer, Letter};
 
-use super::timers::Timers;
+use super::timers::{MAX_AT_ONCE, Timers};
 use crate::admission::claim;
 use crate::call::CallName;
+use crate::feed::Feed;
 use crate::machine::{ConnId, Event};
+use crate::prefetch::prefetch;
 use crate::quantity::{Rate, Time};
 use crate::wire::{Datagram, Message, Wish};
 
 /// A ticket that is passed around gains next to nothing. One seat would be too few: after an outage
 /// a viewer dials afresh while its old connection may yet recover.
 const SEATS_PER_TICKET: usize = 2;
+
+type Batch<T> = SmallVec<[T; MAX_AT_ONCE]>;
 
 /// The viewers' side of a shard. It knows the anchors only by mail.
 pub(super) struct Hall {
@@ -46,6 +51,8 @@ impl Hall {
 
     /// Takes in a viewer with a ticket. This cannot fail: its room was kept when it was admitted.
     pub fn seat(&mut self, conn: ConnId, call: CallName, pass: Pass, cx: &mut Context<'_>) {
+        // With one copy of the name for all its viewers, it stays in the processor's cache.
+        let call = self.audiences.get_key_value(&call).map_or(call, |(name, _)| name.clone());
         let audience = self.audiences.entry(call.clone()).or_insert_with(|| {
             let interest =
                 Letter::Interest(call.clone(), cx.shard.config.shard, Some(Box::default()));
@@ -117,7 +124,9 @@ impl Hall {
         while let Some(conn) = cx.shard.pacer.next(cx.now) {
             self.serve(conn, cx);
         }
-        for (at, conn) in self.timers.take_due(cx.now) {
+        let due = self.timers.take_due(cx.now);
+        self.prefetch_for_bursts(&due, cx);
+        for (at, conn) in due {
             let Some(guest) = self.guests.get_mut(&conn) else { continue };
             if !guest.alarm.rings(at) || guest.waiting {
                 continue;
@@ -132,6 +141,27 @@ impl Hall {
                 guest.wait(conn, audience.is_some_and(|it| it.is_keying(cx.now)), cx);
             }
         }
+    }
+
+    /// Each step follows one pointer for all the viewers, so that they wait for memory together.
+    pub fn prefetch_for_reports(&self, conns: &[ConnId]) {
+        let guests: Batch<&Guest> = conns.iter().filter_map(|it| self.guests.get(it)).collect();
+        guests.iter().copied().for_each(prefetch);
+        let feeds = || guests.iter().filter_map(|guest| guest.feed.as_deref());
+        feeds().for_each(prefetch);
+        feeds().for_each(Feed::prefetch_for_report);
+    }
+
+    fn prefetch_for_bursts(&self, due: &[(Time, ConnId)], cx: &Context<'_>) {
+        let likely = |&(at, conn): &(Time, ConnId)| {
+            let guest = self.guests.get(&conn).filter(|guest| guest.alarm.is_for(at))?;
+            let cache = self.audiences.get(&guest.call)?.cache.as_ref()?;
+            let feed = guest.feed.as_deref().filter(|it| it.prefetch_for_burst(cx.now, cache))?;
+            cx.net.prefetch(conn);
+            Some(feed)
+        };
+        let feeds: Batch<&Feed> = due.iter().filter_map(likely).collect();
+        feeds.into_iter().for_each(Feed::prefetch_tiles);
     }
 
     fn serve(&mut self, conn: ConnId, cx: &mut Context<'_>) {

@@ -334,4 +334,8 @@ impl Machine for Shard {
         let timers = self.anchorage.timers.next().min(self.hall.deadline());
         timers.min(self.tick_at).min(self.commons.pacer.deadline())
     }
+
+    fn prefetch_for(&self, conns: &[ConnId]) {
+        self.hall.prefetch_for_reports(conns);
+    }
 }

@@ -7,7 +7,7 @@ use crate::quantity::Time;
 
 /// All that one wake-up sends is stamped with one time, so it must be short. `hop` would take the
 /// rest of a long one for a queue on the link.
-const MAX_AT_ONCE: usize = 48;
+pub(super) const MAX_AT_ONCE: usize = 48;
 
 /// One thing's place in [`Timers`].
 #[derive(Clone, Copy, Debug)]
@@ -16,9 +16,14 @@ pub(super) struct Alarm(Time);
 impl Alarm {
     pub const OFF: Self = Self(Time::NEVER);
 
-    /// Whether an entry for `at` is the one that counts. If so, the alarm is now off.
+    /// Whether an entry for `at` is the one that counts.
+    pub fn is_for(self, at: Time) -> bool {
+        self.0 == at
+    }
+
+    /// The same, and if so, the alarm is now off.
     pub fn rings(&mut self, at: Time) -> bool {
-        let rings = self.0 == at;
+        let rings = self.is_for(at);
         if rings {
             *self = Self::OFF;
         }

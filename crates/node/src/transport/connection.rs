@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use panorelay_core::machine::{ConnId, Event};
+use panorelay_core::prefetch::prefetch;
 use panorelay_core::quantity::{Span, Time};
 use panorelay_core::wire::{Malformed, Message};
 use quinn_proto::{
@@ -87,6 +88,14 @@ impl Connection {
         };
         connection.follow_quinn();
         connection
+    }
+
+    pub fn prefetch_for_opening(&self) {
+        prefetch(self);
+    }
+
+    pub fn prefetch_for_sealing(&self) {
+        prefetch(self);
     }
 
     pub fn on_packet(&mut self, event: ConnectionEvent) {

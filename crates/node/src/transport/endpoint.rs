@@ -142,6 +142,14 @@ impl Endpoint {
         self.slots.get_mut(slot)?.as_deref_mut()
     }
 
+    pub fn peek(&self, slot: usize) -> Option<&Connection> {
+        self.slots.get(slot)?.as_deref()
+    }
+
+    pub fn prefetch_for_sealing(&self, conn: ConnId) {
+        self.peek(slot_of(conn)).into_iter().for_each(Connection::prefetch_for_sealing);
+    }
+
     /// A connection that the machine may still use, and its slot.
     pub fn find(&mut self, conn: ConnId) -> Option<(usize, &mut Connection)> {
         let slot = slot_of(conn);
@@ -149,8 +157,7 @@ impl Endpoint {
     }
 
     pub fn max_datagram(&self, conn: ConnId) -> usize {
-        let found = self.slots.get(slot_of(conn)).and_then(Option::as_deref);
-        found
+        self.peek(slot_of(conn))
             .filter(|found| found.id == conn)
             .map_or(Tunnel::MAX_DATAGRAM, Connection::max_datagram)
     }

@@ -22,6 +22,7 @@ mod webtransport;
 use std::net::{IpAddr, SocketAddr};
 
 pub use config::{Config, MAX_PACKET_BYTES, NATIVE_PROTOCOL};
+use connection::Connection;
 use endpoint::Endpoint;
 pub(crate) use gate::network;
 pub use ids::tag_of;
@@ -94,6 +95,15 @@ impl<M: Machine> Host<M> {
     /// Takes in one packet.
     pub fn receive(&mut self, now: Time, packet: Packet<'_>, sink: Sink<'_>) {
         self.turn(now, sink, |machine, net| net.receive(packet, machine));
+    }
+
+    /// Asks the processor for what taking in these packets needs. It changes nothing.
+    pub fn prefetch_for<'a>(&self, packets: impl Iterator<Item = &'a [u8]>) {
+        let mut slots: Vec<_> = packets.filter_map(ids::slot_of).collect();
+        slots.dedup();
+        let connections = || slots.iter().filter_map(|&slot| self.endpoint.peek(slot));
+        connections().for_each(Connection::prefetch_for_opening);
+        self.machine.prefetch_for(&connections().map(|it| it.id).collect::<Vec<_>>());
     }
 
     /// Does whatever is due, for the machine and for its connections.

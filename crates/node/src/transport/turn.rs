@@ -275,4 +275,8 @@ impl Net for Turn<'_> {
     fn max_datagram(&self, conn: ConnId) -> usize {
         self.endpoint.max_datagram(conn)
     }
+
+    fn prefetch(&self, conn: ConnId) {
+        self.endpoint.prefetch_for_sealing(conn);
+    }
 }
