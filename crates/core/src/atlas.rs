@@ -2,6 +2,8 @@
 
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
+use glam::Vec4;
+
 use crate::sphere::{Gaze, Layout, Tile, Vec3};
 
 /// The focus, where sharpness matters most, is the part of the viewport this near the gaze.
@@ -46,7 +48,8 @@ pub struct Atlas {
 /// One tile's sample points, and a cone that holds them.
 #[derive(Debug)]
 struct Patch {
-    points: Vec<Vec3>,
+    /// The x, y and z of four points at a time. The last are filled up with zeros.
+    points: Vec<[Vec4; 3]>,
     centre: Vec3,
     radius_deg: f32,
 }
@@ -73,6 +76,13 @@ impl Atlas {
         let patch = |points: Vec<Vec3>| {
             let centre = points.iter().sum::<Vec3>().normalize_or(Vec3::Y);
             let farthest = points.iter().map(|point| point.dot(centre)).fold(1.0, f32::min);
+            let four = |points: &[Vec3]| {
+                let lanes = |axis| {
+                    std::array::from_fn(|at| points.get(at).map_or(0.0, |it: &Vec3| it[axis]))
+                };
+                [0, 1, 2].map(|axis| Vec4::from_array(lanes(axis)))
+            };
+            let points = points.chunks(4).map(four).collect();
             Patch { points, centre, radius_deg: farthest.max(-1.0).acos().to_degrees() }
         };
         let patches = points.into_iter().map(patch).collect();
@@ -109,7 +119,7 @@ impl Atlas {
         let [wide, tall] = self.fov_deg.map(|fov| (f32::from(fov) / 2.0).to_radians().sin_cos());
         let cone = FOCUS_RADIUS_DEG.to_radians().sin_cos();
         // The sine of how far a point lies beyond an edge at the given angle from the gaze.
-        let beyond = |aside: f32, ahead: f32, (sin, cos): (f32, f32)| aside * cos - ahead * sin;
+        let beyond = |aside: Vec4, ahead: Vec4, (sin, cos): (f32, f32)| aside * cos - ahead * sin;
         let corner_deg = (wide.0 / wide.1).hypot(tall.0 / tall.1).atan().to_degrees();
         let reach_deg = (corner_deg + 5.0).max(FOCUS_RADIUS_DEG + REACH_DEG);
         let mut found = Vec::new();
@@ -117,14 +127,18 @@ impl Atlas {
             if patch.centre.angle_between(forward).to_degrees() > patch.radius_deg + reach_deg {
                 continue;
             }
-            let (mut to_focus, mut to_view, mut inside) = (1.0f32, 1.0f32, 0);
-            for point in patch.points.iter().filter(|point| point.dot(forward) > 0.0) {
-                let (x, y, z) = (point.dot(right).abs(), point.dot(up).abs(), point.dot(forward));
+            let (mut to_focus, mut to_view, mut inside) = (Vec4::ONE, Vec4::ONE, 0);
+            for &[xs, ys, zs] in &patch.points {
+                let along = |axis: Vec3| xs * axis.x + ys * axis.y + zs * axis.z;
+                let (x, y, z) = (along(right).abs(), along(up).abs(), along(forward));
                 let view = beyond(x, z, wide).max(beyond(y, z, tall));
                 let focus = view.max(beyond((x * x + y * y).sqrt(), z, cone));
+                let [focus, view] =
+                    [focus, view].map(|it| Vec4::select(z.cmpgt(Vec4::ZERO), it, Vec4::ONE));
                 (to_focus, to_view) = (to_focus.min(focus), to_view.min(view));
-                inside += usize::from(focus < 0.0);
+                inside += focus.cmplt(Vec4::ZERO).bitmask().count_ones() as usize;
             }
+            let (to_focus, to_view) = (to_focus.min_element(), to_view.min_element());
             let degrees = |sine: f32| (sine.asin().to_degrees() - EDGE_DEG).round() as i8;
             if f32::from(degrees(to_focus)) < REACH_DEG || degrees(to_view) < 5 {
                 found.push((tile, degrees(to_focus), degrees(to_view), inside));

@@ -202,7 +202,9 @@ impl<T: Clone> Sender<T> {
     /// Sends an empty packet if one is due, to learn the fate of those before it.
     pub fn probe(&mut self, now: Time, conn: ConnId, net: &mut dyn Net) {
         if now >= self.probe_at() {
-            self.emit(now, SmallVec::new(), 0, conn, net);
+            let media = Media { number: self.next_number, fragments: SmallVec::new(), padding: 0 };
+            self.count(now, media.encoded_len(), 0, self.pace());
+            net.send_datagram(conn, Datagram::Media(media));
         }
     }
 
@@ -217,53 +219,54 @@ impl<T: Clone> Sender<T> {
         if self.runs.is_empty() {
             self.progressed = now;
         }
-        let capacity = net.max_datagram(conn).clamp(256, 1500);
-        let mut packet: SmallVec<[Fragment<'a>; 2]> = SmallVec::new();
-        let mut free = 0;
-        for (unit, mut rest) in runs {
-            while rest.len > 0 {
+        let mut runs = runs.into_iter().filter(|(_, run)| run.len > 0).peekable();
+        let Some(_) = runs.peek() else { return };
+        let (capacity, pace) = (net.max_datagram(conn).clamp(256, 1500), self.pace());
+        while let Some(take) = runs.peek().map(|(_, run)| run.header.take) {
+            let mut media =
+                Media { number: self.next_number, fragments: SmallVec::new(), padding: 0 };
+            let mut free = capacity - Media::overhead(media.number, take);
+            while let Some((unit, rest)) = runs.peek_mut().filter(|it| it.1.header.take == take) {
                 let overhead = rest.overhead();
-                let same_take = packet.first().is_some_and(|f| f.header.take == rest.header.take);
-                if !same_take || free <= overhead {
-                    if !packet.is_empty() {
-                        let padding = if same_take { free } else { 0 };
-                        self.emit(now, std::mem::take(&mut packet), padding, conn, net);
-                    }
-                    free = capacity - Media::overhead(self.next_number, rest.header.take);
+                if free <= overhead {
+                    media.padding = std::mem::take(&mut free) as u16;
+                    break;
                 }
                 let part = rest.split_off((free - overhead) as u32);
                 free -= overhead + part.len as usize;
                 self.runs.push_back(Run { unit: unit.clone(), offset: part.offset, len: part.len });
-                packet.push(part);
+                media.fragments.push(part);
+                runs.next_if(|(_, rest)| rest.len == 0);
             }
-        }
-        if !packet.is_empty() {
-            self.emit(now, packet, 0, conn, net);
+            // The next packet's bytes can come from memory while this one is being sealed.
+            runs.peek().inspect(|(_, run)| prefetch(&run.bytes[..run.bytes.len().min(capacity)]));
+            self.count(now, capacity - free, media.fragments.len(), pace);
+            net.send_datagram(conn, Datagram::Media(media));
         }
     }
 
-    fn emit(
-        &mut self,
-        now: Time,
-        fragments: SmallVec<[Fragment<'_>; 2]>,
-        padding: usize,
-        conn: ConnId,
-        net: &mut dyn Net,
-    ) {
+    /// The rate, and the backlog at which the queue's deeper half begins.
+    fn pace(&self) -> (Rate, Span) {
+        (self.rate(), self.depth() * 0.5)
+    }
+
+    /// Remembers the next packet, of so many bytes and runs, and adds it to the queue.
+    fn count(&mut self, now: Time, bytes: usize, runs: usize, (rate, tail_from): (Rate, Span)) {
         if self.in_flight.len() >= MAX_IN_FLIGHT {
             self.settle(None);
         }
-        let media = Media { number: self.next_number, fragments, padding: padding as u16 };
-        let bytes = media.encoded_len() + PACKET_OVERHEAD_BYTES;
-        let runs = media.fragments.len() as u16;
-        let in_tail = self.backlog(now) > self.depth() * 0.5;
-        self.in_flight.push_back(Packet { sent: now, bytes: bytes as u16, runs, in_tail });
+        let (bytes, in_tail) = (bytes + PACKET_OVERHEAD_BYTES, self.backlog(now) > tail_from);
+        self.in_flight.push_back(Packet {
+            sent: now,
+            bytes: bytes as u16,
+            runs: runs as u16,
+            in_tail,
+        });
         self.next_number += 1;
         self.last_sent = now;
-        let sending = self.rate().time_for(bytes);
+        let sending = rate.time_for(bytes);
         self.busy_until = self.busy_until.max(now) + sending;
         self.paced_until = self.paced_until.max(now) + sending;
-        net.send_datagram(conn, Datagram::Media(media));
     }
 
     /// Learns what arrived and when. What did not can then be had from [`Self::pop_lost`].

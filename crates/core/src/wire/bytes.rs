@@ -5,6 +5,8 @@ use super::Malformed;
 /// No integer on the wire reaches this, so that sums of them cannot overflow, and JavaScript's
 /// numbers hold them.
 const LIMIT: u64 = 1 << 53;
+/// The most bytes that any `u64` takes.
+const MAX_WIDTH: usize = 10;
 
 /// Appends an unsigned LEB128.
 pub(super) fn put(out: &mut Vec<u8>, mut value: u64) {
@@ -13,6 +15,20 @@ pub(super) fn put(out: &mut Vec<u8>, mut value: u64) {
         value >>= 7;
     }
     out.push(value as u8);
+}
+
+/// The same for several. It is quicker, as the vector grows only once.
+pub(super) fn put_all<const N: usize>(out: &mut Vec<u8>, values: [u64; N]) {
+    let (start, mut len) = (out.len(), 0);
+    out.extend_from_slice([[0; MAX_WIDTH]; N].as_flattened());
+    let room = &mut out[start..];
+    for mut value in values {
+        while value >= 0x80 {
+            (room[len], len, value) = (value as u8 | 0x80, len + 1, value >> 7);
+        }
+        (room[len], len) = (value as u8, len + 1);
+    }
+    out.truncate(start + len);
 }
 
 /// How many bytes [`put`] appends.
@@ -46,6 +62,7 @@ impl<'a> Reader<'a> {
         Ok(self.bytes(4)?.iter().fold(0, |value, &byte| value << 8 | u32::from(byte)))
     }
 
+    #[inline]
     pub fn unsigned<T: TryFrom<u64>>(&mut self) -> Result<T, Malformed> {
         let mut value = 0;
         for shift in (0..56).step_by(7) {

@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 
-use super::bytes::{Reader, put, width};
+use super::bytes::{Reader, put, put_all, width};
 use super::{Arrivals, Malformed, Report};
 use crate::quantity::Time;
 use crate::unit::{Frame, Header, MAX_CHAIN_FRAMES, MAX_UNIT_BYTES, TakeId, Track, Unit};
@@ -80,7 +80,7 @@ impl<'a> Fragment<'a> {
     }
 
     fn encode(&self, out: &mut Vec<u8>) {
-        self.integers().into_iter().for_each(|integer| put(out, integer));
+        put_all(out, self.integers());
         out.extend_from_slice(&self.header.checksum.to_be_bytes());
         out.extend_from_slice(&(self.len as u16).to_be_bytes());
         out.extend_from_slice(self.bytes);
