@@ -6,7 +6,7 @@ use std::time::Duration;
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn_proto::{ClientConfig, MtuDiscoveryConfig, ServerConfig, TransportConfig};
 
-use super::lane::Lending;
+use super::lane::{Lending, SecretLog};
 use super::webtransport;
 use crate::tls::{Identity, Trust};
 
@@ -57,6 +57,7 @@ impl Config {
         let mut tls = trust.client_config();
         tls.alpn_protocols = vec![NATIVE_PROTOCOL.into()];
         tls.resumption = rustls::client::Resumption::disabled();
+        tls.key_log = Arc::new(SecretLog);
         let tls = QuicClientConfig::try_from(tls).expect("the provider has AES-128-GCM");
         let mut client = ClientConfig::new(Arc::new(Lending(Arc::new(tls))));
         client.transport_config(Arc::new(dialling(ORDINARY)));
@@ -68,6 +69,7 @@ impl Config {
         let mut tls = identity.server_config();
         tls.alpn_protocols = vec![NATIVE_PROTOCOL.into(), webtransport::PROTOCOL.into()];
         tls.send_tls13_tickets = 0;
+        tls.key_log = Arc::new(SecretLog);
         let tls = QuicServerConfig::try_from(tls).expect("the provider has AES-128-GCM");
         let mut server = ServerConfig::with_crypto(Arc::new(Lending(Arc::new(tls))));
         let streams =

@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use panorelay_core::machine::{ConnId, Event};
-use panorelay_core::prefetch::prefetch;
 use panorelay_core::quantity::{Span, Time};
 use panorelay_core::wire::{Malformed, Message};
 use quinn_proto::{
@@ -39,8 +38,6 @@ pub(super) enum Phase {
 pub(super) struct Connection {
     pub id: ConnId,
     pub phase: Phase,
-    /// When the endpoint's timer for it goes off.
-    pub armed: Time,
     /// Whether quinn has been called in this turn, and so may have events or packets.
     pub stirred: bool,
     /// Whether QUIC's handshake is over.
@@ -58,7 +55,7 @@ pub(super) struct Connection {
     /// Whether `stream` may have whole messages.
     readable: bool,
     is_browser: bool,
-    browser: Option<Session>,
+    browser: Option<Box<Session>>,
 }
 
 impl Connection {
@@ -72,7 +69,6 @@ impl Connection {
         let mut connection = Self {
             id,
             phase: Phase::Opening,
-            armed: Time::NEVER,
             stirred: true,
             established: false,
             unfinished: quic.side().is_server(),
@@ -90,12 +86,14 @@ impl Connection {
         connection
     }
 
+    /// Asks the processor for the keys that open packets.
     pub fn prefetch_for_opening(&self) {
-        prefetch(self);
+        self.path.lane.iter().for_each(|lane| lane.keys.prefetch_for_opening());
     }
 
+    /// The same for those that seal them.
     pub fn prefetch_for_sealing(&self) {
-        prefetch(self);
+        self.path.lane.iter().for_each(|lane| lane.keys.prefetch_for_sealing());
     }
 
     pub fn on_packet(&mut self, event: ConnectionEvent) {
@@ -148,7 +146,7 @@ impl Connection {
         while let Some(event) = self.quic.poll() {
             self.on_quic_event(now, event)?;
         }
-        let ready = self.established && self.browser.as_ref().is_none_or(Session::is_granted);
+        let ready = self.established && self.browser.as_deref().is_none_or(Session::is_granted);
         if self.phase == Phase::Opening && ready && !self.quic.is_closed() {
             (self.phase, self.expires) = (Phase::Open, Time::NEVER);
             return Ok(Some(Event::Opened));
@@ -197,7 +195,7 @@ impl Connection {
 
     fn on_connected(&mut self) -> Result<(), Malformed> {
         if self.is_browser {
-            self.browser = Some(Session::start(&mut self.quic)?);
+            self.browser = Some(Box::new(Session::start(&mut self.quic)?));
         } else if self.quic.side().is_client() {
             self.stream.id = self.quic.streams().open(Dir::Bi);
         }

@@ -23,6 +23,12 @@ use crate::clock;
 /// A [`ConnId`] is a serial number, then so many bits of slot.
 const SLOT_BITS: u32 = u16::BITS;
 
+/// When a connection's timer goes off, and when the connection needs it, which may be later.
+struct Alarm {
+    armed: Time,
+    due: Time,
+}
+
 pub(super) struct Endpoint {
     pub quic: quinn_proto::Endpoint,
     pub tunnels: FxHashMap<ConnId, Tunnel>,
@@ -35,7 +41,9 @@ pub(super) struct Endpoint {
     slots: Vec<Option<Box<Connection>>>,
     vacant: Vec<usize>,
     slot_by_handle: FxHashMap<ConnectionHandle, usize>,
-    /// An entry is stale unless its time is its connection's `armed`.
+    /// One for each slot. They lie apart from the connections, which most timers need not touch.
+    alarms: Vec<Alarm>,
+    /// An entry is stale unless its time is its slot's `armed`.
     timers: BinaryHeap<Reverse<(Time, usize)>>,
     handshakes: usize,
     serial: u64,
@@ -59,6 +67,7 @@ impl Endpoint {
             slots: Vec::new(),
             vacant: Vec::new(),
             slot_by_handle: FxHashMap::default(),
+            alarms: Vec::new(),
             timers: BinaryHeap::new(),
             handshakes: 0,
             serial: 0,
@@ -107,6 +116,7 @@ impl Endpoint {
         if self.vacant.is_empty() && self.slots.len() < 1 << SLOT_BITS {
             self.vacant.push(self.slots.len());
             self.slots.push(None);
+            self.alarms.push(Alarm { armed: Time::NEVER, due: Time::NEVER });
         }
         self.vacant.last().map(|&slot| self.ids.issue_for(slot))
     }
@@ -193,11 +203,15 @@ impl Endpoint {
 
     /// Notes a connection's deadline. A timer is only ever moved earlier.
     pub fn rearm(&mut self, now: Time, slot: usize) {
-        let Some(connection) = &mut self.slots[slot] else { return };
-        let deadline = connection.deadline(now);
-        if deadline < connection.armed {
-            connection.armed = deadline;
-            self.timers.push(Reverse((deadline, slot)));
+        self.alarms[slot].due = self.peek(slot).map_or(Time::NEVER, |it| it.deadline(now));
+        self.arm(slot);
+    }
+
+    fn arm(&mut self, slot: usize) {
+        let alarm = &mut self.alarms[slot];
+        if alarm.due < alarm.armed {
+            alarm.armed = alarm.due;
+            self.timers.push(Reverse((alarm.due, slot)));
         }
     }
 
@@ -209,9 +223,13 @@ impl Endpoint {
     pub fn pop_due(&mut self, now: Time) -> Option<usize> {
         while self.deadline() <= now {
             let Reverse((time, slot)) = self.timers.pop()?;
-            if let Some(connection) = self.get(slot).filter(|found| found.armed == time) {
-                connection.armed = Time::NEVER;
-                return Some(slot);
+            let alarm = &mut self.alarms[slot];
+            if alarm.armed == time {
+                alarm.armed = Time::NEVER;
+                if alarm.due <= now {
+                    return Some(slot);
+                }
+                self.arm(slot);
             }
         }
         None

@@ -27,6 +27,7 @@ use endpoint::Endpoint;
 pub(crate) use gate::network;
 pub use ids::tag_of;
 use panorelay_core::machine::{ConnId, Event, Machine, Net};
+use panorelay_core::prefetch::prefetch;
 use panorelay_core::quantity::Time;
 pub use tunnel::Tunnel;
 use turn::Turn;
@@ -102,6 +103,7 @@ impl<M: Machine> Host<M> {
         let mut slots: Vec<_> = packets.filter_map(ids::slot_of).collect();
         slots.dedup();
         let connections = || slots.iter().filter_map(|&slot| self.endpoint.peek(slot));
+        connections().for_each(prefetch);
         connections().for_each(Connection::prefetch_for_opening);
         self.machine.prefetch_for(&connections().map(|it| it.id).collect::<Vec<_>>());
     }

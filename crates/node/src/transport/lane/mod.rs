@@ -6,6 +6,7 @@
 //! under *inner* numbers, and leave sealed under the lane's own. On the wire it is plain QUIC.
 
 mod acks;
+mod cipher;
 mod frames;
 mod keys;
 mod session;
@@ -18,13 +19,14 @@ use std::ops::Range;
 
 use acks::{Carried, DATAGRAM_ACK_DELAY, Received};
 use bytes::BytesMut;
+use cipher::{NUMBER_BYTES, TAG_BYTES};
 pub(super) use frames::short_packet_start;
 use frames::{Frame, Frames};
-use keys::{KEY_PHASE, Keys, NUMBER_BYTES, SHORT_HEADER, TAG_BYTES};
+use keys::{KEY_PHASE, Keys, SHORT_HEADER};
 use panorelay_core::quantity::{Span, Time};
 use panorelay_core::wire::{Datagram, Malformed};
 use quinn_proto::ConnectionId;
-pub(super) use session::{Handover, Lending};
+pub(super) use session::{Handover, Lending, SecretLog};
 use session::{INNER_MARK, Trailer};
 use width::Width;
 
@@ -34,7 +36,7 @@ use super::ids::ID_BYTES;
 #[derive(Default)]
 pub(super) struct Opened {
     /// Its frames.
-    pub payload: BytesMut,
+    pub payload: Vec<u8>,
     /// Where in those its datagrams are.
     pub datagrams: Vec<Range<usize>>,
     /// Its other frames, as quinn should see them.
@@ -48,7 +50,7 @@ pub(super) struct Opened {
 
 /// One connection's packet protection and numbering, in both directions.
 pub(super) struct Lane {
-    keys: Keys,
+    pub keys: Keys,
     /// The peer's identifier, as in quinn's last packet to it.
     peer_id: Option<ConnectionId>,
     /// The last address at which the peer has shown that it receives. Datagrams go nowhere else.

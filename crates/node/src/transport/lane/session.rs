@@ -2,7 +2,8 @@
 //! stand-ins that encrypt nothing.
 
 use std::any::Any;
-use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
+use std::cell::RefCell;
+use std::sync::{Arc, LazyLock, Mutex};
 
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use bytes::BytesMut;
@@ -13,9 +14,11 @@ use quinn_proto::crypto::{
 };
 use quinn_proto::transport_parameters::TransportParameters;
 use quinn_proto::{ConnectError, ConnectionId, Side, TransportError};
+use zeroize::Zeroizing;
 
 use super::acks::MAX_ACK_DELAY_MS;
-use super::keys::{Keys, NUMBER_BYTES, TAG_BYTES};
+use super::cipher::{NUMBER_BYTES, SUITES, Secret, TAG_BYTES};
+use super::keys::Keys;
 
 /// The room after an inner packet: enough for the real tag, and for its number to grow.
 const TRAILER_BYTES: usize = TAG_BYTES + NUMBER_BYTES - 1;
@@ -99,35 +102,77 @@ impl Handover {
     }
 }
 
-/// One session, which quinn drives and from which the lane derives later keys.
-#[derive(Clone)]
-struct SharedSession(Arc<Mutex<State>>);
+thread_local! {
+    /// The client's and the server's secret, while the session that made them reads its handshake.
+    static LOGGED: RefCell<Secrets> = RefCell::default();
+}
 
-struct State {
+type Secrets = [Option<Zeroizing<Vec<u8>>>; 2];
+
+/// How rustls tells a connection's secrets. They go to its session, and nowhere else.
+#[derive(Debug)]
+pub struct SecretLog;
+
+impl rustls::KeyLog for SecretLog {
+    fn log(&self, label: &str, _: &[u8], secret: &[u8]) {
+        let side = match label {
+            "CLIENT_TRAFFIC_SECRET_0" => Side::Client,
+            "SERVER_TRAFFIC_SECRET_0" => Side::Server,
+            _ => return,
+        };
+        LOGGED.with_borrow_mut(|logged| logged[side as usize] = Some(secret.to_vec().into()));
+    }
+}
+
+/// The session that quinn drives.
+struct Lender {
     tls: Box<dyn Session>,
+    side: Side,
+    secrets: Secrets,
     /// TLS yields keys twice: for the handshake, then for the connection.
     has_handshake_keys: bool,
-    withheld: Option<crypto::Keys>,
+    withheld: Mutex<Option<Keys>>,
 }
 
-impl SharedSession {
-    fn around(tls: Box<dyn Session>) -> Box<dyn Session> {
-        Box::new(Self(Arc::new(State { tls, has_handshake_keys: false, withheld: None }.into())))
+impl Lender {
+    fn around(tls: Box<dyn Session>, side: Side) -> Box<dyn Session> {
+        let (secrets, withheld) = Default::default();
+        Box::new(Self { tls, side, secrets, has_handshake_keys: false, withheld })
     }
 
-    fn lock(&self) -> MutexGuard<'_, State> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    /// The lane's keys, in the suite under which they seal as TLS's own key does. That both finds
+    /// the suite, which quinn does not tell, and proves the secrets to be this session's.
+    fn keys_like(&mut self, real: &dyn PacketKey) -> Option<Keys> {
+        /// No packet has this number, so its nonce is free.
+        const PROBE: u64 = u64::MAX;
+        let mut take = |side: Side| self.secrets[side as usize].take();
+        let bytes = [take(self.side)?, take(!self.side)?];
+        let mut expected = [0; TAG_BYTES];
+        real.encrypt(PROBE, &mut expected, 0);
+        SUITES.into_iter().find_map(|suite| {
+            let (secrets, mut tag) =
+                (bytes.each_ref().map(|it| Secret::new(it, suite)), [0; TAG_BYTES]);
+            secrets[0].packet_key().seal(PROBE, &mut tag, 0);
+            verify_slices_are_equal(&tag, &expected).ok().map(|()| Keys::new(&secrets))
+        })
     }
 }
 
-impl Session for SharedSession {
+impl Session for Lender {
+    fn read_handshake(&mut self, bytes: &[u8]) -> Result<bool, TransportError> {
+        let result = self.tls.read_handshake(bytes);
+        for (secret, logged) in self.secrets.iter_mut().zip(LOGGED.take()) {
+            *secret = logged.or(secret.take());
+        }
+        result
+    }
+
     fn write_handshake(&mut self, out: &mut Vec<u8>) -> Option<crypto::Keys> {
-        let mut state = self.lock();
-        let keys = state.tls.write_handshake(out)?;
-        if !std::mem::replace(&mut state.has_handshake_keys, true) {
+        let keys = self.tls.write_handshake(out)?;
+        if !std::mem::replace(&mut self.has_handshake_keys, true) {
             return Some(keys);
         }
-        state.withheld = Some(keys);
+        self.withheld = Mutex::new(Some(self.keys_like(&*keys.packet.local)?));
         let header: KeyPair<Box<dyn HeaderKey>> =
             KeyPair { local: Box::new(StandIn), remote: Box::new(StandIn) };
         Some(crypto::Keys { header, packet: StandIn::packet_keys() })
@@ -138,12 +183,9 @@ impl Session for SharedSession {
     }
 
     fn handshake_data(&self) -> Option<Box<dyn Any>> {
-        let data = self.lock().tls.handshake_data();
+        let data = self.tls.handshake_data();
         let data = data.and_then(|data| data.downcast::<HandshakeData>().ok());
-        let withheld = self.lock().withheld.take();
-        let session = self.clone();
-        let later = std::iter::from_fn(move || session.lock().tls.next_1rtt_keys());
-        let keys = withheld.map(|keys| Keys::new(keys, Box::new(later)));
+        let keys = self.withheld.lock().ok()?.take();
         Some(Box::new(Handover { protocol: data.and_then(|data| data.protocol), keys }))
     }
 
@@ -152,31 +194,27 @@ impl Session for SharedSession {
     }
 
     fn early_data_accepted(&self) -> Option<bool> {
-        self.lock().tls.early_data_accepted()
+        self.tls.early_data_accepted()
     }
 
     fn initial_keys(&self, id: &ConnectionId, side: Side) -> crypto::Keys {
-        self.lock().tls.initial_keys(id, side)
+        self.tls.initial_keys(id, side)
     }
 
     fn peer_identity(&self) -> Option<Box<dyn Any>> {
-        self.lock().tls.peer_identity()
+        self.tls.peer_identity()
     }
 
     fn is_handshaking(&self) -> bool {
-        self.lock().tls.is_handshaking()
-    }
-
-    fn read_handshake(&mut self, bytes: &[u8]) -> Result<bool, TransportError> {
-        self.lock().tls.read_handshake(bytes)
+        self.tls.is_handshaking()
     }
 
     fn transport_parameters(&self) -> Result<Option<TransportParameters>, TransportError> {
-        self.lock().tls.transport_parameters()
+        self.tls.transport_parameters()
     }
 
     fn is_valid_retry(&self, id: &ConnectionId, header: &[u8], payload: &[u8]) -> bool {
-        self.lock().tls.is_valid_retry(id, header, payload)
+        self.tls.is_valid_retry(id, header, payload)
     }
 
     fn export_keying_material(
@@ -185,7 +223,7 @@ impl Session for SharedSession {
         label: &[u8],
         context: &[u8],
     ) -> Result<(), ExportKeyingMaterialError> {
-        self.lock().tls.export_keying_material(out, label, context)
+        self.tls.export_keying_material(out, label, context)
     }
 }
 
@@ -211,7 +249,7 @@ impl crypto::ClientConfig for Lending<QuicClientConfig> {
         self.0
             .clone()
             .start_session(version, name, &with_ack_delay(params))
-            .map(SharedSession::around)
+            .map(|tls| Lender::around(tls, Side::Client))
     }
 }
 
@@ -221,7 +259,7 @@ impl crypto::ServerConfig for Lending<QuicServerConfig> {
         version: u32,
         params: &TransportParameters,
     ) -> Box<dyn Session> {
-        SharedSession::around(self.0.clone().start_session(version, &with_ack_delay(params)))
+        Lender::around(self.0.clone().start_session(version, &with_ack_delay(params)), Side::Server)
     }
 
     fn initial_keys(

@@ -1,35 +1,25 @@
 //! Packets that only a peer with the keys can make, and that no honest one does.
 
-use quinn_proto::crypto::{self, KeyPair};
-use rustls::Side;
-
+use super::cipher::{SUITES, Secret};
 use super::frames::{Ack, PING};
 use super::*;
 
-/// The keys of one generation. Those of a handshake's first packets serve as well as any.
-fn keys(side: Side, generation: u8) -> crypto::Keys {
-    let suite = crate::tls::provider().cipher_suites[0].tls13().unwrap().quic_suite().unwrap();
-    let rustls::quic::Keys { local, remote } =
-        suite.keys(&[generation], side, rustls::quic::Version::V1);
-    crypto::Keys {
-        header: KeyPair { local: Box::new(local.header), remote: Box::new(remote.header) },
-        packet: KeyPair { local: Box::new(local.packet), remote: Box::new(remote.packet) },
-    }
+/// The lane's, and its peer's.
+fn secrets() -> [Secret; 2] {
+    [1, 2].map(|byte| Secret::new(&[byte; 32], SUITES[0]))
 }
 
 fn lane() -> Lane {
-    let later = (1..).map(|generation| keys(Side::Server, generation).packet);
-    let keys = Keys::new(keys(Side::Server, 0), Box::new(later));
-    Lane::new(keys, ([127, 0, 0, 1], 1).into())
+    Lane::new(Keys::new(&secrets()), ([127, 0, 0, 1], 1).into())
 }
 
 /// A packet of the peer's, under its first keys.
 fn packet(first_byte: u8, id: u8, number: u32, frames: &[u8]) -> Vec<u8> {
     let header = [&[first_byte][..], &[id; ID_BYTES], &number.to_be_bytes()].concat();
     let mut packet = [&header, frames, &[0; TAG_BYTES]].concat();
-    let keys = keys(Side::Client, 0);
-    keys.packet.local.encrypt(number.into(), &mut packet, header.len());
-    keys.header.local.encrypt(1 + ID_BYTES, &mut packet);
+    let [_, secret] = secrets();
+    secret.packet_key().seal(number.into(), &mut packet, header.len());
+    secret.header_key().hide(&mut packet, 1 + ID_BYTES);
     packet
 }
 
@@ -47,7 +37,7 @@ fn acknowledge(lane: &mut Lane, number: u32, largest: u64) -> Result<bool, Malfo
 fn send(lane: &mut Lane, count: usize) -> u8 {
     let mut packet = [0; 32];
     (0..count).for_each(|_| lane.seal(&mut packet));
-    keys(Side::Client, 0).header.remote.decrypt(1, &mut packet);
+    secrets()[0].header_key().reveal(&mut packet, 1);
     packet[0] & KEY_PHASE
 }
 
