@@ -181,11 +181,14 @@ impl Feed {
         flow.note_losses(now, &mut self.sender);
         let mut sent = 0;
         if !self.rests(now, &flow, cache) && !self.sender.is_stalled(now) {
-            self.replan(now, &mut flow, cache, cap);
+            let link_room = self.sender.room(now);
+            // With no room for tiles, it does not matter which are wanted.
+            if link_room > 0 {
+                self.replan(now, &mut flow, cache, cap);
+            }
             let horizon = self.horizon(now, cache, newest);
             let (burst, starved) = self.schedule(now, &mut flow, cache, cap, horizon);
             flow.settled = (!starved).then_some((now, newest));
-            let link_room = self.sender.room(now);
             sent = flow.account(&burst);
             self.sender.send(now, burst, conn, net);
             if starved && sent >= link_room {
