@@ -12,7 +12,7 @@ import { TAKE } from "./take";
 const ROUND_TRIP = ms(150);
 const FRAME: Micros = 33_333;
 const PLACES: Place[] = [0, 1, 2].map((relay) => ({ relay, address: `10.0.0.${relay}:443` }));
-const SIGN = Uint8Array.of(3, 0, 0, 0);
+const SIGN = Uint8Array.of(4, 0, 1);
 
 /** A packet with one frame of the base: a keyframe of one byte. */
 function basePacket(frame: number): Uint8Array {

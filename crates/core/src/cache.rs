@@ -47,6 +47,8 @@ struct Held {
 struct Shelf {
     first: Frame,
     units: VecDeque<Option<Held>>,
+    /// No chain that anyone can still need goes back beyond this frame.
+    floor: Frame,
     /// Mean bytes a frame, over about the last two chains.
     mean_bytes: f32,
     counted: u32,
@@ -164,6 +166,9 @@ impl Shelf {
 
     fn put(&mut self, unit: Arc<Unit>) -> bool {
         let Header { frame, size, parent, .. } = unit.header;
+        if frame < self.floor {
+            return false;
+        }
         if self.units.is_empty() {
             self.first = frame;
         }
@@ -195,6 +200,7 @@ impl Shelf {
         // Looking at a few frames is enough, as this runs for every unit that arrives.
         let recent = oldest_shown.saturating_sub(3)..=oldest_shown;
         let keyframe = recent.rev().find(|&frame| is_keyframe(frame)).unwrap_or(0);
+        self.floor = self.floor.max(keyframe);
         let keep_from = keyframe.max(incoming.saturating_sub(MAX_FRAMES - 1));
         let surplus = (keep_from.saturating_sub(self.first) as usize).min(self.units.len());
         self.first += surplus as Frame;

@@ -8,6 +8,9 @@ use crate::quantity::{Span, Time};
 /// The next address is tried after this long without a handshake, so that little time is lost
 /// when a link comes back.
 const EAGER_WAIT: Span = Span::ms(150);
+/// One that is in a hurry makes its first few tries only this far apart.
+const HURRIED_WAIT: Span = Span::ms(40);
+const HURRIED_TRIES: usize = 3;
 /// After this many tries, about half a minute, the wait is longer.
 const EAGER_TRIES: usize = 200;
 const WEARY_WAIT: Span = Span::ms(2000);
@@ -27,7 +30,10 @@ const MAX_LEARNED: usize = 2;
 pub(crate) struct Door {
     entries: Vec<SocketAddr>,
     learned: Vec<SocketAddr>,
+    /// The tries since it began knocking, and since it was made.
     turn: usize,
+    dials: usize,
+    hurried: bool,
     attempts: Vec<Attempt>,
 
     next_at: Time,
@@ -42,10 +48,18 @@ struct Attempt {
 impl Door {
     /// A door that knocks at `now`.
     pub fn new(now: Time, entries: Vec<SocketAddr>) -> Self {
-        Self { entries, learned: Vec::new(), turn: 0, attempts: Vec::new(), next_at: now }
+        Self {
+            entries,
+            learned: Vec::new(),
+            turn: 0,
+            dials: 0,
+            hurried: false,
+            attempts: Vec::new(),
+            next_at: now,
+        }
     }
 
-    /// Makes an address one of the first to try when it next knocks.
+    /// Adds an address to those that it tries.
     pub fn learn(&mut self, address: SocketAddr) {
         self.learned.retain(|&other| other != address);
         self.learned.insert(0, address);
@@ -63,6 +77,12 @@ impl Door {
         if self.next_at == Time::NEVER {
             (self.next_at, self.turn) = (at, 0);
         }
+    }
+
+    /// The same, for a party whose viewers are waiting.
+    pub fn hurry(&mut self, at: Time) {
+        self.hurried = true;
+        self.knock(at);
     }
 
     /// Stops knocking, and closes its attempts.
@@ -111,15 +131,19 @@ impl Door {
             net.close(self.attempts.remove(0).conn);
         }
         if let Some(&address) =
-            self.learned.iter().chain(&self.entries).nth(self.turn % count.max(1))
+            self.entries.iter().chain(&self.learned).nth(self.dials % count.max(1))
         {
             self.attempts.push(Attempt { conn: net.dial(address), dialled: now });
-            self.turn += 1;
+            (self.turn, self.dials) = (self.turn + 1, self.dials + 1);
         }
     }
 
     fn wait(&self) -> Span {
-        if self.turn < EAGER_TRIES { EAGER_WAIT } else { WEARY_WAIT }
+        match self.turn {
+            ..HURRIED_TRIES if self.hurried => HURRIED_WAIT,
+            ..EAGER_TRIES => EAGER_WAIT,
+            _ => WEARY_WAIT,
+        }
     }
 
     /// When [`Self::wake`] is next needed.

@@ -73,9 +73,10 @@ impl Search {
         let sound = homes.iter().filter(|home| home.is_sound(now)).count();
         let is_over = |trial: &mut Trial| sound >= 2 || now - trial.since > GIVE_UP_AFTER;
         self.trials.extract_if(.., is_over).for_each(|trial| net.close(trial.conn));
+        let is_cut_off = running && !homes.iter().any(|home| home.is_there(now));
         let hopes = self.trials.iter().filter(|trial| now - trial.since < HOPE_FOR).count();
         for _ in sound + hopes..2 {
-            let Some(place) = self.next(now, homes) else { break };
+            let Some(place) = self.next(now, homes, is_cut_off) else { break };
             let insist = self.tried.insert(place.relay, now).is_some() || running;
             let conn = net.dial(place.address);
             net.send(conn, self.greeting(insist));
@@ -105,10 +106,8 @@ impl Search {
             (Event::Message(Message::Leave) | Event::Closed, Some(index)) => {
                 net.close(self.trials.remove(index).conn);
             }
-            (Event::Opened, None) if self.door.owns(conn) => {
-                self.door.opened(now, conn, net);
-                net.send(conn, self.greeting(false));
-            }
+            // Asking twice does no harm, so the door goes on knocking until there is an answer.
+            (Event::Opened, None) if self.door.owns(conn) => net.send(conn, self.greeting(false)),
             (Event::Closed, None) if self.door.owns(conn) => self.door.give_up(now, conn, net),
             _ => {}
         }
@@ -121,12 +120,14 @@ impl Search {
     }
 
     /// The best candidate that has not been tried lately, or else the one tried longest ago.
-    fn next(&self, now: Time, homes: &[Home]) -> Option<Place> {
+    /// A camera that is cut off tries again sooner, since each unanswered handshake slows down.
+    fn next(&self, now: Time, homes: &[Home], is_cut_off: bool) -> Option<Place> {
+        let retry_after = if is_cut_off { HOPE_FOR } else { RETRY_AFTER };
         let tried = |place: &Place| self.tried.get(&place.relay).filter(|&&at| now - at < LATELY);
         let is_free = |place: &&Place| {
             !homes.iter().any(|home| home.place.relay == place.relay && home.is_there(now))
-                && self.trials.iter().all(|trial| trial.place.relay != place.relay)
-                && tried(place).is_none_or(|&at| now - at >= RETRY_AFTER)
+                && (is_cut_off || self.trials.iter().all(|trial| trial.place.relay != place.relay))
+                && tried(place).is_none_or(|&at| now - at >= retry_after)
         };
         self.candidates.iter().filter(is_free).min_by_key(|place| tried(place)).cloned()
     }

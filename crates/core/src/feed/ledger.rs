@@ -95,6 +95,15 @@ impl Ledger {
         self.debts.iter().filter(move |run| run.unit.track == track)
     }
 
+    /// The bytes that have yet to go before the newest frame of the base can be shown.
+    pub fn base_lacking(&self, cache: &Cache) -> usize {
+        let newest = UnitId { track: Track::BASE, frame: cache.newest().unwrap_or_default() };
+        let unsent = cache.chain(newest).take_while(|unit| !self.has(unit.header.id()));
+        let lens =
+            unsent.map(|unit| unit.header.size).chain(self.debts(Track::BASE).map(|run| run.len));
+        lens.map(|len| len as usize).sum()
+    }
+
     /// Removes a track's oldest debt, to pay it.
     pub fn take_debt(&mut self, track: Track) -> Option<Run<UnitId>> {
         let of_track = self.debts.iter().enumerate().filter(|(_, run)| run.unit.track == track);

@@ -55,6 +55,11 @@ const FIRST_MEASURE: Span = Span::ms(250);
 /// A frame is still sent if it will be late by no more than this share of a frame's time.
 const LATE_SHARE: f64 = 0.15;
 
+/// In a queue for the egress, a second of the base that is lacking counts against this much waiting.
+const LACK_WEIGHT: f64 = 0.3;
+/// About how long a viewer has gone without the base when it turns to a relay.
+const WANTED_FOR: Span = Span::ms(200);
+
 /// How tiles are chosen and entered. All but the first are baselines, for benchmarks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -81,6 +86,8 @@ pub struct Feed {
     due: Option<Due>,
     start: Start,
     flow: Option<Box<Flow>>,
+    /// When a unit of the base was last sent to its end.
+    fed_at: Time,
     deadline: Time,
 }
 
@@ -140,6 +147,7 @@ impl Feed {
             due: None,
             start: Start::default(),
             flow: None,
+            fed_at: now,
             deadline: Time::NEVER,
         }
     }
@@ -153,7 +161,7 @@ impl Feed {
         (self.active, self.due) = (report.active, report.due);
         self.predictor.observe(report.view);
         if let Some(start) = report.start.as_ref().filter(|it| it.count != self.start.count) {
-            (self.start, self.flow) = (start.clone(), None);
+            (self.start, self.flow, self.fed_at) = (start.clone(), None, now - WANTED_FOR);
         }
         if !self.active {
             (self.flow, self.deadline) = (None, Time::NEVER);
@@ -190,6 +198,9 @@ impl Feed {
             let (burst, starved) = self.schedule(now, &mut flow, cache, cap, horizon);
             flow.settled = (!starved).then_some((now, newest));
             sent = flow.account(&burst);
+            if burst.iter().any(|(_, fragment)| fragment.ends_base()) {
+                self.fed_at = now;
+            }
             self.sender.send(now, burst, conn, net);
             if starved && sent >= link_room {
                 self.deadline = self.deadline.min(self.sender.refill_at(now));
@@ -229,10 +240,14 @@ impl Feed {
         self.yielding = true;
     }
 
-    /// Whether part of a unit of the base has yet to be sent, or sent again.
-    pub fn owes_base(&self) -> bool {
-        self.flow.as_ref().is_some_and(|flow| flow.ledger.debts(Track::BASE).next().is_some())
-            || self.sender.lost().any(|run| run.unit.track == Track::BASE)
+    /// Its place among feeds that wait for a relay's egress. The longer since it finished a unit of
+    /// the base the earlier, so that nobody starves. The less it lacks the earlier too, so that a
+    /// keyframe once begun is finished, and a small frame does not wait for another call's keyframes.
+    pub fn turn(&self, now: Time, cache: &Cache) -> Time {
+        let lacking = self.flow.as_ref().map_or(0, |flow| flow.ledger.base_lacking(cache));
+        // A viewer that has shown nothing yet cannot freeze.
+        let since = if self.due.is_some() { self.fed_at } else { now };
+        since + cache.take().base_rate.time_for(lacking) * LACK_WEIGHT
     }
 
     /// Lets a wake-up pass when there is nothing to send from.

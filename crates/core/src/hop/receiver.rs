@@ -14,6 +14,11 @@ const RATE_MEMORY: Span = Span::ms(70);
 /// A longer gap between packets is silence, which says nothing about the link.
 const MAX_GAP: Span = Span::ms(30);
 
+/// Jitter can squeeze a short burst, so only this share of its rate is counted on.
+const TRAIN_TRUST: f64 = 0.85;
+/// No path's full packets are smaller.
+const LEAST_FULL_BYTES: usize = 1000;
+
 /// Receives media on one connection.
 #[derive(Debug, Default)]
 pub struct Receiver {
@@ -23,6 +28,11 @@ pub struct Receiver {
     told: [u64; REPEATS],
     last_arrival: Time,
     recent_bytes: f64,
+    /// The largest packet so far, and whether the last was as large.
+    full_bytes: usize,
+    was_full: bool,
+    /// The same as `recent_bytes`, of packets that followed a full one, and the time that they took.
+    train: (f64, Span),
 }
 
 impl Receiver {
@@ -51,14 +61,18 @@ impl Receiver {
         Arrivals { sent: now, first: self.first, times: self.times.iter().copied().collect() }
     }
 
-    /// The rate at which media last flowed, which the link can at least carry; 0 if unknown.
+    /// A rate that the link can carry: that of the last bursts, or at which media last flowed. 0 if
+    /// unknown.
     pub fn rate(&self) -> Rate {
-        Rate::of(self.recent_bytes as usize, RATE_MEMORY)
+        let (bytes, span) = self.train;
+        let bursts = Rate::of(bytes as usize, span.max(RATE_MEMORY * 0.25)) * TRAIN_TRUST;
+        bursts.max(Rate::of(self.recent_bytes as usize, RATE_MEMORY))
     }
 
     /// The rate at which media is flowing now, silence counted.
     pub fn flow(&self, now: Time) -> Rate {
-        self.rate() * (-((now - self.last_arrival) / RATE_MEMORY)).exp()
+        Rate::of(self.recent_bytes as usize, RATE_MEMORY)
+            * (-((now - self.last_arrival) / RATE_MEMORY)).exp()
     }
 
     fn end(&self) -> u64 {
@@ -75,5 +89,12 @@ impl Receiver {
         let gap = (now - self.last_arrival).clamp(Span::ZERO, MAX_GAP);
         self.recent_bytes = self.recent_bytes * (1.0 - gap / RATE_MEMORY) + bytes as f64;
         self.last_arrival = now;
+        // Only a burst's last packet is short, so the gap after a full one is the link's doing.
+        if self.was_full {
+            let keep = 1.0 - gap / RATE_MEMORY;
+            self.train = (self.train.0 * keep + bytes as f64, self.train.1 * keep + gap);
+        }
+        self.full_bytes = self.full_bytes.max(bytes);
+        self.was_full = bytes >= self.full_bytes.max(LEAST_FULL_BYTES);
     }
 }

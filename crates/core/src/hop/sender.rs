@@ -37,6 +37,9 @@ const LEAST_SAMPLE_BYTES: u16 = 600;
 const PROBE_AFTER: Span = Span::ms(30);
 /// With nothing confirmed for this long beyond a round trip, only probes are sent.
 const STALL: Span = Span::ms(400);
+/// An overrun cuts the rate to no less than this share at once. Where little is sent, runs of
+/// random loss can look like one, and a rate far too low is slow to be measured again.
+const DEEPEST_CUT: f64 = 0.15;
 /// The most packets remembered. Older ones count as lost.
 const MAX_IN_FLIGHT: usize = 16_384;
 /// How long the least round trip is remembered.
@@ -298,7 +301,7 @@ impl<T: Clone> Sender<T> {
         self.buffer.on_fate(packet.in_tail, arrived.is_none());
         let carried = self.overrun.count(packet.bytes.into(), arrived);
         if let Some(rate) = carried.filter(|&rate| rate < self.estimate.rate() * 0.5) {
-            self.estimate = Estimate::new(rate);
+            self.estimate = Estimate::new(rate.max(self.estimate.rate() * DEEPEST_CUT));
         }
         let Some(arrived) = arrived else {
             self.lost.extend(runs);
@@ -341,11 +344,6 @@ impl<T: Clone> Sender<T> {
         self.busy_until =
             busy_until.min(now + STALL + self.buffer.standing_queue().unwrap_or_default());
         self.paced_until = self.paced_until.min(self.busy_until);
-    }
-
-    /// The runs that did not arrive, and have yet to be popped.
-    pub fn lost(&self) -> impl Iterator<Item = &Run<T>> {
-        self.lost.iter()
     }
 
     /// The next run that did not arrive. The caller decides whether it is worth sending again.

@@ -10,15 +10,11 @@ use crate::cache::Cache;
 use crate::call::Homes;
 use crate::machine::ConnId;
 use crate::quantity::{Span, Time};
-use crate::unit::{Track, Unit};
+use crate::unit::Unit;
 use crate::wire::Message;
 
 /// With no new base for this long, and two frames, the call is taken to have no camera.
 const STALE_AFTER: Span = Span::ms(600);
-/// About the longest that a full relay takes to send everybody a keyframe.
-const KEYING_FOR: Span = Span::ms(500);
-/// With no media to show that this relay is alive, viewers are told so this often.
-const REPEAT_EVERY: Span = Span::ms(1000);
 
 /// What viewers have been told about the camera.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -37,26 +33,14 @@ pub(super) struct Audience {
     pub counted: Interest,
     /// When the base last advanced.
     advanced: Time,
-    /// When a keyframe of it last came.
-    keyed: Time,
+
     notice: Notice,
-    announced: Time,
 }
 
 impl Audience {
     pub fn new(now: Time) -> Self {
         let (seats, told, counted) = Default::default();
-        Self {
-            homes: None,
-            cache: None,
-            seats,
-            told,
-            counted,
-            advanced: now,
-            keyed: now,
-            notice: Notice::Live,
-            announced: now,
-        }
+        Self { homes: None, cache: None, seats, told, counted, advanced: now, notice: Notice::Live }
     }
 
     /// Whether it could feed a viewer now.
@@ -64,9 +48,14 @@ impl Audience {
         self.notice == Notice::Live && self.cache.as_ref().and_then(Cache::newest).is_some()
     }
 
-    /// Whether its viewers may still be waiting for a keyframe of the base.
-    pub fn is_keying(&self, now: Time) -> bool {
-        now - self.keyed < KEYING_FOR
+    /// Whether it has stopped expecting more of the take.
+    pub fn is_dry(&self) -> bool {
+        self.notice != Notice::Live
+    }
+
+    /// Whether its frames are too old to send. Another relay may have newer ones.
+    pub fn is_stale(&self) -> bool {
+        self.notice == Notice::Waiting
     }
 
     /// Tells a viewer that has just come what the others know.
@@ -95,12 +84,7 @@ impl Audience {
         let Some(cache) = &mut self.cache else { return };
         let before = cache.newest();
         for unit in units {
-            if cache.insert(unit.clone())
-                && unit.header.track == Track::BASE
-                && unit.header.parent.is_none()
-            {
-                self.keyed = cx.now;
-            }
+            cache.insert(unit.clone());
         }
         if cache.newest() > before {
             self.advanced = cx.now;
@@ -114,13 +98,11 @@ impl Audience {
         let frames = self.cache.as_ref().map_or(Span::ZERO, |it| it.take().frame_span() * 2.0);
         if self.notice == Notice::Live && cx.now - self.advanced > STALE_AFTER + frames {
             self.announce(Notice::Waiting, cx);
-        } else if self.notice != Notice::Live && cx.now - self.announced >= REPEAT_EVERY {
-            self.announce(self.notice, cx);
         }
     }
 
     fn announce(&mut self, notice: Notice, cx: &mut Context<'_>) {
-        (self.notice, self.announced) = (notice, cx.now);
+        self.notice = notice;
         self.seats.iter().for_each(|&(_, conn)| self.brief(conn, cx));
     }
 }

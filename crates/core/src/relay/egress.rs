@@ -80,6 +80,9 @@ pub(super) struct Usage {
     pub handovers: BTreeMap<RelayId, Rate>,
     /// Whether its bases are queueing in its pacer.
     pub behind: bool,
+    /// Whether any of its calls hears another relay, and whether any has long tried in vain.
+    pub hears: bool,
+    pub unheard: bool,
     pub strained: bool,
 }
 
@@ -90,6 +93,8 @@ pub(super) struct Summary {
     pub reserved: Rate,
     pub demand: Rate,
     pub strained: bool,
+    /// Whether it was cut off from the other relays, or the last alive, when it last tried them.
+    pub alone: bool,
     pub work: Vec<u32>,
     pub ceiling: Ceiling,
     pub budgets: Vec<Budget>,
@@ -120,6 +125,7 @@ pub(super) struct Accounts {
     ceiling: Ceiling,
     /// When a higher ceiling last would not have fitted.
     held_at: Time,
+    alone: bool,
 }
 
 impl Accounts {
@@ -132,6 +138,7 @@ impl Accounts {
             recorder_rate: Rate::ZERO,
             ceiling: Ceiling::Top,
             held_at: now,
+            alone: false,
         }
     }
 
@@ -154,7 +161,10 @@ impl Accounts {
         let kept = bases * BASE_BURST + trunks - self.trunks(Ceiling::Base);
         let claimed = self.copies.min((usable - kept) * COPY_SHARE).max(Rate::ZERO);
         let unwanted = (usable - claimed - demand.max(kept)).max(Rate::ZERO);
+        let any = |flag: fn(&Usage) -> bool| self.shards.iter().any(flag);
+        self.alone = (self.alone || any(|shard| shard.unheard)) && !any(|shard| shard.hears);
         Summary {
+            alone: self.alone,
             committed: self.sum(|shard| shard.claims) + trunks,
             reserved: handovers.into_values().max().unwrap_or_default(),
             demand,

@@ -12,7 +12,7 @@ use crate::feed::Feed;
 use crate::machine::ConnId;
 use crate::member::RelayId;
 use crate::quantity::{Rate, Span, Time};
-use crate::wire::{Arrivals, Datagram, Message, Reason, Refusal, Report, Wish};
+use crate::wire::{Datagram, Message, Reason, Refusal, Report, Sign, Wish};
 
 /// A viewer that has not reported for this long is no longer fed, nor counted as load.
 const REPORT_PATIENCE: Span = Span::ms(1000);
@@ -20,6 +20,8 @@ const REPORT_PATIENCE: Span = Span::ms(1000);
 const GONE_AFTER: Span = Span::ms(30_000);
 /// A viewer that has been sent nothing for this long has its next report answered.
 const SIGN_AFTER: Span = Span::ms(45);
+/// A relay that is alone says so this often, even while it sends media.
+const ALONE_EVERY: Span = Span::ms(250);
 /// Reports are used at up to 250 a second, and the rest dropped.
 const REPORT_COST: Span = Span::ms(4);
 const REPORT_BURST: Span = Span::ms(200);
@@ -81,8 +83,9 @@ pub(super) struct Guest {
     pub waiting: bool,
 
     pub heard: Time,
-    /// When it was last sent anything.
+    /// When it was last sent anything, and when a sign.
     spoke: Time,
+    signed: Time,
     /// Whether its request for seats is with the anchor. It may have only one there.
     asking: bool,
     /// The count of its last start.
@@ -106,6 +109,7 @@ impl Guest {
 
             heard: now,
             spoke: now,
+            signed: now,
             asking: false,
             start: 0,
             starts: Quota::new(now, START_BURST),
@@ -129,7 +133,13 @@ impl Guest {
         now - self.heard < REPORT_PATIENCE * 3.0
     }
 
-    pub fn on_report(&mut self, conn: ConnId, report: &Report, live: bool, cx: &mut Context<'_>) {
+    pub fn on_report(
+        &mut self,
+        conn: ConnId,
+        report: &Report,
+        audience: &Audience,
+        cx: &mut Context<'_>,
+    ) {
         let was_fed = self.feed.as_ref().is_some_and(|feed| feed.is_active());
         let start = report.start.as_ref().map_or(self.start, |start| start.count);
         let restarts = start != self.start || (report.active && !was_fed);
@@ -146,13 +156,15 @@ impl Guest {
             let strategy = cx.shard.config.strategy;
             self.feed.get_or_insert_with(|| Box::new(Feed::new(cx.now, strategy)));
         }
-        // An edge with nothing to send shows that it is alive. A standby does so only while it has
-        // a base to take over with. A `first` of 1 says that the viewer's burst is queued here.
-        let owes_sign = if report.active { cx.now - self.spoke >= SIGN_AFTER } else { live };
-        if owes_sign {
-            self.spoke = cx.now;
-            let sign = Arrivals { sent: cx.now, first: self.waiting.into(), times: Vec::new() };
-            cx.net.send_datagram(conn, Datagram::Arrivals(sign));
+        let alone = cx.shard.summary.alone;
+        let is_due =
+            cx.now - self.spoke >= SIGN_AFTER || (alone && cx.now - self.signed >= ALONE_EVERY);
+        if is_due || !report.active || report.start.is_some() {
+            (self.spoke, self.signed) = (cx.now, cx.now);
+            let (live, dry) = (audience.is_live(), audience.is_dry());
+            let sign =
+                Sign { answers: report.arrivals.sent, live, dry, queued: self.waiting, alone };
+            cx.net.send_datagram(conn, Datagram::Sign(sign));
         }
         if let Some(feed) = &mut self.feed {
             feed.on_report(cx.now, report);
@@ -225,16 +237,11 @@ impl Guest {
         self.active_feed(now).map_or(Time::NEVER, Feed::deadline).max(self.bytes.free_at())
     }
 
-    /// Joins the pacer's queue. One that is in the middle of a keyframe goes first: if all took
-    /// turns, all would be as late as the last. So does one with no keyframe to wait for: it needs
-    /// little, and should not freeze behind another call's.
-    pub fn wait(&mut self, conn: ConnId, is_keying: bool, cx: &mut Context<'_>) {
+    /// Joins the pacer's queue, ahead of all who are further from a freeze.
+    pub fn wait(&mut self, conn: ConnId, audience: Option<&Audience>, cx: &mut Context<'_>) {
         self.waiting = true;
-        if !is_keying || self.feed.as_ref().is_some_and(|feed| feed.owes_base()) {
-            cx.shard.pacer.waiting.push_front(conn);
-        } else {
-            cx.shard.pacer.waiting.push_back(conn);
-        }
+        let feed = self.feed.as_ref().zip(audience.and_then(|audience| audience.cache.as_ref()));
+        cx.shard.pacer.enqueue(conn, feed.map_or(cx.now, |(feed, cache)| feed.turn(cx.now, cache)));
     }
 
     /// Sends a burst, and returns its size. One that has had to wait has no tiles.
@@ -247,7 +254,7 @@ impl Guest {
     ) -> usize {
         let has_waited = std::mem::take(&mut self.waiting);
         let Some(feed) = &mut self.feed else { return 0 };
-        let Some(cache) = &audience.cache else {
+        let Some(cache) = audience.cache.as_ref().filter(|_| !audience.is_stale()) else {
             feed.idle(cx.now);
             return 0;
         };

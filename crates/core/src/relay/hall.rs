@@ -87,7 +87,7 @@ impl Hall {
         let audience = self.audiences.get_mut(&guest.call).filter(|_| guest.admitted);
         match (event, audience) {
             (Event::Datagram(Datagram::Report(report)), Some(audience)) => {
-                guest.on_report(conn, &report, audience.is_live(), cx);
+                guest.on_report(conn, &report, audience, cx);
                 if report.active && audience.told.viewers == 0 {
                     // The tiles may have yet to be pulled, which should not wait for the tick.
                     audience.told.viewers = 1;
@@ -137,8 +137,7 @@ impl Hall {
             } else if cx.shard.pacer.has_room(cx.now) {
                 self.serve(conn, cx);
             } else {
-                let audience = self.audiences.get(&guest.call);
-                guest.wait(conn, audience.is_some_and(|it| it.is_keying(cx.now)), cx);
+                guest.wait(conn, self.audiences.get(&guest.call), cx);
             }
         }
     }

@@ -4,7 +4,8 @@
 //! and a network card drops what it cannot queue. So bursts wait here instead, and while any
 //! wait, only the base goes.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 
 use super::egress::Budget;
 use crate::machine::ConnId;
@@ -31,8 +32,8 @@ const GAIN: f64 = 0.15;
 
 #[derive(Debug)]
 pub(super) struct Pacer {
-    /// Viewers whose burst is due, in the order that they came.
-    pub waiting: VecDeque<ConnId>,
+    /// Viewers whose burst is due, by their turns.
+    waiting: BinaryHeap<Reverse<(Time, ConnId)>>,
     rate: Rate,
     /// When it last had room for tiles.
     eased_at: Time,
@@ -50,7 +51,7 @@ impl Pacer {
     pub fn new(now: Time, rate: Rate) -> Self {
         let rate = rate.max(SLOWEST);
         Self {
-            waiting: VecDeque::new(),
+            waiting: BinaryHeap::new(),
             rate,
             eased_at: now,
             done_at: now,
@@ -80,9 +81,15 @@ impl Pacer {
         self.done_at > now && now - self.eased_at > BEHIND_AFTER
     }
 
+    /// Has a viewer wait, behind those whose turn is earlier.
+    pub fn enqueue(&mut self, conn: ConnId, turn: Time) {
+        self.waiting.push(Reverse((turn, conn)));
+    }
+
     /// The next waiting viewer, if there is room for it.
     pub fn next(&mut self, now: Time) -> Option<ConnId> {
-        self.has_room(now).then(|| self.waiting.pop_front()).flatten()
+        let Reverse((_, conn)) = self.has_room(now).then(|| self.waiting.pop())??;
+        Some(conn)
     }
 
     /// The most that a trunk may send now, and the most of that which may be tiles.

@@ -37,22 +37,20 @@ impl Viewer {
             self.turn_to(now, 0);
         }
         let [edge, standby] = &self.paths[..] else { return };
-        let handed_over = edge.leaving && may_leave(now, edge, standby);
-        if handed_over || (standby.is_active() && leads(standby, edge)) {
+        if should_leave(now, edge, standby) || leads(now, standby, edge) {
             self.paths.swap(0, 1);
             self.paths[1].deactivate(now);
             self.promote(now);
-            self.seats.suspect(now, &mut self.paths[1]);
-        } else if standby.has_camera && self.doubts(now, edge, standby) {
+        } else if self.doubts(now, edge, standby) {
             if standby.is_mute(now) {
                 // The fault is most likely in the viewer's own link. When that comes back, two
                 // relays sending at once would overflow it.
                 self.paths[1].deactivate(now);
                 self.paths[1].poll();
-            } else {
+            } else if standby.has_camera {
                 self.turn_to(now, 1);
             }
-        } else if standby.is_active() && (!standby.has_camera || edge.newest >= standby.newest) {
+        } else if standby.is_active() && edge.has_started() && edge.newest >= standby.newest {
             self.paths[1].deactivate(now);
         }
         let (beside, standby) = (self.paths[0].relay, &mut self.paths[1]);
@@ -80,27 +78,39 @@ impl Viewer {
             return standby.welcomed.is_some_and(|at| now - at > WELCOME_GAP);
         };
         let frame = self.frame_span();
+        if !edge.has_camera || edge.is_stranded() {
+            return standby.has_camera || standby.is_mute(now);
+        }
         let started = edge.active_since.unwrap_or(now).max(welcomed) + START_GRACE;
         let quiet_for = |since: Time| now - since.max(started);
         let base_rate = self.screen.take().map_or(Rate::ZERO, |take| take.base_rate);
         let is_working = edge.working.is_some_and(|at| now - at < SILENCE);
         let patience = frame + if is_working { WORKING_GRACE } else { Span::ZERO };
         let busy = base_rate * CATCHING_UP;
-        let is_frozen = self.shown_at.is_some_and(|shown| quiet_for(shown) > FROZEN + patience);
+        let stands_since = self.shown_at.map(|shown| shown.max(edge.restarted));
+        let is_frozen = stands_since.is_some_and(|since| quiet_for(since) > FROZEN + patience);
         quiet_for(edge.heard) > SILENCE
             || (quiet_for(edge.vouched) > STALL + patience && edge.flow(now) < busy)
             || (is_frozen && edge.base_rate(now) < busy)
     }
 }
 
-/// Whether a draining edge can be left now. It stops as the standby starts, so nothing is missed.
-fn may_leave(now: Time, edge: &Path, standby: &Path) -> bool {
-    let ready = !edge.has_camera || standby.has_answered(now);
-    standby.welcomed.is_some() && !standby.leaving && ready
+/// Whether to change over without waiting for a lead. The edge stops as the standby starts, so
+/// nothing is missed.
+fn should_leave(now: Time, edge: &Path, standby: &Path) -> bool {
+    let answers = standby.welcomed.is_some() && !standby.leaving && !standby.is_mute(now);
+    let is_cut_off = edge.sign.alone && !standby.sign.alone;
+    if standby.has_camera && edge.has_camera {
+        (edge.leaving || is_cut_off) && standby.is_ready(now)
+    } else {
+        // With no media to go by, the better of two is the one that can still be asked for seats.
+        let is_spent = edge.leaving || is_cut_off || edge.is_gone(now);
+        answers && is_spent && (standby.has_camera || !edge.has_camera || edge.is_gone(now))
+    }
 }
 
-/// Whether the base that has come on one path is well ahead of that on another.
-fn leads(one: &Path, other: &Path) -> bool {
+/// Whether the base that is coming on one path is well ahead of that on another.
+fn leads(now: Time, one: &Path, other: &Path) -> bool {
     let mark = other.newest.map(|(take, frame)| (take, frame + LEAD_FRAMES));
-    one.newest.is_some() && one.newest >= mark
+    one.has_started() && now - one.vouched < STALL && one.newest.is_some() && one.newest >= mark
 }

@@ -159,10 +159,11 @@ impl Viewer {
             Event::Closed => self.lose(now, index, net),
             Event::Message(message) => self.on_message(now, index, message, net),
             Event::Datagram(Datagram::Media(media)) => self.on_media(now, index, &media, net),
-            Event::Datagram(Datagram::Arrivals(sign)) => {
-                self.paths[index].on_sign(now, sign.first > 0)
+            Event::Datagram(Datagram::Sign(sign)) => {
+                self.seats.on_round_trip(now, now - sign.answers);
+                self.paths[index].on_sign(now, sign);
             }
-            Event::Datagram(Datagram::Report(_)) => {}
+            Event::Datagram(_) => {}
         }
     }
 
@@ -262,6 +263,7 @@ impl Machine for Viewer {
         self.review_at = now + REVIEW_EVERY;
         if let Some(picture) = self.screen.poll(now) {
             self.shown_at = Some(now);
+            self.seats.on_picture();
             self.notice.take_if(|notice| *notice == Output::Waiting);
             self.outputs.push(Output::Picture(picture));
         }

@@ -6,7 +6,7 @@ use crate::member::RelayId;
 use crate::quantity::{Rate, Span, Time};
 use crate::screen::Screen;
 use crate::unit::{Frame, Header, TakeId, Track};
-use crate::wire::{Arrivals, Datagram, Media, Report, Start};
+use crate::wire::{Arrivals, Datagram, Media, Report, Sign, Start};
 
 /// An edge gets a report with each look, but no more often than relays take them.
 const REPORT_GAP: Span = Span::ms(5);
@@ -22,6 +22,8 @@ const STANDBY_RETRY: Span = Span::ms(250);
 const BASE_MEMORY: Span = Span::ms(100);
 /// After this much silence, a new start is a round trip quicker than finding out what was lost.
 const RESTART_AFTER: Span = Span::ms(300);
+/// A handshake and a greeting take two round trips. One that has lost a packet gets this much more.
+const WELCOME_SLACK: Span = Span::ms(200);
 /// With a report unanswered for the first of these a path is mute, and for the second, gone.
 const MUTE_AFTER: Span = Span::ms(400);
 const GONE_AFTER: Span = Span::ms(800);
@@ -29,17 +31,20 @@ const GONE_AFTER: Span = Span::ms(800);
 pub(super) struct Path {
     pub conn: ConnId,
     pub relay: RelayId,
-    pub dialled: Time,
+    dialled: Time,
     pub welcomed: Option<Time>,
     /// Whether its relay is draining.
     pub leaving: bool,
     /// False from when its relay says that the call has no camera.
     pub has_camera: bool,
+    /// What its relay last said of itself.
+    pub sign: Sign,
     /// When it was last turned to, while media is wanted from it.
     pub active_since: Option<Time>,
     /// When a unit's bytes last came, or any other answer.
     pub heard: Time,
-    /// When it last showed that it has a live base, by sending some or by answering as a standby.
+    /// When it last answered a start; and that, or finished a newer base.
+    pub restarted: Time,
     pub vouched: Time,
     /// The newest base whose end has come on it.
     pub newest: Option<(TakeId, Frame)>,
@@ -49,8 +54,8 @@ pub(super) struct Path {
     pub beside: Option<RelayId>,
     /// When the first report since the last answer left.
     owing_since: Option<Time>,
-    /// The count to put in reports until media flows.
-    start: Option<u32>,
+    /// The count to put in reports until one is answered, and when the first of them was due.
+    start: Option<(u32, Time)>,
     /// The base's bytes lately, fading with time, and when the last came.
     base_bytes: f64,
     base_at: Time,
@@ -68,8 +73,10 @@ impl Path {
             welcomed: None,
             leaving: false,
             has_camera: true,
+            sign: Sign::default(),
             active_since: None,
             heard: now,
+            restarted: now,
             vouched: now,
             newest: None,
             working: None,
@@ -87,23 +94,39 @@ impl Path {
         self.active_since.is_some()
     }
 
-    /// Whether it has lately shown a live base, beyond welcoming the viewer.
-    pub fn has_answered(&self, now: Time) -> bool {
-        self.welcomed.is_some_and(|at| self.vouched > at)
-            && now - self.vouched < STANDBY_EVERY * 1.5
+    /// Whether it is being asked for media, and has answered that.
+    pub fn has_started(&self) -> bool {
+        self.is_active() && self.start.is_none()
     }
 
-    /// Whether its reports have gone unanswered for longer than any round trip.
+    /// Whether it could take over: it answers, has the base, and is not about to go.
+    pub fn is_ready(&self, now: Time) -> bool {
+        self.sign.live && self.has_camera && !self.leaving && !self.is_mute(now)
+    }
+
+    /// Whether its relay has no base and no way to get one.
+    pub fn is_stranded(&self) -> bool {
+        self.sign.alone && !self.sign.live
+    }
+
+    /// Whether it has not been welcomed in the time that this takes on a path of `round_trip`.
+    pub fn is_overdue(&self, now: Time, round_trip: Span) -> bool {
+        self.welcomed.is_none() && now - self.dialled > round_trip * 2.5 + WELCOME_SLACK
+    }
+
+    /// For how long its reports have gone unanswered.
+    pub fn owing(&self, now: Time) -> Span {
+        self.owing_since.map_or(Span::ZERO, |since| now - since)
+    }
+
+    /// Whether that is longer than any round trip.
     pub fn is_mute(&self, now: Time) -> bool {
-        self.owing_since.is_some_and(|since| now - since > MUTE_AFTER)
+        self.owing(now) > MUTE_AFTER
     }
 
-    /// Whether it has been mute for so long that its relay must be dead or out of reach.
+    /// Whether it is so long that its relay must be dead or out of reach.
     pub fn is_gone(&self, now: Time) -> bool {
-        // A relay without a camera answers a standby only by saying so, once a second.
-        let by_notices = !self.has_camera && !self.is_active();
-        let patience = GONE_AFTER + if by_notices { STANDBY_EVERY } else { Span::ZERO };
-        self.owing_since.is_some_and(|since| now - since > patience)
+        self.owing(now) > GONE_AFTER
     }
 
     /// Has it report as often as an edge does, without asking for media.
@@ -134,13 +157,13 @@ impl Path {
     /// Whether media is wanted from it, and has stopped for so long that its relay's idea of the
     /// viewer is of no more use.
     pub fn needs_restart(&self, now: Time) -> bool {
-        self.is_active() && self.start.is_none() && now - self.heard > RESTART_AFTER
+        self.has_started() && now - self.heard > RESTART_AFTER
     }
 
     /// Asks for media, as the viewer's `count`th start.
     pub fn activate(&mut self, now: Time, count: u32) {
         self.active_since.get_or_insert(now);
-        self.start = Some(count);
+        self.start = Some((count, now));
         self.report_by(now);
     }
 
@@ -165,19 +188,21 @@ impl Path {
         if has_camera && !self.has_camera {
             self.vouched = now;
         }
-        (self.has_camera, self.heard) = (has_camera, now);
-        // This does not show that reports get through. An edge has signs of life to show that by.
-        if !self.is_active() {
-            self.owing_since = None;
-        }
+        self.has_camera = has_camera;
     }
 
-    /// Its relay has answered a report without media.
-    pub fn on_sign(&mut self, now: Time, is_queued: bool) {
-        self.working = is_queued.then_some(now).or(self.working);
-        (self.heard, self.owing_since) = (now, None);
+    pub fn on_sign(&mut self, now: Time, sign: Sign) {
+        if self.start.is_some_and(|(_, since)| sign.answers < since) {
+            return;
+        }
+        if self.start.take().is_some() {
+            (self.restarted, self.vouched) = (now, now);
+        }
+        self.on_camera(now, !sign.dry);
+        self.working = sign.queued.then_some(now).or(self.working);
+        (self.sign, self.heard, self.owing_since) = (sign, now, None);
         if let Some((last, next)) = self.reports.as_mut().filter(|_| self.active_since.is_none()) {
-            (self.vouched, *next) = (now, *last + STANDBY_EVERY);
+            *next = *last + if sign.live || sign.dry { STANDBY_EVERY } else { STANDBY_RETRY };
         }
     }
 
@@ -190,10 +215,10 @@ impl Path {
     pub fn on_media(&mut self, now: Time, media: &Media<'_>) {
         self.receiver.on_media(now, media);
         for fragment in &media.fragments {
-            let Header { take, track, frame, size, .. } = fragment.header;
-            let ends_base = track == Track::BASE && fragment.offset + fragment.len == size;
-            if ends_base && Some((take, frame)) > self.newest {
+            let Header { take, track, frame, .. } = fragment.header;
+            if fragment.ends_base() && Some((take, frame)) > self.newest {
                 (self.newest, self.vouched, self.working) = (Some((take, frame)), now, None);
+                self.sign.live |= self.start.is_none();
             }
             if track == Track::BASE {
                 self.base_bytes = self.recent_base_bytes(now) + f64::from(fragment.len);
@@ -202,7 +227,10 @@ impl Path {
                     self.working = Some(now);
                 }
             }
-            (self.heard, self.owing_since, self.start) = (now, None, None);
+            // What comes before a start is answered may have lain in the link all through an outage.
+            if self.start.is_none() {
+                (self.heard, self.owing_since) = (now, None);
+            }
         }
         // Media on a standby means that it has missed being told to stop.
         let many = self.receiver.untold() >= CONFIRM_PACKETS;
@@ -215,14 +243,10 @@ impl Path {
             return;
         }
         let active = self.is_active();
-        let every = match (active, self.has_camera) {
-            (true, _) => EDGE_EVERY,
-            (false, true) => STANDBY_RETRY,
-            (false, false) => STANDBY_EVERY,
-        };
+        let every = if active { EDGE_EVERY } else { STANDBY_RETRY };
         self.reports = Some((now, now + every));
         self.owing_since.get_or_insert(now);
-        let start = self.start.map(|count| Start {
+        let start = self.start.map(|(count, _)| Start {
             count,
             rate,
             holds: screen.holds(),

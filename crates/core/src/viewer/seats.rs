@@ -6,15 +6,12 @@ use super::path::Path;
 use super::{Config, Output, Viewer};
 use crate::access::Ticket;
 use crate::door::Door;
+use crate::extreme::RecentMin;
 use crate::machine::{ConnId, Event, Net};
 use crate::member::{Place, RelayId};
 use crate::quantity::{Span, Time};
 use crate::wire::{Hello, Message, Refusal, Wish};
 
-/// A standby that has shown no live base for this long, while the edge has, is replaced.
-const STANDBY_PATIENCE: Span = Span::ms(1800);
-/// An edge that has just been left gets only this long to prove that it can be the standby.
-const SUSPECT_PATIENCE: Span = Span::ms(600);
 /// The edge is doing well if its base has advanced this recently, beyond a frame.
 const EDGE_WELL: Span = Span::ms(300);
 /// A new standby is asked for within this long, at random, so that a failure starts no rush.
@@ -25,6 +22,14 @@ const MOVE_RETRY: Span = Span::ms(700);
 const AVOID_FOR: Span = Span::ms(2500);
 /// With nothing from either relay for this long, it enters the cluster afresh.
 const LOST_AFTER: Span = Span::ms(1000);
+/// Without a standby to turn to, it does so when the edge is this much later than a round trip.
+const UNAIDED_AFTER: Span = Span::ms(60);
+/// If that brings no picture, it waits this long before the next time, and then twice as long.
+const REJOIN_WAITS: [Span; 2] = [Span::ms(50), Span::ms(5000)];
+/// How long the least round trip is remembered.
+const ROUND_TRIP_MEMORY: Span = Span::ms(30_000);
+/// The round trip assumed until it has been measured.
+const FIRST_ROUND_TRIP: Span = Span::ms(150);
 /// A path that has been silent for this long is about to time out at the relay's end.
 const DEAD_AFTER: Span = Span::ms(9300);
 
@@ -38,6 +43,9 @@ pub(super) struct Seats {
     wants_standby: bool,
     /// When to ask for a new standby, while it needs one.
     move_at: Option<Time>,
+    /// When it may next enter afresh, and how long it will wait after that.
+    rejoin: (Time, Span),
+    round_trip: RecentMin<Span>,
     avoided: VecDeque<(RelayId, Time)>,
     random: fastrand::Rng,
 }
@@ -50,14 +58,25 @@ impl Seats {
             ticket: None,
             wants_standby: config.standby,
             move_at: None,
+            rejoin: (now, REJOIN_WAITS[0]),
+            round_trip: RecentMin::new(ROUND_TRIP_MEMORY),
             avoided: VecDeque::new(),
             random: fastrand::Rng::with_seed(config.seed),
         }
     }
 
-    /// Gives a path that has just failed as the edge only a short time to answer as the standby.
-    pub fn suspect(&self, now: Time, path: &mut Path) {
-        path.vouched = now + SUSPECT_PATIENCE - STANDBY_PATIENCE;
+    /// Notes how long a report took to be answered.
+    pub fn on_round_trip(&mut self, now: Time, span: Span) {
+        self.round_trip.push(now, span);
+    }
+
+    fn round_trip(&self) -> Span {
+        self.round_trip.get().unwrap_or(FIRST_ROUND_TRIP)
+    }
+
+    /// A picture has been shown.
+    pub fn on_picture(&mut self) {
+        self.rejoin.1 = REJOIN_WAITS[0];
     }
 
     fn avoid(&mut self, now: Time, relay: RelayId) {
@@ -93,38 +112,21 @@ impl Viewer {
     ) {
         let seats = &mut self.seats;
         match event {
-            // With nothing to lose, it asks for media at once. The welcome will say of whom.
-            Event::Opened if seats.ticket.is_some() && self.paths.is_empty() => {
-                seats.door.pass(conn, net);
-                net.send(conn, seats.greeting());
-                self.paths.push(Path::new(now, conn, UNKNOWN));
-                self.paths[0].on_opened(now);
-                self.turn_to(now, 0);
-            }
+            Event::Opened if seats.ticket.is_some() => self.rejoin(now, conn, net),
             Event::Opened => {
                 seats.door.opened(now, conn, net);
                 net.send(conn, seats.greeting());
-            }
-            Event::Message(Message::Welcome { relay }) => {
-                seats.door.pass(conn, net);
-                self.rejoin(now, Path::new(now, conn, relay), net);
             }
             Event::Message(Message::Seats { places, ticket, take }) => {
                 self.take_seats(now, &places, ticket, net);
                 take.into_iter().for_each(|take| self.begin(take));
             }
-            Event::Message(Message::Waiting) if self.paths.is_empty() => {
+            Event::Message(Message::Waiting) => {
                 seats.door.be_patient(now);
                 self.notify(Output::Waiting);
             }
-            // While it has paths, one relay's refusal costs it nothing.
-            Event::Message(Message::Refused(refusal)) if self.paths.is_empty() => {
-                self.on_refused(now, refusal, net);
-            }
-
-            Event::Message(Message::Leave | Message::Refused(_)) | Event::Closed => {
-                seats.door.give_up(now, conn, net);
-            }
+            Event::Message(Message::Refused(refusal)) => self.on_refused(now, refusal, net),
+            Event::Message(Message::Leave) | Event::Closed => seats.door.give_up(now, conn, net),
             Event::Message(_) | Event::Datagram(_) => {}
         }
     }
@@ -147,7 +149,13 @@ impl Viewer {
         if !self.needs_standby(now) {
             return;
         }
-        let place = places.iter().find(|place| place.relay != self.paths[0].relay);
+        // A new connection to a relay that answers would gain nothing.
+        let has = |place: &Place| {
+            self.paths.iter().any(|it| {
+                it.relay == place.relay && it.welcomed.is_some() && !it.leaving && !it.is_mute(now)
+            })
+        };
+        let place = places.iter().find(|place| place.relay != self.paths[0].relay && !has(place));
         // A draining standby goes even if there is no other. A silent one may yet come back.
         let gone = self.paths.get(1).is_some_and(|old| old.leaving || place.is_some());
         if let Some(old) = self.paths.pop_if(|_| gone) {
@@ -165,7 +173,7 @@ impl Viewer {
         net.close(path.conn);
         self.seats.avoid(now, path.relay);
         if self.paths.is_empty() {
-            self.seats.door.knock(now);
+            self.seats.door.hurry(now);
         } else if index == 0 {
             self.promote(now);
         }
@@ -176,10 +184,10 @@ impl Viewer {
         if let Some(index) = self.paths.iter().rposition(|path| now - path.heard > DEAD_AFTER) {
             self.lose(now, index, net);
         }
-        if self.is_lost(now) {
-            self.seats.door.knock(now);
-        } else {
+        if !self.is_lost(now) {
             self.seats.door.shut(net);
+        } else if self.seats.ticket.is_some() {
+            self.seats.door.hurry(self.seats.rejoin.0.max(now));
         }
         self.seats.door.wake(now, net);
         if !self.needs_standby(now) {
@@ -190,24 +198,31 @@ impl Viewer {
         if seats.move_at.is_none() {
             self.paths.get(1).into_iter().for_each(|standby| seats.avoid(now, standby.relay));
         }
-        if *seats.move_at.get_or_insert_with(|| now + MOVE_SPREAD * seats.random.f64()) <= now {
+        // A seat that was never taken is this viewer's trouble alone, and starts no rush.
+        let is_untaken = self.paths.get(1).is_some_and(|standby| standby.welcomed.is_none());
+        let spread = if is_untaken { Span::ZERO } else { MOVE_SPREAD };
+        if *seats.move_at.get_or_insert_with(|| now + spread * seats.random.f64()) <= now {
             seats.move_at = Some(now + MOVE_RETRY * (1.0 + seats.random.f64()));
             net.send(self.paths[0].conn, seats.wish(now, Some(self.paths[0].relay)));
         }
     }
 
-    /// Takes a new connection, made because all the others had failed, as the edge.
-    fn rejoin(&mut self, now: Time, mut path: Path, net: &mut dyn Net) {
+    /// Takes a new connection, made because the others had failed, as the edge, and asks for media
+    /// at once. The welcome will say of whom. The better of the others may yet recover.
+    fn rejoin(&mut self, now: Time, conn: ConnId, net: &mut dyn Net) {
+        let seats = &mut self.seats;
+        seats.door.pass(conn, net);
+        seats.rejoin = (now + seats.rejoin.1, (seats.rejoin.1 * 2.0).min(REJOIN_WAITS[1]));
+        net.send(conn, seats.greeting());
+        self.paths
+            .sort_by_key(|old| (old.welcomed.is_none() || old.is_stranded(), !old.is_active()));
+        self.paths.drain(self.paths.len().min(1)..).for_each(|old| net.close(old.conn));
+        let mut path = Path::new(now, conn, UNKNOWN);
         path.on_opened(now);
-        path.on_welcome(now);
-        let spare = self.paths.iter().position(|old| old.relay != path.relay);
-        let spare = spare.map(|index| self.paths.remove(index));
-        self.paths.drain(..).for_each(|old| net.close(old.conn));
         // What the old path sent before it failed gives it no lead.
-        path.newest = spare.as_ref().and_then(|spare| spare.newest);
-        self.paths.push(path);
-        self.paths.extend(spare);
-        self.promote(now);
+        path.newest = self.paths.first().and_then(|spare| spare.newest);
+        self.paths.insert(0, path);
+        self.turn_to(now, 0);
     }
 
     /// Takes the answer to its request to be admitted.
@@ -237,23 +252,31 @@ impl Viewer {
         let Some(standby) = self.paths.get(1) else {
             return self.seats.wants_standby || edge.leaving;
         };
-        let edge_is_well = now - edge.vouched < EDGE_WELL + self.frame_span();
-        let has_no_base = !standby.has_camera || now - standby.vouched > STANDBY_PATIENCE;
+        let edge_is_well = edge.has_camera && now - edge.vouched < EDGE_WELL + self.frame_span();
+        let is_silent = standby.is_gone(now) || standby.is_overdue(now, self.seats.round_trip());
         standby.leaving
-            || (standby.is_gone(now) && !edge.is_mute(now))
-            || (edge_is_well && has_no_base)
+            || standby.relay == edge.relay
+            || (is_silent && !edge.is_mute(now))
+            || (standby.sign.alone && !edge.sign.alone)
+            || (edge_is_well && !standby.has_camera && edge.vouched > standby.heard)
     }
 
-    /// Whether the edge is silent, and the standby is too or has nothing to send.
+    /// Whether neither relay is of any use. Two that fall silent together get longer, since the
+    /// fault is most likely in the viewer's own link.
     fn is_lost(&self, now: Time) -> bool {
-        let patience = LOST_AFTER + self.frame_span();
-        self.paths.iter().all(|path| {
-            match (path.has_camera, path.welcomed) {
-                (true, Some(_)) => now - path.heard > patience,
-                // A handshake and a greeting take up to three round trips of a long path.
-                (true, None) => now - path.dialled > patience * 2.0,
-                (false, _) => !path.is_active() || path.is_gone(now),
+        let round_trip = self.seats.round_trip();
+        let is_useless = |path: &Path| path.is_stranded() || path.is_overdue(now, round_trip);
+        let is_silent = |path: &Path| path.owing(now) > LOST_AFTER;
+        let is_late = |path: &Path| path.owing(now) > round_trip + UNAIDED_AFTER;
+        match &self.paths[..] {
+            [edge, standby] => {
+                // It was dead before the edge fell silent.
+                let is_dead = standby.owing(now) > edge.owing(now) + round_trip + UNAIDED_AFTER;
+                let is_unaided = is_useless(standby) || is_dead;
+                let has_failed = is_useless(edge) || is_silent(edge);
+                (has_failed && (is_unaided || is_silent(standby))) || (is_unaided && is_late(edge))
             }
-        })
+            paths => paths.iter().all(|edge| is_useless(edge) || is_silent(edge)),
+        }
     }
 }

@@ -3,13 +3,14 @@
 use smallvec::SmallVec;
 
 use super::bytes::{Reader, put, put_all, width};
-use super::{Arrivals, Malformed, Report};
+use super::{Arrivals, Malformed, Report, Sign};
 use crate::quantity::Time;
 use crate::unit::{Frame, Header, MAX_CHAIN_FRAMES, MAX_UNIT_BYTES, TakeId, Track, Unit};
 
 const MEDIA: u8 = 1;
 const REPORT: u8 = 2;
 const ARRIVALS: u8 = 3;
+const SIGN: u8 = 4;
 
 /// Anything that is better lost than late.
 #[derive(Clone, Debug, PartialEq)]
@@ -20,6 +21,8 @@ pub enum Datagram<'a> {
     Report(Report),
     /// Which media packets came, from a relay to the camera or relay that sent them.
     Arrivals(Arrivals),
+    /// A relay's answer to a report.
+    Sign(Sign),
 }
 
 /// One numbered packet of fragments, all of one take.
@@ -51,6 +54,11 @@ impl<'a> Fragment<'a> {
     pub fn of(unit: &'a Unit, offset: u32, len: u32) -> Self {
         let bytes = unit.bytes.get(offset as usize..(offset + len) as usize).unwrap_or_default();
         Self { header: unit.header, offset, len, bytes }
+    }
+
+    /// Whether it has the last bytes of a unit of the base.
+    pub fn ends_base(&self) -> bool {
+        self.header.track == Track::BASE && self.offset + self.len == self.header.size
     }
 
     /// The same run without its bytes, as the simulator carries it.
@@ -155,6 +163,10 @@ impl<'a> Datagram<'a> {
                 out.push(ARRIVALS);
                 arrivals.encode(out);
             }
+            Self::Sign(sign) => {
+                out.push(SIGN);
+                sign.encode(out);
+            }
         }
     }
 
@@ -165,6 +177,7 @@ impl<'a> Datagram<'a> {
             MEDIA => Media::decode(reader).map(Self::Media),
             REPORT => Report::decode(reader).map(Self::Report),
             ARRIVALS => Arrivals::decode(reader).map(Self::Arrivals),
+            SIGN => Sign::decode(reader).map(Self::Sign),
             _ => Err(Malformed("kind of datagram")),
         }
     }

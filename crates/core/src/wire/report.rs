@@ -65,7 +65,7 @@ pub struct Report {
     pub view: View,
     /// When it will show which frame. None until it has had a first unit of the base.
     pub due: Option<Due>,
-    /// Present from when the viewer turns to this relay until media flows from it.
+    /// Present from when the viewer turns to this relay until a sign has answered it.
     pub start: Option<Start>,
 }
 

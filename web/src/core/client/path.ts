@@ -150,11 +150,12 @@ export class Path {
     if (!this.active) this.owingSince = NEVER;
   }
 
-  onSign(now: Micros, { queued }: Sign): void {
+  onSign(now: Micros, { live, dry, queued }: Sign): void {
     this.hear(now);
+    this.onCamera(now, !dry);
     if (queued) this.working = now;
     if (this.active) return;
-    this.vouched = now;
+    if (live) this.vouched = now;
     this.deadline = this.reported + STANDBY_EVERY;
   }
 

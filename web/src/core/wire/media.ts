@@ -4,20 +4,31 @@ import { type Header, MAX_CHAIN_FRAMES, MAX_UNIT_BYTES } from "../unit";
 import { Malformed, Reader } from "./bytes";
 
 const MEDIA = 1;
-const ARRIVALS = 3;
+const SIGN = 4;
 
-/** A relay's answer to a report, when it has no media to send. It is an empty run of arrivals. */
+/** A relay's answer to a report that media does not answer. */
 export interface Sign {
+  /** When that report was sent. */
+  readonly answers: number;
+  /** Whether the relay has a live base to send. */
+  readonly live: boolean;
+  /** Whether it has given up expecting one, as when the call has no camera. */
+  readonly dry: boolean;
   /** Whether media for this viewer is waiting for its turn. */
   readonly queued: boolean;
+  /** Whether it hears no other relay. */
+  readonly alone: boolean;
 }
 
 /** Reads a datagram if it is a sign. Throws {@link Malformed}. */
 export function decodeSign(datagram: Uint8Array): Sign | undefined {
-  if (datagram[0] !== ARRIVALS) return undefined;
+  if (datagram[0] !== SIGN) return undefined;
   const reader = new Reader(datagram.subarray(1));
-  const [_sent, first] = [reader.unsigned(), reader.unsigned()];
-  return { queued: first > 0 };
+  const zigzag = reader.unsigned();
+  const answers = zigzag % 2 ? -(zigzag + 1) / 2 : zigzag / 2;
+  const bits = reader.unsigned();
+  const flag = (bit: number) => ((bits >> bit) & 1) === 1;
+  return { answers, live: flag(0), dry: flag(1), queued: flag(2), alone: flag(3) };
 }
 
 /** A run of one unit's bytes. Never empty. */

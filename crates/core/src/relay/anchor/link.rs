@@ -27,6 +27,7 @@ pub(super) struct Link {
     pub relay: RelayId,
     pub dialled: bool,
     pub since: Time,
+    /// When its last heartbeat came.
     pub heard: Option<Time>,
     /// The newest [`Homes`] that the far end is known to have.
     pub knows: Option<(TakeId, u32)>,

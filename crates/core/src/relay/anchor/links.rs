@@ -54,10 +54,14 @@ impl Links {
         overdue && !self.is_alive(now, relay)
     }
 
-    /// Whether it has tried other relays for a while, and hears from none.
-    pub fn is_alone(&self, now: Time) -> bool {
+    /// Whether it has been trying some relay for long enough to expect an answer.
+    pub fn has_tried(&self, now: Time) -> bool {
         self.sought.values().any(|sought| now - sought.since > ALONE_AFTER)
-            && !self.open.values().any(|link| link.is_alive(now))
+    }
+
+    /// Whether it hears from any relay.
+    pub fn hears(&self, now: Time) -> bool {
+        self.open.values().any(|link| link.is_alive(now))
     }
 
     /// The call's best members, whether or not they answer here, but for those that are draining.

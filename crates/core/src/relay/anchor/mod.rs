@@ -84,8 +84,10 @@ impl Anchor {
             let stalest = self.sources.iter().min_by_key(|(_, source)| source.heard);
             stalest.into_iter().for_each(|(&stalest, _)| cx.close(stalest));
         }
-        self.sources.insert(conn, Source::new(pass, cx));
+        let mut source = Source::new(pass, cx);
         cx.net.send(conn, Message::Welcome { relay: cx.shard.id() });
+        source.tell_alone(conn, cx);
+        self.sources.insert(conn, source);
         self.reconcile(cx);
     }
 
@@ -117,7 +119,6 @@ impl Anchor {
     pub fn handle(&mut self, conn: ConnId, event: Event<'_>, cx: &mut Context<'_>) {
         if matches!(event, Event::Message(_) | Event::Datagram(_)) {
             self.sources.entry(conn).and_modify(|source| source.heard = cx.now);
-            self.links.open.entry(conn).and_modify(|link| link.heard = Some(cx.now));
         }
         let outcome = match event {
             Event::Opened => Ok(()),
@@ -128,7 +129,7 @@ impl Anchor {
                 outlet.into_iter().for_each(|it| it.trunk.on_arrivals(cx.now, &arrivals));
                 Ok(())
             }
-            Event::Datagram(Datagram::Report(_)) => Err(misbehaved("only viewers send reports")),
+            Event::Datagram(_) => Err(misbehaved("that passes only between a viewer and a relay")),
             Event::Message(message) if self.sources.contains_key(&conn) => {
                 self.on_camera_message(conn, message, cx)
             }
@@ -204,6 +205,7 @@ impl Anchor {
         let Some(link) = self.links.open.get_mut(&conn) else { return Ok(()) };
         match message {
             Message::Load(load) if load.is_valid() && load.member.id == link.relay => {
+                link.heard = Some(cx.now);
                 self.links.meet(&load.member);
                 self.desk.roster.update(cx.now, load);
                 self.nudge_desk(cx.now);

@@ -56,14 +56,19 @@ impl Source {
         self.messages.allows(now, MESSAGE_COST)
     }
 
-    pub fn tick(&mut self, call: &CallName, conn: ConnId, alone: bool, cx: &mut Context<'_>) {
+    pub fn tell_alone(&mut self, conn: ConnId, cx: &mut Context<'_>) {
+        let alone = cx.shard.summary.alone;
+        if std::mem::replace(&mut self.alone, alone) != alone {
+            cx.net.send(conn, Message::Alone { alone });
+        }
+    }
+
+    pub fn tick(&mut self, call: &CallName, conn: ConnId, cx: &mut Context<'_>) {
         if cx.now - self.heard > GONE_AFTER {
             return cx.close(conn);
         }
         self.pass.renew(call, conn, cx);
-        if std::mem::replace(&mut self.alone, alone) != alone {
-            cx.net.send(conn, Message::Alone { alone });
-        }
+        self.tell_alone(conn, cx);
         if !Arc::ptr_eq(&self.members, &cx.shard.members) {
             self.members = cx.shard.members.clone();
             cx.net.send(conn, candidates(call, &self.members));

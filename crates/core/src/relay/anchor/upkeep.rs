@@ -29,9 +29,10 @@ const TRUNK_WORK: u32 = 8;
 impl Anchor {
     /// Does the slow, regular work, and adds its trunks to the shard's usage.
     pub(in crate::relay) fn tick(&mut self, usage: &mut Usage, cx: &mut Context<'_>) {
-        let alone = self.links.is_alone(cx.now);
+        usage.hears |= self.links.hears(cx.now);
+        usage.unheard |= self.links.has_tried(cx.now);
         for (&conn, source) in &mut self.sources {
-            source.tick(&self.call, conn, alone, cx);
+            source.tick(&self.call, conn, cx);
         }
         self.reconcile(cx);
         if cx.now - self.watched_sent >= WATCHED_EVERY {
@@ -129,7 +130,9 @@ impl Anchor {
             viewers: (0..summary.work.len()).map(viewers).collect(),
         };
         for (&conn, link) in &mut self.links.open {
-            if link.load_sent.is_none_or(|sent| cx.now - sent >= HEARTBEAT) {
+            // A relay that is not heard gets no heartbeat, and so learns of a cut that goes one way.
+            if link.load_sent.is_none_or(|sent| cx.now - sent >= HEARTBEAT && link.is_alive(cx.now))
+            {
                 link.load_sent = Some(cx.now);
                 cx.net.send(conn, Message::Load(load.clone()));
             }
