@@ -155,3 +155,18 @@ test("a newcomer gets in past a dead entry, and tries again when told that the c
   world.run(3000);
   expect(world.client.status(world.now)).toBe("live");
 });
+
+test("asked to move, it keeps both its relays until the third has answered", () => {
+  const world = watching();
+  const shift = () =>
+    world.tell(0, { type: "message", message: { type: "shift", place: PLACES[2] as Place } });
+  world.dead.add(2);
+  shift();
+  world.run(3000);
+  expect(world.relays).toEqual([0, 1]);
+  world.dead.clear();
+  shift();
+  world.run(3000);
+  expect(world.relays).toEqual([2, 0]);
+  expect(world.longestGap).toBeLessThan(ms(150));
+});

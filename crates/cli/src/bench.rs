@@ -68,7 +68,9 @@ impl Team {
 impl Args {
     fn options(&self, scenario: &Scenario, folder: &Path) -> anyhow::Result<Options> {
         let strategy = self.experiment.strategy();
-        let relays = if self.cluster.entries.is_empty() {
+        let relays = if self.cluster.entries.is_empty() && scenario.cluster.regions > 1 {
+            return Err(bad_input("one machine is one region: use `sim`, or a running cluster"));
+        } else if self.cluster.entries.is_empty() {
             Relays::Local { program: std::env::current_exe()?, folder: folder.into(), strategy }
         } else if strategy != Default::default() {
             return Err(bad_input("--baseline cannot change a running cluster"));

@@ -39,7 +39,7 @@ struct Cli {
 enum Command {
     Demo(demo::Args),
     Up(up::Args),
-    Relay(relay::Args),
+    Relay(Box<relay::Args>),
     Publish(publish::Args),
     Watch(watch::Args),
     Recording(recording::Args),
@@ -62,7 +62,7 @@ impl Command {
         match self {
             Self::Demo(args) => demo::run(args),
             Self::Up(args) => up::run(args),
-            Self::Relay(args) => relay::run(args),
+            Self::Relay(args) => relay::run(*args),
             Self::Publish(args) => publish::run(args),
             Self::Watch(args) => watch::run(args),
             Self::Recording(args) => recording::run(args),

@@ -36,6 +36,10 @@ pub struct Member {
     /// Relays that may fail together share a zone.
     #[serde(default)]
     pub zone: String,
+    /// Relays that are near each other share a region. Cameras and viewers are kept in the one at
+    /// which they knock.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub region: String,
     /// Whether it is sending its cameras and viewers away.
     #[serde(default)]
     pub draining: bool,
@@ -48,11 +52,11 @@ impl Member {
     /// The most shards in one relay.
     pub const MAX_SHARDS: usize = 256;
 
-    /// A relay in no particular zone, which serves no browsers. Its recorder follows its shards.
+    /// A relay in no particular place, which serves no browsers. Its recorder follows its shards.
     pub fn new(id: RelayId, host: IpAddr, ports: Vec<u16>, capacity: Rate) -> Self {
         let recorder_port = ports.last().map_or(0, |last| last.wrapping_add(1));
-        let zone = String::new();
-        Self { id, host, ports, recorder_port, capacity, zone, draining: false, web: None }
+        let (zone, region) = Default::default();
+        Self { id, host, ports, recorder_port, capacity, zone, region, draining: false, web: None }
     }
 
     /// Whether its record can be used. One that comes from a file or the network may be anything.

@@ -8,8 +8,29 @@ use crate::member::{Member, Place};
 /// Adding or removing a member moves only the calls that it wins or held. Draining members are
 /// left out. The second is from another zone than the first, if there is another.
 pub fn rank<'a>(call: &CallName, members: &'a [Member], count: usize) -> Vec<&'a Member> {
+    rank_among(call, members.iter(), count)
+}
+
+/// The same, but those of one region come before all others.
+pub fn rank_from<'a>(
+    region: &str,
+    call: &CallName,
+    members: &'a [Member],
+    count: usize,
+) -> Vec<&'a Member> {
+    let mut ranked = rank_among(call, members.iter().filter(|it| it.region == region), count);
+    let far = members.iter().filter(|it| it.region != region);
+    ranked.extend(rank_among(call, far, count - ranked.len()));
+    ranked
+}
+
+fn rank_among<'a>(
+    call: &CallName,
+    members: impl Iterator<Item = &'a Member>,
+    count: usize,
+) -> Vec<&'a Member> {
     let key = key(call);
-    let usable = members.iter().filter(|member| !member.draining && !member.ports.is_empty());
+    let usable = members.filter(|member| !member.draining && !member.ports.is_empty());
     let mut ranked: Vec<_> = usable.map(|member| (distance(key, member), member)).collect();
     ranked.sort_unstable_by(|a, b| a.0.total_cmp(&b.0).then(a.1.id.cmp(&b.1.id)));
     if let Some(apart) = ranked.iter().position(|(_, member)| member.zone != ranked[0].1.zone) {

@@ -59,6 +59,9 @@ pub struct Args {
     /// Relays that may fail together share a zone
     #[arg(long, default_value = "", hide_default_value = true)]
     zone: String,
+    /// Relays that are near each other share a region, and keep those who knock at them within it
+    #[arg(long, default_value = "", hide_default_value = true)]
+    region: String,
     /// Keep recordings in this folder, which no other relay may use [default: refuse to record]
     #[arg(long, value_name = "DIR")]
     recordings: Option<PathBuf>,
@@ -103,7 +106,12 @@ impl Args {
         let member = Member::new(RelayId(self.id), host, ports, self.egress_mbps);
         let listed_http = listed.and_then(|member| member.web).filter(|_| self.http_port == 0);
         Ok(Settings {
-            member: Member { zone: self.zone.clone(), recorder_port, ..member },
+            member: Member {
+                zone: self.zone.clone(),
+                region: self.region.clone(),
+                recorder_port,
+                ..member
+            },
             listen: self.listen,
             http_port: listed_http.map_or(self.http_port, |web| web.http_port),
             identity: self.secrets.identity()?,

@@ -3,13 +3,15 @@
 //! A call's home decides both, from the [`Load`] of each relay that it is linked with. A relay
 //! never refuses a viewer that has been given a seat.
 
+mod candidate;
 mod roster;
+mod shift;
 #[cfg(test)]
 mod tests;
 
 use serde::{Deserialize, Serialize};
 
-pub use roster::{Outlook, Roster};
+pub use roster::{Outlook, Party, Roster};
 
 use crate::cache::Cache;
 use crate::member::Member;

@@ -1,30 +1,25 @@
 //! The relays that one call may use, and the choice among them.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
-use super::{Load, TAKEOVER_SHARE};
+use fastrand::Rng;
+
+use super::Load;
+use super::candidate::Candidate;
 use crate::call::{CallName, Homes};
 use crate::member::{Place, RelayId};
-use crate::placement::anchor_shard;
-use crate::quantity::{Rate, Span, Time};
+use crate::quantity::{Rate, Time};
 use crate::take::Take;
-use crate::unit::Level;
 use crate::wire::Wish;
 
 /// A call gains an edge for each so many viewers. Pulling it costs about eight viewers' worth.
 const VIEWERS_PER_EDGE: u32 = 64;
 /// A call spreads no wider unless its edges are crowded: one core of its ingest feeds them all.
-const MAX_SPREAD: usize = 32;
-/// A call's viewers on one relay stay on one shard up to this many, and gain one for each more.
-const VIEWERS_PER_SHARD: u32 = 48;
+const MAX_SPREAD: u32 = 32;
 /// Beyond this share of its egress, a relay passes even a small call's viewers on.
-const CROWDED: f64 = 0.5;
-/// An idle relay is drawn as a standby as if it had this share of the mean load.
+pub(super) const CROWDED: f64 = 0.5;
+/// An idle relay is drawn as if it had this share of the mean load.
 const LIGHTNESS_LIMIT: f64 = 0.3;
-/// A seat that nobody has taken by now is forgotten.
-const SEAT_KEPT: Span = Span::ms(1500);
-/// About how much of the top level's rate one viewer draws.
-const VIEWER_SHARE: f64 = 0.2;
 
 /// What the choice of seats depends on, besides the loads.
 #[derive(Clone, Copy, Debug)]
@@ -39,43 +34,29 @@ pub struct Outlook<'a> {
     pub threshold: f64,
 }
 
+/// One viewer's need of seats.
+#[derive(Clone, Debug, Default)]
+pub struct Party {
+    /// Which seats.
+    pub wish: Wish,
+    /// Whether it has yet to be admitted.
+    pub newcomer: bool,
+    /// That of the relay at which it asks, which is taken to be near it.
+    pub region: String,
+}
+
 /// The living relays that a home has heard from, and the seats it has given on each.
 #[derive(Debug, Default)]
 pub struct Roster {
-    relays: BTreeMap<RelayId, Candidate>,
-}
-
-#[derive(Debug)]
-struct Candidate {
-    load: Load,
-    /// Seats given that its load does not show yet: when, and on which shard.
-    promised: VecDeque<(Time, usize)>,
-    /// Its viewers of the call, and its work, with those seats counted in.
-    viewers: u32,
-    work: Vec<u32>,
+    pub(super) relays: BTreeMap<RelayId, Candidate>,
 }
 
 impl Roster {
     /// Takes in a relay's valid load.
     pub fn update(&mut self, now: Time, load: Load) {
-        let id = load.member.id;
-        let earlier = self.relays.remove(&id).filter(|old| old.work.len() == load.work.len());
-        let mut promised = VecDeque::new();
-        if let Some(earlier) = earlier {
-            let counts = load.viewers.iter().zip(&earlier.load.viewers);
-            let mut came: Vec<_> = counts.map(|(new, old)| new.saturating_sub(*old)).collect();
-            promised = earlier.promised;
-            promised.retain(|&(given, shard)| {
-                let taken = came[shard] > 0;
-                came[shard] -= u32::from(taken);
-                !taken && now - given < SEAT_KEPT
-            });
-        }
-        let mut work = load.work.clone();
-        promised.iter().for_each(|&(_, shard)| work[shard] += 1);
-        let viewers = load.viewers.iter().sum::<u32>() + promised.len() as u32;
+        let earlier = self.relays.remove(&load.member.id);
         if !load.member.draining {
-            self.relays.insert(id, Candidate { load, promised, viewers, work });
+            self.relays.insert(load.member.id, Candidate::new(now, load, earlier));
         }
     }
 
@@ -89,15 +70,24 @@ impl Roster {
         self.relays.len()
     }
 
-    /// How many edges the call should have by now.
-    pub fn spread(&self) -> usize {
-        let viewers: u32 = self.relays.values().map(|relay| relay.viewers).sum();
-        (1 + (viewers / VIEWERS_PER_EDGE) as usize).min(MAX_SPREAD)
+    /// How many edges the call should have by now, in each region where it has viewers.
+    pub fn spreads(&self) -> BTreeMap<&str, usize> {
+        let mut viewers = BTreeMap::<&str, u32>::new();
+        for relay in self.relays.values().filter(|relay| relay.viewers > 0) {
+            *viewers.entry(relay.region()).or_default() += relay.viewers;
+        }
+        let each = VIEWERS_PER_EDGE.max(viewers.values().sum::<u32>().div_ceil(MAX_SPREAD - 1));
+        viewers.into_iter().map(|(region, count)| (region, 1 + (count / each) as usize)).collect()
     }
 
-    /// Whether all its relays are so busy that it is worth asking others.
-    pub fn is_crowded(&self, take: &Take) -> bool {
-        self.relays.values().all(|relay| relay.usage(take) > CROWDED)
+    /// The same for one region.
+    pub fn spread(&self, region: &str) -> usize {
+        self.spreads().get(region).copied().unwrap_or(1)
+    }
+
+    /// Whether its relays in a region are so busy that it is worth asking others.
+    pub fn is_crowded(&self, take: &Take, region: &str) -> bool {
+        self.within(region).all(|relay| relay.usage(take) > CROWDED)
     }
 
     /// Seats for one viewer: an edge unless it has one, then a standby if there is another relay.
@@ -106,69 +96,85 @@ impl Roster {
         &mut self,
         now: Time,
         outlook: Outlook<'_>,
-        (wish, newcomer): (&Wish, bool),
-        random: &mut fastrand::Rng,
+        party: &Party,
+        random: &mut Rng,
     ) -> Vec<Place> {
         let mut places = Vec::new();
-        if wish.edge.is_none() {
-            let Some(edge) = self.edge(outlook, wish, newcomer) else { return places };
+        if party.wish.edge.is_none() {
+            let Some(edge) = self.edge(outlook, party, random) else { return places };
             places.extend(self.relays.get_mut(&edge).map(|edge| edge.promise(now, outlook.call)));
         }
-        let edge = wish.edge.or(places.first().map(|place| place.relay));
+        let edge = party.wish.edge.or(places.first().map(|place| place.relay));
         let per_edge = edge.and_then(|edge| self.relays.get(&edge)).map_or(0, |edge| edge.viewers);
-        if let Some(standby) = self.standby(outlook, wish, edge, random) {
+        let standby = self.standby(outlook, party, edge, random);
+        if let Some(standby) = standby.and_then(|standby| self.relays.get_mut(&standby)) {
+            standby.stands_by = true;
             let shards = standby.shards(outlook.call, standby.viewers.max(per_edge));
             places.extend(random.choice(shards).map(|shard| standby.load.member.place(shard)));
         }
         places
     }
 
-    /// The least used of the call's edges, or a new edge if the call has outgrown those.
-    fn edge(&self, outlook: Outlook<'_>, wish: &Wish, newcomer: bool) -> Option<RelayId> {
+    /// The least used of the call's edges near the viewer, or a new edge if the call has outgrown
+    /// those. A far one only if no near one has room.
+    fn edge(&self, outlook: Outlook<'_>, party: &Party, random: &mut Rng) -> Option<RelayId> {
         let take = &outlook.homes.take;
-        let is_edge = |relay: &&Candidate| relay.viewers > 0 || relay.id() == outlook.homes.ingest;
-        let allowed = self.allowed(wish, None).filter(|relay| !newcomer || relay.has_room(outlook));
-        let least = |a: &&Candidate, b: &&Candidate| a.usage(take).total_cmp(&b.usage(take));
-        let old = allowed.clone().filter(is_edge).min_by(least);
-        let new = allowed.filter(|relay| !is_edge(relay)).min_by(least);
-        let (Some(old), Some(new)) = (old, new) else { return old.or(new).map(Candidate::id) };
-        let outgrown = self.relays.values().filter(is_edge).count() < self.spread();
-        let pull = take.full_rate() / old.load.member.capacity;
-        // The ingest must keep room for the pulls of the edges that will relieve it.
-        let kept = if old.id() == outlook.homes.ingest { 2.0 * pull } else { 0.0 };
-        let relieves =
-            old.usage(take) + kept > CROWDED && new.usage(take) < old.usage(take) + kept - pull;
-        Some(if outgrown || relieves { new.id() } else { old.id() })
+        let allowed = self.allowed(&party.wish, None);
+        let allowed = allowed.filter(|relay| !party.newcomer || relay.has_room(outlook));
+        let remoteness = |it: &&Candidate| (it.region() != party.region, !it.is_edge(outlook));
+        let region = allowed.clone().min_by_key(remoteness)?.region();
+        let (old, mut new): (Vec<_>, Vec<_>) =
+            allowed.filter(|it| it.region() == region).partition(|it| it.is_edge(outlook));
+        if let Some(old) = old.into_iter().min_by(|a, b| a.usage(take).total_cmp(&b.usage(take))) {
+            if !self.is_outgrown(outlook, region) {
+                let pull = take.full_rate() / old.load.member.capacity;
+                // The ingest must keep room for the pulls of the edges that will relieve it.
+                let kept = if old.id() == outlook.homes.ingest { 2.0 * pull } else { 0.0 };
+                let usage = old.usage(take) + kept;
+                new.retain(|new| usage > CROWDED && new.usage(take) < usage - pull);
+            }
+            if new.is_empty() {
+                return Some(old.id());
+            }
+        }
+        // Other calls see the same loads, and would all take the lightest at the same moment.
+        new.sort_by(|a, b| a.usage(take).total_cmp(&b.usage(take)));
+        draw(&new[..new.len().div_ceil(2)], take, random)
     }
 
-    /// One of the relays that carry the call anyway, drawn at random, so that a dead edge's
-    /// viewers scatter, and mostly to the light. Others are brought in when those are too few or too full.
+    /// One of the near relays that carry the call anyway, drawn at random so that a dead edge's
+    /// viewers scatter. Others are brought in when those are too few or too full.
     fn standby(
         &self,
         outlook: Outlook<'_>,
-        wish: &Wish,
+        party: &Party,
         edge: Option<RelayId>,
-        random: &mut fastrand::Rng,
-    ) -> Option<&Candidate> {
+        random: &mut Rng,
+    ) -> Option<RelayId> {
         let take = &outlook.homes.take;
-        let mut others: Vec<_> = self.allowed(wish, edge).collect();
-        let apart = |relay: &Candidate| relay.viewers == 0 && !outlook.homes.include(relay.id());
-        let class = |relay: &Candidate| (!relay.can_take_over(outlook.claim), apart(relay));
-        others
-            .sort_by(|a, b| class(a).cmp(&class(b)).then(a.usage(take).total_cmp(&b.usage(take))));
-        let roomy = others.iter().filter(|relay| relay.can_take_over(outlook.claim)).count();
-        let carriers = others.iter().filter(|relay| class(relay) == (false, false)).count();
-        let pool = if roomy == 0 { others.len() } else { carriers.max(self.spread()).min(roomy) };
-        let pool = &others[..pool];
-        let mean = pool.iter().map(|relay| relay.usage(take)).sum::<f64>() / pool.len() as f64;
-        let weight =
-            |relay: &Candidate| (relay.usage(take) + mean * LIGHTNESS_LIMIT + 1e-9).powi(-2);
-        let mut draw = random.f64() * pool.iter().map(|relay| weight(relay)).sum::<f64>();
-        let drawn = pool.iter().find(|relay| {
-            draw -= weight(relay);
-            draw <= 0.0
-        });
-        drawn.or(pool.last()).copied()
+        let class =
+            |it: &Candidate| (!it.can_take_over(outlook.claim), it.region() != party.region);
+        let allowed = self.allowed(&party.wish, edge);
+        let best @ (are_full, _) = allowed.clone().map(class).min()?;
+        let carries =
+            |it: &&Candidate| it.viewers > 0 || it.stands_by || outlook.homes.include(it.id());
+        let (mut pool, mut others): (Vec<_>, Vec<_>) =
+            allowed.filter(|it| class(it) == best).partition(|it| are_full || carries(it));
+        let lacking = self.spread(&party.region).saturating_sub(pool.len());
+        if lacking > 0 {
+            others.sort_by(|a, b| a.usage(take).total_cmp(&b.usage(take)));
+            pool.extend(others.into_iter().take(lacking));
+        }
+        draw(&pool, take, random)
+    }
+
+    pub(super) fn within(&self, region: &str) -> impl Iterator<Item = &Candidate> {
+        self.relays.values().filter(move |relay| relay.region() == region)
+    }
+
+    /// Whether the call should have another edge in a region.
+    pub(super) fn is_outgrown(&self, outlook: Outlook<'_>, region: &str) -> bool {
+        self.within(region).filter(|relay| relay.is_edge(outlook)).count() < self.spread(region)
     }
 
     /// The relays other than `edge`, less those to avoid if that leaves any.
@@ -184,50 +190,14 @@ impl Roster {
     }
 }
 
-impl Candidate {
-    fn id(&self) -> RelayId {
-        self.load.member.id
-    }
-
-    /// The share of its egress that is asked for.
-    fn usage(&self, take: &Take) -> f64 {
-        let each = take.level_rates[Level::Top.index()] * VIEWER_SHARE;
-        (self.load.demand + each * self.promised.len() as f64) / self.load.member.capacity
-    }
-
-    fn committed(&self, claim: Rate) -> Rate {
-        self.load.committed + claim * self.promised.len() as f64
-    }
-
-    fn can_take_over(&self, claim: Rate) -> bool {
-        self.committed(claim) + self.load.reserved < self.load.member.capacity * TAKEOVER_SHARE
-    }
-
-    fn has_room(&self, Outlook { claim, threshold, .. }: Outlook<'_>) -> bool {
-        !self.load.strained
-            && self.committed(claim) < self.load.member.capacity * threshold
-            && self.committed(claim) + claim < self.load.member.capacity * TAKEOVER_SHARE
-            && self.can_take_over(claim)
-    }
-
-    /// The shards for so many of a call's viewers. Each must be sent every unit, so they are few.
-    fn shards(&self, call: &CallName, viewers: u32) -> Vec<usize> {
-        let (first, all) = (anchor_shard(call, &self.load.member), self.work.len());
-        let count = (1 + (viewers / VIEWERS_PER_SHARD) as usize).min(all);
-        (first..first + count).map(|shard| shard % all).collect()
-    }
-
-    /// Gives a seat on the least busy of the call's shards, or on another that is far less busy.
-    fn promise(&mut self, now: Time, call: &CallName) -> Place {
-        let usual = self.shards(call, self.viewers);
-        let cost = |&shard: &usize| {
-            let is_new = !usual.contains(&shard) && self.load.viewers[shard] == 0;
-            self.work[shard] + u32::from(is_new) * VIEWERS_PER_SHARD
-        };
-        let shard = usual.iter().copied().chain(0..self.work.len()).min_by_key(cost).unwrap_or(0);
-        self.promised.push_back((now, shard));
-        self.viewers += 1;
-        self.work[shard] += 1;
-        self.load.member.place(shard)
-    }
+/// One of some relays at random, and mostly a light one.
+fn draw(pool: &[&Candidate], take: &Take, random: &mut Rng) -> Option<RelayId> {
+    let mean = pool.iter().map(|relay| relay.usage(take)).sum::<f64>() / pool.len() as f64;
+    let weight = |relay: &Candidate| (relay.usage(take) + mean * LIGHTNESS_LIMIT + 1e-9).powi(-2);
+    let mut left = random.f64() * pool.iter().map(|relay| weight(relay)).sum::<f64>();
+    let drawn = pool.iter().find(|relay| {
+        left -= weight(relay);
+        left <= 0.0
+    });
+    drawn.or(pool.last()).map(|relay| relay.id())
 }

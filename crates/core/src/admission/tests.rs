@@ -11,6 +11,8 @@ struct Home {
     loads: Vec<Load>,
     roster: Roster,
     random: fastrand::Rng,
+    /// Where the viewers knock.
+    region: String,
 }
 
 impl Home {
@@ -25,11 +27,16 @@ impl Home {
             viewers: vec![0; 3],
         };
         let loads = (0..relays).map(load).collect();
-        Self { loads, roster: Roster::default(), random: fastrand::Rng::with_seed(1) }
+        Self {
+            loads,
+            roster: Roster::default(),
+            random: fastrand::Rng::with_seed(1),
+            region: String::new(),
+        }
     }
 
-    /// The answers to so many viewers who ask at one moment.
-    fn seat(&mut self, count: usize, wish: &Wish, newcomer: bool) -> Vec<Vec<Place>> {
+    /// Asks something of the roster, once that has the loads.
+    fn ask<T>(&mut self, ask: impl FnOnce(&mut Self, Outlook<'_>) -> T) -> T {
         let take = crate::sample::take();
         let (ingest, second) = (RelayId(0), Some(RelayId(1)));
         let homes = &Homes { take, epoch: 1, ingest, second, record: false, ended: false };
@@ -37,8 +44,29 @@ impl Home {
         let (call, threshold) = (&"hall".parse().unwrap(), threshold(&members, Rate::ZERO));
         let outlook = Outlook { call, homes, claim: homes.take.base_rate, threshold };
         self.loads.iter().for_each(|load| self.roster.update(Time(0), load.clone()));
-        let seat = |_| self.roster.seat(Time(0), outlook, (wish, newcomer), &mut self.random);
-        (0..count).map(seat).collect()
+        ask(self, outlook)
+    }
+
+    /// The answers to so many viewers who ask at one moment.
+    fn seat(&mut self, count: usize, wish: &Wish, newcomer: bool) -> Vec<Vec<Place>> {
+        let party = Party { wish: wish.clone(), newcomer, region: self.region.clone() };
+        self.ask(|home, outlook| {
+            (0..count)
+                .map(|_| home.roster.seat(Time(0), outlook, &party, &mut home.random))
+                .collect()
+        })
+    }
+
+    /// Gives a relay so many viewers of the call on each shard, and so many of all calls.
+    fn fill(&mut self, relay: usize, viewers: u32, work: u32) {
+        let load = &mut self.loads[relay];
+        (load.viewers, load.work) = (vec![viewers; 3], vec![work; 3]);
+        load.demand = Rate::mbps(12.0 * 3.0 * f64::from(work));
+    }
+
+    /// How many viewers one round moves.
+    fn shifts(&mut self) -> usize {
+        self.ask(|home, outlook| home.roster.shifts(Time(0), outlook).len())
     }
 
     fn admit(&mut self, count: usize) -> Vec<Vec<Place>> {
@@ -122,4 +150,39 @@ fn room_is_kept_for_the_next_failure_too() {
     assert!((threshold(&members, Rate::ZERO) - PROMISED_SHARE * 2.0 / 3.0).abs() < 1e-9);
     assert_eq!(threshold(&members, Rate::mbps(450.0)), PROMISED_SHARE / 2.0);
     assert_eq!(threshold(&members, Rate::mbps(900.0)), PROMISED_SHARE);
+}
+
+#[test]
+fn tours_that_see_the_same_loads_do_not_take_the_same_edges() {
+    let tour = |seed| {
+        let mut home = Home { random: fastrand::Rng::with_seed(seed), ..Home::new(100, 80_000.0) };
+        (0..100).for_each(|relay| home.fill(relay, 0, 20 + relay as u32));
+        home.admit(2500).into_iter().map(|places| places[0].relay)
+    };
+    assert!((0..6).flat_map(tour).collect::<BTreeSet<_>>().len() > 50);
+}
+
+#[test]
+fn a_viewer_is_sent_far_only_when_no_near_relay_has_room() {
+    let mut home = Home { region: "west".into(), ..Home::new(4, 1000.0) };
+    home.loads[2..].iter_mut().for_each(|load| load.member.region = "west".into());
+    assert!(home.admit(100).iter().flatten().all(|place| place.relay >= RelayId(2)));
+    home.loads[2..].iter_mut().for_each(|load| load.strained = true);
+    assert_eq!(home.admit(1)[0][0].relay, RelayId(0));
+}
+
+#[test]
+fn a_tour_closes_its_own_share_of_a_wide_gap_and_leaves_a_narrow_one() {
+    let moved = |viewers, work, light_work, mbps| {
+        let mut home = Home::new(2, mbps);
+        home.fill(0, viewers, work);
+        home.fill(1, 0, light_work);
+        home.shifts()
+    };
+    let alone = moved(100, 100, 0, 80_000.0);
+    assert!((120..150).contains(&alone), "{alone} of 300");
+    assert!(moved(25, 100, 0, 80_000.0).abs_diff(alone / 4) < 3, "one of four tours");
+    assert_eq!(moved(100, 100, 85, 80_000.0), 0);
+    assert_eq!(moved(13, 100, 0, 80_000.0), 0, "a small call stays whole");
+    assert_eq!(moved(100, 100, 50, 3600.0), 0, "nobody moves to a crowded relay");
 }

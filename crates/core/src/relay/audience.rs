@@ -35,12 +35,22 @@ pub(super) struct Audience {
     advanced: Time,
 
     notice: Notice,
+    detour_ms: u16,
 }
 
 impl Audience {
     pub fn new(now: Time) -> Self {
         let (seats, told, counted) = Default::default();
-        Self { homes: None, cache: None, seats, told, counted, advanced: now, notice: Notice::Live }
+        Self {
+            homes: None,
+            cache: None,
+            seats,
+            told,
+            counted,
+            advanced: now,
+            notice: Notice::Live,
+            detour_ms: 0,
+        }
     }
 
     /// Whether it could feed a viewer now.
@@ -60,6 +70,9 @@ impl Audience {
 
     /// Tells a viewer that has just come what the others know.
     pub fn brief(&self, conn: ConnId, cx: &mut Context<'_>) {
+        if self.detour_ms > 0 {
+            cx.net.send(conn, Message::Detour { ms: self.detour_ms });
+        }
         match (self.notice, &self.cache) {
             (Notice::Live, None) => {}
             (Notice::Live, Some(cache)) => cx.net.send(conn, Message::Take(cache.take().clone())),
@@ -77,6 +90,12 @@ impl Audience {
         self.homes = Some(homes);
         if is_new || notice == Notice::Ended {
             self.announce(notice, cx);
+        }
+    }
+
+    pub fn on_detour(&mut self, ms: u16, cx: &mut Context<'_>) {
+        if std::mem::replace(&mut self.detour_ms, ms) != ms {
+            self.seats.iter().for_each(|&(_, conn)| cx.net.send(conn, Message::Detour { ms }));
         }
     }
 

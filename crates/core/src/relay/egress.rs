@@ -167,7 +167,7 @@ impl Accounts {
             alone: self.alone,
             committed: self.sum(|shard| shard.claims) + trunks,
             reserved: handovers.into_values().max().unwrap_or_default(),
-            demand,
+            demand: self.sum(|shard| shard.demand) * SPENT_SHARE + self.trunks(Ceiling::Top),
             strained: 2 * self.shards.iter().filter(|it| it.strained).count() > self.shards.len(),
             work: self.shards.iter().map(|shard| shard.work).collect(),
             ceiling: self.ceiling,

@@ -7,6 +7,7 @@ use super::mail::{Answer, Ask, Letter};
 use super::timers::Alarm;
 use crate::access::{Ticket, ViewerId};
 use crate::admission::claim;
+use crate::cache::Cache;
 use crate::call::CallName;
 use crate::feed::Feed;
 use crate::machine::ConnId;
@@ -39,6 +40,10 @@ const MESSAGE_COST: Span = Span::ms(100);
 const MESSAGE_BURST: Span = Span::ms(3000);
 /// A newcomer that is refused for lack of room is told to wait between one and two times this.
 const RETRY_MS: u32 = 5000;
+/// A viewer is asked to move only if its link carries this many times its claim, since for a round
+/// trip two relays send to it; and not within this long of arriving or of being asked.
+const SHIFT_HEADROOM: f64 = 8.0;
+const SHIFT_REST: Span = Span::ms(3000);
 /// The most turns kept until they are collected.
 const MAX_TURNS_KEPT: usize = 1 << 16;
 
@@ -88,6 +93,8 @@ pub(super) struct Guest {
     signed: Time,
     /// Whether its request for seats is with the anchor. It may have only one there.
     asking: bool,
+    /// When it arrived, or was last asked to move.
+    unsettled: Time,
     /// The count of its last start.
     start: u32,
     starts: Quota,
@@ -111,6 +118,7 @@ impl Guest {
             spoke: now,
             signed: now,
             asking: false,
+            unsettled: now,
             start: 0,
             starts: Quota::new(now, START_BURST),
             bytes: Quota::new(now, BYTES_BURST),
@@ -131,6 +139,17 @@ impl Guest {
     /// Whether it still seems to be there, and so would notice this relay stopping.
     pub fn is_present(&self, now: Time) -> bool {
         now - self.heard < REPORT_PATIENCE * 3.0
+    }
+
+    /// Whether it can be asked to move now. If so, it is not asked again for a while.
+    pub fn agrees_to_shift(&mut self, now: Time, cache: &Cache) -> bool {
+        let is_fast = |feed: &Feed| feed.rate() >= claim(cache) * SHIFT_HEADROOM;
+        let agrees =
+            now - self.unsettled > SHIFT_REST && self.active_feed(now).is_some_and(is_fast);
+        if agrees {
+            self.unsettled = now;
+        }
+        agrees
     }
 
     pub fn on_report(

@@ -10,10 +10,12 @@ use super::guest::{Guest, Pass};
 use super::mail::{Answer, Letter};
 
 use super::timers::{MAX_AT_ONCE, Timers};
+use crate::access::ViewerId;
 use crate::admission::claim;
 use crate::call::CallName;
 use crate::feed::Feed;
 use crate::machine::{ConnId, Event};
+use crate::member::Place;
 use crate::prefetch::prefetch;
 use crate::quantity::{Rate, Time};
 use crate::wire::{Datagram, Message, Wish};
@@ -21,6 +23,8 @@ use crate::wire::{Datagram, Message, Wish};
 /// A ticket that is passed around gains next to nothing. One seat would be too few: after an outage
 /// a viewer dials afresh while its old connection may yet recover.
 const SEATS_PER_TICKET: usize = 2;
+/// How many seats are looked at to find a viewer that can move. Half of them are standbys.
+const SHIFT_TRIES: usize = 64;
 
 type Batch<T> = SmallVec<[T; MAX_AT_ONCE]>;
 
@@ -110,6 +114,19 @@ impl Hall {
     pub fn on_answer(&mut self, conn: ConnId, answer: Answer, cx: &mut Context<'_>) {
         if let Some(guest) = self.guests.get_mut(&conn) {
             guest.on_answer(conn, answer, cx);
+        }
+    }
+
+    /// Asks one of a call's viewers to move. Viewers' numbers are random, so this draws evenly.
+    pub fn shift(&mut self, call: &CallName, place: Place, cx: &mut Context<'_>) {
+        let Some(Audience { seats, cache: Some(cache), .. }) = self.audiences.get(call) else {
+            return;
+        };
+        let first = (ViewerId(cx.shard.random.u64(..)), ConnId(0));
+        for &(_, conn) in seats.range(first..).chain(seats.range(..first)).take(SHIFT_TRIES) {
+            if self.guests.get_mut(&conn).is_some_and(|it| it.agrees_to_shift(cx.now, cache)) {
+                return cx.net.send(conn, Message::Shift { place });
+            }
         }
     }
 

@@ -29,7 +29,11 @@ pub(super) enum Letter {
     Answer(ConnId, Answer),
     /// From an anchor to each shard with an audience.
     Homes(CallName, Arc<Homes>),
-    /// Likewise: new units.
+    /// Likewise: how long media takes from the ingest's region, in milliseconds.
+    Detour(CallName, u16),
+    /// From an anchor to one such shard: one of its viewers should move.
+    Shift(CallName, Place),
+    /// From an anchor to each: new units.
     Units(CallName, Arc<[Arc<Unit>]>),
 }
 

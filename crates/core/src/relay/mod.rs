@@ -210,7 +210,7 @@ impl Shard {
             Party::Newcomer(pass) => self.hall.receive(conn, call, pass, cx),
             Party::Viewer(pass) => self.hall.seat(conn, call, pass, cx),
             Party::Camera { pass, insist } => {
-                cx.net.send(conn, anchor::candidates(&call, &cx.shard.members));
+                cx.net.send(conn, anchor::candidates(&call, cx.shard));
                 // A call that is here already needs no more room, and its viewers are waiting.
                 let is_known =
                     self.anchorage.anchors.get(&call).is_some_and(|it| it.homes.is_some());
@@ -285,6 +285,10 @@ impl Shard {
             Letter::Homes(call, homes) => {
                 audiences.entry(call).and_modify(|audience| audience.on_homes(homes, cx));
             }
+            Letter::Detour(call, ms) => {
+                audiences.entry(call).and_modify(|audience| audience.on_detour(ms, cx));
+            }
+            Letter::Shift(call, place) => self.hall.shift(&call, place, cx),
             Letter::Units(call, units) => {
                 audiences.entry(call).and_modify(|audience| audience.on_units(&units, cx));
             }

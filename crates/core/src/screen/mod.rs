@@ -94,6 +94,7 @@ pub struct Screen {
     head: Head,
     assembler: Assembler,
     showing: Option<Showing>,
+    detour: Span,
 }
 
 /// The state of one take.
@@ -123,7 +124,13 @@ struct Showing {
 impl Screen {
     /// A screen with nothing to show yet.
     pub fn new(settings: Settings) -> Self {
-        Self { settings, head: Head::default(), assembler: Assembler::default(), showing: None }
+        let (head, assembler, showing, detour) = Default::default();
+        Self { settings, head, assembler, showing, detour }
+    }
+
+    /// Takes time that media spends between regions out of the delay, so that frames are no older.
+    pub fn set_detour(&mut self, detour: Span) {
+        self.detour = detour;
     }
 
     /// Follows a take from now on, unless it or a later one is being followed.
@@ -202,7 +209,7 @@ impl Screen {
         let step = showing.take.frame_span() * DELAY_STEP;
         // On the links that suit a thin take, even the quickest packet is long on its way.
         let sending = (showing.take.base_rate * LINK_OVER_BASE).time_for(PACKET_BYTES);
-        let longest = self.settings.delay - sending.min(self.settings.delay * 0.25);
+        let longest = self.settings.delay - (sending + self.detour).min(self.settings.delay * 0.25);
         showing.delay = (showing.delay + step).min(longest);
         Some(picture)
     }

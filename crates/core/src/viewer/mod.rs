@@ -1,11 +1,13 @@
 //! A viewer: an edge, a standby, and the screen that they feed.
 //!
 //! `seats` gets it admitted and keeps it supplied with two relays. `failover` decides which of the
-//! two to ask for media. Each is a `path`, and both feed one [`Screen`].
+//! two to ask for media. Each is a `path`, and both feed one [`Screen`]. `shift` moves it to
+//! a lighter relay.
 
 mod failover;
 mod path;
 mod seats;
+mod shift;
 
 use std::net::SocketAddr;
 
@@ -83,6 +85,8 @@ pub struct Viewer {
     seats: Seats,
     /// The edge, then the standby.
     paths: Vec<Path>,
+    /// The relay that it has been asked to move to, until it has.
+    next: Option<Path>,
     /// Counts the times that it has turned to a relay.
     starts: u32,
     /// The link's rate as last seen, which outlives the path that saw it.
@@ -104,6 +108,7 @@ impl Viewer {
             screen: Screen::new(Settings { fov_deg, decoders, ..Settings::default() }),
             seats: Seats::new(now, config),
             paths: Vec::new(),
+            next: None,
             starts: 0,
             rate: Rate::ZERO,
             shown_at: None,
@@ -131,6 +136,7 @@ impl Viewer {
     /// Closes its connections, for good.
     pub fn leave(&mut self, net: &mut dyn Net) {
         self.paths.drain(..).for_each(|path| net.close(path.conn));
+        self.drop_next(net);
         self.seats.door.shut(net);
         self.review_at = Time::NEVER;
     }
@@ -189,6 +195,8 @@ impl Viewer {
                 }
             }
             Message::Leave => path.leaving = true,
+            Message::Detour { ms } => path.on_detour(ms),
+            Message::Shift { place } if index == 0 => self.begin_shift(now, &place, net),
             Message::Ticket { ticket } => self.seats.ticket = Some(ticket),
             // Its ticket was no longer good, and it has been admitted afresh.
             Message::Seats { places, ticket, .. } if path.welcomed.is_none() && index == 0 => {
@@ -251,6 +259,8 @@ impl Machine for Viewer {
     fn handle(&mut self, now: Time, conn: ConnId, event: Event<'_>, net: &mut dyn Net) {
         if let Some(index) = self.paths.iter().position(|path| path.conn == conn) {
             self.on_path_event(now, index, event, net);
+        } else if self.next.as_ref().is_some_and(|next| next.conn == conn) {
+            self.on_next_event(now, event, net);
         } else if self.seats.door.owns(conn) {
             self.on_door_event(now, conn, event, net);
         }
@@ -267,12 +277,15 @@ impl Machine for Viewer {
             self.notice.take_if(|notice| *notice == Output::Waiting);
             self.outputs.push(Output::Picture(picture));
         }
+        self.shift(now, net);
         self.choose_edge(now, net);
         self.keep_seats(now, net);
         self.send_turns(now, net);
         let rate = self.paths.first().map(Path::rate).filter(|&rate| rate > Rate::ZERO);
         self.rate = rate.unwrap_or(self.rate);
-        self.paths.iter_mut().for_each(|path| path.report(now, &self.screen, self.rate, net));
+        self.paths.first().into_iter().for_each(|edge| self.screen.set_detour(edge.detour));
+        let paths = self.paths.iter_mut().chain(&mut self.next);
+        paths.for_each(|path| path.report(now, &self.screen, self.rate, net));
     }
 
     fn deadline(&self) -> Time {
@@ -280,6 +293,6 @@ impl Machine for Viewer {
             return Time::NEVER;
         }
         let own = self.review_at.min(self.screen.deadline()).min(self.seats.door.deadline());
-        self.paths.iter().map(Path::deadline).fold(own, Time::min)
+        self.paths.iter().chain(&self.next).map(Path::deadline).fold(own, Time::min)
     }
 }

@@ -31,7 +31,7 @@ const GONE_AFTER: Span = Span::ms(800);
 pub(super) struct Path {
     pub conn: ConnId,
     pub relay: RelayId,
-    dialled: Time,
+    pub dialled: Time,
     pub welcomed: Option<Time>,
     /// Whether its relay is draining.
     pub leaving: bool,
@@ -52,6 +52,8 @@ pub(super) struct Path {
     pub working: Option<Time>,
     /// The edge that it was last told it stands by for.
     pub beside: Option<RelayId>,
+    /// How long media takes to reach its relay from another region.
+    pub detour: Span,
     /// When the first report since the last answer left.
     owing_since: Option<Time>,
     /// The count to put in reports until one is answered, and when the first of them was due.
@@ -81,6 +83,7 @@ impl Path {
             newest: None,
             working: None,
             beside: None,
+            detour: Span::ZERO,
             owing_since: None,
             start: None,
             base_bytes: 0.0,
@@ -181,6 +184,10 @@ impl Path {
     pub fn on_welcome(&mut self, now: Time) {
         (self.welcomed, self.heard, self.vouched) = (Some(now), now, now);
         self.owing_since = None;
+    }
+
+    pub fn on_detour(&mut self, ms: u16) {
+        self.detour = Span::ms(ms.into());
     }
 
     /// Its relay has said whether the call has a camera.

@@ -94,7 +94,7 @@ impl Seats {
         Message::Join { hello: self.hello.clone(), ticket: self.ticket.clone() }
     }
 
-    fn dial(&mut self, now: Time, place: &Place, net: &mut dyn Net) -> Path {
+    pub fn dial(&mut self, now: Time, place: &Place, net: &mut dyn Net) -> Path {
         self.door.learn(place.address);
         let conn = net.dial(place.address);
         net.send(conn, self.greeting());
@@ -252,13 +252,16 @@ impl Viewer {
         let Some(standby) = self.paths.get(1) else {
             return self.seats.wants_standby || edge.leaving;
         };
-        let edge_is_well = edge.has_camera && now - edge.vouched < EDGE_WELL + self.frame_span();
         let is_silent = standby.is_gone(now) || standby.is_overdue(now, self.seats.round_trip());
         standby.leaving
             || standby.relay == edge.relay
             || (is_silent && !edge.is_mute(now))
             || (standby.sign.alone && !edge.sign.alone)
-            || (edge_is_well && !standby.has_camera && edge.vouched > standby.heard)
+            || (self.is_well(now, edge) && !standby.has_camera && edge.vouched > standby.heard)
+    }
+
+    pub(super) fn is_well(&self, now: Time, edge: &Path) -> bool {
+        edge.has_camera && now - edge.vouched < EDGE_WELL + self.frame_span()
     }
 
     /// Whether neither relay is of any use. Two that fall silent together get longer, since the

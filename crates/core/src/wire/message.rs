@@ -96,6 +96,18 @@ pub enum Message {
     Waiting,
     /// To a viewer: the camera has finished. If it stays connected, it gets any later take.
     Ended,
+    /// From the ingest to a busy edge, and from there to one viewer: it should make this its edge
+    /// once that answers. It may also stay.
+    Shift {
+        /// Where.
+        place: Place,
+    },
+    /// From a home to a relay of another region, and from there to its viewers: how long media
+    /// takes to cross. They shorten their playout delay by it.
+    Detour {
+        /// One way, in milliseconds.
+        ms: u16,
+    },
     /// From a viewer with a ticket: it wants more places. Answered by `Seats`.
     Move(Wish),
     /// From a viewer, to its standby: which relay is its edge, so that room is kept for it.

@@ -27,7 +27,7 @@ fn ranked(members: &[Member]) -> Vec<RelayId> {
     rank(&"hall".parse().unwrap(), members, 8).iter().map(|member| member.id).collect()
 }
 
-fn ingest(world: &World) -> RelayId {
+pub fn ingest(world: &World) -> RelayId {
     let homes = world.hall().into_iter().filter(|(_, call)| call.camera);
     homes.filter_map(|(_, call)| call.ingest).next().expect("the call has a camera")
 }

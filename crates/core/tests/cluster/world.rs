@@ -149,8 +149,16 @@ pub struct World {
 impl World {
     /// So many relays, each with this egress, and all knowing of each other.
     pub fn new(relays: u32, mbps: f64) -> Self {
+        Self::with(relays, mbps, |_| {})
+    }
+
+    /// The same, with a change to each.
+    pub fn with(relays: u32, mbps: f64, change: impl Fn(&mut Member)) -> Self {
         let member = |id: u32| {
-            Member::new(RelayId(id), id.to_be_bytes().into(), vec![1, 2], Rate::mbps(mbps))
+            let mut member =
+                Member::new(RelayId(id), id.to_be_bytes().into(), vec![1, 2], Rate::mbps(mbps));
+            change(&mut member);
+            member
         };
         let (parties, keys, wires) = Default::default();
         let mut world = Self { members: (0..relays).map(member).collect(), keys, parties, wires };

@@ -83,7 +83,7 @@ impl Dice {
         let ample: f64 = calls.iter().map(demand).sum();
         let share = if self.chance(0.2) { self.between(0.1, 1.0) } else { 4.0 };
         let (relays, threads) = (self.pick([1, 2, 2, 3, 3, 3, 4, 4, 5, 6]), self.0.usize(1..=3));
-        Cluster { relays, threads, egress_mbps: (ample * share).ceil() }
+        Cluster { relays, threads, egress_mbps: (ample * share).ceil(), ..Cluster::default() }
     }
 
     /// About what the bases alone need, so that newcomers must be refused.

@@ -20,6 +20,8 @@ impl Scenario {
         within("cluster.relays", self.cluster.relays as f64, 1.0..=10_000.0)?;
         within("cluster.threads", self.cluster.threads as f64, 1.0..=256.0)?;
         within("cluster.egress_mbps", self.cluster.egress_mbps, 0.001..=4e6)?;
+        within("cluster.regions", self.cluster.regions as f64, 1.0..=self.cluster.relays as f64)?;
+        within("cluster.region_rtt_ms", self.cluster.region_rtt_ms, 0.0..=1000.0)?;
         require(!self.calls.is_empty(), "there must be at least one [[calls]]")?;
         for (index, calls) in self.calls.iter().enumerate() {
             under(&format!("calls[{index}]"), self.check_calls(calls))?;

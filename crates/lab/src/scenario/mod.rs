@@ -107,11 +107,15 @@ pub struct Cluster {
     pub threads: usize,
     /// Each relay's limit, traffic to other relays included.
     pub egress_mbps: f64,
+    /// Relays, cameras and viewers are dealt out in turn to so many regions.
+    pub regions: usize,
+    /// What a round trip between two regions adds.
+    pub region_rtt_ms: f64,
 }
 
 impl Default for Cluster {
     fn default() -> Self {
-        Self { relays: 4, threads: 2, egress_mbps: 2000.0 }
+        Self { relays: 4, threads: 2, egress_mbps: 2000.0, regions: 1, region_rtt_ms: 80.0 }
     }
 }
 

@@ -13,6 +13,7 @@ mod post;
 mod program;
 mod read_back;
 mod recorder;
+mod regions;
 mod relay;
 mod script;
 mod stream;

@@ -10,6 +10,8 @@ use panorelay_core::quantity::Time;
 
 use super::STEP;
 use super::packet::{Address, Packet};
+use super::regions::Regions;
+use crate::scenario::Cluster;
 
 /// One socket of a relay: what arrives in each step to come.
 #[derive(Default)]
@@ -35,15 +37,18 @@ pub struct Post {
     relays: Vec<Vec<Mutex<Calendar>>>,
     /// By host, after the relays. These packets have yet to enter their receiver's link.
     clients: Vec<Mutex<Vec<Packet>>>,
+    regions: Regions,
 }
 
 impl Post {
     /// Empty boxes.
-    pub fn new(relays: usize, ports: usize, clients: usize) -> Self {
-        let calendars = |_| (0..ports).map(|_| Mutex::default()).collect();
+    pub fn new(cluster: &Cluster, clients: usize) -> Self {
+        // Each relay has a recorder besides its shards.
+        let calendars = |_| (0..=cluster.threads).map(|_| Mutex::default()).collect();
         Self {
-            relays: (0..relays).map(calendars).collect(),
+            relays: (0..cluster.relays).map(calendars).collect(),
             clients: (0..clients).map(|_| Mutex::default()).collect(),
+            regions: Regions::of(cluster),
         }
     }
 
@@ -54,7 +59,11 @@ impl Post {
 
     /// Puts packets in their receivers' boxes. Those for nobody are lost.
     pub fn send(&self, packets: impl Iterator<Item = Packet>) {
-        let mut packets = packets.peekable();
+        let cross = |packet: Packet| Packet {
+            at: packet.at + self.regions.delay(packet.from, packet.to),
+            ..packet
+        };
+        let mut packets = packets.map(cross).peekable();
         while let Some(first) = packets.next() {
             let to = first.to;
             let rest = std::iter::from_fn(|| packets.next_if(|packet| packet.to == to));

@@ -17,6 +17,7 @@ use super::packet::{Address, Packet};
 use super::post::Post;
 use super::program::{Input, Program, Role};
 use super::recorder::{Drive, Recording};
+use super::regions::Regions;
 use super::{Options, STEP, Sabotage};
 use crate::actor::Clock;
 use crate::cast::stream;
@@ -157,8 +158,9 @@ impl Relay {
         let ports =
             (0..scenario.cluster.threads).map(|port| SocketAddr::from(address(port)).port());
         let (ip, capacity) = (SocketAddr::from(address(0)).ip(), scenario.cluster.egress_mbps);
+        let member = Member::new(RelayId(index as u32), ip, ports.collect(), Rate::mbps(capacity));
         let mut relay = Self {
-            member: Member::new(RelayId(index as u32), ip, ports.collect(), Rate::mbps(capacity)),
+            member: Member { region: Regions::of(&scenario.cluster).name(index), ..member },
             listed: true,
             cut: Cut::default(),
             egress: Meter::default(),

@@ -10,6 +10,7 @@ use rayon::prelude::*;
 use super::client::Client;
 use super::post::Post;
 use super::read_back::Reader;
+use super::regions::Regions;
 use super::relay::Relay;
 use super::{History, Options, STEP, Sabotage};
 use crate::actor::{CameraActor, ViewerActor};
@@ -53,12 +54,13 @@ impl<'a> World<'a> {
             (Client::new(host, actor, lanes, cast.outage(Party::Camera(call))), link.rtt)
         };
         let viewer = |viewer: usize| {
-            let mut config = ViewerActor::config(cast, viewer, &members);
+            let host = cluster.relays + cast.calls.len() + viewer;
+            let near = Regions::of(cluster).near(host, &members);
+            let mut config = ViewerActor::config(cast, viewer, &near);
             config.standby = options.sabotage != Some(Sabotage::NoStandby);
             let mut actor = ViewerActor::new(cast, viewer, config, options.max_drift);
             actor.stale = (options.sabotage == Some(Sabotage::StaleTile)).then(Vec::new);
-            let (host, link) =
-                (cluster.relays + cast.calls.len() + viewer, lengthen(cast.link(viewer)));
+            let link = lengthen(cast.link(viewer));
             let lanes = [link.forward(), link.backward()];
             (Client::new(host, actor, lanes, cast.outage(Party::Viewer(viewer))), link.rtt)
         };
@@ -67,9 +69,9 @@ impl<'a> World<'a> {
         let (viewers, links): (Vec<_>, Vec<_>) =
             (0..cast.viewers.len()).into_par_iter().map(viewer).unzip();
         let window = uplinks.into_iter().chain(links).fold(MAX_WINDOW, Span::min);
-        // Each relay has a recorder besides its shards, and each call may be read back.
+        // Each call may be read back.
         let clients = 2 * cameras.len() + viewers.len();
-        let post = Post::new(cluster.relays, cluster.threads + 1, clients);
+        let post = Post::new(cluster, clients);
         let (now, readers, faults) = (Time(0), Vec::new(), Vec::new());
         Self { cast, options, now, relays, cameras, viewers, readers, faults, post, window }
     }
@@ -127,12 +129,14 @@ impl<'a> World<'a> {
 pub fn camera(
     cast: &Cast,
     options: &Options,
-    members: &[Member],
+    members: &Arc<[Member]>,
     call: usize,
     take: TakeId,
     start: Time,
 ) -> CameraActor {
     let source = CameraActor::source(cast, call, take, options.structure, Payload::Hollow);
-    let config = CameraActor::config(cast, call, &source, members);
+    let cluster = &cast.scenario.cluster;
+    let near = Regions::of(cluster).near(cluster.relays + call, members);
+    let config = CameraActor::config(cast, call, &source, &near);
     CameraActor::new(cast, call, start, source, config, options.max_drift)
 }

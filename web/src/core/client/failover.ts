@@ -98,8 +98,13 @@ export class Paths {
     if (edge?.welcomed === undefined) return false;
     if (!standby || standby.leaving) return true;
     if (standby.isGone(now) && !edge.isMute(now)) return true;
-    const edgeIsWell = now - edge.vouched < EDGE_WELL + this.frameSpan;
-    return edgeIsWell && (!standby.hasCamera || now - standby.vouched > STANDBY_PATIENCE);
+    const hasNoBase = !standby.hasCamera || now - standby.vouched > STANDBY_PATIENCE;
+    return this.isWell(now, edge) && hasNoBase;
+  }
+
+  /** Whether the edge's base is advancing. */
+  isWell(now: Micros, edge: Path): boolean {
+    return now - edge.vouched < EDGE_WELL + this.frameSpan;
   }
 
   /** Whether the edge is silent, and the standby is too or has nothing to send. */

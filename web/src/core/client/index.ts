@@ -15,6 +15,7 @@ import type { Answer, Place, Refusal } from "../wire/message";
 import { Paths } from "./failover";
 import type { Path } from "./path";
 import { type Credentials, type Guest, Seats } from "./seats";
+import { Shift } from "./shift";
 
 /** How often it looks at the health of its paths, if nothing else wakes it. */
 const REVIEW_EVERY = ms(25);
@@ -42,6 +43,7 @@ export interface Outputs {
 export class Client implements Guest {
   readonly paths = new Paths();
   private readonly seats: Seats;
+  private readonly shift = new Shift(this.paths);
   /** What a relay has said about why there is no picture. */
   private notice: Status | undefined;
   /** How it stands if no relay has said anything, and until when. */
@@ -97,6 +99,7 @@ export class Client implements Guest {
       if (this.notice !== "ended") this.notice = undefined;
       this.outputs.picture(picture);
     }
+    this.shift.wake(now);
     paths.chooseEdge(now);
     this.seats.keep(now);
     if (this.turnsMs.length > 0 && now - this.turnsSent >= TURNS_EVERY) {
@@ -104,18 +107,20 @@ export class Client implements Guest {
       paths.all[0]?.connection.send({ type: "turns", sharp_ms: this.turnsMs.splice(0) });
     }
     this.rate = paths.all[0]?.receiver.rate || this.rate;
-    for (const path of paths.all) path.report(now, screen, this.rate);
+    screen.detour = paths.all[0]?.detour ?? screen.detour;
+    for (const path of [...paths.all, this.shift.next]) path?.report(now, screen, this.rate);
   }
 
   /** When {@link wake} is next needed. Any call may change it. */
   deadline(): Micros {
     if (this.reviewAt === NEVER) return NEVER;
-    const reports = this.paths.all.map((path) => path.deadline);
+    const reports = [...this.paths.all, this.shift.next].map((path) => path?.deadline ?? NEVER);
     return Math.min(this.reviewAt, this.screen.deadline(), this.seats.door.deadline, ...reports);
   }
 
   onPathEvent(now: Micros, path: Path, event: NetEvent): void {
-    if (event.type === "opened") path.onOpened(now);
+    if (path === this.shift.next) this.shift.onEvent(now, path, event);
+    else if (event.type === "opened") path.onOpened(now);
     else if (event.type === "closed") this.seats.lose(now, path);
     else if (event.type === "message") this.onMessage(now, path, event.message);
     else {
@@ -165,6 +170,12 @@ export class Client implements Guest {
         break;
       case "leave":
         path.leaving = true;
+        break;
+      case "detour":
+        path.detour = ms(message.ms);
+        break;
+      case "shift":
+        if (path === this.paths.all[0]) this.shift.next ??= this.seats.sit(now, message.place);
         break;
       case "seats":
         // In place of a welcome: its ticket was no longer good, and it has been admitted afresh.

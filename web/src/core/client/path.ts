@@ -54,6 +54,8 @@ export class Path {
   working: Micros | undefined;
   /** The edge that it was last told it stands by for. */
   beside: number | undefined;
+  /** How long media takes to reach its relay from another region. */
+  detour: Micros = 0;
   /** When the next report leaves. Never, until the connection opens. */
   deadline = NEVER;
   /** What its relay last said that the link can carry, in bits a second. */

@@ -140,7 +140,8 @@ export class Seats {
     this.guest.onRefused(refusal);
   }
 
-  private sit(now: Micros, place: Place): Path {
+  /** Dials a place with its ticket. */
+  sit(now: Micros, place: Place): Path {
     this.door.learn(place);
     const connection: Connection = this.dial(place, (at, event) =>
       this.guest.onPathEvent(at, path, event),

@@ -16,6 +16,8 @@ export type { Picture, Settings };
 
 /** A viewer's assembly and playout. */
 export class Screen {
+  /** Time that media spends between regions. It comes out of the delay, so frames are no older. */
+  detour: Micros = 0;
   private readonly head = new Head();
   private showing: Showing | undefined;
 
@@ -51,7 +53,7 @@ export class Screen {
 
   /** The picture to show now, if there is a new one. */
   poll(now: Micros): Picture | undefined {
-    return this.showing?.poll(now);
+    return this.showing?.poll(now, this.detour);
   }
 
   /** When {@link poll} is next needed. */

@@ -123,12 +123,13 @@ export class Showing {
     return unit;
   }
 
-  poll(now: Micros): Picture | undefined {
+  poll(now: Micros, detour: Micros): Picture | undefined {
     const picture = this.choose(now);
     if (!picture) return undefined;
     // On the links that suit a thin take, even the quickest packet is long on its way.
     const sending = (PACKET_BYTES * 8e6) / (this.take.base_rate * LINK_OVER_BASE);
-    const longest = this.settings.delay - Math.trunc(Math.min(sending, this.settings.delay / 4));
+    const onTheWay = Math.min(sending + detour, this.settings.delay / 4);
+    const longest = this.settings.delay - Math.trunc(onTheWay);
     this.delay = Math.min(this.delay + this.frames(DELAY_STEP), longest);
     return picture;
   }

@@ -44,6 +44,8 @@ export type Answer =
   | { type: "seats"; places: Place[]; ticket: string; take: Take | null }
   | { type: "welcome"; relay: number }
   | { type: "estimate"; rate: number }
+  | { type: "shift"; place: Place }
+  | { type: "detour"; ms: number }
   | { type: "ticket"; ticket: string }
   | ({ type: "take" } & Take)
   | ({ type: "refused" } & Refusal)

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use super::Anchor;
 use super::links::MAX_WIDTH;
-use crate::admission::{Outlook, Roster, claim, threshold};
+use crate::admission::{Outlook, Party, Roster, claim, threshold};
+use crate::call::{CallName, Homes};
 use crate::machine::ConnId;
 use crate::member::{Place, RelayId};
 use crate::placement;
@@ -39,6 +40,8 @@ pub(super) struct Desk {
     waiting: BTreeMap<u64, Request>,
     numbered: u64,
     asked_at: Option<Time>,
+    /// When seats are next evened out.
+    pub shift_at: Time,
     review_at: Option<Time>,
     /// A width that was needed to find room, and when.
     widened: Option<(usize, Time)>,
@@ -46,8 +49,7 @@ pub(super) struct Desk {
 
 struct Request {
     from: Asker,
-    newcomer: bool,
-    wish: Wish,
+    party: Party,
     since: Time,
     /// How many homes it has been passed to, and when last.
     passed: (usize, Time),
@@ -69,11 +71,17 @@ impl Desk {
         self.waiting.values().next().is_some_and(|oldest| now - oldest.since > HOME_WAIT)
     }
 
-    /// How many members a home should be linked with. Twice the edges that it needs lets it
-    /// choose the lighter half.
-    pub fn width(&self, now: Time) -> usize {
-        let widened = self.widened.filter(|&(_, at)| now - at < WIDENED_FOR).map_or(0, |it| it.0);
-        (2 * self.roster.spread() + 1).max(widened).clamp(DIRECTORY_WIDTH, MAX_WIDTH)
+    /// How many members a home should be linked with in each region that has viewers. Twice the
+    /// edges that it needs lets it choose from the lighter half.
+    pub fn widths(&self, now: Time) -> impl Iterator<Item = (&str, usize)> {
+        let widened = self.widened(now);
+        let width = move |spread: usize| (2 * spread + 1).max(widened);
+        self.roster.spreads().into_iter().map(move |(region, spread)| (region, width(spread)))
+    }
+
+    /// How many it has lately needed to find room.
+    pub fn widened(&self, now: Time) -> usize {
+        self.widened.filter(|&(_, at)| now - at < WIDENED_FOR).map_or(0, |(width, _)| width)
     }
 
     pub fn deadline(&self) -> Time {
@@ -84,7 +92,9 @@ impl Desk {
 impl Anchor {
     /// Takes a request from a viewer at this relay.
     pub(in crate::relay) fn on_ask(&mut self, ask: Ask, cx: &mut Context<'_>) {
-        self.enqueue(Asker::Shard(ask.shard, ask.conn), ask.newcomer, ask.wish, cx);
+        let Ask { shard, conn, newcomer, wish } = ask;
+        let region = cx.shard.config.member.region.clone();
+        self.enqueue(Asker::Shard(shard, conn), Party { wish, newcomer, region }, cx);
     }
 
     /// Takes a request that another relay has passed on.
@@ -96,7 +106,9 @@ impl Anchor {
         cx: &mut Context<'_>,
     ) {
         if self.desk.waiting.len() < MAX_WAITING && wish.avoid.len() <= Wish::MAX_AVOIDED {
-            self.enqueue(Asker::Relay(conn, ask), newcomer, wish, cx);
+            let region = self.links.open.get(&conn).and_then(|link| link.region.clone());
+            let party = Party { wish, newcomer, region: region.unwrap_or_default() };
+            self.enqueue(Asker::Relay(conn, ask), party, cx);
         }
     }
 
@@ -122,14 +134,14 @@ impl Anchor {
         self.desk.review_at = self.desk.review_at.map(|at| at.min(now + Span::ms(1)));
     }
 
-    fn enqueue(&mut self, from: Asker, newcomer: bool, wish: Wish, cx: &mut Context<'_>) {
+    fn enqueue(&mut self, from: Asker, party: Party, cx: &mut Context<'_>) {
         let was_busy = self.desk.is_busy(cx.now);
         self.desk.asked_at = Some(cx.now);
         if !was_busy {
             self.reconcile(cx);
         }
         self.desk.numbered += 1;
-        let request = Request { from, newcomer, wish, since: cx.now, passed: (0, cx.now) };
+        let request = Request { from, party, since: cx.now, passed: (0, cx.now) };
         self.attend(self.desk.numbered, request, cx);
     }
 
@@ -142,13 +154,13 @@ impl Anchor {
         let defers =
             is_local && age < HOME_WAIT && ingest.is_some_and(|it| self.links.is_alive(cx.now, it));
         // A home without the camera may have been replaced while it was cut off.
-        let decides = self.is_home(cx) && !defers && (self.has_camera() || !request.newcomer);
-        if decides || (is_local && !request.newcomer && age >= MOVER_WAIT) {
+        let decides = self.is_home(cx) && !defers && (self.has_camera() || !request.party.newcomer);
+        if decides || (is_local && !request.party.newcomer && age >= MOVER_WAIT) {
             if let Some(mut places) = self.choose(&request, cx) {
                 if let (Some(edge), []) | (None, &[Place { relay: edge, .. }]) =
-                    (request.wish.edge, &places[..])
+                    (request.party.wish.edge, &places[..])
                 {
-                    places.extend(self.guess(edge, &request.wish, cx));
+                    places.extend(self.guess(edge, &request.party.wish, cx));
                 }
                 return self.answer(&request, Some(places), cx);
             }
@@ -165,28 +177,36 @@ impl Anchor {
     fn choose(&mut self, request: &Request, cx: &mut Context<'_>) -> Option<Vec<Place>> {
         let Some(homes) = self.homes.clone() else { return Some(Vec::new()) };
         let may_wait = cx.now - request.since < SETTLE_WAIT;
-        if self.desk.roster.is_crowded(&homes.take) {
+        if self.desk.roster.is_crowded(&homes.take, &request.party.region) {
             self.widen(CROWDED_WIDTH, cx);
         }
-        let too_few = self.desk.roster.choices() <= self.desk.roster.spread();
+        let too_few = self.desk.roster.choices() <= self.desk.roster.spread(&request.party.region);
         // At the start of a call the camera names its second home a moment after its first.
         let half_named =
             homes.epoch == 1 && homes.second.is_none() && self.desk.roster.choices() > 1;
         if may_wait && (half_named || (too_few && self.links.is_settling(cx.now))) {
             return None;
         }
-        let lost = self.links.lost_capacity(cx.now);
-        let (call, threshold) = (&self.call, threshold(&cx.shard.members, lost));
-        let claim = self.cache.as_ref().map_or(homes.take.base_rate, claim);
-        let outlook = Outlook { call, homes: &homes, claim, threshold };
-        let wanted = (&request.wish, request.newcomer);
-        let places = self.desk.roster.seat(cx.now, outlook, wanted, &mut cx.shard.random);
-        if places.is_empty() && request.newcomer {
+        let call = self.call.clone();
+        let outlook = self.outlook(&call, &homes, cx);
+        let places = self.desk.roster.seat(cx.now, outlook, &request.party, &mut cx.shard.random);
+        if places.is_empty() && request.party.newcomer {
             // Nobody is refused before every member in reach has had its say.
             self.widen(MAX_WIDTH, cx);
             return (!self.links.is_settling(cx.now)).then_some(places);
         }
         Some(places)
+    }
+
+    pub(super) fn outlook<'a>(
+        &self,
+        call: &'a CallName,
+        homes: &'a Homes,
+        cx: &Context<'_>,
+    ) -> Outlook<'a> {
+        let threshold = threshold(&cx.shard.members, self.links.lost_capacity(cx.now));
+        let claim = self.cache.as_ref().map_or(homes.take.base_rate, claim);
+        Outlook { call, homes, claim, threshold }
     }
 
     /// A standby among the relays that this one cannot reach. The fault may be its own, and then
@@ -199,7 +219,7 @@ impl Anchor {
     }
 
     fn widen(&mut self, width: usize, cx: &mut Context<'_>) {
-        let before = self.desk.width(cx.now);
+        let before = self.desk.widened(cx.now);
         if width >= before {
             self.desk.widened = Some((width, cx.now));
         }
@@ -217,7 +237,7 @@ impl Anchor {
         let mut homes: Vec<_> = self.homes.iter().flat_map(|homes| homes.relays()).collect();
         homes.sort_by_key(|&home| !self.links.is_alive(cx.now, home));
         if let Some(conn) = homes.into_iter().filter_map(|home| self.links.to(home)).nth(count) {
-            let (newcomer, wish) = (request.newcomer, request.wish.clone());
+            let (newcomer, wish) = (request.party.newcomer, request.party.wish.clone());
             cx.net.send(conn, Message::Seat { ask, newcomer, wish });
             request.passed = (count + 1, cx.now);
         }

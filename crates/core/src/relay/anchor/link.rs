@@ -22,6 +22,8 @@ const CLOSE_AFTER: Span = Span::ms(1500);
 const FIRST_RATE: f64 = 3.0;
 /// It always takes it to carry this many times the base, so that a keyframe never crawls.
 const LEAST_RATE: f64 = 8.0;
+/// Every viewer beyond is told of a new detour, so smaller changes than this are not passed on.
+const DETOUR_STEP_MS: u16 = 5;
 
 pub(super) struct Link {
     pub relay: RelayId,
@@ -38,6 +40,10 @@ pub(super) struct Link {
     pub watched: Tracks,
     /// What the far end has said it holds, until the outlet is told.
     pub holds: Option<Holds>,
+    /// The far end's, once it has said.
+    pub region: Option<String>,
+    /// The last detour, whichever end sent it.
+    pub detour_ms: u16,
     pub inlet: Inlet,
     pub outlet: Option<Outlet>,
 }
@@ -54,6 +60,8 @@ impl Link {
             pull: Default::default(),
             watched: Tracks::default(),
             holds: None,
+            region: None,
+            detour_ms: 0,
             inlet: Inlet::default(),
             outlet: None,
         }
@@ -93,6 +101,18 @@ impl Link {
             outlet.trunk.assume(homes.take.base_rate * LEAST_RATE);
             self.holds.take().into_iter().for_each(|holds| outlet.holds = holds);
             outlet.select(cx.now, selection, cache);
+        }
+        self.tell_detour(conn, cx);
+    }
+
+    fn tell_detour(&mut self, conn: ConnId, cx: &mut Context<'_>) {
+        let is_far = self.region.as_ref().is_some_and(|it| *it != cx.shard.config.member.region);
+        let outlet = self.outlet.as_ref().filter(|_| is_far);
+        let Some(round_trip) = outlet.and_then(|outlet| outlet.trunk.round_trip()) else { return };
+        let ms = (round_trip.as_ms() / 2.0) as u16;
+        if ms.abs_diff(self.detour_ms) >= DETOUR_STEP_MS {
+            self.detour_ms = ms;
+            cx.net.send(conn, Message::Detour { ms });
         }
     }
 

@@ -41,11 +41,19 @@ struct Sought {
 struct Ranking {
     members: Arc<[Member]>,
     best: Vec<(RelayId, Rate)>,
+    /// The same within each region that has been asked about.
+    regional: BTreeMap<String, Vec<RelayId>>,
 }
 
 impl Links {
     pub fn is_alive(&self, now: Time, relay: RelayId) -> bool {
-        self.open.values().any(|link| link.relay == relay && link.is_alive(now))
+        self.living(now, relay).is_some()
+    }
+
+    /// A link on which a relay has lately spoken, whoever dialled it.
+    pub fn living(&self, now: Time, relay: RelayId) -> Option<ConnId> {
+        let mut links = self.open.iter();
+        links.find(|(_, link)| link.relay == relay && link.is_alive(now)).map(|(&conn, _)| conn)
     }
 
     /// Whether a relay has had time to answer, and has not.
@@ -104,13 +112,37 @@ impl Links {
             let members = cx.shard.members.clone();
             let best = placement::rank(call, &members, MAX_WIDTH);
             let best = best.into_iter().map(|member| (member.id, member.capacity)).collect();
-            self.ranking = Ranking { members, best };
+            self.ranking = Ranking { members, best, regional: BTreeMap::new() };
         }
-        let mut found = 0;
-        let wanted = self.ranking.best.iter().map(|&(relay, _)| relay).take_while(|&relay| {
-            let more = found < width;
+        self.enough(cx.now, self.ranking.best.iter().map(|&(relay, _)| relay), width)
+    }
 
-            found += usize::from(!self.is_draining(relay) && !self.is_missing(cx.now, relay));
+    /// The same within one region, from the list that [`Self::best`] last used.
+    pub fn best_in(
+        &mut self,
+        now: Time,
+        call: &CallName,
+        region: &str,
+        width: usize,
+    ) -> Vec<RelayId> {
+        let Ranking { members, regional, .. } = &mut self.ranking;
+        regional.entry(region.to_owned()).or_insert_with(|| {
+            let best = placement::rank_from(region, call, members, MAX_WIDTH).into_iter();
+            best.filter(|member| member.region == region).map(|member| member.id).collect()
+        });
+        self.enough(now, self.ranking.regional[region].iter().copied(), width)
+    }
+
+    fn enough(
+        &self,
+        now: Time,
+        ranked: impl Iterator<Item = RelayId>,
+        width: usize,
+    ) -> Vec<RelayId> {
+        let mut found = 0;
+        let wanted = ranked.take_while(|&relay| {
+            let more = found < width;
+            found += usize::from(!self.is_draining(relay) && !self.is_missing(now, relay));
             more
         });
         wanted.collect()

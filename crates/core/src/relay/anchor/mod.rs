@@ -8,6 +8,7 @@ mod desk;
 mod link;
 mod links;
 mod media;
+mod shift;
 mod source;
 mod upkeep;
 
@@ -56,6 +57,8 @@ pub(super) struct Anchor {
     /// When this relay last had a viewer that was not a standby.
     watched_at: Option<Time>,
     watched_sent: Time,
+    /// What its audiences were last told of the way from the ingest.
+    detour_ms: u16,
     essentials: Quota,
 }
 
@@ -75,6 +78,7 @@ impl Anchor {
             advanced: now,
             watched_at: None,
             watched_sent: now,
+            detour_ms: 0,
             essentials: Quota::new(now, media::BASE_BURST),
         }
     }
@@ -206,6 +210,7 @@ impl Anchor {
         match message {
             Message::Load(load) if load.is_valid() && load.member.id == link.relay => {
                 link.heard = Some(cx.now);
+                link.region = Some(load.member.region.clone());
                 self.links.meet(&load.member);
                 self.desk.roster.update(cx.now, load);
                 self.nudge_desk(cx.now);
@@ -225,6 +230,8 @@ impl Anchor {
             Message::Holds(holds) if !link.dialled => link.holds = Some(holds),
             Message::Seat { ask, newcomer, wish } => self.on_seat((conn, ask), newcomer, wish, cx),
             Message::Seated { ask, places } => self.on_seated(ask, places, cx),
+            Message::Shift { place } => self.on_shift(place, cx),
+            Message::Detour { ms } if link.dialled => link.detour_ms = ms,
             Message::Refused(_) => cx.close(conn),
             _ => return Err(misbehaved("a relay may not send that")),
         }

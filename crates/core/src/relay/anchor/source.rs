@@ -8,7 +8,7 @@ use crate::member::Member;
 use crate::outlet::Tracks;
 use crate::placement;
 use crate::quantity::{Span, Time};
-use crate::relay::context::Context;
+use crate::relay::context::{Commons, Context};
 use crate::relay::guest::Pass;
 use crate::relay::limits::Quota;
 use crate::trunk::Inlet;
@@ -71,13 +71,13 @@ impl Source {
         self.tell_alone(conn, cx);
         if !Arc::ptr_eq(&self.members, &cx.shard.members) {
             self.members = cx.shard.members.clone();
-            cx.net.send(conn, candidates(call, &self.members));
+            cx.net.send(conn, candidates(call, cx.shard));
         }
     }
 }
 
-/// Where a call's camera should look for homes.
-pub(in crate::relay) fn candidates(call: &CallName, members: &[Member]) -> Message {
-    let best = placement::rank(call, members, CANDIDATES);
+/// Where a call's camera should look for homes: first in the region where it has knocked.
+pub(in crate::relay) fn candidates(call: &CallName, shard: &Commons) -> Message {
+    let best = placement::rank_from(&shard.config.member.region, call, &shard.members, CANDIDATES);
     Message::Candidates { places: best.into_iter().map(|it| placement::anchor(call, it)).collect() }
 }

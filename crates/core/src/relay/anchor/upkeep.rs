@@ -15,6 +15,7 @@ use crate::quantity::Rate;
 use crate::quantity::Span;
 use crate::relay::context::Context;
 use crate::relay::egress::{Ceiling, Usage};
+use crate::relay::mail::Letter;
 use crate::wire::{Message, Want};
 
 /// Tiles are still pulled this long after the last viewer: starting again costs every chain.
@@ -39,7 +40,9 @@ impl Anchor {
             self.watched_sent = cx.now;
             self.send_watched(cx);
             self.send_holds(cx);
+            self.send_detour(cx);
         }
+        self.even_out(cx);
         let Some(homes) = &self.homes else { return };
         // The base's keyframes need as much room on a trunk as on their way to a viewer.
         let keyframes =
@@ -92,7 +95,7 @@ impl Anchor {
         let stalled = has_audience && cx.now - self.advanced > DOUBT_AFTER + frame;
         let missing = wanted.iter().any(|&home| self.links.is_missing(cx.now, home));
         let width = if self.is_home(cx) {
-            self.desk.width(cx.now)
+            DIRECTORY_WIDTH.max(self.desk.widened(cx.now))
         } else if stalled || missing || self.desk.is_kept_waiting(cx.now) {
             DIRECTORY_WIDTH
         } else if wanted.is_empty() {
@@ -101,6 +104,11 @@ impl Anchor {
             0
         };
         wanted.extend(self.links.best(&self.call, width, cx));
+        if self.is_home(cx) {
+            for (region, width) in self.desk.widths(cx.now) {
+                wanted.extend(self.links.best_in(cx.now, &self.call, region, width));
+            }
+        }
         wanted
     }
 
@@ -140,6 +148,17 @@ impl Anchor {
         let (me, links) = (cx.shard.id(), &self.links);
         self.desk.roster.update(cx.now, load);
         self.desk.roster.retain(|relay| relay == me || links.is_alive(cx.now, relay));
+    }
+
+    /// Tells the audiences how far the ingest is, if that has changed.
+    fn send_detour(&mut self, cx: &mut Context<'_>) {
+        let conn = self.homes.as_ref().and_then(|homes| self.links.to(homes.ingest));
+        let ms = conn.map_or(0, |conn| self.links.open[&conn].detour_ms);
+        if std::mem::replace(&mut self.detour_ms, ms) != ms {
+            for &shard in self.audiences.keys() {
+                cx.shard.post(shard, Letter::Detour(self.call.clone(), ms));
+            }
+        }
     }
 
     /// Tells the camera how little it would have to send again, were this relay made the ingest.

@@ -1,0 +1,116 @@
+//! One relay as a home sees it: its last load, and the seats that this does not show yet.
+
+use std::collections::VecDeque;
+
+use super::{Load, Outlook, TAKEOVER_SHARE};
+use crate::call::CallName;
+use crate::member::{Place, RelayId};
+use crate::placement::anchor_shard;
+use crate::quantity::{Rate, Span, Time};
+use crate::take::Take;
+use crate::unit::Level;
+
+/// A call's viewers on one relay stay on one shard up to this many, and gain one for each more.
+const VIEWERS_PER_SHARD: u32 = 48;
+/// A seat that nobody has taken by now is forgotten.
+const SEAT_KEPT: Span = Span::ms(1500);
+/// About how much of the top level's rate one viewer draws.
+const VIEWER_SHARE: f64 = 0.2;
+
+#[derive(Debug)]
+pub(super) struct Candidate {
+    pub load: Load,
+    /// Its viewers of the call, with the promised seats counted in.
+    pub viewers: u32,
+    /// Whether it has been named as a standby, and so pulls the base already.
+    pub stands_by: bool,
+    /// Seats given that its load does not show yet: when, and on which shard.
+    promised: VecDeque<(Time, usize)>,
+    /// Each shard's work, likewise.
+    work: Vec<u32>,
+}
+
+impl Candidate {
+    /// A relay with a new load, which keeps the promises made under the `earlier` one.
+    pub fn new(now: Time, load: Load, earlier: Option<Self>) -> Self {
+        let (mut promised, mut stands_by) = (VecDeque::new(), false);
+        if let Some(earlier) = earlier.filter(|old| old.work.len() == load.work.len()) {
+            let counts = load.viewers.iter().zip(&earlier.load.viewers);
+            let mut came: Vec<_> = counts.map(|(new, old)| new.saturating_sub(*old)).collect();
+            (promised, stands_by) = (earlier.promised, earlier.stands_by);
+            promised.retain(|&(given, shard)| {
+                let taken = came[shard] > 0;
+                came[shard] -= u32::from(taken);
+                !taken && now - given < SEAT_KEPT
+            });
+        }
+        let mut work = load.work.clone();
+        promised.iter().for_each(|&(_, shard)| work[shard] += 1);
+        let viewers = load.viewers.iter().sum::<u32>() + promised.len() as u32;
+        Self { load, viewers, stands_by, promised, work }
+    }
+
+    pub fn id(&self) -> RelayId {
+        self.load.member.id
+    }
+
+    pub fn region(&self) -> &str {
+        &self.load.member.region
+    }
+
+    /// Whether it has every track of the call already.
+    pub fn is_edge(&self, outlook: Outlook<'_>) -> bool {
+        self.viewers > 0 || self.id() == outlook.homes.ingest
+    }
+
+    /// The share of its egress that is asked for.
+    pub fn usage(&self, take: &Take) -> f64 {
+        self.load.demand / self.load.member.capacity + self.seat(take) * self.promised.len() as f64
+    }
+
+    /// What one viewer adds to its usage.
+    pub fn seat(&self, take: &Take) -> f64 {
+        take.level_rates[Level::Top.index()] * VIEWER_SHARE / self.load.member.capacity
+    }
+
+    /// Its viewers of the call that have come.
+    pub fn seated(&self) -> u32 {
+        self.load.viewers.iter().sum()
+    }
+
+    fn committed(&self, claim: Rate) -> Rate {
+        self.load.committed + claim * self.promised.len() as f64
+    }
+
+    pub fn can_take_over(&self, claim: Rate) -> bool {
+        self.committed(claim) + self.load.reserved < self.load.member.capacity * TAKEOVER_SHARE
+    }
+
+    pub fn has_room(&self, Outlook { claim, threshold, .. }: Outlook<'_>) -> bool {
+        !self.load.strained
+            && self.committed(claim) < self.load.member.capacity * threshold
+            && self.committed(claim) + claim < self.load.member.capacity * TAKEOVER_SHARE
+            && self.can_take_over(claim)
+    }
+
+    /// The shards for so many of a call's viewers. Each must be sent every unit, so they are few.
+    pub fn shards(&self, call: &CallName, viewers: u32) -> Vec<usize> {
+        let (first, all) = (anchor_shard(call, &self.load.member), self.work.len());
+        let count = (1 + (viewers / VIEWERS_PER_SHARD) as usize).min(all);
+        (first..first + count).map(|shard| shard % all).collect()
+    }
+
+    /// Gives a seat on the least busy of the call's shards, or on another that is far less busy.
+    pub fn promise(&mut self, now: Time, call: &CallName) -> Place {
+        let usual = self.shards(call, self.viewers);
+        let cost = |&shard: &usize| {
+            let is_new = !usual.contains(&shard) && self.load.viewers[shard] == 0;
+            self.work[shard] + u32::from(is_new) * VIEWERS_PER_SHARD
+        };
+        let shard = usual.iter().copied().chain(0..self.work.len()).min_by_key(cost).unwrap_or(0);
+        self.promised.push_back((now, shard));
+        self.viewers += 1;
+        self.work[shard] += 1;
+        self.load.member.place(shard)
+    }
+}

@@ -1,0 +1,84 @@
+//! Evens out a tour whose viewers are seated already, as after a relay has come or come back.
+
+use super::candidate::Candidate;
+use super::roster::CROWDED;
+use super::{Outlook, Roster};
+use crate::member::{Place, RelayId};
+use crate::quantity::{Rate, Time};
+
+/// Viewers move only to a relay with less than this share of their own relay's usage, and lighter
+/// by so many viewers besides. Swinging links alone make smaller differences than that.
+const LIGHTER_SHARE: f64 = 0.85;
+const LIGHTER_BY_VIEWERS: f64 = 16.0;
+/// The most viewers that move in one round in a region. Each costs a handshake and its chains.
+const MAX_SHIFTS: usize = 256;
+
+/// A relay, as it will be once the viewers chosen so far have moved.
+struct Pan {
+    relay: RelayId,
+    usage: f64,
+    /// What one move is taken to change that by. Each tour counts all that its edges carry as its
+    /// own viewers'. So it cannot overshoot, even if other tours are closing the same gap.
+    step: f64,
+    /// By how much it must be lighter than another.
+    margin: f64,
+    viewers: u32,
+}
+
+impl Roster {
+    /// One round of moves: for each, the relay that should send a viewer away, and its new seat.
+    pub fn shifts(&mut self, now: Time, outlook: Outlook<'_>) -> Vec<(RelayId, Place)> {
+        let tours = self.spreads().into_iter().filter(|&(_, spread)| spread > 1);
+        let regions: Vec<_> = tours.map(|(region, _)| region.to_owned()).collect();
+        let mut shifts = Vec::new();
+        regions.iter().for_each(|region| self.even_out(now, outlook, region, &mut shifts));
+        shifts
+    }
+
+    fn even_out(
+        &mut self,
+        now: Time,
+        outlook: Outlook<'_>,
+        region: &str,
+        shifts: &mut Vec<(RelayId, Place)>,
+    ) {
+        let mut pans = self.pans(outlook, region);
+        for _ in 0..MAX_SHIFTS {
+            pans.sort_by(|a, b| a.usage.total_cmp(&b.usage));
+            let from = pans.iter().rposition(|pan| pan.viewers > 0);
+            let to = pans.iter().position(|pan| self.relays[&pan.relay].has_room(outlook));
+            let Some(Ok([from, to])) = from.zip(to).map(|it| pans.get_disjoint_mut(it.into()))
+            else {
+                return;
+            };
+            if to.usage + to.margin + to.step > CROWDED.min(from.usage * LIGHTER_SHARE) {
+                return;
+            }
+            (from.usage, from.viewers) = (from.usage - from.step, from.viewers - 1);
+            to.usage += to.step;
+            let place = self.relays.get_mut(&to.relay).map(|it| it.promise(now, outlook.call));
+            shifts.extend(place.map(|place| (from.relay, place)));
+        }
+    }
+
+    /// The call's edges in a region, with one more if it should have one.
+    fn pans(&self, outlook: Outlook<'_>, region: &str) -> Vec<Pan> {
+        let take = &outlook.homes.take;
+        let (mut edges, others): (Vec<_>, Vec<_>) =
+            self.within(region).partition(|relay| relay.is_edge(outlook));
+        let demand = edges.iter().fold(Rate::ZERO, |sum, edge| sum + edge.load.demand);
+        let viewers: u32 = edges.iter().map(|edge| edge.seated()).sum();
+        let each = demand * (1.0 / f64::from(viewers.max(1)));
+        let others = others.into_iter().filter(|relay| relay.has_room(outlook));
+        let lightest = others.min_by(|a, b| a.usage(take).total_cmp(&b.usage(take)));
+        edges.extend(lightest.filter(|_| self.is_outgrown(outlook, region)));
+        let pan = |relay: &Candidate| Pan {
+            relay: relay.id(),
+            usage: relay.usage(take),
+            step: each / relay.load.member.capacity,
+            margin: relay.seat(take) * LIGHTER_BY_VIEWERS,
+            viewers: relay.seated(),
+        };
+        edges.into_iter().map(pan).collect()
+    }
+}

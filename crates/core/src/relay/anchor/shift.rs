@@ -1,0 +1,45 @@
+//! The ingest evens out a tour's seats, and its edges ask the viewers to move.
+
+use super::Anchor;
+use crate::member::Place;
+use crate::quantity::Span;
+use crate::relay::context::Context;
+use crate::relay::mail::Letter;
+use crate::wire::Message;
+
+/// Rounds are one to two times this apart: long enough for the loads to show the last one, and at
+/// random so that tours do not act in step.
+const SHIFT_EVERY: Span = Span::ms(1500);
+
+impl Anchor {
+    /// Starts a round of moves, if this is the ingest and one is due.
+    pub(super) fn even_out(&mut self, cx: &mut Context<'_>) {
+        let leads = self.has_camera() && cx.now >= self.desk.shift_at;
+        let Some(homes) = self.homes.clone().filter(|it| leads && it.ingest == cx.shard.id())
+        else {
+            return;
+        };
+        self.desk.shift_at = cx.now + SHIFT_EVERY * (1.0 + cx.shard.random.f64());
+        let call = self.call.clone();
+        let outlook = self.outlook(&call, &homes, cx);
+        for (edge, place) in self.desk.roster.shifts(cx.now, outlook) {
+            if edge == cx.shard.id() {
+                self.on_shift(place, cx);
+            } else if let Some(conn) = self.links.living(cx.now, edge) {
+                cx.net.send(conn, Message::Shift { place });
+            }
+        }
+    }
+
+    /// Passes a move to a shard, drawn by how many of the call's viewers it has.
+    pub(super) fn on_shift(&mut self, place: Place, cx: &mut Context<'_>) {
+        let viewers: u32 = self.audiences.values().map(|audience| audience.viewers).sum();
+        let mut left = cx.shard.random.u32(..viewers.max(1));
+        for (&shard, audience) in &self.audiences {
+            match left.checked_sub(audience.viewers) {
+                Some(rest) => left = rest,
+                None => return cx.shard.post(shard, Letter::Shift(self.call.clone(), place)),
+            }
+        }
+    }
+}

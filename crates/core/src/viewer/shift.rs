@@ -1,0 +1,58 @@
+//! Moving to a lighter relay when asked to, without a moment in which either relay is alone.
+//!
+//! The viewer opens a third path and keeps the other two until that has shown a live base. It then
+//! becomes the edge, the old edge becomes the standby, and only then is the old standby closed.
+
+use super::Viewer;
+use super::path::Path;
+use crate::machine::{Event, Net};
+use crate::member::Place;
+use crate::quantity::{Span, Time};
+use crate::wire::{Datagram, Message};
+
+/// A move that has not come about by now is given up. Nothing is lost by staying.
+const SHIFT_PATIENCE: Span = Span::ms(2000);
+
+impl Viewer {
+    /// Takes the edge's request to move.
+    pub(super) fn begin_shift(&mut self, now: Time, place: &Place, net: &mut dyn Net) {
+        if self.next.is_none() {
+            self.next = Some(self.seats.dial(now, place, net));
+        }
+    }
+
+    /// Takes an event on the third path.
+    pub(super) fn on_next_event(&mut self, now: Time, event: Event<'_>, net: &mut dyn Net) {
+        let Some(next) = &mut self.next else { return };
+        match event {
+            Event::Opened => next.on_opened(now),
+            Event::Message(Message::Welcome { .. }) => next.on_welcome(now),
+            Event::Message(Message::Detour { ms }) => next.on_detour(ms),
+            Event::Datagram(Datagram::Sign(sign)) => next.on_sign(now, sign),
+            Event::Message(Message::Take(_) | Message::Ticket { .. }) | Event::Datagram(_) => {}
+            Event::Message(_) | Event::Closed => self.drop_next(net),
+        }
+    }
+
+    /// Moves once the third path has answered, unless the viewer is in trouble just then.
+    pub(super) fn shift(&mut self, now: Time, net: &mut dyn Net) {
+        let Some(next) = &self.next else { return };
+        if now - next.dialled > SHIFT_PATIENCE {
+            return self.drop_next(net);
+        }
+        let [edge, standby] = &self.paths[..] else { return };
+        let is_calm = self.is_well(now, edge) && !edge.leaving && !standby.is_active();
+        let is_ready =
+            |next: &mut Path| next.is_ready(now) && !next.sign.alone && next.relay != edge.relay;
+        if let Some(next) = self.next.take_if(|next| is_calm && is_ready(next)) {
+            self.paths.insert(0, next);
+            self.paths.drain(2..).for_each(|standby| net.close(standby.conn));
+            self.paths[1].deactivate(now);
+            self.promote(now);
+        }
+    }
+
+    pub(super) fn drop_next(&mut self, net: &mut dyn Net) {
+        self.next.take().into_iter().for_each(|next| net.close(next.conn));
+    }
+}

@@ -1,0 +1,42 @@
+//! Where each host is. Hosts are dealt out to the regions in turn, by their numbers.
+
+use std::sync::Arc;
+
+use panorelay_core::member::Member;
+use panorelay_core::quantity::Span;
+
+use super::packet::Address;
+use crate::scenario::Cluster;
+
+/// A cluster's regions, each as far from every other.
+#[derive(Clone, Copy)]
+pub struct Regions {
+    count: u32,
+    one_way: Span,
+}
+
+impl Regions {
+    /// Those of a scenario's cluster.
+    pub fn of(cluster: &Cluster) -> Self {
+        Self { count: cluster.regions as u32, one_way: Span::secs(cluster.region_rtt_ms / 2000.0) }
+    }
+
+    /// The name of a host's region.
+    pub fn name(self, host: usize) -> String {
+        if self.count > 1 { (host as u32 % self.count).to_string() } else { String::new() }
+    }
+
+    /// What a packet's journey takes, beyond the links at its ends.
+    pub fn delay(self, from: Address, to: Address) -> Span {
+        if from.host % self.count == to.host % self.count { Span::ZERO } else { self.one_way }
+    }
+
+    /// The members at which a host knocks: those near it, as a name server would tell it.
+    pub fn near(self, host: usize, members: &Arc<[Member]>) -> Arc<[Member]> {
+        let name = self.name(host);
+        let near = members.iter().filter(|member| self.count > 1 && member.region == name);
+        Some(near.cloned().collect::<Arc<[_]>>())
+            .filter(|it| !it.is_empty())
+            .unwrap_or(members.clone())
+    }
+}

@@ -1,0 +1,52 @@
+/**
+ * Moving to a lighter relay when asked to, without a moment in which either relay is alone.
+ *
+ * The viewer opens a third path and keeps the other two until that has shown a live base. It then
+ * becomes the edge, the old edge becomes the standby, and only then is the old standby closed.
+ */
+
+import type { NetEvent } from "../net";
+import { type Micros, ms } from "../unit";
+import { decodeSign } from "../wire/media";
+import type { Paths } from "./failover";
+import type { Path } from "./path";
+
+/** A move that has not come about by now is given up. Nothing is lost by staying. */
+const SHIFT_PATIENCE = ms(2000);
+
+/** The move under way, if there is one. */
+export class Shift {
+  /** The relay that the viewer has been asked to move to. */
+  next: Path | undefined;
+
+  constructor(private readonly paths: Paths) {}
+
+  /** Takes an event on the third path. */
+  onEvent(now: Micros, next: Path, event: NetEvent): void {
+    if (event.type === "opened") next.onOpened(now);
+    else if (event.type === "closed") this.drop();
+    else if (event.type !== "message") {
+      const sign = decodeSign(event.bytes);
+      if (sign) next.onSign(now, sign);
+    } else if (event.message.type === "welcome") next.onWelcome(now);
+    else if (event.message.type === "detour") next.detour = ms(event.message.ms);
+    else if (!["take", "ticket"].includes(event.message.type)) this.drop();
+  }
+
+  /** Moves once the third path has answered, unless the viewer is in trouble just then. */
+  wake(now: Micros): void {
+    if (this.next && now - this.next.dialled > SHIFT_PATIENCE) this.drop();
+    const [{ next, paths }, [edge, standby]] = [this, this.paths.all];
+    if (!next || !edge || !standby) return;
+    const calm = paths.isWell(now, edge) && !edge.leaving && !standby.active;
+    if (!calm || !next.hasAnswered(now) || next.place.relay === edge.place.relay) return;
+    this.next = undefined;
+    paths.replace(now, next, true);
+    edge.deactivate(now);
+  }
+
+  private drop(): void {
+    this.next?.connection.close();
+    this.next = undefined;
+  }
+}
