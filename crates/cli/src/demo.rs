@@ -11,10 +11,12 @@ use axum::Router;
 use axum::extract::Path;
 use axum::http::StatusCode;
 use axum::http::header::ACCESS_CONTROL_ALLOW_ORIGIN;
+use axum::middleware::map_request;
 use axum::routing::post;
 use console::style;
 use panorelay_core::access::Right;
 use panorelay_node::local::{LocalCluster, Plan, Process};
+use panorelay_node::origin::require_local;
 
 use crate::failure::Outcome;
 use crate::signals::{ASK_EVERY, Stop};
@@ -88,7 +90,7 @@ fn take_orders() -> anyhow::Result<(u16, Receiver<usize>)> {
         let status = if taken { StatusCode::ACCEPTED } else { StatusCode::NOT_FOUND };
         (status, [(ACCESS_CONTROL_ALLOW_ORIGIN, "*")])
     };
-    let router = Router::new().route("/kill/{relay}", post(kill));
+    let router = Router::new().route("/kill/{relay}", post(kill)).layer(map_request(require_local));
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
     listener.set_nonblocking(true)?;
     let port = listener.local_addr()?.port();

@@ -91,6 +91,9 @@ pub struct Web {
     /// The SHA-256 of its certificate in hexadecimal, if no authority has signed that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub certificate_hash: Option<String>,
+    /// The certificate's key in hexadecimal, likewise. Browsers pin by this, and others by the hash.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub public_key: Option<String>,
     /// The TCP port of its page and its WebSocket fallback.
     pub http_port: u16,
 }

@@ -45,7 +45,7 @@ impl Listed for Relay {
         let (id, name) = (RelayId(self.id), Some(format!("relay{}.example.com", self.id)));
         let host = std::net::Ipv4Addr::from(0x0a00_0000 + self.id).into();
         let member = Member::new(id, host, (4433..4449).collect(), Rate::mbps(25e3));
-        let web = Some(Web { name, certificate_hash: None, http_port: 443 });
+        let web = Some(Web { name, http_port: 443, ..Web::default() });
         Member { web, zone: "europe-west-a".into(), ..member }
     }
 

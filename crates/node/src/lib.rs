@@ -9,6 +9,7 @@ pub mod http;
 pub mod keys;
 pub mod local;
 pub mod meter;
+pub mod origin;
 pub mod recording;
 pub mod relay;
 pub mod runner;

@@ -28,8 +28,8 @@ pub const REJOIN: &str = "rejoin";
 /// What the names of the settings in the environment start with.
 pub const VARIABLE_PREFIX: &str = "PANORELAY_";
 
-/// Tokens for a local cluster last as long as its certificate.
-const TOKEN_LIFE: Duration = Duration::from_secs(12 * 24 * 3600);
+/// Tokens for a local cluster need not expire, because its key ends with it.
+const TOKEN_LIFE: Duration = Duration::from_secs(3650 * 24 * 3600);
 /// Generous, for a loaded machine.
 const START_TIME: Duration = Duration::from_secs(30);
 /// A paused relay accepts a connection and never answers.

@@ -36,8 +36,7 @@ export class Dialer {
     const colon = address.lastIndexOf(":");
     const [host, port] = [web?.name ?? address.slice(0, colon), address.slice(colon + 1)];
     if (transport === "webtransport") {
-      const hashes = web?.certificate_hash ? [web.certificate_hash] : [];
-      return openWebTransport(`https://${host}:${port}/`, hashes, listener);
+      return openWebTransport(`https://${host}:${port}/`, web?.public_key, listener);
     }
     const scheme = this.invitation.relay.startsWith("https:") ? "wss" : "ws";
     const query = new URLSearchParams({ shard: address });

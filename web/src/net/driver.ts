@@ -18,7 +18,7 @@ const DELAY = ms(245);
 const LINK_EVERY = ms(250);
 /** A page that is hidden, or busy, sends no gaze. After this long its head is at rest. */
 const LOOK_EVERY = ms(100);
-/** While no relay is heard, the way in is asked for anew this often: certificates change. */
+/** While no relay is heard, the way in is asked for anew this often: relays come and go. */
 const ENTRY_EVERY_MS = 2000;
 /** Units go to the decoders with the next picture, or alone when this many have gathered. */
 const MAX_UNSENT = 256;

@@ -1,6 +1,7 @@
 /** One connection to one shard, over either transport. It moves bytes and reads none of them. */
 
 import { concat, Splitter, withLength } from "../core/wire/message";
+import { weeklyHashes } from "./weekly";
 
 /** Chromium keeps one unread datagram unless told otherwise. This is a second of a fast link. */
 const UNREAD_DATAGRAMS = 4096;
@@ -27,13 +28,17 @@ export interface Pipe {
 
 const ignore = () => {};
 
-/** Dials by WebTransport. `hashes` vouch, in hexadecimal, for certificates that nobody signed. */
-export function openWebTransport(url: string, hashes: string[], listener: Listener): Pipe {
+/** Dials by WebTransport. `key` vouches for a relay whose certificate nobody signed. */
+export function openWebTransport(url: string, key: string | undefined, listener: Listener): Pipe {
   let transport: WebTransport | undefined;
   let stream: WritableStreamDefaultWriter | undefined;
   let datagrams: WritableStreamDefaultWriter | undefined;
+  let closed = false;
   const run = async () => {
-    transport = new WebTransport(url, { serverCertificateHashes: hashes.map(certificateHash) });
+    const hashes = key ? await weeklyHashes(key, Date.now()) : [];
+    if (closed) return;
+    const serverCertificateHashes = hashes.map((value) => ({ algorithm: "sha-256", value }));
+    transport = new WebTransport(url, { serverCertificateHashes });
     transport.closed.catch(ignore);
     await transport.ready;
     const duplex: Duplex = transport.datagrams;
@@ -51,6 +56,7 @@ export function openWebTransport(url: string, hashes: string[], listener: Listen
     ]);
   };
   const close = () => {
+    closed = true;
     try {
       transport?.close();
     } catch {
@@ -98,11 +104,6 @@ export function openWebSocket(url: string, listener: Listener): Pipe {
 interface Duplex extends WebTransportDatagramDuplexStream {
   incomingMaxBufferedDatagrams?: number;
   createWritable?: () => WritableStream;
-}
-
-function certificateHash(hex: string): WebTransportHash {
-  const value = Uint8Array.from(hex.match(/../g) ?? [], (pair) => Number.parseInt(pair, 16));
-  return { algorithm: "sha-256", value };
 }
 
 async function pump(stream: ReadableStream<Uint8Array>, take: (bytes: Uint8Array) => void) {

@@ -25,13 +25,13 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     keys: Option<PathBuf>,
     /// Its certificate chain, as PEM. With --server-name, a renewal takes effect at once
-    /// [default: a self-signed one, good for 12 days]
+    /// [default: a self-signed one, new at each start]
     #[arg(long, value_name = "FILE")]
     certificate: Option<PathBuf>,
     /// The certificate's private key, as PEM [default: in the certificate's file]
     #[arg(long, value_name = "FILE", requires = "certificate")]
     certificate_key: Option<PathBuf>,
-    /// Its own name in DNS and on its certificate, for browsers [default: they pin its hash]
+    /// Its own name in DNS and on its certificate, for browsers [default: they pin its key]
     #[arg(long, requires_all = ["certificate", "server_name"])]
     pub name: Option<String>,
     #[command(flatten)]

@@ -1,14 +1,17 @@
 //! What a relay serves over TCP.
 
-use std::net::TcpStream;
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
 
-use panorelay_core::member::Place;
+use panorelay_core::member::{Member, Place};
 use panorelay_core::wire::{Datagram, Hello, Message, Report, Start};
 use panorelay_node::clock;
 use panorelay_node::http::Entry;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use socket2::{Domain, Socket, Type};
 use tungstenite::WebSocket;
 
-use crate::stage::{CALL, PATIENCE, Stage, eventually};
+use crate::stage::{CALL, PATIENCE, Process, Stage, eventually};
 
 pub struct Fallback(WebSocket<TcpStream>);
 
@@ -52,7 +55,7 @@ fn a_relay_tells_browsers_where_to_go_and_serves_no_files() {
     let stage = Stage::new(3);
     let places = entry(&stage).places;
     assert_eq!((places.len(), places[0].relay.0), (3, 1));
-    assert!(places.iter().all(|place| place.web.as_ref().unwrap().certificate_hash.is_some()));
+    assert!(places.iter().all(|place| place.web.as_ref().unwrap().public_key.is_some()));
     assert_eq!(stage.cluster.get(0, "/health").unwrap(), "ok\n");
     assert!(stage.cluster.get(0, "/../../../../etc/passwd").is_err());
 }
@@ -86,4 +89,39 @@ fn a_websocket_carries_a_viewer_until_it_sends_nonsense() {
     edge.send(7, b"nonsense");
     while edge.next(1).is_some() {}
     eventually("the viewer is gone", || stage.viewers() == 0);
+}
+
+/// Asks for a WebSocket from an address on loopback. Gives any status, and the connection.
+fn upgrade(relay: &Member, from: [u8; 4], headers: &str) -> (String, TcpStream) {
+    let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    socket.bind(&SocketAddr::from((from, 0)).into()).unwrap();
+    let http = SocketAddr::new(relay.host, relay.web.as_ref().unwrap().http_port);
+    socket.connect(&http.into()).unwrap();
+    let (mut stream, mut line) = (TcpStream::from(socket), [0; 12]);
+    let request = format!(
+        "GET /ws?shard={} HTTP/1.1\r\nConnection: upgrade\r\nUpgrade: websocket\r\n\
+        Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n{headers}\r\n\r\n",
+        relay.place(0).address
+    );
+    stream.write_all(request.as_bytes()).and_then(|()| stream.read_exact(&mut line)).ok();
+    (String::from_utf8_lossy(&line[9..]).into(), stream)
+}
+
+#[test]
+fn a_relay_without_keys_serves_no_page_of_another_site_however_that_names_it() {
+    let (_relay, member) = Process::relay("--id 0");
+    let status = |headers| upgrade(&member, [127, 0, 0, 1], headers).0;
+    assert_eq!(status("Host: localhost\r\nOrigin: http://127.0.0.1:5173"), "101");
+    assert_eq!(status("Host: localhost\r\nOrigin: https://example.com"), "403");
+    assert_eq!(status("Host: rebound.example.com"), "403");
+}
+
+#[test]
+fn a_flood_of_websockets_from_one_address_leaves_room_for_others() {
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
+    let (_relay, member) = Process::relay("--id 0");
+    let from = |host| upgrade(&member, [127, 0, 0, host], "Host: localhost");
+    let _flood: Vec<_> = (0..4200).map(|_| from(2)).collect();
+    assert_eq!(from(3).0, "101");
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{FrameSet, Key, Manifest, RecordedFrame, Unfinished};
-use crate::access::Ticket;
+use crate::access::{Right, Ticket};
 use crate::call::CallName;
 use crate::machine::{ConnId, Net};
 use crate::member::{Member, RelayId};
@@ -105,14 +105,19 @@ pub struct Greeting {
     /// What gives the rights. Empty will do for a cluster without keys.
     #[serde(default)]
     pub token: String,
+    /// The right that it comes with, which is checked at once. Later requests may need others.
+    pub right: Right,
+    /// In which call. None for what concerns no one call.
+    #[serde(default)]
+    pub call: Option<CallName>,
     /// A camera's ticket, which stands in for a token that has expired in mid-call.
     #[serde(default)]
     pub ticket: Option<Ticket>,
 }
 
 impl Greeting {
-    pub(super) fn new(token: String) -> Self {
-        Self { version: VERSION, token, ticket: None }
+    pub(super) fn new(token: String, right: Right, call: Option<CallName>) -> Self {
+        Self { version: VERSION, token, right, call, ticket: None }
     }
 }
 

@@ -9,6 +9,7 @@ use std::net::SocketAddr;
 use super::intake::Intake;
 use super::reading::Reading;
 use super::{Account, Copies, FrameSet, Greeting, Key, Manifest, Note, RecordedFrame, Survey};
+use crate::access::Right;
 use crate::call::CallName;
 use crate::machine::{ConnId, Event, Machine, Net};
 use crate::member::{Member, RelayId};
@@ -353,9 +354,11 @@ impl Machine for Operator {
             } else if line.conn.is_none() {
                 let conn = net.dial(line.address);
                 line.conn = Some(conn);
-                Note::Hello(Greeting::new(self.request.token.clone())).send(conn, net);
+                let Request { token, call, .. } = &self.request;
+                Note::Hello(Greeting::new(token.clone(), Right::Read, call.clone()))
+                    .send(conn, net);
                 let members = matches!(self.stage, Stage::Entering);
-                Note::Survey { call: self.request.call.clone(), members }.send(conn, net);
+                Note::Survey { call: call.clone(), members }.send(conn, net);
             }
         }
         self.drop_lines(net, |_, line| now - line.heard > PATIENCE);

@@ -7,11 +7,11 @@ use panorelay_core::call::CallName;
 use panorelay_core::camera::Output;
 use panorelay_core::member::RelayId;
 use panorelay_core::quantity::Rate;
-use panorelay_core::recording::{Finding, FrameSet, OperatorError, Task};
+use panorelay_core::recording::{Finding, FrameSet, Note, OperatorError, Task};
 use panorelay_core::wire::Reason;
 
 use crate::repair::recorded;
-use crate::studio::{KEYFRAME_EVERY, Studio};
+use crate::studio::{FPS, KEYFRAME_EVERY, Studio};
 
 #[test]
 fn a_read_during_the_call_has_every_frame_saved_before_it_began() {
@@ -149,6 +149,27 @@ fn reading_and_deleting_each_need_their_right() {
     assert!(is_denied(Task::List, "watch") && is_denied(Task::Fetch, "publish"));
     assert!(is_denied(Task::Delete, "read"));
     assert!(!is_denied(Task::Fetch, "read") && !is_denied(Task::Delete, "administer"));
+}
+
+#[test]
+fn a_bad_token_is_refused_at_its_greeting() {
+    let mut studio = Studio::guarded(2, Arc::new(Named));
+    studio.run(1.0);
+    let before = studio.connections(0);
+    let hello = r#"{"version": 1, "token": "watch", "right": "read"}"#;
+    studio.pester(0, 1, &[Note::Hello(serde_json::from_str(hello).unwrap())]);
+    studio.run(0.1);
+    assert_eq!(studio.connections(0), before);
+}
+
+#[test]
+fn a_crowd_of_strangers_keeps_no_camera_from_saving() {
+    let mut studio = Studio::guarded(2, Arc::new(Named));
+    studio.kill_camera();
+    studio.pester(0, 5000, &[]);
+    studio.begin_call("yard".parse().unwrap(), &[0, 1]);
+    studio.run(2.0);
+    assert!(studio.saved().contains(FPS as u32));
 }
 
 #[test]

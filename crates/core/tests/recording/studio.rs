@@ -187,6 +187,21 @@ impl Studio {
         self.saver = None;
     }
 
+    /// Opens so many connections to a relay's recorder, which say this and no more.
+    pub fn pester(&mut self, relay: usize, count: usize, notes: &[Note]) {
+        for _ in 0..count {
+            let conn = self.wires.of(OPERATOR).dial(self.members[relay].recorder());
+            notes
+                .iter()
+                .for_each(|note| self.wires.send(conn, Message::Recording(note.clone().into())));
+        }
+    }
+
+    /// How many connections a relay's recorder has.
+    pub fn connections(&self, relay: usize) -> usize {
+        self.wires.ends.values().filter(|&&party| party == relay).count()
+    }
+
     /// Tells every recorder what it may send.
     pub fn grant(&mut self, rate: Rate) {
         let recorders = self.relays.iter_mut().flat_map(|relay| &mut relay.recorder);

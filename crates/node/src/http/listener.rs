@@ -1,26 +1,22 @@
 //! Accepts HTTP and HTTPS on one port, with limits on how many clients may dawdle, and how long.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
+use axum::{Extension, Router};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
-use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
+use super::room::Room;
 use crate::tls::Identity;
-use crate::transport::network;
 
-/// What one source may hold once half the room is taken, so that it cannot shut out the others.
-/// A browser opens six connections at most.
-const CROWDED_SHARE: usize = 8;
 /// How long a client may take over its first byte, its handshake, or a request's headers.
 const PATIENCE: Duration = Duration::from_secs(5);
 /// How long such a connection may last at all, so that one that never reads is let go.
@@ -44,34 +40,21 @@ pub(super) struct Routers {
     pub exposed: Router,
 }
 
-pub(super) async fn serve(
-    listener: TcpListener,
-    identity: Identity,
-    routers: Routers,
-    max_clients: usize,
-) {
+pub(super) async fn serve(listener: TcpListener, identity: Identity, routers: Routers, room: Room) {
     let tls = TlsAcceptor::from(Arc::new(identity.server_config()));
-    let room = Arc::new(Semaphore::new(max_clients));
-    let mut visits = Vec::<(u64, JoinHandle<()>)>::new();
-    while let Ok(seat) = room.clone().acquire_owned().await {
+    loop {
         let Ok((stream, peer)) = listener.accept().await else {
             sleep(ACCEPT_PAUSE).await;
             continue;
         };
-        visits.retain(|(_, task)| !task.is_finished());
-        let source = network(peer.ip());
-        let held = visits.iter().filter(|(other, _)| *other == source).count();
-        if visits.len() >= max_clients / 2 && held >= CROWDED_SHARE {
-            continue;
-        }
+        let Some(permit) = room.enter(peer.ip()) else { continue };
         let visit = timeout(MAX_STAY, greet(stream, tls.clone(), routers.clone()));
-        let task = tokio::spawn(async move {
+        tokio::spawn(async move {
             if let Ok(Err(error)) = visit.await {
                 tracing::debug!(%peer, %error, "HTTP connection failed");
             }
-            drop(seat);
+            drop(permit);
         });
-        visits.push((source, task));
     }
 }
 
@@ -81,25 +64,28 @@ async fn greet(stream: TcpStream, tls: TlsAcceptor, routers: Routers) -> io::Res
     socket2::SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES)?;
     let mut first = [0];
     timeout(PATIENCE, stream.peek(&mut first)).await??;
-    let is_local = stream.peer_addr()?.ip().to_canonical().is_loopback();
+    let peer = stream.peer_addr()?;
+    let is_local = peer.ip().to_canonical().is_loopback();
     match first {
         [TLS_HANDSHAKE] => {
-            converse(timeout(PATIENCE, tls.accept(stream)).await??, routers.private).await
+            converse(timeout(PATIENCE, tls.accept(stream)).await??, peer, routers.private).await
         }
-        _ if is_local => converse(stream, routers.private).await,
-        _ => converse(stream, routers.exposed).await,
+        _ if is_local => converse(stream, peer, routers.private).await,
+        _ => converse(stream, peer, routers.exposed).await,
     }
 }
 
 async fn converse(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    peer: SocketAddr,
     router: Router,
 ) -> io::Result<()> {
+    let service = TowerToHyperService::new(router.layer(Extension(peer)));
     http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(PATIENCE)
         .max_buf_size(BUFFER_BYTES)
-        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router))
+        .serve_connection(TokioIo::new(stream), service)
         .with_upgrades()
         .await
         .map_err(io::Error::other)
@@ -118,7 +104,7 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         let routers = Routers { private: Router::new(), exposed: Router::new() };
-        tokio::spawn(serve(listener, Identity::self_signed(), routers, ROOM));
+        tokio::spawn(serve(listener, Identity::self_signed(), routers, Room::new(ROOM)));
         let mut dawdlers = Vec::new();
         for _ in 0..2 * ROOM {
             dawdlers.push(TcpStream::connect(address).await.unwrap());

@@ -4,6 +4,7 @@ mod client;
 mod listener;
 mod operator;
 mod page;
+mod room;
 mod websocket;
 
 use std::io;
@@ -16,19 +17,24 @@ use axum::http::header::{ACCESS_CONTROL_ALLOW_ORIGIN, CACHE_CONTROL, HOST};
 use axum::http::{HeaderMap, HeaderValue, StatusCode, Uri};
 use axum::response::{Redirect, Response};
 use axum::routing::get;
-use axum::{Json, Router, middleware};
+use axum::{Extension, Json, Router, middleware};
 pub use client::Client;
 pub use page::Page;
 use panorelay_core::member::Place;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 
 use self::listener::Routers;
+use self::room::Room;
+use crate::origin::require_local;
 use crate::relay::Control;
 
 /// Enough that a browser can still get in when some relays are dead.
 const MAX_ENTRIES: usize = 4;
 /// Connections that have not become WebSockets.
 const MAX_CLIENTS: usize = 1024;
+/// Each has a queue of under 1 MiB.
+const MAX_WEBSOCKETS: usize = 4096;
 
 /// The answer to `GET /entry`.
 #[derive(Debug, Serialize, Deserialize)]
@@ -44,24 +50,37 @@ pub(crate) fn spawn(
     page: Page,
     sync_log: Option<PathBuf>,
 ) -> io::Result<()> {
+    allow_all_files();
     let identity = control.identity();
     let probes = Router::new().route("/health", get("ok\n")).route("/ready", get(ready));
     let exposed = probes.clone().fallback(to_https).with_state(control.clone());
-    let private = probes
+    let (has_keys, websockets) = (control.keys().is_some(), Room::new(MAX_WEBSOCKETS));
+    let mut private = probes
         .route("/entry", get(entry))
-        .route("/ws", get(websocket::upgrade))
+        .route("/ws", get(websocket::upgrade).layer(Extension(websockets)))
         .merge(operator::routes(&control, sync_log))
         .fallback(get(move |uri: Uri| async move { page.respond(uri.path()) }))
         .layer(middleware::map_response(add_headers))
         .with_state(control);
+    if !has_keys {
+        private = private.layer(middleware::map_request(require_local));
+    }
     let _entered = runtime.enter();
     listener.set_nonblocking(true)?;
     let routers = Routers { private, exposed };
-    runtime.spawn(listener::serve(listener.try_into()?, identity, routers, MAX_CLIENTS));
+    runtime.spawn(listener::serve(listener.try_into()?, identity, routers, Room::new(MAX_CLIENTS)));
     Ok(())
 }
 
-/// Any site may embed the viewer. Access rests on tokens, never on cookies or origins.
+/// Under the usual limit of 1,024, strangers' sockets could leave the recorder no file to open.
+fn allow_all_files() {
+    let limit = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}
+
+/// Any site may embed the viewer. Access rests on tokens, never on cookies.
 async fn add_headers(mut response: Response) -> Response {
     response.headers_mut().insert(ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
     response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-cache"));

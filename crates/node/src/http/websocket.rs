@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::extract::ws::{Message, WebSocket};
 use axum::extract::{Query, State, WebSocketUpgrade};
 use axum::http::StatusCode;
@@ -17,12 +18,11 @@ use serde::Deserialize;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::timeout;
 
+use super::room::Room;
 use crate::relay::Control;
 use crate::runner::Handle;
 use crate::transport::Tunnel;
 
-/// Each has a queue of under 1 MiB.
-static ROOM: Semaphore = Semaphore::const_new(4096);
 /// Viewers say little. The longest is a first message with its token.
 const MAX_FRAME_BYTES: usize = 16 << 10;
 /// Frames of one viewer on their way to its shard. Beyond it TCP holds the viewer back, so that a
@@ -40,18 +40,20 @@ pub(super) struct Target {
 
 pub(super) async fn upgrade(
     State(control): State<Arc<Control>>,
+    Extension(room): Extension<Room>,
+    Extension(peer): Extension<SocketAddr>,
     Query(target): Query<Target>,
     request: WebSocketUpgrade,
 ) -> Result<Response, StatusCode> {
     let shard = control.shard_at(target.shard.port()).ok_or(StatusCode::NOT_FOUND)?;
-    let seat = ROOM.try_acquire().map_err(|_| StatusCode::SERVICE_UNAVAILABLE)?;
+    let permit = room.enter(peer.ip()).ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
     let request = request
         .read_buffer_size(MAX_FRAME_BYTES)
         .max_frame_size(MAX_FRAME_BYTES)
         .max_message_size(MAX_FRAME_BYTES);
     Ok(request.on_upgrade(async move |socket| {
         carry(socket, shard).await;
-        drop(seat);
+        drop(permit);
     }))
 }
 

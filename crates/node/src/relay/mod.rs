@@ -111,9 +111,12 @@ impl Relay {
         let listener =
             TcpListener::bind(address).map_err(|e| StartError::Listen("TCP", address, e))?;
         let certificate_hash = name.is_none().then(|| identity.fingerprint().to_string());
-        member.web = Some(Web { name, certificate_hash, http_port: listener.local_addr()?.port() });
+        let public_key = identity.public_key().filter(|_| name.is_none());
+        let http_port = listener.local_addr()?.port();
+        member.web = Some(Web { name, certificate_hash, public_key, http_port });
 
         let transport = Config::server(identity.clone(), trust.clone());
+        let transport = if keys.is_some() { transport } else { transport.for_local_pages() };
         let (authority, store) = (authority(&keys), settings.store);
         let turns = metrics::turns();
         let (recorder, tap) =

@@ -7,21 +7,17 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
-use time::{Duration, OffsetDateTime};
+use time::OffsetDateTime;
 
-use super::{Fingerprint, TlsError, provider, read_certificates};
-
-/// Browsers pin a certificate by its hash only if it is valid for under 14 days in all.
-const SELF_SIGNED_LIFE: Duration = Duration::days(12);
-/// How far behind a viewer's clock may be.
-const BACKDATING: Duration = Duration::days(1);
+use super::{Fingerprint, TlsError, provider, read_certificates, weekly};
+use crate::transport::BROWSER_PROTOCOL;
 
 /// A certificate chain and its key. Clones are the same identity.
 #[derive(Clone, Debug)]
 pub struct Identity(Arc<RwLock<Arc<CertifiedKey>>>);
 
 impl Identity {
-    /// A new certificate that browsers can pin.
+    /// A new certificate that never expires, for clients to pin.
     pub fn self_signed() -> Self {
         let (certificate, key) = generate();
         Self::new(vec![certificate.into()], key.into()).expect("a new key matches its certificate")
@@ -52,6 +48,11 @@ impl Identity {
         Fingerprint::of(&self.current().cert[0])
     }
 
+    /// The public key in hexadecimal, if it is of the kind by which browsers can pin it.
+    pub fn public_key(&self) -> Option<String> {
+        public_key(&self.current()).map(hex::encode)
+    }
+
     pub(crate) fn server_config(self) -> rustls::ServerConfig {
         rustls::ServerConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&rustls::version::TLS13])
@@ -66,21 +67,31 @@ impl Identity {
 }
 
 impl ResolvesServerCert for Identity {
-    fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
-        Some(self.current())
+    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        let current = self.current();
+        let is_browser = hello.alpn().is_some_and(|mut all| all.any(|it| it == BROWSER_PROTOCOL));
+        // A browser that dials an address, and not a name, pins what it is shown.
+        if !is_browser || hello.server_name().is_some() {
+            return Some(current);
+        }
+        let weekly = weekly::certificate(&public_key(&current)?, OffsetDateTime::now_utc());
+        Some(Arc::new(CertifiedKey::new(vec![weekly], current.key.clone())))
     }
 }
 
-/// A new certificate that browsers can pin, then its key, as the text of one PEM file.
+fn public_key(certified: &CertifiedKey) -> Option<weekly::PublicKey> {
+    certified.key.public_key()?.as_ref().try_into().ok()
+}
+
+/// The same as [`Identity::self_signed`], then its key, as the text of one PEM file.
 pub fn self_signed_pem() -> String {
     let (certificate, key) = generate();
     certificate.pem() + &key.serialize_pem()
 }
 
 fn generate() -> (rcgen::Certificate, rcgen::KeyPair) {
-    let key = rcgen::KeyPair::generate().expect("the system has randomness");
-    let mut params = rcgen::CertificateParams::new(["localhost".into()]).expect("a valid name");
-    let now = OffsetDateTime::now_utc();
-    (params.not_before, params.not_after) = (now - BACKDATING, now + SELF_SIGNED_LIFE);
+    let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
+        .expect("the system has randomness");
+    let params = rcgen::CertificateParams::new(["localhost".into()]).expect("a valid name");
     (params.self_signed(&key).expect("the parameters are fixed"), key)
 }

@@ -2,6 +2,7 @@
 
 mod identity;
 mod trust;
+mod weekly;
 
 use std::fmt;
 use std::path::{Path, PathBuf};

@@ -30,17 +30,20 @@ const SIZE_STEP_BYTES: u16 = 127;
 /// The longest first message, token and all. It is also the window until that has been accepted.
 pub const MAX_GREETING_BYTES: u32 = 16 << 10;
 /// It allows 40 Mbit/s at 100 ms of round trip.
-const ORDINARY: Allowance = Allowance { window_bytes: 512 << 10, unsent_bytes: 4 << 20 };
+const ORDINARY: Terms =
+    Terms { window_bytes: 512 << 10, unsent_bytes: 4 << 20, local_pages_only: false };
 /// It allows 330 Mbit/s, and a backlog well above a recorder's own windows.
-const BULK: Allowance = Allowance { window_bytes: 4 << 20, unsent_bytes: 128 << 20 };
+const BULK: Terms = Terms { window_bytes: 4 << 20, unsent_bytes: 128 << 20, ..ORDINARY };
 
-/// What a connection's stream may hold.
+/// What a peer is allowed on its stream.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Allowance {
-    /// Under way, in each direction.
+pub(super) struct Terms {
+    /// What may be under way, in each direction.
     pub window_bytes: u32,
     /// A peer that leaves more than this unread is dropped.
     pub unsent_bytes: usize,
+    /// Whether a browser is refused unless its page is from this machine.
+    pub local_pages_only: bool,
 }
 
 /// What the hosts of one process share. Cheap to clone.
@@ -48,7 +51,7 @@ pub(super) struct Allowance {
 pub struct Config {
     pub(super) client: ClientConfig,
     pub(super) server: Option<Arc<ServerConfig>>,
-    pub(super) allowance: Allowance,
+    pub(super) terms: Terms,
 }
 
 impl Config {
@@ -61,13 +64,13 @@ impl Config {
         let tls = QuicClientConfig::try_from(tls).expect("the provider has AES-128-GCM");
         let mut client = ClientConfig::new(Arc::new(Lending(Arc::new(tls))));
         client.transport_config(Arc::new(dialling(ORDINARY)));
-        Self { client, server: None, allowance: ORDINARY }
+        Self { client, server: None, terms: ORDINARY }
     }
 
     /// For a host that also accepts connections, from native peers and from browsers.
     pub fn server(identity: Identity, trust: Trust) -> Self {
         let mut tls = identity.server_config();
-        tls.alpn_protocols = vec![NATIVE_PROTOCOL.into(), webtransport::PROTOCOL.into()];
+        tls.alpn_protocols = vec![NATIVE_PROTOCOL.into(), webtransport::BROWSER_PROTOCOL.into()];
         tls.send_tls13_tickets = 0;
         tls.key_log = Arc::new(SecretLog);
         let tls = QuicServerConfig::try_from(tls).expect("the provider has AES-128-GCM");
@@ -78,9 +81,15 @@ impl Config {
         Self { server: Some(Arc::new(server)), ..Self::client(trust) }
     }
 
+    /// The same for a host without keys, which the pages of other machines must not reach.
+    pub fn for_local_pages(mut self) -> Self {
+        self.terms.local_pages_only = true;
+        self
+    }
+
     /// The same for machines that send bulk as messages.
     pub fn bulk(mut self) -> Self {
-        self.allowance = BULK;
+        self.terms = Terms { local_pages_only: self.terms.local_pages_only, ..BULK };
         self.client.transport_config(Arc::new(dialling(BULK)));
         if let Some(server) = &mut self.server {
             Arc::make_mut(server).transport_config(Arc::new(accepting(BULK, 1, 0)));
@@ -89,8 +98,8 @@ impl Config {
     }
 }
 
-fn accepting(allowance: Allowance, two_way_streams: u8, one_way_streams: u8) -> TransportConfig {
-    let mut config = dialling(allowance);
+fn accepting(terms: Terms, two_way_streams: u8, one_way_streams: u8) -> TransportConfig {
+    let mut config = dialling(terms);
     config
         .max_concurrent_bidi_streams(two_way_streams.into())
         .max_concurrent_uni_streams(one_way_streams.into())
@@ -98,7 +107,7 @@ fn accepting(allowance: Allowance, two_way_streams: u8, one_way_streams: u8) -> 
     config
 }
 
-fn dialling(Allowance { window_bytes, .. }: Allowance) -> TransportConfig {
+fn dialling(Terms { window_bytes, .. }: Terms) -> TransportConfig {
     let mut discovery = MtuDiscoveryConfig::default();
     discovery.upper_bound(MAX_PACKET_BYTES).minimum_change(SIZE_STEP_BYTES);
     discovery.interval(SMALL_PACKET_SPELL).black_hole_cooldown(SMALL_PACKET_SPELL);

@@ -120,7 +120,7 @@ impl Connection {
     fn follow_quinn(&mut self) {
         self.stirred = true;
         self.is_browser |=
-            self.path.follow(&mut self.quic).is_some_and(|it| it == webtransport::PROTOCOL);
+            self.path.follow(&mut self.quic).is_some_and(|it| it == webtransport::BROWSER_PROTOCOL);
     }
 
     /// Sends all that quinn has to send.

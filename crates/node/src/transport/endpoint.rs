@@ -12,7 +12,7 @@ use quinn_proto::{
 };
 use rustc_hash::FxHashMap;
 
-use super::config::{Allowance, Config};
+use super::config::{Config, Terms};
 use super::connection::{Connection, Phase};
 use super::gate::{Burden, Gate, Verdict};
 use super::ids::Ids;
@@ -47,7 +47,7 @@ pub(super) struct Endpoint {
     timers: BinaryHeap<Reverse<(Time, usize)>>,
     handshakes: usize,
     serial: u64,
-    allowance: Allowance,
+    terms: Terms,
 }
 
 impl Endpoint {
@@ -71,7 +71,7 @@ impl Endpoint {
             timers: BinaryHeap::new(),
             handshakes: 0,
             serial: 0,
-            allowance: config.allowance,
+            terms: config.terms,
         }
     }
 
@@ -127,7 +127,7 @@ impl Endpoint {
         (handle, quic): (ConnectionHandle, quinn_proto::Connection),
     ) -> usize {
         let slot = self.vacant.pop().expect("a slot was reserved");
-        let stream = Stream::new(self.allowance, quic.side());
+        let stream = Stream::new(self.terms, quic.side());
         let connection = Box::new(Connection::new(now, self.new_id(slot), handle, quic, stream));
         self.handshakes += usize::from(connection.unfinished);
         self.slot_by_handle.insert(handle, slot);

@@ -31,6 +31,7 @@ use panorelay_core::prefetch::prefetch;
 use panorelay_core::quantity::Time;
 pub use tunnel::Tunnel;
 use turn::Turn;
+pub(crate) use webtransport::BROWSER_PROTOCOL;
 
 /// One UDP packet that arrived.
 #[derive(Clone, Copy, Debug)]

@@ -4,7 +4,7 @@ use bytes::{Buf, BytesMut};
 use panorelay_core::wire::{Malformed, Message};
 use quinn_proto::{ReadError, Side, StreamId};
 
-use super::config::{Allowance, MAX_GREETING_BYTES};
+use super::config::{MAX_GREETING_BYTES, Terms};
 
 /// How far a peer has come with its first message.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -28,20 +28,20 @@ pub(super) struct Stream {
     /// Whether a message was ever queued.
     pub used: bool,
     unsent: BytesMut,
-    allowance: Allowance,
+    pub terms: Terms,
     standing: Standing,
 }
 
 impl Stream {
-    pub fn new(allowance: Allowance, side: Side) -> Self {
+    pub fn new(terms: Terms, side: Side) -> Self {
         let standing = if side.is_server() { Standing::Stranger } else { Standing::Known };
-        Self { allowance, standing, ..Self::default() }
+        Self { terms, standing, ..Self::default() }
     }
 
     pub fn queue(&mut self, message: &Message) -> Result<(), Malformed> {
         let mut bytes = Vec::new();
         message.encode(&mut bytes);
-        if self.unsent.len() + bytes.len() > self.allowance.unsent_bytes {
+        if self.unsent.len() + bytes.len() > self.terms.unsent_bytes {
             return Err(Malformed("reading: messages are piling up"));
         }
         self.unsent.extend_from_slice(&bytes);
@@ -82,7 +82,7 @@ impl Stream {
                 return Err(Malformed("length of first message"));
             }
             Standing::Heard => {
-                quic.set_receive_window(self.allowance.window_bytes.into());
+                quic.set_receive_window(self.terms.window_bytes.into());
                 self.standing = Standing::Known;
             }
             _ => {}

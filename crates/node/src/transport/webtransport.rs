@@ -6,9 +6,10 @@ use quinn_proto::{Connection, Dir, Side, StreamId};
 use web_transport_proto::{ConnectError, ConnectRequest, ConnectResponse, Frame, Settings, VarInt};
 
 use super::stream::{self, Stream};
+use crate::origin;
 
 /// What browsers offer in ALPN.
-pub(super) const PROTOCOL: &[u8] = b"h3";
+pub(crate) const BROWSER_PROTOCOL: &[u8] = b"h3";
 /// The request, then the stream of messages.
 pub(super) const TWO_WAY_STREAMS: u8 = 2;
 /// HTTP/3's control stream, two for header compression, and one that browsers open as a test.
@@ -64,6 +65,11 @@ impl Session {
         });
         if let Self::Requesting(request) = self {
             match ConnectRequest::decode(&mut &request[..]) {
+                Ok(request)
+                    if messages.terms.local_pages_only && !origin::is_local(&request.headers) =>
+                {
+                    return Err(Malformed("origin: without keys, it must be localhost"));
+                }
                 Ok(_) => grant(quic, id)?,
                 Err(ConnectError::UnexpectedEnd) if request.len() < MAX_REQUEST_BYTES => {
                     return Ok(false);

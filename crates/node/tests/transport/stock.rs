@@ -12,6 +12,7 @@ use panorelay_node::tls::{Identity, Trust};
 use panorelay_node::transport::{Config, Host, NATIVE_PROTOCOL};
 use quinn::crypto::rustls::QuicClientConfig;
 use quinn::{ClientConfig, Connection, Endpoint};
+use web_transport_proto::ConnectRequest;
 
 use crate::message_of;
 use crate::world::datagram;
@@ -36,13 +37,13 @@ impl Machine for Echo {
     }
 }
 
-fn stock_client() -> Endpoint {
+fn stock_client(protocol: &[u8]) -> Endpoint {
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
     let tls = rustls::ClientConfig::builder_with_provider(provider);
     let tls = tls.with_safe_default_protocol_versions().unwrap().dangerous();
     let tls = tls.with_custom_certificate_verifier(Arc::new(Trust::loopback()));
     let mut tls = tls.with_no_client_auth();
-    tls.alpn_protocols = vec![NATIVE_PROTOCOL.into()];
+    tls.alpn_protocols = vec![protocol.into()];
     let mut client = Endpoint::client(ANY_PORT.parse().unwrap()).unwrap();
     let tls = QuicClientConfig::try_from(tls).unwrap();
     client.set_default_client_config(ClientConfig::new(Arc::new(tls)));
@@ -61,7 +62,10 @@ async fn echo_datagrams(connection: &Connection, count: usize) {
 fn serve() -> (SocketAddr, Running<Echo>) {
     let socket = Socket::bind(ANY_PORT.parse().unwrap()).unwrap();
     let address = socket.address().unwrap();
-    let host = Host::new(&Config::server(Identity::self_signed(), Trust::loopback()), Echo);
+    let host = Host::new(
+        &Config::server(Identity::self_signed(), Trust::loopback()).for_local_pages(),
+        Echo,
+    );
     (address, Runner::new(socket, host, Span::ZERO).unwrap().spawn("echo", |_, _, _| {}).unwrap())
 }
 
@@ -69,7 +73,8 @@ fn serve() -> (SocketAddr, Running<Echo>) {
 #[tokio::test]
 async fn a_stranger_has_a_small_window() {
     let (address, _server) = serve();
-    let connection = stock_client().connect(address, "127.0.0.1").unwrap().await.unwrap();
+    let connection =
+        stock_client(NATIVE_PROTOCOL).connect(address, "127.0.0.1").unwrap().await.unwrap();
     let (mut to, _) = connection.open_bi().await.unwrap();
     assert_eq!(to.write(&vec![0; 1 << 20]).await.unwrap(), 16 << 10);
 }
@@ -78,7 +83,7 @@ async fn a_stranger_has_a_small_window() {
 async fn a_stock_client_is_served_through_changes_of_key_and_address() {
     let (address, _server) = serve();
     let talk = async {
-        let client = stock_client();
+        let client = stock_client(NATIVE_PROTOCOL);
         let connection = client.connect(address, "127.0.0.1").unwrap().await.unwrap();
         let (mut to, mut from) = connection.open_bi().await.unwrap();
         let mut message = Vec::new();
@@ -97,4 +102,19 @@ async fn a_stock_client_is_served_through_changes_of_key_and_address() {
         assert_eq!(connection.close_reason(), None);
     };
     tokio::time::timeout(Duration::from_secs(60), talk).await.unwrap();
+}
+
+#[tokio::test]
+async fn without_keys_webtransport_is_for_local_pages_only() {
+    let (address, _server) = serve();
+    for (origin, is_served) in [("http://localhost:8080", true), ("https://example.com", false)] {
+        let connection = stock_client(b"h3").connect(address, "127.0.0.1").unwrap().await.unwrap();
+        let (mut to, mut from) = connection.open_bi().await.unwrap();
+        let (mut request, mut bytes) =
+            (ConnectRequest::new(url::Url::parse("https://127.0.0.1/").unwrap()), Vec::new());
+        request.headers.insert("origin", origin.parse().unwrap());
+        request.encode(&mut bytes).unwrap();
+        to.write_all(&bytes).await.unwrap();
+        assert_eq!(from.read_exact(&mut [0]).await.is_ok(), is_served, "{origin}");
+    }
 }

@@ -18,7 +18,7 @@ export interface Place {
     /** The name on its certificate, to dial in place of its address. */
     readonly name?: string;
     /** The SHA-256 of its certificate in hexadecimal, if no authority has signed that. */
-    readonly certificate_hash?: string;
+    readonly public_key?: string;
     readonly http_port: number;
   };
 }

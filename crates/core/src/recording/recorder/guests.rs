@@ -53,6 +53,9 @@ fn valid(manifest: &Manifest) -> Result<(), Refusal> {
 
 impl Recorder {
     pub(super) fn on_guest(&mut self, now: Time, conn: ConnId, event: Event, net: &mut dyn Net) {
+        if matches!(event, Event::Opened) && self.guests.len() >= MAX_GUESTS {
+            self.dismiss_a_stranger(net);
+        }
         match event {
             Event::Opened if self.loaded && self.guests.len() < MAX_GUESTS => {
                 let (greeting, granted, follows, offer) = Default::default();
@@ -68,6 +71,14 @@ impl Recorder {
                 }
             }
             Event::Message(_) | Event::Datagram(_) => {}
+        }
+    }
+
+    /// The one that has waited longest goes, so a flood cannot keep out those who greet at once.
+    fn dismiss_a_stranger(&mut self, net: &mut dyn Net) {
+        if let Some((&conn, _)) = self.guests.iter().find(|(_, guest)| guest.granted.is_none()) {
+            net.close(conn);
+            self.forget_guest(conn);
         }
     }
 
@@ -133,8 +144,10 @@ impl Recorder {
             _ => return Err(misbehaved("this port serves recordings only")),
         };
         match note {
-            Note::Hello(Greeting { version: VERSION, token, ticket }) => {
-                self.guest(conn).greeting = Some(Greeting { version: VERSION, token, ticket });
+            Note::Hello(greeting @ Greeting { version: VERSION, right, .. }) => {
+                let call = greeting.call.clone().unwrap_or_else(any_call);
+                self.guest(conn).greeting = Some(greeting);
+                self.authorise(conn, right, &call)?;
             }
             Note::Hello(greeting) => return Err(other_version(greeting.version)),
             Note::Save { manifest, from } => self.on_save(now, conn, manifest, from)?,

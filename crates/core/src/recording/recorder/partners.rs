@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::access::Authority;
+use crate::access::{Authority, Right};
 use crate::machine::{ConnId, Net};
 use crate::member::{Member, RelayId};
 use crate::quantity::{Span, Time};
@@ -192,7 +192,8 @@ impl Partners {
                 }
                 (None, Some(member)) if now - partner.dialled >= REDIAL => {
                     let conn = net.dial(member.recorder());
-                    Note::Hello(Greeting::new(keys.peer_token())).send(conn, net);
+                    Note::Hello(Greeting::new(keys.peer_token(), Right::Peer, None))
+                        .send(conn, net);
                     (partner.conn, partner.dialled) = (Some(conn), now);
                     self.by_conn.insert(conn, relay);
                     self.changed.insert(relay);

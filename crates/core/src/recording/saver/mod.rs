@@ -9,7 +9,7 @@ use self::holder::Holder;
 use self::spool::Spool;
 pub use self::spool::{MAX_UNSAVED, MAX_UNSAVED_BYTES};
 use super::{FrameSet, Greeting, Holding, Manifest, Note, Pair};
-use crate::access::Ticket;
+use crate::access::{Right, Ticket};
 use crate::call::CallName;
 use crate::camera::Output;
 use crate::machine::{ConnId, Event, Machine, Net};
@@ -55,7 +55,7 @@ impl Saver {
     /// A saver without holders.
     pub fn new(now: Time, call: CallName, token: String, take: Take) -> Self {
         Self {
-            greeting: Greeting::new(token),
+            greeting: Greeting::new(token, Right::Publish, Some(call.clone())),
             spool: Spool::new(&take),
             manifest: Manifest::new(call, take),
             holders: Vec::new(),
