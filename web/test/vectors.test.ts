@@ -63,7 +63,12 @@ test("the same packets give the same pictures and reports", () => {
       receiver.onMedia(now, number, bytes.length);
       lines.push({ at, packet, units: fragments.filter((it) => screen.onFragment(at, it)).length });
     } else {
-      const start = { count: 1, rate: receiver.rate, holds: screen.holds() };
+      const start = {
+        count: 1,
+        rate: receiver.rate,
+        holds: screen.holds(),
+        partial: screen.partial(),
+      };
       const [arrivals, view, due] = [receiver.arrivals(now), screen.view(), screen.due()];
       const report = encodeReport({ arrivals, active: true, view, due, start });
       lines.push({ at, report: Buffer.from(report).toString("hex") });

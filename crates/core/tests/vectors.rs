@@ -142,7 +142,19 @@ fn story(take: &Take) -> Vec<(Time, Input)> {
         }
     }
     inputs.sort_by_key(|(at, _)| *at);
+    inputs.extend(scattered_keyframe(inputs[inputs.len() - 1].0, number));
     inputs
+}
+
+/// A keyframe of the base that comes a byte at a time, for a while with more gaps than are named.
+fn scattered_keyframe(at: Time, first_number: u64) -> impl Iterator<Item = (Time, Input)> {
+    let id = UnitId { track: Track::BASE, frame: FRAMES };
+    let keyframe = Unit::seal(TAKE, id, None, Time(82_000_000), vec![7; 23].into());
+    (0..23).flat_map(move |step| {
+        let fragment = Fragment::of(&keyframe, (9 + step * 2) % 23, 1);
+        let bytes = packet(first_number + u64::from(step), &[fragment]);
+        [Input::Packet(bytes), Input::Report].map(|input| (at + Span::ms(step.into()), input))
+    })
 }
 
 #[test]
@@ -193,7 +205,7 @@ fn apply(now: Time, input: Input, screen: &mut Screen, receiver: &mut Receiver) 
                 count: 1,
                 rate: receiver.rate(),
                 holds: screen.holds(),
-                partial: None,
+                partial: screen.partial(),
             });
             let (arrivals, view, due) = (receiver.arrivals(now), screen.view(), screen.due());
             let report = Report { arrivals, active: true, view, due, start };

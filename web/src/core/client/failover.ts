@@ -64,6 +64,7 @@ export class Paths {
     const old = this.all.splice(0);
     const spare = old.find((path) => keepSpare && path.place.relay !== edge.place.relay);
     for (const path of old) if (path !== spare) path.connection.close();
+    if (spare) edge.drawLevel(spare);
     this.all.push(edge, ...(spare ? [spare] : []));
     this.turnTo(now, edge);
   }

@@ -89,6 +89,11 @@ export class Path {
     return lead(this.newest, other.newest);
   }
 
+  /** Starts level with another path: what that sent before it failed gives it no lead. */
+  drawLevel(other: Path): void {
+    this.newest = other.newest;
+  }
+
   /** Whether it has lately shown a live base, beyond welcoming the viewer. */
   hasAnswered(now: Micros): boolean {
     return this.vouched > (this.welcomed ?? NEVER) && now - this.vouched < STANDBY_EVERY * 1.5;
@@ -188,7 +193,10 @@ export class Path {
     this.reported = now;
     this.owingSince = Math.min(this.owingSince, now);
     this.deadline = now + (active ? EDGE_EVERY : this.hasCamera ? STANDBY_RETRY : STANDBY_EVERY);
-    const start = count === undefined ? null : { count, rate, holds: screen.holds() };
+    const start =
+      count === undefined
+        ? null
+        : { count, rate, holds: screen.holds(), partial: screen.partial() };
     const [arrivals, view, due] = [this.receiver.arrivals(now), screen.view(), screen.due()];
     this.connection.sendDatagram(encodeReport({ arrivals, active, view, due, start }));
     if (!active || now < this.gaugeAt || this.welcomed === undefined) return;

@@ -1,8 +1,9 @@
 /** Puts fragments back together. They may come in any order, twice, and from several relays. */
 
-import { checksum, type Header, type Micros, ms, type Unit } from "../unit";
+import { checksum, type Header, type Micros, ms, type Unit, type UnitId } from "../unit";
 import { Malformed } from "../wire/bytes";
 import type { Fragment } from "../wire/media";
+import type { Run } from "../wire/report";
 
 /** A relay may leave a unit half sent and finish it for as long as a chain can need it. */
 const PATIENCE = ms(12_000);
@@ -15,8 +16,10 @@ const MAX_PIECES = 1024;
 interface Unfinished extends Unit {
   touched: Micros;
   /** The runs of bytes that have come, with gaps between them. */
-  pieces: (readonly [start: number, end: number])[];
+  pieces: Run[];
 }
+
+const keyOf = ({ frame, track }: UnitId) => frame * 2 ** 16 + track;
 
 /** The units of one take that have partly arrived. */
 export class Assembler {
@@ -31,7 +34,7 @@ export class Assembler {
   push(now: Micros, fragment: Fragment): Unit | undefined {
     this.sweep(now);
     const { header } = fragment;
-    const key = header.frame * 2 ** 16 + header.track;
+    const key = keyOf(header);
     const unit = this.remove(key) ?? {
       header,
       bytes: new Uint8Array(header.size),
@@ -45,6 +48,16 @@ export class Assembler {
     }
     if (checksum(unit.bytes) !== header.checksum) throw new Malformed("checksum");
     return { header, bytes: unit.bytes };
+  }
+
+  /** The runs that a unit lacks, in order; none unless some of it has come. */
+  gaps(id: UnitId): Run[] {
+    const unit = this.unfinished.get(keyOf(id));
+    if (!unit) return [];
+    const pieces = unit.pieces.toSorted((a, b) => a[0] - b[0]);
+    return [0, ...pieces.map(([, end]) => end)]
+      .map((start, index): Run => [start, pieces[index]?.[0] ?? unit.header.size])
+      .filter(([start, end]) => start < end);
   }
 
   private remove(key: number): Unfinished | undefined {

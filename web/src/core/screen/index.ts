@@ -8,7 +8,7 @@
 import type { Fov, Gaze } from "../sphere";
 import { type Micros, NEVER, type Take, type Unit, type UnitId } from "../unit";
 import type { Fragment } from "../wire/media";
-import type { Due, View } from "../wire/report";
+import type { Due, Remainder, View } from "../wire/report";
 import { Head } from "./head";
 import { type Picture, type Settings, Showing } from "./showing";
 
@@ -75,5 +75,10 @@ export class Screen {
   /** The newest unit that can be decoded on each recently used track, the base first. */
   holds(): UnitId[] {
     return this.showing?.stock.newest() ?? [];
+  }
+
+  /** The newest keyframe of the base, if only part of it has come. */
+  partial(): Remainder | null {
+    return this.showing?.partial() ?? null;
   }
 }

@@ -16,7 +16,7 @@ import {
   type Unit,
 } from "../unit";
 import type { Fragment } from "../wire/media";
-import type { Due } from "../wire/report";
+import { type Due, MAX_GAPS, type Remainder } from "../wire/report";
 import type { Head } from "./head";
 import { Stock } from "./stock";
 
@@ -86,6 +86,8 @@ export class Showing {
   private readonly waiting: Moment[] = [];
   /** The newest frame of which some base has come. */
   private newest: Moment | undefined;
+  /** The same among its keyframes. */
+  private keyframe = -1;
   private shown: { readonly at: Micros; readonly picture: Picture } | undefined;
   /** When to look again at a frame that is being waited for. */
   private retryAt: Micros | undefined;
@@ -109,6 +111,7 @@ export class Showing {
     if (!this.stock.lacks(header)) return undefined;
     if (header.track === BASE) {
       this.transit.push(now, now - header.captured);
+      if (header.parent === null) this.keyframe = Math.max(this.keyframe, header.frame);
       this.firstBy = Math.min(this.firstBy, now + FIRST_HOLD);
       if (!this.newest || header.frame > this.newest.frame) this.newest = header;
     }
@@ -143,6 +146,13 @@ export class Showing {
     const frame = this.shown ? this.shown.picture.frame + 1 : this.newest.frame;
     const at = this.dueAt(this.newest) + this.frames(frame - this.newest.frame);
     return { take: this.take.id, frame, at };
+  }
+
+  partial(): Remainder | null {
+    const gaps = this.assembler.gaps({ track: BASE, frame: this.keyframe });
+    const rest = gaps.splice(MAX_GAPS - 1).flat();
+    if (rest.length > 0) gaps.push([Math.min(...rest), Math.max(...rest)]);
+    return gaps.length > 0 ? { frame: this.keyframe, gaps } : null;
   }
 
   private frames(count: number): Micros {

@@ -12,6 +12,9 @@ export const MAX_PACKETS = 320;
 /** The most units that a start may name. */
 export const MAX_HOLDS = 64;
 
+/** The most gaps in a keyframe that it may name. */
+export const MAX_GAPS = 8;
+
 /** Arrival times are rounded down to this. */
 const TICK: Micros = 32;
 
@@ -51,6 +54,17 @@ export interface Start {
   readonly rate: number;
   /** Units that the viewer holds, each with its whole chain. */
   readonly holds: readonly UnitId[];
+  /** A keyframe of the base that has partly come. On a thin link there is no time to repeat it. */
+  readonly partial: Remainder | null;
+}
+
+/** Some bytes of a unit. */
+export type Run = readonly [start: number, end: number];
+
+/** A unit of the base, and the runs of its bytes that the viewer lacks. */
+export interface Remainder {
+  readonly frame: number;
+  readonly gaps: readonly Run[];
 }
 
 /** A viewer's whole state. Each report replaces the last. */
@@ -65,7 +79,8 @@ export interface Report {
 
 /** A report's datagram. */
 export function encodeReport({ arrivals, active, view, due, start }: Report): Uint8Array {
-  const out = [REPORT, (active ? 1 : 0) | (due ? 2 : 0) | (start ? 4 : 0)];
+  const partial = start?.partial;
+  const out = [REPORT, (active ? 1 : 0) | (due ? 2 : 0) | (start ? 4 : 0) | (partial ? 8 : 0)];
   encodeArrivals(out, arrivals);
   put(out, zigzag(view.at - arrivals.sent));
   for (const angleDeg of [view.gaze.yawDeg, view.gaze.pitchDeg, ...view.velocityDegS]) {
@@ -76,6 +91,7 @@ export function encodeReport({ arrivals, active, view, due, start }: Report): Ui
     ...(due ? [due.take, due.frame, zigzag(due.at - arrivals.sent)] : []),
     ...(start ? [start.count, start.rate, start.holds.length] : []),
     ...(start?.holds.flatMap((id) => [id.track, id.frame]) ?? []),
+    ...(partial ? [partial.frame, partial.gaps.length, ...partial.gaps.flat()] : []),
   ];
   for (const integer of integers) put(out, integer);
   return Uint8Array.from(out);
