@@ -12,6 +12,7 @@ RUN apt-get update && apt-get install -y --no-install-recommends nasm
 WORKDIR /src
 COPY Cargo.toml Cargo.lock ./
 COPY crates crates
+COPY fuzz fuzz
 COPY --from=page /src/web/dist web/dist
 RUN cargo build --release --locked -p panorelay
 

@@ -22,7 +22,7 @@ measure-browser: build
 test: lint test-rust test-web
 
 lint: tools web/dist/index.html
-	cargo fmt --check
+	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 	npm --prefix web run check
 
@@ -32,7 +32,7 @@ test-rust: tools web/dist/index.html
 
 test-web: tools web/dist/index.html
 	scripts/need.sh chromium:chromium
-	cargo build --workspace --locked
+	cargo build --workspace --locked --bin panorelay
 	npm --prefix web test
 
 # OpenH264 is C++. Without nasm it still builds, silently, but takes twice the CPU.

@@ -42,7 +42,10 @@ impl Piece {
                 let id = UnitId { track: Track::BASE, frame };
                 let unit =
                     Unit::seal(take().id, id, frame.checked_sub(1), Time(0), vec![7; 9].into());
-                Record::Frame(RecordedFrame { frame, units: vec![Arc::new(unit); 2].into() })
+                Record::Frame(RecordedFrame {
+                    frame,
+                    units: std::iter::repeat_n(Arc::new(unit), 2).collect(),
+                })
             });
         let mut head = Vec::new();
         record.encode(self.synced_bytes.into(), &mut head);

@@ -138,7 +138,7 @@ pub fn shard(member: Member) -> Shard {
 pub fn play(hostile: Hostile, plot: Plot) -> usize {
     let mut world = World::new(hostile, plot);
     for step in 0..STEPS {
-        world.now = world.now + STEP;
+        world.now += STEP;
         if step % STEPS_PER_FRAME == 0 {
             world.capture(step / STEPS_PER_FRAME);
         }
@@ -179,7 +179,7 @@ impl World {
 
     fn capture(&mut self, frame: Frame) {
         let unit = |track| {
-            let parent = (frame % 8 > 0).then(|| frame - 1);
+            let parent = (!frame.is_multiple_of(8)).then(|| frame - 1);
             let bytes = vec![7; if parent.is_some() { 40 } else { 1500 }].into();
             Arc::new(Unit::seal(take().id, UnitId { track, frame }, parent, self.now, bytes))
         };
