@@ -1,5 +1,6 @@
 //! `panorelay bench`: a scenario on real processes, sockets, encryption and disks.
 
+use std::cmp::Reverse;
 use std::net::SocketAddr;
 use std::ops::ControlFlow;
 use std::path::Path;
@@ -14,6 +15,9 @@ use crate::experiment::{Experiment, progress_bar};
 use crate::failure::{Outcome, bad_input};
 use crate::options::{Cluster, address};
 use crate::signals::Stop;
+
+/// Enough to tell a rush of joins, a storm or a fault from a machine that is slow throughout.
+const WORST_SECONDS: usize = 6;
 
 /// Run a scenario against real relay processes, and judge it
 #[derive(clap::Args)]
@@ -160,6 +164,16 @@ fn remarks(history: &History) -> String {
         its busiest thread was {:.0}% busy",
         load * 100.0
     );
+    let mut overdue: Vec<_> = history.overdue.iter().collect();
+    overdue.sort_by_key(|&(_, count)| Reverse(count));
+    if !overdue.is_empty() {
+        let all = history.run.lateness.count() as f64;
+        let share = |&(at_s, &count): &(&i64, &u64)| {
+            format!("{:.2}% at {at_s} s", count as f64 / all * 100.0)
+        };
+        let worst: Vec<_> = overdue.iter().take(WORST_SECONDS).map(share).collect();
+        text += &format!("\nof all packets, those over 5 ms late: {}", worst.join(", "));
+    }
     if history.clock_error.0 > 0 {
         let error_ms = history.clock_error.as_ms();
         text += &format!("\nevery driver's clock was within {error_ms:.1} ms of this one's");

@@ -1,5 +1,6 @@
 //! The `panorelay` command. Each subcommand has a file of its own.
 
+mod allocator;
 mod bench;
 mod chaos;
 mod check;
@@ -25,7 +26,7 @@ use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use crate::failure::{Outcome, bad_input};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 /// A relay network for live 360-degree video calls.
 #[derive(Parser)]

@@ -40,11 +40,6 @@ impl RecentFrames {
         (pair >> (first % 64)) as u64
     }
 
-    pub fn newest(&self) -> Option<Frame> {
-        let index = self.words.iter().rposition(|&word| word != 0)?;
-        Some((self.first_word + index as u32) * 64 + self.words[index].ilog2())
-    }
-
     fn word(&self, word: u32) -> u64 {
         self.words.get(word.wrapping_sub(self.first_word) as usize).copied().unwrap_or(0)
     }
@@ -63,6 +58,5 @@ mod tests {
         set.remove(66);
         let held = [3, 63, 64, 66, 255, 256].map(|frame| set.contains(frame));
         assert_eq!(held, [false, false, true, false, true, true]);
-        assert_eq!(set.newest(), Some(256));
     }
 }

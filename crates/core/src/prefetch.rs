@@ -8,14 +8,35 @@
 
 #![allow(unsafe_code)]
 
+use std::collections::VecDeque;
+
 const LINE_BYTES: usize = 64;
 
 /// Starts to bring a value's own bytes into the cache, but not what it points to.
 #[inline]
 pub fn prefetch<T: ?Sized>(value: &T) {
-    let start = std::ptr::from_ref(value).cast::<i8>();
-    let (mut line, end) = (start.addr() & !(LINE_BYTES - 1), start.addr() + size_of_val(value));
-    while line < end && size_of_val(value) > 0 {
+    lines(std::ptr::from_ref(value).cast(), size_of_val(value));
+}
+
+/// The same for where the next so many items of a vector will go.
+#[inline]
+pub fn prefetch_room<T>(vector: &Vec<T>, items: usize) {
+    let items = items.min(vector.capacity() - vector.len());
+    lines(vector.as_ptr_range().end.cast(), items * size_of::<T>());
+}
+
+/// The same for all that a queue holds.
+#[inline]
+pub fn prefetch_queue<T>(queue: &VecDeque<T>) {
+    let (front, back) = queue.as_slices();
+    prefetch(front);
+    prefetch(back);
+}
+
+#[inline]
+fn lines(start: *const i8, bytes: usize) {
+    let mut line = start.addr() & !(LINE_BYTES - 1);
+    while line < start.addr() + bytes && bytes > 0 {
         hint(start.with_addr(line));
         line += LINE_BYTES;
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use fastrand::Rng;
+use panorelay_core::prefetch::prefetch;
 use panorelay_core::quantity::{Span, Time};
 use panorelay_core::sphere::{Gaze, wrap_deg};
 
@@ -67,9 +68,7 @@ impl Head {
 
     /// Where it points.
     pub fn gaze(&self, at: Time) -> Gaze {
-        let index = self.moves.partition_point(|&(start, _)| start <= at).saturating_sub(1);
-        let (start, current) = &self.moves[index];
-        let elapsed = (at - *start).max(Span::ZERO);
+        let (current, elapsed) = self.move_at(at);
         match current {
             Move::Turn { from, by_deg: [yaw, pitch], takes } => {
                 let done = minimum_jerk(elapsed / *takes);
@@ -83,9 +82,25 @@ impl Head {
         }
     }
 
+    /// Asks the processor for the part of its trace that a moment falls in.
+    pub fn prefetch(&self, at: Time) {
+        if let (Move::Play { trace, from, .. }, elapsed) = self.move_at(at) {
+            let row = trace.row_near(fold(trace, *from + elapsed));
+            prefetch(&trace.times[row]);
+            prefetch(&trace.rows[row]);
+        }
+    }
+
     /// When each of its turns in a storm begins and ends.
     pub fn storm_turns(&self) -> &[[Time; 2]] {
         &self.storms
+    }
+
+    /// The move that is under way, and how long it has been.
+    fn move_at(&self, at: Time) -> (&Move, Span) {
+        let index = self.moves.partition_point(|&(start, _)| start <= at).saturating_sub(1);
+        let (start, current) = &self.moves[index];
+        (current, (at - *start).max(Span::ZERO))
     }
 
     fn play(&mut self, trace: &Arc<Trace<2>>, from: Span, at: Time) {
@@ -127,9 +142,14 @@ fn minimum_jerk(share: f64) -> f32 {
     t * t * t * (10.0 - 15.0 * t + 6.0 * t * t)
 }
 
-fn to_and_fro(trace: &Trace<2>, played: Span) -> [f32; 2] {
+/// The moment of a trace that is reached by playing it to and fro for so long.
+fn fold(trace: &Trace<2>, played: Span) -> Time {
     let end = trace.end().0;
-    let at = Time(end - (played.0 % (2 * end) - end).abs());
+    Time(end - (played.0 % (2 * end) - end).abs())
+}
+
+fn to_and_fro(trace: &Trace<2>, played: Span) -> [f32; 2] {
+    let at = fold(trace, played);
     let row = trace.row_at(at).min(trace.rows.len() - 2);
     let share = ((at - trace.times[row]) / (trace.times[row + 1] - trace.times[row])) as f32;
     let ([yaw, pitch], [next_yaw, next_pitch]) = (trace.rows[row], trace.rows[row + 1]);

@@ -284,6 +284,11 @@ impl<P> Shaper<P> {
         Ok(arrives)
     }
 
+    /// The packets that will have arrived by a moment.
+    pub fn due_by(&self, at: Time) -> impl Iterator<Item = &P> {
+        self.flying.iter().take_while(move |(arrives, _)| *arrives <= at).map(|(_, packet)| packet)
+    }
+
     /// The next packet that has arrived by `now`, with the moment it did.
     pub fn pop(&mut self, now: Time) -> Option<(Time, P)> {
         self.flying.pop_front_if(|(arrives, _)| *arrives <= now)

@@ -69,11 +69,16 @@ impl<const N: usize> Trace<N> {
         self.times[self.times.len() - 1]
     }
 
+    /// The row that a time would fall in if all were evenly spaced, as they nearly are.
+    pub fn row_near(&self, time: Time) -> usize {
+        let last = self.times.len() - 1;
+        ((time.0 as f64 / self.end().0 as f64 * last as f64) as usize).min(last)
+    }
+
     /// The last row at or before a time, which is not negative.
     pub fn row_at(&self, time: Time) -> usize {
-        // Rows are about evenly spaced, so a short walk from a guess beats a binary search.
-        let last = self.times.len() - 1;
-        let mut row = ((time.0 as f64 / self.end().0 as f64 * last as f64) as usize).min(last);
+        // A short walk from a guess beats a binary search.
+        let (mut row, last) = (self.row_near(time), self.times.len() - 1);
         while self.times[row] > time {
             row -= 1;
         }

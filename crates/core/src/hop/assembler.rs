@@ -6,6 +6,7 @@ use std::ops::Range;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use crate::prefetch::prefetch;
 use crate::quantity::{Span, Time};
 use crate::unit::{Header, TakeId, Unit, UnitId, checksum};
 use crate::wire::Fragment;
@@ -17,6 +18,8 @@ const MAX_UNITS: usize = 4096;
 const MAX_BYTES: usize = 32 << 20;
 /// The most separate pieces of one unit: half the packets of a large one.
 const MAX_PIECES: usize = 1024;
+/// A viewer seldom has more unfinished units than this.
+const PREFETCHED_UNITS: usize = 8;
 
 /// Fragments that cannot all be true.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -80,6 +83,11 @@ impl Assembler {
         Some(
             starts.zip(ends).map(|(start, end)| start..end).filter(|gap| !gap.is_empty()).collect(),
         )
+    }
+
+    /// Asks the processor for the unfinished units, but not for their bytes.
+    pub fn prefetch(&self) {
+        self.partials.values().take(PREFETCHED_UNITS).for_each(prefetch);
     }
 
     fn sweep(&mut self, now: Time) {

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use super::PACKET_OVERHEAD_BYTES;
+use crate::prefetch::prefetch_queue;
 use crate::quantity::{Rate, Span, Time};
 use crate::wire::{Arrivals, Media};
 
@@ -73,6 +74,11 @@ impl Receiver {
     pub fn flow(&self, now: Time) -> Rate {
         Rate::of(self.recent_bytes as usize, RATE_MEMORY)
             * (-((now - self.last_arrival) / RATE_MEMORY)).exp()
+    }
+
+    /// Asks the processor for the arrivals that it remembers.
+    pub fn prefetch(&self) {
+        prefetch_queue(&self.times);
     }
 
     fn end(&self) -> u64 {

@@ -5,6 +5,7 @@
 
 mod head;
 mod stock;
+mod units;
 
 use std::cmp::Ordering;
 use std::collections::VecDeque;
@@ -15,9 +16,9 @@ use self::stock::Stock;
 use crate::atlas::Atlas;
 use crate::extreme::RecentMin;
 use crate::hop::{Assembler, BadUnit};
-
+use crate::prefetch::{prefetch, prefetch_queue};
 use crate::quantity::{Span, Time};
-use crate::sphere::Gaze;
+use crate::sphere::{Gaze, Tile};
 use crate::take::Take;
 use crate::unit::{Frame, Level, TakeId, Track, Unit, UnitId};
 use crate::wire::{Due, Fragment, Partial, Start, View};
@@ -220,6 +221,17 @@ impl Screen {
         self.showing.as_ref().and_then(next).unwrap_or(Time::NEVER)
     }
 
+    /// Asks the processor for the state that its next calls will use.
+    pub fn prefetch(&self) {
+        let Some(showing) = &self.showing else { return };
+        showing.stock.prefetch();
+        showing.transit.prefetch();
+        prefetch_queue(&showing.waiting);
+        showing.shown.iter().for_each(|(_, picture)| prefetch(&picture.levels[..]));
+        prefetch(showing.atlas.around(self.head.gaze));
+        self.assembler.prefetch();
+    }
+
     /// The head and the screen, for a report.
     pub fn view(&self) -> View {
         let Settings { fov_deg, decoders, .. } = self.settings;
@@ -281,10 +293,9 @@ impl Showing {
         let due = self.waiting.iter().take_while(|frame| self.due_at(frame.1) <= now).count();
         self.waiting.drain(..due.saturating_sub(1));
         let &(frame, captured) = self.waiting.front().filter(|_| self.is_near(now))?;
-        let levels = self.take.layout.tiles().map(|tile| self.stock.best(tile, frame)).collect();
-        let mut picture = Picture { take: self.take.id, frame, captured, levels };
-        let before = self.shown.as_ref().map(|(_, shown)| self.sharpness(shown, head));
-        let change = before.map(|before| self.sharpness(&picture, head).cmp(&before));
+        let sharpness = |shown: &Picture| self.sharpness(head, |tile| shown.levels[tile.index()]);
+        let before = self.shown.as_ref().map(|(_, shown)| sharpness(shown));
+        let change = before.map(|before| self.sharpness(head, self.stock.best(frame)).cmp(&before));
         if due == 0 && change != Some(Ordering::Greater) {
             return None;
         }
@@ -300,6 +311,8 @@ impl Showing {
             self.credit = credit.clamp(-MAX_HOLD, MAX_HOLD * SAVED_HOLDS);
         }
         self.waiting.pop_front();
+        let levels = self.take.layout.tiles().map(self.stock.best(frame)).collect();
+        let mut picture = Picture { take: self.take.id, frame, captured, levels };
         self.dim_outside(&mut picture, head);
         self.shown = Some((now, picture.clone()));
         Some(picture)
@@ -318,14 +331,16 @@ impl Showing {
         }
     }
 
-    /// The level that nearly all of the focus has in a picture.
-    fn sharpness(&self, picture: &Picture, head: &Head) -> Option<Level> {
-        let nearby = self.atlas.around(head.gaze);
-        let share_below = |level: Level| -> u32 {
-            let soft = nearby.iter().filter(|it| picture.levels[it.tile.index()] < Some(level));
-            soft.map(|near| u32::from(near.focus_share)).sum()
-        };
-        Level::ALL.into_iter().rfind(|&level| share_below(level) <= NOTICEABLE_SHARE)
+    /// The level that nearly all of the focus has, given each tile's.
+    fn sharpness(&self, head: &Head, level: impl Fn(Tile) -> Option<Level>) -> Option<Level> {
+        let mut shares_below = [0; Level::ALL.len()];
+        for near in self.atlas.around(head.gaze).iter().filter(|near| near.focus_share > 0) {
+            let above = level(near.tile).map_or(0, |level| level.index() + 1);
+            shares_below[above..]
+                .iter_mut()
+                .for_each(|share| *share += u32::from(near.focus_share));
+        }
+        Level::ALL.into_iter().rfind(|level| shares_below[level.index()] <= NOTICEABLE_SHARE)
     }
 
     /// Lowers the tiles outside a resting view to the lowest level in its focus.

@@ -1,12 +1,11 @@
 //! Which units a viewer can decode: those that have arrived with their whole chains.
 
-use std::cmp::Reverse;
-
 use smallvec::SmallVec;
 
-use crate::frames::RecentFrames;
+use super::units::{MEMORY_FRAMES, Units};
+use crate::prefetch::prefetch;
 use crate::sphere::Tile;
-use crate::unit::{Frame, Header, Level, MAX_CHAIN_FRAMES, Track, UnitId};
+use crate::unit::{Frame, Header, Level, Track, UnitId};
 use crate::wire::Start;
 
 /// The most units that wait for an ancestor.
@@ -14,36 +13,44 @@ const MAX_ORPHANS: usize = 2048;
 
 #[derive(Debug)]
 pub(super) struct Stock {
-    arrived: Vec<RecentFrames>,
-    decodable: Vec<RecentFrames>,
+    tracks: usize,
+    arrived: Units,
+    decodable: Units,
     /// Oldest first.
     orphans: Vec<Header>,
 }
 
 impl Stock {
     pub fn new(tracks: usize) -> Self {
-        let sets = vec![RecentFrames::default(); tracks];
-        Self { arrived: sets.clone(), decodable: sets, orphans: Vec::new() }
+        let units = Units::new(tracks);
+        Self { tracks, arrived: units.clone(), decodable: units, orphans: Vec::new() }
     }
 
     /// Whether this is a unit of the take that has not arrived.
     pub fn lacks(&self, id: UnitId) -> bool {
-        self.arrived.get(id.track.index()).is_some_and(|set| !set.contains(id.frame))
+        id.track.index() < self.tracks && !self.arrived.of(id.frame).contains(id.track)
     }
 
     pub fn has(&self, track: Track, frame: Frame) -> bool {
-        self.decodable[track.index()].contains(frame)
+        self.decodable.of(frame).contains(track)
     }
 
-    /// The highest level at which a tile of a frame can be decoded.
-    pub fn best(&self, tile: Tile, frame: Frame) -> Option<Level> {
-        Level::ALL.into_iter().rfind(|&level| self.has(Track::of(tile, level), frame))
+    /// The highest level at which each tile of a frame can be decoded.
+    pub fn best(&self, frame: Frame) -> impl Fn(Tile) -> Option<Level> {
+        let tracks = self.decodable.of(frame);
+        move |tile| Level::ALL.into_iter().rfind(|&level| tracks.contains(Track::of(tile, level)))
+    }
+
+    pub fn prefetch(&self) {
+        self.arrived.prefetch();
+        self.decodable.prefetch();
+        prefetch(&self.orphans[..]);
     }
 
     /// Adds a unit that it [`Self::lacks`], and returns all that can be decoded because of it.
     pub fn add(&mut self, header: Header) -> SmallVec<[Header; 1]> {
         let track = header.track;
-        self.arrived[track.index()].insert(header.frame);
+        self.arrived.insert(track, header.frame);
         let mut freed = SmallVec::new();
         if header.parent.is_some_and(|parent| !self.has(track, parent)) {
             self.adopt(header);
@@ -52,7 +59,7 @@ impl Stock {
         freed.push(header);
         let mut next = 0;
         while let Some(frame) = freed.get(next).map(|header| header.frame) {
-            self.decodable[track.index()].insert(frame);
+            self.decodable.insert(track, frame);
             let is_child = |it: &mut Header| it.track == track && it.parent == Some(frame);
             freed.extend(self.orphans.extract_if(.., is_child));
             next += 1;
@@ -61,21 +68,18 @@ impl Stock {
     }
 
     fn adopt(&mut self, orphan: Header) {
-        self.orphans.retain(|other| other.frame + 2 * MAX_CHAIN_FRAMES > orphan.frame);
+        self.orphans.retain(|other| other.frame + MEMORY_FRAMES > orphan.frame);
         if self.orphans.len() == MAX_ORPHANS {
             let oldest = self.orphans.remove(0);
-            self.arrived[oldest.track.index()].remove(oldest.frame);
+            self.arrived.remove(oldest.track, oldest.frame);
         }
         self.orphans.push(orphan);
     }
 
     /// The newest decodable unit of the base, and of the tracks that are most up to date.
     pub fn newest(&self) -> Vec<UnitId> {
-        let newest = |(track, set): (u16, &RecentFrames)| {
-            Some(UnitId { track: Track(track), frame: set.newest()? })
-        };
-        let mut ids: Vec<_> = (0..).zip(&self.decodable).filter_map(newest).collect();
-        ids.sort_by_key(|id| (!id.track.is_essential(), Reverse(id.frame)));
+        let mut ids = self.decodable.newest();
+        ids.sort_by_key(|id| !id.track.is_essential());
         ids.truncate(Start::MAX_HOLDS);
         ids
     }

@@ -16,6 +16,7 @@ use self::seats::Seats;
 use crate::call::CallName;
 use crate::machine::{ConnId, Event, Machine, Net};
 use crate::member::RelayId;
+use crate::prefetch::{prefetch, prefetch_room};
 use crate::quantity::{Rate, Span, Time};
 use crate::screen::{Picture, Screen, Settings};
 use crate::sphere::Gaze;
@@ -27,6 +28,8 @@ use crate::wire::{Datagram, Media, Message, Refusal};
 const REVIEW_EVERY: Span = Span::ms(25);
 /// Turn-to-sharp times are sent this often.
 const TURNS_EVERY: Span = Span::ms(5000);
+/// One packet seldom finishes more units than this.
+const USUAL_OUTPUTS: usize = 6;
 
 /// What a viewer is told when it starts.
 #[derive(Clone)]
@@ -294,5 +297,12 @@ impl Machine for Viewer {
         }
         let own = self.review_at.min(self.screen.deadline()).min(self.seats.door.deadline());
         self.paths.iter().chain(&self.next).map(Path::deadline).fold(own, Time::min)
+    }
+
+    fn prefetch(&self) {
+        prefetch(&self.paths[..]);
+        prefetch_room(&self.outputs, USUAL_OUTPUTS);
+        self.screen.prefetch();
+        self.paths.first().into_iter().for_each(Path::prefetch);
     }
 }

@@ -268,6 +268,10 @@ impl Path {
         self.reports.map_or(Time::NEVER, |(_, next)| next)
     }
 
+    pub fn prefetch(&self) {
+        self.receiver.prefetch();
+    }
+
     fn report_by(&mut self, at: Time) {
         if let Some((last, next)) = &mut self.reports {
             *next = (*next).min(at.max(*last + REPORT_GAP));

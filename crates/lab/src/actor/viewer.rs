@@ -24,7 +24,8 @@ pub struct ViewerActor {
     next_look: Time,
     join: Time,
     leave: Time,
-    left: bool,
+    /// Kept, because drivers ask several times for each call. Never, once it has left.
+    deadline: Time,
     edge: Option<usize>,
 }
 
@@ -52,7 +53,7 @@ impl ViewerActor {
             next_look: join,
             join,
             leave,
-            left: false,
+            deadline: join,
             edge: None,
         }
     }
@@ -64,7 +65,7 @@ impl ViewerActor {
 
     /// Whether it has left, and closed its connections.
     pub fn has_left(&self) -> bool {
-        self.left
+        self.deadline == Time::NEVER
     }
 
     fn look(&mut self, now: Time) {
@@ -78,6 +79,7 @@ impl ViewerActor {
         }
     }
 
+    /// Logs what the viewer has just done, and notes when it is next due.
     fn record(&mut self, now: Time) {
         for output in self.viewer.outputs() {
             if !matches!(output, Output::Unit(_) | Output::Picture(_) | Output::Take(_)) {
@@ -107,6 +109,8 @@ impl ViewerActor {
                 Output::Standby(_) | Output::Waiting | Output::Ended | Output::Take(_) => {}
             }
         }
+        let own = self.next_look.min(self.leave);
+        self.deadline = self.clock.truth(self.viewer.deadline()).min(own).max(self.join);
     }
 }
 
@@ -119,11 +123,11 @@ impl Machine for ViewerActor {
     }
 
     fn wake(&mut self, now: Time, net: &mut dyn Net) {
-        if now < self.deadline() {
+        if now < self.deadline {
             return;
         }
         if now >= self.leave {
-            (self.left, self.edge) = (true, None);
+            (self.deadline, self.edge) = (Time::NEVER, None);
             return self.viewer.leave(net);
         }
         if now >= self.next_look {
@@ -134,9 +138,12 @@ impl Machine for ViewerActor {
     }
 
     fn deadline(&self) -> Time {
-        if self.left {
-            return Time::NEVER;
-        }
-        self.clock.truth(self.viewer.deadline()).min(self.next_look).min(self.leave).max(self.join)
+        self.deadline
+    }
+
+    fn prefetch(&self) {
+        self.log.prefetch();
+        self.viewer.prefetch();
+        self.head.prefetch(self.next_look);
     }
 }

@@ -4,6 +4,7 @@
 //! own shaped link. Meanwhile the calling thread strikes the scenario's faults and reads what the
 //! relays use. A [`team`] of drivers on several machines can share one cast.
 
+mod agenda;
 mod outbox;
 mod party;
 mod read_back;
@@ -16,6 +17,7 @@ mod usage;
 mod wheel;
 mod worker;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
 use std::ops::ControlFlow;
@@ -101,6 +103,8 @@ pub struct History {
     pub viewers: Vec<ViewerLog>,
     /// The share of its time for which the busiest of the drivers' threads had work.
     pub driver_load: f64,
+    /// By second of the run, the packets that were late enough to count toward making it void.
+    pub overdue: BTreeMap<i64, u64>,
     /// The most by which any other driver's clock can have differed from the leader's.
     pub clock_error: Span,
     /// A line for each relay that ended though no fault had struck it, or kept its sync log back.
@@ -113,6 +117,7 @@ struct Part {
     cameras: Vec<CameraLog>,
     viewers: Vec<ViewerLog>,
     lateness: Histogram,
+    overdue: BTreeMap<i64, u64>,
     load: f64,
     clock_error: Span,
 }
@@ -122,6 +127,10 @@ impl Part {
         self.cameras.extend(other.cameras);
         self.viewers.extend(other.viewers);
         self.lateness.merge(&other.lateness);
+        other
+            .overdue
+            .into_iter()
+            .for_each(|(at_s, count)| *self.overdue.entry(at_s).or_default() += count);
         self.load = self.load.max(other.load);
         self.clock_error = self.clock_error.max(other.clock_error);
     }
@@ -161,8 +170,8 @@ pub fn run(
     let began = SystemTime::now() - clock::duration(stage.now() - Time(0));
     read_back::read_back(cast, (&options.relays, &site.members()), stage.now(), &mut run.cameras)?;
     let mishaps = site.close(&mut run, began)?;
-    let (viewers, driver_load, clock_error) = (part.viewers, part.load, part.clock_error);
-    Ok(Some(History { run, viewers, driver_load, clock_error, mishaps }))
+    let Part { viewers, load: driver_load, overdue, clock_error, .. } = part;
+    Ok(Some(History { run, viewers, driver_load, overdue, clock_error, mishaps }))
 }
 
 fn choose_start(asked: Option<SystemTime>) -> Time {

@@ -1,5 +1,6 @@
 //! Packets on their way to the relays, held until their links deliver them.
 
+use std::collections::BTreeMap;
 use std::io::IoSlice;
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -11,6 +12,7 @@ use rustix::net::{MMsgHdr, SendAncillaryBuffer, SendFlags, SocketAddrAny, sendmm
 
 use super::wheel::Wheel;
 use crate::histogram::Histogram;
+use crate::judge::VOID_LATENESS;
 
 /// Packets for one system call. More would save little, and blur the moment that each left.
 const BATCH_PACKETS: usize = 64;
@@ -34,6 +36,8 @@ pub(super) struct Outbox {
     wheel: Wheel<Bucket>,
     /// How long after its link delivered it each packet was in the kernel's hands.
     pub lateness: Histogram,
+    /// How many were late enough to count toward a void run, by the second in which they were due.
+    pub overdue: BTreeMap<i64, u64>,
 }
 
 impl Outbox {
@@ -56,7 +60,12 @@ impl Outbox {
             for batch in packets.chunks(BATCH_PACKETS) {
                 send(socket, bytes, batch);
                 let now = clock();
-                batch.iter().for_each(|packet| self.lateness.record(now - packet.due));
+                for Waiting { due, .. } in batch {
+                    self.lateness.record(now - *due);
+                    if now - *due > VOID_LATENESS {
+                        *self.overdue.entry(due.0 / 1_000_000).or_default() += 1;
+                    }
+                }
             }
             bytes.clear();
             packets.clear();

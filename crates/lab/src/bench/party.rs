@@ -9,11 +9,12 @@
 
 use std::net::SocketAddr;
 
-use bytes::Bytes;
 use panorelay_core::machine::{ConnId, Event, Machine, Net};
+use panorelay_core::prefetch::prefetch;
 use panorelay_core::quantity::{Span, Time};
 use panorelay_node::transport::{Burst, Config, Host, Packet};
 
+use super::agenda::Parcel;
 use super::outbox::Outbox;
 use crate::actor::{CameraActor, ViewerActor};
 use crate::history::Meter;
@@ -25,16 +26,17 @@ const MARGIN: Span = Span::ms(6);
 const LEAST_STEP: Span = Span(50);
 
 /// Either kind of party.
+#[expect(clippy::large_enum_variant, reason = "a viewer lies in its party, to be fetched with it")]
 pub(super) enum Actor {
     Camera(Box<CameraActor>),
-    Viewer(Box<ViewerActor>),
+    Viewer(ViewerActor),
 }
 
 impl Actor {
     fn machine(&mut self) -> &mut dyn Machine {
         match self {
             Self::Camera(camera) => &mut **camera,
-            Self::Viewer(viewer) => &mut **viewer,
+            Self::Viewer(viewer) => viewer,
         }
     }
 
@@ -62,12 +64,18 @@ impl Machine for Actor {
             Self::Viewer(viewer) => viewer.deadline(),
         }
     }
+
+    fn prefetch(&self) {
+        if let Self::Viewer(viewer) = self {
+            viewer.prefetch();
+        }
+    }
 }
 
 /// An actor, its QUIC connections, and the link that they share.
 pub(super) struct Party {
     host: Host<Actor>,
-    inbound: Shaper<(SocketAddr, Bytes)>,
+    inbound: Shaper<(SocketAddr, Vec<u8>)>,
     outbound: Lane,
     /// The least that a packet takes either way.
     delay: Span,
@@ -107,21 +115,30 @@ impl Party {
         self.host.machine()
     }
 
-    /// Puts a packet on its link, as of the moment that a relay sent it. Says by when it wants a
-    /// turn for that packet's sake.
-    pub fn offer(&mut self, sent: Time, from: SocketAddr, bytes: Bytes) -> Time {
+    /// How long after a relay sent it a packet needs a turn, at the soonest.
+    pub fn leeway(&self) -> Span {
+        self.delay + self.patience
+    }
+
+    /// Asks the processor for what a turn uses outside the party's own bytes.
+    pub fn prefetch(&self) {
+        self.host.prefetch();
+    }
+
+    /// Puts a packet on its link, as of the moment that a relay sent it.
+    pub fn offer(&mut self, Parcel { sent, from, bytes }: Parcel) {
         self.offered = self.offered.max(sent);
         let wait = self.inbound.lane.wait(self.offered);
         let fate = self.inbound.push(self.offered, bytes.len(), (from, bytes));
         if let Actor::Viewer(viewer) = self.host.machine_mut() {
             viewer.log.shaped(self.offered, fate.map(|_| wait));
         }
-        fate.unwrap_or(Time::NEVER) + self.patience
     }
 
     /// Lives through all that is certain, given every packet that relays sent before `heard`.
-    /// Says by when it wants its next turn.
-    pub fn turn(&mut self, heard: Time, outbox: &mut Outbox) -> Time {
+    /// Says by when it wants its next turn. The packets that it has read go to `spare`.
+    pub fn turn(&mut self, heard: Time, outbox: &mut Outbox, spare: &mut Vec<Vec<u8>>) -> Time {
+        self.inbound.due_by(heard + self.delay).for_each(|(_, bytes)| prefetch(&bytes[..]));
         let mut earliest_wake = self.now;
         loop {
             let wake = self.host.deadline().max(earliest_wake);
@@ -143,6 +160,7 @@ impl Party {
             };
             if let Some((_, (from, bytes))) = self.inbound.pop(now) {
                 self.host.receive(now, Packet { from, local_ip: None, bytes: &bytes }, sink);
+                spare.push(bytes);
             } else {
                 self.host.wake(now, sink);
                 earliest_wake = now + LEAST_STEP;

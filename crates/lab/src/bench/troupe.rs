@@ -54,7 +54,7 @@ pub(super) fn deal(
         let config = ViewerActor::config(cast, viewer, members);
         let config = viewer::Config { token: token.clone(), ..config };
         let actor = ViewerActor::new(cast, viewer, config, Clock::CRYSTAL_DRIFT);
-        (Actor::Viewer(actor.into()), cast.link(viewer))
+        (Actor::Viewer(actor), cast.link(viewer))
     });
 
     let threads = options.threads.unwrap_or_else(|| spare_cores(shards));

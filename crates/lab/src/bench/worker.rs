@@ -1,18 +1,18 @@
 //! One thread of the load driver: one socket, and the parties that share it.
 
-use std::collections::VecDeque;
-
-use bytes::{Bytes, BytesMut};
+use panorelay_core::prefetch::prefetch;
 use panorelay_core::quantity::{Span, Time};
 use panorelay_node::socket::{Inbox, Socket};
 use panorelay_node::transport::tag_of;
 
 use super::Part;
+use super::agenda::{Agenda, Parcel};
 use super::outbox::Outbox;
 use super::party::{Actor, Party};
 use super::stage::Stage;
 use super::troupe::Troupe;
-use super::wheel::{TICK, Wheel};
+use super::wheel::TICK;
+use crate::link::MTU_BYTES;
 
 /// After the end, for viewers' goodbyes to cross their links.
 const PARTING: Span = Span::ms(300);
@@ -20,8 +20,6 @@ const PARTING: Span = Span::ms(300);
 const LAST_WORDS: Span = Span::secs(5.0);
 /// A party with nothing to do still gets a turn this often, which keeps the wheel short.
 const LONGEST_REST: Span = Span::ms(250);
-/// Small enough that a packet stuck in a link's outage keeps little else alive.
-const SLAB_BYTES: usize = 32 << 10;
 
 pub(super) struct Worker<'a> {
     stage: &'a Stage,
@@ -29,49 +27,22 @@ pub(super) struct Worker<'a> {
     parties: Vec<Party>,
     agenda: Agenda,
     outbox: Outbox,
-    slab: BytesMut,
+    /// Room for packets. The last was read a moment ago, so it is in the cache.
+    spare: Vec<Vec<u8>>,
     /// Every packet that the kernel had by then is on its party's link.
     heard: Time,
 }
 
-/// Whose turn comes when.
-#[derive(Default)]
-struct Agenda {
-    /// When each party's next turn is. An entry below is stale unless it has this time.
-    booked: Vec<Time>,
-    wheel: Wheel<Vec<(Time, usize)>>,
-    ready: VecDeque<(Time, usize)>,
-}
-
-impl Agenda {
-    /// Gives a party a turn by `at`, unless it has an earlier one.
-    fn book(&mut self, tag: usize, at: Time) {
-        if at < self.booked[tag] {
-            self.booked[tag] = at;
-            self.wheel.at(at).push((at, tag));
-        }
-    }
-
-    fn next(&mut self, now: Time) -> Option<usize> {
-        self.wheel.turn(now, |bucket| self.ready.extend(bucket.drain(..)));
-        let mut ready = std::iter::from_fn(|| self.ready.pop_front());
-        let (_, tag) = ready.find(|&(at, tag)| self.booked[tag] == at)?;
-        self.booked[tag] = Time::NEVER;
-        Some(tag)
-    }
-}
-
 impl<'a> Worker<'a> {
     pub fn new(stage: &'a Stage, Troupe { socket, parties }: Troupe) -> Self {
-        let mut agenda = Agenda { booked: vec![Time::NEVER; parties.len()], ..Agenda::default() };
-        (0..parties.len()).for_each(|tag| agenda.book(tag, Time(0)));
+        let agenda = Agenda::new(parties.iter().map(Party::leeway));
         Self {
             stage,
             socket,
             parties,
             agenda,
             outbox: Outbox::default(),
-            slab: BytesMut::new(),
+            spare: Vec::new(),
             heard: Time(0),
         }
     }
@@ -106,12 +77,9 @@ impl<'a> Worker<'a> {
                 let sent = *answered.get_or_insert_with(|| self.stage.now()) - waited;
                 self.heard = self.heard.max(sent);
                 let tag = tag_of(packet.bytes).map_or(usize::MAX, |tag| tag as usize);
-                if let Some(party) = self.parties.get_mut(tag) {
-                    self.agenda.book(
-                        tag,
-                        party.offer(sent, packet.from, keep(&mut self.slab, packet.bytes)),
-                    );
-                }
+                let mut bytes = self.spare.pop().unwrap_or_else(|| Vec::with_capacity(MTU_BYTES));
+                packet.bytes.clone_into(&mut bytes);
+                self.agenda.post(tag, Parcel { sent, from: packet.from, bytes });
             });
             if !more {
                 self.heard = self.heard.max(asked);
@@ -125,8 +93,14 @@ impl<'a> Worker<'a> {
     /// Gives turns until none is due or time is up, and says whether there may be more.
     fn take_turns(&mut self, until: Time) -> bool {
         while let Some(tag) = self.agenda.next(self.heard) {
+            self.parties[tag].prefetch();
+            if let Some(upcoming) = self.agenda.upcoming() {
+                prefetch(&self.parties[upcoming]);
+                prefetch(&self.agenda.parcels(upcoming)[..]);
+            }
             let party = &mut self.parties[tag];
-            let next = party.turn(self.heard, &mut self.outbox);
+            self.agenda.parcels(tag).drain(..).for_each(|parcel| party.offer(parcel));
+            let next = party.turn(self.heard, &mut self.outbox, &mut self.spare);
             self.agenda.book(tag, next.min(self.heard + LONGEST_REST));
             if let Some(relays) = party.moved() {
                 self.stage.note_move(party.actor(), relays);
@@ -148,7 +122,8 @@ impl<'a> Worker<'a> {
     }
 
     fn hand_in(self) -> Part {
-        let mut part = Part { lateness: self.outbox.lateness, ..Part::default() };
+        let Outbox { lateness, overdue, .. } = self.outbox;
+        let mut part = Part { lateness, overdue, ..Part::default() };
         for mut party in self.parties {
             match party.finish() {
                 Actor::Camera(camera) => part.cameras.push(std::mem::take(&mut camera.log)),
@@ -157,14 +132,4 @@ impl<'a> Worker<'a> {
         }
         part
     }
-}
-
-/// Copies a packet to the end of a slab. Memory that is written in order is fetched ahead, where
-/// an allocation for each packet would stall on memory that was last used a round trip ago.
-fn keep(slab: &mut BytesMut, packet: &[u8]) -> Bytes {
-    if slab.capacity() < packet.len() {
-        *slab = BytesMut::with_capacity(SLAB_BYTES);
-    }
-    slab.extend_from_slice(packet);
-    slab.split().freeze()
 }

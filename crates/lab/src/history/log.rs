@@ -1,9 +1,11 @@
 //! A viewer's history as it is being made, packed so that 200,000 of them fit in memory.
 
+use panorelay_core::prefetch::prefetch;
 use panorelay_core::quantity::{Rate, Span, Time};
 use panorelay_core::sphere::Tile;
 use panorelay_core::unit::{self, Frame, Level, TakeId, Track, Unit};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::{Note, Received, Shown, Strain, ViewerHistory};
 use crate::cast::Cast;
@@ -11,6 +13,10 @@ use crate::link::Dropped;
 
 /// A log grows by this much at a time, so it is never copied and wastes little.
 const CHUNK_BYTES: usize = 8 << 10;
+/// Larger than any entry: a picture of 256 tiles takes some 530 bytes.
+const MAX_ENTRY_BYTES: usize = 640;
+/// About what a viewer logs in one round trip.
+const PREFETCHED_BYTES: usize = 192;
 /// A shorter wait is a burst passing, not a queue, and is not worth the memory.
 const NOTABLE_WAIT: Span = Span::ms(30);
 /// Estimates are only plotted and compared roughly.
@@ -26,6 +32,9 @@ pub struct ViewerLog {
     /// Entries, each after the time since the one before. That may be negative, because a driver
     /// shapes packets ahead of the viewer.
     chunks: Vec<Vec<u8>>,
+    /// The chunk that follows those, and how much of it has been written.
+    open: Vec<u8>,
+    written: usize,
     last_entry: Time,
     take: TakeId,
     next_estimate: Time,
@@ -39,7 +48,7 @@ enum Entry {
     /// Track, frame, frames back to the parent, size and checksum.
     Received(Track, Frame, Option<Frame>, u32, [u8; 4]),
     /// The frame, and each tile's track.
-    Shown(Frame, Vec<Track>),
+    Shown(Frame, SmallVec<[Track; 32]>),
     Estimate(Rate),
     Strain(Strain),
 }
@@ -119,6 +128,11 @@ impl ViewerLog {
         }
     }
 
+    /// Asks the processor for where the next entries will go.
+    pub fn prefetch(&self) {
+        prefetch(self.open[self.written..].get(..PREFETCHED_BYTES).unwrap_or_default());
+    }
+
     fn enter(&mut self, now: Time, take: TakeId) {
         if std::mem::replace(&mut self.take, take) != take {
             self.push(now, Entry::Take(take));
@@ -126,23 +140,18 @@ impl ViewerLog {
     }
 
     fn push(&mut self, now: Time, entry: Entry) {
-        // Larger than any entry: a picture of 256 tiles takes some 530 bytes.
-        let mut buffer = [0; 640];
-        let since = now - std::mem::replace(&mut self.last_entry, now);
-        let bytes = postcard::to_slice(&(since, entry), &mut buffer).expect("entries fit");
-        match self.chunks.last_mut() {
-            Some(chunk) if chunk.len() + bytes.len() <= CHUNK_BYTES => chunk.extend(&*bytes),
-            _ => {
-                let mut chunk = Vec::with_capacity(CHUNK_BYTES);
-                chunk.extend(&*bytes);
-                self.chunks.push(chunk);
-            }
+        if self.open.len() - self.written < MAX_ENTRY_BYTES {
+            self.open.truncate(std::mem::take(&mut self.written));
+            self.chunks.push(std::mem::replace(&mut self.open, vec![0; CHUNK_BYTES]));
         }
+        let since = now - std::mem::replace(&mut self.last_entry, now);
+        let room = &mut self.open[self.written..];
+        self.written += postcard::to_slice(&(since, entry), room).expect("entries fit").len();
     }
 
     fn entries(&self) -> impl Iterator<Item = (Span, Entry)> {
-        self.chunks.iter().flat_map(|chunk| {
-            let mut rest = &chunk[..];
+        let chunks = self.chunks.iter().map(Vec::as_slice).chain([&self.open[..self.written]]);
+        chunks.flat_map(|mut rest| {
             std::iter::from_fn(move || {
                 let entry;
                 (entry, rest) = postcard::take_from_bytes(rest).ok()?;

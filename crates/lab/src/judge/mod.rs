@@ -30,6 +30,7 @@ use serde::{Deserialize, Serialize};
 
 use self::setting::Stage;
 use self::tally::{Merge, Tally};
+pub(crate) use self::verdict::VOID_LATENESS;
 use crate::cast::Cast;
 use crate::history::{CameraLog, Part, Run, Store, ViewerHistory, ViewerLog};
 use crate::report::Report;

@@ -10,7 +10,7 @@ use crate::history::Run;
 use crate::report::{self, Figures, Guards, Report, Sample, Turns, Viewers};
 
 /// A driver that ran later than this at p99 measured itself.
-const VOID_LATENESS: Span = Span::ms(5);
+pub(crate) const VOID_LATENESS: Span = Span::ms(5);
 
 /// The report of a run.
 pub fn reach(run: &Run, tally: &Tally, sample: Option<Sample>) -> Report {

@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use panorelay_core::machine::ConnId;
+use panorelay_core::prefetch::prefetch;
 use panorelay_core::quantity::Time;
 use quinn_proto::{
     ClientConfig, ConnectError, ConnectionHandle, EndpointConfig, Incoming, Transmit,
@@ -213,6 +214,17 @@ impl Endpoint {
             alarm.armed = alarm.due;
             self.timers.push(Reverse((alarm.due, slot)));
         }
+    }
+
+    /// Asks the processor for the connection whose timer is next, which is the one in use.
+    pub fn prefetch(&self) {
+        let Some(&Reverse((_, slot))) = self.timers.peek() else { return };
+        prefetch(self.timers.as_slice());
+        let Some(connection) = self.peek(slot) else { return };
+        prefetch(connection);
+        prefetch(&self.alarms[slot]);
+        connection.prefetch_for_opening();
+        connection.prefetch_for_sealing();
     }
 
     pub fn deadline(&self) -> Time {

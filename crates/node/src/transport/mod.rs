@@ -94,6 +94,12 @@ impl<M: Machine> Host<M> {
         &mut self.machine
     }
 
+    /// Asks the processor for what the next turn of a viewer's host will use.
+    pub fn prefetch(&self) {
+        self.endpoint.prefetch();
+        self.machine.prefetch();
+    }
+
     /// Takes in one packet.
     pub fn receive(&mut self, now: Time, packet: Packet<'_>, sink: Sink<'_>) {
         self.turn(now, sink, |machine, net| net.receive(packet, machine));

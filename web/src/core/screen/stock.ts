@@ -72,9 +72,10 @@ export class Stock {
   /** The newest decodable unit of the base, and of the tracks that are most up to date. */
   newest(): UnitId[] {
     const isTile = (id: UnitId) => Number(id.track > SOUND);
+    const newest = Math.max(...this.decodable.map((set) => set.newest));
     return this.decodable
       .map((set, track) => ({ track, frame: set.newest }))
-      .filter((id) => id.frame >= 0)
+      .filter((id) => id.frame >= 0 && id.frame > newest - MEMORY_FRAMES)
       .sort((a, b) => isTile(a) - isTile(b) || b.frame - a.frame)
       .slice(0, MAX_HOLDS);
   }
