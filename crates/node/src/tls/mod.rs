@@ -75,9 +75,6 @@ impl TryFrom<String> for Fingerprint {
 }
 
 /// The ciphers, cheapest first.
-///
-/// X25519 leads because a post-quantum key share would split the first flight into two packets.
-/// A browser that offers one still gets it.
 pub(crate) fn provider() -> Arc<CryptoProvider> {
     use backend::{cipher_suite as suite, kx_group as group};
     Arc::new(CryptoProvider {
@@ -85,6 +82,15 @@ pub(crate) fn provider() -> Arc<CryptoProvider> {
         kx_groups: vec![group::X25519, group::X25519MLKEM768, group::SECP256R1],
         ..backend::default_provider()
     })
+}
+
+/// The same, without the post-quantum exchange, which a browser that offers it still gets.
+///
+/// A relay would insist on it, at the price of a round trip and of a first flight in two packets.
+fn client_provider() -> Arc<CryptoProvider> {
+    let mut provider = Arc::unwrap_or_clone(provider());
+    provider.kx_groups.retain(|group| !group.name().post_quantum_secure());
+    Arc::new(provider)
 }
 
 fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, TlsError> {

@@ -11,7 +11,7 @@ use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls13_signature};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{DigitallySignedStruct, Error, PeerIncompatible, RootCertStore, SignatureScheme};
 
-use super::{Fingerprint, TlsError, provider, read_certificates};
+use super::{Fingerprint, TlsError, client_provider, provider, read_certificates};
 
 /// A relay is believed if its certificate is pinned, or is signed by a root for the right name.
 ///
@@ -49,7 +49,7 @@ impl Trust {
     }
 
     pub(crate) fn client_config(self) -> rustls::ClientConfig {
-        rustls::ClientConfig::builder_with_provider(provider())
+        rustls::ClientConfig::builder_with_provider(client_provider())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider has TLS 1.3")
             .dangerous()

@@ -3,7 +3,7 @@
 use panorelay_core::quantity::Span;
 use panorelay_node::tls::{Identity, Trust, self_signed_pem};
 
-use crate::world::World;
+use crate::world::{ONE_WAY, World};
 
 /// An address that is set aside for documentation. No packet of these tests reaches a socket.
 const FAR: &str = "192.0.2.1:1";
@@ -52,4 +52,12 @@ fn a_root_vouches_only_for_the_name_that_it_signed() {
     assert!(believes(roots("localhost"), &identity, FAR));
     assert!(!believes(roots("relay.example"), &identity, FAR));
     assert!(!believes(roots("localhost"), &Identity::self_signed(), NEAR));
+}
+
+#[test]
+fn a_native_handshake_takes_one_round_trip() {
+    let mut world = World::new(Identity::self_signed(), NEAR);
+    let (client, conn) = world.dial(Trust::loopback());
+    world.run(ONE_WAY * 3.0);
+    assert_eq!(world.probe(client).opened, [conn]);
 }

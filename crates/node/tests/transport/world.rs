@@ -10,7 +10,7 @@ use panorelay_node::tls::{Identity, Trust};
 use panorelay_node::transport::{Burst, Config, Host, Packet, Sink, tag_of};
 
 pub const SERVER: usize = 0;
-const ONE_WAY: Span = Span::ms(20);
+pub const ONE_WAY: Span = Span::ms(20);
 
 /// Remembers what happens to it.
 #[derive(Default)]
