@@ -79,11 +79,11 @@ impl Selection {
 pub struct Outlet {
     /// The trunk.
     pub trunk: Trunk,
-    /// The tracks that viewers beyond it are being sent.
-    pub watched: Tracks,
     /// What the far end last said it holds.
     pub holds: Holds,
     selection: Selection,
+    /// The tracks that viewers beyond it are being sent.
+    watched: Tracks,
     /// Tracks that are selected and yet held back, to leave room for a recording.
     spared: Tracks,
 }
@@ -98,6 +98,13 @@ impl Outlet {
     /// What flows.
     pub fn selection(&self) -> Selection {
         self.selection
+    }
+
+    /// Has these tracks go before the other tiles.
+    pub fn watch(&mut self, watched: Tracks) {
+        if std::mem::replace(&mut self.watched, watched) != watched {
+            self.trunk.hasten(|track| watched.contains(track));
+        }
     }
 
     /// Changes what flows. A track that is new to it starts with what the far end needs to decode
@@ -180,4 +187,23 @@ pub fn holds(cache: &Cache) -> Holds {
     };
     let frames = (0..cache.take().track_count() as u16).map(Track).map(newest).collect();
     Holds { take: cache.take().id, frames }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::sample;
+
+    #[test]
+    fn a_track_that_comes_to_be_watched_takes_its_waiting_chain_with_it() {
+        let (cache, track) = (sample::cache(39), Track(50));
+        let mut outlet = Outlet::new(Time(0), Rate::mbps(100.0));
+        outlet.select(Time(0), Selection::ALL, &cache);
+        let live = outlet.trunk.waiting(Priority::Live);
+        outlet.watch([track].into_iter().collect());
+        let chain = [32, 36, 38, 39].map(|frame| sample::unit(track, frame).header.size as usize);
+        let chain: usize = chain.iter().sum();
+        let waiting = [Priority::Watched, Priority::Live].map(|it| outlet.trunk.waiting(it));
+        assert_eq!(waiting, [chain, live - chain]);
+    }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use crate::hop::{Assembler, BadUnit, Receiver, Run, Sender};
 use crate::machine::{ConnId, Net};
 use crate::quantity::{Rate, Span, Time};
-use crate::unit::Unit;
+use crate::unit::{Track, Unit};
 use crate::wire::{Arrivals, Datagram, Fragment, Media};
 
 /// A live unit that has waited this long is of no use to any viewer, even as part of a chain.
@@ -82,6 +82,19 @@ impl Trunk {
             queue.pop(usize::MAX);
         }
         self.send_at = self.send_at.min(now);
+    }
+
+    /// Moves what waits of these tracks ahead of the other live tiles. Their newer units would
+    /// otherwise overtake it, and be of no use until it came.
+    pub fn hasten(&mut self, is_watched: impl Fn(Track) -> bool) {
+        let [_, watched, live, _] = &mut self.queues;
+        for mut run in std::mem::take(live).runs {
+            let is_watched = is_watched(run.unit.unit.header.track);
+            run.unit.priority = if is_watched { Priority::Watched } else { Priority::Live };
+            let queue = if is_watched { &mut *watched } else { &mut *live };
+            queue.bytes += run.len as usize;
+            queue.runs.push_back(run);
+        }
     }
 
     /// Believes in at least `rate`. A trunk that carries little cannot measure a link that another

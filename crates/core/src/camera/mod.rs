@@ -166,7 +166,7 @@ impl Camera {
         let measured = self.homes.first().map(|home| home.outlet.trunk.rate());
         let mut home =
             Home::new(now, conn, place, measured.unwrap_or(self.cache.take().full_rate()));
-        home.outlet.watched = self.watched;
+        home.outlet.watch(self.watched);
         match self.homes.get_mut(index) {
             Some(old) => net.close(std::mem::replace(old, home).conn),
             None => self.homes.push(home),
@@ -226,7 +226,7 @@ impl Camera {
             }
             Event::Message(Message::Watched { tracks }) => {
                 self.watched = tracks.into_iter().collect();
-                self.homes.iter_mut().for_each(|home| home.outlet.watched = self.watched);
+                self.homes.iter_mut().for_each(|home| home.outlet.watch(self.watched));
             }
             Event::Message(Message::Holds(holds)) => self.homes[index].outlet.holds = holds,
             Event::Message(Message::Alone { alone }) => self.homes[index].alone = alone,

@@ -97,7 +97,7 @@ impl Link {
             self.outlet = Some(Outlet::new(cx.now, first_rate(homes, cx)));
         }
         if let Some(outlet) = &mut self.outlet {
-            outlet.watched = self.watched;
+            outlet.watch(self.watched);
             outlet.trunk.assume(homes.take.base_rate * LEAST_RATE);
             self.holds.take().into_iter().for_each(|holds| outlet.holds = holds);
             outlet.select(cx.now, selection, cache);
