@@ -8,10 +8,11 @@ use crate::quantity::{Span, Time};
 /// The next address is tried after this long without a handshake, so that little time is lost
 /// when a link comes back.
 const EAGER_WAIT: Span = Span::ms(150);
-/// One that is in a hurry makes its first few tries only this far apart.
-const HURRIED_WAIT: Span = Span::ms(40);
-const HURRIED_TRIES: usize = 3;
-/// After this many tries, about half a minute, the wait is longer.
+/// One whose picture has stopped makes its first few tries only this far apart. More would fill a
+/// thin link with handshakes just as it comes back.
+const HURRIED_WAIT: Span = Span::ms(50);
+const HURRIED_TRIES: usize = 4;
+/// After this many tries, the wait is longer.
 const EAGER_TRIES: usize = 200;
 const WEARY_WAIT: Span = Span::ms(2000);
 /// How long a relay that has shaken hands gets to answer, beyond the round trip.
@@ -79,7 +80,7 @@ impl Door {
         }
     }
 
-    /// The same, for a party whose viewers are waiting.
+    /// The same, for a viewer whose picture has stopped.
     pub fn hurry(&mut self, at: Time) {
         self.hurried = true;
         self.knock(at);

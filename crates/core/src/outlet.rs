@@ -114,6 +114,7 @@ impl Outlet {
         if before == selection {
             return;
         }
+        self.trunk.retain(|unit| selection.includes(unit.header.track));
         let is_new = |&track: &Track| selection.includes(track) && !before.includes(track);
         for track in cache.take().tracks().filter(is_new) {
             // Viewers are showing frames older than the newest, and must have the base for those.

@@ -109,6 +109,14 @@ impl Trunk {
         self.queues[..Priority::Backlog as usize].fill_with(Queue::default);
     }
 
+    /// Forgets the live units that wait and are no longer `wanted`.
+    pub fn retain(&mut self, wanted: impl Fn(&Unit) -> bool) {
+        for queue in &mut self.queues[..Priority::Backlog as usize] {
+            queue.runs.retain(|run| wanted(&run.unit.unit));
+            queue.bytes = queue.runs.iter().map(|run| run.len as usize).sum();
+        }
+    }
+
     /// Takes in the inlet's feedback.
     pub fn on_arrivals(&mut self, now: Time, arrivals: &Arrivals) {
         self.sender.on_arrivals(now, arrivals);

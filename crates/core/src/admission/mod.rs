@@ -29,6 +29,8 @@ const KEYFRAME_SPAN: Span = Span::ms(450);
 /// What the base's own rate does not carry in that time must go in this long, since a single
 /// keyframe may be half as large again as the usual one.
 const EXCESS_SPAN: Span = Span::ms(200);
+/// Each frame takes a packet however small it is, which matters where the base is thin.
+const FRAME_OVERHEAD_BYTES: usize = 90;
 /// How full a relay may become by taking over another's viewers.
 const TAKEOVER_SHARE: f64 = 0.9;
 
@@ -69,7 +71,7 @@ impl Load {
 pub fn claim(cache: &Cache) -> Rate {
     let base = cache.take().base_rate;
     let excess = cache.base_keyframe_bytes().saturating_sub(base.bytes_in(KEYFRAME_SPAN));
-    base + Rate::of(excess, EXCESS_SPAN)
+    base + Rate::of(excess, EXCESS_SPAN) + Rate::of(FRAME_OVERHEAD_BYTES, cache.take().frame_span())
 }
 
 /// The share of each living relay's egress that may be committed, given the capacity of the

@@ -11,6 +11,7 @@ mod ledger;
 mod plan;
 mod predict;
 mod rank;
+mod rescue;
 mod schedule;
 
 use std::sync::Arc;
@@ -22,6 +23,7 @@ use self::echo::Echoes;
 use self::ledger::Ledger;
 use self::plan::{Plan, Situation};
 use self::predict::Predictor;
+use self::rescue::Rescue;
 use self::schedule::{Burst, Horizon, Scheduler};
 use crate::atlas::Atlas;
 use crate::cache::Cache;
@@ -59,6 +61,10 @@ const LATE_SHARE: f64 = 0.15;
 const LACK_WEIGHT: f64 = 0.3;
 /// About how long a viewer has gone without the base when it turns to a relay.
 const WANTED_FOR: Span = Span::ms(200);
+
+/// Without a report for this long, tiles stop. They would only hide from the viewer that its relay
+/// cannot hear it, or pile up in a link that is out.
+const UNHEARD_AFTER: Span = Span::ms(120);
 
 /// How tiles are chosen and entered. All but the first are baselines, for benchmarks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,6 +105,7 @@ struct Flow {
     atlas: (Time, Arc<Atlas>),
     ledger: Ledger,
     echoes: Echoes,
+    rescue: Option<Rescue>,
     plan: Plan,
     sure_rate: RecentMin<Rate>,
     essential: Allowance,
@@ -187,6 +194,7 @@ impl Feed {
         let flow = self.flow.take().filter(|flow| flow.take == cache.take().id);
         let mut flow = flow.unwrap_or_else(|| self.begin(now, cache));
         flow.note_losses(now, &mut self.sender);
+        flow.rescue.take_if(|rescue| rescue.is_over(self.due));
         let mut sent = 0;
         if !self.rests(now, &flow, cache) && !self.sender.is_stalled(now) {
             let link_room = self.sender.room(now);
@@ -201,6 +209,7 @@ impl Feed {
             if burst.iter().any(|(_, fragment)| fragment.ends_base()) {
                 self.fed_at = now;
             }
+            flow.rescue.iter_mut().for_each(|rescue| rescue.on_burst(&burst));
             self.sender.send(now, burst, conn, net);
             if starved && sent >= link_room {
                 self.deadline = self.deadline.min(self.sender.refill_at(now));
@@ -298,7 +307,13 @@ impl Feed {
     ) -> (Burst<'c>, bool) {
         let (link_room, base_rate) = (self.sender.room(now), cache.take().base_rate);
         let room = link_room.min(flow.capped.earn(now, cap));
-        let room = if std::mem::take(&mut self.yielding) { 0 } else { room };
+        if let Some(rescue) = &mut flow.rescue {
+            rescue.repeat(link_room, &self.sender, &mut flow.ledger);
+        }
+        let is_unheard = self.reported.is_some_and(|(_, came)| now - came > UNHEARD_AFTER);
+        let is_base_only =
+            std::mem::take(&mut self.yielding) || flow.rescue.is_some() || is_unheard;
+        let room = if is_base_only { 0 } else { room };
         let [least, most] = ESSENTIAL_RATES.map(|times| base_rate * times);
         let essential_room = flow.essential.earn(now, self.sender.rate().clamp(least, most));
         flow.ledger.write_off(horizon.first, cache);
@@ -327,7 +342,8 @@ impl Feed {
         self.sender.restart(now, rate.max(take.base_rate * 2.0));
         let mut ledger = Ledger::new(take.track_count());
         let (holds, partial) = (std::mem::take(&mut self.start.holds), self.start.partial.take());
-        if self.due.is_some_and(|due| due.take == take.id) {
+        let due = self.due.filter(|due| due.take == take.id);
+        if due.is_some() {
             holds.into_iter().for_each(|id| ledger.credit(id, cache));
             partial.iter().for_each(|partial| ledger.credit_part(partial, cache));
         }
@@ -338,6 +354,7 @@ impl Feed {
             atlas: (now, Atlas::shared(take.layout, self.predictor.view().fov_deg)),
             ledger,
             echoes: Echoes::default(),
+            rescue: due.and_then(|due| Rescue::begin(due, self.arrival(now) - due.at)),
             plan: Plan::default(),
             sure_rate: RecentMin::new(SURE_AFTER),
             essential: Allowance::full(now),

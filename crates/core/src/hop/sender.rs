@@ -346,6 +346,11 @@ impl<T: Clone> Sender<T> {
         self.paced_until = self.paced_until.min(self.busy_until);
     }
 
+    /// The runs whose fate is unknown.
+    pub fn unconfirmed(&self) -> impl DoubleEndedIterator<Item = &Run<T>> {
+        self.runs.iter()
+    }
+
     /// The next run that did not arrive. The caller decides whether it is worth sending again.
     pub fn pop_lost(&mut self) -> Option<Run<T>> {
         self.lost.pop_front()

@@ -99,6 +99,9 @@ impl Viewer {
 /// nothing is missed.
 fn should_leave(now: Time, edge: &Path, standby: &Path) -> bool {
     let answers = standby.welcomed.is_some() && !standby.leaving && !standby.is_mute(now);
+    if edge.welcomed.is_none() && standby.has_started() && standby.is_ready(now) {
+        return true;
+    }
     let is_cut_off = edge.sign.alone && !standby.sign.alone;
     if standby.has_camera && edge.has_camera {
         (edge.leaving || is_cut_off) && standby.is_ready(now)

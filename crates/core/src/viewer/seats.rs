@@ -24,6 +24,8 @@ const AVOID_FOR: Span = Span::ms(2500);
 const LOST_AFTER: Span = Span::ms(1000);
 /// Without a standby to turn to, it does so when the edge is this much later than a round trip.
 const UNAIDED_AFTER: Span = Span::ms(60);
+/// Two paths that fell silent further apart than this and a round trip did so for different reasons.
+const APART: Span = Span::ms(250);
 /// If that brings no picture, it waits this long before the next time, and then twice as long.
 const REJOIN_WAITS: [Span; 2] = [Span::ms(50), Span::ms(5000)];
 /// How long the least round trip is remembered.
@@ -31,7 +33,7 @@ const ROUND_TRIP_MEMORY: Span = Span::ms(30_000);
 /// The round trip assumed until it has been measured.
 const FIRST_ROUND_TRIP: Span = Span::ms(150);
 /// A path that has been silent for this long is about to time out at the relay's end.
-const DEAD_AFTER: Span = Span::ms(9300);
+const DEAD_AFTER: Span = Span::ms(29_000);
 
 /// Stands for a relay that has yet to say which it is.
 const UNKNOWN: RelayId = RelayId(u32::MAX);
@@ -41,6 +43,8 @@ pub(super) struct Seats {
     pub ticket: Option<Ticket>,
     hello: Hello,
     wants_standby: bool,
+    /// Whether it has ever had a standby, and so knows that there are other relays to find.
+    has_choice: bool,
     /// When to ask for a new standby, while it needs one.
     move_at: Option<Time>,
     /// When it may next enter afresh, and how long it will wait after that.
@@ -57,6 +61,7 @@ impl Seats {
             door: Door::new(now, config.entries),
             ticket: None,
             wants_standby: config.standby,
+            has_choice: false,
             move_at: None,
             rejoin: (now, REJOIN_WAITS[0]),
             round_trip: RecentMin::new(ROUND_TRIP_MEMORY),
@@ -184,6 +189,7 @@ impl Viewer {
         if let Some(index) = self.paths.iter().rposition(|path| now - path.heard > DEAD_AFTER) {
             self.lose(now, index, net);
         }
+        self.seats.has_choice |= self.paths.len() > 1;
         if !self.is_lost(now) {
             self.seats.door.shut(net);
         } else if self.seats.ticket.is_some() {
@@ -273,13 +279,21 @@ impl Viewer {
         let is_late = |path: &Path| path.owing(now) > round_trip + UNAIDED_AFTER;
         match &self.paths[..] {
             [edge, standby] => {
-                // It was dead before the edge fell silent.
-                let is_dead = standby.owing(now) > edge.owing(now) + round_trip + UNAIDED_AFTER;
-                let is_unaided = is_useless(standby) || is_dead;
-                let has_failed = is_useless(edge) || is_silent(edge);
-                (has_failed && (is_unaided || is_silent(standby))) || (is_unaided && is_late(edge))
+                let died_before = |one: &Path, other: &Path| {
+                    one.owing(now) > other.owing(now) + round_trip + APART
+                };
+                let is_unaided = |one: &Path, other: &Path| {
+                    (is_useless(other) || died_before(other, one))
+                        && (is_useless(one) || is_late(one))
+                };
+                is_unaided(edge, standby)
+                    || is_unaided(standby, edge)
+                    || (is_silent(edge) && is_silent(standby))
             }
-            paths => paths.iter().all(|edge| is_useless(edge) || is_silent(edge)),
+            [edge] => {
+                is_useless(edge) || is_silent(edge) || (self.seats.has_choice && is_late(edge))
+            }
+            _ => true,
         }
     }
 }

@@ -213,7 +213,7 @@ impl Dice {
         }
     }
 
-    /// A while within a stay. The longest outlast a connection's idle timeout.
+    /// A while within a stay.
     fn interruption(&mut self, from: Time, until: Time) -> std::ops::Range<Time> {
         let start = from + (until - from) * self.between(0.0, 1.0);
         let longest_s = self.pick([1.0, 3.0, 13.0]);

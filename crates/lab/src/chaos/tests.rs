@@ -3,7 +3,8 @@
 use panorelay_core::quantity::Time;
 
 use super::*;
-use crate::scenario::Scenario;
+use crate::cast::Party;
+use crate::scenario::{Scenario, moment};
 use crate::sim::Mishap;
 
 /// Enough trials that every kind of fault meets every role of a relay.
@@ -47,6 +48,18 @@ fn a_cluster_that_answers_nobody_is_caught() {
     let never_there = |relay| (Time::NEVER, Mishap::Arrive { relay });
     let options = Options { mishaps: (0..4).map(never_there).collect(), ..Options::default() };
     assert_eq!(Trial { cast, options }.run(None).unwrap().wrong, ["unanswered 3", "unsaved 1"]);
+}
+
+#[test]
+fn outages_that_outlast_every_connection_heal_by_themselves() {
+    let text = "name = 'x'\nduration_s = 42\n[[calls]]\nviewers = 2\nrecord = true\n[calls.camera]\ntop_mbps = 8";
+    for party in [Party::Viewer(0), Party::Camera(0)] {
+        let mut cast = Cast::new(Scenario::parse(text).unwrap(), None).unwrap();
+        cast.outages.insert(party, moment(4.0)..moment(36.0));
+        let verdict = Trial { cast, options: Options::default() }.run(None).unwrap();
+        assert!(verdict.wrong.is_empty(), "{party:?}: {:?}", verdict.wrong);
+        assert!(verdict.report.longest_freeze_ms > 30_000, "the outage did not happen");
+    }
 }
 
 #[test]

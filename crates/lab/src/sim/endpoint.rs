@@ -11,7 +11,9 @@ use super::packet::{ACCEPTED, Address, Body, HEADER_BYTES, MAX_PAYLOAD_BYTES, Pa
 use super::stream::Stream;
 
 /// A connection ends when nothing has been heard on it for this long.
-const IDLE_TIMEOUT: Span = Span::ms(10_000);
+const IDLE_TIMEOUT: Span = Span::ms(30_000);
+/// Or for this long, if it has yet to open.
+const HANDSHAKE_TIMEOUT: Span = Span::ms(10_000);
 /// A side that has sent nothing for this long sends a ping.
 const KEEP_ALIVE: Span = Span::ms(2500);
 /// How often connections are checked against those two.
@@ -30,6 +32,12 @@ struct Connection {
     heard: Time,
     spoke: Time,
     stream: Stream,
+}
+
+impl Connection {
+    fn has_timed_out(&self, now: Time) -> bool {
+        now - self.heard >= if self.open { IDLE_TIMEOUT } else { HANDSHAKE_TIMEOUT }
+    }
 }
 
 /// One socket's connections.
@@ -161,12 +169,12 @@ impl Endpoint {
         let needs_care = |connection: &Connection| {
             !connection.stream.is_flushed()
                 || now - connection.spoke >= KEEP_ALIVE
-                || now - connection.heard >= IDLE_TIMEOUT
+                || connection.has_timed_out(now)
         };
         let due = self.connections.iter().filter(|(_, connection)| needs_care(connection));
         for conn in due.map(|(&conn, _)| conn).collect::<Vec<_>>() {
             let Some(connection) = self.connections.get(&conn) else { continue };
-            if now - connection.heard >= IDLE_TIMEOUT {
+            if connection.has_timed_out(now) {
                 self.end(conn, machine);
                 continue;
             }

@@ -96,7 +96,7 @@ fn a_restarted_peer_is_silent_until_the_connection_times_out() {
     pair.run(100, || false);
     pair.hosts[1].replace(pair.now, Diary::default());
     pair.send(numbered(1));
-    pair.run(12_000, || false);
+    pair.run(32_000, || false);
     assert!(pair.times(1).is_empty());
-    assert!(matches!(pair.times(0)[..], [40, 10_080..10_340]), "{:?}", pair.times(0));
+    assert!(matches!(pair.times(0)[..], [40, 30_080..30_340]), "{:?}", pair.times(0));
 }

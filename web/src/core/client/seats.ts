@@ -15,7 +15,7 @@ const MOVE_RETRY = ms(700);
 const AVOID_FOR = ms(2500);
 const MAX_AVOIDED = 4;
 /** A path that has been silent for this long is about to time out at the relay's end. */
-const DEAD_AFTER = ms(9300);
+const DEAD_AFTER = ms(29_000);
 
 /** What a viewer shows at the door. */
 export interface Credentials {

@@ -1,0 +1,54 @@
+//! The first moments of feeding a viewer whose picture has already stopped.
+//!
+//! All that matters then is one frame of the base. The link's rate is a guess, so tiles might
+//! overflow it, and a loss would cost a round trip that the viewer does not have. So no tiles go,
+//! and the room is spent on sending the end of that frame twice.
+
+use super::ledger::Ledger;
+use super::schedule::Burst;
+use crate::hop::Sender;
+use crate::quantity::Span;
+use crate::unit::{Frame, UnitId};
+use crate::wire::Due;
+
+/// A viewer needs rescue if the first burst will be this late for the frame that it wants next.
+const LATE: Span = Span::ms(200);
+
+#[derive(Debug)]
+pub(super) struct Rescue {
+    /// The frame that the viewer was waiting for.
+    wanted: Frame,
+    /// The first unit that was sent to its end, and the offset down to which it has been repeated.
+    repeating: Option<(UnitId, u32)>,
+}
+
+impl Rescue {
+    /// One for a viewer that will get its first burst so `late` for the frame that is `due`.
+    pub fn begin(due: Due, late: Span) -> Option<Self> {
+        (late > LATE).then_some(Self { wanted: due.frame, repeating: None })
+    }
+
+    /// Whether the picture has moved on.
+    pub fn is_over(&self, due: Option<Due>) -> bool {
+        due.is_none_or(|due| due.frame != self.wanted)
+    }
+
+    /// Notes a burst that is being sent.
+    pub fn on_burst(&mut self, burst: &Burst<'_>) {
+        let finished = burst.iter().find(|(_, fragment)| fragment.ends_base());
+        self.repeating = self.repeating.or(finished.map(|&(id, _)| (id, u32::MAX)));
+    }
+
+    /// Owes again up to `room` bytes that may yet turn out to be lost. Known losses go first. The
+    /// last packets come next, since word of their fate is furthest off.
+    pub fn repeat(&mut self, room: usize, sender: &Sender<UnitId>, ledger: &mut Ledger) {
+        let Some((id, below)) = &mut self.repeating else { return };
+        let mut owed: usize = ledger.debts(id.track).map(|run| run.len as usize).sum();
+        for &run in sender.unconfirmed().rev().filter(|run| run.unit == *id) {
+            if owed < room && run.offset < *below {
+                (*below, owed) = (run.offset, owed + run.len as usize);
+                ledger.owe(run);
+            }
+        }
+    }
+}
