@@ -9,8 +9,10 @@ const DEEPEST: Span = Span::ms(22);
 const SHALLOWEST: Span = Span::ms(3);
 /// Loss is compared between the two halves of the depth after this many packets in the deeper.
 const LOSS_SAMPLE: u32 = 40;
-/// How long the least delay is remembered. Longer would let two clocks drift apart.
+/// How long the least delay is remembered. Longer would miss a change of route.
 const DELAY_MEMORY: Span = Span::ms(30_000);
+/// No two clocks drift apart faster than this.
+const FASTEST_DRIFT: f64 = 0.005;
 /// A queue that stays this long for this long, although we leave it alone, is someone else's.
 const STANDING: Span = Span::ms(25);
 const STANDING_FOR: Span = Span::ms(700);
@@ -35,6 +37,8 @@ pub(super) struct Buffer {
     /// Arrival on the receiver's clock less sending on ours.
     least_delay: RecentMin<Span>,
     recent_delay: RecentMin<Span>,
+    /// How much the receiver's clock is known to have gained. Those two are kept without it.
+    drift: Span,
 }
 
 impl Buffer {
@@ -44,6 +48,7 @@ impl Buffer {
             losses: Default::default(),
             least_delay: RecentMin::new(DELAY_MEMORY),
             recent_delay: RecentMin::new(STANDING_FOR),
+            drift: Span::ZERO,
         }
     }
 
@@ -59,7 +64,7 @@ impl Buffer {
 
     /// The delay of a packet that does not queue, between the two clocks.
     pub fn least_delay(&self) -> Option<Span> {
-        self.least_delay.get()
+        Some(self.least_delay.get()? + self.drift)
     }
 
     /// The queue that another flow keeps in it, if one does.
@@ -68,8 +73,17 @@ impl Buffer {
     }
 
     pub fn on_delay(&mut self, now: Time, delay: Span) {
-        self.least_delay.push(now, delay);
-        self.recent_delay.push(now, delay);
+        self.least_delay.push(now, delay - self.drift);
+        self.recent_delay.push(now, delay - self.drift);
+    }
+
+    /// A receiver's clock that gains makes the delay grow as a queue would, but not the round trip.
+    /// `floor` is what the least delay must be by now, going by that, `elapsed` after the last call.
+    pub fn allow_for_drift(&mut self, floor: Span, elapsed: Span) {
+        let gained = self.least_delay().map_or(Span::ZERO, |least| floor - least);
+        if gained > Span::ZERO && self.standing_queue().is_none() {
+            self.drift += gained.min(elapsed * FASTEST_DRIFT);
+        }
     }
 
     /// Random loss hits a burst anywhere. Loss that hits only its tail means that it is too long.

@@ -287,9 +287,11 @@ impl<T: Clone> Sender<T> {
             least = least.into_iter().chain(delay).min();
         }
         if let Some(delay) = least {
-            self.progressed = now;
+            let (back, since) = (now - arrivals.sent, std::mem::replace(&mut self.progressed, now));
             self.buffer.on_delay(now, delay);
-            self.round_trip.push(now, (delay + (now - arrivals.sent)).max(Span::ZERO));
+            self.round_trip.push(now, (delay + back).max(Span::ZERO));
+            let floor = self.round_trip().unwrap_or_default() - back - JITTER;
+            self.buffer.allow_for_drift(floor, now - since);
         }
         self.model_queue(now, arrivals.sent);
     }

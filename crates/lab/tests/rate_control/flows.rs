@@ -29,6 +29,8 @@ pub struct Hop {
     feedback: VecDeque<(Time, Arrivals)>,
     report_at: Time,
     send_at: Time,
+    /// How fast the receiver's clock gains on the sender's.
+    pub drift: f64,
 }
 
 impl Hop {
@@ -40,20 +42,22 @@ impl Hop {
             feedback: VecDeque::new(),
             report_at: Time(0),
             send_at: Time(0),
+            drift: 0.0,
         }
     }
 }
 
 impl Flow for Hop {
     fn step(&mut self, now: Time, forward: &mut Lane, backward: &mut Lane) -> usize {
-        let mut received = 0;
+        let (mut received, drift) = (0, self.drift);
+        let theirs = |time: Time| time + Span(time.0) * drift;
         while let Some((at, media)) = self.media.pop_front_if(|(at, _)| *at <= now) {
-            self.receiver.on_media(at, &media);
+            self.receiver.on_media(theirs(at), &media);
             received += media.encoded_len() + QUIC_BYTES;
         }
         if now >= self.report_at {
             self.report_at = now + Span(16_667);
-            let arrivals = self.receiver.arrivals(now);
+            let arrivals = self.receiver.arrivals(theirs(now));
             self.feedback.extend(backward.send(now, 100).map(|at| (at, arrivals)));
         }
         while let Some((_, arrivals)) = self.feedback.pop_front_if(|(at, _)| *at <= now) {

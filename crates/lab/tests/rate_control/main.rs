@@ -101,6 +101,16 @@ fn random_loss_is_not_taken_for_congestion() {
 }
 
 #[test]
+fn a_clock_that_gains_is_not_taken_for_a_queue() {
+    for drift in [0.001, 0.004] {
+        let mut hop = Hop::new(4.0);
+        hop.drift = drift;
+        let [trace] = share(&link(&[(0, 20.0)]), [(&mut hop, 0..30_000)]);
+        assert!(trace.mbps(20_000..30_000) > 18.0 && trace.queue_p95_ms() < 30.0, "{drift}");
+    }
+}
+
+#[test]
 fn a_deep_buffer_is_kept_short() {
     let link = Link { buffer: Span::ms(2000), ..link(&[(0, 10.0)]) };
     assert!(compare("p95 queue in ms, of 2,000", &link, Trace::queue_p95_ms) < 30.0);
