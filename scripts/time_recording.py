@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 """Records a call on four local relays, then times a fetch, a verify, and the repair after a kill.
 
+The relays keep two copies, so that the kill leaves all of the take with one.
+
 usage: time_recording.py PANORELAY [SECONDS]
 """
 
@@ -18,7 +20,7 @@ http = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 def start(number, folder):
-    flags = f"--id {number} --port 0 --http-port 0 --threads 2 --members members --recordings {number}"
+    flags = f"--id {number} --port 0 --http-port 0 --threads 2 --members members --recordings {number} --copies 2"
     relay = subprocess.Popen([program, "relay", *flags.split()], cwd=folder, stdout=subprocess.PIPE)
     return relay, json.loads(relay.stdout.readline())
 

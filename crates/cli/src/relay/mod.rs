@@ -13,6 +13,7 @@ use anyhow::ensure;
 use panorelay_core::feed::Strategy;
 use panorelay_core::member::{Member, RelayId};
 use panorelay_core::quantity::{Rate, Span};
+use panorelay_core::recording::Redundancy;
 use panorelay_node::http::Page;
 use panorelay_node::recording::{Store, StoreConfig};
 use panorelay_node::relay::{Relay, Settings};
@@ -68,6 +69,9 @@ pub struct Args {
     /// Count the disk as full once they take this much [default: all but 64 MiB of the disk]
     #[arg(long, value_name = "GB", requires = "recordings", value_parser = options::gigabytes)]
     recordings_gb: Option<u64>,
+    /// How many relays keep each recorded frame: 3, or 2 to save disk. Give all relays the same
+    #[arg(long, value_name = "N", default_value = "3", value_parser = redundancy)]
+    copies: Redundancy,
     /// List each frame in this file as it is synced, and serve that to anyone: evidence for `bench`
     #[arg(long, value_name = "FILE", hide = true)]
     sync_log: Option<PathBuf>,
@@ -93,6 +97,14 @@ pub struct Args {
 
 fn strategy(name: &str) -> serde_json::Result<Strategy> {
     serde_json::from_value(name.into())
+}
+
+fn redundancy(copies: &str) -> Result<Redundancy, &'static str> {
+    match copies {
+        "2" => Ok(Redundancy::Two),
+        "3" => Ok(Redundancy::Three),
+        _ => Err("it must be 2 or 3"),
+    }
 }
 
 impl Args {
@@ -121,6 +133,7 @@ impl Args {
             strategy: self.strategy,
             page: self.page()?,
             sync_log: self.sync_log.clone(),
+            redundancy: self.copies,
             store: self.recordings.as_deref().map(|folder| self.store(folder)).transpose()?,
         })
     }

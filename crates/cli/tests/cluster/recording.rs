@@ -32,9 +32,9 @@ impl Studio {
         Self { cluster, camera, folder }
     }
 
-    /// A take that has ended with every frame saved, how many that is, and its two holders.
+    /// A take that has ended with every frame saved, how many that is, and its only two holders.
     fn recorded(relays: usize) -> (Self, usize, [usize; 2]) {
-        let mut studio = Self::new(relays, &[]);
+        let mut studio = Self::new(relays, &["--copies", "2"]);
         studio.saves_more();
         let frames = studio.finish();
         let holders = studio.holders();
@@ -121,7 +121,7 @@ fn set(frames: &Value) -> FrameSet {
 
 #[test]
 fn a_running_take_loses_nothing_when_each_first_holder_is_wiped_in_turn() {
-    let mut studio = Studio::new(4, &[]);
+    let mut studio = Studio::new(4, &["--copies", "2"]);
     studio.saves_more();
     for holder in studio.holders().into_iter().take(2) {
         studio.cluster.wipe(holder).unwrap();
@@ -129,6 +129,17 @@ fn a_running_take_loses_nothing_when_each_first_holder_is_wiped_in_turn() {
         studio.gets_two_copies();
     }
     let frames = studio.finish();
+    studio.fetches(frames);
+}
+
+#[test]
+fn any_two_of_a_takes_three_holders_may_be_wiped_at_once() {
+    let mut studio = Studio::new(3, &[]);
+    studio.saves_more();
+    let frames = studio.finish();
+    let has_all = |relay: usize| set(&studio.listed()["held"][relay.to_string()]).len() == frames;
+    eventually("all has three copies", || (0..3).all(has_all));
+    (0..2).for_each(|relay| studio.cluster.wipe(relay).unwrap());
     studio.fetches(frames);
 }
 

@@ -5,8 +5,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::hop::{Assembler, BadUnit};
+use crate::quantity::Time;
 use crate::take::Take;
-use crate::unit::{Frame, Level, Track, Unit};
+use crate::unit::{Frame, Level, TakeId, Track, Unit};
+use crate::wire::Piece;
 
 /// Whether a recording keeps this track: the base, the sound and the top level.
 pub fn is_recorded(track: Track) -> bool {
@@ -66,11 +69,6 @@ impl Intake {
         Self { tracks, frames: BTreeMap::new(), bytes: 0, max_frames: Self::MAX_FRAMES }
     }
 
-    /// For a sender that sends one whole frame after another.
-    pub fn for_one_frame(take: &Take) -> Self {
-        Self { max_frames: 1, ..Self::new(take) }
-    }
-
     /// Keeps a unit, if its track is recorded. Returns the frame that it finishes.
     pub fn insert(&mut self, unit: Arc<Unit>) -> Option<RecordedFrame> {
         let place = self.tracks.binary_search(&unit.header.track).ok()?;
@@ -114,5 +112,31 @@ impl Intake {
             frame,
             has: slots.chunks(32).map(word).collect(),
         })
+    }
+}
+
+/// One frame that a recorder is sending, piece by piece.
+#[derive(Debug)]
+pub(super) struct Arrival {
+    take: TakeId,
+    assembler: Assembler,
+    intake: Intake,
+}
+
+impl Arrival {
+    pub fn new(take: &Take) -> Self {
+        let intake = Intake { max_frames: 1, ..Intake::new(take) };
+        Self { take: take.id, assembler: Assembler::default(), intake }
+    }
+
+    /// Takes in a piece. Returns the frame, if that finishes it.
+    pub fn add(&mut self, piece: &Piece) -> Result<Option<RecordedFrame>, BadUnit> {
+        let fragment = piece.fragment();
+        if fragment.header.take != self.take {
+            return Err(BadUnit::Fragments);
+        }
+        // A stream loses nothing, so no piece is ever too old to keep.
+        let unit = self.assembler.push(Time(0), &fragment)?;
+        Ok(unit.and_then(|unit| self.intake.insert(Arc::new(unit))))
     }
 }

@@ -1,8 +1,8 @@
 //! Saved is saved: a frame counts once two relays have synced it and all that it needs.
 //!
 //! Three machines take part. The camera's [`Saver`] keeps frames until both homes hold them. Each
-//! relay's [`Recorder`] writes what its shards hand it, and copies to another relay whatever only
-//! it holds. An [`Operator`] lists, reads and deletes. `docs/recording.md` tells the whole story.
+//! relay's [`Recorder`] writes what its shards hand it, and copies to another relay whatever too
+//! few hold. An [`Operator`] lists, reads and deletes. `docs/recording.md` tells the whole story.
 
 mod disk;
 mod intake;
@@ -20,7 +20,7 @@ pub use intake::{RecordedFrame, Unfinished, is_recorded};
 pub use manifest::{Key, Manifest, Pair};
 pub use note::{Greeting, Holding, Note};
 pub use operator::{Finding, Operator, OperatorError, Request, Task};
-pub use recorder::{Recorder, RecorderStatus};
+pub use recorder::{Need, Recorder, RecorderStatus, Redundancy};
 pub use saver::{MAX_UNSAVED, MAX_UNSAVED_BYTES, Saver};
 pub use set::FrameSet;
 pub use survey::{Account, Copies, Survey};

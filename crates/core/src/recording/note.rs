@@ -1,11 +1,10 @@
 //! What is said to and by a recorder. `docs/recording.md` shows the conversations.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{FrameSet, Key, Manifest, RecordedFrame, Unfinished};
+use super::{FrameSet, Key, Manifest, Unfinished};
 use crate::access::{Right, Ticket};
 use crate::call::CallName;
 use crate::machine::{ConnId, Net};
@@ -58,7 +57,7 @@ pub enum Note {
         frame: Frame,
     },
 
-    /// The [`Message::Unit`]s that follow make up one frame of this take.
+    /// The [`Message::Piece`]s that follow make up one frame of this take.
     Frame {
         /// The take.
         key: Key,
@@ -72,7 +71,8 @@ pub enum Note {
     },
     /// What a recorder has of a take.
     Holding(Holding),
-    /// From a recorder to cameras, other recorders and readers that it keeps waiting, several times a second.
+    /// Several times a second, from a recorder to cameras, to readers that it keeps waiting, and to
+    /// other recorders: those that it has dialled, and those that dialled it if it can hear them.
     Alive {
         /// Why it takes no frames at present, if it takes none.
         refusal: Option<String>,
@@ -156,6 +156,12 @@ impl Holding {
         has.add(&self.coming);
         has
     }
+
+    /// About how much egress it takes to send, and to acknowledge the answer.
+    pub(super) fn likely_bytes(&self) -> usize {
+        let words = self.unfinished.iter().map(|frame| 2 + frame.has.len());
+        350 + 12 * (words.sum::<usize>() + self.held.run_count() + self.coming.run_count())
+    }
 }
 
 impl Note {
@@ -168,10 +174,4 @@ impl From<Note> for Message {
     fn from(note: Note) -> Self {
         Self::Recording(Box::new(note))
     }
-}
-
-/// The messages that carry a frame.
-pub(super) fn carry<'a>(key: &Key, frame: &'a RecordedFrame) -> impl Iterator<Item = Message> + 'a {
-    let units = frame.units.iter().map(|unit| Message::Unit(Arc::clone(unit)));
-    std::iter::once(Note::Frame { key: key.clone() }.into()).chain(units)
 }

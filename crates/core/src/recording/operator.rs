@@ -6,7 +6,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 
-use super::intake::Intake;
+use super::intake::Arrival;
 use super::reading::Reading;
 use super::{Account, Copies, FrameSet, Greeting, Key, Manifest, Note, RecordedFrame, Survey};
 use crate::access::Right;
@@ -99,7 +99,7 @@ struct Line {
     /// Known once it has answered the survey; until then, its findings wait here.
     relay: Option<RelayId>,
     found: Vec<(Manifest, FrameSet, bool)>,
-    intake: Option<Intake>,
+    arrival: Option<Arrival>,
 }
 
 #[derive(Debug)]
@@ -125,7 +125,7 @@ pub struct Operator {
 
 impl Line {
     fn new(now: Time, address: SocketAddr) -> Self {
-        Self { address, conn: None, heard: now, relay: None, found: Vec::new(), intake: None }
+        Self { address, conn: None, heard: now, relay: None, found: Vec::new(), arrival: None }
     }
 }
 
@@ -182,7 +182,7 @@ impl Operator {
                 }
             }
             (Note::Frame { key }, Stage::Reading(reading), _) if key == reading.key => {
-                line.intake = Some(Intake::for_one_frame(&reading.copies.manifest.take));
+                line.arrival = Some(Arrival::new(&reading.copies.manifest.take));
             }
             (Note::Missing { key, frame }, Stage::Reading(reading), Some(relay))
                 if key == reading.key =>
@@ -329,14 +329,16 @@ impl Machine for Operator {
                 }
                 self.on_note(now, at, *note, net);
             }
-            Event::Message(Message::Unit(unit)) => {
+            Event::Message(Message::Piece(piece)) => {
                 line.heard = now;
                 let (Stage::Reading(reading), Some(relay)) = (&mut self.stage, line.relay) else {
                     return;
                 };
-                let intake = line.intake.as_mut().filter(|_| unit.header.take == reading.key.take);
-                let Some(whole) = intake.and_then(|intake| intake.insert(unit)) else { return };
-                reading.on_answer(relay, whole.frame, Some(whole));
+                match line.arrival.as_mut().map(|arrival| arrival.add(&piece)) {
+                    Some(Ok(Some(whole))) => reading.on_answer(relay, whole.frame, Some(whole)),
+                    Some(Err(_)) => self.drop_lines(net, |_, line| line.conn == Some(conn)),
+                    Some(Ok(None)) | None => return,
+                }
             }
             _ => return,
         }

@@ -72,7 +72,7 @@ impl Account {
 }
 
 impl Survey {
-    /// How many silent relays could hide a take altogether: two holders and a witness.
+    /// How many silent relays could hide a take altogether, if the fourth that knew has lost its disk.
     const ENOUGH_TO_HIDE_A_TAKE: usize = 3;
 
     /// The takes that have not been deleted.
@@ -82,9 +82,10 @@ impl Survey {
 
     /// Whether a saved take could exist of which no relay that answered has heard.
     pub fn may_hide_takes(&self) -> bool {
-        // A relay that came back alone cannot know whether its disk is an old one.
-        let is_alone = self.answered.len() < 2 && !self.vouched;
-        self.silent.len() >= if is_alone { 1 } else { Self::ENOUGH_TO_HIDE_A_TAKE }
+        // A relay that came back alone cannot know whether its disk is an old one, nor can several
+        // that came back with nothing to tell each other.
+        let may_be_old = !self.vouched && (self.answered.len() < 2 || self.takes.is_empty());
+        self.silent.len() >= if may_be_old { 1 } else { Self::ENOUGH_TO_HIDE_A_TAKE }
     }
 
     /// A take's account if what the relays say they hold can indeed be read.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use super::copying::{Copying, Live};
 use crate::member::RelayId;
 use crate::outlet::Selection;
 use crate::quantity::{Rate, Span, Time};
@@ -16,21 +17,12 @@ const PACED: f64 = 0.97;
 const LEAST_SHARE: f64 = 0.4;
 /// A shard whose bases are queueing counts this many times, at the cost of others' tiles.
 const BEHIND_WEIGHT: f64 = 4.0;
-/// A burst of the recorder's is remembered by this much at each settling.
-const RECORDER_FADE: f64 = 0.7;
 /// When egress is short, tiles to other relays get at most this share of what the bases leave.
 const TRUNK_SHARE: f64 = 0.5;
-/// A recorder that is restoring second copies may take this share of what bases and other relays
-/// leave, at the cost of viewers' tiles. It may always have this share of what nobody wants.
-const COPY_SHARE: f64 = 0.7;
-/// However full the relay, recordings can be read and copied with this share of the limit.
-const LEAST_COPY_SHARE: f64 = 0.03;
 /// About how much of their demand viewers spend.
 const SPENT_SHARE: f64 = 0.75;
 /// An idle shard's claim on spare egress, as a share of an even split.
 const IDLE_WEIGHT: f64 = 0.1;
-/// The recorder cannot make way for a keyframe, so it leaves the bases this many times their rate.
-const BASE_BURST: f64 = 3.0;
 /// Raising the ceiling costs a chain for every tile, so it needs this much slack, for this long.
 const RAISE_SLACK: f64 = 0.85;
 const RAISE_AFTER: Span = Span::ms(2000);
@@ -115,13 +107,7 @@ pub(super) struct Budget {
 #[derive(Debug)]
 pub(super) struct Accounts {
     pub shards: Vec<Usage>,
-    /// What the recorder needs.
-    pub copies: Rate,
-    /// All that the recorder has sent; the same when last settled, and when that was.
-    pub recorder_bytes: u64,
-    settled: (u64, Time),
-    /// The most that it has lately been sending.
-    recorder_rate: Rate,
+    pub copying: Copying,
     ceiling: Ceiling,
     /// When a higher ceiling last would not have fitted.
     held_at: Time,
@@ -132,10 +118,7 @@ impl Accounts {
     pub fn new(now: Time, shards: usize) -> Self {
         Self {
             shards: vec![Usage::default(); shards],
-            copies: Rate::ZERO,
-            recorder_bytes: 0,
-            settled: (0, now),
-            recorder_rate: Rate::ZERO,
+            copying: Copying::new(now),
             ceiling: Ceiling::Top,
             held_at: now,
             alone: false,
@@ -144,45 +127,40 @@ impl Accounts {
 
     pub fn settle(&mut self, now: Time, limit: Rate) -> Summary {
         let usable = limit * USABLE;
-        let recorder = self.measure_recorder(now);
+        let mut handovers = BTreeMap::<RelayId, Rate>::new();
+        for (&edge, &rate) in self.shards.iter().flat_map(|shard| &shard.handovers) {
+            *handovers.entry(edge).or_default() += rate;
+        }
+        let reserved = handovers.into_values().max().unwrap_or_default();
+        let bases = self.sum(|shard| shard.claims) + self.trunks(Ceiling::Base);
         let higher = self.fitting(usable * RAISE_SLACK);
         if higher <= self.ceiling {
             (self.ceiling, self.held_at) = (self.ceiling.min(self.fitting(usable)), now);
         } else if now - self.held_at > RAISE_AFTER {
             self.ceiling = higher;
         }
-        let mut handovers = BTreeMap::<RelayId, Rate>::new();
-        for (&edge, &rate) in self.shards.iter().flat_map(|shard| &shard.handovers) {
-            *handovers.entry(edge).or_default() += rate;
-        }
+        let left = self.copying.left_for_trunks(limit, usable, bases);
+        let yields = |&ceiling: &Ceiling| self.trunks(ceiling) - self.trunks(Ceiling::Base) <= left;
+        let highest = Ceiling::ALL.into_iter().rfind(yields).unwrap_or(Ceiling::Base);
+        self.ceiling = self.ceiling.min(highest);
         let trunks = self.trunks(self.ceiling);
         let demand = self.sum(|shard| shard.demand) + self.trunks(Ceiling::Top);
-        let bases = self.sum(|shard| shard.claims) + self.trunks(Ceiling::Base);
-        let kept = bases * BASE_BURST + trunks - self.trunks(Ceiling::Base);
-        let claimed = self.copies.min((usable - kept) * COPY_SHARE).max(Rate::ZERO);
-        let unwanted = (usable - claimed - demand.max(kept)).max(Rate::ZERO);
+        let live = Live { bases, trunks: trunks - self.trunks(Ceiling::Base), demand };
+        let copies = self.copying.settle(now, limit, usable, &live);
         let any = |flag: fn(&Usage) -> bool| self.shards.iter().any(flag);
         self.alone = (self.alone || any(|shard| shard.unheard)) && !any(|shard| shard.hears);
         Summary {
             alone: self.alone,
             committed: self.sum(|shard| shard.claims) + trunks,
-            reserved: handovers.into_values().max().unwrap_or_default(),
+            reserved,
             demand: self.sum(|shard| shard.demand) * SPENT_SHARE + self.trunks(Ceiling::Top),
             strained: 2 * self.shards.iter().filter(|it| it.strained).count() > self.shards.len(),
             work: self.shards.iter().map(|shard| shard.work).collect(),
             ceiling: self.ceiling,
             budgets: self
-                .budgets(usable - claimed.max(recorder) - trunks, limit * PACED - recorder),
-            copies: (claimed + unwanted * COPY_SHARE).max(limit * LEAST_COPY_SHARE),
+                .budgets(usable - copies.from_viewers - trunks, limit * PACED - copies.from_pace),
+            copies: copies.rate,
         }
-    }
-
-    /// Its notes to cameras and partners go whatever it is granted, so it is measured.
-    fn measure_recorder(&mut self, now: Time) -> Rate {
-        let (bytes, since) = std::mem::replace(&mut self.settled, (self.recorder_bytes, now));
-        let rate = Rate::of(self.recorder_bytes.saturating_sub(bytes) as usize, now - since);
-        self.recorder_rate = rate.max(self.recorder_rate * RECORDER_FADE);
-        self.recorder_rate
     }
 
     /// The highest ceiling that leaves the viewers their due.

@@ -7,6 +7,7 @@
 mod anchor;
 mod audience;
 mod context;
+mod copying;
 mod egress;
 mod greeting;
 mod guest;
@@ -37,7 +38,7 @@ use crate::feed::Strategy;
 use crate::machine::{ConnId, Event, Machine, Net};
 use crate::member::Member;
 use crate::quantity::{Rate, Span, Time};
-use crate::recording::Note;
+use crate::recording::{Need, Note};
 use crate::unit::Unit;
 use crate::wire::Message;
 
@@ -164,9 +165,8 @@ impl Shard {
 
     /// Tells the first shard what the relay's recorder needs and all that its socket has sent, and
     /// returns what it may send. None from other shards, and until it has been worked out.
-    pub fn share_egress(&mut self, needed: Rate, sent_bytes: u64) -> Option<Rate> {
-        let accounts = self.accounts.as_mut()?;
-        (accounts.copies, accounts.recorder_bytes) = (needed, sent_bytes);
+    pub fn share_egress(&mut self, needed: Need, sent_bytes: u64) -> Option<Rate> {
+        self.accounts.as_mut()?.copying.update(needed, sent_bytes);
         Some(self.commons.summary.copies).filter(|&granted| granted > Rate::ZERO)
     }
 

@@ -1,11 +1,8 @@
 //! The messages of a connection's one reliable stream: JSON, each after its length.
 
-use std::sync::Arc;
-
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::Malformed;
+use super::{Malformed, Piece};
 use crate::access::Ticket;
 use crate::admission::Load;
 use crate::call::{CallName, Homes};
@@ -13,16 +10,16 @@ use crate::member::{Place, RelayId};
 use crate::quantity::Rate;
 use crate::recording::Note;
 use crate::take::Take;
-use crate::unit::{Frame, MAX_UNIT_BYTES, TakeId, Track, Unit};
+use crate::unit::{Frame, TakeId, Track};
 
 /// The protocol's version. The first message of every connection states it.
 pub const VERSION: u32 = 1;
 
-/// The longest message that any party reads, unless it is a unit.
+/// The longest message that any party reads.
 pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
 
-/// Starts a [`Message::Unit`], and no JSON.
-const UNIT: u8 = 0;
+/// Starts a [`Message::Piece`], and no JSON.
+const PIECE: u8 = 0;
 
 /// Anything rare that must arrive.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -180,9 +177,9 @@ pub enum Message {
 
     /// To or from a recorder. A shard only says where its relay's recorder is.
     Recording(Box<Note>),
-    /// To or from a recorder: a whole unit of a recording. Alone among messages, it is not JSON.
+    /// To or from a recorder: part of a unit of a recording. Alone among messages, it is not JSON.
     #[serde(skip)]
-    Unit(Arc<Unit>),
+    Piece(Piece),
 }
 
 /// What every first message carries.
@@ -294,10 +291,10 @@ impl Message {
 
     /// Appends its length, as four bytes in network order, and its JSON.
     pub fn encode(&self, out: &mut Vec<u8>) {
-        if let Self::Unit(unit) = self {
-            let len = 1 + Unit::HEADER_BYTES as u32 + unit.header.size;
-            out.extend(len.to_be_bytes().into_iter().chain([UNIT]));
-            return unit.encode(out);
+        if let Self::Piece(piece) = self {
+            let len = 1 + piece.encoded_len() as u32;
+            out.extend(len.to_be_bytes().into_iter().chain([PIECE]));
+            return piece.encode(out);
         }
         let json = serde_json::to_vec(self).expect("messages have only string keys");
         out.extend_from_slice(&(json.len() as u32).to_be_bytes());
@@ -308,17 +305,12 @@ impl Message {
     pub fn decode(bytes: &[u8]) -> Result<Option<(Self, usize)>, Malformed> {
         let Some((len, rest)) = bytes.split_first_chunk() else { return Ok(None) };
         let len = u32::from_be_bytes(*len) as usize;
-        let limit = match rest.first() {
-            None | Some(&UNIT) => 1 + Unit::HEADER_BYTES + MAX_UNIT_BYTES as usize,
-            Some(_) => MAX_MESSAGE_BYTES,
-        };
-        if len > limit {
+        if len > MAX_MESSAGE_BYTES {
             return Err(Malformed("length of message"));
         }
         let Some(json) = rest.get(..len) else { return Ok(None) };
-        if let [UNIT, unit @ ..] = json {
-            let unit = Unit::decode(&mut Bytes::copy_from_slice(unit))?;
-            return Ok(Some((Self::Unit(Arc::new(unit)), 4 + len)));
+        if let [PIECE, piece @ ..] = json {
+            return Ok(Some((Self::Piece(Piece::decode(piece)?), 4 + len)));
         }
         let message = serde_json::from_slice(json).ok().or_else(|| Self::other_version(json));
         Ok(Some((message.ok_or(Malformed("message"))?, 4 + len)))

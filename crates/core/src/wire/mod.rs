@@ -14,6 +14,7 @@ pub use datagram::{Datagram, Fragment, Media};
 pub use message::{Hello, Holds, MAX_MESSAGE_BYTES, Message, Reason, Refusal, VERSION, Want, Wish};
 pub use report::{Arrivals, Due, Partial, Report, Start, View};
 pub use sign::Sign;
+pub use whole::Piece;
 
 /// Bytes that are not what the protocol says. They end the connection that carried them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -1,18 +1,17 @@
-//! A whole unit as bytes: how recordings travel on a stream, and how they lie on a disk.
+//! Units as recordings have them: whole on a disk, and piece by piece on a stream.
 
 use bytes::{Buf, BufMut, Bytes};
 
-use super::Malformed;
+use super::{Fragment, Malformed};
 use crate::quantity::Time;
 use crate::unit::{Header, MAX_CHAIN_FRAMES, MAX_UNIT_BYTES, TakeId, Track, Unit, checksum};
 
-impl Unit {
-    /// The bytes that [`Self::encode`] puts before the unit's own.
-    pub const HEADER_BYTES: usize = 31;
+impl Header {
+    /// The length of its encoding.
+    const BYTES: usize = 31;
 
-    /// Appends its header, in network order, and its bytes.
-    pub fn encode(&self, out: &mut Vec<u8>) {
-        let Header { take, track, frame, parent, captured, size, checksum } = self.header;
+    fn encode(&self, out: &mut Vec<u8>) {
+        let Self { take, track, frame, parent, captured, size, checksum } = *self;
         out.put_u64(take.0);
         out.put_u16(track.0);
         out.put_u32(frame);
@@ -20,27 +19,83 @@ impl Unit {
         out.put_i64(captured.0);
         out.put_u32(size);
         out.put_u32(checksum);
-        out.put_slice(&self.bytes);
     }
 
-    /// Takes one unit off the front of `bytes`, without copying, and checks its checksum.
-    pub fn decode(bytes: &mut Bytes) -> Result<Self, Malformed> {
-        if bytes.len() < Self::HEADER_BYTES {
+    fn decode(bytes: &mut impl Buf) -> Result<Self, Malformed> {
+        if bytes.remaining() < Self::BYTES {
             return Err(Malformed("length"));
         }
         let (take, track, frame) =
             (TakeId(bytes.get_u64()), Track(bytes.get_u16()), bytes.get_u32());
         let (back, captured) = (u32::from(bytes.get_u8()), Time(bytes.get_i64()));
-        let (size, sum) = (bytes.get_u32(), bytes.get_u32());
+        let (size, checksum) = (bytes.get_u32(), bytes.get_u32());
         if back > frame.min(MAX_CHAIN_FRAMES) || frame >= 1 << 31 || captured < Time(0) {
             return Err(Malformed("frame or parent"));
         }
-        let own = bytes.get(..size as usize).filter(|_| (1..=MAX_UNIT_BYTES).contains(&size));
-        if own.is_none_or(|own| checksum(own) != sum) {
+        if !(1..=MAX_UNIT_BYTES).contains(&size) {
             return Err(Malformed("unit"));
         }
         let parent = (back > 0).then(|| frame - back);
-        let header = Header { take, track, frame, parent, captured, size, checksum: sum };
-        Ok(Self { header, bytes: bytes.split_to(size as usize) })
+        Ok(Self { take, track, frame, parent, captured, size, checksum })
+    }
+}
+
+impl Unit {
+    /// Appends its header, in network order, and its bytes.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        self.header.encode(out);
+        out.put_slice(&self.bytes);
+    }
+
+    /// Takes one unit off the front of `bytes`, without copying, and checks its checksum.
+    pub fn decode(bytes: &mut Bytes) -> Result<Self, Malformed> {
+        let header = Header::decode(bytes)?;
+        if bytes.get(..header.size as usize).is_none_or(|own| checksum(own) != header.checksum) {
+            return Err(Malformed("unit"));
+        }
+        Ok(Self { header, bytes: bytes.split_to(header.size as usize) })
+    }
+}
+
+/// A run of a unit's bytes, as a message. A keyframe sent in one go would queue before the bases.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Piece {
+    header: Header,
+    offset: u32,
+    len: u32,
+    /// Empty if the unit is hollow.
+    bytes: Bytes,
+}
+
+impl Piece {
+    /// At most `most` bytes of a unit, from `offset`.
+    pub fn of(unit: &Unit, offset: u32, most: u32) -> Self {
+        let len = most.min(unit.header.size - offset);
+        let bytes = unit.bytes.slice_ref(Fragment::of(unit, offset, len).bytes);
+        Self { header: unit.header, offset, len, bytes }
+    }
+
+    /// The same, as an assembler takes it.
+    pub fn fragment(&self) -> Fragment<'_> {
+        Fragment { header: self.header, offset: self.offset, len: self.len, bytes: &self.bytes }
+    }
+
+    pub(super) fn encoded_len(&self) -> usize {
+        Header::BYTES + size_of::<u32>() + self.len as usize
+    }
+
+    pub(super) fn encode(&self, out: &mut Vec<u8>) {
+        self.header.encode(out);
+        out.put_u32(self.offset);
+        out.put_slice(&self.bytes);
+    }
+
+    pub(super) fn decode(mut bytes: &[u8]) -> Result<Self, Malformed> {
+        let header = Header::decode(&mut bytes)?;
+        let offset = bytes.try_get_u32().map_err(|_| Malformed("length"))?;
+        if bytes.is_empty() || offset as usize + bytes.len() > header.size as usize {
+            return Err(Malformed("piece"));
+        }
+        Ok(Self { header, offset, len: bytes.len() as u32, bytes: Bytes::copy_from_slice(bytes) })
     }
 }

@@ -1,5 +1,7 @@
 //! Saved is saved: the saver, the recorders and the operator together, through every mishap.
 
+mod losses;
+mod old_disks;
 mod reading;
 mod repair;
 mod saving;

@@ -79,7 +79,7 @@ fn a_take_whose_camera_died_is_ended_for_it_with_nothing_cut_off() {
     assert_eq!(studio.saved().without(&account.present), FrameSet::default());
 }
 
-fn is_deleted(studio: &mut Studio) -> bool {
+pub fn is_deleted(studio: &mut Studio) -> bool {
     let findings = studio.operate(Task::Fetch, "").unwrap();
     matches!(&findings[..], [Finding::Surveyed(survey)] if survey.kept().count() == 0)
 }

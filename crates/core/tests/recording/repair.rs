@@ -4,9 +4,9 @@ use panorelay_core::recording::FrameSet;
 
 use crate::studio::Studio;
 
-/// A take of twenty seconds, on relays 0 and 1, whose camera has gone.
+/// A take of twenty seconds, on relays 0 and 1 alone, whose camera has gone.
 pub fn recorded(relays: usize) -> (Studio, FrameSet) {
-    let mut studio = Studio::new(relays);
+    let mut studio = Studio::with_two_copies(relays);
     studio.run(20.0);
     studio.finish();
     studio.kill_camera();

@@ -76,11 +76,14 @@ impl Wires {
     }
 }
 
+#[derive(Default)]
 pub struct Relay {
     pub recorder: Option<Recorder>,
     pub disk: MemoryDisk,
     /// While set, requests wait for the disk.
     pub disk_stuck: bool,
+    /// While set, it hears no other relay, though they hear it.
+    pub deaf: bool,
 }
 
 pub struct Studio {
@@ -91,12 +94,15 @@ pub struct Studio {
     /// Whether the camera makes frames, and whether its units reach its homes.
     pub filming: bool,
     pub uplink: bool,
+    /// Whether they reach the second home by the live path.
+    pub trunk: bool,
     pub frames: Frame,
     pub key: Key,
     /// Events on the connections that relay 0 has dialled.
     pub received_by_first: usize,
     members: Arc<[Member]>,
     authority: Arc<dyn Authority>,
+    redundancy: Redundancy,
     wires: Wires,
     saver: Option<Saver>,
     homes: Vec<usize>,
@@ -130,19 +136,27 @@ impl Studio {
         Self::guarded(relays, Arc::new(Open))
     }
 
-    /// The same, with keys. The camera's token is `publish`.
+    /// The same, with relays that make no third copies.
+    pub fn with_two_copies(relays: usize) -> Self {
+        let mut studio = Self { redundancy: Redundancy::Two, ..Self::new(relays) };
+        (0..relays).for_each(|relay| studio.start(relay));
+        studio
+    }
+
+    /// Like [`Self::new`], with keys. The camera's token is `publish`.
     pub fn guarded(relays: usize, authority: Arc<dyn Authority>) -> Self {
         let member = |id: usize| Member {
             recorder_port: id as u16,
             ..Member::new(RelayId(id as u32), [10, 0, 0, 1].into(), vec![0], Rate::mbps(1000.0))
         };
-        let relay = |_| Relay { recorder: None, disk: MemoryDisk::default(), disk_stuck: false };
         let mut studio = Self {
             now: Time(0),
-            relays: (0..relays).map(relay).collect(),
+            relays: (0..relays).map(|_| Relay::default()).collect(),
             outputs: Vec::new(),
             filming: true,
             uplink: true,
+            trunk: true,
+            redundancy: Redundancy::Three,
             frames: 0,
             received_by_first: 0,
             key: Key { call: "hall".parse().unwrap(), take: take().id },
@@ -230,6 +244,7 @@ impl Studio {
         let mut recorder = Recorder::new(self.now, &self.members[relay], self.authority.clone());
         recorder.set_members(self.members.clone());
         recorder.set_egress(Rate::mbps(100.0));
+        recorder.set_redundancy(self.redundancy);
         recorder.on_disk(self.now, self.relays[relay].disk.boot(), self.wires.of(relay));
         self.relays[relay].recorder = Some(recorder);
     }
@@ -294,6 +309,10 @@ impl Studio {
         let now = self.now;
         for (conn, event) in std::mem::take(&mut self.wires.flying) {
             let Some(&party) = self.wires.ends.get(&conn) else { continue };
+            let is_from_relay = self.wires.ends.get(&ConnId(conn.0 ^ 1)) < Some(&CAMERA);
+            if is_from_relay && self.relays.get(party).is_some_and(|relay| relay.deaf) {
+                continue;
+            }
             self.received_by_first += usize::from(party == 0 && conn.0 % 2 == 0);
             let machine: Option<&mut dyn Machine> = match party {
                 CAMERA => self.saver.as_mut().map(|it| it as _),
@@ -306,7 +325,8 @@ impl Studio {
             }
         }
         self.film();
-        for (party, Relay { recorder, disk, disk_stuck }) in self.relays.iter_mut().enumerate() {
+        for (party, Relay { recorder, disk, disk_stuck, .. }) in self.relays.iter_mut().enumerate()
+        {
             let Some(recorder) = recorder else { continue };
             if recorder.deadline() <= now {
                 recorder.wake(now, self.wires.of(party));
@@ -325,7 +345,8 @@ impl Studio {
         if self.filming && self.now.0 % take().frame_span().0 == 0 {
             for unit in take().tracks().map(|track| unit(track, self.frames)) {
                 saver.push(self.now, &unit);
-                sent.extend(self.homes.iter().map(|&home| (home, unit.clone())));
+                let reached = self.homes.iter().take(if self.trunk { 2 } else { 1 });
+                sent.extend(reached.map(|&home| (home, unit.clone())));
             }
             self.frames += 1;
         }

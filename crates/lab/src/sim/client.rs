@@ -9,7 +9,7 @@ use super::host::Host;
 use super::packet::{Address, Packet};
 use super::post::Post;
 use crate::actor::{CameraActor, ViewerActor};
-use crate::link::{Dropped, Lane, Shaper};
+use crate::link::{Dropped, HEADER_BYTES, Lane, MTU_BYTES, Shaper};
 
 /// A machine that keeps a record of what its link does.
 pub trait Witness: Machine {
@@ -33,7 +33,7 @@ impl Witness for ViewerActor {
 
 impl Witness for CameraActor {
     fn outbound(&mut self, now: Time, bytes: usize) {
-        self.log.sent.add(now, bytes + crate::link::HEADER_BYTES);
+        self.log.sent.add(now, bytes + HEADER_BYTES);
     }
 }
 
@@ -76,7 +76,9 @@ impl<M: Witness> Client<M> {
             if let Some(rate) = packet.estimate {
                 self.host.machine.estimated(at, rate);
             }
-            let fate = self.inbound.push(at, packet.bytes as usize, packet);
+            // Only a reader is sent several packets as one, and its link has no limit.
+            let bytes = (packet.bytes as usize).min(MTU_BYTES - HEADER_BYTES);
+            let fate = self.inbound.push(at, bytes, packet);
             self.host.machine.inbound(at, fate.map(|_| wait));
         });
         while let Some((at, packet)) = self.inbound.pop(until - Span(1)) {

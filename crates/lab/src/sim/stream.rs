@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 use panorelay_core::quantity::{Span, Time};
 use panorelay_core::wire::Message;
 
-use super::packet::{MAX_PAYLOAD_BYTES, Segment};
+use super::packet::{HEADER_BYTES, MAX_PAYLOAD_BYTES, Segment};
+use crate::link;
 
 /// QUIC pads the packets of a handshake to this.
 const HANDSHAKE_BYTES: usize = 1200;
@@ -32,6 +33,8 @@ pub struct Stream {
     round_trip: Option<Span>,
     /// Timeouts since the last acknowledgement. Each doubles the next.
     timeouts: u32,
+    /// When the latest segment that has been confirmed was sent.
+    confirmed_sent: Time,
     received: u64,
     early: BTreeMap<u64, Segment>,
 }
@@ -44,6 +47,12 @@ impl Stream {
 
     /// Queues a message of `bytes`.
     pub fn write(&mut self, message: Message, bytes: usize) {
+        if let Message::Piece(piece) = &message {
+            // Its packets travel as one, with their headers. Their payload is hollow.
+            let bytes = bytes + piece.fragment().len as usize;
+            let headers = bytes / MAX_PAYLOAD_BYTES * (HEADER_BYTES + link::HEADER_BYTES);
+            return self.push(bytes + headers, Some(Box::new(message)));
+        }
         let whole = (bytes - 1) / MAX_PAYLOAD_BYTES;
         (0..whole).for_each(|_| self.push(MAX_PAYLOAD_BYTES, None));
         self.push(bytes - whole * MAX_PAYLOAD_BYTES, Some(Box::new(message)));
@@ -71,7 +80,13 @@ impl Stream {
         let window = if self.received == 0 { 1 } else { WINDOW };
         let patience = self.patience();
         let (mut next, mut timed_out) = (Time::NEVER, false);
-        for entry in self.outgoing.iter_mut().take(window).filter(|entry| !entry.confirmed) {
+        let unconfirmed = self.outgoing.iter_mut().take(window).filter(|entry| !entry.confirmed);
+        for (place, entry) in unconfirmed.enumerate() {
+            // Into silence, QUIC sends a probe and not a whole window of bulk again.
+            let is_bulk = matches!(entry.segment.message.as_deref(), Some(Message::Piece(_)));
+            if is_bulk && place > 0 && entry.tries > 0 && entry.sent > self.confirmed_sent {
+                continue;
+            }
             if entry.tries == 0 || entry.sent + patience <= now {
                 timed_out |= entry.tries > 0;
                 (entry.sent, entry.tries) = (now, entry.tries + 1);
@@ -97,6 +112,7 @@ impl Stream {
         let entry = number.checked_sub(first).and_then(|at| self.outgoing.get_mut(at as usize));
         if let Some(entry) = entry {
             entry.confirmed = true;
+            self.confirmed_sent = self.confirmed_sent.max(entry.sent);
             if entry.tries == 1 {
                 let sample = now - entry.sent;
                 let smooth = self.round_trip.unwrap_or(sample);

@@ -5,17 +5,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
 use crossbeam_channel::Sender;
-use panorelay_core::access::Authority;
 use panorelay_core::call::CallName;
-use panorelay_core::member::Member;
 use panorelay_core::quantity::{Rate, Span, Time};
-use panorelay_core::recording::{DiskEvent, Recorder};
+use panorelay_core::recording::{DiskEvent, Need, Recorder};
 use panorelay_core::relay::Shard;
 use panorelay_core::unit::Unit;
 
 use super::disk::Disk;
 use super::store::Store;
-use crate::clock;
 use crate::runner::{Handle, Runner, Running};
 use crate::socket::Socket;
 use crate::transport::{Config, Host};
@@ -39,7 +36,8 @@ pub(crate) struct Tap {
 /// What the recorder needs and what it has been granted, in bits a second; 0 until known.
 #[derive(Default)]
 struct Egress {
-    needed: AtomicI64,
+    urgent: AtomicI64,
+    steady: AtomicI64,
     granted: AtomicI64,
 }
 
@@ -47,7 +45,9 @@ impl Tap {
     /// Takes a shard's units for the recorder, and settles the egress between the two.
     pub fn serve(&self, shard: &mut Shard) {
         shard.recorded().for_each(|recorded| drop(self.units.try_send(recorded)));
-        let needed = Rate(self.egress.needed.load(Relaxed));
+        let Egress { urgent, steady, .. } = &*self.egress;
+        let needed =
+            Need { urgent: Rate(urgent.load(Relaxed)), steady: Rate(steady.load(Relaxed)) };
         if let Some(granted) = shard.share_egress(needed, self.recorder.meter().sent_bytes()) {
             self.egress.granted.store(granted.0, Relaxed);
         }
@@ -57,13 +57,11 @@ impl Tap {
 /// Starts the recorder's thread and its disk's. They end when the result is dropped. Without a
 /// store, it refuses all that it is given, and still leads operators to the other relays.
 pub(crate) fn start(
-    member: &Member,
-    authority: Arc<dyn Authority>,
+    recorder: Recorder,
     socket: Socket,
     transport: &Config,
     store: Option<Store>,
 ) -> io::Result<(Running<Recorder>, Tap)> {
-    let recorder = Recorder::new(clock::now(), member, authority);
     let runner = Runner::new(socket, Host::new(&transport.clone().bulk(), recorder), TURN)?;
     let (units, tapped) = crossbeam_channel::bounded(MAX_TAPPED);
     let tap = Tap { units, egress: Arc::default(), recorder: runner.handle() };
@@ -83,7 +81,9 @@ pub(crate) fn start(
         for (call, unit) in tapped.try_iter().take(tapped.len()) {
             recorder.record(now, call, unit);
         }
-        egress.needed.store(recorder.needed_egress().0, Relaxed);
+        let Need { urgent, steady } = recorder.needed_egress();
+        egress.urgent.store(urgent.0, Relaxed);
+        egress.steady.store(steady.0, Relaxed);
         if let granted @ 1.. = egress.granted.load(Relaxed) {
             recorder.set_egress(Rate(granted));
         }

@@ -16,7 +16,7 @@ pub use members::{MembersError, parse_member, read_members, write_members};
 use panorelay_core::access::{Authority, Open};
 use panorelay_core::feed::Strategy;
 use panorelay_core::member::{Member, Web};
-use panorelay_core::recording::Recorder;
+use panorelay_core::recording::{Recorder, Redundancy};
 use panorelay_core::relay::Shard;
 use prometheus_client::metrics::histogram::Histogram;
 pub use status::{RelayStatus, ShardStatus};
@@ -56,6 +56,8 @@ pub struct Settings {
     pub page: Page,
     /// Where it keeps recordings. Without a store it refuses to record.
     pub store: Option<Store>,
+    /// How many copies of them it sees to.
+    pub redundancy: Redundancy,
     /// The store's sync log, to serve to a load driver on another machine.
     pub sync_log: Option<PathBuf>,
 }
@@ -119,8 +121,9 @@ impl Relay {
         let transport = if keys.is_some() { transport } else { transport.for_local_pages() };
         let (authority, store) = (authority(&keys), settings.store);
         let turns = metrics::turns();
-        let (recorder, tap) =
-            recording::start(&member, authority.clone(), recorder_socket, &transport, store)?;
+        let mut recorder = Recorder::new(crate::clock::now(), &member, authority.clone());
+        recorder.set_redundancy(settings.redundancy);
+        let (recorder, tap) = recording::start(recorder, recorder_socket, &transport, store)?;
         let threads = shard::spawn_all(
             &member,
             sockets,

@@ -127,7 +127,7 @@ impl Recorder {
             }
             touched.insert(key);
         }
-        touched.iter().for_each(|key| self.report(key, net));
+        touched.iter().for_each(|key| self.report(now, key, net));
         self.active.append(&mut touched);
         if outcome.is_err_and(|why| self.commit.refuse(now, why)) {
             self.tend_guests(now, net);

@@ -1,17 +1,16 @@
 //! Serves those who dial a recorder: cameras, other recorders and operators.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use super::Recorder;
 use crate::access::{Right, ViewerId};
 use crate::call::CallName;
 use crate::machine::{ConnId, Event, Net};
 use crate::quantity::{Span, Time};
-use crate::recording::intake::Intake;
+use crate::recording::intake::Arrival;
 use crate::recording::{Greeting, Key, Manifest, Note};
-use crate::unit::{Frame, Unit};
-use crate::wire::{Message, Reason, Refusal, VERSION};
+use crate::unit::Frame;
+use crate::wire::{Message, Piece, Reason, Refusal, VERSION};
 
 /// Enough for every relay of the largest cluster and the cameras of a full relay.
 const MAX_GUESTS: usize = 4096;
@@ -19,19 +18,23 @@ const MAX_GUESTS: usize = 4096;
 const MAX_TAKES: usize = 1 << 19;
 /// A guest that has shown no right by then is sent away.
 const GREET_WITHIN: Span = Span::ms(10_000);
+/// However little egress there is for reports, a follower has its turn this often.
+const LONGEST_TURN: Span = Span::ms(1000);
 /// Twice what a reader keeps under way.
 const MAX_READS: usize = 2 * crate::recording::reading::READ_WINDOW;
 
 /// One connection that somebody else opened.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct Guest {
     since: Time,
+    /// Whether it has said anything since the last heartbeat.
+    spoke: bool,
     greeting: Option<Greeting>,
     /// The latest right that it proved. It stays good, so that a token may expire in mid-read.
     granted: Option<(Right, CallName)>,
     follows: BTreeSet<Key>,
     /// The frame that it is sending.
-    offer: Option<(Key, Intake)>,
+    offer: Option<(Key, Arrival)>,
 }
 
 /// Stands for the call in checks of rights that are not about one call.
@@ -58,12 +61,12 @@ impl Recorder {
         }
         match event {
             Event::Opened if self.loaded && self.guests.len() < MAX_GUESTS => {
-                let (greeting, granted, follows, offer) = Default::default();
-                self.guests.insert(conn, Guest { since: now, greeting, granted, follows, offer });
+                self.guests.insert(conn, Guest { since: now, ..Guest::default() });
             }
             Event::Opened => net.close(conn),
             Event::Closed => self.forget_guest(conn),
             Event::Message(message) if self.guests.contains_key(&conn) => {
+                self.guest(conn).spoke = true;
                 if let Err(refusal) = self.serve(now, conn, message, net) {
                     net.send(conn, Message::Refused(refusal));
                     net.close(conn);
@@ -85,9 +88,14 @@ impl Recorder {
     /// Shows cameras, recorders and waiting readers that it is alive, and sends strangers away.
     pub(super) fn tend_guests(&mut self, now: Time, net: &mut dyn Net) {
         let mut strangers = Vec::new();
-        for (&conn, guest) in &self.guests {
-            let listens = matches!(guest.granted, Some((Right::Peer | Right::Publish, _)));
-            if listens || self.outbox.is_pacing(conn) {
+        for (&conn, guest) in &mut self.guests {
+            let listens = match guest.granted {
+                // A relay that can speak and not hear must not pass for a copy.
+                Some((Right::Peer, _)) => std::mem::take(&mut guest.spoke),
+                Some((Right::Publish, _)) => true,
+                _ => self.outbox.is_pacing(conn),
+            };
+            if listens {
                 Note::Alive { refusal: self.commit.refusal() }.send(conn, net);
             } else if guest.granted.is_none() && now - guest.since > GREET_WITHIN {
                 strangers.push(conn);
@@ -100,7 +108,7 @@ impl Recorder {
     }
 
     /// Tells a take's followers whatever has changed since they were last told.
-    pub(super) fn report(&mut self, key: &Key, net: &mut dyn Net) {
+    pub(super) fn report(&mut self, now: Time, key: &Key, net: &mut dyn Net) {
         let Some(tape) = self.tapes.get_mut(key) else { return };
         let mut followers = std::mem::take(&mut tape.followers);
         for (&conn, told) in &mut followers {
@@ -108,7 +116,10 @@ impl Recorder {
                 Note::Manifest { manifest: tape.manifest.clone() }.send(conn, net);
             }
             let holding = tape.holding(self.me, conn);
-            if told.holding.as_ref() != Some(&holding) {
+            told.is_owed = told.holding.as_ref() != Some(&holding);
+            if told.is_owed && now >= told.next_at {
+                let turn = self.reports.time_for(holding.likely_bytes() * self.guests.len());
+                (told.is_owed, told.next_at) = (false, now + turn.min(LONGEST_TURN));
                 told.holding = Some(holding.clone());
                 Note::Holding(holding).send(conn, net);
             }
@@ -139,7 +150,7 @@ impl Recorder {
     ) -> Result<(), Refusal> {
         let note = match message {
             Message::Recording(note) => *note,
-            Message::Unit(unit) => return self.on_offered(now, conn, unit, net),
+            Message::Piece(piece) => return self.on_offered(now, conn, &piece, net),
             Message::OtherVersion { version } => return Err(other_version(version)),
             _ => return Err(misbehaved("this port serves recordings only")),
         };
@@ -163,8 +174,9 @@ impl Recorder {
             Note::Frame { key } => {
                 self.authorise(conn, Right::Peer, &any_call())?;
                 let tape = self.tapes.get(&key).ok_or(misbehaved("a frame before its manifest"))?;
-                self.guest(conn).offer = Some((key, Intake::for_one_frame(&tape.manifest.take)));
+                self.guest(conn).offer = Some((key, Arrival::new(&tape.manifest.take)));
             }
+            Note::Alive { .. } => {}
             Note::Survey { call, members } => self.on_survey(conn, call, members, net)?,
             Note::Read { key, frame } => self.on_read(conn, key, frame, net)?,
             _ => return Err(misbehaved("that is an answer, not a request")),
@@ -218,7 +230,7 @@ impl Recorder {
         }
         // Relays say for themselves whether they are holders.
         self.follow(now, conn, &Manifest { holders: BTreeSet::new(), ..manifest })?;
-        self.tapes.get_mut(&key).expect("it is followed").attend(conn, from);
+        self.tapes.get_mut(&key).expect("it is followed").attend(now, conn, from);
         Ok(())
     }
 
@@ -226,12 +238,12 @@ impl Recorder {
         &mut self,
         now: Time,
         conn: ConnId,
-        unit: Arc<Unit>,
+        piece: &Piece,
         net: &mut dyn Net,
     ) -> Result<(), Refusal> {
-        let offer = self.guest(conn).offer.as_mut().filter(|(key, _)| key.take == unit.header.take);
-        let (key, intake) = offer.ok_or(misbehaved("a unit outside any frame"))?;
-        if let Some(whole) = intake.insert(unit) {
+        let offer = self.guest(conn).offer.as_mut();
+        let (key, arrival) = offer.ok_or(misbehaved("a piece outside any frame"))?;
+        if let Some(whole) = arrival.add(piece).map_err(|bad| misbehaved(&bad.to_string()))? {
             let (key, frame) = (key.clone(), whole.frame);
             if !self.write(now, &key, whole) {
                 Note::Missing { key, frame }.send(conn, net);
@@ -280,8 +292,7 @@ impl Recorder {
         }
         match self.tapes.get(&key).filter(|tape| tape.held.contains(frame)) {
             Some(tape) => {
-                let bytes = tape.manifest.frame_bytes();
-                self.requests.extend(self.outbox.order(conn, (&key, frame), bytes));
+                self.requests.extend(self.outbox.order(conn, (&key, frame), tape.frame_bytes));
             }
             None => Note::Missing { key, frame }.send(conn, net),
         }

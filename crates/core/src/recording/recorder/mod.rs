@@ -1,7 +1,9 @@
 //! A relay's recorder: it keeps frames on disk, says truthfully which, and sees to it that each
-//! has a second copy somewhere.
+//! has its other copies.
 
 mod commit;
+mod consult;
+mod errand;
 mod guests;
 mod outbox;
 mod partners;
@@ -14,9 +16,12 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use self::commit::Commit;
+pub use self::errand::Need;
+use self::errand::{Errands, Hurry};
 use self::guests::Guest;
 use self::outbox::Outbox;
 use self::partners::Partners;
+pub use self::repair::Redundancy;
 use self::tape::Tape;
 use super::{DiskEvent, DiskRequest, Key, Manifest, Note, RecordedFrame};
 use crate::access::Authority;
@@ -36,6 +41,8 @@ const STALE_PER_TICK: usize = 256;
 
 /// The share of the relay's egress that it uses until it is told what it may use.
 const FIRST_SHARE: f64 = 0.02;
+/// The share that its reports may take. Only on a relay of a few megabits does that slow them.
+const REPORT_SHARE: f64 = 0.03;
 
 /// What a recorder tells its operator.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,8 +77,11 @@ pub struct Recorder {
     partners: Partners,
     commit: Commit,
     outbox: Outbox,
-    /// Since when it has had frames to copy, and the highest rate that they have called for.
-    hurry: Option<(Time, Rate)>,
+    /// The egress for telling followers what it holds.
+    reports: Rate,
+    redundancy: Redundancy,
+    hurry: Hurry,
+    need: Need,
     requests: Vec<DiskRequest>,
     damaged_frames: u64,
     ticked: Time,
@@ -93,7 +103,10 @@ impl Recorder {
             partners: Partners::default(),
             commit: Commit::default(),
             outbox: Outbox::new(member.capacity * FIRST_SHARE),
-            hurry: None,
+            reports: member.capacity * REPORT_SHARE,
+            redundancy: Redundancy::default(),
+            hurry: Hurry::default(),
+            need: Need::default(),
             requests: Vec::new(),
             damaged_frames: 0,
             ticked: now,
@@ -110,6 +123,16 @@ impl Recorder {
                 self.stale.insert(key.clone());
             }
         }
+    }
+
+    /// Sets how many copies it makes.
+    pub fn set_redundancy(&mut self, redundancy: Redundancy) {
+        self.redundancy = redundancy;
+    }
+
+    /// What it asks of the first shard.
+    pub fn needed_egress(&self) -> Need {
+        self.need
     }
 
     /// Tells it how much copies and reads may send, as the first shard has granted.
@@ -193,7 +216,7 @@ impl Recorder {
         if !tape.is_open() || !self.commit.admit(now, key, &frame) {
             return false;
         }
-        tape.begin_write(now, self.me, frame.frame);
+        tape.begin_write(now, self.me, &frame);
         self.active.insert(key.clone());
         self.note(now, key);
         self.requests.push(DiskRequest::Write(key.clone(), frame));
@@ -215,6 +238,7 @@ impl Recorder {
             self.heartbeat = now + HEARTBEAT;
             self.commit.expire_refusal(now);
             self.tend_guests(now, net);
+            self.partners.call_out(net);
         }
         self.partners.excuse(now, |conn| self.outbox.is_pacing(conn));
         self.partners.tend(now, &self.members, &*self.authority, net);
@@ -222,6 +246,7 @@ impl Recorder {
         self.active.extend((0..STALE_PER_TICK).map_while(|_| self.stale.pop_first()));
 
         let keys: Vec<Key> = self.active.iter().cloned().collect();
+        let mut errands = Errands::default();
         for key in &keys {
             if let Some(tape) = self.tapes.get_mut(key) {
                 tape.compare_tails(self.me);
@@ -229,9 +254,10 @@ impl Recorder {
             }
             self.note(now, key);
             self.consult_partners(now, key, net);
-            self.report(key, net);
+            self.report(now, key, net);
+            self.plan(now, key, &mut errands);
         }
-        self.copy(now, &keys);
+        self.copy(now, errands);
         if self.commit.begin_sync() {
             self.requests.push(DiskRequest::Sync);
         }

@@ -5,13 +5,17 @@ use std::ops::Bound;
 
 use crate::machine::{ConnId, Net};
 use crate::quantity::{Rate, Span, Time};
-use crate::recording::note::carry;
-use crate::recording::{DiskRequest, Key, RecordedFrame};
+use crate::recording::{DiskRequest, Key, Note, RecordedFrame};
 use crate::unit::Frame;
-use crate::wire::Message;
+use crate::wire::{Message, Piece};
 
 /// Sending may run this far ahead of its pace, so that it need not wake for every unit.
 const BURST: Span = Span::ms(4);
+/// A piece is a burst's worth, but fills at least one packet and is no burden to any buffer.
+const PIECE_BYTES: [usize; 2] = [1200, 64 << 10];
+/// Headers, as a share of a piece and for its last, short packet.
+const HEADER_SHARE: f64 = 0.045;
+const MESSAGE_OVERHEAD_BYTES: usize = 100;
 
 /// What one connection is owed.
 #[derive(Debug, Default)]
@@ -21,7 +25,7 @@ struct Queue {
     messages: VecDeque<Message>,
 }
 
-/// Connections take turns, unit by unit, so that a long copy starves no reader.
+/// Connections take turns, piece by piece, so that a long copy starves no reader.
 #[derive(Debug)]
 pub(super) struct Outbox {
     pub rate: Rate,
@@ -37,7 +41,16 @@ pub(super) struct Outbox {
 }
 
 fn payload(message: &Message) -> usize {
-    if let Message::Unit(unit) = message { unit.header.size as usize } else { 0 }
+    if let Message::Piece(piece) = message { piece.fragment().len as usize } else { 0 }
+}
+
+/// The messages that carry a frame, with at most `most` of its bytes in each.
+fn carry(key: &Key, frame: &RecordedFrame, most: usize) -> impl Iterator<Item = Message> {
+    let pieces = frame.units.iter().flat_map(move |unit| {
+        let offsets = (0..unit.header.size).step_by(most);
+        offsets.map(move |offset| Message::Piece(Piece::of(unit, offset, most as u32)))
+    });
+    std::iter::once(Note::Frame { key: key.clone() }.into()).chain(pieces)
 }
 
 impl Outbox {
@@ -77,10 +90,11 @@ impl Outbox {
     }
 
     pub fn on_read(&mut self, key: &Key, frame: &RecordedFrame) {
+        let most = self.rate.bytes_in(BURST).clamp(PIECE_BYTES[0], PIECE_BYTES[1]);
         for conn in self.end_read(key, frame.frame) {
             if let Some(queue) = self.queues.get_mut(&conn) {
                 self.bytes += frame.bytes();
-                queue.messages.extend(carry(key, frame));
+                queue.messages.extend(carry(key, frame, most));
             }
         }
     }
@@ -109,7 +123,7 @@ impl Outbox {
             queue.frames -= usize::from(matches!(message, Message::Recording(_)));
             self.bytes -= bytes;
             self.sent_bytes += bytes as u64;
-            self.ahead.0 += bytes;
+            self.ahead.0 += bytes + (bytes as f64 * HEADER_SHARE) as usize + MESSAGE_OVERHEAD_BYTES;
             self.served = conn;
             net.send(conn, message);
         }
@@ -133,5 +147,34 @@ impl Outbox {
         let (conns, bytes) = self.reading.remove(&(key.clone(), frame)).unwrap_or_default();
         self.bytes -= bytes;
         conns
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::hop::Assembler;
+    use crate::unit::{TakeId, Track, Unit, UnitId};
+
+    #[test]
+    fn a_keyframe_leaves_in_pieces_of_one_burst_that_make_it_again() {
+        let (id, bytes) = (UnitId { track: Track::BASE, frame: 0 }, vec![7; 100_001].into());
+        let unit = Unit::seal(TakeId(1), id, None, Time(0), bytes);
+        let key = Key { call: "hall".parse().unwrap(), take: TakeId(1) };
+        let mut outbox = Outbox::new(Rate::mbps(10.0));
+        outbox.order(ConnId(1), (&key, 0), 0);
+        outbox.on_read(&key, &RecordedFrame { frame: 0, units: [Arc::new(unit.clone())].into() });
+
+        let (mut assembler, mut whole) = (Assembler::default(), None);
+        for message in outbox.queues[&ConnId(1)].messages.iter().skip(1) {
+            let mut bytes = Vec::new();
+            message.encode(&mut bytes);
+            assert!(bytes.len() < 5100);
+            let Ok(Some((Message::Piece(piece), _))) = Message::decode(&bytes) else { panic!() };
+            whole = assembler.push(Time(0), &piece.fragment()).unwrap();
+        }
+        assert_eq!(whole, Some(unit));
     }
 }

@@ -1,5 +1,6 @@
 //! A recorder's connections to the relays with which it shares takes, and whether they are alive.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::access::{Authority, Right};
@@ -61,10 +62,10 @@ impl Partner {
         if self.flying.is_empty() {
             self.progress = now;
         }
-        let new = self.flying.insert((key.clone(), frame), bytes).is_none();
-        self.flying_bytes += if new { bytes } else { 0 };
         self.used = now;
-        new
+        let Entry::Vacant(flight) = self.flying.entry((key.clone(), frame)) else { return false };
+        self.flying_bytes += *flight.insert(bytes);
+        true
     }
 
     fn forget_flights(&mut self) {
@@ -116,15 +117,24 @@ impl Partners {
         partner.conn
     }
 
-    /// Notes a sign of life. Returns whose.
-    pub fn heard(&mut self, now: Time, conn: ConnId) -> Option<RelayId> {
+    /// Notes a partner's message, and returns whose it is. One that cannot hear goes on reporting,
+    /// so only a heartbeat is a sign of life, or any answer on the new connection to one that is down.
+    pub fn heard(&mut self, now: Time, conn: ConnId, note: &Note) -> Option<RelayId> {
         let &relay = self.by_conn.get(&conn)?;
         let partner = self.all.get_mut(&relay)?;
-        (partner.heard, self.in_touch) = (now, true);
+        if partner.down || matches!(note, Note::Alive { .. }) {
+            partner.heard = now;
+        }
+        self.in_touch = true;
         if std::mem::take(&mut partner.down) {
             self.changed.insert(relay);
         }
         Some(relay)
+    }
+
+    /// Gives every partner something to answer with its heartbeat.
+    pub fn call_out(&self, net: &mut dyn Net) {
+        self.by_conn.keys().for_each(|&conn| Note::Alive { refusal: None }.send(conn, net));
     }
 
     pub fn set_refusing(&mut self, now: Time, relay: RelayId, refusing: bool) {
@@ -181,8 +191,8 @@ impl Partners {
             if std::mem::take(&mut partner.resting) {
                 partner.conn = None;
             }
-            let silent = now - partner.heard > SILENCE && now > self.patient_until;
-            if silent && !std::mem::replace(&mut partner.down, true) {
+            let silent = now - partner.heard > SILENCE;
+            if silent && now > self.patient_until && !std::mem::replace(&mut partner.down, true) {
                 self.changed.insert(relay);
             }
             let stalled = !partner.flying.is_empty() && now - partner.progress > STALL;

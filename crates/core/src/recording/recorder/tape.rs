@@ -14,6 +14,10 @@ use crate::unit::{Frame, Unit};
 const NOTE_EVERY: Span = Span::ms(2000);
 /// A frame that came this lately is most likely reaching the other holder by the live path.
 const FRESH: Span = Span::ms(250);
+/// About how many frames their mean size is taken over.
+const MEAN_OF: usize = 32;
+/// A camera that has said nothing for this long may have died, and its unsaved frames with it.
+const CAMERA_SILENCE: Span = Span::ms(1000);
 /// A take that has stood still for this long has lost its camera, which keeps nothing as old.
 const ABANDONED_AFTER: Span = Span::ms(120_000);
 
@@ -24,6 +28,7 @@ pub(super) struct Session {
     /// The oldest frame that the camera's unsaved frames need.
     pub from: Frame,
     intake: Intake,
+    heard: Time,
 }
 
 /// A conversation with a partner about one take. It is void once the connection is gone.
@@ -40,6 +45,9 @@ pub(super) struct Consultation {
 pub(super) struct Follower {
     pub version: u64,
     pub holding: Option<Holding>,
+    /// Whether it has news waiting, and when it may next be told any.
+    pub is_owed: bool,
+    pub next_at: Time,
 }
 
 #[derive(Debug)]
@@ -54,6 +62,8 @@ pub(super) struct Tape {
     pub held: FrameSet,
     pub coming: FrameSet,
     pub erased: bool,
+    /// The mean size of its latest frames. Frequent keyframes can make it thrice the nominal.
+    pub frame_bytes: usize,
     /// Whether it knows that it has the end of the take. A disk cannot tell that it is an old one,
     /// so this takes the camera's word, or that of the other relay of the pair.
     pub has_tail: bool,
@@ -65,7 +75,7 @@ pub(super) struct Tape {
     pub candidates: Vec<RelayId>,
     /// How many frames no partner is known to hold.
     pub lacking_copy: usize,
-    /// Whether there is a partner to send them to.
+    /// Whether it has frames that are short of copies, and a partner to send them to.
     pub copying: bool,
 }
 
@@ -73,6 +83,7 @@ impl Tape {
     /// A take that is not on the disk yet.
     pub fn new(now: Time, manifest: Manifest) -> Self {
         Self {
+            frame_bytes: manifest.frame_bytes(),
             manifest,
             changed: now,
             noted: None,
@@ -110,12 +121,18 @@ impl Tape {
     }
 
     /// Serves the take's camera, in place of any earlier connection of it.
-    pub fn attend(&mut self, conn: ConnId, from: Frame) {
+    pub fn attend(&mut self, now: Time, conn: ConnId, from: Frame) {
         let intake = self.session.take().map(|session| session.intake);
         let mut intake = intake.unwrap_or_else(|| Intake::new(&self.manifest.take));
         intake.remove_below(from);
         self.has_tail = true;
-        self.session = (!self.manifest.deleted).then_some(Session { conn, from, intake });
+        self.session =
+            (!self.manifest.deleted).then_some(Session { conn, from, intake, heard: now });
+    }
+
+    /// Whether the camera is there to keep the frames that are not saved, and to say which are.
+    pub fn has_camera(&self, now: Time) -> bool {
+        self.session.as_ref().is_some_and(|session| now - session.heard < CAMERA_SILENCE)
     }
 
     /// Takes in a unit from the live path. Returns the frame that it finishes.
@@ -130,13 +147,20 @@ impl Tape {
         self.held.contains(frame) || self.coming.contains(frame)
     }
 
+    /// Whether it has anything to look after: frames, their camera, or the tombstone.
+    pub fn has_something(&self) -> bool {
+        !self.held.is_empty() || self.session.is_some() || self.manifest.deleted
+    }
+
     /// Whether it takes another frame.
     pub fn is_open(&self) -> bool {
         let runs = self.held.run_count() + self.coming.len();
         !self.manifest.deleted && runs < FrameSet::MAX_RUNS
     }
 
-    pub fn begin_write(&mut self, now: Time, me: RelayId, frame: Frame) {
+    pub fn begin_write(&mut self, now: Time, me: RelayId, whole: &RecordedFrame) {
+        let frame = whole.frame;
+        self.frame_bytes = (self.frame_bytes * (MEAN_OF - 1) + whole.bytes()) / MEAN_OF;
         self.manifest.add_holder(me);
         self.coming.insert(frame);
         if let Some(session) = &mut self.session {
@@ -196,7 +220,8 @@ impl Tape {
     pub fn is_busy(&self, me: RelayId) -> bool {
         let unnoted = self.noted.as_ref().is_none_or(|(old, _)| self.manifest != *old);
         let writing = unnoted || !self.coming.is_empty() || !self.fresh.is_empty();
-        writing || self.session.is_some() || self.copying || self.could_close(me)
+        let owing = self.followers.values().any(|follower| follower.is_owed);
+        writing || owing || self.session.is_some() || self.copying || self.could_close(me)
     }
 
     /// Forgets which frames were fresh, once none is.

@@ -1,0 +1,145 @@
+//! Which copies go first, and how much egress they call for.
+
+use super::Recorder;
+use super::tape::Tape;
+use crate::member::RelayId;
+use crate::quantity::{Rate, Span, Time};
+use crate::recording::{FrameSet, Key};
+
+/// The window bounds how long a live frame's sync waits behind copies at the partner, and still
+/// moves 2 Gbit/s if a confirmation takes 130 ms. The next failure may come ten seconds after the
+/// last, but most of those can be gone before there is a relay to copy to.
+const RESCUE: Pace =
+    Pace { window_bytes: 32 << 20, backlog: Span::ms(100), within: Span::ms(1500) };
+/// Frames that a camera is waiting for have room beyond a rescue's.
+const LIVE: Pace = Pace { window_bytes: 48 << 20, backlog: Span::ms(200), within: Span::ms(1000) };
+/// Third copies have less, and are ordered only while nothing else is waiting.
+const SPARE: Pace = Pace { window_bytes: 16 << 20, backlog: Span::ms(60), within: Span::ms(2000) };
+/// A rescue that takes longer than this, as of a whole archive, goes on in what viewers leave.
+const HURRY_FOR: Span = Span::ms(15_000);
+/// A take that is behind catches up at this many times its own rate, unless egress is idle.
+const CATCH_UP: f64 = 1.5;
+/// Cameras are served before a rescue only if that cannot take more than this share of the egress.
+const LIVE_SHARE: f64 = 0.25;
+
+/// The egress that a recorder needs even if live tiles must make way. Mostly none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Need {
+    /// For saved frames that have only one copy. They cannot be replaced, and yield only to bases.
+    pub urgent: Rate,
+    /// To keep up with running takes.
+    pub steady: Rate,
+}
+
+/// How hard one kind of errand is pressed.
+struct Pace {
+    /// The most that is unconfirmed at one partner, and that waits in the outbox.
+    window_bytes: usize,
+    backlog: Span,
+    /// How soon it should be done.
+    within: Span,
+}
+
+/// Frames of one take that one partner should be sent.
+pub(super) struct Errand {
+    key: Key,
+    to: RelayId,
+    frames: FrameSet,
+    frame_bytes: usize,
+    /// The rate at which the take grows.
+    growth: Rate,
+}
+
+impl Errand {
+    pub fn new(tape: &Tape, to: RelayId, frames: FrameSet) -> Self {
+        let &Tape { ref manifest, frame_bytes, .. } = tape;
+        let growth =
+            tape.session.as_ref().map(|_| Rate::of(frame_bytes, manifest.take.frame_span()));
+        Self { key: manifest.key(), to, frames, frame_bytes, growth: growth.unwrap_or_default() }
+    }
+
+    fn rate(&self, pace: &Pace) -> Rate {
+        Rate::of(self.frames.len().saturating_mul(self.frame_bytes), pace.within)
+    }
+}
+
+/// All that there is to copy at one tick.
+#[derive(Default)]
+pub(super) struct Errands {
+    /// What cameras are waiting for.
+    pub live: Vec<Errand>,
+    /// Second copies of saved frames.
+    pub rescue: Vec<Errand>,
+    /// Second copies of the frames after those, once the camera has gone. Some may have been saved.
+    pub tails: Vec<Errand>,
+    /// Third copies.
+    pub spare: Vec<Errand>,
+}
+
+fn total(errands: &[Errand], part: impl Fn(&Errand) -> Rate) -> Rate {
+    errands.iter().fold(Rate::ZERO, |sum, errand| sum + part(errand).min(Rate::UNLIMITED))
+}
+
+/// A rescue's claim on the egress. It does not slacken as the rescue nears its end.
+#[derive(Debug, Default)]
+pub(super) struct Hurry {
+    rate: Rate,
+    /// What the frames called for at the last tick.
+    called_for: Rate,
+    until: Time,
+}
+
+impl Hurry {
+    fn update(&mut self, now: Time, called_for: Rate) -> Rate {
+        // Only a new loss makes more of them, and it starts the time afresh.
+        if called_for > std::mem::replace(&mut self.called_for, called_for) {
+            (self.rate, self.until) = (self.rate.max(called_for), now + HURRY_FOR);
+        } else if called_for == Rate::ZERO || now >= self.until {
+            self.rate = Rate::ZERO;
+        }
+        self.rate
+    }
+}
+
+impl Recorder {
+    /// Orders as many copies as there is room for, and works out what egress they need.
+    pub(super) fn copy(&mut self, now: Time, Errands { live, rescue, tails, spare }: Errands) {
+        let steady = |errands, pace| total(errands, |it| it.rate(pace).min(it.growth * CATCH_UP));
+        let urgent = |errands| total(errands, |errand| errand.rate(&RESCUE));
+        self.need = Need {
+            urgent: self.hurry.update(now, urgent(&rescue) + urgent(&tails)),
+            steady: steady(&live, &LIVE) + steady(&spare, &SPARE),
+        };
+        // A camera can send its frames again, so when egress is short it is the one to wait.
+        let is_short = total(&live, |errand| errand.growth) > self.outbox.rate * LIVE_SHARE;
+        let order = match is_short && self.need.urgent > Rate::ZERO {
+            true => vec![(rescue, RESCUE), (tails, RESCUE), (live, SPARE)],
+            false => vec![(live, LIVE), (rescue, RESCUE), (tails, RESCUE), (spare, SPARE)],
+        };
+        for (mut errands, pace) in order {
+            // Takes go in turn, from a different one each time, as there may be room for only one.
+            let first = now.0.unsigned_abs() as usize / 1000 % errands.len().max(1);
+            errands.rotate_left(first);
+            while !errands.is_empty() {
+                errands.retain(|errand| self.run(now, errand, &pace));
+            }
+        }
+    }
+
+    /// Orders the oldest frame that is not under way, as the later ones are of no use without it.
+    /// False if there is none, or no room.
+    fn run(&mut self, now: Time, errand: &Errand, pace: &Pace) -> bool {
+        let &Errand { ref key, to, ref frames, frame_bytes: bytes, .. } = errand;
+        if frames.is_empty() || self.outbox.backlog() > pace.backlog {
+            return false;
+        }
+        let Some(conn) = self.partners.address(now, to) else { return false };
+        let partner = self.partners.entry(now, to);
+        if !partner.has_room(pace.window_bytes) {
+            return false;
+        }
+        let next = frames.iter().find(|&frame| partner.launch(now, key, frame, bytes));
+        self.requests.extend(next.and_then(|frame| self.outbox.order(conn, (key, frame), bytes)));
+        next.is_some()
+    }
+}

@@ -1,0 +1,79 @@
+//! One holder is lost after another, with too little time or egress between them.
+
+use panorelay_core::quantity::Rate;
+use panorelay_core::recording::FrameSet;
+
+use crate::studio::Studio;
+
+/// A little more than the take's own rate.
+const THIN: Rate = Rate::mbps(1.1);
+
+fn is_hurrying(studio: &Studio, relay: usize) -> bool {
+    studio.relays[relay].recorder.as_ref().unwrap().needed_egress().urgent > Rate::ZERO
+}
+
+#[test]
+fn a_take_too_long_to_copy_in_ten_seconds_outlives_both_its_holders() {
+    let mut studio = Studio::new(4);
+    studio.grant(THIN);
+    studio.run(120.0);
+    studio.finish();
+    for holder in [0, 1] {
+        studio.wipe(holder);
+        studio.run(10.0);
+    }
+    assert_eq!(studio.verify().present, (0..studio.frames).into());
+}
+
+#[test]
+fn each_frame_gets_three_copies_and_no_more_and_gets_them_back() {
+    let copies = |studio: &Studio| (0..5).map(|relay| studio.on_disk(relay).len()).sum::<usize>();
+    let mut studio = Studio::new(5);
+    studio.run(10.0);
+    studio.finish();
+    assert_eq!(copies(&studio), 3 * studio.frames as usize);
+    studio.wipe(0);
+    studio.run(5.0);
+    assert_eq!(copies(&studio), 3 * studio.frames as usize);
+}
+
+#[test]
+fn a_holder_that_can_speak_but_not_hear_is_soon_not_counted_as_a_copy() {
+    let mut studio = Studio::with_two_copies(3);
+    studio.run(5.0);
+    let saved = studio.saved();
+    studio.relays[1].deaf = true;
+    studio.run(3.0);
+    assert_eq!(saved.without(&studio.on_disk(2)), FrameSet::default());
+}
+
+#[test]
+fn on_thin_egress_saved_frames_are_copied_before_those_that_the_camera_still_keeps() {
+    let mut studio = Studio::new(2);
+    studio.run(5.0);
+    let saved = studio.saved();
+    studio.wipe(1);
+    studio.trunk = false;
+    studio.run(3.0);
+    studio.start(1);
+    studio.grant(THIN);
+    studio.run(7.0);
+    assert_eq!(saved.without(&studio.on_disk(1)), FrameSet::default());
+}
+
+#[test]
+fn a_long_rescue_stops_claiming_egress_and_a_new_loss_claims_it_again() {
+    let mut studio = Studio::with_two_copies(4);
+    studio.run(60.0);
+    studio.finish();
+    studio.grant(THIN);
+    studio.wipe(1);
+    studio.run(3.0);
+    assert!(is_hurrying(&studio, 0));
+    studio.run(17.0);
+    assert!(!is_hurrying(&studio, 0));
+
+    studio.wipe(if studio.on_disk(2).is_empty() { 3 } else { 2 });
+    studio.run(3.0);
+    assert!(is_hurrying(&studio, 0));
+}
