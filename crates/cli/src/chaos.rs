@@ -17,7 +17,7 @@ pub struct Args {
     /// How many seeds to try
     #[arg(long, value_name = "N", default_value_t = 1000)]
     seeds: u32,
-    /// The first of them
+    /// The first of them. From 4000000000 on, recordings lose one holder after another
     #[arg(long, value_name = "SEED", default_value_t = 0)]
     from: u32,
     /// Run this one seed, and print its scenario, its log and its report

@@ -16,9 +16,9 @@ use crate::sim::{Cut, Mishap, Options, Peers};
 use crate::source::{Motion, Structure};
 
 /// Second paths have been rebuilt this long after a relay fails or returns.
-const RECOVERY_S: f64 = 4.0;
+pub(super) const RECOVERY_S: f64 = 4.0;
 /// Nothing begins so late that its consequences would go unseen.
-const TAIL_S: f64 = 2.0;
+pub(super) const TAIL_S: f64 = 2.0;
 
 /// The cast and the options that a seed stands for.
 pub fn draw(seed: u64) -> (Cast, Options) {
@@ -47,15 +47,15 @@ pub fn draw(seed: u64) -> (Cast, Options) {
     (cast, options)
 }
 
-struct Dice(Rng);
+pub(super) struct Dice(pub Rng);
 
 impl Dice {
     /// Rounded, so that a printed scenario is easy to read.
-    fn between(&mut self, low: f64, high: f64) -> f64 {
+    pub fn between(&mut self, low: f64, high: f64) -> f64 {
         ((low + (high - low) * self.0.f64()) * 1e3).round() / 1e3
     }
 
-    fn span(&mut self, low_s: f64, high_s: f64) -> Span {
+    pub fn span(&mut self, low_s: f64, high_s: f64) -> Span {
         Span::secs(self.between(low_s, high_s))
     }
 
@@ -64,11 +64,11 @@ impl Dice {
         Range { low: ends[0].min(ends[1]), high: ends[0].max(ends[1]) }
     }
 
-    fn chance(&mut self, share: f64) -> bool {
+    pub fn chance(&mut self, share: f64) -> bool {
         self.0.f64() < share
     }
 
-    fn pick<T: Copy, const N: usize>(&mut self, choices: [T; N]) -> T {
+    pub fn pick<T: Copy, const N: usize>(&mut self, choices: [T; N]) -> T {
         choices[self.0.usize(..N)]
     }
 
@@ -94,7 +94,7 @@ impl Dice {
         calls.iter().map(&mut bases).sum::<f64>().ceil()
     }
 
-    fn calls(&mut self) -> Calls {
+    pub fn calls(&mut self) -> Calls {
         let (camera, most) = (self.camera(), self.pick([2, 6, 6, 12, 30]));
         Calls {
             viewers: Range::exactly(f64::from(self.0.u8(1..=most))),
@@ -190,7 +190,7 @@ impl Dice {
         }
     }
 
-    fn cut(&mut self) -> Cut {
+    pub fn cut(&mut self) -> Cut {
         let relays = Peers { relays: true, clients: false };
         let clients = Peers { relays: false, clients: true };
         let (peers, none) =
@@ -234,7 +234,7 @@ impl Dice {
     }
 
     /// What befalls cameras and viewers.
-    fn upsets(&mut self, cast: &mut Cast, options: &mut Options) {
+    pub fn upsets(&mut self, cast: &mut Cast, options: &mut Options) {
         for call in 0..cast.calls.len() {
             let during = self.interruption(cast.calls[call].start, cast.scenario.end());
             match self.0.u8(..8) {

@@ -3,6 +3,7 @@
 //! A seed stands for a whole trial, so one that fails can be replayed exactly.
 
 mod draw;
+mod losses;
 mod stalls;
 #[cfg(test)]
 mod tests;
@@ -18,6 +19,9 @@ use crate::cast::Cast;
 use crate::report::Report;
 use crate::sim::{self, Options, Sabotage};
 
+/// Seeds from this one on stand for trials in which recordings lose one holder after another.
+pub const FIRST_LOSS_SEED: u64 = 4_000_000_000;
+
 /// One seed's scenario, with all that befalls it.
 pub struct Trial {
     cast: Cast,
@@ -27,7 +31,8 @@ pub struct Trial {
 impl Trial {
     /// The trial that a seed stands for, on a system that may be broken on purpose.
     pub fn new(seed: u64, sabotage: Option<Sabotage>) -> Self {
-        let (cast, options) = draw::draw(seed);
+        let draw = if seed < FIRST_LOSS_SEED { draw::draw } else { losses::draw };
+        let (cast, options) = draw(seed);
         Self { cast, options: Options { sabotage, ..options } }
     }
 

@@ -19,6 +19,12 @@ fn random_faults_break_no_promise() {
     assert!(sweep.faults > 200 && sweep.admitted > 10 * sweep.refused.max(100), "{sweep:?}");
 }
 
+#[test]
+fn recordings_outlive_one_loss_after_another_on_short_egress() {
+    let sweep = Sweep::run(FIRST_LOSS_SEED..FIRST_LOSS_SEED + 32, None, || {});
+    assert!(sweep.failures.is_empty() && sweep.faults > 64, "{sweep:#?}");
+}
+
 /// The same seeds pass without sabotage, as part of [`SEEDS`].
 fn assert_caught(sabotage: Sabotage, violation: &str) {
     let sweep = Sweep::run(FEW_SEEDS, Some(sabotage), || {});
