@@ -6,6 +6,7 @@ use fastrand::Rng;
 use panorelay_core::prefetch::prefetch;
 use panorelay_core::quantity::{Span, Time};
 use panorelay_core::sphere::{Gaze, wrap_deg};
+use smallvec::SmallVec;
 
 use crate::scenario::{self, Model, Range, Storm};
 use crate::trace::Trace;
@@ -23,8 +24,8 @@ const SETTLE: Span = Span::ms(2000);
 /// One head, for the whole of a viewer's stay.
 #[derive(Clone, Debug)]
 pub struct Head {
-    /// Each lasts until the next starts.
-    moves: Vec<(Time, Move)>,
+    /// Each lasts until the next starts. A recorded head has few.
+    moves: SmallVec<[(Time, Move); 4]>,
     storms: Vec<[Time; 2]>,
 }
 
@@ -46,7 +47,7 @@ impl Head {
         storms: &[(Time, &Storm)],
         rng: &mut Rng,
     ) -> Self {
-        let mut head = Self { moves: Vec::new(), storms: Vec::new() };
+        let mut head = Self { moves: SmallVec::new(), storms: Vec::new() };
         let start = Gaze::new(ANY_YAW_DEG.draw(rng) as f32, PITCH_DEG.draw(rng) as f32);
         head.moves.push((join, Move::Turn { from: start, by_deg: [0.0; 2], takes: Span(1) }));
         let trace = rng.choice(traces).map(|trace| (trace, Span(rng.i64(0..2 * trace.end().0))));
@@ -130,7 +131,7 @@ impl Head {
     fn join_storm(&mut self, [begins, arrives]: [Time; 2], storm: &Storm) {
         let from = self.gaze(begins);
         let by_deg = [wrap_deg(storm.yaw_deg - from.yaw_deg), storm.pitch_deg - from.pitch_deg];
-        self.moves.retain(|&(start, _)| start <= begins);
+        self.moves.retain(|&mut (start, _)| start <= begins);
         self.moves.push((begins, Move::Turn { from, by_deg, takes: arrives - begins }));
         self.storms.push([begins, arrives]);
     }

@@ -14,6 +14,7 @@ pub struct Trace<const N: usize> {
     pub times: Vec<Time>,
     /// Each row's values.
     pub rows: Vec<[f32; N]>,
+    end: Time,
 }
 
 impl<const N: usize> Trace<N> {
@@ -34,7 +35,7 @@ impl<const N: usize> Trace<N> {
 
     /// Reads a heading, then rows of a time in milliseconds and `N` values.
     pub fn parse(text: &str) -> Result<Self, String> {
-        let mut trace = Self { times: Vec::new(), rows: Vec::new() };
+        let mut trace = Self { times: Vec::new(), rows: Vec::new(), end: Time(0) };
         let mut origin_ms = None;
         for (index, line) in text.lines().enumerate().skip(1).filter(|(_, l)| !l.trim().is_empty())
         {
@@ -48,6 +49,7 @@ impl<const N: usize> Trace<N> {
                 _ => {
                     trace.times.push(time);
                     trace.rows.push(row);
+                    trace.end = time;
                 }
             }
         }
@@ -66,7 +68,7 @@ impl<const N: usize> Trace<N> {
 
     /// The time of the last row.
     pub fn end(&self) -> Time {
-        self.times[self.times.len() - 1]
+        self.end
     }
 
     /// The row that a time would fall in if all were evenly spaced, as they nearly are.

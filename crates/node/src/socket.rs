@@ -13,8 +13,9 @@ use crate::transport::{Burst, Packet};
 
 /// Rides out a tenth of a second off the core. The kernel caps it at `net.core.rmem_max`.
 const KERNEL_BUFFER_BYTES: usize = 8 << 20;
-/// The kernel may join up to this much from one sender.
-const JOINED_BYTES: usize = 1 << 16;
+/// The kernel may join up to this much from one sender. The excess over 64 KiB keeps the starts of
+/// an inbox's rooms from falling on the same lines of the processor's cache.
+const JOINED_BYTES: usize = (1 << 16) + 2048;
 /// What IPv4 and UDP add to each packet.
 const HEADER_BYTES: usize = 28;
 

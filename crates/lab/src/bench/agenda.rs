@@ -5,6 +5,7 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
+use panorelay_core::prefetch::prefetch_room;
 use panorelay_core::quantity::{Span, Time};
 
 use super::wheel::Wheel;
@@ -40,6 +41,11 @@ impl Agenda {
         let holes: Vec<_> = leeways.map(hole).collect();
         let ready = (0..holes.len()).map(|tag| (Time(0), tag)).collect();
         Self { holes, wheel: Wheel::default(), ready }
+    }
+
+    /// Asks the processor for where a party's next packet will be kept.
+    pub fn prefetch(&self, tag: usize) {
+        self.holes.get(tag).into_iter().for_each(|hole| prefetch_room(&hole.parcels, 2));
     }
 
     /// Keeps a packet for a party's next turn, if there is such a party.

@@ -3,7 +3,7 @@
 use panorelay_core::prefetch::prefetch;
 use panorelay_core::quantity::{Span, Time};
 use panorelay_node::socket::{Inbox, Socket};
-use panorelay_node::transport::tag_of;
+use panorelay_node::transport::{Packet, tag_of};
 
 use super::Part;
 use super::agenda::{Agenda, Parcel};
@@ -20,6 +20,11 @@ const PARTING: Span = Span::ms(300);
 const LAST_WORDS: Span = Span::secs(5.0);
 /// A party with nothing to do still gets a turn this often, which keeps the wheel short.
 const LONGEST_REST: Span = Span::ms(250);
+/// Waking for every tick takes a twentieth of a core. A thread that has been busy for this share of
+/// the run sleeps this much longer, and its packets count as late by as much. One with a camera
+/// never does, because a relay learns an uplink's rate from the spacing of its packets.
+const BUSY_SHARE: f64 = 0.3;
+const BUSY_REST: Span = Span(500);
 
 pub(super) struct Worker<'a> {
     stage: &'a Stage,
@@ -53,6 +58,7 @@ impl<'a> Worker<'a> {
         while stage.now() < Time(0) && !stage.is_abandoned() {
             stage.sleep_until(Time(0).min(stage.now() + LONGEST_REST));
         }
+        let has_camera = self.parties.iter().any(|party| matches!(party.actor(), Actor::Camera(_)));
         let mut busy = Span::ZERO;
         while !stage.is_abandoned() && !self.is_finished(end) {
             let started = stage.now();
@@ -63,7 +69,10 @@ impl<'a> Worker<'a> {
             busy += stage.now() - started;
             if !more_packets && !more_turns {
                 // Packets bear the kernel's time of arrival, so none needs to wake the thread.
-                stage.sleep_until(self.outbox.deadline());
+                let is_busy = !has_camera && busy > (started - Time(0)) * BUSY_SHARE;
+                stage.sleep_until(
+                    self.outbox.deadline() + if is_busy { BUSY_REST } else { Span::ZERO },
+                );
             }
         }
         Part { load: busy / (stage.now() - Time(0)), ..self.hand_in() }
@@ -72,14 +81,21 @@ impl<'a> Worker<'a> {
     /// Reads until the socket is empty or time is up, and says whether there may be more.
     fn listen(&mut self, inbox: &mut Inbox, until: Time) -> bool {
         loop {
-            let (asked, mut answered) = (self.stage.now(), None);
-            let more = self.socket.receive(inbox, |packet, waited| {
-                let sent = *answered.get_or_insert_with(|| self.stage.now()) - waited;
-                self.heard = self.heard.max(sent);
-                let tag = tag_of(packet.bytes).map_or(usize::MAX, |tag| tag as usize);
-                let mut bytes = self.spare.pop().unwrap_or_else(|| Vec::with_capacity(MTU_BYTES));
-                packet.bytes.clone_into(&mut bytes);
-                self.agenda.post(tag, Parcel { sent, from: packet.from, bytes });
+            let asked = self.stage.now();
+            let more = self.socket.receive_batch(inbox, |batch| {
+                let answered = self.stage.now();
+                let tag = |packet: &Packet<'_>| {
+                    tag_of(packet.bytes).map_or(usize::MAX, |tag| tag as usize)
+                };
+                batch.iter().for_each(|(packet, _)| self.agenda.prefetch(tag(packet)));
+                for (packet, waited) in batch {
+                    let (sent, from) = (answered - *waited, packet.from);
+                    let mut bytes =
+                        self.spare.pop().unwrap_or_else(|| Vec::with_capacity(MTU_BYTES));
+                    packet.bytes.clone_into(&mut bytes);
+                    self.agenda.post(tag(packet), Parcel { sent, from, bytes });
+                    self.heard = self.heard.max(sent);
+                }
             });
             if !more {
                 self.heard = self.heard.max(asked);

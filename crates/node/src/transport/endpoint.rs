@@ -12,6 +12,7 @@ use quinn_proto::{
     ClientConfig, ConnectError, ConnectionHandle, EndpointConfig, Incoming, Transmit,
 };
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use super::config::{Config, Terms};
 use super::connection::{Connection, Phase};
@@ -23,6 +24,8 @@ use crate::clock;
 
 /// A [`ConnId`] is a serial number, then so many bits of slot.
 const SLOT_BITS: u32 = u16::BITS;
+/// So many slots lie in the endpoint itself: a viewer's door, edge and standby, and a spare.
+const VIEWER_SLOTS: usize = 4;
 
 /// When a connection's timer goes off, and when the connection needs it, which may be later.
 struct Alarm {
@@ -31,7 +34,7 @@ struct Alarm {
 }
 
 pub(super) struct Endpoint {
-    pub quic: quinn_proto::Endpoint,
+    pub quic: Box<quinn_proto::Endpoint>,
     pub tunnels: FxHashMap<ConnId, Tunnel>,
     /// Connections that ended in the middle of a call from the machine, which hears after it.
     pub failed: Vec<ConnId>,
@@ -39,11 +42,11 @@ pub(super) struct Endpoint {
     /// None if it accepts no connections.
     gate: Option<Gate>,
     ids: Ids,
-    slots: Vec<Option<Box<Connection>>>,
+    slots: SmallVec<[Option<Box<Connection>>; VIEWER_SLOTS]>,
     vacant: Vec<usize>,
     slot_by_handle: FxHashMap<ConnectionHandle, usize>,
     /// One for each slot. They lie apart from the connections, which most timers need not touch.
-    alarms: Vec<Alarm>,
+    alarms: SmallVec<[Alarm; VIEWER_SLOTS]>,
     /// An entry is stale unless its time is its slot's `armed`.
     timers: BinaryHeap<Reverse<(Time, usize)>>,
     handshakes: usize,
@@ -58,17 +61,23 @@ impl Endpoint {
         let (mut endpoint, ids) = (EndpointConfig::default(), Ids::new(tag));
         let generator = ids.clone();
         endpoint.grease_quic_bit(false).cid_generator(move || Box::new(generator.clone()));
+        let quic = Box::new(quinn_proto::Endpoint::new(
+            Arc::new(endpoint),
+            config.server.clone(),
+            true,
+            None,
+        ));
         Self {
-            quic: quinn_proto::Endpoint::new(Arc::new(endpoint), config.server.clone(), true, None),
+            quic,
             tunnels: FxHashMap::default(),
             failed: Vec::new(),
             client: config.client.clone(),
             gate: config.server.is_some().then(Gate::new),
             ids,
-            slots: Vec::new(),
+            slots: SmallVec::new(),
             vacant: Vec::new(),
             slot_by_handle: FxHashMap::default(),
-            alarms: Vec::new(),
+            alarms: SmallVec::new(),
             timers: BinaryHeap::new(),
             handshakes: 0,
             serial: 0,
@@ -222,7 +231,6 @@ impl Endpoint {
         prefetch(self.timers.as_slice());
         let Some(connection) = self.peek(slot) else { return };
         prefetch(connection);
-        prefetch(&self.alarms[slot]);
         connection.prefetch_for_opening();
         connection.prefetch_for_sealing();
     }
