@@ -23,8 +23,9 @@ const MAX_COMMANDS: usize = 1 << 16;
 /// Batches of packets read in one turn. A thread that falls behind reads all that is waiting, so
 /// that one burst answers several reports; but a flood cannot keep the machine from waking.
 const MAX_BATCHES: usize = 256;
-/// The most times that the machine is woken in one turn, for what was due when the turn began.
-const MAX_WAKES: usize = 256;
+/// In one turn the machine is woken for at most this long, or for as long as was spent reading. So
+/// a thread that is behind with its sending still hears promptly, and acts on fresh reports.
+const WAKING_TIME: Span = Span::ms(3);
 /// A packet counts as having arrived when the kernel got it, but at most this long ago.
 const MAX_BACKDATING: Span = Span::ms(5);
 /// The longest sleep, so that an observer can keep time without a deadline of its own.
@@ -163,7 +164,7 @@ impl<M: Machine + Send + 'static> Runner<M> {
             for command in self.commands.try_iter().take(self.commands.len()) {
                 command(now, &mut self.host, sink);
             }
-            self.wake();
+            self.wake(WAKING_TIME.max(self.now - started));
             self.handle.meter.sent(self.socket.sent_bytes());
             let (now, sink) = (self.now, &mut |burst: Burst<'_>| self.socket.send(burst));
             self.host.act(now, sink, |machine, net| observe(now, machine, net));
@@ -187,12 +188,10 @@ impl<M: Machine + Send + 'static> Runner<M> {
         })
     }
 
-    fn wake(&mut self) {
+    /// Does what is due by now, or as much of it as fits `allowance`.
+    fn wake(&mut self, allowance: Span) {
         let due = self.now;
-        for _ in 0..MAX_WAKES {
-            if self.host.deadline() > due {
-                return;
-            }
+        while self.host.deadline() <= due && self.now - due < allowance {
             self.now = clock::now();
             self.host.wake(self.now, &mut |burst| self.socket.send(burst));
         }
