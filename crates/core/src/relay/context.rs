@@ -4,6 +4,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use super::egress::{Budget, Summary};
+use super::guest::MOVE_BURST;
+use super::limits::Quota;
 use super::mail::{Letter, Mail};
 use super::pacer::Pacer;
 use super::{Config, Counters};
@@ -21,6 +23,8 @@ pub(super) struct Commons {
     pub members: Arc<[Member]>,
     pub summary: Arc<Summary>,
     pub pacer: Pacer,
+    /// For its viewers' requests for new standbys.
+    pub moves: Quota,
     pub random: fastrand::Rng,
     pub counters: Counters,
     pub outbox: Vec<(usize, Mail)>,
@@ -49,6 +53,7 @@ impl Commons {
             members: Arc::new([config.member.clone()]),
             summary: Arc::new(Summary { work: vec![0; shards], budgets, ..Summary::default() }),
             pacer: Pacer::new(now, share),
+            moves: Quota::new(now, MOVE_BURST),
             random: fastrand::Rng::with_seed(config.seed),
             counters: Counters::default(),
             outbox: Vec::new(),

@@ -38,6 +38,10 @@ const BYTES_BURST: Span = Span::ms(1000);
 /// More than 10 messages a second, for 3 seconds, end the connection.
 const MESSAGE_COST: Span = Span::ms(100);
 const MESSAGE_BURST: Span = Span::ms(3000);
+/// A shard finds new standbys for 250 of its viewers a second, and the rest ask again. After a
+/// death half of a crowd needs one, and all their handshakes at once would hold up its media.
+const MOVE_COST: Span = Span::ms(4);
+pub(super) const MOVE_BURST: Span = Span::ms(200);
 /// A newcomer that is refused for lack of room is told to wait between one and two times this.
 const RETRY_MS: u32 = 5000;
 /// A viewer is asked to move only if its link carries this many times its claim, since for a round
@@ -201,7 +205,9 @@ impl Guest {
         }
         match message {
             Message::Move(wish) if wish.avoid.len() <= Wish::MAX_AVOIDED => {
-                self.ask(conn, wish, cx)
+                if cx.shard.moves.allows(cx.now, MOVE_COST) {
+                    self.ask(conn, wish, cx);
+                }
             }
             Message::Standby { beside } => self.beside = Some(beside),
             Message::Gauge => {

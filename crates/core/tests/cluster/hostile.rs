@@ -11,7 +11,7 @@ use panorelay_core::quantity::{Rate, Span};
 use panorelay_core::take::Take;
 use panorelay_core::unit::{Header, MAX_UNIT_BYTES, TakeId, Track, UnitId, checksum};
 use panorelay_core::wire::{
-    Arrivals, Datagram, Fragment, Hello, Media, Message, Reason, Report, Start, VERSION, View,
+    Arrivals, Datagram, Fragment, Hello, Media, Message, Reason, Report, Start, VERSION, View, Wish,
 };
 
 use crate::calls::running;
@@ -259,4 +259,19 @@ fn a_camera_cannot_fill_memory_with_tiles_orphans_or_units_that_never_end() {
             world.run(1);
         }
     });
+}
+
+#[test]
+fn a_rush_for_new_standbys_is_answered_a_few_at_a_time() {
+    let mut world = running(2, 1000.0, 1);
+    let crowd: Vec<_> = (0..80).map(|_| seated(&mut world)).collect();
+    let answers_to_all = |world: &mut World| {
+        for &(_, conn) in &crowd {
+            world.wires.send(conn, Message::Move(Wish::default()));
+        }
+        world.run(300);
+        let messages = crowd.iter().flat_map(|&(puppet, _)| heard(world, puppet).0);
+        messages.filter(|message| matches!(message, Message::Seats { .. })).count()
+    };
+    assert_eq!([answers_to_all(&mut world), answers_to_all(&mut world)], [50, 100]);
 }
