@@ -178,7 +178,7 @@ impl<M: Machine + Send + 'static> Runner<M> {
 
     fn receive(&mut self, inbox: &mut Inbox) -> bool {
         let read = clock::now();
-        self.socket.receive_batch(inbox, |batch| {
+        self.socket.receive(inbox, |batch| {
             self.host.prefetch_for(batch.iter().map(|(packet, _)| packet.bytes));
             for &(packet, waited) in batch {
                 self.handle.meter.waited(waited);

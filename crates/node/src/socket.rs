@@ -97,16 +97,7 @@ impl Socket {
 
     /// Passes on the packets of one system call, each with how long it waited in the kernel.
     /// Says whether more may be waiting.
-    pub fn receive(&self, inbox: &mut Inbox, mut take: impl FnMut(Packet<'_>, Span)) -> bool {
-        self.receive_batch(inbox, |batch| batch.iter().for_each(|it| take(it.0, it.1)))
-    }
-
-    /// The same, all at once.
-    pub fn receive_batch(
-        &self,
-        inbox: &mut Inbox,
-        take: impl FnOnce(&[(Packet<'_>, Span)]),
-    ) -> bool {
+    pub fn receive(&self, inbox: &mut Inbox, take: impl FnOnce(&[(Packet<'_>, Span)])) -> bool {
         let mut rooms = inbox.0.chunks_mut(JOINED_BYTES);
         let mut buffers: [_; BATCH_SIZE] =
             std::array::from_fn(|_| IoSliceMut::new(rooms.next().unwrap_or_default()));

@@ -222,8 +222,10 @@ impl<M: Machine> Puppet<M> {
     pub fn turn(&mut self) {
         let Self { host, socket, inbox, .. } = self;
         while self.reads
-            && socket.receive(inbox, |packet, _| {
-                host.receive(clock::now(), packet, &mut |burst| socket.send(burst));
+            && socket.receive(inbox, |batch| {
+                for &(packet, _) in batch {
+                    host.receive(clock::now(), packet, &mut |burst| socket.send(burst));
+                }
             })
         {}
         host.wake(clock::now(), &mut |burst| socket.send(burst));

@@ -82,7 +82,7 @@ impl<'a> Worker<'a> {
     fn listen(&mut self, inbox: &mut Inbox, until: Time) -> bool {
         loop {
             let asked = self.stage.now();
-            let more = self.socket.receive_batch(inbox, |batch| {
+            let more = self.socket.receive(inbox, |batch| {
                 let answered = self.stage.now();
                 let tag = |packet: &Packet<'_>| {
                     tag_of(packet.bytes).map_or(usize::MAX, |tag| tag as usize)
