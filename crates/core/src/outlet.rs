@@ -7,7 +7,7 @@ use crate::quantity::{Rate, Time};
 use crate::take::Take;
 use crate::trunk::{Priority, Trunk};
 use crate::unit::{Level, Track, Unit};
-use crate::wire::Holds;
+use crate::wire::{Arrivals, Holds};
 
 /// How many of a track's newest units may still be waiting for a parent that is on its way.
 const RECENT_UNITS: usize = 4;
@@ -136,6 +136,11 @@ impl Outlet {
                 self.open(now, track, 1, cache);
             }
         }
+    }
+
+    /// Takes in the far end's feedback.
+    pub fn on_arrivals(&mut self, now: Time, arrivals: &Arrivals) {
+        self.trunk.on_arrivals(now, arrivals, |unit| self.selection.includes(unit.header.track));
     }
 
     /// Starts afresh from the newest frame, after an outage. What was missed is too old to show.

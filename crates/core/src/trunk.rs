@@ -1,6 +1,7 @@
 //! The hop from a camera to a relay, or between relays: every unit given, the most urgent first.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use crate::hop::{Assembler, BadUnit, Receiver, Run, Sender};
@@ -97,10 +98,10 @@ impl Trunk {
         }
     }
 
-    /// Believes in at least `rate`. A trunk that carries little cannot measure a link that another
+    /// Keeps its belief within `rates`. A trunk that carries little cannot measure a link that another
     /// keeps full: it sees only the gaps that the other leaves it.
-    pub fn assume(&mut self, rate: Rate) {
-        self.sender.assume(rate);
+    pub fn assume(&mut self, rates: RangeInclusive<Rate>) {
+        self.sender.assume(rates);
     }
 
     /// Forgets what is in flight, and what waits but for the backlog.
@@ -117,10 +118,13 @@ impl Trunk {
         }
     }
 
-    /// Takes in the inlet's feedback.
-    pub fn on_arrivals(&mut self, now: Time, arrivals: &Arrivals) {
+    /// Takes in the inlet's feedback. What was lost goes again, if it is backlog or still `wanted`.
+    pub fn on_arrivals(&mut self, now: Time, arrivals: &Arrivals, wanted: impl Fn(&Unit) -> bool) {
         self.sender.on_arrivals(now, arrivals);
-        while let Some(run) = self.sender.pop_lost() {
+        let lost = std::iter::from_fn(|| self.sender.pop_lost());
+        for run in
+            lost.filter(|run| run.unit.priority == Priority::Backlog || wanted(&run.unit.unit))
+        {
             let queue = &mut self.queues[run.unit.priority as usize];
             queue.bytes += run.len as usize;
             queue.runs.push_front(run);

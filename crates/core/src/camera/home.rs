@@ -67,7 +67,7 @@ impl Home {
 
     pub fn on_arrivals(&mut self, now: Time, arrivals: &Arrivals) {
         self.owing_since = None;
-        self.outlet.trunk.on_arrivals(now, arrivals);
+        self.outlet.on_arrivals(now, arrivals);
     }
 
     /// Counts its silence from now.

@@ -27,7 +27,8 @@ use crate::wire::{Datagram, Message, Reason, Refusal};
 
 /// How often it looks at the health of its homes.
 const REVIEW_EVERY: Span = Span::ms(20);
-/// The second home's trunk counts on this share of the uplink, as the ingest's measures it.
+/// The second home's trunk counts on at least this share of the uplink, as the ingest's measures it,
+/// and on no more than all of it.
 const SECOND_SHARE: f64 = 0.5;
 /// After an outage this long, it is quicker to start from the newest frame than to catch up.
 const LONG_OUTAGE: Span = Span::ms(400);
@@ -177,9 +178,10 @@ impl Camera {
     fn review(&mut self, now: Time, net: &mut dyn Net) {
         self.review_at = now + REVIEW_EVERY;
         if let [ingest, second] = &mut self.homes[..] {
-            second.outlet.trunk.assume(ingest.outlet.trunk.rate() * SECOND_SHARE);
+            let uplink = ingest.outlet.trunk.rate();
+            second.outlet.trunk.assume(uplink * SECOND_SHARE..=uplink);
             if second.outranks(now, ingest) {
-                second.outlet.trunk.assume(ingest.outlet.trunk.rate());
+                second.outlet.trunk.assume(uplink..=uplink);
                 std::mem::swap(ingest, second);
             }
             if !ingest.is_silent(now) && second.is_spent(now) {

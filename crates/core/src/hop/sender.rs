@@ -1,6 +1,7 @@
 //! The sending end: cuts runs of bytes into numbered packets, and models the link's queue.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 use smallvec::SmallVec;
 
@@ -31,6 +32,8 @@ const PAYLOAD_SHARE: f64 = 0.94;
 const JITTER: Span = Span::ms(3);
 /// Packets keep their order, so a train takes on its jitter in its first moments.
 const TRAIN_SETTLES: Span = Span(600);
+/// A packet counts for this much of that at least, or a rate far too high would never be corrected.
+const LEAST_IN_TRAIN: Span = Span(60);
 /// The gap before a smaller packet says more about jitter, and others' traffic, than about the rate.
 const LEAST_SAMPLE_BYTES: u16 = 600;
 /// A loss shows only when a later packet arrives, so one is sent after this much quiet.
@@ -125,10 +128,10 @@ impl<T: Clone> Sender<T> {
         self.buffer.prefetch();
     }
 
-    /// Believes in at least `rate`, which is known from elsewhere.
-    pub fn assume(&mut self, rate: Rate) {
-        if self.estimate.rate() < rate {
-            self.estimate = Estimate::new(rate);
+    /// Keeps its belief within `rates`, which are known from elsewhere.
+    pub fn assume(&mut self, rates: RangeInclusive<Rate>) {
+        if !rates.contains(&self.estimate.rate()) {
+            self.estimate = Estimate::new(self.estimate.rate().clamp(*rates.start(), *rates.end()));
         }
     }
 
@@ -318,7 +321,8 @@ impl<T: Clone> Sender<T> {
             let queued = unqueued.is_some_and(|at| at <= arrived_before);
             if packet.sent == sent_before || (queued && packet.bytes >= LEAST_SAMPLE_BYTES) {
                 let gap = (arrived - arrived_before).clamp(Span::ZERO, PROBE_AFTER * 5.0);
-                self.train += self.estimate.rate().time_for(packet.bytes.into());
+                self.train +=
+                    self.estimate.rate().time_for(packet.bytes.into()).max(LEAST_IN_TRAIN);
 
                 if self.train > TRAIN_SETTLES {
                     self.estimate.sample(packet.bytes.into(), gap);

@@ -84,8 +84,7 @@ impl Viewer {
         let started = edge.active_since.unwrap_or(now).max(welcomed) + START_GRACE;
         let quiet_for = |since: Time| now - since.max(started);
         let base_rate = self.screen.take().map_or(Rate::ZERO, |take| take.base_rate);
-        let is_working = edge.working.is_some_and(|at| now - at < SILENCE);
-        let patience = frame + if is_working { WORKING_GRACE } else { Span::ZERO };
+        let patience = frame + if edge.is_working(now) { WORKING_GRACE } else { Span::ZERO };
         let busy = base_rate * CATCHING_UP;
         let stands_since = self.shown_at.map(|shown| shown.max(edge.restarted));
         let is_frozen = stands_since.is_some_and(|since| quiet_for(since) > FROZEN + patience);
@@ -104,7 +103,8 @@ fn should_leave(now: Time, edge: &Path, standby: &Path) -> bool {
     }
     let is_cut_off = edge.sign.alone && !standby.sign.alone;
     if standby.has_camera && edge.has_camera {
-        (edge.leaving || is_cut_off) && standby.is_ready(now)
+        // A keyframe that is under way would be delayed by a round trip.
+        (edge.leaving || is_cut_off) && standby.is_ready(now) && !edge.is_working(now)
     } else {
         // With no media to go by, the better of two is the one that can still be asked for seats.
         let is_spent = edge.leaving || is_cut_off || edge.is_gone(now);

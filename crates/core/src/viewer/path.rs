@@ -20,6 +20,8 @@ const STANDBY_RETRY: Span = Span::ms(250);
 
 /// How long the base's rate is averaged over.
 const BASE_MEMORY: Span = Span::ms(100);
+/// Part of a unit of the base, or a sign that it is queued, shows for this long that more will come.
+const WORKING_FOR: Span = Span::ms(120);
 /// After this much silence, a new start is a round trip quicker than finding out what was lost.
 const RESTART_AFTER: Span = Span::ms(300);
 /// A handshake and a greeting take two round trips. One that has lost a packet gets this much more.
@@ -49,7 +51,7 @@ pub(super) struct Path {
     /// The newest base whose end has come on it.
     pub newest: Option<(TakeId, Frame)>,
     /// When it last showed that more of the base is on its way, unless that has come.
-    pub working: Option<Time>,
+    working: Option<Time>,
     /// The edge that it was last told it stands by for.
     pub beside: Option<RelayId>,
     /// How long media takes to reach its relay from another region.
@@ -105,6 +107,11 @@ impl Path {
     /// Whether it could take over: it answers, has the base, and is not about to go.
     pub fn is_ready(&self, now: Time) -> bool {
         self.sign.live && self.has_camera && !self.leaving && !self.is_mute(now)
+    }
+
+    /// Whether more of the base is on its way.
+    pub fn is_working(&self, now: Time) -> bool {
+        self.working.is_some_and(|at| now - at < WORKING_FOR)
     }
 
     /// Whether its relay has no base and no way to get one.

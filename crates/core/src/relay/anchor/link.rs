@@ -98,7 +98,7 @@ impl Link {
         }
         if let Some(outlet) = &mut self.outlet {
             outlet.watch(self.watched);
-            outlet.trunk.assume(homes.take.base_rate * LEAST_RATE);
+            outlet.trunk.assume(homes.take.base_rate * LEAST_RATE..=Rate::UNLIMITED);
             self.holds.take().into_iter().for_each(|holds| outlet.holds = holds);
             outlet.select(cx.now, selection, cache);
         }

@@ -130,7 +130,7 @@ impl Anchor {
             Event::Datagram(Datagram::Media(media)) => self.on_media(conn, &media, cx),
             Event::Datagram(Datagram::Arrivals(arrivals)) => {
                 let outlet = self.links.open.get_mut(&conn).and_then(|link| link.outlet.as_mut());
-                outlet.into_iter().for_each(|it| it.trunk.on_arrivals(cx.now, &arrivals));
+                outlet.into_iter().for_each(|it| it.on_arrivals(cx.now, &arrivals));
                 Ok(())
             }
             Event::Datagram(_) => Err(misbehaved("that passes only between a viewer and a relay")),
