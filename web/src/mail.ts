@@ -47,7 +47,8 @@ export interface Sight {
 /** From the page to the network's thread. */
 export type NetOrder =
   | { type: "join"; invitation: Invitation; port: MessagePort }
-  | ({ type: "look"; decoders: number } & Sight)
+  /** Its times are on the page's clock. */
+  | ({ type: "look"; decoders: number; sampledMs: number; sentMs: number } & Sight)
   | { type: "turned"; sharpMs: number }
   | { type: "throttle"; rate: number; delayMs: number };
 

@@ -199,7 +199,9 @@ export class Viewer {
   private look(): void {
     // A hidden page decodes nothing, and asks for as little as a report can.
     const decoders = document.hidden ? 1 : this.affordable;
-    const look = { type: "look", gaze: this.eye.gaze, fov: this.eye.fov, decoders } as const;
+    const [{ gaze, fov }, sentMs] = [this.eye, performance.now()];
+    const sampledMs = this.eye.sampledMs(sentMs);
+    const look = { type: "look", gaze, fov, decoders, sampledMs, sentMs } as const;
     this.net?.postMessage(look);
     this.decoder?.postMessage(look);
   }

@@ -59,7 +59,7 @@ function bindPointers(canvas: HTMLCanvasElement, eye: Eye, signal: AbortSignal):
     const pixelDeg = degrees((2 * Math.tan(radians(eye.fov[0] / 2))) / canvas.clientWidth);
     const yawDeg = ((last.clientX - event.clientX) * pixelDeg) / pointers.size;
     const pitchDeg = ((event.clientY - last.clientY) * pixelDeg) / pointers.size;
-    eye.turn(yawDeg, pitchDeg);
+    eye.turn(yawDeg, pitchDeg, event.timeStamp);
     steps = [...recent(event.timeStamp), { atMs: event.timeStamp, yawDeg, pitchDeg }];
   };
   const onUp = (event: PointerEvent) => {

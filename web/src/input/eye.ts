@@ -8,13 +8,14 @@ const SPAN_DEG = { least: 25, first: 90, most: 110 };
 const GLIDE_S = 0.25;
 /** Slower than this, a glide has ended. */
 const REST_DEG_S = 1;
+/** An input that says nothing for this long has stopped, and not just missed a redraw. */
+const STILL_MS = 50;
 
 /** A speed in yaw and in pitch, in degrees a second. */
 export type Spin = readonly [yaw: number, pitch: number];
 
 /** The one place that every kind of input steers. */
 export class Eye {
-  gaze: Gaze = gaze(0, 0);
   /** The screen's width over its height. */
   aspect = 16 / 9;
   /** The speed that held keys ask for. */
@@ -22,6 +23,23 @@ export class Eye {
   /** The present speed, which tends toward `push`. */
   spin: Spin = [0, 0];
   private spanDeg = SPAN_DEG.first;
+  private latest = { gaze: gaze(0, 0), atMs: 0 };
+
+  get gaze(): Gaze {
+    return this.latest.gaze;
+  }
+
+  set gaze(to: Gaze) {
+    this.latest = { gaze: to, atMs: performance.now() };
+  }
+
+  /**
+   * The latest time at which the gaze is known to have been what it is. A relay tells where a turn
+   * will end from its acceleration, which a few milliseconds of error here would drown.
+   */
+  sampledMs(nowMs: number): number {
+    return nowMs - this.latest.atMs < STILL_MS ? this.latest.atMs : nowMs;
+  }
 
   get fov(): Fov {
     const shorter = (ratio: number) =>
@@ -31,8 +49,9 @@ export class Eye {
       : [shorter(this.aspect), this.spanDeg];
   }
 
-  turn(yawDeg: number, pitchDeg: number): void {
-    this.gaze = gaze(this.gaze.yawDeg + yawDeg, this.gaze.pitchDeg + pitchDeg);
+  /** `atMs` is when it happened, such as an event's `timeStamp`. */
+  turn(yawDeg: number, pitchDeg: number, atMs = performance.now()): void {
+    this.latest = { gaze: gaze(this.gaze.yawDeg + yawDeg, this.gaze.pitchDeg + pitchDeg), atMs };
   }
 
   /** Magnifies the view; a factor under 1 widens it. */

@@ -24,11 +24,15 @@ export async function bindMotion(eye: Eye, signal: AbortSignal): Promise<boolean
   const asker = DeviceOrientationEvent as { requestPermission?: () => Promise<string> };
   if ((await asker.requestPermission?.().catch(() => "denied")) === "denied") return false;
   let last: Gaze | undefined;
-  const onOrientation = ({ alpha, beta, gamma }: DeviceOrientationEvent) => {
+  const onOrientation = ({ alpha, beta, gamma, timeStamp }: DeviceOrientationEvent) => {
     if (alpha === null || beta === null || gamma === null) return;
     const now = gazeOfDevice(alpha, beta, gamma);
     // Yaw is relative, so that a drag can still turn the view; the horizon stays the true one.
-    eye.turn(wrapDeg(now.yawDeg - (last ?? now).yawDeg), now.pitchDeg - eye.gaze.pitchDeg);
+    eye.turn(
+      wrapDeg(now.yawDeg - (last ?? now).yawDeg),
+      now.pitchDeg - eye.gaze.pitchDeg,
+      timeStamp,
+    );
     last = now;
   };
   window.addEventListener("deviceorientation", onOrientation, { signal });

@@ -2,6 +2,7 @@
 
 import { Client } from "../core/client";
 import type { Path } from "../core/client/path";
+import { RecentMin } from "../core/extreme";
 import type { Connection, Handler, NetEvent } from "../core/net";
 import { Screen } from "../core/screen";
 import { clamp, type Fov, gaze } from "../core/sphere";
@@ -20,6 +21,8 @@ const LINK_EVERY = ms(250);
 const LOOK_EVERY = ms(100);
 /** While no relay is heard, the way in is asked for anew this often: relays come and go. */
 const ENTRY_EVERY_MS = 2000;
+/** The two threads' clocks may part when the device sleeps, and are matched again within this. */
+const LAG_MEMORY = ms(4000);
 /** Units go to the decoders with the next picture, or alone when this many have gathered. */
 const MAX_UNSENT = 256;
 
@@ -29,6 +32,8 @@ const clock = (): Micros => Math.round(performance.now() * 1000);
 export class Driver {
   private readonly screen = new Screen({ fovDeg: [90, 90], decoders: 0, delay: DELAY });
   private readonly throttle = new Throttle<(now: Micros) => void>();
+  /** Our clock less the page's, by the quickest of its messages. */
+  private readonly pageLag = new RecentMin(LAG_MEMORY);
   private readonly dialer: Dialer;
   private readonly client: Client;
   private units: Unit[] = [];
@@ -70,7 +75,10 @@ export class Driver {
         const whole = (angleDeg: number) => clamp(Math.ceil(angleDeg), 1, 179);
         const fov: Fov = [whole(order.fov[0]), whole(order.fov[1])];
         this.screen.refit(fov, order.decoders);
-        this.client.look(now, gaze(order.gaze.yawDeg, order.gaze.pitchDeg));
+        this.pageLag.push(now, now - Math.round(order.sentMs * 1000));
+        const sampled = Math.round(order.sampledMs * 1000) + (this.pageLag.get() ?? 0);
+        const at = clamp(sampled, this.screen.view().at, now);
+        this.client.look(at, gaze(order.gaze.yawDeg, order.gaze.pitchDeg));
       } else if (order.type === "turned") {
         this.client.turned(order.sharpMs);
       } else if (order.type === "throttle") {
