@@ -9,6 +9,8 @@ use std::time::SystemTime;
 use panorelay_core::quantity::Span;
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 
+use smallvec::SmallVec;
+
 use crate::transport::{Burst, Packet};
 
 /// Rides out a tenth of a second off the core. The kernel caps it at `net.core.rmem_max`.
@@ -18,6 +20,9 @@ const KERNEL_BUFFER_BYTES: usize = 8 << 20;
 const JOINED_BYTES: usize = (1 << 16) + 2048;
 /// What IPv4 and UDP add to each packet.
 const HEADER_BYTES: usize = 28;
+
+/// Something for each packet of one system call, which as a rule stays off the heap.
+pub(crate) type Batch<T> = SmallVec<[T; 2 * BATCH_SIZE]>;
 
 static ISOLATED: AtomicBool = AtomicBool::new(false);
 
@@ -107,7 +112,7 @@ impl Socket {
             return count == BATCH_SIZE;
         }
         let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let mut batch = Vec::with_capacity(count);
+        let mut batch = Batch::new();
         for (meta, buffer) in metas.iter().zip(&buffers).take(count) {
             let waited = wall.saturating_sub(meta.timestamp.unwrap_or(wall));
             let waited = Span(waited.as_micros() as i64);

@@ -6,6 +6,7 @@
 //! are all the same step: send the part of a chain that the ledger lacks.
 
 mod allowance;
+mod burst;
 mod echo;
 mod ledger;
 mod plan;
@@ -19,22 +20,23 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use self::allowance::Allowance;
+use self::burst::Burst;
 use self::echo::Echoes;
 use self::ledger::Ledger;
 use self::plan::{Plan, Situation};
 use self::predict::Predictor;
 use self::rescue::Rescue;
-use self::schedule::{Burst, Horizon, Scheduler};
+use self::schedule::{Horizon, Scheduler};
 use crate::atlas::Atlas;
 use crate::cache::Cache;
 use crate::extreme::RecentMin;
-use crate::hop::Sender;
+use crate::hop::{Run, Sender};
 
 use crate::machine::{ConnId, Net};
 use crate::prefetch::prefetch;
 use crate::quantity::{Rate, Span, Time};
 use crate::unit::{Frame, Level, TakeId, Track, UnitId};
-use crate::wire::{Due, Fragment, Report, Start};
+use crate::wire::{Due, Report, Start};
 
 /// Until the link has been measured, it is taken to carry this many times the base.
 const FIRST_RATE: f64 = 4.0;
@@ -89,6 +91,8 @@ pub struct Feed {
     reported: Option<(Time, Time)>,
     active: bool,
     yielding: bool,
+    /// The least time between two bursts.
+    gap: Span,
     due: Option<Due>,
     start: Start,
     flow: Option<Box<Flow>>,
@@ -111,6 +115,8 @@ struct Flow {
     essential: Allowance,
     capped: Allowance,
     demand: Rate,
+    /// When the gap after the last burst ends.
+    resumes: Time,
     /// When nothing more was wanted, and the newest frame then.
     settled: Option<(Time, Frame)>,
 }
@@ -131,13 +137,10 @@ impl Flow {
 
     /// Takes a burst out of the allowances, and returns its size.
     fn account(&mut self, burst: &Burst<'_>) -> usize {
-        let bytes = |essential_only: bool| {
-            let counted = burst.iter().filter(|(id, _)| !essential_only || id.track.is_essential());
-            counted.map(|(_, fragment)| fragment.len as usize).sum()
-        };
-        self.essential.spend(bytes(true));
-        self.capped.overdraw(bytes(false));
-        bytes(false)
+        let (all, essential) = burst.bytes();
+        self.essential.spend(essential);
+        self.capped.overdraw(all);
+        all
     }
 }
 
@@ -151,6 +154,7 @@ impl Feed {
             reported: None,
             active: false,
             yielding: false,
+            gap: Span::ZERO,
             due: None,
             start: Start::default(),
             flow: None,
@@ -176,7 +180,7 @@ impl Feed {
             return;
         }
         self.sender.on_arrivals(now, &report.arrivals);
-        self.deadline = now;
+        self.deadline = if self.is_pausing(now) { self.deadline } else { now };
     }
 
     /// Sends a burst: the base in any case, and tiles within `cap`. Returns the bytes of units
@@ -193,6 +197,7 @@ impl Feed {
         let Some(newest) = cache.newest().filter(|_| self.active) else { return 0 };
         let flow = self.flow.take().filter(|flow| flow.take == cache.take().id);
         let mut flow = flow.unwrap_or_else(|| self.begin(now, cache));
+        self.sender.space_bursts(self.gap);
         flow.note_losses(now, &mut self.sender);
         flow.rescue.take_if(|rescue| rescue.is_over(self.due));
         let mut sent = 0;
@@ -203,16 +208,21 @@ impl Feed {
                 self.replan(now, &mut flow, cache, cap);
             }
             let horizon = self.horizon(now, cache, newest);
-            let (burst, starved) = self.schedule(now, &mut flow, cache, cap, horizon);
+            let mut burst = Burst::default();
+            let starved = self.schedule(now, &mut flow, cache, cap, horizon, &mut burst);
+            burst.prefetch();
             flow.settled = (!starved).then_some((now, newest));
             sent = flow.account(&burst);
-            if burst.iter().any(|(_, fragment)| fragment.ends_base()) {
+            if burst.fragments().any(|(_, fragment)| fragment.ends_base()) {
                 self.fed_at = now;
             }
             flow.rescue.iter_mut().for_each(|rescue| rescue.on_burst(&burst));
-            self.sender.send(now, burst, conn, net);
+            self.sender.send(now, burst.fragments(), conn, net);
+            if sent > 0 {
+                flow.resumes = now + self.gap;
+            }
             if starved && sent >= link_room {
-                self.deadline = self.deadline.min(self.sender.refill_at(now));
+                self.deadline = self.deadline.min(self.sender.refill_at(now).max(flow.resumes));
             }
         }
         self.sender.probe(now, conn, net);
@@ -244,6 +254,11 @@ impl Feed {
         plan.wants.iter().for_each(|want| ledger.prefetch_tile(want.tile, want.level));
     }
 
+    /// Keeps its bursts at least `gap` apart from now on, and makes them larger to match.
+    pub fn space_bursts(&mut self, gap: Span) {
+        self.gap = gap;
+    }
+
     /// Leaves the tiles out of the next burst, because others' bases are waiting.
     pub fn yield_tiles(&mut self) {
         self.yielding = true;
@@ -261,7 +276,7 @@ impl Feed {
 
     /// Lets a wake-up pass when there is nothing to send from.
     pub fn idle(&mut self, now: Time) {
-        self.deadline = if self.active { now + IDLE_WAKE } else { Time::NEVER };
+        self.deadline = if self.active { now + self.gap + IDLE_WAKE } else { Time::NEVER };
     }
 
     /// When [`Self::wake`] is next needed.
@@ -290,6 +305,10 @@ impl Feed {
         wants.map(|want| Track::of(want.tile, want.level))
     }
 
+    fn is_pausing(&self, now: Time) -> bool {
+        self.flow.as_ref().is_some_and(|flow| now < flow.resumes)
+    }
+
     /// Whether the last burst left nothing wanting, and nothing has changed since.
     fn rests(&self, now: Time, flow: &Flow, cache: &Cache) -> bool {
         flow.settled.is_some_and(|(at, frame)| Some(frame) == cache.newest() && now - at < REST)
@@ -304,7 +323,8 @@ impl Feed {
         cache: &'c Cache,
         cap: Rate,
         horizon: Horizon,
-    ) -> (Burst<'c>, bool) {
+        burst: &mut Burst<'c>,
+    ) -> bool {
         let (link_room, base_rate) = (self.sender.room(now), cache.take().base_rate);
         let room = link_room.min(flow.capped.earn(now, cap));
         if let Some(rescue) = &mut flow.rescue {
@@ -317,11 +337,10 @@ impl Feed {
         let [least, most] = ESSENTIAL_RATES.map(|times| base_rate * times);
         let essential_room = flow.essential.earn(now, self.sender.rate().clamp(least, most));
         flow.ledger.write_off(horizon.first, cache);
-        let mut burst = Vec::with_capacity(24);
         if self.due.is_none_or(|due| due.take != flow.take) {
             // One byte of the newest frame sets the viewer's clock, before a chain that starts seconds back.
             let id = UnitId { track: Track::BASE, frame: horizon.newest };
-            burst.extend(cache.get(id).map(|unit| (id, Fragment::of(unit, 0, 1))));
+            cache.get(id).inspect(|unit| burst.push(Run { unit: id, offset: 0, len: 1 }, unit));
         }
         let mut scheduler = Scheduler {
             cache,
@@ -331,8 +350,7 @@ impl Feed {
             strategy: self.strategy,
             burst,
         };
-        let starved = scheduler.fill(&flow.plan.wants, room, essential_room.max(link_room));
-        (scheduler.burst, starved)
+        scheduler.fill(&flow.plan.wants, room, essential_room.max(link_room))
     }
 
     fn begin(&mut self, now: Time, cache: &Cache) -> Box<Flow> {
@@ -359,6 +377,7 @@ impl Feed {
             sure_rate: RecentMin::new(SURE_AFTER),
             essential: Allowance::full(now),
             capped: Allowance::full(now),
+            resumes: now,
             settled: None,
             demand: take.base_rate,
         })

@@ -4,8 +4,8 @@
 //! overflow it, and a loss would cost a round trip that the viewer does not have. So no tiles go,
 //! and the room is spent on sending the end of that frame twice.
 
+use super::burst::Burst;
 use super::ledger::Ledger;
-use super::schedule::Burst;
 use crate::hop::Sender;
 use crate::quantity::Span;
 use crate::unit::{Frame, UnitId};
@@ -35,8 +35,8 @@ impl Rescue {
 
     /// Notes a burst that is being sent.
     pub fn on_burst(&mut self, burst: &Burst<'_>) {
-        let finished = burst.iter().find(|(_, fragment)| fragment.ends_base());
-        self.repeating = self.repeating.or(finished.map(|&(id, _)| (id, u32::MAX)));
+        let finished = burst.fragments().find(|(_, fragment)| fragment.ends_base());
+        self.repeating = self.repeating.or(finished.map(|(id, _)| (id, u32::MAX)));
     }
 
     /// Owes again up to `room` bytes that may yet turn out to be lost. Known losses go first. The

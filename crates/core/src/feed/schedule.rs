@@ -3,6 +3,7 @@
 use smallvec::SmallVec;
 
 use super::Strategy;
+use super::burst::Burst;
 use super::ledger::Ledger;
 use super::plan::{Purpose, Want};
 use crate::cache::{Cache, Step};
@@ -10,7 +11,6 @@ use crate::hop::Run;
 
 use crate::quantity::{Rate, Span};
 use crate::unit::{Frame, Track, UnitId};
-use crate::wire::Fragment;
 
 /// A unit this many frames from its parent is one that long chains are made of.
 const LONG_STEP: Frame = 3;
@@ -24,9 +24,6 @@ const MEANWHILE_PATIENCE: Span = Span::ms(200);
 /// shares the link, and takes this many times as long as it would alone.
 const KEYFRAME_WAIT: Span = Span::ms(285);
 const ENTRY_SLOWNESS: f64 = 3.0;
-
-/// Runs of units, in the order of sending.
-pub(super) type Burst<'c> = Vec<(UnitId, Fragment<'c>)>;
 
 /// The frames that can still reach the viewer in time.
 #[derive(Clone, Copy, Debug)]
@@ -69,7 +66,7 @@ pub(super) struct Scheduler<'a, 'c> {
     pub horizon: Horizon,
     pub rate: Rate,
     pub strategy: Strategy,
-    pub burst: Burst<'c>,
+    pub burst: &'a mut Burst<'c>,
 }
 
 impl Scheduler<'_, '_> {
@@ -233,7 +230,7 @@ impl Scheduler<'_, '_> {
         if len < run.len {
             self.ledger.owe(Run { offset: run.offset + len, len: run.len - len, ..run });
         }
-        self.burst.push((run.unit, Fragment::of(unit, run.offset, len)));
+        self.burst.push(Run { len, ..run }, unit);
         len as usize
     }
 

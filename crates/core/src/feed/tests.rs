@@ -25,6 +25,8 @@ struct Bench {
     /// Each unit's bytes received, and the units in the order that they began.
     bytes: BTreeMap<UnitId, u32>,
     order: Vec<UnitId>,
+    /// When each burst was sent.
+    bursts: Vec<Time>,
 }
 
 impl Net for Bench {
@@ -66,6 +68,7 @@ impl Bench {
             partial: None,
             bytes: BTreeMap::new(),
             order: Vec::new(),
+            bursts: Vec::new(),
         }
     }
 
@@ -77,7 +80,7 @@ impl Bench {
             self.now += Span::ms(20);
             let sent = self.now;
             let come = self.arrivals.iter().rposition(|at| at.is_some_and(|at| at <= sent));
-            let times = self.arrivals[..come.map_or(0, |last| last + 1)].to_vec();
+            let times = self.arrivals[..come.map_or(0, |last| last + 1)].into();
             let report = Report {
                 arrivals: Arrivals { sent, first: 0, times },
                 active: true,
@@ -95,7 +98,9 @@ impl Bench {
                 .encode(&mut bytes);
             let Ok(Datagram::Report(read)) = Datagram::decode(&bytes) else { panic!("unreadable") };
             feed.on_report(sent, &Report { start: read.start, ..report });
-            feed.wake(sent, &cache, cap, ConnId(0), &mut self);
+            if feed.deadline() <= sent && feed.wake(sent, &cache, cap, ConnId(0), &mut self) > 0 {
+                self.bursts.push(sent);
+            }
         }
         self
     }
@@ -143,6 +148,19 @@ fn a_relay_with_nothing_to_spare_still_sends_the_base() {
     let bench = Bench::new(Strategy::Chain, 10.0).run(&[], Rate::ZERO);
     assert_eq!(bench.frames(Track::BASE), CHAIN_AND_ON);
     assert!(bench.order.iter().all(|id| id.track == Track::BASE));
+}
+
+#[test]
+fn bursts_that_are_held_apart_are_larger_and_finish_as_soon() {
+    let [often, seldom] = [0, 55].map(|gap_ms| {
+        let mut bench = Bench::new(Strategy::Chain, 4.0);
+        bench.feed.space_bursts(Span::ms(gap_ms));
+        bench.run(&[], Rate::UNLIMITED)
+    });
+    assert!(seldom.bursts.windows(2).all(|pair| pair[1] - pair[0] >= Span::ms(55)));
+    assert!(often.bursts.len() > 2 * seldom.bursts.len());
+    assert_eq!(often.bytes, seldom.bytes);
+    assert!(seldom.free_at - Time(0) < (often.free_at - Time(0)) * 1.1);
 }
 
 #[test]

@@ -115,6 +115,9 @@ impl Partial {
         let (start, end) = (fragment.offset, fragment.offset + fragment.len);
         if self.bytes.len() == start as usize {
             self.bytes.extend_from_slice(fragment.bytes);
+            // The next fragment will most likely be as long, and its place is cold.
+            let room = self.bytes.spare_capacity_mut();
+            prefetch(&room[..room.len().min(fragment.bytes.len())]);
         } else if !fragment.bytes.is_empty() {
             self.bytes.resize(self.bytes.len().max(end as usize), 0);
             self.bytes[start as usize..end as usize].copy_from_slice(fragment.bytes);

@@ -1,10 +1,14 @@
 //! What is known of the buffer before the link: how deep it is, and whether others fill it.
 
 use crate::extreme::RecentMin;
-use crate::quantity::{Span, Time};
+use crate::quantity::{Rate, Span, Time};
 
 /// A burst fills the queue this deep: a little more than the time between two reports.
 const DEEPEST: Span = Span::ms(22);
+/// Bursts that are held apart fill it for their gap and this long, as they wait for a report too.
+const GAP_SLACK: Span = Span::ms(12);
+/// No burst is added until this share of the depth is free.
+const LEAST_FREE: f64 = 0.25;
 /// Bursts shrink no further than this in a buffer that cannot hold them.
 const SHALLOWEST: Span = Span::ms(3);
 /// Loss is compared between the two halves of the depth after this many packets in the deeper.
@@ -16,6 +20,8 @@ const FASTEST_DRIFT: f64 = 0.005;
 /// A queue that stays this long for this long, although we leave it alone, is someone else's.
 const STANDING: Span = Span::ms(25);
 const STANDING_FOR: Span = Span::ms(700);
+/// The largest packet, headers included.
+const FULL_PACKET_BYTES: usize = 1500;
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Losses {
@@ -32,6 +38,10 @@ impl Losses {
 #[derive(Debug)]
 pub(super) struct Buffer {
     depth: Span,
+    /// The least time between bursts. The longer it is, the deeper they fill the queue.
+    pub gap: Span,
+    /// The delay that we cause ourselves. On a thin link, most of it is a packet's own time.
+    own_queue: Span,
     /// Of packets that met a short queue, and of those that met a long one.
     losses: [Losses; 2],
     /// Arrival on the receiver's clock less sending on ours.
@@ -45,6 +55,8 @@ impl Buffer {
     pub fn new() -> Self {
         Self {
             depth: DEEPEST,
+            gap: Span::ZERO,
+            own_queue: Span::ZERO,
             losses: Default::default(),
             least_delay: RecentMin::new(DELAY_MEMORY),
             recent_delay: RecentMin::new(STANDING_FOR),
@@ -59,7 +71,12 @@ impl Buffer {
 
     /// How much of our own may wait in it.
     pub fn depth(&self) -> Span {
-        self.depth
+        self.depth * ((self.gap + GAP_SLACK) / DEEPEST).max(1.0)
+    }
+
+    /// Less free room than this is not worth a burst, unless the link would run dry before the next.
+    pub fn least_free(&self, depth: Span) -> Span {
+        (depth * LEAST_FREE - self.gap).max(Span::ZERO)
     }
 
     /// The delay of a packet that does not queue, between the two clocks.
@@ -69,10 +86,13 @@ impl Buffer {
 
     /// The queue that another flow keeps in it, if one does.
     pub fn standing_queue(&self) -> Option<Span> {
-        Some(self.recent_delay.get()? - self.least_delay.get()?).filter(|&queue| queue > STANDING)
+        Some(self.recent_delay.get()? - self.least_delay.get()?)
+            .filter(|&queue| queue > STANDING.max(self.own_queue) + self.gap)
     }
 
-    pub fn on_delay(&mut self, now: Time, delay: Span) {
+    /// Notes a packet's delay on a link of about this rate.
+    pub fn on_delay(&mut self, now: Time, delay: Span, rate: Rate) {
+        self.own_queue = DEEPEST * (1.0 - LEAST_FREE) + rate.time_for(FULL_PACKET_BYTES);
         self.least_delay.push(now, delay - self.drift);
         self.recent_delay.push(now, delay - self.drift);
     }

@@ -128,6 +128,11 @@ impl<T: Clone> Sender<T> {
         self.buffer.prefetch();
     }
 
+    /// Allows for bursts that are at least `gap` apart, by making room for larger ones.
+    pub fn space_bursts(&mut self, gap: Span) {
+        self.buffer.gap = gap;
+    }
+
     /// Keeps its belief within `rates`, which are known from elsewhere.
     pub fn assume(&mut self, rates: RangeInclusive<Rate>) {
         if !rates.contains(&self.estimate.rate()) {
@@ -169,7 +174,7 @@ impl<T: Clone> Sender<T> {
     /// How many bytes of units the link has room for now.
     pub fn room(&self, now: Time) -> usize {
         let free = self.depth() - (self.drained_at() - now).max(Span::ZERO);
-        if self.is_stalled(now) || free < self.depth() * 0.25 {
+        if self.is_stalled(now) || free < self.buffer.least_free(self.depth()) {
             return 0;
         }
         self.payload_rate().bytes_in(free).max(MIN_BURST_BYTES)
@@ -245,7 +250,7 @@ impl<T: Clone> Sender<T> {
                 runs.next_if(|(_, rest)| rest.len == 0);
             }
             // The next packet's bytes can come from memory while this one is being sealed.
-            runs.peek().inspect(|(_, run)| prefetch(&run.bytes[..run.bytes.len().min(capacity)]));
+            runs.peek().inspect(|(_, run)| run.prefetch(capacity));
             self.count(now, capacity - free, media.fragments.len(), pace);
             net.send_datagram(conn, Datagram::Media(media));
         }
@@ -291,7 +296,7 @@ impl<T: Clone> Sender<T> {
         }
         if let Some(delay) = least {
             let (back, since) = (now - arrivals.sent, std::mem::replace(&mut self.progressed, now));
-            self.buffer.on_delay(now, delay);
+            self.buffer.on_delay(now, delay, self.estimate.rate());
             self.round_trip.push(now, (delay + back).max(Span::ZERO));
             let floor = self.round_trip().unwrap_or_default() - back - JITTER;
             self.buffer.allow_for_drift(floor, now - since);

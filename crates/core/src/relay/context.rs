@@ -13,7 +13,7 @@ use crate::call::CallName;
 use crate::machine::{ConnId, Net};
 use crate::member::{Member, RelayId};
 use crate::placement::anchor_shard;
-use crate::quantity::Time;
+use crate::quantity::{Span, Time};
 use crate::unit::Unit;
 use crate::wire::{Message, Reason, Refusal};
 
@@ -25,6 +25,8 @@ pub(super) struct Commons {
     pub pacer: Pacer,
     /// For its viewers' requests for new standbys.
     pub moves: Quota,
+    /// The least time between two bursts to one viewer.
+    pub gap: Span,
     pub random: fastrand::Rng,
     pub counters: Counters,
     pub outbox: Vec<(usize, Mail)>,
@@ -54,6 +56,7 @@ impl Commons {
             summary: Arc::new(Summary { work: vec![0; shards], budgets, ..Summary::default() }),
             pacer: Pacer::new(now, share),
             moves: Quota::new(now, MOVE_BURST),
+            gap: Span::ZERO,
             random: fastrand::Rng::with_seed(config.seed),
             counters: Counters::default(),
             outbox: Vec::new(),

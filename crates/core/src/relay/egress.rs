@@ -1,4 +1,4 @@
-//! Shares a relay's egress and CPU: bases first, then other relays, then viewers equally.
+//! Shares a relay's egress: bases first, then other relays, then viewers equally.
 
 use std::collections::BTreeMap;
 
@@ -26,9 +26,6 @@ const IDLE_WEIGHT: f64 = 0.1;
 /// Raising the ceiling costs a chain for every tile, so it needs this much slack, for this long.
 const RAISE_SLACK: f64 = 0.85;
 const RAISE_AFTER: Span = Span::ms(2000);
-/// A shard sheds tiles above the first of these loads, and takes them back below the second.
-const CPU_HIGH: f64 = 0.92;
-const CPU_LOW: f64 = 0.8;
 
 /// The most that a relay sends to each other relay. Each step includes those before.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -230,32 +227,6 @@ pub(super) fn water_level(groups: impl Iterator<Item = (Rate, u32)>, budget: Rat
     groups.last().map_or(Rate::ZERO, |&(demand, _)| demand) + Rate(left / all.max(1))
 }
 
-/// What a shard's core can send, once it has been found short.
-#[derive(Debug, Default)]
-pub(super) struct Throttle {
-    pub busy: f64,
-    budget: Option<Rate>,
-}
-
-impl Throttle {
-    /// Takes one step toward the rate that keeps the core busy but not late, and returns it.
-    pub fn step(&mut self, usage: &Usage) -> Rate {
-        let present = self.budget.unwrap_or(usage.demand).min(usage.demand);
-        if self.busy > CPU_HIGH {
-            self.budget = Some((present * 0.95).max(usage.bases));
-        } else if self.busy < CPU_LOW {
-            let raised = self.budget.map(|_| present + usage.demand * 0.02);
-            self.budget = raised.filter(|&raised| raised < usage.demand);
-        }
-        self.budget.unwrap_or(Rate::UNLIMITED)
-    }
-
-    /// Whether so little is left for tiles that more bases might not fit.
-    pub fn is_strained(&self, usage: &Usage) -> bool {
-        self.budget.is_some_and(|budget| budget < (usage.bases * 1.5).min(usage.demand))
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -310,15 +281,5 @@ mod tests {
         accounts.shards[0] = usage(1, 15.0, 1.0);
         assert_eq!(accounts.settle(Time(0) + RAISE_AFTER, limit).ceiling, Ceiling::Recording);
         assert_eq!(accounts.settle(Time(1) + RAISE_AFTER, limit).ceiling, Ceiling::Top);
-    }
-
-    #[test]
-    fn a_busy_core_sheds_tiles_but_never_bases_and_recovers() {
-        let (usage, mut throttle) = (usage(100, 15.0, 0.0), Throttle { busy: 1.0, budget: None });
-        assert!(throttle.step(&usage) < usage.demand && !throttle.is_strained(&usage));
-        assert_eq!((0..100).map(|_| throttle.step(&usage)).last(), Some(usage.bases));
-        assert!(throttle.is_strained(&usage));
-        throttle.busy = 0.5;
-        assert_eq!((0..100).map(|_| throttle.step(&usage)).last(), Some(Rate::UNLIMITED));
     }
 }

@@ -180,8 +180,9 @@ impl Guest {
             self.feed.get_or_insert_with(|| Box::new(Feed::new(cx.now, strategy)));
         }
         let alone = cx.shard.summary.alone;
+        let patience = SIGN_AFTER.max(cx.shard.gap * 1.5);
         let is_due =
-            cx.now - self.spoke >= SIGN_AFTER || (alone && cx.now - self.signed >= ALONE_EVERY);
+            cx.now - self.spoke >= patience || (alone && cx.now - self.signed >= ALONE_EVERY);
         if is_due || !report.active || report.start.is_some() {
             (self.spoke, self.signed) = (cx.now, cx.now);
             let (live, dry) = (audience.is_live(), audience.is_dry());
@@ -286,6 +287,7 @@ impl Guest {
         if has_waited {
             feed.yield_tiles();
         }
+        feed.space_bursts(cx.shard.gap);
         let sent = feed.wake(cx.now, cache, cap, conn, cx.net);
 
         if sent > 0 {

@@ -1,15 +1,15 @@
 //! All the viewers of one shard.
 
 use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
 
 use super::audience::Audience;
 use super::context::{Context, misbehaved};
-use super::egress::{Throttle, Usage, water_level};
+use super::egress::{Usage, water_level};
 use super::guest::{Guest, Pass};
 use super::mail::{Answer, Letter};
 
-use super::timers::{MAX_AT_ONCE, Timers};
+use super::throttle::Throttle;
+use super::timers::{Batch, Timers};
 use crate::access::ViewerId;
 use crate::admission::claim;
 use crate::call::CallName;
@@ -25,8 +25,6 @@ use crate::wire::{Datagram, Message, Wish};
 const SEATS_PER_TICKET: usize = 2;
 /// How many seats are looked at to find a viewer that can move. Half of them are standbys.
 const SHIFT_TRIES: usize = 64;
-
-type Batch<T> = SmallVec<[T; MAX_AT_ONCE]>;
 
 /// The viewers' side of a shard. It knows the anchors only by mail.
 pub(super) struct Hall {
@@ -198,6 +196,7 @@ impl Hall {
         let (mut usage, demands) = self.count(cx);
         let egress = cx.shard.summary.budgets[cx.shard.config.shard];
         let budget = cx.shard.pacer.set_budget(cx.now, egress).min(self.throttle.step(&usage));
+        cx.shard.gap = self.throttle.step_gap();
         usage.behind = cx.shard.pacer.is_behind(cx.now);
         usage.strained = self.throttle.is_strained(&usage);
         self.cap = water_level(demands.into_iter().map(|demand| (demand, 1)), budget);

@@ -16,6 +16,7 @@ mod limits;
 mod mail;
 mod pacer;
 mod status;
+mod throttle;
 mod timers;
 
 use std::sync::Arc;

@@ -3,11 +3,16 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
+use smallvec::SmallVec;
+
 use crate::quantity::Time;
 
 /// All that one wake-up sends is stamped with one time, so it must be short. `hop` would take the
 /// rest of a long one for a queue on the link.
-pub(super) const MAX_AT_ONCE: usize = 48;
+const MAX_AT_ONCE: usize = 48;
+
+/// As many things as one wake-up deals with, off the heap.
+pub(super) type Batch<T> = SmallVec<[T; MAX_AT_ONCE]>;
 
 /// One thing's place in [`Timers`].
 #[derive(Clone, Copy, Debug)]
@@ -53,7 +58,7 @@ impl<K: Ord + Clone> Timers<K> {
     }
 
     /// Removes what is due, up to a limit. What is then set for `now` waits for the next call.
-    pub fn take_due(&mut self, now: Time) -> Vec<(Time, K)> {
+    pub fn take_due(&mut self, now: Time) -> Batch<(Time, K)> {
         let due = || (self.next() <= now).then(|| self.0.pop()).flatten().map(|entry| entry.0);
         std::iter::from_fn(due).take(MAX_AT_ONCE).collect()
     }

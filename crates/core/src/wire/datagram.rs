@@ -4,6 +4,7 @@ use smallvec::SmallVec;
 
 use super::bytes::{Reader, put, put_all, width};
 use super::{Arrivals, Malformed, Report, Sign};
+use crate::prefetch::prefetch;
 use crate::quantity::Time;
 use crate::unit::{Frame, Header, MAX_CHAIN_FRAMES, MAX_UNIT_BYTES, TakeId, Track, Unit};
 
@@ -59,6 +60,11 @@ impl<'a> Fragment<'a> {
     /// Whether it has the last bytes of a unit of the base.
     pub fn ends_base(&self) -> bool {
         self.header.track == Track::BASE && self.offset + self.len == self.header.size
+    }
+
+    /// Asks the processor for the first `most` of its bytes.
+    pub fn prefetch(&self, most: usize) {
+        prefetch(&self.bytes[..self.bytes.len().min(most)]);
     }
 
     /// The same run without its bytes, as the simulator carries it.

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use smallvec::SmallVec;
+
 use super::Malformed;
 use super::bytes::{Reader, put, unzigzag, zigzag};
 use crate::quantity::{Rate, Span, Time};
@@ -16,7 +18,7 @@ pub struct Arrivals {
     /// The number of the first packet described.
     pub first: u64,
     /// For each packet from there, when it arrived, if it has. The last has.
-    pub times: Vec<Option<Time>>,
+    pub times: SmallVec<[Option<Time>; 12]>,
 }
 
 impl Arrivals {
@@ -44,7 +46,7 @@ impl Arrivals {
             return Err(Malformed("count of arrivals"));
         }
         let mut tick = sent.0.div_euclid(Self::TICK.0);
-        let mut times = Vec::with_capacity(count);
+        let mut times = SmallVec::with_capacity(count);
         for _ in 0..count {
             let step = reader.unsigned::<u32>()?.checked_sub(1).map(|step| unzigzag(step.into()));
             tick += step.unwrap_or(0);

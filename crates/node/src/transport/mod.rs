@@ -33,6 +33,8 @@ pub use tunnel::Tunnel;
 use turn::Turn;
 pub(crate) use webtransport::BROWSER_PROTOCOL;
 
+use crate::socket::Batch;
+
 /// One UDP packet that arrived.
 #[derive(Clone, Copy, Debug)]
 pub struct Packet<'a> {
@@ -107,12 +109,12 @@ impl<M: Machine> Host<M> {
 
     /// Asks the processor for what taking in these packets needs. It changes nothing.
     pub fn prefetch_for<'a>(&self, packets: impl Iterator<Item = &'a [u8]>) {
-        let mut slots: Vec<_> = packets.filter_map(ids::slot_of).collect();
+        let mut slots: Batch<_> = packets.filter_map(ids::slot_of).collect();
         slots.dedup();
         let connections = || slots.iter().filter_map(|&slot| self.endpoint.peek(slot));
         connections().for_each(prefetch);
         connections().for_each(Connection::prefetch_for_opening);
-        self.machine.prefetch_for(&connections().map(|it| it.id).collect::<Vec<_>>());
+        self.machine.prefetch_for(&connections().map(|it| it.id).collect::<Batch<_>>());
     }
 
     /// Does whatever is due, for the machine and for its connections.
