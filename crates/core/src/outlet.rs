@@ -161,7 +161,16 @@ impl Outlet {
             let chain: Vec<_> = cache.chain(last.header.id()).take_while(is_new).collect();
             lacking.extend(chain.into_iter().rev());
         }
-        lacking.into_iter().for_each(|unit| self.offer(now, unit));
+        let newest = lacking.iter().map(|unit| unit.header.frame).max();
+        let urgent = lacking
+            .iter()
+            .position(|unit| Some(unit.header.frame) == newest)
+            .map_or(0, |last| last + 1);
+        lacking.drain(..urgent).for_each(|unit| self.offer(now, unit));
+        // Older frames only soften a takeover, and must not hold up the sender's own viewers.
+        for unit in lacking.into_iter().filter(|_| self.selection.includes(track)) {
+            self.trunk.push(now, unit.clone(), Priority::Watched);
+        }
     }
 
     /// Lets nothing more flow, as when the take has changed.

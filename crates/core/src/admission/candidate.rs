@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use super::{Load, Outlook, TAKEOVER_SHARE};
+use super::{Load, Outlook, PROMISED_SHARE, TAKEOVER_SHARE};
 use crate::call::CallName;
 use crate::member::{Place, RelayId};
 use crate::placement::anchor_shard;
@@ -14,6 +14,8 @@ use crate::unit::Level;
 const VIEWERS_PER_SHARD: u32 = 48;
 /// A seat that nobody has taken by now is forgotten.
 const SEAT_KEPT: Span = Span::ms(1500);
+/// A standby shows in its relay's load about this long after it was named.
+const STANDBY_LAG: Span = Span::ms(600);
 /// About how much of the top level's rate one viewer draws.
 const VIEWER_SHARE: f64 = 0.2;
 
@@ -24,6 +26,8 @@ pub(super) struct Candidate {
     pub viewers: u32,
     /// Whether it has been named as a standby, and so pulls the base already.
     pub stands_by: bool,
+    /// When it was so named, of the times that its load may not show yet.
+    named: VecDeque<Time>,
     /// Seats given that its load does not show yet: when, and on which shard.
     promised: VecDeque<(Time, usize)>,
     /// Each shard's work, likewise.
@@ -33,11 +37,12 @@ pub(super) struct Candidate {
 impl Candidate {
     /// A relay with a new load, which keeps the promises made under the `earlier` one.
     pub fn new(now: Time, load: Load, earlier: Option<Self>) -> Self {
-        let (mut promised, mut stands_by) = (VecDeque::new(), false);
+        let (mut promised, mut named, mut stands_by) = (VecDeque::new(), VecDeque::new(), false);
         if let Some(earlier) = earlier.filter(|old| old.work.len() == load.work.len()) {
             let counts = load.viewers.iter().zip(&earlier.load.viewers);
             let mut came: Vec<_> = counts.map(|(new, old)| new.saturating_sub(*old)).collect();
-            (promised, stands_by) = (earlier.promised, earlier.stands_by);
+            (promised, named, stands_by) = (earlier.promised, earlier.named, earlier.stands_by);
+            named.retain(|&at| now - at < STANDBY_LAG);
             promised.retain(|&(given, shard)| {
                 let taken = came[shard] > 0;
                 came[shard] -= u32::from(taken);
@@ -47,7 +52,7 @@ impl Candidate {
         let mut work = load.work.clone();
         promised.iter().for_each(|&(_, shard)| work[shard] += 1);
         let viewers = load.viewers.iter().sum::<u32>() + promised.len() as u32;
-        Self { load, viewers, stands_by, promised, work }
+        Self { load, viewers, stands_by, named, promised, work }
     }
 
     pub fn id(&self) -> RelayId {
@@ -82,8 +87,23 @@ impl Candidate {
         self.load.committed + claim * self.promised.len() as f64
     }
 
-    pub fn can_take_over(&self, claim: Rate) -> bool {
+    fn can_take_over(&self, claim: Rate) -> bool {
         self.committed(claim) + self.load.reserved < self.load.member.capacity * TAKEOVER_SHARE
+    }
+
+    /// How ill it would take over one more viewer: 0 with ease, 1 at a pinch, and 2 not at all.
+    pub fn strain_as_standby(&self, claim: Rate) -> usize {
+        let taken = self.committed(claim) + self.load.reserved + claim * self.named.len() as f64;
+        [PROMISED_SHARE, TAKEOVER_SHARE]
+            .into_iter()
+            .filter(|&share| taken >= self.load.member.capacity * share)
+            .count()
+    }
+
+    /// Counts a viewer that is being sent to it as a standby.
+    pub fn name_as_standby(&mut self, now: Time) {
+        self.stands_by = true;
+        self.named.push_back(now);
     }
 
     pub fn has_room(&self, Outlook { claim, threshold, .. }: Outlook<'_>) -> bool {

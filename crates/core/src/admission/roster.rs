@@ -108,7 +108,7 @@ impl Roster {
         let per_edge = edge.and_then(|edge| self.relays.get(&edge)).map_or(0, |edge| edge.viewers);
         let standby = self.standby(outlook, party, edge, random);
         if let Some(standby) = standby.and_then(|standby| self.relays.get_mut(&standby)) {
-            standby.stands_by = true;
+            standby.name_as_standby(now);
             let shards = standby.shards(outlook.call, standby.viewers.max(per_edge));
             places.extend(random.choice(shards).map(|shard| standby.load.member.place(shard)));
         }
@@ -152,10 +152,12 @@ impl Roster {
         random: &mut Rng,
     ) -> Option<RelayId> {
         let take = &outlook.homes.take;
-        let class =
-            |it: &Candidate| (!it.can_take_over(outlook.claim), it.region() != party.region);
+        let class = |it: &Candidate| {
+            let strain = it.strain_as_standby(outlook.claim);
+            (strain > 1, it.region() != party.region, strain)
+        };
         let allowed = self.allowed(&party.wish, edge);
-        let best @ (are_full, _) = allowed.clone().map(class).min()?;
+        let best @ (are_full, ..) = allowed.clone().map(class).min()?;
         let carries =
             |it: &&Candidate| it.viewers > 0 || it.stands_by || outlook.homes.include(it.id());
         let (mut pool, mut others): (Vec<_>, Vec<_>) =

@@ -15,7 +15,8 @@ const USABLE: f64 = 0.9;
 const PACED: f64 = 0.97;
 /// Budgets lag behind a failure, so an idle shard keeps this much of an even share.
 const LEAST_SHARE: f64 = 0.4;
-/// A shard whose bases are queueing counts this many times, at the cost of others' tiles.
+/// A shard whose bases are queueing counts this many times, or as the whole relay, at the cost of
+/// others' tiles.
 const BEHIND_WEIGHT: f64 = 4.0;
 /// When egress is short, tiles to other relays get at most this share of what the bases leave.
 const TRUNK_SHARE: f64 = 0.5;
@@ -190,7 +191,7 @@ impl Accounts {
         let need = |shard: &Usage| {
             let handover = shard.handovers.values().copied().max().unwrap_or_default();
             let need = viewers(shard).max(shard.claims + handover) + trunks(shard);
-            if shard.behind { need * BEHIND_WEIGHT } else { need }
+            if shard.behind { (need * BEHIND_WEIGHT).max(pace) } else { need }
         };
         let scale = pace / self.sum(need).max(Rate(1));
         let is_calm = !self.shards.iter().any(|shard| shard.behind);
