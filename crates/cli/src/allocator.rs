@@ -117,7 +117,9 @@ mod tests {
 
     #[test]
     fn the_last_block_freed_is_taken_first_and_growing_keeps_the_bytes() {
-        let first = std::hint::black_box(vec![1u8; 700]).as_ptr().addr();
+        let freed = std::hint::black_box(vec![1u8; 700]);
+        let first = freed.as_ptr().addr();
+        drop(freed);
         let mut bytes = std::hint::black_box(vec![2u8; 690]);
         assert_eq!(bytes.as_ptr().addr(), first);
         (0..5000).for_each(|_| bytes.push(2));

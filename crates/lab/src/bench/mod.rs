@@ -150,9 +150,13 @@ pub fn run(
         return Err(io::Error::other("the start had passed before the drivers were ready"));
     }
     let mut script = Script::new(&cast.scenario);
+    let (outboxes, troupes): (Vec<_>, Vec<_>) =
+        troupes.into_iter().map(|it| (it.outbox, it.parties)).unzip();
     let part = std::thread::scope(|scope| {
         let end = cast.scenario.end();
-        let workers = troupes.into_iter().map(|troupe| Worker::new(&stage, troupe));
+        let workers = (0..)
+            .zip(troupes)
+            .map(|(place, parties)| Worker::new(&stage, &outboxes, place, parties));
         let threads: Vec<_> = workers.map(|worker| scope.spawn(move || worker.run(end))).collect();
         let directed = direct(&stage, &mut script, &mut site, watch);
         let directed = directed.inspect_err(|_| stage.abandon());
@@ -160,6 +164,7 @@ pub fn run(
         for thread in threads {
             whole.merge(thread.join().map_err(|_| io::Error::other("a driver thread failed"))?);
         }
+        outboxes.iter().for_each(|outbox| whole.merge(outbox.hand_in()));
         directed.map(|()| whole)
     })?;
     let Some(mut part) = team.gather(part)? else { return Ok(None) };

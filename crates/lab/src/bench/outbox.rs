@@ -1,21 +1,29 @@
 //! Packets on their way to the relays, held until their links deliver them.
+//!
+//! Most are here tens of milliseconds before they are due. So when a thread is kept off its core,
+//! any other can send them on time.
 
 use std::collections::BTreeMap;
 use std::io::IoSlice;
 use std::net::SocketAddr;
 use std::ops::Range;
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use panorelay_core::quantity::Time;
+use panorelay_core::quantity::{Span, Time};
 use panorelay_node::socket::Socket;
 use rustix::io::Errno;
 use rustix::net::{MMsgHdr, SendAncillaryBuffer, SendFlags, SocketAddrAny, sendmmsg};
 
+use super::Part;
 use super::wheel::Wheel;
 use crate::histogram::Histogram;
 use crate::judge::VOID_LATENESS;
 
 /// Packets for one system call. More would save little, and blur the moment that each left.
 const BATCH_PACKETS: usize = 64;
+/// An outbox that is this far behind has lost its thread, which never rests for so long.
+const NEGLECT: Span = Span(1500);
 
 /// The packets of one tick, end to end.
 #[derive(Default)]
@@ -30,20 +38,33 @@ struct Waiting {
     bytes: Range<usize>,
 }
 
-/// All that one thread's parties have sent. Their links' buffers and delays bound it.
-#[derive(Default)]
+/// One thread's socket, and all that its parties have sent. Their links' buffers and delays bound it.
 pub(super) struct Outbox {
+    pub socket: Socket,
+    /// The wheel's next tick, for threads that only look.
+    deadline: AtomicI64,
+    /// Held while sending, which keeps packets in order.
+    contents: Mutex<Contents>,
+}
+
+#[derive(Default)]
+struct Contents {
     wheel: Wheel<Bucket>,
     /// How long after its link delivered it each packet was in the kernel's hands.
-    pub lateness: Histogram,
+    lateness: Histogram,
     /// How many were late enough to count toward a void run, by the second in which they were due.
-    pub overdue: BTreeMap<i64, u64>,
+    overdue: BTreeMap<i64, u64>,
 }
 
 impl Outbox {
+    pub fn new(socket: Socket) -> Self {
+        Self { socket, deadline: 0.into(), contents: Mutex::default() }
+    }
+
     /// Holds a packet until `due`.
-    pub fn push(&mut self, due: Time, to: SocketAddr, packet: &[u8]) {
-        let bucket = self.wheel.at(due);
+    pub fn push(&self, due: Time, to: SocketAddr, packet: &[u8]) {
+        let mut contents = self.contents();
+        let bucket = contents.wheel.at(due);
         let start = bucket.bytes.len();
         bucket.bytes.extend_from_slice(packet);
         bucket.packets.push(Waiting { due, to, bytes: start..bucket.bytes.len() });
@@ -51,25 +72,50 @@ impl Outbox {
 
     /// When [`Self::flush`] is next needed.
     pub fn deadline(&self) -> Time {
-        self.wheel.next()
+        Time(self.deadline.load(Ordering::Relaxed))
     }
 
     /// Sends what is due.
-    pub fn flush(&mut self, socket: &Socket, clock: impl Fn() -> Time) {
-        self.wheel.turn(clock(), |Bucket { bytes, packets }| {
+    pub fn flush(&self, clock: impl Fn() -> Time) {
+        self.send_due(&mut self.contents(), clock);
+    }
+
+    /// The same for another thread, if that has stalled. Never waits for it.
+    pub fn stand_in(&self, clock: impl Fn() -> Time) {
+        if clock() - self.deadline() > NEGLECT
+            && let Ok(mut contents) = self.contents.try_lock()
+        {
+            self.send_due(&mut contents, clock);
+        }
+    }
+
+    /// How late its packets were.
+    pub fn hand_in(&self) -> Part {
+        let Contents { lateness, overdue, .. } = std::mem::take(&mut *self.contents());
+        Part { lateness, overdue, ..Part::default() }
+    }
+
+    fn send_due(&self, contents: &mut Contents, clock: impl Fn() -> Time) {
+        let Contents { wheel, lateness, overdue } = contents;
+        wheel.turn(clock(), |Bucket { bytes, packets }| {
             for batch in packets.chunks(BATCH_PACKETS) {
-                send(socket, bytes, batch);
+                send(&self.socket, bytes, batch);
                 let now = clock();
-                for Waiting { due, .. } in batch {
-                    self.lateness.record(now - *due);
-                    if now - *due > VOID_LATENESS {
-                        *self.overdue.entry(due.0 / 1_000_000).or_default() += 1;
+                for &Waiting { due, .. } in batch {
+                    lateness.record(now - due);
+                    if now - due > VOID_LATENESS {
+                        *overdue.entry(due.0 / 1_000_000).or_default() += 1;
                     }
                 }
             }
             bytes.clear();
             packets.clear();
         });
+        self.deadline.store(wheel.next().0, Ordering::Relaxed);
+    }
+
+    fn contents(&self) -> MutexGuard<'_, Contents> {
+        self.contents.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -97,5 +143,27 @@ fn send(socket: &Socket, bytes: &[u8], batch: &[Waiting]) {
             // The first of them has no route or no room, and is lost as on any network.
             Err(_) => 1,
         };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::UdpSocket;
+
+    use super::*;
+
+    #[test]
+    fn a_stand_in_sends_only_what_has_been_neglected_and_counts_it_as_late() {
+        let relay = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let to = relay.local_addr().unwrap();
+        let outbox = Outbox::new(Socket::towards(to).unwrap());
+        [1, 9].into_iter().for_each(|ms| outbox.push(Time(ms * 1000), to, &[ms as u8]));
+        outbox.stand_in(|| Time(1200));
+        outbox.stand_in(|| Time(7000));
+        let Part { lateness, overdue, .. } = outbox.hand_in();
+        assert_eq!((lateness.count(), lateness.percentile(100)), (1, Span::ms(6)));
+        assert_eq!(overdue, [(0, 1)].into());
+        let mut packet = [0];
+        assert_eq!((relay.recv(&mut packet).unwrap(), packet), (1, [1]));
     }
 }

@@ -137,7 +137,7 @@ impl Party {
 
     /// Lives through all that is certain, given every packet that relays sent before `heard`.
     /// Says by when it wants its next turn. The packets that it has read go to `spare`.
-    pub fn turn(&mut self, heard: Time, outbox: &mut Outbox, spare: &mut Vec<Vec<u8>>) -> Time {
+    pub fn turn(&mut self, heard: Time, outbox: &Outbox, spare: &mut Vec<Vec<u8>>) -> Time {
         self.inbound.due_by(heard + self.delay).for_each(|(_, bytes)| prefetch(&bytes[..]));
         let mut earliest_wake = self.now;
         loop {

@@ -11,6 +11,7 @@ use panorelay_node::socket::Socket;
 use panorelay_node::tls::Trust;
 use panorelay_node::transport::Config;
 
+use super::outbox::Outbox;
 use super::party::{Actor, Party};
 use super::team::Slice;
 use super::{Options, Relays};
@@ -20,7 +21,7 @@ use crate::source::Payload;
 
 /// One thread's parties, and the socket that they share. A party's tag is its place.
 pub(super) struct Troupe {
-    pub socket: Socket,
+    pub outbox: Outbox,
     pub parties: Vec<Party>,
 }
 
@@ -59,7 +60,8 @@ pub(super) fn deal(
 
     let threads = options.threads.unwrap_or_else(|| spare_cores(shards));
     let relay = members[0].place(0).address;
-    let troupe = |thread| Ok(Troupe { socket: socket(thread, relay)?, parties: Vec::new() });
+    let troupe =
+        |thread| Ok(Troupe { outbox: Outbox::new(socket(thread, relay)?), parties: Vec::new() });
     let mut troupes = (0..threads).map(troupe).collect::<io::Result<Vec<_>>>()?;
     let quic = Config::client(trust);
     for (dealt, (actor, link)) in cameras.chain(viewers).enumerate() {
@@ -70,10 +72,10 @@ pub(super) fn deal(
     Ok(troupes)
 }
 
-/// The cores that so many shards leave. Shards are seldom all busy, so at least half of them.
+/// The cores that so many shards leave. Shards are seldom all busy, so at least three in five.
 fn spare_cores(shards: usize) -> usize {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    cores.saturating_sub(shards).max(cores.div_ceil(2))
+    cores.saturating_sub(shards).max((cores * 3 / 5).max(1))
 }
 
 /// On loopback each thread has an address of its own, because a relay limits the handshakes that

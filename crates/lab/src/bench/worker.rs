@@ -1,8 +1,11 @@
 //! One thread of the load driver: one socket, and the parties that share it.
 
+use std::iter::Cycle;
+use std::slice::Iter;
+
 use panorelay_core::prefetch::prefetch;
 use panorelay_core::quantity::{Span, Time};
-use panorelay_node::socket::{Inbox, Socket};
+use panorelay_node::socket::Inbox;
 use panorelay_node::transport::{Packet, tag_of};
 
 use super::Part;
@@ -10,7 +13,6 @@ use super::agenda::{Agenda, Parcel};
 use super::outbox::Outbox;
 use super::party::{Actor, Party};
 use super::stage::Stage;
-use super::troupe::Troupe;
 use super::wheel::TICK;
 use crate::link::MTU_BYTES;
 
@@ -28,10 +30,11 @@ const BUSY_REST: Span = Span(500);
 
 pub(super) struct Worker<'a> {
     stage: &'a Stage,
-    socket: Socket,
     parties: Vec<Party>,
     agenda: Agenda,
-    outbox: Outbox,
+    outbox: &'a Outbox,
+    /// Every thread's, without end. It looks at the next after each of its own.
+    others: Cycle<Iter<'a, Outbox>>,
     /// Room for packets. The last was read a moment ago, so it is in the cache.
     spare: Vec<Vec<u8>>,
     /// Every packet that the kernel had by then is on its party's link.
@@ -39,17 +42,17 @@ pub(super) struct Worker<'a> {
 }
 
 impl<'a> Worker<'a> {
-    pub fn new(stage: &'a Stage, Troupe { socket, parties }: Troupe) -> Self {
+    /// For the troupe at this place among the outboxes.
+    pub fn new(
+        stage: &'a Stage,
+        outboxes: &'a [Outbox],
+        place: usize,
+        parties: Vec<Party>,
+    ) -> Self {
+        let mut others = outboxes.iter().cycle();
+        let outbox = others.nth(place).expect("each troupe has an outbox");
         let agenda = Agenda::new(parties.iter().map(Party::leeway));
-        Self {
-            stage,
-            socket,
-            parties,
-            agenda,
-            outbox: Outbox::default(),
-            spare: Vec::new(),
-            heard: Time(0),
-        }
+        Self { stage, parties, agenda, outbox, others, spare: Vec::new(), heard: Time(0) }
     }
 
     /// Plays its parties from the start of the run until they have finished.
@@ -62,7 +65,8 @@ impl<'a> Worker<'a> {
         let mut busy = Span::ZERO;
         while !stage.is_abandoned() && !self.is_finished(end) {
             let started = stage.now();
-            self.outbox.flush(&self.socket, || stage.now());
+            self.outbox.flush(|| stage.now());
+            self.others.next().into_iter().for_each(|other| other.stand_in(|| stage.now()));
             // Sending is all that the relays can see, so neither step keeps it waiting for long.
             let more_packets = self.listen(&mut inbox, stage.now() + TICK);
             let more_turns = self.take_turns(stage.now() + TICK);
@@ -82,7 +86,7 @@ impl<'a> Worker<'a> {
     fn listen(&mut self, inbox: &mut Inbox, until: Time) -> bool {
         loop {
             let asked = self.stage.now();
-            let more = self.socket.receive(inbox, |batch| {
+            let more = self.outbox.socket.receive(inbox, |batch| {
                 let answered = self.stage.now();
                 let tag = |packet: &Packet<'_>| {
                     tag_of(packet.bytes).map_or(usize::MAX, |tag| tag as usize)
@@ -116,7 +120,7 @@ impl<'a> Worker<'a> {
             }
             let party = &mut self.parties[tag];
             self.agenda.parcels(tag).drain(..).for_each(|parcel| party.offer(parcel));
-            let next = party.turn(self.heard, &mut self.outbox, &mut self.spare);
+            let next = party.turn(self.heard, self.outbox, &mut self.spare);
             self.agenda.book(tag, next.min(self.heard + LONGEST_REST));
             if let Some(relays) = party.moved() {
                 self.stage.note_move(party.actor(), relays);
@@ -138,8 +142,7 @@ impl<'a> Worker<'a> {
     }
 
     fn hand_in(self) -> Part {
-        let Outbox { lateness, overdue, .. } = self.outbox;
-        let mut part = Part { lateness, overdue, ..Part::default() };
+        let mut part = Part::default();
         for mut party in self.parties {
             match party.finish() {
                 Actor::Camera(camera) => part.cameras.push(std::mem::take(&mut camera.log)),
