@@ -175,7 +175,7 @@ impl Roster {
     }
 
     /// Whether the call should have another edge in a region.
-    pub(super) fn is_outgrown(&self, outlook: Outlook<'_>, region: &str) -> bool {
+    fn is_outgrown(&self, outlook: Outlook<'_>, region: &str) -> bool {
         self.within(region).filter(|relay| relay.is_edge(outlook)).count() < self.spread(region)
     }
 

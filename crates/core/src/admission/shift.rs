@@ -10,6 +10,10 @@ use crate::quantity::{Rate, Time};
 /// by so many viewers besides. Swinging links alone make smaller differences than that.
 const LIGHTER_SHARE: f64 = 0.85;
 const LIGHTER_BY_VIEWERS: f64 = 16.0;
+/// A tour that has all the edges it should have takes one more for each so many, from relays with
+/// less than this share of its heaviest's usage. Otherwise a new relay would get nothing from it.
+const EDGES_PER_SPARE: usize = 8;
+const IDLE_SHARE: f64 = 0.5;
 /// The most viewers that move in one round in a region. Each costs a handshake and its chains.
 const MAX_SHIFTS: usize = 256;
 
@@ -61,17 +65,24 @@ impl Roster {
         }
     }
 
-    /// The call's edges in a region, with one more if it should have one.
+    /// The call's edges in a region, and the lightest others if it should have more.
     fn pans(&self, outlook: Outlook<'_>, region: &str) -> Vec<Pan> {
         let take = &outlook.homes.take;
-        let (mut edges, others): (Vec<_>, Vec<_>) =
+        let (mut edges, mut others): (Vec<_>, Vec<_>) =
             self.within(region).partition(|relay| relay.is_edge(outlook));
         let demand = edges.iter().fold(Rate::ZERO, |sum, edge| sum + edge.load.demand);
         let viewers: u32 = edges.iter().map(|edge| edge.seated()).sum();
         let each = demand * (1.0 / f64::from(viewers.max(1)));
-        let others = others.into_iter().filter(|relay| relay.has_room(outlook));
-        let lightest = others.min_by(|a, b| a.usage(take).total_cmp(&b.usage(take)));
-        edges.extend(lightest.filter(|_| self.is_outgrown(outlook, region)));
+        let heaviest = edges.iter().map(|edge| edge.usage(take)).fold(0.0, f64::max);
+        others.retain(|relay| relay.has_room(outlook));
+        others.sort_by(|a, b| a.usage(take).total_cmp(&b.usage(take)));
+        let spread = self.spread(region);
+        for other in others {
+            let is_idle = other.usage(take) < heaviest * IDLE_SHARE;
+            if edges.len() < spread + if is_idle { spread / EDGES_PER_SPARE } else { 0 } {
+                edges.push(other);
+            }
+        }
         let pan = |relay: &Candidate| Pan {
             relay: relay.id(),
             usage: relay.usage(take),

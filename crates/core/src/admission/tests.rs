@@ -186,3 +186,15 @@ fn a_tour_closes_its_own_share_of_a_wide_gap_and_leaves_a_narrow_one() {
     assert_eq!(moved(13, 100, 0, 80_000.0), 0, "a small call stays whole");
     assert_eq!(moved(100, 100, 50, 3600.0), 0, "nobody moves to a crowded relay");
 }
+
+#[test]
+fn a_tour_that_has_all_its_edges_takes_on_a_few_idle_relays_but_no_others() {
+    let targets = |work| {
+        let mut home = Home::new(50, 80_000.0);
+        (0..32).for_each(|relay| home.fill(relay, 200, 200));
+        (32..50).for_each(|relay| home.fill(relay, 0, work));
+        let shifts = home.ask(|home, outlook| home.roster.shifts(Time(0), outlook));
+        tally(shifts.into_iter().map(|(_, place)| place.relay)).len()
+    };
+    assert!((1..=4).contains(&targets(0)) && targets(120) == 0);
+}
