@@ -63,6 +63,11 @@ impl Candidate {
         &self.load.member.region
     }
 
+    /// Bytewise: the library's comparison of two empty names was most of the cost of a seat.
+    pub fn is_in(&self, region: &str) -> bool {
+        self.region().bytes().eq(region.bytes())
+    }
+
     /// Whether it has every track of the call already.
     pub fn is_edge(&self, outlook: Outlook<'_>) -> bool {
         self.viewers > 0 || self.id() == outlook.homes.ingest

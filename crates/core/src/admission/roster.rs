@@ -1,6 +1,6 @@
 //! The relays that one call may use, and the choice among them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use fastrand::Rng;
 
@@ -16,6 +16,8 @@ use crate::wire::Wish;
 const VIEWERS_PER_EDGE: u32 = 64;
 /// A call spreads no wider unless its edges are crowded: one core of its ingest feeds them all.
 const MAX_SPREAD: u32 = 32;
+/// With so many relays to choose from in a region, more would gain little.
+const ENOUGH_CHOICES: usize = 100;
 /// Beyond this share of its egress, a relay passes even a small call's viewers on.
 pub(super) const CROWDED: f64 = 0.5;
 /// An idle relay is drawn as if it had this share of the mean load.
@@ -60,6 +62,13 @@ impl Roster {
         }
     }
 
+    /// Whether to consider a relay that the home has not asked. Each adds to the cost of a seat.
+    pub fn has_use_for(&self, load: &Load) -> bool {
+        self.relays.contains_key(&load.member.id)
+            || load.viewers.iter().any(|&viewers| viewers > 0)
+            || self.within(&load.member.region).nth(ENOUGH_CHOICES - 1).is_none()
+    }
+
     /// Forgets the relays that are no longer `alive`.
     pub fn retain(&mut self, alive: impl Fn(RelayId) -> bool) {
         self.relays.retain(|&id, _| alive(id));
@@ -70,19 +79,16 @@ impl Roster {
         self.relays.len()
     }
 
-    /// How many edges the call should have by now, in each region where it has viewers.
-    pub fn spreads(&self) -> BTreeMap<&str, usize> {
-        let mut viewers = BTreeMap::<&str, u32>::new();
-        for relay in self.relays.values().filter(|relay| relay.viewers > 0) {
-            *viewers.entry(relay.region()).or_default() += relay.viewers;
-        }
-        let each = VIEWERS_PER_EDGE.max(viewers.values().sum::<u32>().div_ceil(MAX_SPREAD - 1));
-        viewers.into_iter().map(|(region, count)| (region, 1 + (count / each) as usize)).collect()
+    /// The regions in which the call has viewers.
+    pub fn regions(&self) -> BTreeSet<&str> {
+        self.relays.values().filter(|relay| relay.viewers > 0).map(Candidate::region).collect()
     }
 
-    /// The same for one region.
+    /// How many edges the call should have in a region by now.
     pub fn spread(&self, region: &str) -> usize {
-        self.spreads().get(region).copied().unwrap_or(1)
+        let all: u32 = self.relays.values().map(|relay| relay.viewers).sum();
+        let near: u32 = self.within(region).map(|relay| relay.viewers).sum();
+        1 + (near / VIEWERS_PER_EDGE.max(all.div_ceil(MAX_SPREAD - 1))) as usize
     }
 
     /// Whether its relays in a region are so busy that it is worth asking others.
@@ -121,10 +127,10 @@ impl Roster {
         let take = &outlook.homes.take;
         let allowed = self.allowed(&party.wish, None);
         let allowed = allowed.filter(|relay| !party.newcomer || relay.has_room(outlook));
-        let remoteness = |it: &&Candidate| (it.region() != party.region, !it.is_edge(outlook));
+        let remoteness = |it: &&Candidate| (!it.is_in(&party.region), !it.is_edge(outlook));
         let region = allowed.clone().min_by_key(remoteness)?.region();
         let (old, mut new): (Vec<_>, Vec<_>) =
-            allowed.filter(|it| it.region() == region).partition(|it| it.is_edge(outlook));
+            allowed.filter(|it| it.is_in(region)).partition(|it| it.is_edge(outlook));
         if let Some(old) = old.into_iter().min_by(|a, b| a.usage(take).total_cmp(&b.usage(take))) {
             if !self.is_outgrown(outlook, region) {
                 let pull = take.full_rate() / old.load.member.capacity;
@@ -154,7 +160,7 @@ impl Roster {
         let take = &outlook.homes.take;
         let class = |it: &Candidate| {
             let strain = it.strain_as_standby(outlook.claim);
-            (strain > 1, it.region() != party.region, strain)
+            (strain > 1, !it.is_in(&party.region), strain)
         };
         let allowed = self.allowed(&party.wish, edge);
         let best @ (are_full, ..) = allowed.clone().map(class).min()?;
@@ -171,7 +177,7 @@ impl Roster {
     }
 
     pub(super) fn within(&self, region: &str) -> impl Iterator<Item = &Candidate> {
-        self.relays.values().filter(move |relay| relay.region() == region)
+        self.relays.values().filter(move |relay| relay.is_in(region))
     }
 
     /// Whether the call should have another edge in a region.

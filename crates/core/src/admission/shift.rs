@@ -32,8 +32,8 @@ struct Pan {
 impl Roster {
     /// One round of moves: for each, the relay that should send a viewer away, and its new seat.
     pub fn shifts(&mut self, now: Time, outlook: Outlook<'_>) -> Vec<(RelayId, Place)> {
-        let tours = self.spreads().into_iter().filter(|&(_, spread)| spread > 1);
-        let regions: Vec<_> = tours.map(|(region, _)| region.to_owned()).collect();
+        let tours = self.regions().into_iter().filter(|region| self.spread(region) > 1);
+        let regions: Vec<_> = tours.map(str::to_owned).collect();
         let mut shifts = Vec::new();
         regions.iter().for_each(|region| self.even_out(now, outlook, region, &mut shifts));
         shifts

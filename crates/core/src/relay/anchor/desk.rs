@@ -75,8 +75,8 @@ impl Desk {
     /// edges that it needs lets it choose from the lighter half.
     pub fn widths(&self, now: Time) -> impl Iterator<Item = (&str, usize)> {
         let widened = self.widened(now);
-        let width = move |spread: usize| (2 * spread + 1).max(widened);
-        self.roster.spreads().into_iter().map(move |(region, spread)| (region, width(spread)))
+        let width = move |region| (2 * self.roster.spread(region) + 1).max(widened);
+        self.roster.regions().into_iter().map(move |region| (region, width(region)))
     }
 
     /// How many it has lately needed to find room.

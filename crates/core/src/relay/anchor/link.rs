@@ -1,5 +1,6 @@
 //! One call's connection between two relays. Media flows toward the one that dialled.
 
+use crate::admission::Load;
 use crate::cache::Cache;
 use crate::call::Homes;
 use crate::machine::ConnId;
@@ -13,7 +14,7 @@ use crate::unit::TakeId;
 use crate::wire::{Holds, Message, Want};
 
 /// Each end sends its load this often, which also shows it to be alive.
-pub(super) const HEARTBEAT: Span = Span::ms(300);
+const HEARTBEAT: Span = Span::ms(300);
 /// A relay that has been silent for this long is given no more work.
 const SUSPECT_AFTER: Span = Span::ms(750);
 /// After this long the link is closed, and dialled afresh if it is still needed.
@@ -73,6 +74,20 @@ impl Link {
 
     pub fn is_dead(&self, now: Time) -> bool {
         now - self.heard.unwrap_or(self.since) > CLOSE_AFTER
+    }
+
+    /// Whether media is going along it, or has been.
+    pub fn flows(&self) -> bool {
+        self.outlet.is_some() || self.pull.1 > Want::Nothing || self.deadline() != Time::NEVER
+    }
+
+    /// Sends a load, if it is time.
+    pub fn beat(&mut self, conn: ConnId, load: &Load, cx: &mut Context<'_>) {
+        // A relay that is not heard gets no heartbeat, and so learns of a cut that goes one way.
+        if self.load_sent.is_none_or(|sent| cx.now - sent >= HEARTBEAT && self.is_alive(cx.now)) {
+            self.load_sent = Some(cx.now);
+            cx.net.send(conn, Message::Load(load.clone()));
+        }
     }
 
     /// What it would be sent under a ceiling.

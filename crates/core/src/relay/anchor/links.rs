@@ -1,6 +1,7 @@
 //! The relays that an anchor is linked with, and whom it dials.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use super::link::Link;
@@ -21,9 +22,15 @@ const ALONE_AFTER: Span = Span::ms(750);
 /// A relay is dialled at most this often, even if it hangs up at once.
 const REDIAL_AFTER: Span = Span::ms(500);
 
+/// While a tour fills, every relay of the cluster may be linked with its ingest to ask for seats.
+/// So nothing that is done for each packet or each request looks at all links.
 #[derive(Default)]
 pub(super) struct Links {
+    /// Links come and go only by the methods here, which keep `by_relay` in step.
     pub open: BTreeMap<ConnId, Link>,
+    by_relay: BTreeSet<(RelayId, ConnId)>,
+    /// Those on which media flows, as of the last [`Self::note_flows`].
+    flowing: Vec<ConnId>,
     /// Relays as they have described themselves, which the member list may lack or lag behind.
     met: BTreeMap<RelayId, Member>,
     /// The relays that it wants to have dialled.
@@ -46,14 +53,47 @@ struct Ranking {
 }
 
 impl Links {
+    pub fn add(&mut self, conn: ConnId, link: Link) {
+        self.by_relay.insert((link.relay, conn));
+        self.open.insert(conn, link);
+    }
+
+    pub fn remove(&mut self, conn: ConnId) {
+        self.open.remove(&conn).map(|link| self.by_relay.remove(&(link.relay, conn)));
+    }
+
+    /// Finds the links on which media flows, after a change in what is pulled.
+    pub fn note_flows(&mut self) {
+        self.flowing.clear();
+        self.flowing.extend(self.open.iter().filter(|(_, it)| it.flows()).map(|(&conn, _)| conn));
+    }
+
+    pub fn each_flowing(&mut self, mut act: impl FnMut(ConnId, &mut Link)) {
+        for &conn in &self.flowing {
+            self.open.entry(conn).and_modify(|link| act(conn, link));
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        let flowing = self.flowing.iter().filter_map(|conn| self.open.get(conn));
+        flowing.map(Link::deadline).fold(Time::NEVER, Time::min)
+    }
+
+    fn with(&self, relay: RelayId) -> impl Iterator<Item = (ConnId, &Link)> {
+        self.by_relay.range(all_of(relay)).map(|&(_, conn)| (conn, &self.open[&conn]))
+    }
+
+    pub fn is_sought(&self, relay: RelayId) -> bool {
+        self.sought.contains_key(&relay)
+    }
+
     pub fn is_alive(&self, now: Time, relay: RelayId) -> bool {
         self.living(now, relay).is_some()
     }
 
     /// A link on which a relay has lately spoken, whoever dialled it.
     pub fn living(&self, now: Time, relay: RelayId) -> Option<ConnId> {
-        let mut links = self.open.iter();
-        links.find(|(_, link)| link.relay == relay && link.is_alive(now)).map(|(&conn, _)| conn)
+        self.with(relay).find(|(_, link)| link.is_alive(now)).map(|(conn, _)| conn)
     }
 
     /// Whether a relay has had time to answer, and has not.
@@ -96,8 +136,7 @@ impl Links {
 
     /// The link that was dialled to a relay.
     pub fn to(&self, relay: RelayId) -> Option<ConnId> {
-        let mut links = self.open.iter();
-        links.find(|(_, link)| link.dialled && link.relay == relay).map(|(&conn, _)| conn)
+        self.with(relay).find(|(_, link)| link.dialled).map(|(conn, _)| conn)
     }
 
     pub fn meet(&mut self, member: &Member) {
@@ -154,12 +193,14 @@ impl Links {
         self.open.retain(|&conn, link| {
             let keep = !link.is_dead(cx.now) && (!link.dialled || wanted.contains(&link.relay));
             if !keep {
+                self.by_relay.remove(&(link.relay, conn));
                 cx.close(conn);
             }
             keep
         });
-        let (me, open) = (cx.shard.id(), &self.open);
-        self.met.retain(|id, _| wanted.contains(id) || open.values().any(|it| it.relay == *id));
+        let (me, by_relay) = (cx.shard.id(), &self.by_relay);
+        self.met
+            .retain(|id, _| by_relay.range(all_of(*id)).next().is_some() || wanted.contains(id));
         for &relay in wanted.iter().filter(|&&relay| relay != me) {
             let linked = self.to(relay).is_some();
             let sought =
@@ -180,7 +221,11 @@ impl Links {
         let hello = Hello::new(call, &cx.shard.config.authority.peer_token());
         cx.net.send(conn, Message::Link { hello, relay: cx.shard.id() });
         cx.shard.dialled.push((conn, call.clone()));
-        self.open.insert(conn, Link::new(cx.now, relay, true));
+        self.add(conn, Link::new(cx.now, relay, true));
         self.sought.entry(relay).and_modify(|sought| sought.dialled = Some(cx.now));
     }
+}
+
+fn all_of(relay: RelayId) -> RangeInclusive<(RelayId, ConnId)> {
+    (relay, ConnId(0))..=(relay, ConnId(u64::MAX))
 }

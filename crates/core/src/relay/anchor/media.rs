@@ -89,9 +89,11 @@ impl Anchor {
         for &shard in self.audiences.keys() {
             cx.shard.post(shard, Letter::Units(self.call.clone(), units.clone()));
         }
-        for outlet in self.links.open.values_mut().filter_map(|link| link.outlet.as_mut()) {
-            units.iter().for_each(|unit| outlet.offer(cx.now, unit));
-        }
+        self.links.each_flowing(|_, link| {
+            if let Some(outlet) = &mut link.outlet {
+                units.iter().for_each(|unit| outlet.offer(cx.now, unit));
+            }
+        });
     }
 
     /// Gives a shard that has just gained an audience all that it has missed.

@@ -96,13 +96,17 @@ impl Anchor {
     }
 
     pub fn add_link(&mut self, conn: ConnId, relay: RelayId, cx: &mut Context<'_>) {
-        self.links.open.insert(conn, Link::new(cx.now, relay, false));
-        self.reconcile(cx);
+        let mut link = Link::new(cx.now, relay, false);
+        link.beat(conn, &self.load(cx), cx);
+        if let (Some(homes), Some(cache)) = (&self.homes, &self.cache) {
+            link.update(conn, homes, cache, cx);
+        }
+        self.links.add(conn, link);
     }
 
     pub fn forget(&mut self, conn: ConnId) {
         self.sources.remove(&conn);
-        self.links.open.remove(&conn);
+        self.links.remove(conn);
     }
 
     pub fn on_interest(&mut self, shard: usize, interest: Option<Interest>, cx: &mut Context<'_>) {
@@ -150,13 +154,13 @@ impl Anchor {
         }
         self.review(cx);
         self.sources.iter_mut().for_each(|(&conn, it)| it.inlet.wake(cx.now, conn, cx.net));
-        self.links.open.iter_mut().for_each(|(&conn, link)| link.wake(conn, cx));
+        self.links.each_flowing(|conn, link| link.wake(conn, cx));
     }
 
     pub fn deadline(&self) -> Time {
         let sources = self.sources.values().map(|source| source.inlet.deadline());
-        let links = self.links.open.values().map(Link::deadline);
-        sources.chain(links).chain(self.flush_at).fold(self.desk.deadline(), Time::min)
+        let soonest = self.desk.deadline().min(self.links.deadline());
+        sources.chain(self.flush_at).fold(soonest, Time::min)
     }
 
     pub fn drain(&mut self, cx: &mut Context<'_>) {
@@ -212,8 +216,10 @@ impl Anchor {
                 link.heard = Some(cx.now);
                 link.region = Some(load.member.region.clone());
                 self.links.meet(&load.member);
-                self.desk.roster.update(cx.now, load);
-                self.nudge_desk(cx.now);
+                if self.links.is_sought(load.member.id) || self.desk.roster.has_use_for(&load) {
+                    self.desk.roster.update(cx.now, load);
+                    self.nudge_desk(cx.now);
+                }
             }
             Message::Homes(homes) => {
                 link.knows = link.knows.max(Some(homes.stamp()));

@@ -5,7 +5,6 @@
 
 use super::Anchor;
 use super::desk::DIRECTORY_WIDTH;
-use super::link::HEARTBEAT;
 use crate::admission::Load;
 use crate::admission::claim;
 use crate::call::Homes;
@@ -81,6 +80,7 @@ impl Anchor {
                 link.ask_for(conn, want, cache, cx);
             }
         }
+        self.links.note_flows();
     }
 
     /// The relays to have dialled: the homes, and as many of the call's best members as it takes
@@ -125,10 +125,10 @@ impl Anchor {
         }
     }
 
-    fn send_loads(&mut self, cx: &mut Context<'_>) {
+    pub(super) fn load(&self, cx: &Context<'_>) -> Load {
         let summary = &cx.shard.summary;
         let viewers = |shard| self.audiences.get(&shard).map_or(0, |audience| audience.viewers);
-        let load = Load {
+        Load {
             member: cx.shard.config.member.clone(),
             committed: summary.committed,
             reserved: summary.reserved,
@@ -136,15 +136,12 @@ impl Anchor {
             strained: summary.strained,
             work: summary.work.clone(),
             viewers: (0..summary.work.len()).map(viewers).collect(),
-        };
-        for (&conn, link) in &mut self.links.open {
-            // A relay that is not heard gets no heartbeat, and so learns of a cut that goes one way.
-            if link.load_sent.is_none_or(|sent| cx.now - sent >= HEARTBEAT && link.is_alive(cx.now))
-            {
-                link.load_sent = Some(cx.now);
-                cx.net.send(conn, Message::Load(load.clone()));
-            }
         }
+    }
+
+    fn send_loads(&mut self, cx: &mut Context<'_>) {
+        let load = self.load(cx);
+        self.links.open.iter_mut().for_each(|(&conn, link)| link.beat(conn, &load, cx));
         let (me, links) = (cx.shard.id(), &self.links);
         self.desk.roster.update(cx.now, load);
         self.desk.roster.retain(|relay| relay == me || links.is_alive(cx.now, relay));
