@@ -29,7 +29,7 @@ const MAX_FRAME_BYTES: usize = 16 << 10;
 /// flood cannot crowd out the shard's mail.
 const FRAMES_UNDER_WAY: usize = 4;
 /// A browser answers each ping, so this much silence means that it has gone.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const PING_EVERY: Duration = Duration::from_millis(2500);
 
 #[derive(Deserialize)]

@@ -19,9 +19,10 @@ pub const MAX_PACKET_BYTES: u16 = 1452;
 
 /// A lost handshake packet is sent again after three times this.
 const INITIAL_RTT: Duration = Duration::from_millis(50);
-/// Machines notice silence far sooner. This only frees what they have forgotten.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Three may be lost in a row before a healthy connection times out.
+/// Machines notice silence far sooner, and a handshake has its own limit. This frees what they have
+/// forgotten, and lets a phone that has been in a lift go on without a new handshake.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Well within what the most forgetful NAT remembers.
 const KEEP_ALIVE: Duration = Duration::from_millis(2500);
 /// How long a path that lost large packets is left at a small size.
 const SMALL_PACKET_SPELL: Duration = Duration::from_secs(10);

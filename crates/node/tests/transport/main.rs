@@ -166,11 +166,23 @@ fn an_idle_connection_lasts_and_a_dead_one_does_not() {
     assert_eq!(world.probe(SERVER).closed, []);
     world.loses = Box::new(|_, _| true);
     let (late, never) = world.dial(Trust::loopback());
-    world.run(SECOND * 14.0);
+    world.run(SECOND * 10.0);
+    assert_eq!(world.probe(late).closed, [never]);
+    world.run(SECOND * 24.0);
     assert_eq!(world.probe(SERVER).closed, [down]);
     assert_eq!(world.probe(CLIENT).closed, [up]);
-    assert_eq!(world.probe(late).closed, [never]);
     assert!(world.parties.iter().all(|party| party.host.connections() == 0));
+}
+
+#[test]
+fn a_connection_outlasts_an_outage_of_twenty_five_seconds() {
+    let (mut world, up, down) = World::connected();
+    lose_share(&mut world, 1.0);
+    stream(&mut world, up, down, 25 * 59);
+    lose_share(&mut world, 0.0);
+    stream(&mut world, up, down, 20 * 59);
+    assert_eq!(world.probe(SERVER).closed, []);
+    assert!(world.probe(CLIENT).datagrams >= 19 * 59 * 16);
 }
 
 #[test]
