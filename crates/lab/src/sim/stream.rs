@@ -48,10 +48,12 @@ impl Stream {
     /// Queues a message of `bytes`.
     pub fn write(&mut self, message: Message, bytes: usize) {
         if let Message::Piece(piece) = &message {
-            // Its packets travel as one, with their headers. Their payload is hollow.
+            // Pieces share full packets, so one travels with its share of their headers, less the
+            // one set that any segment is given. Its payload is hollow.
             let bytes = bytes + piece.fragment().len as usize;
-            let headers = bytes / MAX_PAYLOAD_BYTES * (HEADER_BYTES + link::HEADER_BYTES);
-            return self.push(bytes + headers, Some(Box::new(message)));
+            let headers = HEADER_BYTES + link::HEADER_BYTES;
+            let bytes = (bytes + bytes * headers / MAX_PAYLOAD_BYTES).saturating_sub(headers);
+            return self.push(bytes, Some(Box::new(message)));
         }
         let whole = (bytes - 1) / MAX_PAYLOAD_BYTES;
         (0..whole).for_each(|_| self.push(MAX_PAYLOAD_BYTES, None));

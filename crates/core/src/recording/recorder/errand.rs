@@ -20,7 +20,7 @@ const HURRY_FOR: Span = Span::ms(15_000);
 /// A take that is behind catches up at this many times its own rate, unless egress is idle.
 const CATCH_UP: f64 = 1.5;
 /// Cameras are served before a rescue only if that cannot take more than this share of the egress.
-const LIVE_SHARE: f64 = 0.25;
+const LIVE_SHARE: f64 = 0.1;
 
 /// The egress that a recorder needs even if live tiles must make way. Mostly none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -130,7 +130,7 @@ impl Recorder {
     /// False if there is none, or no room.
     fn run(&mut self, now: Time, errand: &Errand, pace: &Pace) -> bool {
         let &Errand { ref key, to, ref frames, frame_bytes: bytes, .. } = errand;
-        if frames.is_empty() || self.outbox.backlog() > pace.backlog {
+        if self.outbox.backlog() > pace.backlog {
             return false;
         }
         let Some(conn) = self.partners.address(now, to) else { return false };

@@ -13,9 +13,9 @@ use crate::wire::{Message, Piece};
 const BURST: Span = Span::ms(4);
 /// A piece is a burst's worth, but fills at least one packet and is no burden to any buffer.
 const PIECE_BYTES: [usize; 2] = [1200, 64 << 10];
-/// Headers, as a share of a piece and for its last, short packet.
+/// Packets' headers, as a share of what they carry; and a piece's own.
 const HEADER_SHARE: f64 = 0.045;
-const MESSAGE_OVERHEAD_BYTES: usize = 100;
+const MESSAGE_OVERHEAD_BYTES: usize = 42;
 
 /// What one connection is owed.
 #[derive(Debug, Default)]

@@ -65,7 +65,8 @@ impl Recorder {
         let pair = &tape.manifest.pair.relays;
         let &to = pair.iter().find(|&&relay| relay != self.me && pair.contains(&self.me))?;
         let frames = tape.ripe(now).since(from).without(&self.answer(key, to)?.has());
-        self.partners.get(to)?.is_willing().then(|| Errand::new(tape, to, frames))
+        let is_due = !frames.is_empty() && self.partners.get(to)?.is_willing();
+        is_due.then(|| Errand::new(tape, to, frames))
     }
 
     /// None while a partner that may hold frames has yet to answer.
