@@ -210,10 +210,22 @@ mod tests {
     use crate::sample;
 
     #[test]
+    fn only_the_chain_to_the_newest_base_is_urgent_and_tiles_go_when_they_are_no_longer_wanted() {
+        let cache = sample::cache(39);
+        let mut outlet = Outlet::new(Time(0), Rate::mbps(100.0));
+        outlet.select(Time(0), Selection::ALL, &cache);
+        outlet.select(Time(0), Selection::BASE, &cache);
+        let chain = [32, 36, 38, 39].map(|frame| sample::unit(Track::BASE, frame).header.size);
+        assert_eq!(outlet.trunk.waiting(Priority::Essential), chain.iter().sum::<u32>() as usize);
+        assert!(outlet.trunk.waiting(Priority::Watched) > 0);
+        assert_eq!(outlet.trunk.waiting(Priority::Live), 0);
+    }
+
+    #[test]
     fn a_track_that_comes_to_be_watched_takes_its_waiting_chain_with_it() {
         let (cache, track) = (sample::cache(39), Track(50));
         let mut outlet = Outlet::new(Time(0), Rate::mbps(100.0));
-        outlet.select(Time(0), Selection::ALL, &cache);
+        outlet.select(Time(0), Selection { essentials: false, ..Selection::ALL }, &cache);
         let live = outlet.trunk.waiting(Priority::Live);
         outlet.watch([track].into_iter().collect());
         let chain = [32, 36, 38, 39].map(|frame| sample::unit(track, frame).header.size as usize);

@@ -36,6 +36,7 @@ struct Trial {
     conn: ConnId,
     place: Place,
     since: Time,
+    insist: bool,
 }
 
 impl Search {
@@ -78,9 +79,7 @@ impl Search {
         for _ in sound + hopes..2 {
             let Some(place) = self.next(now, homes, is_cut_off) else { break };
             let insist = self.tried.insert(place.relay, now).is_some() || running;
-            let conn = net.dial(place.address);
-            net.send(conn, self.greeting(insist));
-            self.trials.push(Trial { conn, place, since: now });
+            self.trials.push(Trial { conn: net.dial(place.address), place, since: now, insist });
         }
         if !homes.iter().any(|home| home.is_there(now)) {
             self.door.knock(now + ASK_AGAIN_AFTER);
@@ -100,6 +99,12 @@ impl Search {
     ) -> Option<Place> {
         let trial = self.trials.iter().position(|trial| trial.conn == conn);
         match (event, trial) {
+            (Event::Opened, Some(index)) => {
+                let Trial { place: Place { relay, .. }, insist, .. } = self.trials[index];
+                net.send(conn, self.greeting(insist));
+                let is_twin = |it: &mut Trial| it.place.relay == relay && it.conn != conn;
+                self.trials.extract_if(.., is_twin).for_each(|twin| net.close(twin.conn));
+            }
             (Event::Message(Message::Welcome { relay }), Some(index)) => {
                 return Some(Place { relay: *relay, ..self.trials.remove(index).place });
             }

@@ -40,6 +40,8 @@ use crate::wire::{Due, Report, Start};
 
 /// Until the link has been measured, it is taken to carry this many times the base.
 const FIRST_RATE: f64 = 4.0;
+/// A rate from before a pause is believed only up to this many times the base.
+const STALE_RATE: f64 = 9.0;
 /// A feed looks for new units this often even if no report comes.
 const IDLE_WAKE: Span = Span::ms(25);
 /// Whatever the link's queue and the relay's limit, the base may go at the link's rate, kept
@@ -169,6 +171,10 @@ impl Feed {
             return;
         }
         self.reported = Some((report.arrivals.sent, now));
+        if self.due.map(|due| due.take) != report.due.map(|due| due.take) {
+            // What it said that it holds is of another take.
+            (self.start.holds, self.start.partial) = Default::default();
+        }
         (self.active, self.due) = (report.active, report.due);
         self.predictor.observe(report.view);
         if let Some(start) = report.start.as_ref().filter(|it| it.count != self.start.count) {
@@ -355,9 +361,13 @@ impl Feed {
 
     fn begin(&mut self, now: Time, cache: &Cache) -> Box<Flow> {
         let take = cache.take();
-        let hint = std::mem::take(&mut self.start.rate).min(take.full_rate());
-        let rate = if hint > Rate::ZERO { hint } else { take.base_rate * FIRST_RATE };
-        self.sender.restart(now, rate.max(take.base_rate * 2.0));
+        let (known, base) = (self.sender.rate(), take.base_rate);
+        let rate = match std::mem::take(&mut self.start.rate).min(take.full_rate()) {
+            Rate::ZERO if known > base => known.min(base * STALE_RATE),
+            Rate::ZERO => base * FIRST_RATE,
+            hint => hint,
+        };
+        self.sender.restart(now, rate.max(base * 2.0));
         let mut ledger = Ledger::new(take.track_count());
         let (holds, partial) = (std::mem::take(&mut self.start.holds), self.start.partial.take());
         let due = self.due.filter(|due| due.take == take.id);
@@ -366,13 +376,17 @@ impl Feed {
             partial.iter().for_each(|partial| ledger.credit_part(partial, cache));
         }
 
+        let rescue = due.and_then(|due| Rescue::begin(due, self.arrival(now) - due.at));
+        if rescue.is_some() {
+            self.sender.assume(Rate::ZERO..=base * STALE_RATE);
+        }
         Box::new(Flow {
             take: take.id,
             began: now,
             atlas: (now, Atlas::shared(take.layout, self.predictor.view().fov_deg)),
             ledger,
             echoes: Echoes::default(),
-            rescue: due.and_then(|due| Rescue::begin(due, self.arrival(now) - due.at)),
+            rescue,
             plan: Plan::default(),
             sure_rate: RecentMin::new(SURE_AFTER),
             essential: Allowance::full(now),

@@ -38,6 +38,8 @@ const LEAST_IN_TRAIN: Span = Span(60);
 const LEAST_SAMPLE_BYTES: u16 = 600;
 /// A loss shows only when a later packet arrives, so one is sent after this much quiet.
 const PROBE_AFTER: Span = Span::ms(30);
+/// And never further apart than this, since only a probe shows that a link has come back.
+const SLOWEST_PROBES: Span = Span::ms(60);
 /// With nothing confirmed for this long beyond a round trip, only probes are sent.
 const STALL: Span = Span::ms(400);
 /// An overrun cuts the rate to no less than this share at once. Where little is sent, runs of
@@ -207,7 +209,7 @@ impl<T: Clone> Sender<T> {
         }
         // Probes thin out while the receiver stays silent.
         let silence = (self.last_sent - self.progressed) * 0.1;
-        self.last_sent + PROBE_AFTER.max(silence.min(STALL * 0.5))
+        self.last_sent + PROBE_AFTER.max(silence.min(SLOWEST_PROBES))
     }
 
     /// Sends an empty packet if one is due, to learn the fate of those before it.

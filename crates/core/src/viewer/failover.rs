@@ -27,6 +27,8 @@ const WORKING_GRACE: Span = Span::ms(300);
 const START_GRACE: Span = Span::ms(200);
 /// An edge that has not answered this long after the standby did is doubted.
 const WELCOME_GAP: Span = Span::ms(150);
+/// When the link comes back both relays answer together, and the edge is given this long to.
+const EDGE_FIRST: Span = Span::ms(8);
 /// The standby takes over when it has sent this many more frames of the base than the edge.
 const LEAD_FRAMES: Frame = 3;
 
@@ -45,13 +47,17 @@ impl Viewer {
             if standby.is_mute(now) {
                 // The fault is most likely in the viewer's own link. When that comes back, two
                 // relays sending at once would overflow it.
+                let with = edge.deadline();
                 self.paths[1].deactivate(now);
-                self.paths[1].poll();
-            } else if standby.has_camera {
+                self.paths[1].poll(with);
+            } else if standby.has_camera && now - standby.recovered >= EDGE_FIRST {
                 self.turn_to(now, 1);
             }
         } else if standby.is_active() && edge.has_started() && edge.newest >= standby.newest {
             self.paths[1].deactivate(now);
+            self.paths[0].reprieve(now);
+        } else if edge.troubled.is_some_and(|since| standby.sign.answers < since) {
+            self.paths[1].poll(now);
         }
         let (beside, standby) = (self.paths[0].relay, &mut self.paths[1]);
         if !standby.is_active() && standby.beside.replace(beside) != Some(beside) {
@@ -101,10 +107,12 @@ fn should_leave(now: Time, edge: &Path, standby: &Path) -> bool {
     if edge.welcomed.is_none() && standby.has_started() && standby.is_ready(now) {
         return true;
     }
-    let is_cut_off = edge.sign.alone && !standby.sign.alone;
+    // A standby is seldom heard from, and may be the very relay whose death has left the edge alone.
+    let is_fresh = edge.troubled.is_some_and(|since| standby.sign.answers >= since);
+    let is_cut_off = is_fresh && edge.sign.alone && !standby.sign.alone;
     if standby.has_camera && edge.has_camera {
         // A keyframe that is under way would be delayed by a round trip.
-        (edge.leaving || is_cut_off) && standby.is_ready(now) && !edge.is_working(now)
+        (edge.leaving || is_cut_off) && is_fresh && standby.is_ready(now) && !edge.is_working(now)
     } else {
         // With no media to go by, the better of two is the one that can still be asked for seats.
         let is_spent = edge.leaving || is_cut_off || edge.is_gone(now);

@@ -181,8 +181,12 @@ impl Viewer {
         match message {
             Message::Welcome { relay } => {
                 path.on_welcome(now);
-                if std::mem::replace(&mut path.relay, relay) != relay && index == 0 {
-                    self.outputs.push(Output::Moved(relay));
+                if std::mem::replace(&mut path.relay, relay) != relay {
+                    self.outputs.push(if index == 0 {
+                        Output::Moved(relay)
+                    } else {
+                        Output::Standby(relay)
+                    });
                 }
             }
             Message::Take(take) => {
@@ -197,7 +201,7 @@ impl Viewer {
                     self.notify(Output::Waiting);
                 }
             }
-            Message::Leave => path.leaving = true,
+            Message::Leave => path.on_leave(now),
             Message::Detour { ms } => path.on_detour(ms),
             Message::Shift { place } if index == 0 => self.begin_shift(now, &place, net),
             Message::Ticket { ticket } => self.seats.ticket = Some(ticket),

@@ -14,6 +14,8 @@ const REPORT_GAP: Span = Span::ms(5);
 const CONFIRM_AFTER: Span = Span::ms(20);
 const CONFIRM_PACKETS: usize = Arrivals::MAX_PACKETS / 3;
 const EDGE_EVERY: Span = Span::ms(33);
+/// So does a standby that is being waited for, or nearly.
+const POLL_GAP: Span = Span::ms(25);
 /// A standby gets one this often, and again sooner if it has not answered.
 const STANDBY_EVERY: Span = Span::ms(1000);
 const STANDBY_RETRY: Span = Span::ms(250);
@@ -39,6 +41,10 @@ pub(super) struct Path {
     pub leaving: bool,
     /// False from when its relay says that the call has no camera.
     pub has_camera: bool,
+    /// Since when its relay has been draining or alone.
+    pub troubled: Option<Time>,
+    /// When it last answered after having been mute.
+    pub recovered: Time,
     /// What its relay last said of itself.
     pub sign: Sign,
     /// When it was last turned to, while media is wanted from it.
@@ -77,6 +83,8 @@ impl Path {
             welcomed: None,
             leaving: false,
             has_camera: true,
+            troubled: None,
+            recovered: Time(i64::MIN / 2),
             sign: Sign::default(),
             active_since: None,
             heard: now,
@@ -139,11 +147,23 @@ impl Path {
         self.owing(now) > GONE_AFTER
     }
 
-    /// Has it report as often as an edge does, without asking for media.
-    pub fn poll(&mut self) {
-        if let Some((last, _)) = self.reports {
-            self.report_by(last + EDGE_EVERY);
+    /// Has it report `at` this time without asking for media, unless it has only just done so.
+    pub fn poll(&mut self, at: Time) {
+        if self.reports.is_some_and(|(last, _)| at - last >= POLL_GAP) {
+            self.report_by(at);
         }
+    }
+
+    /// Counts the doubts about it from now, if it is in the middle of a unit of the base.
+    pub fn reprieve(&mut self, now: Time) {
+        if self.is_working(now) {
+            (self.restarted, self.vouched) = (now, now);
+        }
+    }
+
+    pub fn on_leave(&mut self, now: Time) {
+        self.leaving = true;
+        self.troubled.get_or_insert(now);
     }
 
     pub fn rate(&self) -> Rate {
@@ -212,6 +232,10 @@ impl Path {
         if self.start.take().is_some() {
             (self.restarted, self.vouched) = (now, now);
         }
+        if self.is_mute(now) {
+            self.recovered = now;
+        }
+        self.troubled = (self.leaving || sign.alone).then(|| self.troubled.unwrap_or(now));
         self.on_camera(now, !sign.dry);
         self.working = sign.queued.then_some(now).or(self.working);
         (self.sign, self.heard, self.owing_since) = (sign, now, None);

@@ -213,22 +213,20 @@ impl Viewer {
         }
     }
 
-    /// Takes a new connection, made because the others had failed, as the edge, and asks for media
-    /// at once. The welcome will say of whom. The better of the others may yet recover.
+    /// Takes a new connection, made because the others had failed, in place of the worse of them.
+    /// The better may be about to recover, so it stays the edge until the new one leads.
     fn rejoin(&mut self, now: Time, conn: ConnId, net: &mut dyn Net) {
         let seats = &mut self.seats;
         seats.door.pass(conn, net);
         seats.rejoin = (now + seats.rejoin.1, (seats.rejoin.1 * 2.0).min(REJOIN_WAITS[1]));
         net.send(conn, seats.greeting());
-        self.paths
-            .sort_by_key(|old| (old.welcomed.is_none() || old.is_stranded(), !old.is_active()));
-        self.paths.drain(self.paths.len().min(1)..).for_each(|old| net.close(old.conn));
-        let mut path = Path::new(now, conn, UNKNOWN);
-        path.on_opened(now);
-        // What the old path sent before it failed gives it no lead.
-        path.newest = self.paths.first().and_then(|spare| spare.newest);
-        self.paths.insert(0, path);
-        self.turn_to(now, 0);
+        let worth = |old: &Path| (old.is_stranded(), !old.is_active());
+        self.paths.sort_by_key(|old| (old.welcomed.is_none(), worth(old)));
+        let kept = usize::from(self.paths.first().is_some_and(|old| old.welcomed.is_some()));
+        self.paths.drain(kept..).for_each(|old| net.close(old.conn));
+        self.paths.push(Path::new(now, conn, UNKNOWN));
+        self.paths[kept].on_opened(now);
+        self.turn_to(now, kept);
     }
 
     /// Takes the answer to its request to be admitted.

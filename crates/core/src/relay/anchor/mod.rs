@@ -34,7 +34,8 @@ use crate::quantity::{Rate, Time};
 use crate::unit::Unit;
 use crate::wire::{Datagram, Message, Reason, Refusal};
 
-/// A camera that reconnects leaves a dead connection behind. Beyond this many, the oldest goes.
+/// A camera that reconnects leaves a dead connection behind. Beyond this many, one that has
+/// declared no take goes, or else the oldest.
 const MAX_SOURCES: usize = 4;
 /// The declared rate sets the size of the cache, so it has a limit: five times that of 8K.
 const MAX_TAKE_RATE: Rate = Rate::mbps(500.0);
@@ -85,7 +86,7 @@ impl Anchor {
 
     pub fn add_camera(&mut self, conn: ConnId, pass: Pass, cx: &mut Context<'_>) {
         if self.sources.len() >= MAX_SOURCES {
-            let stalest = self.sources.iter().min_by_key(|(_, source)| source.heard);
+            let stalest = self.sources.iter().min_by_key(|(_, it)| (it.take.is_some(), it.heard));
             stalest.into_iter().for_each(|(&stalest, _)| cx.close(stalest));
         }
         let mut source = Source::new(pass, cx);
