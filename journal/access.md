@@ -30,3 +30,34 @@ tokens would need state on every relay, which the design otherwise does without.
 browser that trusts it. Chromium accepts it for HTTPS and refuses it for WebTransport
 (`QUIC_TLS_CERTIFICATE_UNKNOWN`). The viewer fell back to WebSockets by itself, so the page looked
 fine, and only its overlay gave it away.
+
+## Certificates that never need renewing
+
+**The problem.** A self-signed certificate lasted 12 days, because browsers pin none that lasts 14. Its hash is in
+member lists, in `--pin` and in open pages, so it could not be replaced either. `up` stopped working after 12 days.
+
+| Option | Against |
+|---|---|
+| Renew it, and publish the old and the new hash | A static list and `--pin` have nobody to publish to, and an open page holds old places |
+| A lasting one for native clients; weekly ones for browsers, derived from the cluster's key | Ties TLS to the rotation of keys, and needs signatures that come out the same on each relay |
+| **The same, but made from the relay's own public key, with a constant for a signature** | The certificate's bytes are written twice, in Rust and TypeScript. The key is never changed, which is what the 14 days were meant to force |
+
+With the last, a page computes the hash, and no relay tells anyone anything. The signature on a pinned certificate
+proves nothing anyway. Chromium 156 and Firefox 153 accept it. With `libfaketime`, a running relay's clock was moved 40
+days on: Chromium with the same clock connected, and both browsers with the true one refused. Safari was not tried.
+
+Two wrong guesses: that `rcgen` makes P-256 keys unless told otherwise (P-384), and that a certificate needs no
+extension (Chromium cannot read one without). Both times all but two browser tests passed, by falling back to WebSockets.
+
+## What a stranger may hold
+
+- **An unfinished first message** was 4 MiB, because any connection could start with a unit. Limiting its length is
+  not enough: a peer can leave out the first byte and fill QUIC's window behind the gap. So the window too is 16 KiB,
+  until the machine has had a first message and kept the connection.
+- For that to mean anything, a recorder had to check the token in `hello`, and not with the first request. Reading
+  that code showed a worse hole: one address may make 700 handshakes a second, a stranger could stay 10 s, and a recorder
+  took 4,096 guests. So anyone could stop cameras from saving. Now the oldest stranger makes way.
+- **WebSockets** have the HTTP port's rule: no limit for an address until half are taken. A fixed limit would shut out
+  the very offices that block UDP.
+- **Loopback is no fence against pages.** Any site could open a WebSocket to a relay without keys, or read `/status`
+  by pointing a name at 127.0.0.1. Such a relay now checks `Origin` and `Host`, and so does the demo's kill button.

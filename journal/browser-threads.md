@@ -55,3 +55,24 @@ median of 17 ms after the composed pictures did, and at worst 74 ms. The playout
 Pictures are decoded one at a time, the newest first. A slow device therefore skips frames, which temporal layers make
 cheap, and does not flicker between sharp and soft. A picture waits up to 200 ms for a tile that it has been showing,
 but only one frame's time for a new tile's chain.
+
+## Slow links: the gaze's clock
+
+Only 69% of snap turns were sharp in time at 8 Mbit/s, and 4% at 4 Mbit/s and 150 ms. We had put that down to the round
+trip and the chains. But `sim` with the same rates, spacing, view and heads gave 100% and 85%, with medians of 20 and
+109 ms against the browser's 134 and 222. So the camera was not too big for the link. Timing each turn three times, by
+the pictures composed, decoded and drawn, showed that decoding was not the cause either: the tiles were late in coming.
+
+A gaze was stamped when the network's thread heard of it, which is a redraw and a message after it was true, give or take
+3 ms. The relay finds where a turn will end from its acceleration over three samples 16 ms apart, and that much jitter
+drowns it. Now a gaze bears its input event's time, carried over to the worker's clock by the quickest message lately.
+An input that misses one redraw is no longer taken to have stopped.
+
+| Median of 28 turns, on 12 cores of a shared Xeon VM | Composed | Decoded | Drawn | Within 150 ms |
+|---|---|---|---|---|
+| 8 Mbit/s, 40 ms: before | 79 ms | 96 ms | 100 ms | 86% |
+| After, in two runs | 55, 33 ms | 76, 53 ms | 79, 53 ms | 96%, 100% |
+| 4 Mbit/s, 150 ms: after | 118 ms | 134 ms | 137 ms | 71% |
+
+What is left over the simulator is mostly the 20 ms of decoding a chain in software. As in `snap`, the measured head
+follows the very curve that the relay fits, so a real hand will gain less.

@@ -68,9 +68,7 @@ What had to be got right, each with a test in `crates/node/tests/transport`:
   session goes through a change.
 - An unaltered quinn client is served through changes of key and address, and so is Chromium.
 
-Where the lane bends the standard: it holds the acknowledgement of a datagram for up to 45 ms where
-it promised 25, so that it can ride in the next burst. A path whose packet size shrinks in mid-call
-is no longer noticed by QUIC; the viewer sees silence and moves, and its new connection probes afresh.
+[lane-review.md](lane-review.md) holds it against the RFCs, and says where it still departs from them.
 
 ## Wrong guesses
 

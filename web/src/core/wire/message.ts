@@ -17,7 +17,7 @@ export interface Place {
   readonly web?: {
     /** The name on its certificate, to dial in place of its address. */
     readonly name?: string;
-    /** The SHA-256 of its certificate in hexadecimal, if no authority has signed that. */
+    /** Its certificate's key in hexadecimal, if no authority has signed that. */
     readonly public_key?: string;
     readonly http_port: number;
   };
