@@ -72,6 +72,7 @@ impl Team {
 impl Args {
     fn options(&self, scenario: &Scenario, folder: &Path) -> anyhow::Result<Options> {
         let strategy = self.experiment.strategy();
+        let lacks_witness = self.witness.is_empty() && self.team.follow.is_none();
         let relays = if self.cluster.entries.is_empty() && scenario.cluster.regions > 1 {
             return Err(bad_input("one machine is one region: use `sim`, or a running cluster"));
         } else if self.cluster.entries.is_empty() {
@@ -80,7 +81,7 @@ impl Args {
             return Err(bad_input("--baseline cannot change a running cluster"));
         } else if scenario.faults().any(|(_, fault)| !matches!(fault.relay, Target::Index(_))) {
             return Err(bad_input("you strike a running cluster's faults: name relays by number"));
-        } else if self.witness.is_empty() && scenario.calls.iter().any(|calls| calls.record) {
+        } else if lacks_witness && scenario.calls.iter().any(|calls| calls.record) {
             return Err(bad_input("to judge a running cluster's recordings, give --witness"));
         } else {
             let Cluster { entries, token, .. } = &self.cluster;
