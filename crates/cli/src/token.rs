@@ -28,6 +28,9 @@ pub struct Args {
     #[arg(long, value_name = "TIME", default_value = "1h")]
     #[arg(value_parser = humantime::parse_duration)]
     valid: Duration,
+    /// Make it for one viewer alone, who then cannot take more room than a few viewers do
+    #[arg(long, value_name = "NAME")]
+    viewer: Option<String>,
 }
 
 fn right(word: &str) -> Result<Right, &'static str> {
@@ -39,7 +42,7 @@ pub fn run(args: Args) -> Outcome {
     let keys = Keys::load(&args.keys).map_err(bad_input)?;
     let call = (args.call != EVERY_CALL).then(|| args.call.parse::<CallName>());
     let call = call.transpose().map_err(bad_input)?;
-    println!("{}", keys.issue(call.as_ref(), &args.right, args.valid));
+    println!("{}", keys.issue_to(args.viewer, call.as_ref(), &args.right, args.valid));
     Ok(ExitCode::SUCCESS)
 }
 

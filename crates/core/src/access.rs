@@ -43,6 +43,10 @@ pub trait Authority: Send + Sync {
     /// Whether a token has a right that [includes](Right::includes) this one in a call. If not,
     /// says why, in words that its bearer sees.
     fn check(&self, token: &str, call: &CallName, right: Right) -> Result<(), String>;
+    /// The one viewer that a good token is for, if it names one.
+    fn viewer(&self, _token: &str) -> Option<String> {
+        None
+    }
     /// A token that gives this relay [`Right::Peer`] at the others.
     fn peer_token(&self) -> String;
     /// The secrets under which tickets are good. The first seals new ones. Never empty.
@@ -73,13 +77,19 @@ impl Authority for Open {
     }
 }
 
-/// Names one admission of one viewer.
+/// Stands for one admission of one viewer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ViewerId(pub u64);
 
 impl ViewerId {
     /// Cameras' tickets bear this number, which no viewer's does: one cannot stand in for the other.
     pub const CAMERA: Self = Self(0);
+
+    /// The same for all admissions of a viewer that tokens name, so that more tickets gain it nothing.
+    pub fn named(name: &str) -> Self {
+        let hash = blake3::hash(name.as_bytes());
+        Self(hash.as_bytes()[..8].iter().fold(0, |id, &byte| id << 8 | u64::from(byte)).max(1))
+    }
 }
 
 /// Proof that a viewer was admitted to a call. With it, the viewer changes relay without being

@@ -52,6 +52,8 @@ struct Claims {
     right: Rights,
     /// Some libraries write a fraction.
     exp: serde_json::Number,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    viewer: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -111,6 +113,17 @@ impl Keys {
 
     /// A token that gives rights in one call, or in [`EVERY_CALL`].
     pub fn issue(&self, call: Option<&CallName>, rights: &[Right], life: Duration) -> String {
+        self.issue_to(None, call, rights, life)
+    }
+
+    /// The same, and for one viewer alone if it names one.
+    pub fn issue_to(
+        &self,
+        viewer: Option<String>,
+        call: Option<&CallName>,
+        rights: &[Right],
+        life: Duration,
+    ) -> String {
         let (right, signed_as) = match rights {
             &[right] => (Rights::One(right), right),
             _ => (Rights::Several(rights.into()), Right::Watch),
@@ -118,7 +131,7 @@ impl Keys {
         let call = call.map_or(EVERY_CALL, CallName::as_str).into();
         let exp = self.calendar_s().saturating_add(life.as_secs()).into();
         let key = EncodingKey::from_secret(self.keys()[0].signing(signed_as));
-        let (header, claims) = (Header::new(Algorithm::HS256), Claims { call, right, exp });
+        let (header, claims) = (Header::new(Algorithm::HS256), Claims { call, right, exp, viewer });
         key.and_then(|key| jsonwebtoken::encode(&header, &claims, &key))
             .expect("a key is long enough")
     }
@@ -176,6 +189,10 @@ impl Authority for Keys {
         self.verify(token, Some(call), right)
     }
 
+    fn viewer(&self, token: &str) -> Option<String> {
+        self.claims(token, Right::Watch).ok()?.viewer
+    }
+
     fn peer_token(&self) -> String {
         self.issue(None, &[Right::Peer], PEER_TOKEN_LIFE)
     }
@@ -210,6 +227,8 @@ mod tests {
         let keys = Keys::parse(KEY).unwrap();
         let token = keys.issue(Some(&hall()), &[Right::Watch, Right::Administer], HOUR);
         let gives = |call, right| keys.verify(&token, call, right).is_ok();
+        let named = keys.issue_to(Some("eve".into()), None, &[Right::Watch], HOUR);
+        assert_eq!([keys.viewer(&token), keys.viewer(&named)], [None, Some("eve".into())]);
         let (hall, yard) = (hall(), "yard".parse().unwrap());
         assert!(gives(Some(&hall), Right::Watch) && gives(Some(&hall), Right::Read));
         assert!(!gives(Some(&hall), Right::Publish) && !gives(Some(&hall), Right::Peer));

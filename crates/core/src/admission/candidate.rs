@@ -13,7 +13,7 @@ use crate::unit::Level;
 /// A call's viewers on one relay stay on one shard up to this many, and gain one for each more.
 const VIEWERS_PER_SHARD: u32 = 48;
 /// A seat that nobody has taken by now is forgotten.
-const SEAT_KEPT: Span = Span::ms(1500);
+pub const SEAT_KEPT: Span = Span::ms(1500);
 /// A standby shows in its relay's load about this long after it was named.
 const STANDBY_LAG: Span = Span::ms(600);
 /// About how much of the top level's rate one viewer draws.

@@ -11,6 +11,7 @@ mod tests;
 
 use serde::{Deserialize, Serialize};
 
+pub use candidate::SEAT_KEPT;
 pub use roster::{Outlook, Party, Roster};
 
 use crate::cache::Cache;

@@ -40,7 +40,11 @@ pub(super) fn identify(first: Message, cx: &mut Context<'_>) -> Result<(CallName
             Party::Camera { pass: pass(ViewerId::CAMERA), insist }
         }
         (_, Some(viewer)) => Party::Viewer(pass(viewer)),
-        (_, None) => Party::Newcomer(pass(ViewerId(cx.shard.random.u64(1..)))),
+        (_, None) => {
+            let named = cx.shard.config.authority.viewer(&hello.token);
+            let named = named.as_deref().map(ViewerId::named);
+            Party::Newcomer(pass(named.unwrap_or_else(|| ViewerId(cx.shard.random.u64(1..)))))
+        }
     };
     Ok((call, party))
 }

@@ -11,14 +11,14 @@ use super::mail::{Answer, Letter};
 use super::throttle::Throttle;
 use super::timers::{Batch, Timers};
 use crate::access::ViewerId;
-use crate::admission::claim;
+use crate::admission::{SEAT_KEPT, claim};
 use crate::call::CallName;
 use crate::feed::Feed;
 use crate::machine::{ConnId, Event};
 use crate::member::Place;
 use crate::prefetch::prefetch;
 use crate::quantity::{Rate, Time};
-use crate::wire::{Datagram, Message, Wish};
+use crate::wire::{Datagram, Message, Reason, Refusal, Wish};
 
 /// A ticket that is passed around gains next to nothing. One seat would be too few: after an outage
 /// a viewer dials afresh while its old connection may yet recover.
@@ -35,17 +35,34 @@ pub(super) struct Hall {
     pub cap: Rate,
     pub is_short: bool,
 
+    /// Who has lately asked to be admitted, and when. Room is kept for each, so each asks once.
+    knocked: FxHashMap<(CallName, ViewerId), Time>,
     timers: Timers<ConnId>,
 }
 
 impl Hall {
     pub fn new(cap: Rate) -> Self {
         let (guests, audiences, throttle) = Default::default();
-        Self { guests, audiences, throttle, cap, is_short: false, timers: Timers::new() }
+        Self {
+            guests,
+            audiences,
+            throttle,
+            cap,
+            is_short: false,
+            knocked: FxHashMap::default(),
+            timers: Timers::new(),
+        }
     }
 
     /// Takes in a viewer without a ticket, and asks for its admission.
     pub fn receive(&mut self, conn: ConnId, call: CallName, pass: Pass, cx: &mut Context<'_>) {
+        let key = (call.clone(), pass.viewer);
+        if self.knocked.contains_key(&key) {
+            let refusal = Refusal::new(Reason::Full, "this viewer has only just been let in");
+            let retry_ms = Some(SEAT_KEPT.as_ms() as u32);
+            return cx.refuse(conn, Refusal { retry_ms, ..refusal });
+        }
+        self.knocked.insert(key, cx.now);
         let mut guest = Guest::new(cx.now, call, pass, false);
         guest.ask(conn, Wish::default(), cx);
         self.guests.insert(conn, guest);
@@ -193,6 +210,7 @@ impl Hall {
 
     /// Counts the viewers, shares the shard's budget among them, and tells the anchors.
     pub fn tick(&mut self, cx: &mut Context<'_>) -> Usage {
+        self.knocked.retain(|_, &mut at| cx.now - at < SEAT_KEPT);
         let (mut usage, demands) = self.count(cx);
         let egress = cx.shard.summary.budgets[cx.shard.config.shard];
         let budget = cx.shard.pacer.set_budget(cx.now, egress).min(self.throttle.step(&usage));

@@ -149,6 +149,28 @@ fn a_ticket_that_is_passed_around_holds_only_two_seats() {
 }
 
 #[test]
+fn a_token_that_names_its_viewer_holds_two_seats_however_many_tickets_it_collects() {
+    withstand(1, |world| {
+        let hello = Hello { token: format!("{TOKEN} for eve"), ..hello("hall") };
+        let join = |world: &mut World, ticket| {
+            let first = Message::Join { hello: hello.clone(), ticket };
+            let joined = world.add_puppet(address(world, "hall"), first);
+            world.run(50);
+            joined
+        };
+        let puppets: Vec<_> = (0..100).map(|_| join(world, None).0).collect();
+        let ticket = |&puppet: &usize| match heard(world, puppet).0 {
+            [Message::Seats { ticket, .. }] => Some(ticket.clone()),
+            _ => None,
+        };
+        let tickets: Vec<_> = puppets.iter().filter_map(ticket).collect();
+        assert_eq!(tickets.len(), 4, "room is kept for one admission at a time");
+        let conns: Vec<_> = tickets.into_iter().map(|it| join(world, Some(it)).1).collect();
+        assert_eq!(conns.into_iter().filter(|&conn| world.is_open(conn)).count(), 2);
+    });
+}
+
+#[test]
 fn a_flood_of_reports_is_mostly_dropped() {
     withstand(2, |world| {
         let (_, conn) = seated(world);

@@ -23,7 +23,7 @@ const FRAME: Span = Span::ms(40);
 pub const SHARDS: usize = 2;
 pub const TOKEN: &str = "good";
 
-/// Takes [`TOKEN`] for anything, until that expires.
+/// Takes [`TOKEN`] for anything, until that expires. "good for NAME" names a viewer.
 #[derive(Default)]
 pub struct Keys {
     pub expired: AtomicBool,
@@ -33,9 +33,12 @@ impl Authority for Keys {
     fn check(&self, token: &str, _: &CallName, right: Right) -> Result<(), String> {
         let good = match right {
             Right::Peer => token == "peer",
-            _ => token == TOKEN && !self.expired.load(Ordering::Relaxed),
+            _ => token.starts_with(TOKEN) && !self.expired.load(Ordering::Relaxed),
         };
         good.then_some(()).ok_or_else(|| "no".to_owned())
+    }
+    fn viewer(&self, token: &str) -> Option<String> {
+        token.split_once(" for ").map(|(_, viewer)| viewer.to_owned())
     }
     fn peer_token(&self) -> String {
         "peer".to_owned()
