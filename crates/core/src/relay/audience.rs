@@ -9,6 +9,7 @@ use crate::access::ViewerId;
 use crate::cache::Cache;
 use crate::call::Homes;
 use crate::machine::ConnId;
+use crate::member::RelayId;
 use crate::quantity::{Span, Time};
 use crate::unit::Unit;
 use crate::wire::Message;
@@ -35,6 +36,8 @@ pub(super) struct Audience {
     advanced: Time,
 
     notice: Notice,
+    /// The last relay that ceased to be the ingest or a home, and when.
+    dropped: Option<(RelayId, Time)>,
     detour_ms: u16,
 }
 
@@ -49,6 +52,7 @@ impl Audience {
             counted,
             advanced: now,
             notice: Notice::Live,
+            dropped: None,
             detour_ms: 0,
         }
     }
@@ -66,6 +70,11 @@ impl Audience {
     /// Whether its frames are too old to send. Another relay may have newer ones.
     pub fn is_stale(&self) -> bool {
         self.notice == Notice::Waiting
+    }
+
+    /// Whether the camera has turned away from a relay `since` some time, as it does from a dead one.
+    pub fn has_dropped(&self, relay: RelayId, since: Time) -> bool {
+        self.dropped.is_some_and(|(dropped, at)| dropped == relay && at >= since)
     }
 
     /// Tells a viewer that has just come what the others know.
@@ -87,6 +96,12 @@ impl Audience {
             (self.cache, self.advanced) = (Some(Cache::new(homes.take.clone())), cx.now);
         }
         let notice = if homes.ended { Notice::Ended } else { Notice::Live };
+        if let Some(old) = self.homes.as_ref().filter(|_| !is_new) {
+            let is_gone = |&relay: &RelayId| {
+                !homes.include(relay) || (relay == old.ingest && relay != homes.ingest)
+            };
+            self.dropped = old.relays().find(is_gone).map(|relay| (relay, cx.now)).or(self.dropped);
+        }
         self.homes = Some(homes);
         if is_new || notice == Notice::Ended {
             self.announce(notice, cx);

@@ -92,6 +92,8 @@ pub(super) struct Guest {
     pub waiting: bool,
 
     pub heard: Time,
+    /// When it last reported without a start.
+    settled: Time,
     /// When it was last sent anything, and when a sign.
     spoke: Time,
     signed: Time,
@@ -119,6 +121,7 @@ impl Guest {
             waiting: false,
 
             heard: now,
+            settled: now,
             spoke: now,
             signed: now,
             asking: false,
@@ -163,6 +166,12 @@ impl Guest {
         audience: &Audience,
         cx: &mut Context<'_>,
     ) {
+        // A start in a standby's report is an offer, from a viewer that hears neither relay. Taking
+        // it up saves a round trip, if the edge has died meanwhile.
+        let is_orphan = |edge| audience.has_dropped(edge, self.settled);
+        if !report.active && report.start.is_some() && self.beside.is_some_and(is_orphan) {
+            return self.on_report(conn, &Report { active: true, ..report.clone() }, audience, cx);
+        }
         let was_fed = self.feed.as_ref().is_some_and(|feed| feed.is_active());
         let start = report.start.as_ref().map_or(self.start, |start| start.count);
         let restarts = start != self.start || (report.active && !was_fed);
@@ -174,6 +183,9 @@ impl Guest {
         }
         cx.shard.counters.reports += 1;
         (self.heard, self.start) = (cx.now, start);
+        if report.start.is_none() {
+            self.settled = cx.now;
+        }
         if report.active {
             cx.shard.counters.takeovers += u64::from(self.beside.is_some() && !was_fed);
             let strategy = cx.shard.config.strategy;

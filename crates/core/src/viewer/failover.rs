@@ -48,12 +48,18 @@ impl Viewer {
                 // The fault is most likely in the viewer's own link. When that comes back, two
                 // relays sending at once would overflow it.
                 let with = edge.deadline();
-                self.paths[1].deactivate(now);
+                if !standby.is_offering() {
+                    self.starts += 1;
+                    self.paths[1].offer(now, self.starts);
+                }
                 self.paths[1].poll(with);
             } else if standby.has_camera && now - standby.recovered >= EDGE_FIRST {
                 self.turn_to(now, 1);
             }
-        } else if standby.is_active() && edge.has_started() && edge.newest >= standby.newest {
+        } else if (standby.is_active() || standby.is_offering())
+            && edge.has_started()
+            && edge.newest >= standby.newest
+        {
             self.paths[1].deactivate(now);
             self.paths[0].reprieve(now);
         } else if edge.troubled.is_some_and(|since| standby.sign.answers < since) {

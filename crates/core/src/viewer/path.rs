@@ -193,13 +193,23 @@ impl Path {
     /// Asks for media, as the viewer's `count`th start.
     pub fn activate(&mut self, now: Time, count: u32) {
         self.active_since.get_or_insert(now);
-        self.start = Some((count, now));
+        // Its relay may have taken up the offer already.
+        self.start = Some((self.start.map_or(count, |(offered, _)| offered), now));
         self.report_by(now);
     }
 
+    /// Stops asking for media, but lets its relay begin the `count`th start if it sees fit.
+    pub fn offer(&mut self, now: Time, count: u32) {
+        self.deactivate(now);
+        self.start = Some((count, now));
+    }
+
+    pub fn is_offering(&self) -> bool {
+        !self.is_active() && self.start.is_some()
+    }
+
     pub fn deactivate(&mut self, now: Time) {
-        self.start = None;
-        if self.active_since.take().is_some() {
+        if self.start.take().is_some() | self.active_since.take().is_some() {
             self.report_by(now);
         }
     }
@@ -229,7 +239,7 @@ impl Path {
         if self.start.is_some_and(|(_, since)| sign.answers < since) {
             return;
         }
-        if self.start.take().is_some() {
+        if self.is_active() && self.start.take().is_some() {
             (self.restarted, self.vouched) = (now, now);
         }
         if self.is_mute(now) {

@@ -67,7 +67,8 @@ pub struct Report {
     pub view: View,
     /// When it will show which frame. None until it has had a first unit of the base.
     pub due: Option<Due>,
-    /// Present from when the viewer turns to this relay until a sign has answered it.
+    /// Present from when the viewer turns to this relay until a sign has answered it. In a report that
+    /// is not active it is an offer, which the relay takes up if it thinks that the edge has died.
     pub start: Option<Start>,
 }
 
