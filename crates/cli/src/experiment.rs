@@ -38,6 +38,9 @@ pub struct Experiment {
     /// Encodes without temporal layers
     #[arg(long)]
     no_layers: bool,
+    /// Sends each keyframe of the base whole, however large, as other cameras may
+    #[arg(long)]
+    whole_keyframes: bool,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -73,7 +76,7 @@ impl Experiment {
     /// How cameras encode.
     pub fn structure(&self) -> Structure {
         let spacings = self.keyframe_spacing.map_or([None; 4], |spacings| spacings.map(Some));
-        Structure { layers: !self.no_layers, spacings }
+        Structure { layers: !self.no_layers, whole_keyframes: self.whole_keyframes, spacings }
     }
 
     /// Judges a run, prints its summary and the driver's `remarks`, and writes its report.

@@ -1,9 +1,10 @@
-//! How often a camera makes keyframes.
+//! How often a camera makes keyframes, and how large it lets them be.
 //!
 //! Every viewer of a track pays for each keyframe, and every viewer who enters it pays for the
 //! chain since the last. The sum is least at a spacing that grows with the square root of a
 //! keyframe's size, so footage from a tripod gets few keyframes and busy footage many.
 
+use crate::quantity::Span;
 use crate::take::Take;
 use crate::unit::{Frame, Header, MAX_CHAIN_FRAMES, Track};
 
@@ -17,6 +18,16 @@ const WORTHWHILE: f32 = 1.2;
 /// The spacing at 30 frames a second if keyframes cost no more than other frames, for the base and
 /// each level. The base is seldom entered, and thin links need few bytes more than short chains.
 const SCALES: [f32; 4] = [22.0, 9.0, 8.5, 7.2];
+
+/// A keyframe of the base is left whole up to this much of the base's rate, which the thinnest link
+/// carries in a fifth of a second, or this many frames' worth if that is more.
+const WHOLE_SPAN: Span = Span::ms(400);
+const WHOLE_FRAMES: f64 = 6.0;
+/// A keyframe is cut by no more than this factor. Beyond it the picture pulses visibly, and the
+/// bytes that equal quality takes rise steeply.
+const DEEPEST_CUT: usize = 2;
+/// With keyframes closer together than this, the picture would never be sharp again.
+const REFINING_FRAMES: Frame = 16;
 
 /// A mean that follows the last few dozen values.
 #[derive(Clone, Copy, Debug, Default)]
@@ -67,7 +78,8 @@ impl Spacing {
         self.classes[class_of(track)].frames
     }
 
-    /// Learns from a unit that has been encoded.
+    /// Learns from a unit that has been encoded. A keyframe counts with its whole size, since
+    /// what was cut from it is paid for later.
     pub fn observe(&mut self, header: &Header) {
         let index = class_of(header.track);
         let class = &mut self.classes[index];
@@ -95,6 +107,18 @@ impl Spacing {
 pub fn is_keyframe(frame: Frame, last_keyframe: Frame, spacing: Frame, phase: f64) -> bool {
     frame % spacing == (phase * f64::from(spacing)) as Frame
         || frame - last_keyframe >= MAX_CHAIN_FRAMES
+}
+
+/// How many bytes a keyframe may have that has `whole_bytes` at its track's usual quality.
+///
+/// No viewer sees a new picture while a keyframe of the base is on its way, so a large one is coded
+/// coarsely and the frames after it make up the rest. A tile's is never cut: it must be sharp.
+pub fn keyframe_budget(take: &Take, track: Track, spacing: Frame, whole_bytes: usize) -> usize {
+    if track != Track::BASE || spacing < REFINING_FRAMES {
+        return whole_bytes;
+    }
+    let harmless = take.base_rate.bytes_in(WHOLE_SPAN.max(take.frame_span() * WHOLE_FRAMES));
+    harmless.clamp(whole_bytes.div_ceil(DEEPEST_CUT), whole_bytes)
 }
 
 fn class_of(track: Track) -> usize {
@@ -128,6 +152,17 @@ mod tests {
         let spacings = [0.01, 1.0, 4.0, 400.0].map(|factor| after(factor, None));
         assert_eq!([spacings[0], spacings[3]], [SHORTEST, MAX_CHAIN_FRAMES]);
         assert!(spacings.is_sorted_by(|a, b| a < b), "{spacings:?}");
+    }
+
+    #[test]
+    fn only_a_large_keyframe_of_the_base_with_time_to_recover_is_cut_and_by_half_at_most() {
+        let take = sample::take();
+        let bytes = |ms| take.base_rate.bytes_in(Span::ms(ms));
+        let budgets = [300, 600, 2000].map(|ms| keyframe_budget(&take, Track::BASE, 32, bytes(ms)));
+        assert_eq!(budgets, [300, 400, 1000].map(bytes));
+        for (track, spacing) in [(Track::BASE, 8), (Track::of(Tile(0), Level::Low), 32)] {
+            assert_eq!(keyframe_budget(&take, track, spacing, bytes(2000)), bytes(2000));
+        }
     }
 
     #[test]

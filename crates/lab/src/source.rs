@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use fastrand::Rng;
 use panorelay_core::quantity::{Rate, Time};
-use panorelay_core::spacing::{Spacing, is_keyframe};
+use panorelay_core::spacing::{Spacing, is_keyframe, keyframe_budget};
 use panorelay_core::sphere::Layout;
 use panorelay_core::take::Take;
 use panorelay_core::unit::{Frame, Header, Level, MAX_UNIT_BYTES, TakeId, Track, Unit, UnitId};
@@ -17,6 +17,10 @@ const BASE_SHARE: f64 = 1.0 / 60.0;
 const NOMINAL_SPACING: Frame = 32;
 /// The standard deviation of the logarithm of a unit's size.
 const SPREAD: f64 = 0.2;
+/// At equal PSNR, a chain whose keyframe was cut at all takes this many times the bytes...
+const CUT_COST: f64 = 1.02;
+/// ...and up to this much more if it was halved. No clip in `journal/base-keyframes.md` took more.
+const HALVING_COST: f64 = 0.18;
 
 /// How much the footage moves, which decides how dear a keyframe is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,6 +80,8 @@ impl Footage {
 pub struct Structure {
     /// Three temporal layers, or each frame predicted from the one before.
     pub layers: bool,
+    /// Never cut a keyframe of the base down to its [`keyframe_budget`]. Without layers none is.
+    pub whole_keyframes: bool,
     /// Frames from one keyframe to the next, for the base and then each level, lowest first.
     /// Where none is given, it follows the footage.
     pub spacings: [Option<Frame>; 4],
@@ -83,7 +89,7 @@ pub struct Structure {
 
 impl Default for Structure {
     fn default() -> Self {
-        Self { layers: true, spacings: [None; 4] }
+        Self { layers: true, whole_keyframes: false, spacings: [None; 4] }
     }
 }
 
@@ -94,6 +100,37 @@ pub enum Payload {
     Hollow,
     /// Random bytes of its own.
     Random,
+}
+
+/// What cutting a keyframe down does to the sizes in its chain.
+#[derive(Debug, Default)]
+struct Refinement {
+    budget_bytes: f64,
+    /// What every unit's size is multiplied by, for the same quality.
+    cost: f64,
+    /// What was cut, and has not yet been sent.
+    owed_bytes: f64,
+}
+
+impl Refinement {
+    /// The size of a unit that would be `whole` if no keyframe were cut. Every fourth frame is
+    /// filled up to the keyframe's budget until nothing is owed.
+    fn size(&mut self, take: &Take, spacing: Frame, whole: &Header) -> u32 {
+        let whole_bytes = f64::from(whole.size);
+        let Some(parent) = whole.parent else {
+            let budget = keyframe_budget(take, whole.track, spacing, whole.size as usize);
+            self.budget_bytes = budget as f64;
+            let cut = whole_bytes / self.budget_bytes - 1.0;
+            self.cost = if cut > 0.0 { CUT_COST + HALVING_COST * cut } else { 1.0 };
+            self.owed_bytes += whole_bytes * self.cost - self.budget_bytes;
+            return budget as u32;
+        };
+        let bytes = whole_bytes * self.cost;
+        let room = if whole.frame - parent == 4 { self.budget_bytes - bytes } else { 0.0 };
+        let paid = room.clamp(0.0, self.owed_bytes);
+        self.owed_bytes -= paid;
+        ((bytes + paid).ceil() as u32).min(MAX_UNIT_BYTES)
+    }
 }
 
 /// One track's place in its structure.
@@ -107,6 +144,8 @@ struct Encoder {
     phase: f64,
     /// The last keyframe; none before the first frame.
     keyframe: Option<Frame>,
+    /// None if keyframes stay whole.
+    refinement: Option<Refinement>,
 }
 
 impl Encoder {
@@ -153,6 +192,7 @@ impl Source {
         let mut rng = Rng::with_seed(seed);
         let weights = weights(footage.layout.tile_count(), &mut rng);
         let stagger = stagger(footage.layout);
+        let cuts = structure.layers && !structure.whole_keyframes;
         let encoder = |track: Track| {
             let (rate, phase) = match track.tile() {
                 None => (take.base_rate, 0.0),
@@ -166,7 +206,8 @@ impl Source {
             let run_bytes = rate.0 as f64 / 8.0 / footage.fps * frames;
             let plain_bytes = run_bytes / (keyframe_ratio + frames - 1.0);
 
-            Encoder { track, plain_bytes, keyframe_ratio, phase, keyframe: None }
+            let refinement = (cuts && track == Track::BASE).then(Refinement::default);
+            Encoder { track, plain_bytes, keyframe_ratio, phase, keyframe: None, refinement }
         };
         let encoders = take.tracks().map(encoder).collect();
         let spacing = Spacing::new(&take, structure.spacings);
@@ -188,24 +229,27 @@ impl Source {
         let (take, frame) = (self.take.id, self.next_frame);
         self.next_frame += 1;
         let unit = |encoder: &mut Encoder| {
-            let track = encoder.track;
-            let (parent, mean_bytes) = encoder.encode(frame, self.layers, self.spacing.of(track));
+            let (track, spacing) = (encoder.track, self.spacing.of(encoder.track));
+            let (parent, mean_bytes) = encoder.encode(frame, self.layers, spacing);
             let size = ((mean_bytes * log_normal(&mut self.rng)) as u32).clamp(1, MAX_UNIT_BYTES);
+            let whole = Header { take, track, frame, parent, captured, size, checksum: 0 };
+            let refinement = encoder.refinement.as_mut();
+            let size = refinement.map_or(size, |it| it.size(&self.take, spacing, &whole));
             let mut content = self.rng.fork();
-            match self.payload {
+            let unit = match self.payload {
                 Payload::Hollow => {
-                    let checksum = content.u32(..);
-                    Unit::hollow(Header { take, track, frame, parent, captured, size, checksum })
+                    Unit::hollow(Header { size, checksum: content.u32(..), ..whole })
                 }
                 Payload::Random => {
                     let mut bytes = vec![0; size as usize];
                     content.fill(&mut bytes);
                     Unit::seal(take, UnitId { track, frame }, parent, captured, Bytes::from(bytes))
                 }
-            }
+            };
+            (whole, unit)
         };
-        let units: Vec<Unit> = self.encoders.iter_mut().map(unit).collect();
-        units.iter().for_each(|unit| self.spacing.observe(&unit.header));
+        let (wholes, units): (Vec<_>, Vec<_>) = self.encoders.iter_mut().map(unit).unzip();
+        wholes.iter().for_each(|whole| self.spacing.observe(whole));
         units
     }
 }
@@ -245,13 +289,18 @@ mod tests {
 
     use super::*;
 
-    const USUAL: Structure = Structure { layers: true, spacings: [Some(NOMINAL_SPACING); 4] };
+    const USUAL: Structure =
+        Structure { layers: true, whole_keyframes: false, spacings: [Some(NOMINAL_SPACING); 4] };
+
+    const WALK: Footage = Footage {
+        layout: Layout { projection: Projection::Erp, columns: 8, rows: 4 },
+        fps: 30.0,
+        top_rate: Rate::mbps(60.0),
+        motion: Motion::Walk,
+    };
 
     fn source(structure: Structure, payload: Payload) -> Source {
-        let layout = Layout { projection: Projection::Erp, columns: 8, rows: 4 };
-        let footage =
-            Footage { layout, fps: 30.0, top_rate: Rate::mbps(60.0), motion: Motion::Walk };
-        Source::new(TakeId(1), footage, structure, payload, 7)
+        Source::new(TakeId(1), WALK, structure, payload, 7)
     }
 
     /// The top level's rate over whole periods, after the first.
@@ -290,6 +339,23 @@ mod tests {
         let parents =
             [(); 11].map(|()| source.capture(Time(0))[0].header.parent.map_or(-1, i64::from));
         assert_eq!(parents, [-1, 0, 0, 2, 0, 4, -1, 6, 6, 8, 6]);
+    }
+
+    #[test]
+    fn halving_the_bases_keyframes_costs_a_fifth_more_and_leaves_the_tiles_alone() {
+        let footage = Footage { fps: 10.0, motion: Motion::Still, ..WALK };
+        let [(cut, cut_tiles), (whole, whole_tiles)] = [false, true].map(|whole_keyframes| {
+            let structure = Structure { whole_keyframes, ..USUAL };
+            let mut source = Source::new(TakeId(1), footage, structure, Payload::Hollow, 7);
+            let units = (0..320).flat_map(|_| source.capture(Time(0))).map(|unit| unit.header);
+            units.partition::<Vec<_>, _>(|unit| unit.track == Track::BASE)
+        });
+        assert_eq!(cut_tiles, whole_tiles);
+        for (cut, whole) in cut.chunks(32).zip(whole.chunks(32)) {
+            assert!(cut.iter().all(|unit| unit.size <= whole[0].size / 2 + 2));
+            let [cut, whole] = [cut, whole].map(|it| it.iter().map(|unit| unit.size).sum::<u32>());
+            assert!((1.199..1.201).contains(&(f64::from(cut) / f64::from(whole))));
+        }
     }
 
     #[test]

@@ -3,13 +3,13 @@
 use std::cmp::Reverse;
 
 use panorelay_core::quantity::Time;
-use panorelay_core::spacing::Spacing;
+use panorelay_core::spacing::{Spacing, keyframe_budget};
 use panorelay_core::sphere::Tile;
 use panorelay_core::take::Take;
-use panorelay_core::unit::{Frame, Level, MAX_CHAIN_FRAMES, TakeId, Track, Unit, UnitId};
+use panorelay_core::unit::{Frame, Header, Level, MAX_CHAIN_FRAMES, TakeId, Track, Unit, UnitId};
 use rayon::prelude::*;
 
-use crate::track::TrackEncoder;
+use crate::track::{Encoded, TrackEncoder};
 use crate::{Error, Format, Picture, Source, sound, stamp};
 
 /// Multiples of this spread evenly from 0 to 1, and so do those of any few neighbouring tiles.
@@ -85,7 +85,7 @@ impl Encoder {
         let (take, frame) = (self.take.id, self.next);
         let fixed = spacing.into().map(|frames| frames.clamp(1, MAX_CHAIN_FRAMES));
         self.paint(source);
-        let seal = |track, (parent, bytes)| {
+        let seal = |track, parent, bytes| {
             Unit::seal(take, UnitId { track, frame }, parent, captured, bytes)
         };
         let tiles = self.tiles.iter_mut().flat_map(|(levels, _)| levels);
@@ -94,12 +94,16 @@ impl Encoder {
         lanes.sort_by_key(|lane| Reverse(lane.picture.size().area()));
         let units = lanes.into_iter().par_bridge().map(|lane| {
             let spacing = fixed.unwrap_or_else(|| self.spacing.of(lane.track));
-            Ok(seal(lane.track, lane.encoder.encode(&lane.picture, frame, spacing)?))
+            let budget = |whole| keyframe_budget(&self.take, lane.track, spacing, whole);
+            let Encoded { parent, bytes, whole_bytes } =
+                lane.encoder.encode(&lane.picture, frame, spacing, budget)?;
+            let unit = seal(lane.track, parent, bytes);
+            Ok((Header { size: whole_bytes as u32, ..unit.header }, unit))
         });
-        let mut units = units.collect::<Result<Vec<_>, Error>>()?;
-        units.iter().for_each(|unit| self.spacing.observe(&unit.header));
+        let (wholes, mut units): (Vec<_>, Vec<_>) = units.collect::<Result<_, Error>>()?;
+        wholes.iter().for_each(|whole| self.spacing.observe(whole));
         if let Some(sound) = &mut self.sound {
-            units.push(seal(Track::SOUND, (None, sound.encode(source.sound())?)));
+            units.push(seal(Track::SOUND, None, sound.encode(source.sound())?));
         }
         units.sort_by_key(|unit| unit.header.track);
         self.next += 1;

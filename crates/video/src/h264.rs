@@ -15,6 +15,8 @@ use crate::{Error, Picture, Size};
 
 /// How many temporal layers a track has.
 const LAYERS: u8 = 3;
+/// The quantiser at which the lowest layer has H.264's coarsest, 51.
+pub(crate) const COARSEST: u8 = 55;
 /// BT.709, as H.264 numbers primaries, transfer curves and matrices.
 const BT709: u8 = 1;
 

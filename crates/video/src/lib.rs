@@ -14,6 +14,7 @@ mod h264;
 mod input;
 mod picture;
 mod reel;
+mod refinement;
 mod remap;
 mod scene;
 mod sizer;

@@ -5,6 +5,7 @@ use panorelay_core::quantity::Rate;
 use panorelay_core::spacing::is_keyframe;
 use panorelay_core::unit::Frame;
 
+use crate::refinement::Refinement;
 use crate::{Error, Picture, Size, h264};
 
 /// The quantiser stays within these. Below the first, more bytes
@@ -20,6 +21,14 @@ const EARLY_GAIN: f64 = 4.0;
 /// No one frame moves the quantiser further.
 const MAX_STEP: f64 = 2.0;
 
+/// One frame of a track.
+pub(crate) struct Encoded {
+    pub parent: Option<Frame>,
+    pub bytes: Bytes,
+    /// Its size, or for a keyframe that was cut down, what it would have been.
+    pub whole_bytes: usize,
+}
+
 /// Encodes one track.
 pub(crate) struct TrackEncoder {
     codec: h264::Encoder,
@@ -28,6 +37,8 @@ pub(crate) struct TrackEncoder {
     keyframe: Frame,
     frame_bytes: f64,
     quantiser: f64,
+    /// If the last keyframe was cut down.
+    refinement: Option<Refinement>,
 }
 
 impl TrackEncoder {
@@ -38,27 +49,76 @@ impl TrackEncoder {
             keyframe: 0,
             frame_bytes: rate.0 as f64 / 8.0 / fps,
             quantiser: FIRST_QUANTISER,
+            refinement: None,
         })
     }
 
-    /// Encodes the next frame, and names its parent. `spacing` may change at any time.
+    /// Encodes the next frame. `spacing` may change at any time. `budget` says how many bytes a
+    /// keyframe may have, given how many it has when whole.
     pub fn encode(
         &mut self,
         picture: &Picture,
         frame: Frame,
         spacing: Frame,
-    ) -> Result<(Option<Frame>, Bytes), Error> {
+        budget: impl FnOnce(usize) -> usize,
+    ) -> Result<Encoded, Error> {
         if is_keyframe(frame, self.keyframe, spacing, self.phase) {
-            self.keyframe = frame;
+            (self.keyframe, self.refinement) = (frame, None);
         }
         let since_keyframe = frame - self.keyframe;
         let layer = h264::layer(since_keyframe);
-        let quantiser = self.quantiser.round() as u8;
-        let bytes = self.codec.encode(picture, since_keyframe, quantiser)?;
+        let usual = self.quantiser.round() as u8;
+        let quantiser = self.refinement.as_mut().map_or(usual, |it| it.next(layer, usual));
+        let mut bytes = self.codec.encode(picture, since_keyframe, quantiser)?;
+        let whole_bytes = bytes.len();
+        let budget_bytes = if since_keyframe == 0 { budget(whole_bytes) } else { whole_bytes };
+        if whole_bytes > budget_bytes {
+            let codec = &mut self.codec;
+            self.refinement =
+                Some(Refinement::begin(codec, picture, usual, &mut bytes, budget_bytes)?);
+        }
 
         let gain = GAIN.max(EARLY_GAIN / f64::from(frame + 8));
         let step = gain * (bytes.len() as f64 / self.frame_bytes - 1.0);
         self.quantiser = (self.quantiser + step.min(MAX_STEP)).clamp(QUANTISERS.0, QUANTISERS.1);
-        Ok(((since_keyframe > 0).then(|| frame - h264::reach(layer)), bytes.into()))
+        let parent = (since_keyframe > 0).then(|| frame - h264::reach(layer));
+        Ok(Encoded { parent, bytes: bytes.into(), whole_bytes })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use panorelay_core::sphere::{Layout, Projection, Tile};
+
+    use super::*;
+    use crate::{Decoder, Format, Scene, Source};
+
+    /// Each frame's size and PSNR over a chain of a still picture, its keyframe cut by a factor.
+    fn chain(cut: usize) -> Vec<(usize, f64)> {
+        let layout = Layout { projection: Projection::Erp, columns: 1, rows: 1 };
+        let format = Format { layout, width: 320, fps: 30.0, top_rate: None };
+        let (mut scene, mut picture) = (Scene::new(format.fps), Picture::new(format.tile()));
+        scene.prepare(&format);
+        scene.paint(Tile(0), &mut picture);
+        let rate = Rate::mbps(0.05);
+        let mut encoder = TrackEncoder::new(picture.size(), format.fps, rate, 0.0).unwrap();
+        let mut decoder = Decoder::new().unwrap();
+        let frame = |frame| {
+            let bytes = encoder.encode(&picture, frame, 32, |whole| whole / cut).unwrap().bytes;
+            (bytes.len(), decoder.decode(&bytes).unwrap().psnr(&picture))
+        };
+        (0..20).map(frame).collect()
+    }
+
+    #[test]
+    fn a_halved_keyframe_is_made_up_for_by_frames_that_are_no_larger() {
+        let [whole, halved] = [1, 2].map(chain);
+        assert!(halved.iter().all(|(bytes, _)| *bytes <= whole[0].0 / 2), "{halved:?}");
+        assert!(halved[19].1 > whole[19].1 - 0.5, "{halved:?} against {whole:?}");
+    }
+
+    #[test]
+    fn a_keyframe_that_cannot_fit_is_sent_as_coarse_as_it_can_be() {
+        assert!(chain(1000)[0].0 < chain(1)[0].0 / 4);
     }
 }

@@ -149,3 +149,16 @@ fn a_reel_loops_without_a_seam_and_is_not_loaded_if_damaged_or_of_another_format
     file.as_file().set_len(file.as_file().metadata().unwrap().len() - 1).unwrap();
     assert!(Reel::load(file.path(), &format).is_none());
 }
+
+#[test]
+fn a_large_keyframe_of_the_base_is_cut_and_its_chains_still_decode_exactly() {
+    // A take starts at a middling quality, which at this rate makes its first keyframe huge.
+    let format = Format { top_rate: Some(Rate::mbps(0.6)), ..format(Projection::Erp, [4, 2], 768) };
+    let [(_, whole), (_, cut)] = [8, 32].map(|spacing| shoot(&format, false, &[spacing; 40]));
+    assert!(cut[0][0].bytes.len() <= whole[0][0].bytes.len().div_ceil(2));
+    assert!(cut[0][1..].iter().zip(&whole[0][1..]).all(|(a, b)| a.bytes == b.bytes));
+    let units = track(&cut, Track::BASE);
+    for (frame, watched) in watch(&units).iter().enumerate() {
+        assert_eq!(watch(&chain(&units, frame)).last(), Some(watched), "frame {frame}");
+    }
+}
