@@ -84,7 +84,9 @@ impl Copying {
         let claimed = claimed.min(room).min(reach);
         let idle = (usable - claimed - live.demand.max(kept)).max(Rate::ZERO);
         let rate = (claimed + idle * IDLE_SHARE).clamp(limit * LEAST_SHARE, reach);
-        let from_pace = self.rate.max(rate - limit * STEP_SHARE);
+        // Should it ever send more than it may, the bases do not make way for that.
+        let most = (usable - live.bases * LEAST_BASE_BURST).max(limit * STEP_SHARE);
+        let from_pace = self.rate.max(rate - limit * STEP_SHARE).min(most);
         Grant { rate, from_viewers: claimed.max(self.rate), from_pace }
     }
 

@@ -14,8 +14,11 @@ const HANDSHAKE_BYTES: usize = 1200;
 const INITIAL_ROUND_TRIP: Span = Span::ms(50);
 /// How long a QUIC peer may hold back an acknowledgement, which a sender must allow for.
 const MAX_ACK_DELAY: Span = Span::ms(25);
-/// The most segments in flight. It stands in for a congestion window.
+/// The most segments in flight. For rare messages, it stands in for a congestion window.
 const WINDOW: usize = 512;
+/// QUIC's first congestion window, and its least.
+const FIRST_WINDOW_BYTES: usize = 10 * MAX_PAYLOAD_BYTES;
+const LEAST_WINDOW_BYTES: usize = 2 * MAX_PAYLOAD_BYTES;
 
 #[derive(Debug)]
 struct Unconfirmed {
@@ -23,6 +26,38 @@ struct Unconfirmed {
     sent: Time,
     tries: u32,
     confirmed: bool,
+}
+
+impl Unconfirmed {
+    fn is_bulk(&self) -> bool {
+        matches!(self.segment.message.as_deref(), Some(Message::Piece(_)))
+    }
+}
+
+/// The congestion window of a recording's pieces, as NewReno has it.
+#[derive(Debug)]
+struct BulkWindow {
+    bytes: usize,
+    /// When it was last halved. Until then it is in slow start.
+    halved: Option<Time>,
+}
+
+impl Default for BulkWindow {
+    fn default() -> Self {
+        Self { bytes: FIRST_WINDOW_BYTES, halved: None }
+    }
+}
+
+impl BulkWindow {
+    fn on_ack(&mut self, bytes: usize) {
+        self.bytes += self.halved.map_or(bytes, |_| MAX_PAYLOAD_BYTES * bytes / self.bytes);
+    }
+
+    fn on_loss(&mut self, now: Time, sent: Time) {
+        if self.halved.is_none_or(|halved| halved < sent) {
+            (self.bytes, self.halved) = ((self.bytes / 2).max(LEAST_WINDOW_BYTES), Some(now));
+        }
+    }
 }
 
 /// Both directions of one side of a stream. Its first segments are the handshake.
@@ -33,8 +68,10 @@ pub struct Stream {
     round_trip: Option<Span>,
     /// Timeouts since the last acknowledgement. Each doubles the next.
     timeouts: u32,
-    /// When the latest segment that has been confirmed was sent.
+    /// When the latest segment that arrived at the first try was sent.
     confirmed_sent: Time,
+    bulk: BulkWindow,
+    is_window_used: bool,
     received: u64,
     early: BTreeMap<u64, Segment>,
 }
@@ -82,20 +119,30 @@ impl Stream {
         let window = if self.received == 0 { 1 } else { WINDOW };
         let patience = self.patience();
         let (mut next, mut timed_out) = (Time::NEVER, false);
+        let mut flying_bytes = 0;
         let unconfirmed = self.outgoing.iter_mut().take(window).filter(|entry| !entry.confirmed);
         for (place, entry) in unconfirmed.enumerate() {
-            // Into silence, QUIC sends a probe and not a whole window of bulk again.
-            let is_bulk = matches!(entry.segment.message.as_deref(), Some(Message::Piece(_)));
-            if is_bulk && place > 0 && entry.tries > 0 && entry.sent > self.confirmed_sent {
-                continue;
+            let is_overdue = entry.tries > 0 && entry.sent + patience <= now;
+            if entry.is_bulk() {
+                if flying_bytes >= self.bulk.bytes {
+                    break;
+                }
+                flying_bytes += entry.segment.bytes;
+                // Into silence, QUIC sends a probe and not a whole window again.
+                if is_overdue && entry.sent < self.confirmed_sent {
+                    self.bulk.on_loss(now, entry.sent);
+                } else if is_overdue && place > 0 {
+                    continue;
+                }
             }
-            if entry.tries == 0 || entry.sent + patience <= now {
-                timed_out |= entry.tries > 0;
+            if entry.tries == 0 || is_overdue {
+                timed_out |= is_overdue;
                 (entry.sent, entry.tries) = (now, entry.tries + 1);
                 send(entry.segment.clone());
             }
             next = next.min(entry.sent + patience);
         }
+        self.is_window_used = flying_bytes >= self.bulk.bytes;
         self.timeouts += u32::from(timed_out);
         next
     }
@@ -114,8 +161,11 @@ impl Stream {
         let entry = number.checked_sub(first).and_then(|at| self.outgoing.get_mut(at as usize));
         if let Some(entry) = entry {
             entry.confirmed = true;
-            self.confirmed_sent = self.confirmed_sent.max(entry.sent);
+            if entry.is_bulk() && self.is_window_used {
+                self.bulk.on_ack(entry.segment.bytes);
+            }
             if entry.tries == 1 {
+                self.confirmed_sent = self.confirmed_sent.max(entry.sent);
                 let sample = now - entry.sent;
                 let smooth = self.round_trip.unwrap_or(sample);
                 self.round_trip = Some(smooth + (sample - smooth) * 0.125);

@@ -15,6 +15,8 @@ const RESCUE: Pace =
 const LIVE: Pace = Pace { window_bytes: 48 << 20, backlog: Span::ms(200), within: Span::ms(1000) };
 /// Third copies have less, and are ordered only while nothing else is waiting.
 const SPARE: Pace = Pace { window_bytes: 16 << 20, backlog: Span::ms(60), within: Span::ms(2000) };
+/// No window holds more than it sends in this time: after an outage, all of it leaves at once.
+const UNCONFIRMED: Span = Span::ms(400);
 /// A rescue that takes longer than this, as of a whole archive, goes on in what viewers leave.
 const HURRY_FOR: Span = Span::ms(15_000);
 /// A take that is behind catches up at this many times its own rate, unless egress is idle.
@@ -135,7 +137,7 @@ impl Recorder {
         }
         let Some(conn) = self.partners.address(now, to) else { return false };
         let partner = self.partners.entry(now, to);
-        if !partner.has_room(pace.window_bytes) {
+        if !partner.has_room(pace.window_bytes.min(self.outbox.rate.bytes_in(UNCONFIRMED))) {
             return false;
         }
         let next = frames.iter().find(|&frame| partner.launch(now, key, frame, bytes));
