@@ -16,6 +16,8 @@ const VIEWERS_PER_SHARD: u32 = 48;
 pub const SEAT_KEPT: Span = Span::ms(1500);
 /// A standby shows in its relay's load about this long after it was named.
 const STANDBY_LAG: Span = Span::ms(600);
+/// A little above [`PROMISED_SHARE`], so that a cluster that has lost a relay and is full stays still.
+const OVERFULL_SHARE: f64 = 0.7;
 /// About how much of the top level's rate one viewer draws.
 const VIEWER_SHARE: f64 = 0.2;
 
@@ -94,6 +96,11 @@ impl Candidate {
 
     fn can_take_over(&self, claim: Rate) -> bool {
         self.committed(claim) + self.load.reserved < self.load.member.capacity * TAKEOVER_SHARE
+    }
+
+    /// Whether it carries more bases than any relay is ever given but by a failure.
+    pub fn is_overfull(&self) -> bool {
+        self.load.committed > self.load.member.capacity * OVERFULL_SHARE
     }
 
     /// How ill it would take over one more viewer: 0 with ease, 1 at a pinch, and 2 not at all.

@@ -17,6 +17,9 @@ const IDLE_SHARE: f64 = 0.5;
 /// The most viewers that move in one round in a region. Each costs a handshake and its chains.
 const MAX_SHIFTS: usize = 256;
 
+/// A relay that is too full sheds one in this many of a call's viewers in each round.
+const RELIEF_ROUNDS: u32 = 4;
+
 /// A relay, as it will be once the viewers chosen so far have moved.
 struct Pan {
     relay: RelayId,
@@ -34,8 +37,28 @@ impl Roster {
     pub fn shifts(&mut self, now: Time, outlook: Outlook<'_>) -> Vec<(RelayId, Place)> {
         let tours = self.regions().into_iter().filter(|region| self.spread(region) > 1);
         let regions: Vec<_> = tours.map(str::to_owned).collect();
-        let mut shifts = Vec::new();
+        let mut shifts = self.relieve(now, outlook);
         regions.iter().for_each(|region| self.even_out(now, outlook, region, &mut shifts));
+        shifts
+    }
+
+    /// Moves a few viewers, of any call, off each relay that is too full of bases, as after a takeover.
+    fn relieve(&mut self, now: Time, outlook: Outlook<'_>) -> Vec<(RelayId, Place)> {
+        let full = self.relays.values().filter(|relay| relay.is_overfull());
+        let leavers = full.flat_map(|it| {
+            std::iter::repeat_n(
+                (it.id(), it.region().to_owned()),
+                it.seated().div_ceil(RELIEF_ROUNDS).min(MAX_SHIFTS as u32) as usize,
+            )
+        });
+        let mut shifts = Vec::new();
+        for (from, region) in leavers.collect::<Vec<_>>() {
+            let roomy =
+                self.relays.values_mut().filter(|it| it.region() == region && it.has_room(outlook));
+            let usage = |relay: &Candidate| relay.usage(&outlook.homes.take);
+            let to = roomy.min_by(|a, b| usage(a).total_cmp(&usage(b)));
+            shifts.extend(to.map(|to| (from, to.promise(now, outlook.call))));
+        }
         shifts
     }
 

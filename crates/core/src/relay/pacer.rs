@@ -15,6 +15,8 @@ use crate::quantity::{Rate, Span, Time};
 /// to another relay into a deeper queue, and tiles only into a shallower, which ranks the three.
 const DEPTH: Span = Span::ms(18);
 const TRUNK_DEPTHS: [Span; 2] = [Span::ms(26), Span::ms(12)];
+/// The second home's copy of the base is a spare, and ranks just below its own viewers'.
+const SPARE_DEPTH: Span = Span::ms(16);
 /// A trunk sends at least a packet's worth, or waits.
 const LEAST_BURST_BYTES: usize = 1200;
 /// Headers, as a share of a burst's units and for its last, short packet.
@@ -93,8 +95,9 @@ impl Pacer {
     }
 
     /// The most that a trunk may send now, and the most of that which may be tiles.
-    pub fn trunk_limits(&self, now: Time) -> [usize; 2] {
-        TRUNK_DEPTHS.map(|depth| match depth - (self.done_at - now).max(Span::ZERO) {
+    pub fn trunk_limits(&self, now: Time, is_spare: bool) -> [usize; 2] {
+        let depths = if is_spare { [SPARE_DEPTH, TRUNK_DEPTHS[1]] } else { TRUNK_DEPTHS };
+        depths.map(|depth| match depth - (self.done_at - now).max(Span::ZERO) {
             free if free > Span::ZERO => self.rate.bytes_in(free).max(LEAST_BURST_BYTES),
             _ => 0,
         })

@@ -270,10 +270,19 @@ impl Showing {
         captured + self.transit.get().unwrap_or_default() + self.delay
     }
 
-    /// Whether the next frame is due within one frame's time.
+    /// Whether the picture has stood for so long that any frame is better than waiting for its time.
+    fn has_stood(&self, now: Time) -> bool {
+        self.shown
+            .as_ref()
+            .is_some_and(|(at, _)| now - *at > self.take.frame_span() + MAX_HOLD * 2.0)
+    }
+
+    /// Whether the next frame is due within one frame's time, or wanted at once.
     fn is_near(&self, now: Time) -> bool {
         let soon = now + self.take.frame_span();
-        self.waiting.front().is_some_and(|&(_, captured)| self.due_at(captured) <= soon)
+        self.waiting
+            .front()
+            .is_some_and(|&(_, captured)| self.due_at(captured) <= soon || self.has_stood(now))
     }
 
     fn enqueue(&mut self, frame: Frame, captured: Time) {
@@ -296,7 +305,7 @@ impl Showing {
         let sharpness = |shown: &Picture| self.sharpness(head, |tile| shown.levels[tile.index()]);
         let before = self.shown.as_ref().map(|(_, shown)| sharpness(shown));
         let change = before.map(|before| self.sharpness(head, self.stock.best(frame)).cmp(&before));
-        if due == 0 && change != Some(Ordering::Greater) {
+        if due == 0 && change != Some(Ordering::Greater) && !self.has_stood(now) {
             return None;
         }
         let blurs = change == Some(Ordering::Less) && head.speed_deg_s() < FAST_DEG_S;

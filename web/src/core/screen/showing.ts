@@ -163,9 +163,15 @@ export class Showing {
     return moment ? moment.captured + (this.transit.get() ?? 0) + this.delay : NEVER;
   }
 
-  /** The next frame, if it is due within one frame's time. */
+  /** Whether the picture has stood for so long that any frame is better than waiting for its time. */
+  private hasStood(now: Micros): boolean {
+    return now - (this.shown?.at ?? NEVER) > this.frames(1) + MAX_HOLD * 2;
+  }
+
+  /** The next frame, if it is due within one frame's time or wanted at once. */
   private near(now: Micros): Moment | undefined {
-    return this.dueAt(this.waiting[0]) <= now + this.frames(1) ? this.waiting[0] : undefined;
+    const isNear = this.dueAt(this.waiting[0]) <= now + this.frames(1) || this.hasStood(now);
+    return isNear ? this.waiting[0] : undefined;
   }
 
   private enqueue(moment: Moment): void {
@@ -191,7 +197,7 @@ export class Showing {
     const levels = Array.from({ length }, (_, tile) => this.stock.best(tile, frame));
     const best = { frame, captured, levels };
     const gain = this.shown ? this.sharpness(best) - this.sharpness(this.shown.picture) : 0;
-    if (this.dueAt(next) > now && gain <= 0) return undefined;
+    if (this.dueAt(next) > now && gain <= 0 && !this.hasStood(now)) return undefined;
     const until = this.hold(now, next, gain < 0 && this.head.speedDegS() < FAST_DEG_S);
     if (now < until) {
       this.retryAt = Math.min(until, this.dueAt(this.waiting[1]));

@@ -143,11 +143,15 @@ impl Link {
         }
     }
 
-    pub fn wake(&mut self, conn: ConnId, cx: &mut Context<'_>) {
+    pub fn wake(&mut self, conn: ConnId, is_spare: bool, cx: &mut Context<'_>) {
         self.inlet.wake(cx.now, conn, cx.net);
         if let Some(outlet) = self.outlet.as_mut().filter(|it| it.trunk.deadline() <= cx.now) {
-            let sent =
-                outlet.trunk.wake_within(cx.now, cx.shard.pacer.trunk_limits(cx.now), conn, cx.net);
+            let sent = outlet.trunk.wake_within(
+                cx.now,
+                cx.shard.pacer.trunk_limits(cx.now, is_spare),
+                conn,
+                cx.net,
+            );
             cx.shard.pacer.spend_on_trunk(cx.now, sent);
             cx.shard.counters.bytes_to_relays += sent as u64;
         }

@@ -155,7 +155,8 @@ impl Anchor {
         }
         self.review(cx);
         self.sources.iter_mut().for_each(|(&conn, it)| it.inlet.wake(cx.now, conn, cx.net));
-        self.links.each_flowing(|conn, link| link.wake(conn, cx));
+        let is_spare = self.homes.as_ref().is_some_and(|homes| homes.ingest != cx.shard.id());
+        self.links.each_flowing(|conn, link| link.wake(conn, is_spare, cx));
     }
 
     pub fn deadline(&self) -> Time {
