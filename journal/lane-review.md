@@ -3,7 +3,7 @@
 **The problem.** The [lane](transport.md) seals and acknowledges QUIC packets itself. Stock clients worked with it, but
 that shows only what honest peers do. We read it again as an attacker would, asking at each step what quinn would have
 done with the same packet. Each fault below has a test in `lane/tests.rs` or `crates/node/tests/transport`, but for the
-count of forgeries, which no test can reach.
+count of forgeries and the timing, which no test can reach.
 
 | Found | Harm | Now |
 |---|---|---|
