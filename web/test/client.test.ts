@@ -5,14 +5,22 @@ import { Client } from "../src/core/client";
 import type { Dial, NetEvent } from "../src/core/net";
 import { Screen } from "../src/core/screen";
 import { BASE, checksum, type Micros, ms } from "../src/core/unit";
-import { put } from "../src/core/wire/bytes";
+import { put, zigzag } from "../src/core/wire/bytes";
 import type { Answer, Place, Request } from "../src/core/wire/message";
 import { TAKE } from "./take";
 
 const ROUND_TRIP = ms(150);
 const FRAME: Micros = 33_333;
 const PLACES: Place[] = [0, 1, 2].map((relay) => ({ relay, address: `10.0.0.${relay}:443` }));
-const SIGN = Uint8Array.of(4, 0, 1);
+
+const ALONE = 8;
+
+/** The answer of a relay with a live base to a report that was sent at this time. */
+function sign(sent: Micros, flags: number): Uint8Array {
+  const out = [4];
+  put(out, zigzag(sent));
+  return Uint8Array.of(...out, 1 | flags);
+}
 
 /** A packet with one frame of the base: a keyframe of one byte. */
 function basePacket(frame: number): Uint8Array {
@@ -26,6 +34,8 @@ function basePacket(frame: number): Uint8Array {
 class World {
   now: Micros = 0;
   readonly dead = new Set<number>();
+  /** Those that hear no other relay. */
+  readonly alone = new Set<number>();
   /** Answers to newcomers, before they are given seats. */
   readonly refusals: Answer[] = [];
   readonly shownAt: Micros[] = [];
@@ -81,11 +91,13 @@ class World {
           const message = this.answer(relay, request);
           if (message) tell({ type: "message", message });
         }),
-      sendDatagram: ([, flags = 0]) =>
+      sendDatagram: ([, flags = 0]) => {
+        const bytes = sign(this.now, this.alone.has(relay) ? ALONE : 0);
         later(() => {
           peer.active = (flags & 1) === 1;
-          if (!peer.active) tell({ type: "datagram", bytes: SIGN });
-        }),
+          tell({ type: "datagram", bytes });
+        });
+      },
       close: () => {
         open = false;
       },
@@ -169,4 +181,23 @@ test("asked to move, it keeps both its relays until the third has answered", () 
   world.run(3000);
   expect(world.relays).toEqual([2, 0]);
   expect(world.longestGap).toBeLessThan(ms(150));
+});
+
+test("an edge that is cut off from the other relays is left before its base runs out", () => {
+  const world = watching();
+  world.alone.add(0);
+  world.run(3000);
+  expect(world.relays).toEqual([1, 2]);
+  expect(world.longestGap).toBeLessThan(ms(200));
+});
+
+test("an edge that dies soon after the standby is not waited for as if the link were out", () => {
+  const world = watching();
+  world.dead.add(1);
+  while (!world.client.paths.all[1]?.isMute(world.now)) world.run(1);
+  world.run(100);
+  world.dead.add(0);
+  world.run(3000);
+  expect(world.relays[0]).toBe(2);
+  expect(world.longestGap).toBeLessThan(ms(1400));
 });

@@ -22,11 +22,13 @@ const MAX_ENTRIES = 8;
 export class Door {
   /** When {@link wake} is next needed. */
   deadline = NEVER;
-  /** The latest learned first. */
+  /** The latest learned last. */
   private entries: Place[] = [];
   /** Oldest first. */
   private readonly attempts = new Set<Connection>();
+  /** The tries since it began knocking, and since it was made. */
   private turn = 0;
+  private dials = 0;
   private openedAt: Micros = 0;
   private wait = FIRST_WAIT;
 
@@ -40,10 +42,11 @@ export class Door {
     ) => void,
   ) {}
 
-  /** Makes a place the first to try when it next starts knocking. */
+  /** Adds a place to those that it tries in turn, or replaces its relay's. */
   learn(place: Place): void {
-    const others = this.entries.filter(({ relay }) => relay !== place.relay);
-    this.entries = [place, ...others].slice(0, MAX_ENTRIES);
+    const known = this.entries.findIndex(({ relay }) => relay === place.relay);
+    if (known >= 0) this.entries[known] = place;
+    else this.entries = [...this.entries, place].slice(-MAX_ENTRIES);
   }
 
   /** Starts knocking at `at`, unless it is knocking already. */
@@ -82,7 +85,7 @@ export class Door {
   wake(now: Micros): void {
     if (now < this.deadline) return;
     this.deadline = now + this.wait;
-    const place = this.entries[this.turn % this.entries.length];
+    const place = this.entries[this.dials++ % this.entries.length];
     if (!place) return;
     // Every place gets a quick first try.
     if (++this.turn >= this.entries.length) this.wait = Math.min(this.wait * 2, LONGEST_WAIT);

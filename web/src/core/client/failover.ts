@@ -6,6 +6,7 @@
  * broken link delays both alike, and so moves nobody.
  */
 
+import { RecentMin } from "../extreme";
 import { frameSpan, type Micros, ms, NEVER, type Take } from "../unit";
 import type { Path } from "./path";
 
@@ -28,14 +29,12 @@ const START_GRACE = ms(200);
 const WELCOME_GAP = ms(150);
 /** The standby takes over when it has sent this many more frames of the base than the edge. */
 const LEAD_FRAMES = 3;
-/** A standby that has shown no live base for this long, while the edge has, is replaced. */
-const STANDBY_PATIENCE = ms(1800);
-/** An edge that has just been left gets only this long to prove that it can be the standby. */
-const SUSPECT_PATIENCE = ms(600);
+/** When the link comes back both relays answer together, and the edge is given this long to. */
+const EDGE_FIRST = ms(8);
 /** The edge is doing well if its base has advanced this recently, beyond a frame. */
 const EDGE_WELL = ms(300);
-/** With nothing from either relay for this long, the viewer enters the cluster afresh. */
-const LOST_AFTER = ms(1000);
+/** How long the least round trip is remembered, and what is assumed until it has been measured. */
+const ROUND_TRIP = { memory: ms(30_000), first: ms(150) };
 
 /** A viewer's two paths, and their health. */
 export class Paths {
@@ -46,6 +45,12 @@ export class Paths {
   shownAt: Micros | undefined;
   /** Counts the times that the viewer has turned to a relay. */
   private starts = 0;
+  private readonly roundTrips = new RecentMin(ROUND_TRIP.memory);
+
+  /** The least lately, to any relay. */
+  get roundTrip(): Micros {
+    return this.roundTrips.get() ?? ROUND_TRIP.first;
+  }
 
   /** The time from one frame to the next. */
   get frameSpan(): Micros {
@@ -59,14 +64,16 @@ export class Paths {
     this.turnTo(now, this.all[0]);
   }
 
-  /** Starts again with a new edge. If it may, one old path to another relay stays as the standby. */
-  replace(now: Micros, edge: Path, keepSpare: boolean): void {
-    const old = this.all.splice(0);
-    const spare = old.find((path) => keepSpare && path.place.relay !== edge.place.relay);
-    for (const path of old) if (path !== spare) path.connection.close();
-    if (spare) edge.drawLevel(spare);
-    this.all.push(edge, ...(spare ? [spare] : []));
-    this.turnTo(now, edge);
+  /** Notes how long a report took to be answered. */
+  onRoundTrip(now: Micros, span: Micros): void {
+    this.roundTrips.push(now, span);
+  }
+
+  /** Goes on with these paths, the first as the edge, and closes any others. */
+  replace(now: Micros, paths: readonly Path[]): void {
+    const old = this.all.splice(0, this.all.length, ...paths);
+    for (const path of old) if (!paths.includes(path)) path.connection.close();
+    this.turnTo(now, paths[0]);
   }
 
   /** Asks the standby, stops asking it, or makes it the edge. */
@@ -74,54 +81,41 @@ export class Paths {
     const [edge, standby] = this.all;
     this.turnTo(now, edge);
     if (!edge || !standby) return;
-    const handedOver = edge.leaving && mayLeave(now, edge, standby);
-    if (handedOver || (standby.active && standby.leadOver(edge) >= LEAD_FRAMES)) {
-      this.all.reverse();
+    const isAsked = standby.active || standby.offering;
+    if (shouldLeave(now, edge, standby) || leads(now, standby, edge)) {
       edge.deactivate(now);
-      edge.vouched = now + SUSPECT_PATIENCE - STANDBY_PATIENCE;
-      this.turnTo(now, standby);
-    } else if (standby.hasCamera && this.doubts(now, edge, standby)) {
-      // If both are mute, the fault is most likely in the viewer's own link. When that comes back,
-      // two relays sending at once would overflow it.
-      if (standby.isMute(now)) {
-        standby.deactivate(now);
-        standby.poll();
-      } else this.turnTo(now, standby);
-    } else if (standby.active && (!standby.hasCamera || standby.leadOver(edge) <= 0)) {
+      this.replace(now, [standby, edge]);
+    } else if (this.doubts(now, edge, standby)) {
+      this.askStandby(now, edge, standby);
+    } else if (isAsked && edge.started && standby.leadOver(edge) <= 0) {
       standby.deactivate(now);
+      edge.reprieve(now);
+    } else if (edge.troubled !== NEVER && standby.sign.answers < edge.troubled) {
+      standby.poll(now);
     }
     this.tellStandby();
   }
 
-  /** Whether the standby is missing, leaving or silent, and the edge can be asked for another. */
-  needsStandby(now: Micros): boolean {
-    const [edge, standby] = this.all;
-    if (edge?.welcomed === undefined) return false;
-    if (!standby || standby.leaving) return true;
-    if (standby.isGone(now) && !edge.isMute(now)) return true;
-    const hasNoBase = !standby.hasCamera || now - standby.vouched > STANDBY_PATIENCE;
-    return this.isWell(now, edge) && hasNoBase;
-  }
-
   /** Whether the edge's base is advancing. */
   isWell(now: Micros, edge: Path): boolean {
-    return now - edge.vouched < EDGE_WELL + this.frameSpan;
+    return edge.hasCamera && now - edge.vouched < EDGE_WELL + this.frameSpan;
   }
 
-  /** Whether the edge is silent, and the standby is too or has nothing to send. */
-  isLost(now: Micros): boolean {
-    const patience = LOST_AFTER + this.frameSpan;
-    return this.all.every((path) => {
-      if (!path.hasCamera) return !path.active || path.isGone(now);
-      // A handshake and a greeting take up to three round trips of a long path.
-      if (path.welcomed === undefined) return now - path.dialled > patience * 2;
-      return now - path.heard > patience;
-    });
-  }
-
-  private turnTo(now: Micros, path: Path | undefined): void {
+  /** Makes sure that a path is being asked for media. */
+  turnTo(now: Micros, path: Path | undefined): void {
     if (!path || (path.active && !path.needsRestart(now))) return;
     path.activate(now, ++this.starts);
+  }
+
+  private askStandby(now: Micros, edge: Path, standby: Path): void {
+    // If both are mute, the fault is most likely in the viewer's own link. When that comes back,
+    // two relays sending at once would overflow it.
+    if (standby.isMute(now)) {
+      if (!standby.offering) standby.offer(now, ++this.starts);
+      standby.poll(edge.deadline);
+    } else if (standby.hasCamera && now - standby.recovered >= EDGE_FIRST) {
+      this.turnTo(now, standby);
+    }
   }
 
   private tellStandby(): void {
@@ -133,21 +127,36 @@ export class Paths {
 
   private doubts(now: Micros, edge: Path, standby: Path): boolean {
     if (edge.welcomed === undefined) return now - (standby.welcomed ?? NEVER) > WELCOME_GAP;
+    if (!edge.hasCamera || edge.stranded) return standby.hasCamera || standby.isMute(now);
     const started = Math.max(edge.activeSince ?? now, edge.welcomed) + START_GRACE;
     const quietFor = (since: Micros) => now - Math.max(since, started);
-    const working = edge.working !== undefined && now - edge.working < SILENCE;
-    const patience = this.frameSpan + (working ? WORKING_GRACE : 0);
+    const patience = this.frameSpan + (edge.isWorking(now) ? WORKING_GRACE : 0);
     const busy = (this.take?.base_rate ?? 0) * CATCHING_UP;
+    const standsSince = Math.max(this.shownAt ?? NEVER, edge.restarted);
     return (
       quietFor(edge.heard) > SILENCE ||
       (quietFor(edge.vouched) > STALL + patience && edge.receiver.flow(now) < busy) ||
-      (quietFor(this.shownAt ?? NEVER) > FROZEN + patience && edge.baseRate(now) < busy)
+      (quietFor(standsSince) > FROZEN + patience && edge.baseRate(now) < busy)
     );
   }
 }
 
-/** Whether a draining edge can be left now. It stops as the standby starts, so nothing is missed. */
-function mayLeave(now: Micros, edge: Path, standby: Path): boolean {
-  const ready = !edge.hasCamera || standby.hasAnswered(now);
-  return standby.welcomed !== undefined && !standby.leaving && ready;
+/** Whether to change over without waiting for a lead. The edge stops as the standby starts. */
+function shouldLeave(now: Micros, edge: Path, standby: Path): boolean {
+  if (edge.welcomed === undefined && standby.started && standby.isReady(now)) return true;
+  // A standby is seldom heard from, and may be the very relay whose death has left the edge alone.
+  const isFresh = standby.sign.answers >= edge.troubled;
+  const isUnfit = edge.leaving || (isFresh && edge.sign.alone && !standby.sign.alone);
+  // A keyframe that is under way would be delayed by a round trip.
+  if (standby.hasCamera && edge.hasCamera) {
+    return isUnfit && isFresh && standby.isReady(now) && !edge.isWorking(now);
+  }
+  // With no media to go by, the better of two is the one that can still be asked for seats.
+  const answers = standby.welcomed !== undefined && !standby.leaving && !standby.isMute(now);
+  return answers && (edge.isGone(now) || (isUnfit && (standby.hasCamera || !edge.hasCamera)));
+}
+
+/** Whether the base that is coming on one path is well ahead of that on another. */
+function leads(now: Micros, one: Path, other: Path): boolean {
+  return one.started && now - one.vouched < STALL && one.leadOver(other) >= LEAD_FRAMES;
 }

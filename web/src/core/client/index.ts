@@ -10,7 +10,7 @@ import type { Dial, NetEvent } from "../net";
 import type { Picture, Screen } from "../screen";
 import type { Gaze } from "../sphere";
 import { type Micros, ms, NEVER, type Take, type Unit } from "../unit";
-import { decodeMedia, decodeSign } from "../wire/media";
+import { decodeMedia, decodeSign, type Sign } from "../wire/media";
 import type { Answer, Place, Refusal } from "../wire/message";
 import { Paths } from "./failover";
 import type { Path } from "./path";
@@ -68,7 +68,7 @@ export class Client implements Guest {
 
   /** Adds places by which to enter the cluster. */
   learn(places: readonly Place[]): void {
-    for (const place of places.toReversed()) this.seats.door.learn(place);
+    for (const place of places) this.seats.door.learn(place);
   }
 
   status(now: Micros): Status {
@@ -95,6 +95,7 @@ export class Client implements Guest {
     const picture = screen.poll(now);
     if (picture) {
       paths.shownAt = now;
+      this.seats.onPicture();
       this.standing = { status: "live", until: now + paths.frameSpan + PATIENCE.next };
       if (this.notice !== "ended") this.notice = undefined;
       this.outputs.picture(picture);
@@ -125,7 +126,7 @@ export class Client implements Guest {
     else if (event.type === "message") this.onMessage(now, path, event.message);
     else {
       const sign = decodeSign(event.bytes);
-      if (sign) path.onSign(now, sign);
+      if (sign) this.onSign(now, path, sign);
       else this.onMedia(now, path, event.bytes);
     }
   }
@@ -169,7 +170,7 @@ export class Client implements Guest {
         path.onEstimate(now, message.rate);
         break;
       case "leave":
-        path.leaving = true;
+        path.onLeave(now);
         break;
       case "detour":
         path.detour = ms(message.ms);
@@ -186,6 +187,11 @@ export class Client implements Guest {
       case "refused":
         this.seats.lose(now, path, message);
     }
+  }
+
+  private onSign(now: Micros, path: Path, sign: Sign): void {
+    this.paths.onRoundTrip(now, now - sign.answers);
+    path.onSign(now, sign);
   }
 
   private onMedia(now: Micros, path: Path, datagram: Uint8Array): void {

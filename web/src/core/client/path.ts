@@ -14,13 +14,22 @@ const REPORT_GAP = ms(5);
 const CONFIRM_AFTER = ms(20);
 const CONFIRM_PACKETS = MAX_PACKETS / 3;
 const EDGE_EVERY = ms(33);
+/** So does a standby that is being waited for, or nearly. */
+const POLL_GAP = ms(25);
 /** A standby gets one this often, and again sooner if it has not answered. */
 const STANDBY_EVERY = ms(1000);
 const STANDBY_RETRY = ms(250);
 /** How long the base's rate is averaged over. */
 const BASE_MEMORY = ms(100);
+/** Part of a unit of the base, or a sign that it is queued, shows for this long that more will come. */
+const WORKING_FOR = ms(120);
 /** After this much silence, a new start is a round trip quicker than finding out what was lost. */
 const RESTART_AFTER = ms(300);
+/**
+ * A welcome takes up to so many round trips and this much more. Both exceed a native viewer's,
+ * because a WebSocket takes four, and is tried only after WebTransport has had a head start.
+ */
+const WELCOME = { roundTrips: 4.5, slack: ms(1000) };
 /** With a report unanswered for the first of these a path is mute, and for the second, gone. */
 const MUTE_AFTER = ms(400);
 const GONE_AFTER = ms(800);
@@ -44,14 +53,19 @@ export class Path {
   leaving = false;
   /** False from when its relay says that the call has no camera. */
   hasCamera = true;
+  /** Since when its relay has been draining or alone. */
+  troubled = NEVER;
+  /** When it last answered after having been mute. */
+  recovered = -NEVER;
+  /** What its relay last said of itself. */
+  sign: Sign = { answers: 0, live: false, dry: false, queued: false, alone: false };
   /** When it was last turned to, while media is wanted from it. */
   activeSince: Micros | undefined;
   /** When a unit's bytes last came, or any other answer. */
   heard: Micros;
-  /** When it last showed that it has a live base, by sending some or by answering as a standby. */
+  /** When it last answered a start; and that, or finished a newer base. */
+  restarted: Micros;
   vouched: Micros;
-  /** When it last showed that more of the base is on its way, unless that has come. */
-  working: Micros | undefined;
   /** The edge that it was last told it stands by for. */
   beside: number | undefined;
   /** How long media takes to reach its relay from another region. */
@@ -63,8 +77,10 @@ export class Path {
   readonly receiver = new Receiver();
   /** The newest base whose end has come on it. */
   private newest: Mark = { take: -1, frame: 0 };
-  /** The count to put in reports until media flows. */
-  private start: number | undefined;
+  /** When it last showed that more of the base is on its way, unless that has come. */
+  private working = -NEVER;
+  /** The count to put in reports until one is answered, and when the first of them was due. */
+  private start: { readonly count: number; readonly since: Micros } | undefined;
   private reported = NEVER;
   /** When the first report since the last answer left. */
   private owingSince = NEVER;
@@ -77,11 +93,26 @@ export class Path {
     readonly place: Place,
     readonly connection: Connection,
   ) {
-    this.heard = this.vouched = dialled;
+    this.heard = this.restarted = this.vouched = dialled;
   }
 
   get active(): boolean {
     return this.activeSince !== undefined;
+  }
+
+  /** Whether it is being asked for media, and has answered that. */
+  get started(): boolean {
+    return this.active && !this.start;
+  }
+
+  /** Whether its relay may start sending if it sees fit, though it is not asked to. */
+  get offering(): boolean {
+    return !this.active && !!this.start;
+  }
+
+  /** Whether its relay has no base and no way to get one. */
+  get stranded(): boolean {
+    return this.sign.alone && !this.sign.live;
   }
 
   /** How many frames of the base more than another path it has brought. */
@@ -89,31 +120,45 @@ export class Path {
     return lead(this.newest, other.newest);
   }
 
-  /** Starts level with another path: what that sent before it failed gives it no lead. */
-  drawLevel(other: Path): void {
-    this.newest = other.newest;
+  /** Whether it could take over: it answers, has the base, and is not about to go. */
+  isReady(now: Micros): boolean {
+    return this.sign.live && this.hasCamera && !this.leaving && !this.isMute(now);
   }
 
-  /** Whether it has lately shown a live base, beyond welcoming the viewer. */
-  hasAnswered(now: Micros): boolean {
-    return this.vouched > (this.welcomed ?? NEVER) && now - this.vouched < STANDBY_EVERY * 1.5;
+  /** Whether more of the base is on its way. */
+  isWorking(now: Micros): boolean {
+    return now - this.working < WORKING_FOR;
   }
 
-  /** Whether its reports have long gone unanswered. */
+  /** Whether it has not been welcomed in the time that this takes on a path of `roundTrip`. */
+  isOverdue(now: Micros, roundTrip: Micros): boolean {
+    const patience = roundTrip * WELCOME.roundTrips + WELCOME.slack;
+    return this.welcomed === undefined && now - this.dialled > patience;
+  }
+
+  /** For how long its reports have gone unanswered. */
+  owing(now: Micros): Micros {
+    return Math.max(now - this.owingSince, 0);
+  }
+
+  /** Whether that is longer than any round trip. */
   isMute(now: Micros): boolean {
-    return now - this.owingSince > MUTE_AFTER;
+    return this.owing(now) > MUTE_AFTER;
   }
 
-  /** Whether it has been mute for so long that its relay must be dead or out of reach. */
+  /** Whether it is so long that its relay must be dead or out of reach. */
   isGone(now: Micros): boolean {
-    // A relay without a camera answers a standby only by saying so, once a second.
-    const byNotices = !this.hasCamera && !this.active;
-    return now - this.owingSince > GONE_AFTER + (byNotices ? STANDBY_EVERY : 0);
+    return this.owing(now) > GONE_AFTER;
   }
 
-  /** Has it report as often as an edge does, without asking for media. */
-  poll(): void {
-    this.reportBy(this.reported + EDGE_EVERY);
+  /** Has it report `at` this time without asking for media, unless it has only just done so. */
+  poll(at: Micros): void {
+    if (at - this.reported >= POLL_GAP) this.reportBy(at);
+  }
+
+  /** Counts the doubts about it from now, if it is in the middle of a unit of the base. */
+  reprieve(now: Micros): void {
+    if (this.isWorking(now)) this.restarted = this.vouched = now;
   }
 
   /** The bits a second at which the base has been coming in the last moments. */
@@ -123,18 +168,25 @@ export class Path {
 
   /** Whether media has stopped for so long that its relay's idea of the viewer is of no more use. */
   needsRestart(now: Micros): boolean {
-    return this.start === undefined && now - this.heard > RESTART_AFTER;
+    return this.started && now - this.heard > RESTART_AFTER;
   }
 
   /** Asks for media, as the viewer's `count`th start. */
   activate(now: Micros, count: number): void {
     this.activeSince ??= now;
-    this.start = count;
+    // Its relay may have taken up the offer already.
+    this.start = { count: this.start?.count ?? count, since: now };
     this.reportBy(now);
   }
 
+  /** Stops asking for media, but lets its relay begin the `count`th start if it sees fit. */
+  offer(now: Micros, count: number): void {
+    this.deactivate(now);
+    this.start = { count, since: now };
+  }
+
   deactivate(now: Micros): void {
-    if (this.active) this.reportBy(now);
+    if (this.active || this.start) this.reportBy(now);
     this.activeSince = this.start = undefined;
   }
 
@@ -152,18 +204,27 @@ export class Path {
   onCamera(now: Micros, hasCamera: boolean): void {
     if (hasCamera && !this.hasCamera) this.vouched = now;
     this.hasCamera = hasCamera;
-    this.heard = now;
-    // This does not show that reports get through. An edge has signs to show that by.
-    if (!this.active) this.owingSince = NEVER;
   }
 
-  onSign(now: Micros, { live, dry, queued }: Sign): void {
+  onLeave(now: Micros): void {
+    this.leaving = true;
+    this.troubled = Math.min(this.troubled, now);
+  }
+
+  onSign(now: Micros, sign: Sign): void {
+    if (this.start && sign.answers < this.start.since) return;
+    if (this.active && this.start) {
+      this.start = undefined;
+      this.restarted = this.vouched = now;
+    }
+    if (this.isMute(now)) this.recovered = now;
+    this.troubled = this.leaving || sign.alone ? Math.min(this.troubled, now) : NEVER;
+    this.onCamera(now, !sign.dry);
+    if (sign.queued) this.working = now;
+    this.sign = sign;
     this.hear(now);
-    this.onCamera(now, !dry);
-    if (queued) this.working = now;
     if (this.active) return;
-    if (live) this.vouched = now;
-    this.deadline = this.reported + STANDBY_EVERY;
+    this.deadline = this.reported + (sign.live || sign.dry ? STANDBY_EVERY : STANDBY_RETRY);
   }
 
   onEstimate(now: Micros, rate: number): void {
@@ -179,8 +240,8 @@ export class Path {
     this.receiver.onMedia(now, media.number, bytes);
     for (const fragment of media.fragments) {
       if (fragment.header.track === BASE) this.onBase(now, fragment);
-      this.hear(now);
-      this.start = undefined;
+      // What comes before a start is answered may have lain in the link all through an outage.
+      if (!this.start) this.hear(now);
     }
     // Media on a standby means that it has missed being told to stop.
     this.reportBy(this.receiver.untold() >= CONFIRM_PACKETS ? now : now + CONFIRM_AFTER);
@@ -189,10 +250,10 @@ export class Path {
   /** Sends a report if one is due. `rate` is the link's, as seen on any path. */
   report(now: Micros, screen: Screen, rate: number): void {
     if (now < this.deadline) return;
-    const { active, start: count } = this;
+    const [{ active }, count] = [this, this.start?.count];
     this.reported = now;
     this.owingSince = Math.min(this.owingSince, now);
-    this.deadline = now + (active ? EDGE_EVERY : this.hasCamera ? STANDBY_RETRY : STANDBY_EVERY);
+    this.deadline = now + (active ? EDGE_EVERY : STANDBY_RETRY);
     const start =
       count === undefined
         ? null
@@ -216,7 +277,8 @@ export class Path {
     if (offset + bytes.length < header.size) return;
     this.newest = header;
     this.vouched = now;
-    this.working = undefined;
+    this.working = -NEVER;
+    if (!this.start) this.sign = { ...this.sign, live: true };
   }
 
   private recentBaseBytes(now: Micros): number {

@@ -5,6 +5,7 @@ import { type Micros, ms, NEVER, type Take } from "../unit";
 import { type Answer, type Place, type Refusal, type Request, VERSION } from "../wire/message";
 import { Door } from "./door";
 import type { Paths } from "./failover";
+import { isLost, needsStandby } from "./health";
 import { Path } from "./path";
 
 /** A new standby is asked for within this long, at random, so that a failure starts no rush. */
@@ -14,6 +15,8 @@ const MOVE_RETRY = ms(700);
 /** A relay that has failed is avoided for this long, which is longer than a home takes to notice. */
 const AVOID_FOR = ms(2500);
 const MAX_AVOIDED = 4;
+/** If entering afresh brings no picture, the next time waits this long, and then twice as long. */
+const REJOIN_WAIT = { first: ms(50), longest: ms(5000) };
 /** A path that has been silent for this long is about to time out at the relay's end. */
 const DEAD_AFTER = ms(29_000);
 
@@ -37,6 +40,11 @@ export class Seats {
   ticket: string | undefined;
   /** When to ask for a new standby, while it needs one. */
   private moveAt = NEVER;
+  /** Whether it has ever had a standby, and so knows that there are other relays to find. */
+  private hasChoice = false;
+  /** When it may next enter afresh, and how long it will wait after that. */
+  private rejoinAt: Micros = 0;
+  private rejoinWait = REJOIN_WAIT.first;
   private avoided: { readonly relay: number; readonly at: Micros }[] = [];
 
   constructor(
@@ -50,23 +58,31 @@ export class Seats {
       if (path) guest.onPathEvent(now, path, event);
       else if (event.type === "opened") this.onDoorOpened(now, place, connection);
       else if (event.type === "closed") this.door.giveUp(now, connection);
-      else if (event.type === "message") this.onDoorMessage(now, place, connection, event.message);
+      else if (event.type === "message") this.onDoorMessage(now, connection, event.message);
     });
+  }
+
+  /** A picture has been shown. */
+  onPicture(): void {
+    this.rejoinWait = REJOIN_WAIT.first;
   }
 
   /** Replaces a standby that is missing, leaving or silent, and both paths if both have failed. */
   keep(now: Micros): void {
     const dead = this.paths.all.findLast((path) => now - path.heard > DEAD_AFTER);
     if (dead) this.lose(now, dead);
-    if (this.paths.isLost(now)) this.door.knock(now);
+    this.hasChoice ||= this.paths.all.length > 1;
+    if (isLost(now, this.paths, this.hasChoice)) this.door.knock(Math.max(now, this.rejoinAt));
     else this.door.shut();
     this.door.wake(now);
     const [edge, standby] = this.paths.all;
-    if (!edge || !this.paths.needsStandby(now)) {
+    if (!edge || !needsStandby(now, this.paths)) {
       this.moveAt = NEVER;
     } else if (this.moveAt === NEVER) {
       if (standby) this.avoid(now, standby);
-      this.moveAt = now + MOVE_SPREAD * Math.random();
+      // A seat that was never taken is this viewer's trouble alone, and starts no rush.
+      const isUntaken = standby && standby.welcomed === undefined;
+      this.moveAt = now + (isUntaken ? 0 : MOVE_SPREAD * Math.random());
     } else if (this.moveAt <= now) {
       this.moveAt = now + MOVE_RETRY * (1 + Math.random());
       const avoid = this.avoided.filter(({ at }) => now - at < AVOID_FOR).map((it) => it.relay);
@@ -79,16 +95,19 @@ export class Seats {
     if (!edge) return;
     this.door.shut();
     this.ticket = ticket;
-    this.paths.replace(now, this.sit(now, edge), false);
+    this.paths.replace(now, [this.sit(now, edge)]);
     if (standby) this.paths.all.push(this.sit(now, standby));
     if (take) this.guest.onTake(now, take);
   }
 
   /** Takes the answer to its request for a standby. */
   onSpareSeat(now: Micros, places: readonly Place[]): void {
-    if (!this.paths.needsStandby(now)) return;
+    if (!needsStandby(now, this.paths)) return;
     const [edge, old] = this.paths.all;
-    const place = places.find(({ relay }) => relay !== edge?.place.relay);
+    // A new connection to a relay that answers would gain nothing.
+    const answers = old?.welcomed !== undefined && !old.leaving && !old.isMute(now);
+    const held = [edge, answers ? old : undefined].map((path) => path?.place.relay);
+    const place = places.find(({ relay }) => !held.includes(relay));
     // A draining standby goes even if there is no other. A silent one may yet come back.
     if (old && (old.leaving || place)) this.paths.remove(now, old);
     if (place) this.paths.all.push(this.sit(now, place));
@@ -103,32 +122,34 @@ export class Seats {
 
   private onDoorOpened(now: Micros, place: Place, connection: Connection): void {
     connection.send(this.greeting());
-    // With nothing to lose, it asks for media without waiting for the welcome.
-    if (this.ticket && this.paths.all.length === 0) this.rejoin(now, place, connection);
+    if (this.ticket) this.rejoin(now, new Path(now, place, connection));
   }
 
-  /** Takes a connection that the door made, because all others had failed, as the edge. */
-  private rejoin(now: Micros, place: Place, connection: Connection): Path {
-    const path = new Path(now, place, connection);
-    this.door.pass(connection);
+  /**
+   * Takes a new connection, made because the others had failed, in place of the worse of them.
+   * The better may be about to recover, so it stays the edge until the new one leads.
+   */
+  private rejoin(now: Micros, path: Path): void {
+    this.door.pass(path.connection);
+    this.rejoinAt = now + this.rejoinWait;
+    this.rejoinWait = Math.min(this.rejoinWait * 2, REJOIN_WAIT.longest);
+    const flaws = (old: Path) => 2 * Number(old.stranded) + Number(!old.active);
+    const welcomed = this.paths.all.filter((old) => old.welcomed !== undefined);
+    const kept = welcomed.sort((a, b) => flaws(a) - flaws(b)).slice(0, 1);
     path.onOpened(now);
-    this.paths.replace(now, path, true);
-    return path;
+    this.paths.replace(now, [...kept, path]);
+    this.paths.turnTo(now, path);
   }
 
-  private onDoorMessage(now: Micros, place: Place, connection: Connection, message: Answer): void {
-    const outside = this.paths.all.length === 0;
-    if (message.type === "welcome") {
-      this.rejoin(now, place, connection).onWelcome(now);
-    } else if (message.type === "seats") {
+  private onDoorMessage(now: Micros, connection: Connection, message: Answer): void {
+    if (message.type === "seats") {
       this.take(now, message);
-    } else if (message.type === "waiting" && outside) {
+    } else if (message.type === "waiting") {
       this.door.bePatient(now);
       this.guest.onWaiting();
-    } else if (message.type === "refused" && outside) {
-      // While it has paths, one relay's refusal costs it nothing.
+    } else if (message.type === "refused") {
       this.onRefused(now, message);
-    } else if (message.type === "refused" || message.type === "leave") {
+    } else if (message.type === "leave") {
       this.door.giveUp(now, connection);
     }
   }

@@ -39,10 +39,11 @@ export class Shift {
     const [{ next, paths }, [edge, standby]] = [this, this.paths.all];
     if (!next || !edge || !standby) return;
     const calm = paths.isWell(now, edge) && !edge.leaving && !standby.active;
-    if (!calm || !next.hasAnswered(now) || next.place.relay === edge.place.relay) return;
+    const ready = next.isReady(now) && !next.sign.alone && next.place.relay !== edge.place.relay;
+    if (!calm || !ready || edge.isWorking(now)) return;
     this.next = undefined;
-    paths.replace(now, next, true);
     edge.deactivate(now);
+    paths.replace(now, [next, edge]);
   }
 
   private drop(): void {
