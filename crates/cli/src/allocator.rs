@@ -64,8 +64,9 @@ fn class_of(layout: Layout) -> Option<Layout> {
 /// The program's allocator.
 pub struct Allocator;
 
+// With these two inlined into their callers, LLVM 22 can crash.
 unsafe impl GlobalAlloc for Allocator {
-    #[inline]
+    #[inline(never)]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let class = class_of(layout);
         let recent =
@@ -73,7 +74,7 @@ unsafe impl GlobalAlloc for Allocator {
         recent.unwrap_or_else(|| unsafe { MiMalloc.alloc(class.unwrap_or(layout)) })
     }
 
-    #[inline]
+    #[inline(never)]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         let class = class_of(layout);
         let kept =
