@@ -296,7 +296,7 @@ impl Guest {
             feed.idle(cx.now);
             return 0;
         };
-        if has_waited {
+        if has_waited || !cx.shard.pacer.has_room_for_tiles(cx.now) {
             feed.yield_tiles();
         }
         feed.space_bursts(cx.shard.gap);

@@ -11,12 +11,14 @@ use super::egress::Budget;
 use crate::machine::ConnId;
 use crate::quantity::{Rate, Span, Time};
 
-/// How much a shard may have queued in the network card when it sends to a viewer. It sends a base
-/// to another relay into a deeper queue, and tiles only into a shallower, which ranks the three.
+/// How much a shard may have queued in the network card when it sends a base to a viewer. It sends
+/// a base to another relay into a deeper queue, and tiles only into a shallower. Those for its own
+/// viewers come last, since a trunk's tiles are for many.
 const DEPTH: Span = Span::ms(18);
 const TRUNK_DEPTHS: [Span; 2] = [Span::ms(26), Span::ms(12)];
 /// The second home's copy of the base is a spare, and ranks just below its own viewers'.
 const SPARE_DEPTH: Span = Span::ms(16);
+const TILES_DEPTH: Span = Span::ms(10);
 /// A trunk sends at least a packet's worth, or waits.
 const LEAST_BURST_BYTES: usize = 1200;
 /// Headers, as a share of a burst's units and for its last, short packet.
@@ -76,6 +78,10 @@ impl Pacer {
 
     pub fn has_room(&self, now: Time) -> bool {
         self.done_at - now <= DEPTH
+    }
+
+    pub fn has_room_for_tiles(&self, now: Time) -> bool {
+        self.done_at - now <= TILES_DEPTH
     }
 
     /// Whether a burst of keyframes needs more than this shard's share of the egress.
