@@ -7,7 +7,6 @@ mod head;
 mod stock;
 mod units;
 
-use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -33,6 +32,8 @@ const DELAY_STEP: f64 = 0.15;
 const TRANSIT_MEMORY: Span = Span::ms(4000);
 /// A sharp picture is held at most this long beyond its time, rather than replaced by a soft one.
 const MAX_HOLD: Span = Span::ms(135);
+/// A focus that has been softer for this long is no longer expected to get its level back.
+const SHARP_MEMORY: Span = Span::ms(800);
 /// A frame this late is a step in catching up, and is shown only so that the picture does not freeze.
 const STALE: Span = Span::ms(60);
 /// The first picture waits this long for the chain to reach the present. One shown before that
@@ -118,8 +119,10 @@ struct Showing {
     shown: Option<(Time, Picture)>,
     /// When to look again at a frame that is being waited for.
     retry_at: Option<Time>,
-    /// How much holding is allowed.
+    /// How much holding and leaping is allowed.
     credit: Span,
+    /// The focus's best level lately, and when it last had it.
+    sharpest: (Time, Option<Level>),
 }
 
 impl Screen {
@@ -151,6 +154,7 @@ impl Screen {
             shown: None,
             retry_at: None,
             credit: MAX_HOLD,
+            sharpest: Default::default(),
             take,
         });
     }
@@ -296,30 +300,54 @@ impl Showing {
     }
 
     /// Shows the newest frame that is due, unless it would blur the focus and may be waited for.
-    /// A frame that sharpens the focus is shown as soon as it is next.
+    /// A frame that sharpens the focus is shown as soon as it is next, or by a [`Self::leap`].
     fn choose(&mut self, now: Time, head: &Head) -> Option<Picture> {
         self.retry_at = None;
         let due = self.waiting.iter().take_while(|frame| self.due_at(frame.1) <= now).count();
         self.waiting.drain(..due.saturating_sub(1));
         let &(frame, captured) = self.waiting.front().filter(|_| self.is_near(now))?;
         let sharpness = |shown: &Picture| self.sharpness(head, |tile| shown.levels[tile.index()]);
-        let before = self.shown.as_ref().map(|(_, shown)| sharpness(shown));
-        let change = before.map(|before| self.sharpness(head, self.stock.best(frame)).cmp(&before));
-        if due == 0 && change != Some(Ordering::Greater) && !self.has_stood(now) {
-            return None;
+        let next = self.sharpness(head, self.stock.best(frame));
+        let before = self.shown.as_ref().map_or(next, |(_, shown)| sharpness(shown));
+        if before >= self.sharpest.1 || now - self.sharpest.0 > SHARP_MEMORY {
+            self.sharpest = (now, before);
         }
-        let blurs = change == Some(Ordering::Less) && head.speed_deg_s() < FAST_DEG_S;
-        if let Some(until) = self.hold(now, captured, blurs).filter(|&until| now < until) {
-            let next_due = self.waiting.get(1).map_or(Time::NEVER, |next| self.due_at(next.1));
-            self.retry_at = Some(until.min(next_due));
-            return None;
+        let is_seen = head.speed_deg_s() < FAST_DEG_S;
+        let is_soft = is_seen && next <= before && next < self.sharpest.1;
+        let leap = is_soft.then(|| self.leap(now, head, next)).flatten();
+        // A picture that is still sharp is held first.
+        if leap.is_none() || before == self.sharpest.1 {
+            if due == 0 && next <= before && !self.has_stood(now) {
+                return None;
+            }
+            let until = self.hold(now, captured, is_seen && next < before);
+            if let Some(until) = until.filter(|&until| now < until) {
+                let next_due = self.waiting.get(1).map_or(Time::NEVER, |next| self.due_at(next.1));
+                self.retry_at = Some(until.min(next_due));
+                return None;
+            }
         }
+        self.waiting.drain(..leap.unwrap_or(0));
+        self.show(now, head)
+    }
+
+    /// How many frames to skip for one that is sharper than `level`, if one is due soon enough.
+    /// It is shown early, and stands until its time has come: a hold the other way round.
+    fn leap(&self, now: Time, head: &Head, level: Option<Level>) -> Option<usize> {
+        let spare = self.waiting.len().saturating_sub(self.reserve() + 1);
+        let frames = self.waiting.iter().take(if self.credit > Span::ZERO { spare } else { 0 });
+        let mut soon = frames.take_while(|frame| self.due_at(frame.1) - now < MAX_HOLD);
+        soon.position(|frame| self.sharpness(head, self.stock.best(frame.0)) > level)
+    }
+
+    /// Composes the first waiting frame.
+    fn show(&mut self, now: Time, head: &Head) -> Option<Picture> {
+        let (frame, captured) = self.waiting.pop_front()?;
         if let Some((_, shown)) = &self.shown {
             let skipped = f64::from(frame - shown.frame - 1);
             let credit = self.credit + self.take.frame_span() * (SKIP_SHARE - skipped);
             self.credit = credit.clamp(-MAX_HOLD, MAX_HOLD * SAVED_HOLDS);
         }
-        self.waiting.pop_front();
         let levels = self.take.layout.tiles().map(self.stock.best(frame)).collect();
         let mut picture = Picture { take: self.take.id, frame, captured, levels };
         self.dim_outside(&mut picture, head);
@@ -331,13 +359,17 @@ impl Showing {
     fn hold(&self, now: Time, captured: Time, blurs: bool) -> Option<Time> {
         let span = self.take.frame_span();
         let is_stale = now - self.due_at(captured) > span.max(STALE);
-        let reserve = ((self.delay / span * RESERVE_SHARE) as usize).min(MAX_RESERVE);
-        let is_running_dry = self.waiting.len() <= reserve;
+        let is_running_dry = self.waiting.len() <= self.reserve();
         match &self.shown {
             None => is_stale.then_some(self.first_by),
             Some((at, _)) if is_stale || is_running_dry => Some(*at + span + MAX_HOLD),
             Some((at, _)) => blurs.then(|| *at + span + MAX_HOLD.min(self.credit)),
         }
+    }
+
+    /// How many frames are kept for when the base stops.
+    fn reserve(&self) -> usize {
+        ((self.delay / self.take.frame_span() * RESERVE_SHARE) as usize).min(MAX_RESERVE)
     }
 
     /// The level that nearly all of the focus has, given each tile's.

@@ -16,7 +16,7 @@ fn screen() -> Screen {
 /// Delivers units at these milliseconds, and returns what is shown when.
 fn play(screen: &mut Screen, units: &[(i64, Track, Frame)]) -> Vec<(i64, Picture)> {
     let mut shown = Vec::new();
-    for ms in 0..1000 {
+    for ms in 0..2000 {
         let now = Time(ms * 1000);
         for &(_, track, frame) in units.iter().filter(|unit| unit.0 == ms) {
             let unit = sample::unit(track, frame);
@@ -73,6 +73,21 @@ fn a_sharp_picture_is_held_over_a_short_gap_in_the_focus() {
     let shown = play(&mut screen(), &units);
     assert_eq!(times_and_frames(&shown), [(100, 0), (140, 1), (230, 3), (260, 4), (300, 5)]);
     assert!(shown.iter().all(|(_, it)| it.levels[FOCUS[0].index()] == Some(Level::Middle)));
+}
+
+#[test]
+fn a_soft_focus_leaps_to_a_sharp_frame_and_then_keeps_its_time() {
+    let mut screen = Screen::new(Settings::default());
+    screen.begin(sample::take());
+    // One tile's chain is broken from frame 26 until the keyframe at 32.
+    let mut units = punctual(45);
+    let tile = Track::of(FOCUS[0], Level::Middle);
+    units.retain(|&(_, track, frame)| track != tile || !(26..32).contains(&frame));
+    let shown = play(&mut screen, &units);
+    let around: Vec<_> = shown.iter().filter(|(_, it)| (25..34).contains(&it.frame)).collect();
+    assert!(around.iter().all(|(_, it)| it.levels[FOCUS[0].index()] == Some(Level::Middle)));
+    let times: Vec<_> = around.iter().map(|(ms, it)| (ms - around[0].0, it.frame)).collect();
+    assert_eq!(times, [(0, 25), (175, 32), (320, 33)]);
 }
 
 #[test]

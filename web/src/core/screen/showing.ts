@@ -27,6 +27,8 @@ const DELAY_STEP = 0.15;
 const TRANSIT_MEMORY = ms(4000);
 /** A sharp picture is held at most this long beyond its time, rather than replaced by a soft one. */
 const MAX_HOLD = ms(135);
+/** A focus that has been softer for this long is no longer expected to get its level back. */
+const SHARP_MEMORY = ms(800);
 /** A frame this late is a step in catching up, shown only so that the picture does not freeze. */
 const STALE = ms(60);
 /** The first picture waits this long for the chain to reach the present. */
@@ -91,8 +93,10 @@ export class Showing {
   private shown: { readonly at: Micros; readonly picture: Picture } | undefined;
   /** When to look again at a frame that is being waited for. */
   private retryAt: Micros | undefined;
-  /** How much holding is allowed. */
+  /** How much holding and leaping is allowed. */
   private credit = MAX_HOLD;
+  /** The focus's best rank lately, and when it last had it. */
+  private sharpest = { at: 0, rank: -1 };
 
   constructor(
     readonly take: Take,
@@ -185,31 +189,58 @@ export class Showing {
 
   /**
    * Shows the newest frame that is due, unless it would blur the focus and may be waited for.
-   * A frame that sharpens the focus is shown as soon as it is next.
+   * A frame that sharpens the focus is shown as soon as it is next, or by a leap.
    */
   private choose(now: Micros): Picture | undefined {
     this.retryAt = undefined;
     while (this.dueAt(this.waiting[1]) <= now) this.waiting.shift();
     const next = this.near(now);
     if (!next) return undefined;
-    const { frame, captured } = next;
+    const after = this.sharpness(this.compose(next));
+    const before = this.shown ? this.sharpness(this.shown.picture) : after;
+    if (before >= this.sharpest.rank || now - this.sharpest.at > SHARP_MEMORY) {
+      this.sharpest = { at: now, rank: before };
+    }
+    const isSeen = this.head.speedDegS() < FAST_DEG_S;
+    const isSoft = isSeen && after <= before && after < this.sharpest.rank;
+    const leap = isSoft ? this.leap(now, after) : 0;
+    // A picture that is still sharp is held first.
+    if (leap === 0 || before === this.sharpest.rank) {
+      if (this.dueAt(next) > now && after <= before && !this.hasStood(now)) return undefined;
+      const until = this.hold(now, next, isSeen && after < before);
+      if (now < until) {
+        this.retryAt = Math.min(until, this.dueAt(this.waiting[1]));
+        return undefined;
+      }
+    }
+    return this.show(now, this.waiting.splice(0, leap + 1)[leap] ?? next);
+  }
+
+  /**
+   * How many frames to skip for one that is sharper than `rank`, if one is due soon enough.
+   * It is shown early, and stands until its time has come: a hold the other way round.
+   */
+  private leap(now: Micros, rank: number): number {
+    const spare = this.credit > 0 ? Math.max(this.waiting.length - this.reserve() - 1, 0) : 0;
+    const soon = this.waiting.slice(0, spare).filter((it) => this.dueAt(it) - now < MAX_HOLD);
+    const index = soon.findIndex((it) => this.sharpness(this.compose(it)) > rank);
+    return Math.max(index, 0);
+  }
+
+  /** A frame with every tile at the best level that has come. */
+  private compose({ frame, captured }: Moment): Picture {
     const length = tileCount(this.take.layout);
     const levels = Array.from({ length }, (_, tile) => this.stock.best(tile, frame));
-    const best = { frame, captured, levels };
-    const gain = this.shown ? this.sharpness(best) - this.sharpness(this.shown.picture) : 0;
-    if (this.dueAt(next) > now && gain <= 0 && !this.hasStood(now)) return undefined;
-    const until = this.hold(now, next, gain < 0 && this.head.speedDegS() < FAST_DEG_S);
-    if (now < until) {
-      this.retryAt = Math.min(until, this.dueAt(this.waiting[1]));
-      return undefined;
-    }
+    return { frame, captured, levels };
+  }
+
+  private show(now: Micros, moment: Moment): Picture {
     if (this.shown) {
-      const skipped = frame - this.shown.picture.frame - 1;
+      const skipped = moment.frame - this.shown.picture.frame - 1;
       const credit = this.credit + this.frames(SKIP_SHARE - skipped);
       this.credit = clamp(credit, -MAX_HOLD, MAX_HOLD * SAVED_HOLDS);
     }
-    this.waiting.shift();
-    this.shown = { at: now, picture: this.dimOutside(best) };
+    this.shown = { at: now, picture: this.dimOutside(this.compose(moment)) };
     return this.shown.picture;
   }
 
@@ -217,13 +248,14 @@ export class Showing {
   private hold(now: Micros, next: Moment, blurs: boolean): Micros {
     const isStale = now - this.dueAt(next) > Math.max(this.frames(1), STALE);
     if (!this.shown) return isStale ? this.firstBy : now;
-    const reserve = Math.min(
-      Math.trunc((this.delay / this.frames(1)) * RESERVE_SHARE),
-      MAX_RESERVE,
-    );
-    const isShort = isStale || this.waiting.length <= reserve;
+    const isShort = isStale || this.waiting.length <= this.reserve();
     const longest = isShort ? MAX_HOLD : Math.min(MAX_HOLD, this.credit);
     return isShort || blurs ? this.shown.at + this.frames(1) + longest : now;
+  }
+
+  /** How many frames are kept for when the base stops. */
+  private reserve(): number {
+    return Math.min(Math.trunc((this.delay / this.frames(1)) * RESERVE_SHARE), MAX_RESERVE);
   }
 
   private nearby(): readonly Nearby[] {
