@@ -19,6 +19,10 @@ const POINTS: usize = 16_384;
 const EDGE_DEG: f32 = 0.4;
 /// Tiles farther than this from the focus, and outside the viewport, are left out.
 const REACH_DEG: f32 = 30.0;
+/// Heads turn more readily than they nod, so a degree of pitch counts as this many of yaw.
+const NOD_WEIGHT: f32 = 1.9;
+/// This many points are a noticeable part of the focus: 3% of it.
+const NOTICEABLE_POINTS: usize = 33;
 /// The most atlases kept for sharing. Each takes a few megabytes once every gaze has been seen.
 const MAX_SHARED: usize = 32;
 
@@ -33,6 +37,9 @@ pub struct Nearby {
     pub view_gap_deg: i8,
     /// The percentage of the focus that it covers.
     pub focus_share: u8,
+    /// How far the head must turn for it to cover a noticeable part of the focus, a nod counting
+    /// for more than a turn to the side. Negative if it does.
+    pub turn_deg: i8,
 }
 
 /// The tiles near each gaze, for one layout and field of view.
@@ -113,44 +120,80 @@ impl Atlas {
     }
 
     fn survey(&self, gaze: Gaze) -> Box<[Nearby]> {
-        let forward = gaze.direction();
-        let right = Gaze::new(gaze.yaw_deg + 90.0, 0.0).direction();
-        let up = forward.cross(right);
-        let [wide, tall] = self.fov_deg.map(|fov| (f32::from(fov) / 2.0).to_radians().sin_cos());
-        let cone = FOCUS_RADIUS_DEG.to_radians().sin_cos();
-        // The sine of how far a point lies beyond an edge at the given angle from the gaze.
-        let beyond = |aside: Vec4, ahead: Vec4, (sin, cos): (f32, f32)| aside * cos - ahead * sin;
-        let corner_deg = (wide.0 / wide.1).hypot(tall.0 / tall.1).atan().to_degrees();
-        let reach_deg = (corner_deg + 5.0).max(FOCUS_RADIUS_DEG + REACH_DEG);
-        let mut found = Vec::new();
+        let lens = Lens::new(gaze, self.fov_deg);
+        let (mut found, mut turns) = (Vec::new(), Vec::new());
         for (tile, patch) in self.layout.tiles().zip(&self.patches) {
-            if patch.centre.angle_between(forward).to_degrees() > patch.radius_deg + reach_deg {
+            if patch.centre.angle_between(lens.axes[2]).to_degrees()
+                > patch.radius_deg + lens.reach_deg
+            {
                 continue;
             }
             let (mut to_focus, mut to_view, mut inside) = (Vec4::ONE, Vec4::ONE, 0);
-            for &[xs, ys, zs] in &patch.points {
-                let along = |axis: Vec3| xs * axis.x + ys * axis.y + zs * axis.z;
-                let (x, y, z) = (along(right).abs(), along(up).abs(), along(forward));
-                let view = beyond(x, z, wide).max(beyond(y, z, tall));
-                let focus = view.max(beyond((x * x + y * y).sqrt(), z, cone));
-                let [focus, view] =
-                    [focus, view].map(|it| Vec4::select(z.cmpgt(Vec4::ZERO), it, Vec4::ONE));
+            turns.clear();
+            for &points in &patch.points {
+                let [focus, view, turn] = lens.gaps(points);
                 (to_focus, to_view) = (to_focus.min(focus), to_view.min(view));
                 inside += focus.cmplt(Vec4::ZERO).bitmask().count_ones() as usize;
+                turns.extend(turn.to_array());
             }
-            let (to_focus, to_view) = (to_focus.min_element(), to_view.min_element());
-            let degrees = |sine: f32| (sine.asin().to_degrees() - EDGE_DEG).round() as i8;
-            if f32::from(degrees(to_focus)) < REACH_DEG || degrees(to_view) < 5 {
-                found.push((tile, degrees(to_focus), degrees(to_view), inside));
+            let degrees =
+                |sine: f32| (sine.clamp(-1.0, 1.0).asin().to_degrees() - EDGE_DEG).round() as i8;
+            let [focus_gap_deg, view_gap_deg] =
+                [to_focus, to_view].map(|it| degrees(it.min_element()));
+            if f32::from(focus_gap_deg) < REACH_DEG || view_gap_deg < 5 {
+                // On the finest grids, a quarter of a tile is noticeable.
+                let nth = NOTICEABLE_POINTS.min(turns.len() / 4);
+                let turn_deg = degrees(*turns.select_nth_unstable_by(nth, f32::total_cmp).1);
+                found.push((
+                    inside,
+                    Nearby { tile, focus_gap_deg, view_gap_deg, focus_share: 0, turn_deg },
+                ));
             }
         }
-        let total = found.iter().map(|&(.., inside)| inside).sum::<usize>().max(1);
-        found.sort_by_key(|&(_, gap, _, inside)| (std::cmp::Reverse(inside), gap));
-        let nearby = |(tile, focus_gap_deg, view_gap_deg, inside): (Tile, i8, i8, usize)| {
-            let focus_share = ((inside * 100 + total / 2) / total) as u8;
-            Nearby { tile, focus_gap_deg, view_gap_deg, focus_share }
-        };
-        found.into_iter().map(nearby).collect()
+        let total = found.iter().map(|&(inside, _)| inside).sum::<usize>().max(1);
+        found.sort_by_key(|&(inside, near)| (std::cmp::Reverse(inside), near.focus_gap_deg));
+        let share = |inside: usize| ((inside * 100 + total / 2) / total) as u8;
+        found
+            .into_iter()
+            .map(|(inside, near)| Nearby { focus_share: share(inside), ..near })
+            .collect()
+    }
+}
+
+/// One view, as the edges of its viewport and its focus.
+struct Lens {
+    /// Right, up and forward.
+    axes: [Vec3; 3],
+    /// The sine and cosine of the angles to the side, to the top and to the focus's rim.
+    edges: [(f32, f32); 3],
+    /// No tile of interest is farther from the gaze.
+    reach_deg: f32,
+}
+
+impl Lens {
+    fn new(gaze: Gaze, fov_deg: [u8; 2]) -> Self {
+        let (forward, right) = (gaze.direction(), Gaze::new(gaze.yaw_deg + 90.0, 0.0).direction());
+        let [wide, tall] = fov_deg.map(|fov| (f32::from(fov) / 2.0).to_radians().sin_cos());
+        let corner_deg = (wide.0 / wide.1).hypot(tall.0 / tall.1).atan().to_degrees();
+        Self {
+            axes: [right, forward.cross(right), forward],
+            edges: [wide, tall, FOCUS_RADIUS_DEG.to_radians().sin_cos()],
+            reach_deg: (corner_deg + 5.0).max(FOCUS_RADIUS_DEG + REACH_DEG),
+        }
+    }
+
+    /// The sines of how far four points lie beyond the focus, beyond the viewport, and beyond the
+    /// focus with nods weighted.
+    fn gaps(&self, [xs, ys, zs]: [Vec4; 3]) -> [Vec4; 3] {
+        let [x, y, z] = self.axes.map(|axis| xs * axis.x + ys * axis.y + zs * axis.z);
+        let beyond = |aside: Vec4, (sin, cos): (f32, f32)| aside * cos - z * sin;
+        let (aside, [wide, tall, cone]) = ((x * x + y * y).sqrt(), self.edges);
+        let [side, top, rim] = [beyond(x.abs(), wide), beyond(y.abs(), tall), beyond(aside, cone)];
+        let nod = y * NOD_WEIGHT;
+        let slant = (x * x + nod * nod).sqrt() / aside.max(Vec4::splat(f32::EPSILON));
+        let turn = side.max(top * NOD_WEIGHT).max(rim * slant);
+        [side.max(top).max(rim), side.max(top), turn]
+            .map(|it| Vec4::select(z.cmpgt(Vec4::ZERO), it, Vec4::ONE))
     }
 }
 

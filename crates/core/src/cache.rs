@@ -52,6 +52,8 @@ struct Shelf {
     /// Mean bytes a frame, over about the last two chains.
     mean_bytes: f32,
     counted: u32,
+    /// The last two keyframes, the newer first.
+    keyframes: [Frame; 2],
 }
 
 /// Each track of a take, back to the keyframe before the oldest frame that anyone may be showing.
@@ -153,6 +155,12 @@ impl Cache {
         shelf.flat_map(|shelf| shelf.units.iter().flatten()).map(|held| &held.unit)
     }
 
+    /// A track's last keyframe, and its next if it keeps its spacing.
+    pub fn keyframes(&self, track: Track) -> [Frame; 2] {
+        let [last, before] = self.shelves.get(track.index()).map_or([0; 2], |it| it.keyframes);
+        [last, last.saturating_add(last - before)]
+    }
+
     /// What a track has lately cost, in bytes a frame.
     pub fn mean_bytes(&self, track: Track) -> f32 {
         self.shelves.get(track.index()).map_or(0.0, |shelf| shelf.mean_bytes)
@@ -188,6 +196,9 @@ impl Shelf {
         }
         let back = parent.map_or(0, |parent| frame.saturating_sub(parent));
         self.units[index] = Some(Held { unit, size, back });
+        if parent.is_none() && frame > self.keyframes[0] {
+            self.keyframes = [frame, self.keyframes[0]];
+        }
         self.counted = (self.counted + 1).min(MAX_CHAIN_FRAMES);
         self.mean_bytes += (size as f32 - self.mean_bytes) / self.counted as f32;
         true

@@ -10,6 +10,8 @@ use crate::wire::Partial;
 
 /// The most unsent or lost runs remembered. Beyond it, the oldest one's track starts over.
 const MAX_DEBTS: usize = 512;
+/// A viewer that was sent none of this many frames has left the track.
+const NEAR_FRAMES: Frame = 12;
 
 /// A unit counts as sent from its first byte on. The rest of it, and what was lost, is a debt.
 #[derive(Debug)]
@@ -36,6 +38,11 @@ impl Ledger {
 
     pub fn has(&self, id: UnitId) -> bool {
         self.sent[id.track.index()].contains(id.frame)
+    }
+
+    /// Whether anything was sent on its track, from a few frames before it on.
+    pub fn has_near(&self, id: UnitId) -> bool {
+        self.window(id.track, id.frame.saturating_sub(NEAR_FRAMES)) != 0
     }
 
     pub fn mark(&mut self, id: UnitId) {

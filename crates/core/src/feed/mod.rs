@@ -1,13 +1,15 @@
 //! What a relay sends to one viewer.
 //!
 //! Each report leads to one burst. `predict` says where the head will point, `plan` which tiles
-//! are worth their bytes, `schedule` which of their units go now, and `ledger` remembers what has
-//! gone. Joining, turning, changing level, repairing a loss and taking over from another relay
-//! are all the same step: send the part of a chain that the ledger lacks.
+//! are worth their bytes and when, `entry` where each is entered, `schedule` which units go now,
+//! and `ledger` remembers what has gone. Joining, turning, changing level, repairing a loss and
+//! taking over from another relay are all the same step: send the part of a chain that it lacks.
 
 mod allowance;
 mod burst;
 mod echo;
+mod entry;
+mod horizon;
 mod ledger;
 mod plan;
 mod predict;
@@ -22,11 +24,12 @@ use serde::{Deserialize, Serialize};
 use self::allowance::Allowance;
 use self::burst::Burst;
 use self::echo::Echoes;
+use self::horizon::Horizon;
 use self::ledger::Ledger;
 use self::plan::{Plan, Situation};
 use self::predict::Predictor;
 use self::rescue::Rescue;
-use self::schedule::{Horizon, Scheduler};
+use self::schedule::Scheduler;
 use crate::atlas::Atlas;
 use crate::cache::Cache;
 use crate::extreme::RecentMin;
@@ -55,12 +58,9 @@ const FIRST_ROUND_TRIP: Span = Span::ms(80);
 /// A viewer may change to another atlas this often, since making one is dear.
 const ATLAS_HOLD: Span = Span::ms(500);
 /// A rate is relied on once the link has kept it up for this long.
-const SURE_AFTER: Span = Span::ms(800);
+const SURE_AFTER: Span = Span::ms(720);
 /// The first rate is a guess, and not held against the link for a round trip and this long.
 const FIRST_MEASURE: Span = Span::ms(250);
-/// A frame is still sent if it will be late by no more than this share of a frame's time.
-const LATE_SHARE: f64 = 0.15;
-
 /// In a queue for the egress, a second of the base that is lacking counts against this much waiting.
 const LACK_WEIGHT: f64 = 0.3;
 /// About how long a viewer has gone without the base when it turns to a relay.
@@ -438,7 +438,7 @@ impl Feed {
         };
 
         let late = self.arrival(now) - due.at;
-        let missed = (late / frame_span + 1.0 - LATE_SHARE).clamp(0.0, 1e9) as Frame;
+        let missed = (late / frame_span + 1.0).clamp(0.0, 1e9) as Frame;
         let oldest = newest.saturating_sub(cache.reach());
         let first = due.frame.saturating_add(missed).clamp(oldest, newest);
         let slack = frame_span * (f64::from(first) - f64::from(due.frame)) - late;

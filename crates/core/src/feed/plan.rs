@@ -22,34 +22,41 @@ const HOLD_LOAD: f64 = 0.74;
 /// Near a pole the focus touches more tiles, and may need this many times that share.
 const POLE_ALLOWANCE: f64 = 1.33;
 
-/// Tiles this near the focus get its level, and a little farther for each degree a second.
-const MARGIN_DEG: f32 = 7.0;
-const MARGIN_S: f32 = 0.09;
+/// Tiles that the focus may need within this long get its level: they are the margin.
+const MARGIN_S: f32 = 0.9;
+/// Those that it may need within this long are about to enter it.
+const ENTERING_S: f32 = 0.21;
+/// A tile is had ready after this share of the time until it may be needed.
+const READY_SHARE: f32 = 0.62;
 
 /// How full the link may be, at nominal rates, for a tile to be added. Tiles about to enter the
 /// focus may overfill it: they take the place of those that are leaving.
-const FILL_ENTERING: f32 = 1.2;
-const FILL_MARGIN: f32 = 0.9;
-const FILL_VIEW: f32 = 0.85;
-const FILL_RISING: f32 = 1.1;
-const FILL_SPARE: f32 = 0.65;
+const FILL_ENTERING: f32 = 1.1;
+const FILL_MARGIN: f32 = 0.98;
+const FILL_VIEW: f32 = 0.9;
+const FILL_RISING: f32 = 1.0;
+const FILL_SPARE: f32 = 0.72;
 /// A tile that has a higher level from the spare rate keeps it until the link is this much fuller.
 const FILL_HELD: f32 = 0.1;
-/// The share of a track's bytes that are in its keyframes and long steps.
-const FALLBACK_COST: f32 = 0.6;
+/// A fallback counts for this share of its track: it has few units, and goes in idle time.
+const FALLBACK_COST: f32 = 0.4;
 
 /// How long each kind of want gives way to the focus.
-const WAIT_LEAVING_MS: f32 = 20.0;
-const WAIT_MARGIN_MS: f32 = 70.0;
-const WAIT_MARGIN_MS_A_DEG: f32 = 26.0;
-
-const WAIT_RISING_MS: f32 = 320.0;
-const WAIT_FALLBACK_MS: f32 = 475.0;
+const WAIT_MARGIN_MS: f32 = 20.0;
+const WAIT_MARGIN_MS_A_S: f32 = 370.0;
+const WAIT_RISING_MS: f32 = 330.0;
+const WAIT_FALLBACK_MS: f32 = 400.0;
 const WAIT_SPARE_MS: f32 = 600.0;
 /// The rest of the viewport waits in proportion to a tile's area. Small tiles let the focus fill
 /// the link with a high level, and a moving head would then starve the viewport for good.
-const WAIT_VIEW_MS_A_SPHERE: f32 = 6000.0;
-const MAX_WAIT_VIEW_MS: f32 = 200.0;
+const WAIT_VIEW_MS_A_SPHERE: f32 = 7800.0;
+const MAX_WAIT_VIEW_MS: f32 = 260.0;
+/// A tile that only touches the viewport waits longer, and each degree of depth takes this off.
+const WAIT_EDGE_MS: f32 = 58.0;
+const WAIT_LESS_MS_A_DEG: f32 = 5.0;
+
+/// The period of a want that is not timed.
+const ALWAYS: [Span; 2] = [Span::ZERO, Span(i64::MAX)];
 
 /// Why a track is sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,6 +77,8 @@ pub(super) struct Want {
     pub purpose: Purpose,
     /// Its units are sent as if they were due this much later than they are.
     pub patience: Span,
+    /// From when until when it is needed, counted from the burst's arrival.
+    pub needed: [Span; 2],
 }
 
 /// What a plan is made from.
@@ -86,6 +95,7 @@ pub(super) struct Situation<'a> {
 /// The present choice. It is held from one plan to the next, because changing level is dear.
 #[derive(Debug, Default)]
 pub(super) struct Plan {
+    /// The focus comes first.
     pub wants: Vec<Want>,
     /// The focus's level, which the link has afforded for a while, and the one it affords now.
     levels: Option<[Level; 2]>,
@@ -111,9 +121,8 @@ impl Plan {
         let rising = affordable(1, it.rate).max(level);
         self.levels = Some([level, rising]);
 
-        let mut candidates = rank(next, it.atlas.around(it.forecast.later));
-        let margin_deg = MARGIN_DEG + MARGIN_S * it.forecast.speed_deg_s.min(100.0);
-        candidates.retain(|it| it.in_focus || it.in_view || it.gap_deg < margin_deg);
+        let mut candidates = rank(it.atlas, &it.forecast);
+        candidates.retain(|it| it.in_focus || it.in_view || it.needed_s[0] < MARGIN_S);
         if it.decoders > 0 {
             candidates.truncate(it.decoders.into());
         }
@@ -126,7 +135,7 @@ impl Plan {
         budget.focus(focus, level);
 
         let view_wait_ms = WAIT_VIEW_MS_A_SPHERE / it.take.layout.tile_count() as f32;
-        let soft = budget.surround(around, level, margin_deg, view_wait_ms.min(MAX_WAIT_VIEW_MS));
+        let soft = budget.surround(around, level, view_wait_ms.min(MAX_WAIT_VIEW_MS));
         budget.insure(focus, level, rising);
         let higher = Level::ALL[(rising.index() + 1).min(2)];
         let raises = soft.iter().map(|&tile| (tile, level));
@@ -140,7 +149,13 @@ impl Plan {
         let fits = |level: &Level| it.take.base_rate + it.take.level_rates[level.index()] < it.rate;
         self.wants.clear();
         if let Some(level) = Level::ALL.into_iter().rfind(fits) {
-            let want = |tile| Want { tile, level, purpose: Purpose::View, patience: Span::ZERO };
+            let want = |tile| Want {
+                tile,
+                level,
+                purpose: Purpose::View,
+                patience: Span::ZERO,
+                needed: ALWAYS,
+            };
             self.wants.extend(it.take.layout.tiles().map(want));
         }
     }
@@ -158,14 +173,23 @@ impl Budget<'_> {
     }
 
     fn want(&mut self, tile: Tile, level: Level, purpose: Purpose, wait_ms: f32) {
-        self.wants.push(Want { tile, level, purpose, patience: Span((wait_ms * 1000.0) as i64) });
+        let patience = Span((wait_ms * 1000.0) as i64);
+        self.wants.push(Want { tile, level, purpose, patience, needed: ALWAYS });
+    }
+
+    /// Spends on a tile for as long as the focus may need it.
+    fn spend_timed(&mut self, it: &Candidate, level: Level, purpose: Purpose, wait_ms: f32) {
+        self.spend(it.tile, level, purpose, wait_ms);
+        let needed_s = [it.needed_s[0].clamp(0.0, 1.0) * READY_SHARE, it.needed_s[1]];
+        if let Some(want) = self.wants.last_mut() {
+            want.needed = needed_s.map(|seconds| Span((seconds * 1e6) as i64));
+        }
     }
 
     /// The focus is wanted whatever it costs.
     fn focus(&mut self, focus: &[Candidate], level: Level) {
         for candidate in focus {
-            let wait_ms = if candidate.leaving { WAIT_LEAVING_MS } else { 0.0 };
-            self.spend(candidate.tile, level, Purpose::Focus, wait_ms);
+            self.spend_timed(candidate, level, Purpose::Focus, 0.0);
         }
     }
 
@@ -175,23 +199,24 @@ impl Budget<'_> {
         &mut self,
         around: &[Candidate],
         level: Level,
-        margin_deg: f32,
         view_wait_ms: f32,
     ) -> SmallVec<[Tile; 16]> {
         let reserve = if level > Level::Low { self.costs[Level::Low.index()] } else { 0.0 };
         let mut reserved = reserve * around.iter().filter(|it| it.in_view).count() as f32;
         let mut soft = SmallVec::new();
-        for &Candidate { tile, gap_deg, in_view, .. } in around {
-            let fill = if gap_deg < 0.0 { FILL_ENTERING } else { FILL_MARGIN };
-            if gap_deg < margin_deg && self.fits(level, fill - reserved) {
-                let wait_ms = WAIT_MARGIN_MS + WAIT_MARGIN_MS_A_DEG * (gap_deg + 5.0).max(0.0);
-                self.spend(tile, level, Purpose::View, wait_ms);
+        for candidate in around {
+            let &Candidate { tile, in_view, depth_deg, needed_s: [from_s, _], .. } = candidate;
+            let fill = if from_s < ENTERING_S { FILL_ENTERING } else { FILL_MARGIN };
+            let view_wait_ms = view_wait_ms + WAIT_EDGE_MS - WAIT_LESS_MS_A_DEG * depth_deg;
+            if from_s < MARGIN_S && self.fits(level, fill - reserved) {
+                let wait_ms = WAIT_MARGIN_MS + WAIT_MARGIN_MS_A_S * from_s.max(0.0);
+                self.spend_timed(candidate, level, Purpose::View, wait_ms);
                 if in_view && level > Level::Low {
                     // It costs next to nothing: it goes only while the higher level has yet to arrive.
                     self.want(tile, Level::Low, Purpose::View, view_wait_ms);
                 }
             } else if in_view && (level > Level::Low || self.fits(Level::Low, FILL_VIEW)) {
-                self.spend(tile, Level::Low, Purpose::View, view_wait_ms + gap_deg);
+                self.spend(tile, Level::Low, Purpose::View, view_wait_ms);
                 soft.extend((level > Level::Low).then_some(tile));
             }
             reserved -= if in_view { reserve } else { 0.0 };
@@ -206,12 +231,7 @@ impl Budget<'_> {
         }
         for candidate in focus.iter().filter(|_| rising > level) {
             if self.fits(rising, FILL_RISING) {
-                self.spend(
-                    candidate.tile,
-                    rising,
-                    Purpose::View,
-                    WAIT_RISING_MS + candidate.gap_deg,
-                );
+                self.spend(candidate.tile, rising, Purpose::View, WAIT_RISING_MS);
             }
         }
     }
@@ -256,7 +276,12 @@ mod tests {
         plan.follow_gaze(&Situation {
             atlas: &Atlas::shared(take.layout, [100, 90]),
             take: &take,
-            forecast: Forecast { next: Gaze::default(), later: Gaze::default(), speed_deg_s: 0.0 },
+            forecast: Forecast {
+                next: Gaze::default(),
+                later: Gaze::default(),
+                speed_deg_s: 0.0,
+                lead_s: 0.0,
+            },
             rate: Rate::mbps(mbps),
             sure_rate: Rate::mbps(sure_mbps),
             decoders,

@@ -9,17 +9,17 @@ use crate::wire::View;
 
 /// A movement begins when the head leaves this speed, and is a fast turn above the next.
 const RESTING_DEG_S: f32 = 40.0;
-const FAST_DEG_S: f32 = 165.0;
+const FAST_DEG_S: f32 = 170.0;
 /// Below this, it moves about two degrees in a frame.
 const SLOW_DEG_S: f32 = 60.0;
 /// A slow head's velocity dies away with this time constant. Nods die sooner than turns.
-const DAMPING_S: f32 = 0.6;
-const PITCH_SHARE: f32 = 0.5;
+const DAMPING_S: f32 = 0.67;
+const PITCH_SHARE: f32 = 0.68;
 /// How far beyond a burst's arrival the two forecasts look.
-const NEXT_S: f32 = 0.1;
-const LATER_S: f32 = 0.4;
+pub(super) const NEXT_S: f32 = 0.12;
+pub(super) const LATER_S: f32 = 0.44;
 /// A fast turn goes on for about this long at its present speed, and never longer than the next.
-const FAST_COAST_S: f32 = 0.135;
+const FAST_COAST_S: f32 = 0.115;
 const MAX_LEFT_S: f32 = 0.25;
 /// Before this share of their time, the curves of all movements look alike.
 const EARLIEST_PHASE: f32 = 0.14;
@@ -35,6 +35,8 @@ pub(super) struct Forecast {
     pub later: Gaze,
     /// How fast the head moves.
     pub speed_deg_s: f32,
+    /// How old the newest sample is when the burst arrives.
+    pub lead_s: f32,
 }
 
 #[derive(Debug, Default)]
@@ -75,16 +77,16 @@ impl Predictor {
 
     /// The forecast for a burst that arrives `lead` after the newest sample.
     pub fn forecast(&self, lead: Span) -> Forecast {
-        let speed_deg_s = self.speed_deg_s();
+        let (speed_deg_s, lead_s) = (self.speed_deg_s(), lead.as_secs() as f32);
         if speed_deg_s > FAST_DEG_S {
             let landing = self.landing().unwrap_or_else(|| self.coast(FAST_COAST_S));
-            return Forecast { next: landing, later: landing, speed_deg_s };
+            return Forecast { next: landing, later: landing, speed_deg_s, lead_s };
         }
         let after = |ahead_s: f32| {
-            let ahead_s = lead.as_secs() as f32 + ahead_s;
+            let ahead_s = lead_s + ahead_s;
             self.coast(DAMPING_S * (1.0 - (-ahead_s / DAMPING_S).exp()))
         };
-        Forecast { next: after(NEXT_S), later: after(LATER_S), speed_deg_s }
+        Forecast { next: after(NEXT_S), later: after(LATER_S), speed_deg_s, lead_s }
     }
 
     /// Whether the head moves so slowly that one forecast holds for a frame or two.

@@ -4,6 +4,8 @@ use smallvec::SmallVec;
 
 use super::Strategy;
 use super::burst::Burst;
+use super::entry::{Entries, Way};
+use super::horizon::Horizon;
 use super::ledger::Ledger;
 use super::plan::{Purpose, Want};
 use crate::cache::{Cache, Step};
@@ -12,40 +14,19 @@ use crate::hop::Run;
 use crate::quantity::{Rate, Span};
 use crate::unit::{Frame, Track, UnitId};
 
-/// A unit this many frames from its parent is one that long chains are made of.
-const LONG_STEP: Frame = 3;
 /// The base and the sound go as if they were due this much earlier than they are.
 const ESSENTIAL_HEAD_START: Span = Span::ms(235);
-/// So this share of their rate goes ahead of a chain.
-const BASE_AHEAD_SHARE: f64 = 0.7;
 /// While part of the focus waits for a chain, the rest of it gives way for this long.
-const MEANWHILE_PATIENCE: Span = Span::ms(200);
-/// A tile outside the focus waits this long for a keyframe rather than fetch a chain. Its chain
-/// shares the link, and takes this many times as long as it would alone.
-const KEYFRAME_WAIT: Span = Span::ms(285);
-const ENTRY_SLOWNESS: f64 = 3.0;
+const MEANWHILE_PATIENCE: Span = Span::ms(75);
+/// A tile's frames from before it is needed give way for this much longer, and those from after.
+const BEFORE_PATIENCE: Span = Span::ms(360);
+const AFTER_PATIENCE: Span = Span::ms(200);
+/// So does the chain into a tile's own level, while another level stands in for it.
+const CHANGE_PATIENCE: Span = Span::ms(270);
+/// A fallback is not renewed when its next keyframe is less than this far beyond the newest frame.
+const FALLBACK_WAIT: Span = Span::ms(230);
 
-/// The frames that can still reach the viewer in time.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Horizon {
-    pub first: Frame,
-    pub newest: Frame,
-    /// How long before `first` is due a burst sent now begins to arrive.
-    pub slack: Span,
-    pub frame_span: Span,
-}
-
-impl Horizon {
-    fn slack_of(&self, frame: Frame) -> Span {
-        self.slack + Span(self.frame_span.0 * i64::from(frame.saturating_sub(self.first)))
-    }
-
-    /// One bit for each frame from `from` to the newest, `first` being the lowest bit.
-    fn bits_from(&self, from: Frame) -> u64 {
-        let below = |frame: Frame| !u64::MAX.unbounded_shl(frame.saturating_sub(self.first));
-        below(self.newest + 1) & !below(from)
-    }
-}
+type Claims = SmallVec<[Claim; 32]>;
 
 /// One track's claim on the burst.
 #[derive(Clone, Copy, Debug)]
@@ -73,13 +54,14 @@ impl Scheduler<'_, '_> {
     /// Fills `room` bytes, or `essential_room` if only the base and the sound need it.
     /// Returns whether more was wanted.
     pub fn fill(&mut self, wants: &[Want], room: usize, essential_room: usize) -> bool {
-        let mut claims: SmallVec<[Claim; 32]> = SmallVec::new();
+        let mut claims = Claims::new();
         let sound = self.cache.take().sound.then_some(Track::SOUND);
         for track in [Track::BASE].into_iter().chain(sound) {
             let frames = !self.ledger.window(track, self.horizon.first);
             // A keyframe may take longer than its lead on a thin link, and must then start at once.
-            let sending =
-                self.rate.time_for(self.cost(UnitId { track, frame: self.horizon.newest }));
+            let sending = self
+                .rate
+                .time_for(self.entries().cost(UnitId { track, frame: self.horizon.newest }));
             let head_start = ESSENTIAL_HEAD_START + sending * 4.0;
             claims.extend(self.claim(track, frames, -head_start));
         }
@@ -103,104 +85,80 @@ impl Scheduler<'_, '_> {
         starved
     }
 
-    fn claim_tiles(&self, wants: &[Want], claims: &mut SmallVec<[Claim; 32]>) {
-        let sharp_from = self.first_sharp_frame(wants);
-        for want in wants {
-            let track = Track::of(want.tile, want.level);
-            let lacking = self.lacking(want);
-            let from = |frame| lacking & self.horizon.bits_from(frame);
-            match want.purpose {
-                Purpose::Focus if sharp_from > self.horizon.first => {
-                    // The wait for the first sharp frame does not make it any less urgent.
-                    let wait = self.horizon.slack_of(sharp_from) - self.horizon.slack;
-                    claims.extend(self.claim(track, from(sharp_from), want.patience - wait));
-                    let meanwhile = lacking & !from(sharp_from);
-                    if meanwhile != 0 && self.is_warm(track, meanwhile) {
-                        claims.extend(self.claim(track, meanwhile, MEANWHILE_PATIENCE));
-                    }
-                }
-                Purpose::Focus => claims.extend(self.claim(track, lacking, want.patience)),
-                Purpose::View => {
-                    let frames = from(self.entry_frame(track, lacking));
-                    claims.extend(self.claim(track, frames, want.patience));
-                }
-                Purpose::Fallback => {
-                    claims.extend(self.claim(track, self.last_long_step(track), want.patience));
-                }
+    fn entries(&self) -> Entries<'_> {
+        Entries { cache: self.cache, ledger: self.ledger, horizon: &self.horizon, rate: self.rate }
+    }
+
+    fn claim_tiles(&self, wants: &[Want], claims: &mut Claims) {
+        let entries = self.entries();
+        let (focus, rest) =
+            wants.split_at(wants.partition_point(|it| it.purpose == Purpose::Focus));
+        let ways: SmallVec<[Way; 16]> = focus.iter().map(|want| entries.way(want)).collect();
+        let sharp_from = match self.strategy {
+            Strategy::Keyframe => self.horizon.first,
+            Strategy::Chain | Strategy::Sphere => entries.first_sharp_frame(&ways),
+        };
+        for (want, &way) in focus.iter().zip(&ways) {
+            let way = self.claim_extras(want, way, claims);
+            let entry = sharp_from.max(way.needed).min(self.horizon.newest);
+            // The wait for the first sharp frame does not make it any less urgent.
+            let wait = self.horizon.slack_of(sharp_from) - self.horizon.slack;
+            self.claim_from(way, entry, [want.patience - wait, MEANWHILE_PATIENCE], claims);
+        }
+        for want in rest {
+            if want.purpose == Purpose::Fallback {
+                self.claim_fallback(want, claims);
+            } else {
+                self.claim_view(want, self.claim_extras(want, entries.way(want), claims), claims);
             }
         }
     }
 
-    fn lacking(&self, want: &Want) -> u64 {
-        let first = self.horizon.first;
-        !self.ledger.covered(want.tile, want.level, first) & self.horizon.bits_from(first)
-    }
-
-    /// Whether the first of `frames` needs little but itself.
-    fn is_warm(&self, track: Track, frames: u64) -> bool {
-        let frame = self.horizon.first + frames.trailing_zeros();
-        let mut unsent = self.unsent(UnitId { track, frame }).enumerate();
-        !unsent.any(|(depth, step)| depth > 2 || step.parent.is_none() && step.id.frame + 4 < frame)
-    }
-
-    /// The earliest frame for which the whole focus can arrive in time. Chains to earlier frames
-    /// would be wasted, above all where a keyframe comes between.
-    fn first_sharp_frame(&self, wants: &[Want]) -> Frame {
-        let Horizon { first, newest, .. } = self.horizon;
-        let focus = wants.iter().filter(|want| want.purpose == Purpose::Focus);
-        let focus: SmallVec<[_; 16]> =
-            focus.map(|want| (Track::of(want.tile, want.level), self.lacking(want))).collect();
-        let rate = (self.rate - self.cache.take().base_rate * BASE_AHEAD_SHARE).max(Rate(1));
-        let bytes_for = |frame: Frame| -> usize {
-            let lacking = focus.iter().filter(|(_, bits)| bits >> (frame - first) & 1 == 1);
-            lacking.map(|&(track, _)| self.cost(UnitId { track, frame })).sum()
-        };
-        let last = newest.min(first + 63);
-
-        let in_time =
-            |&frame: &Frame| rate.time_for(bytes_for(frame)) <= self.horizon.slack_of(frame);
-        if self.strategy == Strategy::Keyframe {
-            return first;
+    /// Claims what may wait: the frames after a tile is needed, and the chain into its own level
+    /// while another stands in. Returns what is left of the way.
+    fn claim_extras(&self, want: &Want, way: Way, claims: &mut Claims) -> Way {
+        let own = Track::of(want.tile, want.level);
+        if way.track != own {
+            let step = self.entries().last_long_step(own);
+            claims.extend(self.claim(own, step, want.patience + CHANGE_PATIENCE));
         }
-        (first..=last).find(in_time).unwrap_or(last)
-    }
-
-    /// Where to enter a track outside the focus: not before a chain could arrive, and at a
-    /// keyframe if one is near.
-    fn entry_frame(&self, track: Track, lacking: u64) -> Frame {
-        let Horizon { first, newest, .. } = self.horizon;
-        if lacking == 0 || self.is_warm(track, lacking) {
-            return first;
+        if way.frames == 0 || want.needed[1] > self.horizon.slack_of(self.horizon.newest) {
+            return way;
         }
-        let step = |frame| self.cache.steps(UnitId { track, frame }).next();
-        let near = newest.min(first + (KEYFRAME_WAIT / self.horizon.frame_span) as Frame);
-        let keyframe = (first..=near).find(|&f| step(f).is_some_and(|it| it.parent.is_none()));
-        keyframe.unwrap_or_else(|| {
-            let sending =
-                self.rate.time_for(self.cost(UnitId { track, frame: first })) * ENTRY_SLOWNESS;
-            newest.min(first + (sending / self.horizon.frame_span) as Frame)
-        })
+        let after = way.frames & self.horizon.bits_from(self.horizon.frame_at(want.needed[1]) + 1);
+        if after != 0 {
+            claims.extend(self.claim(way.track, after, want.patience + AFTER_PATIENCE));
+        }
+        Way { frames: way.frames & !after, ..way }
     }
 
-    /// The bit of a track's newest keyframe or long step, unless that has been sent.
-    fn last_long_step(&self, track: Track) -> u64 {
-        let Horizon { first, newest, .. } = self.horizon;
-        let unsent = !self.ledger.window(track, first);
-        let is_long = |it: &Step| it.parent.is_none_or(|parent| it.id.frame - parent >= LONG_STEP);
-        let step =
-            self.cache.steps(UnitId { track, frame: newest.saturating_sub(1) }).find(is_long);
-        step.map_or(0, |step| 1u64.unbounded_shl(step.id.frame.wrapping_sub(first))) & unsent
+    /// Claims a way's frames from `entry` on, and with the second patience any cheap ones before.
+    fn claim_from(&self, way: Way, entry: Frame, patience: [Span; 2], claims: &mut Claims) {
+        let before = way.frames & !self.horizon.bits_from(entry);
+        claims.extend(self.claim(way.track, way.frames & !before, patience[0]));
+        if before != 0 && self.entries().is_warm(way.track, before) {
+            claims.extend(self.claim(way.track, before, patience[1]));
+        }
     }
 
-    /// The part of a unit's chain that has not been sent, newest first.
-    fn unsent(&self, id: UnitId) -> impl Iterator<Item = Step> {
-        self.cache.steps(id).take_while(|step| !self.ledger.has(step.id))
+    fn claim_view(&self, want: &Want, way: Way, claims: &mut Claims) {
+        let Some(entry) = self.entries().entry_frame(way) else { return };
+        self.claim_from(way, entry, [want.patience, want.patience + BEFORE_PATIENCE], claims);
+        if entry > self.horizon.newest {
+            // The frame that is needed has yet to be captured, but most of its chain is here.
+            let wait = self.horizon.slack_of(entry) - self.horizon.slack_of(self.horizon.newest);
+            let step = self.entries().last_long_step(way.track);
+            claims.extend(self.claim(way.track, step, want.patience + wait));
+        }
     }
 
-    fn cost(&self, id: UnitId) -> usize {
-        let debts = self.ledger.debts(id.track).filter(|run| run.unit.frame <= id.frame);
-        let lens = self.unsent(id).map(|step| step.size).chain(debts.map(|run| run.len));
-        lens.map(|len| len as usize).sum()
+    fn claim_fallback(&self, want: &Want, claims: &mut Claims) {
+        let track = Track::of(want.tile, want.level);
+        let [_, keyframe] = self.cache.keyframes(track);
+        let Horizon { newest, .. } = self.horizon;
+        if !(newest..newest + self.horizon.frames_in(FALLBACK_WAIT)).contains(&keyframe) {
+            claims.extend(self.claim(track, self.entries().last_long_step(track), want.patience));
+        }
     }
 
     fn claim(&self, track: Track, frames: u64, patience: Span) -> Option<Claim> {
@@ -243,7 +201,7 @@ impl Scheduler<'_, '_> {
             Some(frame) => self.ledger.has(UnitId { frame, ..id }),
             None => self.may_enter_at(oldest.id),
         };
-        let oldest = self.unsent(id).last().filter(rooted);
+        let oldest = self.entries().unsent(id).last().filter(rooted);
         if oldest.is_none_or(|oldest| oldest.id.frame == frame) {
             claim.frames &= claim.frames - 1;
         }

@@ -137,6 +137,28 @@ fn a_viewer_from_another_relay_is_not_sent_what_it_holds() {
 }
 
 #[test]
+fn after_a_fall_a_tile_stays_on_its_track_while_that_is_cheaper_than_a_chain() {
+    let top = Track::of(FOCUS[0], Level::Top);
+    let holds = [UnitId { track: top, frame: 42 }];
+    let bench = Bench::new(Strategy::Chain, 10.0).run(&holds, Rate::UNLIMITED);
+    assert_eq!(bench.frames(top), CHAIN_AND_ON[4..]);
+    assert!(!bench.frames(Track::of(FOCUS[0], Level::Middle)).contains(&DUE));
+}
+
+#[test]
+fn a_level_that_does_not_reach_the_relay_is_replaced_by_a_lower_one() {
+    let mut cache = Cache::new(sample::take());
+    let flows = |track: &Track| track.tile().is_none_or(|(_, level)| level == Level::Low);
+    for frame in 0..=NEWEST {
+        for track in sample::take().tracks().filter(flows) {
+            cache.insert(Arc::new(sample::unit(track, frame)));
+        }
+    }
+    let bench = Bench { cache, ..Bench::new(Strategy::Chain, 10.0) }.run(&[], Rate::UNLIMITED);
+    assert_eq!(bench.frames(Track::of(FOCUS[0], Level::Low)), CHAIN_AND_ON);
+}
+
+#[test]
 fn a_lost_packet_is_made_good_and_nothing_else_is_sent_twice() {
     let whole = Bench::new(Strategy::Chain, 4.0).run(&[], Rate::UNLIMITED);
     let lossy = Bench { lose: Some(3), ..Bench::new(Strategy::Chain, 4.0) };
