@@ -5,6 +5,8 @@ at 2.3 GHz with Linux and one virtual disk for all relays, while other work kept
 
 ## Repair and egress
 
+The rule chosen here later proved too gentle: see [recording-losses.md](recording-losses.md).
+
 **Problem.** Failures ten seconds apart count as one, so everything that a dead relay held must be copied within that.
 A minute of one call is 460 MB. The survivor is also serving viewers.
 

@@ -234,6 +234,8 @@ def the_only_copy_in_reach_is_corrupted(cluster):
     cluster.fetch("at first")
     rotten, good = cluster.holders()
     cluster.kill(*cluster.all)
+    for number in set(cluster.all) - {rotten, good}:
+        cluster.wipe(number)
     for share in 0, 0.5, 0.99999:
         cluster.flip_bit(rotten, share)
     cluster.start(*cluster.others(good))
