@@ -20,6 +20,10 @@ const KEYFRAMES_AVERAGED: u32 = 16;
 /// so no less is assumed until a few have been seen.
 const USUAL_KEYFRAME_FRAMES: f64 = 10.5;
 const KEYFRAMES_TRUSTED: u32 = 3;
+/// A keyframe that was cut is sharpened this many frames later. That comes before a full relay has
+/// finished with the keyframe, and counts for this share of its size.
+const LONG_STEP: Frame = 4;
+const SHARPENING_SHARE: f32 = 0.5;
 
 /// A unit's place in its chain, and its size: all that choosing it takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -112,15 +116,29 @@ impl Cache {
             return false;
         }
         self.bytes += size as usize;
-        if track == Track::BASE && parent.is_none() {
-            let (mean, count) = &mut self.base_keyframes;
-            *count = (*count + 1).min(KEYFRAMES_AVERAGED);
-            *mean += (size as f32 - *mean) / *count as f32;
+        if track == Track::BASE {
+            self.weigh_keyframes(frame, parent, size as f32);
         }
         true
     }
 
-    /// The usual size of a keyframe of the base: erring high while few have been seen.
+    /// Adds a unit of the base to the mean, if it is a keyframe or the first that sharpens one.
+    fn weigh_keyframes(&mut self, frame: Frame, parent: Option<Frame>, bytes: f32) {
+        let is_keyframe = |frame| {
+            self.shelves[0].get(frame).is_some_and(|held| held.unit.header.parent.is_none())
+        };
+        let sharpens =
+            parent.is_some_and(|parent| frame - parent == LONG_STEP && is_keyframe(parent));
+        let (mean, count) = &mut self.base_keyframes;
+        if parent.is_none() {
+            *count = (*count + 1).min(KEYFRAMES_AVERAGED);
+            *mean += (bytes - *mean) / *count as f32;
+        } else if sharpens {
+            *mean += bytes * SHARPENING_SHARE / (*count).max(1) as f32;
+        }
+    }
+
+    /// The usual burst at a keyframe of the base: erring high while few have been seen.
     pub fn base_keyframe_bytes(&self) -> usize {
         let (mean, count) = self.base_keyframes;
         let guess = self.take.base_rate.bytes_in(self.take.frame_span() * USUAL_KEYFRAME_FRAMES);

@@ -74,7 +74,7 @@ impl Search {
         let sound = homes.iter().filter(|home| home.is_sound(now)).count();
         let is_over = |trial: &mut Trial| sound >= 2 || now - trial.since > GIVE_UP_AFTER;
         self.trials.extract_if(.., is_over).for_each(|trial| net.close(trial.conn));
-        let is_cut_off = running && !homes.iter().any(|home| home.is_there(now));
+        let is_cut_off = !homes.iter().any(|home| home.is_there(now));
         let hopes = self.trials.iter().filter(|trial| now - trial.since < HOPE_FOR).count();
         for _ in sound + hopes..2 {
             let Some(place) = self.next(now, homes, is_cut_off) else { break };

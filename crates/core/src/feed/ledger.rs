@@ -102,13 +102,12 @@ impl Ledger {
         self.debts.iter().filter(move |run| run.unit.track == track)
     }
 
-    /// The bytes that have yet to go before the newest frame of the base can be shown.
+    /// The bytes that have yet to go before one more frame of the base can be shown.
     pub fn base_lacking(&self, cache: &Cache) -> usize {
+        let owed: u32 = self.debts(Track::BASE).map(|run| run.len).sum();
         let newest = UnitId { track: Track::BASE, frame: cache.newest().unwrap_or_default() };
         let unsent = cache.chain(newest).take_while(|unit| !self.has(unit.header.id()));
-        let lens =
-            unsent.map(|unit| unit.header.size).chain(self.debts(Track::BASE).map(|run| run.len));
-        lens.map(|len| len as usize).sum()
+        (if owed > 0 { owed } else { unsent.last().map_or(0, |unit| unit.header.size) }) as usize
     }
 
     /// Removes a track's oldest debt, to pay it.

@@ -63,6 +63,13 @@ const SURE_AFTER: Span = Span::ms(720);
 const FIRST_MEASURE: Span = Span::ms(250);
 /// In a queue for the egress, a second of the base that is lacking counts against this much waiting.
 const LACK_WEIGHT: f64 = 0.3;
+/// But nobody gives way to later comers for longer than this.
+const LONGEST_YIELD: Span = Span::ms(150);
+/// What was lost of the base holds up all that followed it, and goes this much sooner.
+const REPAIR_HEAD_START: Span = Span::ms(400);
+/// A feed that has had to wait sends this much of the base at a time, and then waits its turn again.
+const TURN_SPAN: Span = Span::ms(130);
+const LEAST_TURN_BYTES: usize = 2700;
 /// About how long a viewer has gone without the base when it turns to a relay.
 const WANTED_FOR: Span = Span::ms(200);
 
@@ -206,7 +213,7 @@ impl Feed {
         self.sender.space_bursts(self.gap);
         flow.note_losses(now, &mut self.sender);
         flow.rescue.take_if(|rescue| rescue.is_over(self.due));
-        let mut sent = 0;
+        let (mut sent, has_waited) = (0, self.yielding);
         if !self.rests(now, &flow, cache) && !self.sender.is_stalled(now) {
             let link_room = self.sender.room(now);
             // With no room for tiles, it does not matter which are wanted.
@@ -229,6 +236,8 @@ impl Feed {
             }
             if starved && sent >= link_room {
                 self.deadline = self.deadline.min(self.sender.refill_at(now).max(flow.resumes));
+            } else if has_waited && sent > 0 && flow.ledger.base_lacking(cache) > 0 {
+                self.deadline = now;
             }
         }
         self.sender.probe(now, conn, net);
@@ -277,7 +286,9 @@ impl Feed {
         let lacking = self.flow.as_ref().map_or(0, |flow| flow.ledger.base_lacking(cache));
         // A viewer that has shown nothing yet cannot freeze.
         let since = if self.due.is_some() { self.fed_at } else { now };
-        since + cache.take().base_rate.time_for(lacking) * LACK_WEIGHT
+        let is_hurt = |run: &Run<UnitId>| run.unit.track == Track::BASE;
+        let since = if self.sender.lost().any(is_hurt) { since - REPAIR_HEAD_START } else { since };
+        since + (cache.take().base_rate.time_for(lacking) * LACK_WEIGHT).min(LONGEST_YIELD)
     }
 
     /// Lets a wake-up pass when there is nothing to send from.
@@ -337,8 +348,8 @@ impl Feed {
             rescue.repeat(link_room, &self.sender, &mut flow.ledger);
         }
         let is_unheard = self.reported.is_some_and(|(_, came)| now - came > UNHEARD_AFTER);
-        let is_base_only =
-            std::mem::take(&mut self.yielding) || flow.rescue.is_some() || is_unheard;
+        let has_waited = std::mem::take(&mut self.yielding);
+        let is_base_only = has_waited || flow.rescue.is_some() || is_unheard;
         let room = if is_base_only { 0 } else { room };
         let [least, most] = ESSENTIAL_RATES.map(|times| base_rate * times);
         let essential_room = flow.essential.earn(now, self.sender.rate().clamp(least, most));
@@ -356,7 +367,12 @@ impl Feed {
             strategy: self.strategy,
             burst,
         };
-        scheduler.fill(&flow.plan.wants, room, essential_room.max(link_room))
+        let most = if has_waited {
+            base_rate.bytes_in(TURN_SPAN).max(LEAST_TURN_BYTES)
+        } else {
+            usize::MAX
+        };
+        scheduler.fill(&flow.plan.wants, room, essential_room.max(link_room).min(most))
     }
 
     fn begin(&mut self, now: Time, cache: &Cache) -> Box<Flow> {

@@ -364,6 +364,11 @@ impl<T: Clone> Sender<T> {
         self.runs.iter()
     }
 
+    /// The runs that did not arrive, and have yet to be popped.
+    pub fn lost(&self) -> impl Iterator<Item = &Run<T>> {
+        self.lost.iter()
+    }
+
     /// The next run that did not arrive. The caller decides whether it is worth sending again.
     pub fn pop_lost(&mut self) -> Option<Run<T>> {
         self.lost.pop_front()

@@ -23,6 +23,8 @@ const GONE_AFTER: Span = Span::ms(30_000);
 const SIGN_AFTER: Span = Span::ms(45);
 /// A relay that is alone says so this often, even while it sends media.
 const ALONE_EVERY: Span = Span::ms(250);
+/// A viewer moves up the pacer's queue only by this much or more, as it does when it has lost something.
+const WORTH_MOVING: Span = Span::ms(200);
 /// Reports are used at up to 250 a second, and the rest dropped.
 const REPORT_COST: Span = Span::ms(4);
 const REPORT_BURST: Span = Span::ms(200);
@@ -88,8 +90,8 @@ pub(super) struct Guest {
     /// Its edge, if this is its standby.
     pub beside: Option<RelayId>,
     pub alarm: Alarm,
-    /// Whether it is in the pacer's queue.
-    pub waiting: bool,
+    /// Its place in the pacer's queue, while it is there.
+    pub turn: Option<Time>,
 
     pub heard: Time,
     /// When it last reported without a start.
@@ -118,7 +120,7 @@ impl Guest {
             feed: None,
             beside: None,
             alarm: Alarm::OFF,
-            waiting: false,
+            turn: None,
 
             heard: now,
             settled: now,
@@ -198,8 +200,13 @@ impl Guest {
         if is_due || !report.active || report.start.is_some() {
             (self.spoke, self.signed) = (cx.now, cx.now);
             let (live, dry) = (audience.is_live(), audience.is_dry());
-            let sign =
-                Sign { answers: report.arrivals.sent, live, dry, queued: self.waiting, alone };
+            let sign = Sign {
+                answers: report.arrivals.sent,
+                live,
+                dry,
+                queued: self.turn.is_some(),
+                alone,
+            };
             cx.net.send_datagram(conn, Datagram::Sign(sign));
         }
         if let Some(feed) = &mut self.feed {
@@ -275,11 +282,14 @@ impl Guest {
         self.active_feed(now).map_or(Time::NEVER, Feed::deadline).max(self.bytes.free_at())
     }
 
-    /// Joins the pacer's queue, ahead of all who are further from a freeze.
+    /// Joins the pacer's queue, ahead of all who are further from a freeze, or moves well up in it.
     pub fn wait(&mut self, conn: ConnId, audience: Option<&Audience>, cx: &mut Context<'_>) {
-        self.waiting = true;
         let feed = self.feed.as_ref().zip(audience.and_then(|audience| audience.cache.as_ref()));
-        cx.shard.pacer.enqueue(conn, feed.map_or(cx.now, |(feed, cache)| feed.turn(cx.now, cache)));
+        let turn = feed.map_or(cx.now, |(feed, cache)| feed.turn(cx.now, cache));
+        if self.turn.is_none_or(|old| turn + WORTH_MOVING < old) {
+            self.turn = Some(turn);
+            cx.shard.pacer.enqueue(conn, turn);
+        }
     }
 
     /// Sends a burst, and returns its size. One that has had to wait has no tiles.
@@ -290,7 +300,7 @@ impl Guest {
         cap: Rate,
         cx: &mut Context<'_>,
     ) -> usize {
-        let has_waited = std::mem::take(&mut self.waiting);
+        let has_waited = self.turn.take().is_some();
         let Some(feed) = &mut self.feed else { return 0 };
         let Some(cache) = audience.cache.as_ref().filter(|_| !audience.is_stale()) else {
             feed.idle(cx.now);

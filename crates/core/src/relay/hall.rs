@@ -112,6 +112,9 @@ impl Hall {
                     audience.told.viewers = 1;
                     tell(&guest.call, audience, cx);
                 }
+                if guest.turn.is_some() {
+                    guest.wait(conn, Some(audience), cx);
+                }
                 let next = guest.deadline(cx.now);
                 self.timers.set(&conn, &mut guest.alarm, next);
             }
@@ -153,14 +156,16 @@ impl Hall {
     }
 
     pub fn wake(&mut self, cx: &mut Context<'_>) {
-        while let Some(conn) = cx.shard.pacer.next(cx.now) {
-            self.serve(conn, cx);
+        while let Some((turn, conn)) = cx.shard.pacer.next(cx.now) {
+            if self.guests.get(&conn).is_some_and(|guest| guest.turn == Some(turn)) {
+                self.serve(conn, cx);
+            }
         }
         let due = self.timers.take_due(cx.now);
         self.prefetch_for_bursts(&due, cx);
         for (at, conn) in due {
             let Some(guest) = self.guests.get_mut(&conn) else { continue };
-            if !guest.alarm.rings(at) || guest.waiting {
+            if !guest.alarm.rings(at) || guest.turn.is_some() {
                 continue;
             }
             let due = guest.deadline(cx.now);

@@ -26,6 +26,8 @@ const HEADER_SHARE: f64 = 0.06;
 const BURST_OVERHEAD_BYTES: usize = 90;
 /// A shard whose bases have left no room for tiles for this long is behind.
 const BEHIND_AFTER: Span = Span::ms(50);
+/// It counts as that for this long, or it would be behind again as soon as it had been helped.
+const BEHIND_FOR: Span = Span::ms(250);
 /// No budget stops a shard altogether.
 const SLOWEST: Rate = Rate::mbps(0.01);
 /// Viewers spend less than their caps, so caps may add up to this many times the budget.
@@ -41,6 +43,7 @@ pub(super) struct Pacer {
     rate: Rate,
     /// When it last had room for tiles.
     eased_at: Time,
+    behind_until: Time,
     /// When all that has been sent will have left.
     done_at: Time,
     /// What viewers have been sent since the budget was last set, and when that was.
@@ -58,6 +61,7 @@ impl Pacer {
             waiting: BinaryHeap::new(),
             rate,
             eased_at: now,
+            behind_until: now,
             done_at: now,
             spent: (0, now),
             counted_bytes: 0,
@@ -86,7 +90,7 @@ impl Pacer {
 
     /// Whether a burst of keyframes needs more than this shard's share of the egress.
     pub fn is_behind(&self, now: Time) -> bool {
-        self.done_at > now && now - self.eased_at > BEHIND_AFTER
+        now < self.behind_until
     }
 
     /// Has a viewer wait, behind those whose turn is earlier.
@@ -94,10 +98,9 @@ impl Pacer {
         self.waiting.push(Reverse((turn, conn)));
     }
 
-    /// The next waiting viewer, if there is room for it.
-    pub fn next(&mut self, now: Time) -> Option<ConnId> {
-        let Reverse((_, conn)) = self.has_room(now).then(|| self.waiting.pop())??;
-        Some(conn)
+    /// The next waiting viewer and its turn, if there is room for it.
+    pub fn next(&mut self, now: Time) -> Option<(Time, ConnId)> {
+        Some(self.has_room(now).then(|| self.waiting.pop())??.0)
     }
 
     /// The most that a trunk may send now, and the most of that which may be tiles.
@@ -131,6 +134,8 @@ impl Pacer {
     fn count(&mut self, now: Time, bytes: usize) {
         if self.done_at - now <= TRUNK_DEPTHS[1] {
             self.eased_at = now;
+        } else if now - self.eased_at > BEHIND_AFTER {
+            self.behind_until = now + BEHIND_FOR;
         }
         self.counted_bytes += bytes as u64;
         self.done_at = self.done_at.max(now) + self.rate.time_for(bytes);

@@ -205,7 +205,7 @@ impl Viewer {
             self.paths.get(1).into_iter().for_each(|standby| seats.avoid(now, standby.relay));
         }
         // A seat that was never taken is this viewer's trouble alone, and starts no rush.
-        let is_untaken = self.paths.get(1).is_some_and(|standby| standby.welcomed.is_none());
+        let is_untaken = self.paths.get(1).is_none_or(|standby| standby.welcomed.is_none());
         let spread = if is_untaken { Span::ZERO } else { MOVE_SPREAD };
         if *seats.move_at.get_or_insert_with(|| now + spread * seats.random.f64()) <= now {
             seats.move_at = Some(now + MOVE_RETRY * (1.0 + seats.random.f64()));
