@@ -25,11 +25,25 @@ const BATCH_PACKETS: usize = 64;
 /// An outbox that is this far behind has lost its thread, which never rests for so long.
 const NEGLECT: Span = Span(1500);
 
-/// The packets of one tick, end to end.
+/// Packets, end to end.
 #[derive(Default)]
-struct Bucket {
+pub(super) struct Bucket {
     bytes: Vec<u8>,
     packets: Vec<Waiting>,
+}
+
+impl Bucket {
+    /// Adds a packet that its link delivers at `due`.
+    pub fn push(&mut self, due: Time, to: SocketAddr, packet: &[u8]) {
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(packet);
+        self.packets.push(Waiting { due, to, bytes: start..self.bytes.len() });
+    }
+
+    fn clear(&mut self) {
+        self.bytes.clear();
+        self.packets.clear();
+    }
 }
 
 struct Waiting {
@@ -61,13 +75,13 @@ impl Outbox {
         Self { socket, deadline: 0.into(), contents: Mutex::default() }
     }
 
-    /// Holds a packet until `due`.
-    pub fn push(&self, due: Time, to: SocketAddr, packet: &[u8]) {
-        let mut contents = self.contents();
-        let bucket = contents.wheel.at(due);
-        let start = bucket.bytes.len();
-        bucket.bytes.extend_from_slice(packet);
-        bucket.packets.push(Waiting { due, to, bytes: start..bucket.bytes.len() });
+    /// Takes all of a bucket's packets, and holds each until it is due.
+    pub fn take(&self, bucket: &mut Bucket) {
+        let wheel = &mut self.contents().wheel;
+        for Waiting { due, to, bytes } in &bucket.packets {
+            wheel.at(*due).push(*due, *to, &bucket.bytes[bytes.clone()]);
+        }
+        bucket.clear();
     }
 
     /// When [`Self::flush`] is next needed.
@@ -97,9 +111,9 @@ impl Outbox {
 
     fn send_due(&self, contents: &mut Contents, clock: impl Fn() -> Time) {
         let Contents { wheel, lateness, overdue } = contents;
-        wheel.turn(clock(), |Bucket { bytes, packets }| {
-            for batch in packets.chunks(BATCH_PACKETS) {
-                send(&self.socket, bytes, batch);
+        wheel.turn(clock(), |bucket| {
+            for batch in bucket.packets.chunks(BATCH_PACKETS) {
+                send(&self.socket, &bucket.bytes, batch);
                 let now = clock();
                 for &Waiting { due, .. } in batch {
                     lateness.record(now - due);
@@ -108,8 +122,7 @@ impl Outbox {
                     }
                 }
             }
-            bytes.clear();
-            packets.clear();
+            bucket.clear();
         });
         self.deadline.store(wheel.next().0, Ordering::Relaxed);
     }
@@ -157,7 +170,9 @@ mod tests {
         let relay = UdpSocket::bind("127.0.0.1:0").unwrap();
         let to = relay.local_addr().unwrap();
         let outbox = Outbox::new(Socket::towards(to).unwrap());
-        [1, 9].into_iter().for_each(|ms| outbox.push(Time(ms * 1000), to, &[ms as u8]));
+        let mut bucket = Bucket::default();
+        [1, 9].into_iter().for_each(|ms| bucket.push(Time(ms * 1000), to, &[ms as u8]));
+        outbox.take(&mut bucket);
         outbox.stand_in(|| Time(1200));
         outbox.stand_in(|| Time(7000));
         let Part { lateness, overdue, .. } = outbox.hand_in();

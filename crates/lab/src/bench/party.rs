@@ -15,7 +15,7 @@ use panorelay_core::quantity::{Span, Time};
 use panorelay_node::transport::{Burst, Config, Host, Packet};
 
 use super::agenda::Parcel;
-use super::outbox::Outbox;
+use super::outbox::Bucket;
 use crate::actor::{CameraActor, ViewerActor};
 use crate::history::Meter;
 use crate::link::{Lane, Link, Shaper};
@@ -137,7 +137,7 @@ impl Party {
 
     /// Lives through all that is certain, given every packet that relays sent before `heard`.
     /// Says by when it wants its next turn. The packets that it has read go to `spare`.
-    pub fn turn(&mut self, heard: Time, outbox: &Outbox, spare: &mut Vec<Vec<u8>>) -> Time {
+    pub fn turn(&mut self, heard: Time, out: &mut Bucket, spare: &mut Vec<Vec<u8>>) -> Time {
         self.inbound.due_by(heard + self.delay).for_each(|(_, bytes)| prefetch(&bytes[..]));
         let mut earliest_wake = self.now;
         loop {
@@ -151,7 +151,7 @@ impl Party {
             let sink = &mut |burst: Burst<'_>| {
                 for packet in burst.packets() {
                     if let Ok(due) = self.outbound.send(now, packet.len()) {
-                        outbox.push(due, burst.to, packet);
+                        out.push(due, burst.to, packet);
                     }
                 }
                 if let Some(sent) = &mut self.sent {

@@ -19,6 +19,9 @@ use crate::actor::{CameraActor, Clock, ViewerActor};
 use crate::cast::Cast;
 use crate::source::Payload;
 
+/// One thread keeps up with this many viewers on thin links, their handshakes included.
+const THREAD_VIEWERS: usize = 1000;
+
 /// One thread's parties, and the socket that they share. A party's tag is its place.
 pub(super) struct Troupe {
     pub outbox: Outbox,
@@ -58,7 +61,7 @@ pub(super) fn deal(
         (Actor::Viewer(actor), cast.link(viewer))
     });
 
-    let threads = options.threads.unwrap_or_else(|| spare_cores(shards));
+    let threads = options.threads.unwrap_or_else(|| usual_threads(shards, viewers.len()));
     let relay = members[0].place(0).address;
     let troupe =
         |thread| Ok(Troupe { outbox: Outbox::new(socket(thread, relay)?), parties: Vec::new() });
@@ -72,10 +75,12 @@ pub(super) fn deal(
     Ok(troupes)
 }
 
-/// The cores that so many shards leave. Shards are seldom all busy, so at least three in five.
-fn spare_cores(shards: usize) -> usize {
+/// The cores that so many shards leave. Shards are seldom all busy, so at least half of them, and
+/// up to two thirds for a crowd. Threads beyond the need only get in the shards' way.
+fn usual_threads(shards: usize, viewers: usize) -> usize {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    cores.saturating_sub(shards).max((cores * 3 / 5).max(1))
+    let for_crowd = viewers.div_ceil(THREAD_VIEWERS).min(cores * 2 / 3);
+    cores.saturating_sub(shards).max(cores.div_ceil(2)).max(for_crowd)
 }
 
 /// On loopback each thread has an address of its own, because a relay limits the handshakes that

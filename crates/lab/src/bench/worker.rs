@@ -10,7 +10,7 @@ use panorelay_node::transport::{Packet, tag_of};
 
 use super::Part;
 use super::agenda::{Agenda, Parcel};
-use super::outbox::Outbox;
+use super::outbox::{Bucket, Outbox};
 use super::party::{Actor, Party};
 use super::stage::Stage;
 use super::wheel::TICK;
@@ -22,6 +22,9 @@ const PARTING: Span = Span::ms(300);
 const LAST_WORDS: Span = Span::secs(5.0);
 /// A party with nothing to do still gets a turn this often, which keeps the wheel short.
 const LONGEST_REST: Span = Span::ms(250);
+/// When cores are short the driver goes first. A relay that is kept waiting sheds tiles, and the
+/// figures show it; a driver that is kept waiting leaves no figures at all.
+const NICENESS: i32 = -5;
 /// Waking for every tick takes a twentieth of a core. A thread that has been busy for this share of
 /// the run sleeps this much longer, and its packets count as late by as much. One with a camera
 /// never does, because a relay learns an uplink's rate from the spacing of its packets.
@@ -35,6 +38,8 @@ pub(super) struct Worker<'a> {
     outbox: &'a Outbox,
     /// Every thread's, without end. It looks at the next after each of its own.
     others: Cycle<Iter<'a, Outbox>>,
+    /// What the last turns sent. It goes to the outbox together, under one lock.
+    written: Bucket,
     /// Room for packets. The last was read a moment ago, so it is in the cache.
     spare: Vec<Vec<u8>>,
     /// Every packet that the kernel had by then is on its party's link.
@@ -52,12 +57,23 @@ impl<'a> Worker<'a> {
         let mut others = outboxes.iter().cycle();
         let outbox = others.nth(place).expect("each troupe has an outbox");
         let agenda = Agenda::new(parties.iter().map(Party::leeway));
-        Self { stage, parties, agenda, outbox, others, spare: Vec::new(), heard: Time(0) }
+        Self {
+            stage,
+            parties,
+            agenda,
+            outbox,
+            others,
+            written: Bucket::default(),
+            spare: Vec::new(),
+            heard: Time(0),
+        }
     }
 
     /// Plays its parties from the start of the run until they have finished.
     pub fn run(mut self, end: Time) -> Part {
         let (stage, mut inbox) = (self.stage, Inbox::default());
+        // It takes a privilege, and a run can do without.
+        rustix::process::nice(NICENESS).ok();
         while stage.now() < Time(0) && !stage.is_abandoned() {
             stage.sleep_until(Time(0).min(stage.now() + LONGEST_REST));
         }
@@ -70,6 +86,7 @@ impl<'a> Worker<'a> {
             // Sending is all that the relays can see, so neither step keeps it waiting for long.
             let more_packets = self.listen(&mut inbox, stage.now() + TICK);
             let more_turns = self.take_turns(stage.now() + TICK);
+            self.outbox.take(&mut self.written);
             busy += stage.now() - started;
             if !more_packets && !more_turns {
                 // Packets bear the kernel's time of arrival, so none needs to wake the thread.
@@ -120,7 +137,7 @@ impl<'a> Worker<'a> {
             }
             let party = &mut self.parties[tag];
             self.agenda.parcels(tag).drain(..).for_each(|parcel| party.offer(parcel));
-            let next = party.turn(self.heard, self.outbox, &mut self.spare);
+            let next = party.turn(self.heard, &mut self.written, &mut self.spare);
             self.agenda.book(tag, next.min(self.heard + LONGEST_REST));
             if let Some(relays) = party.moved() {
                 self.stage.note_move(party.actor(), relays);
