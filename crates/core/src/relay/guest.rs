@@ -40,8 +40,9 @@ const BYTES_BURST: Span = Span::ms(1000);
 /// More than 10 messages a second, for 3 seconds, end the connection.
 const MESSAGE_COST: Span = Span::ms(100);
 const MESSAGE_BURST: Span = Span::ms(3000);
-/// A shard finds new standbys for 250 of its viewers a second, and the rest ask again. After a
-/// death half of a crowd needs one, and all their handshakes at once would hold up its media.
+/// A shard finds new standbys for 250 of its viewers a second, or half as many while it is short of
+/// CPU, and the rest ask again. After a death half of a crowd needs one, and all their handshakes
+/// at once would hold up its media.
 const MOVE_COST: Span = Span::ms(4);
 pub(super) const MOVE_BURST: Span = Span::ms(200);
 /// A newcomer that is refused for lack of room is told to wait between one and two times this.
@@ -225,7 +226,8 @@ impl Guest {
         }
         match message {
             Message::Move(wish) if wish.avoid.len() <= Wish::MAX_AVOIDED => {
-                if cx.shard.moves.allows(cx.now, MOVE_COST) {
+                let cost = if cx.shard.gap > Span::ZERO { MOVE_COST * 2.0 } else { MOVE_COST };
+                if cx.shard.moves.allows(cx.now, cost) {
                     self.ask(conn, wish, cx);
                 }
             }
