@@ -89,7 +89,9 @@ fn describe_relay(relay: &RelayLine, out: &mut impl Write) -> io::Result<()> {
         Health::Silent => style("silent").red(),
         Health::Gone => style("gone").red(),
     };
-    let RelayLine { id, address, zone, viewers, standbys, room_mbps, version, .. } = relay;
+    let RelayLine { id, address, viewers, standbys, room_mbps, version, .. } = relay;
+    let zone = format!("{}/{}", relay.region, relay.zone);
+    let zone = zone.trim_matches('/');
     write!(out, "  {id:>5}  {state:<8}  {address:<21}  {zone:<10}  ")?;
     match relay.health {
         Health::Silent | Health::Gone => writeln!(out, "{}", relay.troubles.join("; ")),

@@ -57,6 +57,9 @@ pub struct RelayLine {
     pub address: SocketAddr,
     /// Its zone.
     pub zone: String,
+    /// Its region.
+    #[serde(default)]
+    pub region: String,
     /// How it is.
     pub health: Health,
     /// The release that it runs.
@@ -176,6 +179,7 @@ impl RelayLine {
             id: member.id,
             address: member.place(0).address,
             zone: member.zone.clone(),
+            region: member.region.clone(),
             health,
             version: String::new(),
             viewers: 0,
