@@ -66,6 +66,7 @@ test("the same packets give the same pictures and reports", () => {
       const start = {
         count: 1,
         rate: receiver.rate,
+        roundTrip: screen.isPrompt(at) ? 1000 : 0,
         holds: screen.holds(),
         partial: screen.partial(),
       };

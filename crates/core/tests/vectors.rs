@@ -204,6 +204,7 @@ fn apply(now: Time, input: Input, screen: &mut Screen, receiver: &mut Receiver) 
             let start = Some(Start {
                 count: 1,
                 rate: receiver.rate(),
+                round_trip: Span::ms(screen.is_prompt(now).into()),
                 holds: screen.holds(),
                 partial: screen.partial(),
             });

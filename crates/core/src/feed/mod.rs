@@ -384,6 +384,10 @@ impl Feed {
             hint => hint,
         };
         self.sender.restart(now, rate.max(base * 2.0));
+        let round_trip = std::mem::take(&mut self.start.round_trip);
+        if let Some((sent, came)) = self.reported.filter(|_| round_trip > Span::ZERO) {
+            self.sender.expect(now, round_trip - (came - sent));
+        }
         let mut ledger = Ledger::new(take.track_count());
         let (holds, partial) = (std::mem::take(&mut self.start.holds), self.start.partial.take());
         let due = self.due.filter(|due| due.take == take.id);

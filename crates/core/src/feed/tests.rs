@@ -89,6 +89,7 @@ impl Bench {
                 start: Some(Start {
                     count: 1,
                     rate: Rate::mbps(self.mbps),
+                    round_trip: Span::ZERO,
                     holds: holds.into(),
                     partial: self.partial.clone(),
                 }),

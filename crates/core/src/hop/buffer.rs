@@ -15,6 +15,8 @@ const SHALLOWEST: Span = Span::ms(3);
 const LOSS_SAMPLE: u32 = 40;
 /// How long the least delay is remembered. Longer would miss a change of route.
 const DELAY_MEMORY: Span = Span::ms(30_000);
+/// One that was not measured is kept for long enough to drain a full buffer and measure it.
+const HEARSAY_MEMORY: Span = Span::ms(1500);
 /// No two clocks drift apart faster than this.
 const FASTEST_DRIFT: f64 = 0.005;
 /// A queue that stays this long for this long, although we leave it alone, is someone else's.
@@ -90,6 +92,12 @@ impl Buffer {
             .filter(|&queue| queue > STANDING.max(self.own_queue) + self.gap)
     }
 
+    /// Notes a least delay that is only hearsay, and so is soon forgotten.
+    pub fn expect(&mut self, now: Time, delay: Span) {
+        self.least_delay.push(now - DELAY_MEMORY + HEARSAY_MEMORY, delay);
+        self.recent_delay.push(now, delay);
+    }
+
     /// Notes a packet's delay on a link of about this rate.
     pub fn on_delay(&mut self, now: Time, delay: Span, rate: Rate) {
         self.own_queue = DEEPEST * (1.0 - LEAST_FREE) + rate.time_for(FULL_PACKET_BYTES);
@@ -116,5 +124,21 @@ impl Buffer {
             let factor = if tail > 0.2 + 3.0 * head { 0.7 } else { 1.02 };
             self.depth = (self.depth * factor).clamp(SHALLOWEST, DEEPEST);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_delay_that_was_told_shows_a_first_queue_for_what_it_is_and_is_soon_forgotten() {
+        let (mut buffer, rate) = (Buffer::new(), Rate::mbps(5.0));
+        let (told, met) = (Span::ms(30), Span::ms(230));
+        buffer.expect(Time(0), told);
+        buffer.on_delay(Time(0) + met, met, rate);
+        assert_eq!((buffer.least_delay(), buffer.standing_queue()), (Some(told), None));
+        buffer.on_delay(Time(1) + HEARSAY_MEMORY, met, rate);
+        assert_eq!((buffer.least_delay(), buffer.standing_queue()), (Some(met), None));
     }
 }

@@ -121,6 +121,13 @@ impl<T: Clone> Sender<T> {
         *self = Self { next_number: self.next_number, ..Self::new(now, rate) };
     }
 
+    /// Tells a fresh sender the delay of a packet that does not queue, between the two clocks.
+    /// Otherwise it takes any queue that its first packets meet for the length of the path.
+    pub fn expect(&mut self, now: Time, delay: Span) {
+        self.buffer.expect(now, delay + JITTER);
+        self.confirmed = Some((now - Span(1), now + delay));
+    }
+
     /// Asks the processor for what [`Self::on_arrivals`] needs beyond the sender's own bytes.
     pub fn prefetch(&self) {
         let (packets, runs) = (self.in_flight.as_slices(), self.runs.as_slices());

@@ -30,6 +30,8 @@ const DELAY_STEP: f64 = 0.15;
 /// How long the quickest delivery is remembered. After a lasting change of route, the delay is
 /// right again within this time.
 const TRANSIT_MEMORY: Span = Span::ms(4000);
+/// A base that is less than this behind the quickest has waited for one burst at most.
+const PROMPT: Span = Span::ms(25);
 /// A sharp picture is held at most this long beyond its time, rather than replaced by a soft one.
 const MAX_HOLD: Span = Span::ms(135);
 /// A focus that has been softer for this long is no longer expected to get its level back.
@@ -217,6 +219,12 @@ impl Screen {
         let longest = self.settings.delay - (sending + self.detour).min(self.settings.delay * 0.25);
         showing.delay = (showing.delay + step).min(longest);
         Some(picture)
+    }
+
+    /// Whether some base has just come about as quickly as any does, so that the link has no queue.
+    pub fn is_prompt(&self, now: Time) -> bool {
+        let lag = |it: &Showing| Some(now - it.newest?.1 - it.transit.get()?);
+        self.showing.as_ref().and_then(lag).is_none_or(|lag| lag < PROMPT)
     }
 
     /// When [`Self::poll`] is next needed.

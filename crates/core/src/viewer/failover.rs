@@ -39,7 +39,8 @@ impl Viewer {
             self.turn_to(now, 0);
         }
         let [edge, standby] = &self.paths[..] else { return };
-        if should_leave(now, edge, standby) || leads(now, standby, edge) {
+        if should_leave(now, edge, standby, self.screen.is_prompt(now)) || leads(now, standby, edge)
+        {
             self.paths.swap(0, 1);
             self.paths[1].deactivate(now);
             self.promote(now);
@@ -108,7 +109,7 @@ impl Viewer {
 
 /// Whether to change over without waiting for a lead. The edge stops as the standby starts, so
 /// nothing is missed.
-fn should_leave(now: Time, edge: &Path, standby: &Path) -> bool {
+fn should_leave(now: Time, edge: &Path, standby: &Path, is_prompt: bool) -> bool {
     let answers = standby.welcomed.is_some() && !standby.leaving && !standby.is_mute(now);
     if edge.welcomed.is_none() && standby.has_started() && standby.is_ready(now) {
         return true;
@@ -117,8 +118,12 @@ fn should_leave(now: Time, edge: &Path, standby: &Path) -> bool {
     let is_fresh = edge.troubled.is_some_and(|since| standby.sign.answers >= since);
     let is_cut_off = is_fresh && edge.sign.alone && !standby.sign.alone;
     if standby.has_camera && edge.has_camera {
-        // A keyframe that is under way would be delayed by a round trip.
-        (edge.leaving || is_cut_off) && is_fresh && standby.is_ready(now) && !edge.is_working(now)
+        // A keyframe that is under way would be delayed by a round trip, and a queue in the link
+        // made longer by a relay that starts blind.
+        ((edge.leaving && is_prompt) || is_cut_off)
+            && is_fresh
+            && standby.is_ready(now)
+            && !edge.is_working(now)
     } else {
         // With no media to go by, the better of two is the one that can still be asked for seats.
         let is_spent = edge.leaving || is_cut_off || edge.is_gone(now);

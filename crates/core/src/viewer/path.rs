@@ -58,6 +58,8 @@ pub(super) struct Path {
     pub newest: Option<(TakeId, Frame)>,
     /// When it last showed that more of the base is on its way, unless that has come.
     working: Option<Time>,
+    /// How long its last sign took to come.
+    round_trip: Span,
     /// The edge that it was last told it stands by for.
     pub beside: Option<RelayId>,
     /// How long media takes to reach its relay from another region.
@@ -92,6 +94,7 @@ impl Path {
             vouched: now,
             newest: None,
             working: None,
+            round_trip: Span::ZERO,
             beside: None,
             detour: Span::ZERO,
             owing_since: None,
@@ -247,6 +250,7 @@ impl Path {
         }
         self.troubled = (self.leaving || sign.alone).then(|| self.troubled.unwrap_or(now));
         self.on_camera(now, !sign.dry);
+        self.round_trip = (now - sign.answers).clamp(Span::ZERO, MUTE_AFTER);
         self.working = sign.queued.then_some(now).or(self.working);
         (self.sign, self.heard, self.owing_since) = (sign, now, None);
         if let Some((last, next)) = self.reports.as_mut().filter(|_| self.active_since.is_none()) {
@@ -297,6 +301,7 @@ impl Path {
         let start = self.start.map(|(count, _)| Start {
             count,
             rate,
+            round_trip: if active && screen.is_prompt(now) { self.round_trip } else { Span::ZERO },
             holds: screen.holds(),
             partial: screen.partial(),
         });

@@ -264,7 +264,7 @@ impl Viewer {
             || (self.is_well(now, edge) && !standby.has_camera && edge.vouched > standby.heard)
     }
 
-    pub(super) fn is_well(&self, now: Time, edge: &Path) -> bool {
+    fn is_well(&self, now: Time, edge: &Path) -> bool {
         edge.has_camera && now - edge.vouched < EDGE_WELL + self.frame_span()
     }
 

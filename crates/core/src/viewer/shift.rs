@@ -41,7 +41,7 @@ impl Viewer {
             return self.drop_next(net);
         }
         let [edge, standby] = &self.paths[..] else { return };
-        let is_calm = self.is_well(now, edge)
+        let is_calm = self.screen.is_prompt(now)
             && !edge.leaving
             && !standby.is_active()
             && !edge.is_working(now);

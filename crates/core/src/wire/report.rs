@@ -105,6 +105,8 @@ pub struct Start {
     pub count: u32,
     /// The link's rate as last seen; 0 if unknown.
     pub rate: Rate,
+    /// The round trip to this relay, if the viewer is changing over at leisure; otherwise 0.
+    pub round_trip: Span,
     /// Units of the take in [`Report::due`] that the viewer holds, each with its whole chain.
     pub holds: Vec<UnitId>,
     /// A keyframe of the base that has partly come. On a thin link there is no time to repeat it.
@@ -148,6 +150,7 @@ impl Report {
         if let Some(start) = &self.start {
             put(out, start.count.into());
             put(out, start.rate.0 as u64);
+            put(out, start.round_trip.0 as u64);
             put(out, start.holds.len() as u64);
             for id in &start.holds {
                 put(out, id.track.0.into());
@@ -188,6 +191,7 @@ impl Due {
 impl Start {
     fn decode(has_partial: bool, reader: &mut Reader<'_>) -> Result<Self, Malformed> {
         let (count, rate) = (reader.unsigned()?, Rate(reader.unsigned()?));
+        let round_trip = Span(reader.unsigned::<u32>()?.into());
         let held: usize = reader.unsigned()?;
         if held > Self::MAX_HOLDS {
             return Err(Malformed("count of units held"));
@@ -197,6 +201,7 @@ impl Start {
         Ok(Self {
             count,
             rate,
+            round_trip,
             holds,
             partial: has_partial.then(|| Partial::decode(reader)).transpose()?,
         })

@@ -215,8 +215,13 @@ fn a_viewer_that_lies_about_its_link_and_what_it_holds_gets_only_its_share() {
         let (puppet, conn) = seated(world);
         for count in 1..=5000_u32 {
             let holds = (0..64).map(|n| UnitId { track: Track(n * 999), frame: u32::MAX - count });
-            let start =
-                Some(Start { count, rate: Rate::UNLIMITED, holds: holds.collect(), partial: None });
+            let start = Some(Start {
+                count,
+                rate: Rate::UNLIMITED,
+                round_trip: Span(count.into()),
+                holds: holds.collect(),
+                partial: None,
+            });
             let mut report = Report { start, active: count % 50 != 0, ..report(world) };
             report.view.fov_deg = [count as u8, (count * 7) as u8];
             world.wires.send_datagram(conn, Datagram::Report(report));

@@ -77,12 +77,12 @@ export class Paths {
   }
 
   /** Asks the standby, stops asking it, or makes it the edge. */
-  chooseEdge(now: Micros): void {
+  chooseEdge(now: Micros, isPrompt: boolean): void {
     const [edge, standby] = this.all;
     this.turnTo(now, edge);
     if (!edge || !standby) return;
     const isAsked = standby.active || standby.offering;
-    if (shouldLeave(now, edge, standby) || leads(now, standby, edge)) {
+    if (shouldLeave(now, edge, standby, isPrompt) || leads(now, standby, edge)) {
       edge.deactivate(now);
       this.replace(now, [standby, edge]);
     } else if (this.doubts(now, edge, standby)) {
@@ -142,14 +142,17 @@ export class Paths {
 }
 
 /** Whether to change over without waiting for a lead. The edge stops as the standby starts. */
-function shouldLeave(now: Micros, edge: Path, standby: Path): boolean {
+function shouldLeave(now: Micros, edge: Path, standby: Path, isPrompt: boolean): boolean {
   if (edge.welcomed === undefined && standby.started && standby.isReady(now)) return true;
   // A standby is seldom heard from, and may be the very relay whose death has left the edge alone.
   const isFresh = standby.sign.answers >= edge.troubled;
-  const isUnfit = edge.leaving || (isFresh && edge.sign.alone && !standby.sign.alone);
-  // A keyframe that is under way would be delayed by a round trip.
+  const isCutOff = isFresh && edge.sign.alone && !standby.sign.alone;
+  const isUnfit = edge.leaving || isCutOff;
+  // A keyframe that is under way would be delayed by a round trip, and a queue in the link made
+  // longer by a relay that starts blind.
   if (standby.hasCamera && edge.hasCamera) {
-    return isUnfit && isFresh && standby.isReady(now) && !edge.isWorking(now);
+    const isTime = (edge.leaving && isPrompt) || isCutOff;
+    return isTime && isFresh && standby.isReady(now) && !edge.isWorking(now);
   }
   // With no media to go by, the better of two is the one that can still be asked for seats.
   const answers = standby.welcomed !== undefined && !standby.leaving && !standby.isMute(now);

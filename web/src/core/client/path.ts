@@ -84,6 +84,8 @@ export class Path {
   private reported = NEVER;
   /** When the first report since the last answer left. */
   private owingSince = NEVER;
+  /** How long its last sign took to come. */
+  private roundTrip: Micros = 0;
   private gaugeAt = 0;
   /** The base's bytes lately, fading with time, and when the last came. */
   private base = { bytes: 0, at: 0 };
@@ -222,6 +224,7 @@ export class Path {
     this.onCamera(now, !sign.dry);
     if (sign.queued) this.working = now;
     this.sign = sign;
+    this.roundTrip = Math.round(Math.max(0, Math.min(now - sign.answers, MUTE_AFTER)));
     this.hear(now);
     if (this.active) return;
     this.deadline = this.reported + (sign.live || sign.dry ? STANDBY_EVERY : STANDBY_RETRY);
@@ -254,10 +257,11 @@ export class Path {
     this.reported = now;
     this.owingSince = Math.min(this.owingSince, now);
     this.deadline = now + (active ? EDGE_EVERY : STANDBY_RETRY);
+    const roundTrip = active && screen.isPrompt(now) ? this.roundTrip : 0;
     const start =
       count === undefined
         ? null
-        : { count, rate, holds: screen.holds(), partial: screen.partial() };
+        : { count, rate, roundTrip, holds: screen.holds(), partial: screen.partial() };
     const [arrivals, view, due] = [this.receiver.arrivals(now), screen.view(), screen.due()];
     this.connection.sendDatagram(encodeReport({ arrivals, active, view, due, start }));
     if (!active || now < this.gaugeAt || this.welcomed === undefined) return;

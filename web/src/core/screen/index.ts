@@ -56,6 +56,11 @@ export class Screen {
     return this.showing?.poll(now, this.detour);
   }
 
+  /** Whether some base has just come about as quickly as any does, so that the link has no queue. */
+  isPrompt(now: Micros): boolean {
+    return this.showing?.isPrompt(now) ?? true;
+  }
+
   /** When {@link poll} is next needed. */
   deadline(): Micros {
     return this.showing?.deadline() ?? NEVER;

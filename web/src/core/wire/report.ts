@@ -52,6 +52,8 @@ export interface Start {
   readonly count: number;
   /** The link's rate as last seen, in bits a second; 0 if unknown. */
   readonly rate: number;
+  /** The round trip to this relay, if the viewer is changing over at leisure; otherwise 0. */
+  readonly roundTrip: Micros;
   /** Units that the viewer holds, each with its whole chain. */
   readonly holds: readonly UnitId[];
   /** A keyframe of the base that has partly come. On a thin link there is no time to repeat it. */
@@ -89,7 +91,7 @@ export function encodeReport({ arrivals, active, view, due, start }: Report): Ui
   out.push(...view.fovDeg, view.decoders);
   const integers = [
     ...(due ? [due.take, due.frame, zigzag(due.at - arrivals.sent)] : []),
-    ...(start ? [start.count, start.rate, start.holds.length] : []),
+    ...(start ? [start.count, start.rate, start.roundTrip, start.holds.length] : []),
     ...(start?.holds.flatMap((id) => [id.track, id.frame]) ?? []),
     ...(partial ? [partial.frame, partial.gaps.length, ...partial.gaps.flat()] : []),
   ];
