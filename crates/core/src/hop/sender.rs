@@ -258,7 +258,7 @@ impl<T: Clone> Sender<T> {
                 media.fragments.push(part);
                 runs.next_if(|(_, rest)| rest.len == 0);
             }
-            // The next packet's bytes can come from memory while this one is being sealed.
+            // The next packet's bytes can come from memory while this one is being written.
             runs.peek().inspect(|(_, run)| run.prefetch(capacity));
             self.count(now, capacity - free, media.fragments.len(), pace);
             net.send_datagram(conn, Datagram::Media(media));

@@ -239,7 +239,9 @@ impl Connection {
 
     pub fn max_datagram(&self) -> usize {
         // A peer that allows less gets nothing, but cannot make its sender divide units into dust.
-        self.path.capacity.saturating_sub(self.datagram_prefix().len()).max(SAFE_DATAGRAM_BYTES)
+        Lane::whole_blocks(self.path.capacity)
+            .saturating_sub(self.datagram_prefix().len())
+            .max(SAFE_DATAGRAM_BYTES)
     }
 
     pub fn deadline(&self, now: Time) -> Time {

@@ -48,8 +48,9 @@ impl Secret {
 
     pub fn packet_key(&self) -> PacketKey {
         let key = UnboundKey::new(self.suite.0, &self.expand("quic key", self.suite.0.key_len()));
-        let iv = self.expand("quic iv", aead::NONCE_LEN)[..].try_into();
-        PacketKey { key: LessSafeKey::new(key.expect(SIZED)), iv: iv.expect(SIZED) }
+        let iv = self.expand("quic iv", aead::NONCE_LEN);
+        let iv = iv.iter().fold(0, |iv, &byte| iv << 8 | u128::from(byte)) << u32::BITS;
+        PacketKey { key: LessSafeKey::new(key.expect(SIZED)), iv }
     }
 
     /// Only the first generation's is used.
@@ -75,7 +76,8 @@ const SIZED: &str = "the sizes are the cipher's own";
 /// Protects payloads.
 pub struct PacketKey {
     key: LessSafeKey,
-    iv: [u8; aead::NONCE_LEN],
+    /// In the highest twelve bytes. A nonce that is put together byte by byte is slow to read.
+    iv: u128,
 }
 
 impl PacketKey {
@@ -97,10 +99,8 @@ impl PacketKey {
     }
 
     fn nonce(&self, number: u64) -> Nonce {
-        let mut nonce = self.iv;
-        let low = &mut nonce[aead::NONCE_LEN - size_of::<u64>()..];
-        low.iter_mut().zip(number.to_be_bytes()).for_each(|(byte, part)| *byte ^= part);
-        Nonce::assume_unique_for_key(nonce)
+        let bytes = (self.iv ^ u128::from(number) << u32::BITS).to_be_bytes();
+        Nonce::assume_unique_for_key(*bytes.first_chunk().expect(SIZED))
     }
 }
 

@@ -32,6 +32,9 @@ use width::Width;
 
 use super::ids::ID_BYTES;
 
+/// A DATAGRAM frame's kind, and room for its length.
+const DATAGRAM_HEADER: [u8; 3] = [frames::DATAGRAM, 0, 0];
+
 /// Room for opening a packet, and what it turned out to hold.
 #[derive(Default)]
 pub(super) struct Opened {
@@ -183,6 +186,12 @@ impl Lane {
         self.keys.are_spent()
     }
 
+    /// The most bytes, up to `capacity`, with which [`Self::write`] fills whole blocks of the cipher.
+    /// Part of a block takes a second pass through it.
+    pub fn whole_blocks(capacity: usize) -> usize {
+        capacity.saturating_sub((DATAGRAM_HEADER.len() + capacity) % TAG_BYTES)
+    }
+
     /// Appends a packet with one datagram, to be sealed, unless that is over `max_bytes`.
     pub fn write(
         &self,
@@ -193,7 +202,7 @@ impl Lane {
     ) -> bool {
         let start = out.len();
         self.write_header(out);
-        out.extend_from_slice(&[frames::DATAGRAM, 0, 0]);
+        out.extend_from_slice(&DATAGRAM_HEADER);
         let body = out.len();
         out.extend_from_slice(prefix);
         datagram.encode(out);
