@@ -54,8 +54,8 @@ const NOTICEABLE_SHARE: u32 = 4;
 const REST_DEG_S: f32 = 30.0;
 /// Faster than this, the eye sees no detail, and nothing is held for its sake.
 const FAST_DEG_S: f32 = 100.0;
-/// A usual link carries this many times the base, in packets of this size.
-const LINK_OVER_BASE: f64 = 12.0;
+/// A modest link carries this many times the base, in packets of this size.
+const LINK_OVER_BASE: f64 = 6.0;
 const PACKET_BYTES: usize = 1400;
 /// The most frames waiting to be shown.
 const MAX_WAITING: usize = 256;

@@ -43,7 +43,7 @@ fn times_and_frames(shown: &[(i64, Picture)]) -> Vec<(i64, Frame)> {
 #[test]
 fn frames_are_shown_once_each_and_a_fixed_delay_after_capture() {
     let twice = [punctual(3), vec![(300, Track::BASE, 1)]].concat();
-    assert_eq!(times_and_frames(&play(&mut screen(), &twice)), [(100, 0), (140, 1), (180, 2)]);
+    assert_eq!(times_and_frames(&play(&mut screen(), &twice)), [(100, 0), (139, 1), (179, 2)]);
 }
 
 #[test]
@@ -62,7 +62,7 @@ fn a_frame_is_shown_once_even_if_an_absurd_number_makes_it_be_forgotten() {
 fn tiles_without_their_base_are_never_shown() {
     let mut units = punctual(3);
     units.retain(|&(_, track, frame)| (track, frame) != (Track::BASE, 1));
-    assert_eq!(times_and_frames(&play(&mut screen(), &units)), [(100, 0), (180, 2)]);
+    assert_eq!(times_and_frames(&play(&mut screen(), &units)), [(100, 0), (179, 2)]);
 }
 
 #[test]
@@ -71,7 +71,7 @@ fn a_sharp_picture_is_held_over_a_short_gap_in_the_focus() {
     let late = Track::of(FOCUS[0], Level::Middle);
     units.iter_mut().filter(|unit| (unit.1, unit.2) == (late, 2)).for_each(|unit| unit.0 = 230);
     let shown = play(&mut screen(), &units);
-    assert_eq!(times_and_frames(&shown), [(100, 0), (140, 1), (230, 3), (260, 4), (300, 5)]);
+    assert_eq!(times_and_frames(&shown), [(100, 0), (139, 1), (230, 3), (259, 4), (299, 5)]);
     assert!(shown.iter().all(|(_, it)| it.levels[FOCUS[0].index()] == Some(Level::Middle)));
 }
 

@@ -47,8 +47,8 @@ const NOTICEABLE_SHARE = 4;
 const REST_DEG_S = 30;
 /** Faster than this, it sees no detail. */
 const FAST_DEG_S = 100;
-/** A usual link carries this many times the base, in packets of this size. */
-const LINK_OVER_BASE = 12;
+/** A modest link carries this many times the base, in packets of this size. */
+const LINK_OVER_BASE = 6;
 const PACKET_BYTES = 1400;
 /** The most frames waiting to be shown. */
 const MAX_WAITING = 256;
