@@ -126,14 +126,14 @@ impl Door {
             return;
         }
         self.next_at = now + self.wait();
-        let count = self.learned.len() + self.entries.len();
+        // What was learned is mostly where the party is being answered no longer, so it is tried less.
+        let mut addresses = self.entries.iter().chain(&self.learned).chain(&self.entries);
+        let count = 2 * self.entries.len() + self.learned.len();
 
         if self.attempts.len() >= MAX_ATTEMPTS {
             net.close(self.attempts.remove(0).conn);
         }
-        if let Some(&address) =
-            self.entries.iter().chain(&self.learned).nth(self.dials % count.max(1))
-        {
+        if let Some(&address) = addresses.nth(self.dials % count.max(1)) {
             self.attempts.push(Attempt { conn: net.dial(address), dialled: now });
             (self.turn, self.dials) = (self.turn + 1, self.dials + 1);
         }

@@ -18,6 +18,8 @@ pub const SEAT_KEPT: Span = Span::ms(1500);
 const STANDBY_LAG: Span = Span::ms(600);
 /// A little above [`PROMISED_SHARE`], so that a cluster that has lost a relay and is full stays still.
 const OVERFULL_SHARE: f64 = 0.7;
+/// How long one viewer's failure to reach a relay is held against it.
+const SHUNNED_FOR: Span = Span::ms(10_000);
 /// About how much of the top level's rate one viewer draws.
 const VIEWER_SHARE: f64 = 0.2;
 
@@ -28,6 +30,8 @@ pub(super) struct Candidate {
     pub viewers: u32,
     /// Whether it has been named as a standby, and so pulls the base already.
     pub stands_by: bool,
+    /// When a viewer last asked not to be sent to it, if that was lately.
+    pub avoided: Option<Time>,
     /// When it was so named, of the times that its load may not show yet.
     named: VecDeque<Time>,
     /// Seats given that its load does not show yet: when, and on which shard.
@@ -40,6 +44,8 @@ impl Candidate {
     /// A relay with a new load, which keeps the promises made under the `earlier` one.
     pub fn new(now: Time, load: Load, earlier: Option<Self>) -> Self {
         let (mut promised, mut named, mut stands_by) = (VecDeque::new(), VecDeque::new(), false);
+        let avoided =
+            earlier.as_ref().and_then(|it| it.avoided).filter(|&at| now - at < SHUNNED_FOR);
         if let Some(earlier) = earlier.filter(|old| old.work.len() == load.work.len()) {
             let counts = load.viewers.iter().zip(&earlier.load.viewers);
             let mut came: Vec<_> = counts.map(|(new, old)| new.saturating_sub(*old)).collect();
@@ -54,7 +60,7 @@ impl Candidate {
         let mut work = load.work.clone();
         promised.iter().for_each(|&(_, shard)| work[shard] += 1);
         let viewers = load.viewers.iter().sum::<u32>() + promised.len() as u32;
-        Self { load, viewers, stands_by, named, promised, work }
+        Self { load, viewers, stands_by, avoided, named, promised, work }
     }
 
     pub fn id(&self) -> RelayId {
@@ -101,6 +107,11 @@ impl Candidate {
     /// Whether it carries more bases than any relay is ever given but by a failure.
     pub fn is_overfull(&self) -> bool {
         self.load.committed > self.load.member.capacity * OVERFULL_SHARE
+    }
+
+    /// Whether it seems to be in reach of relays but not of viewers: one has failed, and none is there.
+    pub fn is_shunned(&self) -> bool {
+        self.avoided.is_some() && self.seated() == 0
     }
 
     /// How ill it would take over one more viewer: 0 with ease, 1 at a pinch, and 2 not at all.

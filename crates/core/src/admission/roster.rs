@@ -105,6 +105,9 @@ impl Roster {
         party: &Party,
         random: &mut Rng,
     ) -> Vec<Place> {
+        for relay in &party.wish.avoid {
+            self.relays.entry(*relay).and_modify(|it| it.avoided = Some(now));
+        }
         let mut places = Vec::new();
         if party.wish.edge.is_none() {
             let Some(edge) = self.edge(outlook, party, random) else { return places };
@@ -160,10 +163,10 @@ impl Roster {
         let take = &outlook.homes.take;
         let class = |it: &Candidate| {
             let strain = it.strain_as_standby(outlook.claim);
-            (strain > 1, !it.is_in(&party.region), strain)
+            (it.is_shunned(), strain > 1, !it.is_in(&party.region), strain)
         };
         let allowed = self.allowed(&party.wish, edge);
-        let best @ (are_full, ..) = allowed.clone().map(class).min()?;
+        let best @ (_, are_full, ..) = allowed.clone().map(class).min()?;
         let carries =
             |it: &&Candidate| it.viewers > 0 || it.stands_by || outlook.homes.include(it.id());
         let (mut pool, mut others): (Vec<_>, Vec<_>) =

@@ -352,7 +352,9 @@ impl Feed {
         let is_base_only = has_waited || flow.rescue.is_some() || is_unheard;
         let room = if is_base_only { 0 } else { room };
         let [least, most] = ESSENTIAL_RATES.map(|times| base_rate * times);
-        let essential_room = flow.essential.earn(now, self.sender.rate().clamp(least, most));
+        let earned = flow.essential.earn(now, self.sender.rate().clamp(least, most));
+        // On a link that seems too slow for the base, that trickle would keep it from being measured again.
+        let essential_room = if self.sender.rate() < base_rate { 0 } else { earned };
         flow.ledger.write_off(horizon.first, cache);
         if self.due.is_none_or(|due| due.take != flow.take) {
             // One byte of the newest frame sets the viewer's clock, before a chain that starts seconds back.

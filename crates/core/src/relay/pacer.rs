@@ -19,6 +19,8 @@ const TRUNK_DEPTHS: [Span; 2] = [Span::ms(26), Span::ms(12)];
 /// The second home's copy of the base is a spare, and ranks just below its own viewers'.
 const SPARE_DEPTH: Span = Span::ms(16);
 const TILES_DEPTH: Span = Span::ms(10);
+/// So does the ingest's, once a viewer is this long past its turn.
+const STARVING_AFTER: Span = Span::ms(200);
 /// A trunk sends at least a packet's worth, or waits.
 const LEAST_BURST_BYTES: usize = 1200;
 /// Headers, as a share of a burst's units and for its last, short packet.
@@ -105,7 +107,9 @@ impl Pacer {
 
     /// The most that a trunk may send now, and the most of that which may be tiles.
     pub fn trunk_limits(&self, now: Time, is_spare: bool) -> [usize; 2] {
-        let depths = if is_spare { [SPARE_DEPTH, TRUNK_DEPTHS[1]] } else { TRUNK_DEPTHS };
+        let is_starving = self.waiting.peek().is_some_and(|first| now - first.0.0 > STARVING_AFTER);
+        let depths =
+            if is_spare || is_starving { [SPARE_DEPTH, TRUNK_DEPTHS[1]] } else { TRUNK_DEPTHS };
         depths.map(|depth| match depth - (self.done_at - now).max(Span::ZERO) {
             free if free > Span::ZERO => self.rate.bytes_in(free).max(LEAST_BURST_BYTES),
             _ => 0,

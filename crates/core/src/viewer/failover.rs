@@ -29,6 +29,8 @@ const START_GRACE: Span = Span::ms(200);
 const WELCOME_GAP: Span = Span::ms(150);
 /// When the link comes back both relays answer together, and the edge is given this long to.
 const EDGE_FIRST: Span = Span::ms(8);
+/// A standby's word counts against the edge's once it has been answering for this long.
+const STEADY_AFTER: Span = Span::ms(700);
 /// The standby takes over when it has sent this many more frames of the base than the edge.
 const LEAD_FRAMES: Frame = 3;
 
@@ -38,7 +40,7 @@ impl Viewer {
         if !self.paths.is_empty() {
             self.turn_to(now, 0);
         }
-        let [edge, standby] = &self.paths[..] else { return };
+        let [edge, standby, ..] = &self.paths[..] else { return };
         if should_leave(now, edge, standby, self.screen.is_prompt(now)) || leads(now, standby, edge)
         {
             self.paths.swap(0, 1);
@@ -116,7 +118,10 @@ fn should_leave(now: Time, edge: &Path, standby: &Path, is_prompt: bool) -> bool
     }
     // A standby is seldom heard from, and may be the very relay whose death has left the edge alone.
     let is_fresh = edge.troubled.is_some_and(|since| standby.sign.answers >= since);
-    let is_cut_off = is_fresh && edge.sign.alone && !standby.sign.alone;
+    // An edge also takes a moment to notice a relay that has just come back.
+    let is_steady =
+        standby.welcomed.is_some_and(|at| now - at.max(standby.recovered) > STEADY_AFTER);
+    let is_cut_off = is_fresh && is_steady && edge.sign.alone && !standby.sign.alone;
     if standby.has_camera && edge.has_camera {
         // A keyframe that is under way would be delayed by a round trip, and a queue in the link
         // made longer by a relay that starts blind.

@@ -86,7 +86,7 @@ pub enum Output {
 pub struct Viewer {
     screen: Screen,
     seats: Seats,
-    /// The edge, then the standby.
+    /// The edge, then the standby, and for a moment a third if both seem to have failed.
     paths: Vec<Path>,
     /// The relay that it has been asked to move to, until it has.
     next: Option<Path>,
@@ -181,7 +181,7 @@ impl Viewer {
         match message {
             Message::Welcome { relay } => {
                 path.on_welcome(now);
-                if std::mem::replace(&mut path.relay, relay) != relay {
+                if std::mem::replace(&mut path.relay, relay) != relay && index < 2 {
                     self.outputs.push(if index == 0 {
                         Output::Moved(relay)
                     } else {

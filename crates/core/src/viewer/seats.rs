@@ -18,6 +18,8 @@ const EDGE_WELL: Span = Span::ms(300);
 const MOVE_SPREAD: Span = Span::ms(400);
 /// If there is none to be had, it asks again after one to two times this.
 const MOVE_RETRY: Span = Span::ms(700);
+/// A relay that has not shaken hands is dialled afresh after this long.
+const REDIAL_AFTER: Span = Span::ms(1500);
 /// A relay that has failed is avoided for this long, which is longer than a home takes to notice.
 const AVOID_FOR: Span = Span::ms(2500);
 /// With nothing from either relay for this long, it enters the cluster afresh.
@@ -154,10 +156,12 @@ impl Viewer {
         if !self.needs_standby(now) {
             return;
         }
-        // A new connection to a relay that answers would gain nothing.
+        // A new connection to a relay that answers, or has only just been dialled, would gain nothing.
         let has = |place: &Place| {
             self.paths.iter().any(|it| {
-                it.relay == place.relay && it.welcomed.is_some() && !it.leaving && !it.is_mute(now)
+                let is_fresh =
+                    it.welcomed.map_or(now - it.dialled < REDIAL_AFTER, |_| !it.is_mute(now));
+                it.relay == place.relay && is_fresh && !it.leaving
             })
         };
         let place = places.iter().find(|place| place.relay != self.paths[0].relay && !has(place));
@@ -190,7 +194,8 @@ impl Viewer {
             self.lose(now, index, net);
         }
         self.seats.has_choice |= self.paths.len() > 1;
-        if !self.is_lost(now) {
+        self.settle_third(now, net);
+        if !self.is_lost(now) || self.paths.len() > 2 {
             self.seats.door.shut(net);
         } else if self.seats.ticket.is_some() {
             self.seats.door.hurry(self.seats.rejoin.0.max(now));
@@ -205,7 +210,10 @@ impl Viewer {
             self.paths.get(1).into_iter().for_each(|standby| seats.avoid(now, standby.relay));
         }
         // A seat that was never taken is this viewer's trouble alone, and starts no rush.
-        let is_untaken = self.paths.get(1).is_none_or(|standby| standby.welcomed.is_none());
+        let is_untaken = self
+            .paths
+            .get(1)
+            .is_none_or(|it| it.welcomed.is_none() || it.relay == self.paths[0].relay);
         let spread = if is_untaken { Span::ZERO } else { MOVE_SPREAD };
         if *seats.move_at.get_or_insert_with(|| now + spread * seats.random.f64()) <= now {
             seats.move_at = Some(now + MOVE_RETRY * (1.0 + seats.random.f64()));
@@ -213,20 +221,39 @@ impl Viewer {
         }
     }
 
-    /// Takes a new connection, made because the others had failed, in place of the worse of them.
-    /// The better may be about to recover, so it stays the edge until the new one leads.
+    /// Takes a new connection, made because the others had failed, and asks for media at once. They
+    /// may be about to recover, so they stay until it has answered.
     fn rejoin(&mut self, now: Time, conn: ConnId, net: &mut dyn Net) {
         let seats = &mut self.seats;
         seats.door.pass(conn, net);
         seats.rejoin = (now + seats.rejoin.1, (seats.rejoin.1 * 2.0).min(REJOIN_WAITS[1]));
         net.send(conn, seats.greeting());
-        let worth = |old: &Path| (old.is_stranded(), !old.is_active());
-        self.paths.sort_by_key(|old| (old.welcomed.is_none(), worth(old)));
-        let kept = usize::from(self.paths.first().is_some_and(|old| old.welcomed.is_some()));
-        self.paths.drain(kept..).for_each(|old| net.close(old.conn));
+
+        let index = self.paths.len();
         self.paths.push(Path::new(now, conn, UNKNOWN));
-        self.paths[kept].on_opened(now);
-        self.turn_to(now, kept);
+        self.paths[index].on_opened(now);
+        self.turn_to(now, index);
+    }
+
+    /// Keeps a third path in place of the worse of the others once it has answered, or closes it if
+    /// they have recovered or it has not.
+    fn settle_third(&mut self, now: Time, net: &mut dyn Net) {
+        let Some(third) = self.paths.get(2) else { return };
+        if !self.is_lost(now) || third.is_overdue(now, self.seats.round_trip() * 0.5) {
+            net.close(self.paths.remove(2).conn);
+        } else if third.welcomed.is_some() {
+            let relay = third.relay;
+            let rank = |old: &Path| {
+                (old.relay == relay, old.welcomed.is_none(), old.is_stranded(), !old.is_active())
+            };
+            let worse = usize::from(rank(&self.paths[0]) <= rank(&self.paths[1]));
+            net.close(self.paths.remove(worse).conn);
+            if worse == 0 {
+                self.paths.swap(0, 1);
+                self.promote(now);
+            }
+            self.outputs.push(Output::Standby(self.paths[1].relay));
+        }
     }
 
     /// Takes the answer to its request to be admitted.
@@ -250,7 +277,9 @@ impl Viewer {
     }
 
     fn needs_standby(&self, now: Time) -> bool {
-        let Some(edge) = self.paths.first().filter(|it| it.welcomed.is_some()) else {
+        let Some(edge) =
+            self.paths.first().filter(|it| it.welcomed.is_some() && self.paths.len() <= 2)
+        else {
             return false;
         };
         let Some(standby) = self.paths.get(1) else {
@@ -276,12 +305,14 @@ impl Viewer {
         let is_silent = |path: &Path| path.owing(now) > LOST_AFTER;
         let is_late = |path: &Path| path.owing(now) > round_trip + UNAIDED_AFTER;
         match &self.paths[..] {
-            [edge, standby] => {
+            [edge, standby, ..] => {
                 let died_before = |one: &Path, other: &Path| {
                     one.owing(now) > other.owing(now) + round_trip + APART
                 };
                 let is_unaided = |one: &Path, other: &Path| {
-                    (is_useless(other) || died_before(other, one))
+                    (is_useless(other)
+                        || died_before(other, one)
+                        || (other.relay == one.relay && !is_useless(one)))
                         && (is_useless(one) || is_late(one))
                 };
                 is_unaided(edge, standby)

@@ -154,9 +154,9 @@ impl Anchor {
         let defers =
             is_local && age < HOME_WAIT && ingest.is_some_and(|it| self.links.is_alive(cx.now, it));
         // A home without the camera may have been replaced while it was cut off.
-        // So may one that is alone, unless the camera has found none better.
-        let is_sure =
-            self.has_camera() && (!cx.shard.summary.alone || ingest == Some(cx.shard.id()));
+        // One that is alone soon will be, unless the camera finds none better.
+        let is_sure = self.has_camera()
+            && (!cx.shard.summary.alone || ingest == Some(cx.shard.id()) || age >= NEWCOMER_WAIT);
         let decides = self.is_home(cx) && !defers && (is_sure || !request.party.newcomer);
         if decides || (is_local && !request.party.newcomer && age >= MOVER_WAIT) {
             if let Some(mut places) = self.choose(&request, cx) {
