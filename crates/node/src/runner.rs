@@ -23,9 +23,11 @@ const MAX_COMMANDS: usize = 1 << 16;
 /// Batches of packets read in one turn. A thread that falls behind reads all that is waiting, so
 /// that one burst answers several reports; but a flood cannot keep the machine from waking.
 const MAX_BATCHES: usize = 256;
-/// In one turn the machine is woken for at most this long, or for as long as was spent reading. So
-/// a thread that is behind with its sending still hears promptly, and acts on fresh reports.
+/// In one turn the machine is woken for at most this long, so that a thread that is behind with its
+/// sending still hears promptly, and acts on fresh reports.
 const WAKING_TIME: Span = Span::ms(3);
+/// But it gets as long as reading took, less this, so that a flood cannot starve it.
+const FAIR_READING: Span = Span::ms(6);
 /// A packet counts as having arrived when the kernel got it, but at most this long ago.
 const MAX_BACKDATING: Span = Span::ms(5);
 /// The longest sleep, so that an observer can keep time without a deadline of its own.
@@ -164,7 +166,7 @@ impl<M: Machine + Send + 'static> Runner<M> {
             for command in self.commands.try_iter().take(self.commands.len()) {
                 command(now, &mut self.host, sink);
             }
-            self.wake(WAKING_TIME.max(self.now - started));
+            self.wake(WAKING_TIME.max(self.now - started - FAIR_READING));
             self.handle.meter.sent(self.socket.sent_bytes());
             let (now, sink) = (self.now, &mut |burst: Burst<'_>| self.socket.send(burst));
             self.host.act(now, sink, |machine, net| observe(now, machine, net));
