@@ -31,6 +31,8 @@ const WELCOME_GAP = ms(150);
 const LEAD_FRAMES = 3;
 /** When the link comes back both relays answer together, and the edge is given this long to. */
 const EDGE_FIRST = ms(8);
+/** A standby's word counts against the edge's once it has been answering for this long. */
+const STEADY_AFTER = ms(700);
 /** The edge is doing well if its base has advanced this recently, beyond a frame. */
 const EDGE_WELL = ms(300);
 /** How long the least round trip is remembered, and what is assumed until it has been measured. */
@@ -38,7 +40,7 @@ const ROUND_TRIP = { memory: ms(30_000), first: ms(150) };
 
 /** A viewer's two paths, and their health. */
 export class Paths {
-  /** The edge, then the standby. */
+  /** The edge, then the standby, and for a moment a third if both seem to have failed. */
   readonly all: Path[] = [];
   take: Take | undefined;
   /** When the last picture was shown. */
@@ -146,7 +148,9 @@ function shouldLeave(now: Micros, edge: Path, standby: Path, isPrompt: boolean):
   if (edge.welcomed === undefined && standby.started && standby.isReady(now)) return true;
   // A standby is seldom heard from, and may be the very relay whose death has left the edge alone.
   const isFresh = standby.sign.answers >= edge.troubled;
-  const isCutOff = isFresh && edge.sign.alone && !standby.sign.alone;
+  // An edge also takes a moment to notice a relay that has just come back.
+  const isSteady = now - Math.max(standby.welcomed ?? NEVER, standby.recovered) > STEADY_AFTER;
+  const isCutOff = isFresh && isSteady && edge.sign.alone && !standby.sign.alone;
   const isUnfit = edge.leaving || isCutOff;
   // A keyframe that is under way would be delayed by a round trip, and a queue in the link made
   // longer by a relay that starts blind.

@@ -14,7 +14,7 @@ const APART = ms(250);
 /** Whether the standby is missing or of no use, and the edge can be asked for another. */
 export function needsStandby(now: Micros, paths: Paths): boolean {
   const [edge, standby] = paths.all;
-  if (edge?.welcomed === undefined) return false;
+  if (edge?.welcomed === undefined || paths.all.length > 2) return false;
   if (!standby || standby.leaving || standby.place.relay === edge.place.relay) return true;
   const isSilent = standby.isGone(now) || standby.isOverdue(now, paths.roundTrip);
   return (
@@ -36,7 +36,9 @@ export function isLost(now: Micros, { all, roundTrip }: Paths, hasChoice: boolea
   if (!edge) return true;
   if (!standby) return isUseless(edge) || isSilent(edge) || (hasChoice && isLate(edge));
   const isUnaided = (one: Path, other: Path) =>
-    (isUseless(other) || other.owing(now) > one.owing(now) + roundTrip + APART) &&
+    (isUseless(other) ||
+      (other.place.relay === one.place.relay && !isUseless(one)) ||
+      other.owing(now) > one.owing(now) + roundTrip + APART) &&
     (isUseless(one) || isLate(one));
-  return isUnaided(edge, standby) || isUnaided(standby, edge) || all.every(isSilent);
+  return isUnaided(edge, standby) || isUnaided(standby, edge) || [edge, standby].every(isSilent);
 }

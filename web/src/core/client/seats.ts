@@ -12,6 +12,10 @@ import { Path } from "./path";
 const MOVE_SPREAD = ms(400);
 /** If there is none to be had, it asks again after one to two times this. */
 const MOVE_RETRY = ms(700);
+/** A relay that has not shaken hands is dialled afresh after this long. */
+const REDIAL_AFTER = ms(1500);
+/** A third path, which has shaken hands, gets a round trip and this long to welcome the viewer. */
+const THIRD_SLACK = ms(250);
 /** A relay that has failed is avoided for this long, which is longer than a home takes to notice. */
 const AVOID_FOR = ms(2500);
 const MAX_AVOIDED = 4;
@@ -72,7 +76,9 @@ export class Seats {
     const dead = this.paths.all.findLast((path) => now - path.heard > DEAD_AFTER);
     if (dead) this.lose(now, dead);
     this.hasChoice ||= this.paths.all.length > 1;
-    if (isLost(now, this.paths, this.hasChoice)) this.door.knock(Math.max(now, this.rejoinAt));
+    const lost = isLost(now, this.paths, this.hasChoice);
+    if (this.paths.all.length > 2) this.settleThird(now, lost);
+    else if (lost) this.door.knock(Math.max(now, this.rejoinAt));
     else this.door.shut();
     this.door.wake(now);
     const [edge, standby] = this.paths.all;
@@ -81,7 +87,7 @@ export class Seats {
     } else if (this.moveAt === NEVER) {
       if (standby) this.avoid(now, standby);
       // A seat that was never taken is this viewer's trouble alone, and starts no rush.
-      const isUntaken = standby && standby.welcomed === undefined;
+      const isUntaken = standby?.welcomed === undefined || standby.place.relay === edge.place.relay;
       this.moveAt = now + (isUntaken ? 0 : MOVE_SPREAD * Math.random());
     } else if (this.moveAt <= now) {
       this.moveAt = now + MOVE_RETRY * (1 + Math.random());
@@ -104,9 +110,12 @@ export class Seats {
   onSpareSeat(now: Micros, places: readonly Place[]): void {
     if (!needsStandby(now, this.paths)) return;
     const [edge, old] = this.paths.all;
-    // A new connection to a relay that answers would gain nothing.
-    const answers = old?.welcomed !== undefined && !old.leaving && !old.isMute(now);
-    const held = [edge, answers ? old : undefined].map((path) => path?.place.relay);
+    // A new connection to a relay that answers, or has only just been dialled, would gain nothing.
+    const isFresh = (path: Path) =>
+      path.welcomed === undefined ? now - path.dialled < REDIAL_AFTER : !path.isMute(now);
+    const held = [edge, old && isFresh(old) && !old.leaving ? old : undefined].map(
+      (path) => path?.place.relay,
+    );
     const place = places.find(({ relay }) => !held.includes(relay));
     // A draining standby goes even if there is no other. A silent one may yet come back.
     if (old && (old.leaving || place)) this.paths.remove(now, old);
@@ -126,19 +135,37 @@ export class Seats {
   }
 
   /**
-   * Takes a new connection, made because the others had failed, in place of the worse of them.
-   * The better may be about to recover, so it stays the edge until the new one leads.
+   * Takes a new connection, made because the others had failed, and asks for media at once. They
+   * may be about to recover, so they stay until it has answered.
    */
   private rejoin(now: Micros, path: Path): void {
     this.door.pass(path.connection);
     this.rejoinAt = now + this.rejoinWait;
     this.rejoinWait = Math.min(this.rejoinWait * 2, REJOIN_WAIT.longest);
-    const flaws = (old: Path) => 2 * Number(old.stranded) + Number(!old.active);
-    const welcomed = this.paths.all.filter((old) => old.welcomed !== undefined);
-    const kept = welcomed.sort((a, b) => flaws(a) - flaws(b)).slice(0, 1);
     path.onOpened(now);
-    this.paths.replace(now, [...kept, path]);
+    this.paths.all.push(path);
     this.paths.turnTo(now, path);
+  }
+
+  /**
+   * Keeps a third path in place of the worse of the others once it has answered, or closes it if
+   * they have recovered or it has not.
+   */
+  private settleThird(now: Micros, lost: boolean): void {
+    const [{ paths }, [edge, standby, third]] = [this, this.paths.all];
+    if (!edge || !standby || !third) return;
+    const flaws = (old: Path) =>
+      [
+        old.place.relay === third.place.relay,
+        old.welcomed === undefined,
+        old.stranded,
+        !old.active,
+      ].reduce((rank, flaw) => 2 * rank + Number(flaw), 0);
+    if (lost && third.welcomed !== undefined) {
+      paths.replace(now, flaws(edge) <= flaws(standby) ? [edge, third] : [third, standby]);
+    } else if (!lost || now - third.dialled > paths.roundTrip + THIRD_SLACK) {
+      paths.remove(now, third);
+    }
   }
 
   private onDoorMessage(now: Micros, connection: Connection, message: Answer): void {
