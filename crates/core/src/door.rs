@@ -43,6 +43,7 @@ pub(crate) struct Door {
 #[derive(Debug)]
 struct Attempt {
     conn: ConnId,
+    address: SocketAddr,
     dialled: Time,
 }
 
@@ -94,7 +95,12 @@ impl Door {
 
     /// Whether a connection is one of its attempts.
     pub fn owns(&self, conn: ConnId) -> bool {
-        self.attempts.iter().any(|attempt| attempt.conn == conn)
+        self.address(conn).is_some()
+    }
+
+    /// Where an attempt was dialled to.
+    pub fn address(&self, conn: ConnId) -> Option<SocketAddr> {
+        Some(self.attempts.iter().find(|attempt| attempt.conn == conn)?.address)
     }
 
     /// An attempt has shaken hands, and is given time to answer.
@@ -134,7 +140,7 @@ impl Door {
             net.close(self.attempts.remove(0).conn);
         }
         if let Some(&address) = addresses.nth(self.dials % count.max(1)) {
-            self.attempts.push(Attempt { conn: net.dial(address), dialled: now });
+            self.attempts.push(Attempt { conn: net.dial(address), address, dialled: now });
             (self.turn, self.dials) = (self.turn + 1, self.dials + 1);
         }
     }

@@ -155,10 +155,12 @@ impl Camera {
         self.outputs.drain(..).chain(self.saver.iter_mut().flat_map(Saver::outputs))
     }
 
-    /// Takes on a relay that has agreed to be a home, in place of one that has failed.
-    fn adopt(&mut self, now: Time, conn: ConnId, place: Place, net: &mut dyn Net) {
+    /// Takes on a relay that has agreed to be a home, in place of one that has failed. One that is
+    /// `alone` is better only than one that is silent.
+    fn adopt(&mut self, now: Time, conn: ConnId, (place, alone): (Place, bool), net: &mut dyn Net) {
         let same = self.homes.iter().position(|home| home.place.relay == place.relay);
-        let spent = |&index: &usize| self.homes.get(index).is_none_or(|home| !home.is_sound(now));
+        let is_kept = |home: &Home| if alone { home.is_there(now) } else { home.is_sound(now) };
+        let spent = |&index: &usize| !self.homes.get(index).is_some_and(is_kept);
         let free = (self.homes.len() < 2).then_some(self.homes.len());
         let Some(index) = same.or(free).or([1, 0].into_iter().find(spent)).filter(spent) else {
             return net.close(conn);
@@ -168,6 +170,7 @@ impl Camera {
         let mut home =
             Home::new(now, conn, place, measured.unwrap_or(self.cache.take().full_rate()));
         home.outlet.watch(self.watched);
+        home.alone = alone;
         match self.homes.get_mut(index) {
             Some(old) => net.close(std::mem::replace(old, home).conn),
             None => self.homes.push(home),
@@ -276,13 +279,13 @@ impl Machine for Camera {
                 self.search.ticket = Some(ticket);
             }
             (Event::Message(Message::Candidates { places }), _) => {
-                self.search.on_candidates(places, net);
+                self.search.on_candidates(now, conn, places, net);
                 self.review(now, net);
             }
             (event, Some(index)) => self.on_home_event(now, index, event, net),
             (event, None) => {
-                if let Some(place) = self.search.handle(now, conn, &event, net) {
-                    self.adopt(now, conn, place, net);
+                if let Some((place, alone)) = self.search.handle(now, conn, &event, net) {
+                    self.adopt(now, conn, (place, alone), net);
                 }
                 self.review(now, net);
             }

@@ -37,6 +37,8 @@ struct Trial {
     place: Place,
     since: Time,
     insist: bool,
+    /// Whether its relay has said that it is cut off from the others.
+    alone: bool,
 }
 
 impl Search {
@@ -51,9 +53,28 @@ impl Search {
         }
     }
 
-    pub fn on_candidates(&mut self, mut places: Vec<Place>, net: &mut dyn Net) {
+    /// Takes the candidates that came on `conn`. If that is to one of the best two, it is kept.
+    pub fn on_candidates(
+        &mut self,
+        now: Time,
+        conn: ConnId,
+        mut places: Vec<Place>,
+        net: &mut dyn Net,
+    ) {
         places.truncate(MAX_CANDIDATES);
         self.tried.retain(|&relay, _| places.iter().any(|place| place.relay == relay));
+        let address = self.door.address(conn);
+        if let Some(place) = places.iter().take(2).find(|place| Some(place.address) == address) {
+            self.door.pass(conn, net);
+            self.tried.insert(place.relay, now);
+            self.trials.push(Trial {
+                conn,
+                place: place.clone(),
+                since: now,
+                insist: false,
+                alone: false,
+            });
+        }
         self.candidates = places;
         self.door.shut(net);
     }
@@ -79,7 +100,13 @@ impl Search {
         for _ in sound + hopes..2 {
             let Some(place) = self.next(now, homes, is_cut_off) else { break };
             let insist = self.tried.insert(place.relay, now).is_some() || running;
-            self.trials.push(Trial { conn: net.dial(place.address), place, since: now, insist });
+            self.trials.push(Trial {
+                conn: net.dial(place.address),
+                place,
+                since: now,
+                insist,
+                alone: false,
+            });
         }
         if !homes.iter().any(|home| home.is_there(now)) {
             self.door.knock(now + ASK_AGAIN_AFTER);
@@ -89,14 +116,15 @@ impl Search {
         self.door.wake(now, net);
     }
 
-    /// Takes an event on a connection that is not a home. Returns its place if it may become one.
+    /// Takes an event on a connection that is not a home. Returns its place if it may become one,
+    /// and whether it is alone.
     pub fn handle(
         &mut self,
         now: Time,
         conn: ConnId,
         event: &Event<'_>,
         net: &mut dyn Net,
-    ) -> Option<Place> {
+    ) -> Option<(Place, bool)> {
         let trial = self.trials.iter().position(|trial| trial.conn == conn);
         match (event, trial) {
             (Event::Opened, Some(index)) => {
@@ -106,7 +134,11 @@ impl Search {
                 self.trials.extract_if(.., is_twin).for_each(|twin| net.close(twin.conn));
             }
             (Event::Message(Message::Welcome { relay }), Some(index)) => {
-                return Some(Place { relay: *relay, ..self.trials.remove(index).place });
+                let Trial { place, alone, .. } = self.trials.remove(index);
+                return Some((Place { relay: *relay, ..place }, alone));
+            }
+            (Event::Message(Message::Alone { alone }), Some(index)) => {
+                self.trials[index].alone = *alone
             }
             (Event::Message(Message::Leave) | Event::Closed, Some(index)) => {
                 net.close(self.trials.remove(index).conn);

@@ -38,9 +38,9 @@ const MAX_HOLD: Span = Span::ms(135);
 const SHARP_MEMORY: Span = Span::ms(800);
 /// A frame this late is a step in catching up, and is shown only so that the picture does not freeze.
 const STALE: Span = Span::ms(60);
-/// The first picture waits this long for the chain to reach the present. One shown before that
+/// The first picture waits until this long after the take was known for the chain to reach the present. One shown before that
 /// has nothing in hand behind it, and may stand for as long as a keyframe takes.
-const FIRST_HOLD: Span = Span::ms(1500);
+const FIRST_HOLD: Span = Span::ms(1800);
 /// When the base stops coming, the last frames in hand are spread out, so that the picture slows
 /// before it stands: up to this many of them, and this share of those that the delay holds.
 const MAX_RESERVE: usize = 2;
@@ -188,7 +188,7 @@ impl Screen {
             showing.transit.push(now, now - header.captured);
             showing.keyframe =
                 showing.keyframe.max(header.parent.is_none().then_some(header.frame));
-            showing.first_by = showing.first_by.min(now + FIRST_HOLD);
+
             showing.newest = showing.newest.max(Some((header.frame, header.captured)));
         }
         let Some(unit) = self.assembler.push(now, fragment)? else { return Ok(None) };
@@ -211,6 +211,7 @@ impl Screen {
     /// The picture to show now, if there is a new one.
     pub fn poll(&mut self, now: Time) -> Option<Picture> {
         let showing = self.showing.as_mut()?;
+        showing.first_by = showing.first_by.min(now + FIRST_HOLD);
         let picture = showing.choose(now, &self.head)?;
 
         let step = showing.take.frame_span() * DELAY_STEP;

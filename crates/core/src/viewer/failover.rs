@@ -119,8 +119,10 @@ fn should_leave(now: Time, edge: &Path, standby: &Path, is_prompt: bool) -> bool
     // A standby is seldom heard from, and may be the very relay whose death has left the edge alone.
     let is_fresh = edge.troubled.is_some_and(|since| standby.sign.answers >= since);
     // An edge also takes a moment to notice a relay that has just come back.
-    let is_steady =
-        standby.welcomed.is_some_and(|at| now - at.max(standby.recovered) > STEADY_AFTER);
+    let is_new = edge.troubled.is_some_and(|since| standby.dialled > since);
+    let back =
+        standby.welcomed.filter(|_| is_new).unwrap_or(standby.recovered).max(standby.recovered);
+    let is_steady = now - back > STEADY_AFTER;
     let is_cut_off = is_fresh && is_steady && edge.sign.alone && !standby.sign.alone;
     if standby.has_camera && edge.has_camera {
         // A keyframe that is under way would be delayed by a round trip, and a queue in the link

@@ -33,8 +33,8 @@ const MAX_HOLD = ms(135);
 const SHARP_MEMORY = ms(800);
 /** A frame this late is a step in catching up, shown only so that the picture does not freeze. */
 const STALE = ms(60);
-/** The first picture waits this long for the chain to reach the present. */
-const FIRST_HOLD = ms(1500);
+/** The first picture waits until this long after the take was known for the chain to reach the present. */
+const FIRST_HOLD = ms(1800);
 /** When the base stops coming, this many of the last frames, and this share, are spread out. */
 const MAX_RESERVE = 2;
 const RESERVE_SHARE = 0.34;
@@ -118,7 +118,7 @@ export class Showing {
     if (header.track === BASE) {
       this.transit.push(now, now - header.captured);
       if (header.parent === null) this.keyframe = Math.max(this.keyframe, header.frame);
-      this.firstBy = Math.min(this.firstBy, now + FIRST_HOLD);
+
       if (!this.newest || header.frame > this.newest.frame) this.newest = header;
     }
     const unit = this.assembler.push(now, fragment);
@@ -133,6 +133,7 @@ export class Showing {
   }
 
   poll(now: Micros, detour: Micros): Picture | undefined {
+    this.firstBy = Math.min(this.firstBy, now + FIRST_HOLD);
     const picture = this.choose(now);
     if (!picture) return undefined;
     // On the links that suit a thin take, even the quickest packet is long on its way.

@@ -90,8 +90,8 @@ impl Anchor {
             stalest.into_iter().for_each(|(&stalest, _)| cx.close(stalest));
         }
         let mut source = Source::new(pass, cx);
-        cx.net.send(conn, Message::Welcome { relay: cx.shard.id() });
         source.tell_alone(conn, cx);
+        cx.net.send(conn, Message::Welcome { relay: cx.shard.id() });
         self.sources.insert(conn, source);
         self.reconcile(cx);
     }
