@@ -11,9 +11,11 @@ use crate::quantity::{Rate, Time};
 const LIGHTER_SHARE: f64 = 0.85;
 const LIGHTER_BY_VIEWERS: f64 = 16.0;
 /// A tour that has all the edges it should have takes one more for each so many, from relays with
-/// less than this share of its heaviest's usage. Otherwise a new relay would get nothing from it.
-const EDGES_PER_SPARE: usize = 8;
+/// less than this share of its edges' mean usage. Otherwise a new relay would get nothing from it.
+const EDGES_PER_SPARE: usize = 6;
 const IDLE_SHARE: f64 = 0.5;
+/// But not while more than this share of its viewers are arriving: many relays look idle then.
+const ARRIVING_SHARE: f64 = 0.02;
 /// The most viewers that move in one round in a region. Each costs a handshake and its chains.
 const MAX_SHIFTS: usize = 256;
 
@@ -96,12 +98,14 @@ impl Roster {
         let demand = edges.iter().fold(Rate::ZERO, |sum, edge| sum + edge.load.demand);
         let viewers: u32 = edges.iter().map(|edge| edge.seated()).sum();
         let each = demand * (1.0 / f64::from(viewers.max(1)));
-        let heaviest = edges.iter().map(|edge| edge.usage(take)).fold(0.0, f64::max);
+        let mean = edges.iter().map(|edge| edge.usage(take)).sum::<f64>() / edges.len() as f64;
+        let arriving = edges.iter().map(|edge| edge.viewers).sum::<u32>() - viewers;
+        let is_settled = f64::from(arriving) <= f64::from(viewers) * ARRIVING_SHARE;
         others.retain(|relay| relay.has_room(outlook));
         others.sort_by(|a, b| a.usage(take).total_cmp(&b.usage(take)));
         let spread = self.spread(region);
         for other in others {
-            let is_idle = other.usage(take) < heaviest * IDLE_SHARE;
+            let is_idle = is_settled && other.usage(take) < mean * IDLE_SHARE;
             if edges.len() < spread + if is_idle { spread / EDGES_PER_SPARE } else { 0 } {
                 edges.push(other);
             }

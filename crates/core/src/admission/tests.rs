@@ -189,12 +189,14 @@ fn a_tour_closes_its_own_share_of_a_wide_gap_and_leaves_a_narrow_one() {
 
 #[test]
 fn a_tour_that_has_all_its_edges_takes_on_a_few_idle_relays_but_no_others() {
-    let targets = |work| {
+    let targets = |work, arriving| {
         let mut home = Home::new(50, 80_000.0);
         (0..32).for_each(|relay| home.fill(relay, 200, 200));
         (32..50).for_each(|relay| home.fill(relay, 0, work));
+        home.admit(arriving);
         let shifts = home.ask(|home, outlook| home.roster.shifts(Time(0), outlook));
         tally(shifts.into_iter().map(|(_, place)| place.relay)).len()
     };
-    assert!((1..=4).contains(&targets(0)) && targets(120) == 0);
+    assert!((1..=5).contains(&targets(0, 0)));
+    assert_eq!([targets(120, 0), targets(0, 1000)], [0, 0]);
 }
