@@ -39,4 +39,4 @@ same units. That is a second insertion for a small call, and in return a call on
 - *Standbys were drawn evenly.* In a rolling restart of 16 relays with 2,000 viewers, those restarted last piled up 460
   against a mean of 125. Drawing the lighter more often leaves at most 368, now on those restarted first. A model of
   the draw gives 330 to 420 for every weighting tried, since a standby is chosen long before it is used. Getting nearer
-  the mean needs viewers to move a second time, which is not built.
+  the mean needs viewers to move a second time: see [even-seats.md](even-seats.md).

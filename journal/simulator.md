@@ -58,7 +58,7 @@ wall time at a load of 75. Many runs side by side should have one thread each, a
 | Busiest relay's egress over the mean | 1.14 | **1.64** |
 | CPU, wall time, peak memory | 1,160 s, 470 s, 5.8 GiB | 12,500 s, 426 s, 52 GiB |
 
-Fleet misses the aim of 1.3 for balance. A tenth of it, with one tour on 10 relays, gave 1.06 and 1.09. We have not
-measured why. The likely cause is that a call spreads over at most 32 edges, so that six tours overlap unevenly on 100 relays.
+Fleet misses the aim of 1.3 for balance. A tenth of it, with one tour on 10 relays, gave 1.06 and 1.09. We guessed at
+the limit of 32 edges to a call, wrongly: [even-seats.md](even-seats.md) has the cause, and the 1.16 that it is now.
 
 A small scenario gains nothing from many threads: on the idle Xeon, swing takes 10 s on 4 and 13 s on 20.
