@@ -74,7 +74,8 @@ impl Scheduler<'_, '_> {
             let limit = if claim.track.is_essential() { room.max(essential_room) } else { room };
             if used >= limit {
                 starved = true;
-                claims.remove(index);
+                let is_essential = claim.track.is_essential();
+                claims.retain(|it| it.track.is_essential() && !is_essential);
                 continue;
             }
             used += self.serve(claim, limit - used);
