@@ -39,3 +39,30 @@ faults, fell from 741, 866 and 708 ms to 470, 470 and 187.
 - That one connection for each ticket is enough. After an outage the new one closed the old just as that recovered.
 
 **What is left** is in `docs/promises.md`: a keyframe that takes most of the 500 ms by itself, at the moment of a fault.
+
+## Sharp again within a second
+
+The report counts any blur that begins in the second after a fault, whatever its cause. So each scenario was also run with
+faults that were noted but did nothing. Viewers and faults for which it took over 1 s, in `sim`, seeds 11 and 12:
+
+| | With faults | Without | p99 with, ms | p99 without |
+|---|---|---|---|---|
+| `failover.toml` | 6 of 2,906 | 3 of 2,695 | 712 | 449 |
+| `audit.toml`, but for its far cohort | 6 of 960 | 3 of 851 | 852 | 715 |
+| Its far cohort: snap turns, 150 ms away, on 12x6 | 24 of 415 | 18 of 375 | 1,406 | 1,252 |
+
+Most of the tail is a turn or a fall of the link late in that second. Three causes were real:
+
+- **A trunk sent children before their parents.** A standby that begins to pull tiles gets every track's chain, and only then says
+  which are watched. Their new units went first, while their chains waited behind all the others, and the focus had holes for
+  400 ms. Now what waits moves up with its track (`Trunk::hasten`).
+- **A full ingest starved its trunks.** Its own viewers' tiles kept its queue deeper than a trunk may send into, and an edge got no
+  tiles for one or two seconds. Those now come last.
+- **A feed asked for a level that its relay was not being sent,** and its viewer saw the base. It now sends the highest that flows.
+
+When the ingest dies, most viewers now see no blur at all, where the median was 440 ms. They hold the last sharp frame and then
+leap to the first new one ([when-a-tile-is-needed.md](when-a-tile-is-needed.md)), so about eight frames are skipped instead.
+
+**Still over a second:** a home that is cut off from the other relays but not from the camera. Its silence is believed after
+750 ms, or after 1.5 s if it still hears the others, and the slowest viewers are sharp after 1.9 to 2.4 s. Believing it sooner would
+take faster heartbeats on every link of every call, and a false alarm costs each tile's chain.

@@ -3,6 +3,9 @@
 **Problem.** A cold tile costs half a second of its own bytes, the link has about 30% to spare, and its rate changes
 under us. Something must decide, 30 to 60 times a second, which few kilobytes are worth most.
 
+This is the first design. [when-a-tile-is-needed.md](when-a-tile-is-needed.md) has what was changed since: the margin, where a
+tile is entered, and the constants.
+
 ## The design
 
 - **The viewer plays out 270 ms late, and tells the relay when each frame is due.** The relay then has eight frames in

@@ -2,7 +2,7 @@
 //!
 //! The rate is handed out in the order of sacrifice, reversed: the focus, the tiles that the focus
 //! may move to, the rest of the viewport, something to fall back on, and last of all higher levels.
-//! `journal/scheduling.md` says how the constants were found.
+//! `journal/when-a-tile-is-needed.md` says how the constants were found.
 
 use smallvec::SmallVec;
 
