@@ -50,8 +50,6 @@ runs over 13 variants, on training traces, with the guards as penalties.
 It costs 5% more bytes. A relay core carried 524 and 538 viewers, against 526 and 545 before (400 viewers, alternating runs on
 a shared 32-core Xeon VM).
 
-FIGURES
-
 ## What failed
 
 | Idea | Result |

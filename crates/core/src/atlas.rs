@@ -20,7 +20,7 @@ const EDGE_DEG: f32 = 0.4;
 /// Tiles farther than this from the focus, and outside the viewport, are left out.
 const REACH_DEG: f32 = 30.0;
 /// Heads turn more readily than they nod, so a degree of pitch counts as this many of yaw.
-const NOD_WEIGHT: f32 = 1.9;
+const NOD_WEIGHT: f32 = 2.15;
 /// This many points are a noticeable part of the focus: 3% of it.
 const NOTICEABLE_POINTS: usize = 33;
 /// The most atlases kept for sharing. Each takes a few megabytes once every gaze has been seen.

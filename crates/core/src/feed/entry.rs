@@ -13,7 +13,7 @@ use crate::unit::{Frame, Level, Track, UnitId};
 /// A unit this many frames from its parent is one that long chains are made of.
 const LONG_STEP: Frame = 3;
 /// This share of the base's rate goes ahead of a chain.
-const BASE_AHEAD_SHARE: f64 = 0.55;
+const BASE_AHEAD_SHARE: f64 = 0.75;
 /// A viewer shows a frame about this early if it makes the focus sharp again. Each such leap skips
 /// frames, and so the wait for a frame's proper time still counts by this share.
 const LEAP: Span = Span::ms(100);

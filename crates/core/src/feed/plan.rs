@@ -27,11 +27,11 @@ const MARGIN_S: f32 = 0.9;
 /// Those that it may need within this long are about to enter it.
 const ENTERING_S: f32 = 0.21;
 /// A tile is had ready after this share of the time until it may be needed.
-const READY_SHARE: f32 = 0.62;
+const READY_SHARE: f32 = 0.47;
 
 /// How full the link may be, at nominal rates, for a tile to be added. Tiles about to enter the
 /// focus may overfill it: they take the place of those that are leaving.
-const FILL_ENTERING: f32 = 1.1;
+const FILL_ENTERING: f32 = 1.15;
 const FILL_MARGIN: f32 = 0.98;
 const FILL_VIEW: f32 = 0.9;
 const FILL_RISING: f32 = 1.0;
@@ -39,11 +39,11 @@ const FILL_SPARE: f32 = 0.72;
 /// A tile that has a higher level from the spare rate keeps it until the link is this much fuller.
 const FILL_HELD: f32 = 0.1;
 /// A fallback counts for this share of its track: it has few units, and goes in idle time.
-const FALLBACK_COST: f32 = 0.4;
+const FALLBACK_COST: f32 = 0.55;
 
 /// How long each kind of want gives way to the focus.
 const WAIT_MARGIN_MS: f32 = 20.0;
-const WAIT_MARGIN_MS_A_S: f32 = 370.0;
+const WAIT_MARGIN_MS_A_S: f32 = 460.0;
 const WAIT_RISING_MS: f32 = 330.0;
 const WAIT_FALLBACK_MS: f32 = 400.0;
 const WAIT_SPARE_MS: f32 = 600.0;
@@ -52,7 +52,7 @@ const WAIT_SPARE_MS: f32 = 600.0;
 const WAIT_VIEW_MS_A_SPHERE: f32 = 7800.0;
 const MAX_WAIT_VIEW_MS: f32 = 260.0;
 /// A tile that only touches the viewport waits longer, and each degree of depth takes this off.
-const WAIT_EDGE_MS: f32 = 58.0;
+const WAIT_EDGE_MS: f32 = 42.0;
 const WAIT_LESS_MS_A_DEG: f32 = 5.0;
 
 /// The period of a want that is not timed.

@@ -13,11 +13,11 @@ const FAST_DEG_S: f32 = 170.0;
 /// Below this, it moves about two degrees in a frame.
 const SLOW_DEG_S: f32 = 60.0;
 /// A slow head's velocity dies away with this time constant. Nods die sooner than turns.
-const DAMPING_S: f32 = 0.67;
-const PITCH_SHARE: f32 = 0.68;
+const DAMPING_S: f32 = 0.75;
+const PITCH_SHARE: f32 = 0.8;
 /// How far beyond a burst's arrival the two forecasts look.
 pub(super) const NEXT_S: f32 = 0.12;
-pub(super) const LATER_S: f32 = 0.44;
+pub(super) const LATER_S: f32 = 0.55;
 /// A fast turn goes on for about this long at its present speed, and never longer than the next.
 const FAST_COAST_S: f32 = 0.115;
 const MAX_LEFT_S: f32 = 0.25;

@@ -16,7 +16,7 @@ const IN_VIEW_DEG: i8 = 2;
 const DEEPEST_DEG: i8 = 20;
 /// How fast a head is allowed to stray: at rest, and as a share of its speed up to a limit.
 const STRAY_DEG_S: f32 = 19.0;
-const STRAY_SHARE: f32 = 0.21;
+const STRAY_SHARE: f32 = 0.18;
 const STRAY_UP_TO_DEG_S: f32 = 100.0;
 /// A tile that the atlas does not list is taken to be this far.
 const FAR_DEG: i8 = 40;
@@ -101,8 +101,8 @@ mod tests {
     fn a_tile_ahead_is_needed_soon_and_one_behind_not_for_long() {
         let (next, later) = (Gaze::new(10.0, 0.0), Gaze::new(36.0, 0.0));
         let [ahead, behind] = [13, 11].map(|tile| needed_s(next, later, tile));
-        assert!((0.1..0.3).contains(&ahead[0]) && ahead[1] == NEVER_S, "{ahead:?}");
-        assert!(behind[0] == 0.0 && (0.2..0.5).contains(&behind[1]), "{behind:?}");
+        assert!((NEXT_S..LATER_S).contains(&ahead[0]) && ahead[1] == NEVER_S, "{ahead:?}");
+        assert!(behind[0] == 0.0 && (ahead[0]..1.0).contains(&behind[1]), "{behind:?}");
     }
 
     #[test]

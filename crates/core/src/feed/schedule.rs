@@ -20,11 +20,11 @@ const ESSENTIAL_HEAD_START: Span = Span::ms(235);
 const MEANWHILE_PATIENCE: Span = Span::ms(75);
 /// A tile's frames from before it is needed give way for this much longer, and those from after.
 const BEFORE_PATIENCE: Span = Span::ms(360);
-const AFTER_PATIENCE: Span = Span::ms(200);
+const AFTER_PATIENCE: Span = Span::ms(300);
 /// So does the chain into a tile's own level, while another level stands in for it.
 const CHANGE_PATIENCE: Span = Span::ms(270);
 /// A fallback is not renewed when its next keyframe is less than this far beyond the newest frame.
-const FALLBACK_WAIT: Span = Span::ms(230);
+const FALLBACK_WAIT: Span = Span::ms(310);
 
 type Claims = SmallVec<[Claim; 32]>;
 
