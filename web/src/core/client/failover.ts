@@ -149,7 +149,8 @@ function shouldLeave(now: Micros, edge: Path, standby: Path, isPrompt: boolean):
   // A standby is seldom heard from, and may be the very relay whose death has left the edge alone.
   const isFresh = standby.sign.answers >= edge.troubled;
   // An edge also takes a moment to notice a relay that has just come back.
-  const isSteady = now - Math.max(standby.welcomed ?? NEVER, standby.recovered) > STEADY_AFTER;
+  const joined = standby.dialled > edge.troubled ? standby.welcomed : undefined;
+  const isSteady = now - Math.max(joined ?? -NEVER, standby.recovered) > STEADY_AFTER;
   const isCutOff = isFresh && isSteady && edge.sign.alone && !standby.sign.alone;
   const isUnfit = edge.leaving || isCutOff;
   // A keyframe that is under way would be delayed by a round trip, and a queue in the link made

@@ -149,7 +149,7 @@ export class Seats {
 
   /**
    * Keeps a third path in place of the worse of the others once it has answered, or closes it if
-   * they have recovered or it has not.
+   * they have recovered, it has not, or it leads to a relay that was answering all along.
    */
   private settleThird(now: Micros, lost: boolean): void {
     const [{ paths }, [edge, standby, third]] = [this, this.paths.all];
@@ -161,9 +161,12 @@ export class Seats {
         old.stranded,
         !old.active,
       ].reduce((rank, flaw) => 2 * rank + Number(flaw), 0);
-    if (lost && third.welcomed !== undefined) {
+    const isTwin = (old: Path) =>
+      old.place.relay === third.place.relay && old.welcomed !== undefined && !old.isMute(now);
+    const isNeeded = lost && ![edge, standby].some(isTwin);
+    if (isNeeded && third.welcomed !== undefined) {
       paths.replace(now, flaws(edge) <= flaws(standby) ? [edge, third] : [third, standby]);
-    } else if (!lost || now - third.dialled > paths.roundTrip + THIRD_SLACK) {
+    } else if (!isNeeded || now - third.dialled > paths.roundTrip + THIRD_SLACK) {
       paths.remove(now, third);
     }
   }
