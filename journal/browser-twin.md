@@ -29,3 +29,8 @@ them. The relay is told nothing, and finds the rate as it would any other: 8.0 a
 
 **The link in the overlay.** It first showed the rate that arrives, which is all that a viewer knows: 3.8 Mbit/s on a
 link of 25. That says nothing about the link, so the viewer now asks its edge for the estimate.
+
+**Where the twins differ on purpose.** Vectors hold the screen and the wire, but `viewer/` is kept level by reading, and
+fell behind twice. Two waits are longer in the browser. Its door tries a relay each 400 ms and never hurries, because
+browsers slow down a page whose handshakes fail. And a path is overdue after 4.5 round trips and a second, not 2.5 and
+200 ms: a WebSocket takes four, after WebTransport's head start, and would else be given up just before it opened.

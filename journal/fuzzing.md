@@ -34,12 +34,27 @@ the promise that frame numbers only increase. It showed as an overflow. The nati
 browser's now queue a frame once. After that fix, both hostile targets ran for another 10 minutes
 (97,000 and 86,000 runs) and found nothing.
 
+**Again, after the protocol had changed** (at commit 1954f2b; `quic_frames` and `scenario` a little before). Ten minutes
+and one process each, on the same kind of machine, with no finding:
+
+| Target | Runs | Edges | Target | Runs | Edges |
+|---|---|---|---|---|---|
+| `datagram` | 258 million | 845 | `connection` | 439,000 | 9,677 |
+| `message` | 61 million | 2,539 | `recording` | 174,000 | 2,582 |
+| `credentials` | 11 million | 2,378 | `hostile_clients` | 54,000 | 12,485 |
+| `member` | 50 million | 1,800 | `hostile_relays` | 56,000 | 13,384 |
+| `quic_frames` | 127 million | 202 | `scenario`, which is new | 2.1 million | 3,023 |
+
+`recording` writes real files, and ran 25 times slower than before, on a machine whose disk was busy; it reached less.
+The targets had a workspace and a lock file of their own, and nothing compiled them. Now they are in the main
+workspace, so `make lint` does, with the stable compiler.
+
 **What did not work at first.** With libFuzzer's usual slow growth of inputs, and datagrams altered
 only by splicing bytes, the hostile targets found nothing in 150 s. With long inputs from the start,
 and whole integers set to near powers of two, the finding came within two minutes.
 
 **Not fuzzed:** HTTP, TLS, WebSocket and protobuf framing, which are libraries'; and what only the
-user's own machine feeds in: scenarios, traces, histories, the cached reel and ffmpeg's output.
+user's own machine feeds in: histories, the cached reel and ffmpeg's output.
 
 ## Hostile peers
 
