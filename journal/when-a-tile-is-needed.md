@@ -15,7 +15,7 @@ Some forty timelines of late turns (gaze, tiles shown and units received, every 
 
 ## The design
 
-- **Distance is how far the head must turn for a tile to matter:** to cover 3% of the focus, a nod counting 1.9 times
+- **Distance is how far the head must turn for a tile to matter:** to cover 3% of the focus, a nod counting about twice
   (`Nearby::turn_deg`).
 - **Each tile gets a period.** That distance closes as forecast, and by 19 degrees a second and a fifth of the head's speed
   besides (`feed/rank.rs`). The margin is whatever may be needed within 0.9 s. A tile is entered at the frame that is needed.
@@ -44,11 +44,31 @@ changing its constant.
 | Every frame of a tile, whenever it is needed | 0.72 | 3.02 | 3.41 | 4.37 | 4.95 | 2.16 | 1.93 | 3.15 | 2.60 |
 | No leap | 0.68 | 2.57 | 3.31 | 5.04 | 4.53 | 2.16 | 1.90 | 3.32 | 2.55 |
 
-The third row overstates its part, as the other constants were not fitted anew. They came from about 650 mirrored pairs of
-runs over 13 variants, on training traces, with the guards as penalties.
+The third row overstates its part, as the other constants were not fitted anew. They came from about 1,200 mirrored pairs of
+runs over 13 variants, on training traces, with the guards as penalties. The last 550 came after this table, and gained only 1%.
 
 It costs 5% more bytes. A relay core carried 524 and 538 viewers, against 526 and 545 before (400 viewers, alternating runs on
 a shared 32-core Xeon VM).
+
+On the traces that no tuning saw, with the published scenarios and variants, in `sim`: percent in time / p99 in ms.
+"Now" includes everything else that changed since 19f4123. Every guard holds in all of these runs.
+
+| | Before, seed 301 | 302 | Now, 301 | 302 |
+|---|---|---|---|---|
+| steady | 99.7 / 0 | 99.5 / 53 | 100.0 / 0 | 99.7 / 0 |
+| swing | 98.8 / 216 | 98.6 / 248 | 99.3 / 61 | 99.4 / 69 |
+| mobile | 96.6 / 522 | 95.9 / 535 | 96.9 / 467 | 95.8 / 661 |
+| snap | 99.8 / 126 | 99.2 / 138 | 99.8 / 108 | 99.7 / 123 |
+| storm | 97.0 / 415 | 96.4 / 472 | 97.7 / 358 | 97.3 / 418 |
+| still | 95.4 / 679 | 94.5 / 656 | 97.3 / 492 | 96.8 / 572 |
+| grid-12x6 | 93.4 / 935 | 92.8 / 851 | 95.2 / 775 | 94.4 / 793 |
+| cube | 98.1 / 375 | 98.1 / 324 | 98.9 / 211 | 98.5 / 262 |
+| fps-15 | 91.6 / 931 | 89.9 / 991 | 93.8 / 906 | 92.6 / 983 |
+| phone | 96.7 / 477 | 96.7 / 553 | 97.9 / 414 | 97.9 / 339 |
+| gaze-10hz | 97.1 / 429 | 96.7 / 430 | 98.0 / 327 | 98.0 / 306 |
+
+**Mobile gained on the training traces and next to nothing on these.** At 15 frames a second the viewport's coverage is
+within a point of its guard, as it was before.
 
 ## What failed
 
