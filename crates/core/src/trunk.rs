@@ -16,6 +16,13 @@ const LIVE_PATIENCE: Span = Span::ms(1500);
 const MAX_WAITING_BYTES: usize = 64 << 20;
 /// A trunk that its sender's limits held back tries again after this long.
 const HELD_BACK_FOR: Span = Span::ms(2);
+/// Until its first feedback a trunk's rate is a guess, and it sends tiles for only this long.
+const BLIND_FOR: Span = Span::ms(100);
+/// A relay that wakes from a pause reads all its packets at once, which looks like an endless rate.
+/// So the rate grows by at most this factor in this time, over a recent peak that fades by this much.
+const FASTEST_GROWTH: f64 = 1.5;
+const PROVEN_AFTER: Span = Span::ms(200);
+const PROOF_FADE: f64 = 0.7;
 /// An inlet reports this soon after a packet, or after this many.
 const REPORT_AFTER: Span = Span::ms(10);
 const REPORT_PACKETS: usize = Arrivals::MAX_PACKETS / 3;
@@ -66,12 +73,22 @@ pub struct Trunk {
     sender: Sender<Parcel>,
     queues: [Queue; 4],
     send_at: Time,
+    /// What has been sent since anything was last known of the link.
+    blind_bytes: usize,
+    /// The most that the link has lately been believed to carry, and when that was last revised.
+    proven: (Rate, Time),
 }
 
 impl Trunk {
     /// A trunk that starts at `rate`: the rate last measured on a similar path, or a fair guess.
     pub fn new(now: Time, rate: Rate) -> Self {
-        Self { sender: Sender::new(now, rate), queues: Default::default(), send_at: Time::NEVER }
+        Self {
+            sender: Sender::new(now, rate),
+            queues: Default::default(),
+            send_at: Time::NEVER,
+            blind_bytes: 0,
+            proven: (rate, now),
+        }
     }
 
     /// Queues a unit.
@@ -101,6 +118,7 @@ impl Trunk {
     /// Keeps its belief within `rates`. A trunk that carries little cannot measure a link that another
     /// keeps full: it sees only the gaps that the other leaves it.
     pub fn assume(&mut self, rates: RangeInclusive<Rate>) {
+        self.proven.0 = self.proven.0.max(*rates.start());
         self.sender.assume(rates);
     }
 
@@ -121,6 +139,10 @@ impl Trunk {
     /// Takes in the inlet's feedback. What was lost goes again, if it is backlog or still `wanted`.
     pub fn on_arrivals(&mut self, now: Time, arrivals: &Arrivals, wanted: impl Fn(&Unit) -> bool) {
         self.sender.on_arrivals(now, arrivals);
+        self.sender.assume(Rate::ZERO..=self.proven.0 * FASTEST_GROWTH);
+        if now - self.proven.1 >= PROVEN_AFTER {
+            self.proven = (self.sender.rate().max(self.proven.0 * PROOF_FADE), now);
+        }
         let lost = std::iter::from_fn(|| self.sender.pop_lost());
         for run in
             lost.filter(|run| run.unit.priority == Priority::Backlog || wanted(&run.unit.unit))
@@ -148,6 +170,9 @@ impl Trunk {
         conn: ConnId,
         net: &mut dyn Net,
     ) -> usize {
+        let blind_room = self.sender.rate().bytes_in(BLIND_FOR).saturating_sub(self.blind_bytes);
+        let is_blind = self.sender.round_trip().is_none();
+        let limits = [limits[0], if is_blind { limits[1].min(blind_room) } else { limits[1] }];
         let (link_room, mut sent, mut burst) = (self.sender.room(now), 0, Vec::new());
         for (queue, limit) in
             self.queues.iter_mut().zip([limits[0], limits[1], limits[1], limits[1]])
@@ -166,6 +191,7 @@ impl Trunk {
             .map(|run| (run.unit.clone(), Fragment::of(&run.unit.unit, run.offset, run.len)));
         self.sender.send(now, fragments, conn, net);
         self.sender.probe(now, conn, net);
+        self.blind_bytes = if is_blind { self.blind_bytes + sent } else { 0 };
         self.send_at = if self.is_empty() { Time::NEVER } else { self.sender.refill_at(now) };
         if sent < link_room {
             self.send_at = self.send_at.max(now + HELD_BACK_FOR);
@@ -245,5 +271,65 @@ impl Inlet {
     fn report(&mut self, now: Time, conn: ConnId, net: &mut dyn Net) {
         self.report_at = None;
         net.send_datagram(conn, Datagram::Arrivals(self.receiver.arrivals(now)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+
+    use super::*;
+    use crate::sample;
+    use crate::unit::Track;
+    use crate::wire::Message;
+
+    const RATE: Rate = Rate::mbps(100.0);
+
+    /// Counts packets.
+    struct Wire(usize);
+
+    impl Net for Wire {
+        fn dial(&mut self, _: SocketAddr) -> ConnId {
+            unreachable!()
+        }
+        fn close(&mut self, _: ConnId) {}
+        fn send(&mut self, _: ConnId, _: Message) {}
+        fn send_datagram(&mut self, _: ConnId, _: Datagram<'_>) {
+            self.0 += 1;
+        }
+        fn max_datagram(&self, _: ConnId) -> usize {
+            1400
+        }
+    }
+
+    /// A trunk that has had more than enough to send for 300 ms, and no answer.
+    fn unanswered() -> (Trunk, Wire, usize) {
+        let (mut trunk, mut wire, mut sent) = (Trunk::new(Time(0), RATE), Wire(0), 0);
+        (0..2000).for_each(|frame| {
+            trunk.push(Time(0), Arc::new(sample::unit(Track(5), frame)), Priority::Live)
+        });
+        for ms in 0..300 {
+            sent += trunk.wake(Time(ms * 1000), ConnId(0), &mut wire);
+        }
+        (trunk, wire, sent)
+    }
+
+    #[test]
+    fn few_tiles_go_before_the_first_feedback() {
+        assert_eq!(unanswered().2, RATE.bytes_in(BLIND_FOR));
+    }
+
+    #[test]
+    fn packets_that_were_all_read_at_once_do_not_make_the_link_seem_endless() {
+        let ((mut trunk, wire, _), now) = (unanswered(), Time(300_000));
+        for first in (0..wire.0 - 100).step_by(100) {
+            let arrivals = Arrivals {
+                sent: now,
+                first: first as u64,
+                times: [Some(now); 100].into_iter().collect(),
+            };
+            trunk.on_arrivals(now, &arrivals, |_| true);
+        }
+        assert!(trunk.rate() <= RATE * FASTEST_GROWTH * FASTEST_GROWTH, "{:?}", trunk.rate());
     }
 }

@@ -236,10 +236,13 @@ impl Viewer {
     }
 
     /// Keeps a third path in place of the worse of the others once it has answered, or closes it if
-    /// they have recovered or it has not.
+    /// they have recovered, it has not, or it leads to a relay that was answering all along.
     fn settle_third(&mut self, now: Time, net: &mut dyn Net) {
         let Some(third) = self.paths.get(2) else { return };
-        if !self.is_lost(now) || third.is_overdue(now, self.seats.round_trip() * 0.5) {
+        let is_twin = self.paths[..2]
+            .iter()
+            .any(|old| old.relay == third.relay && old.welcomed.is_some() && !old.is_mute(now));
+        if !self.is_lost(now) || is_twin || third.is_overdue(now, self.seats.round_trip() * 0.5) {
             net.close(self.paths.remove(2).conn);
         } else if third.welcomed.is_some() {
             let relay = third.relay;
