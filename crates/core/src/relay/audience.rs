@@ -10,6 +10,7 @@ use crate::cache::Cache;
 use crate::call::Homes;
 use crate::machine::ConnId;
 use crate::member::RelayId;
+use crate::prefetch::prefetch;
 use crate::quantity::{Span, Time};
 use crate::unit::Unit;
 use crate::wire::Message;
@@ -117,6 +118,8 @@ impl Audience {
     pub fn on_units(&mut self, units: &[Arc<Unit>], cx: &mut Context<'_>) {
         let Some(cache) = &mut self.cache else { return };
         let before = cache.newest();
+        // They were written on another core.
+        units.iter().for_each(|unit| prefetch(&**unit));
         for unit in units {
             cache.insert(unit.clone());
         }
