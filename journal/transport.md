@@ -54,7 +54,7 @@ All of that repeats what `hop` does.
 Only the first and last were built. noq was not tried.
 
 quinn's crypto traits make the lane possible without a fork. Its TLS session hands the real 1-RTT
-keys to the lane and gives quinn stand-ins that encrypt nothing. Frames other than DATAGRAM and ACK
+secrets to the lane ([relay-cost.md](relay-cost.md) says why not the keys) and gives quinn stand-ins that encrypt nothing. Frames other than DATAGRAM and ACK
 are passed to quinn in packets of their own numbering, and acknowledgements of quinn's few packets
 are translated. quinn's own congestion control came back, since it now sees only the stream.
 
