@@ -27,6 +27,7 @@ BASE, FIRST_TILE, LEVELS, TOP = 0, 2, 3, 2
 BASE_SHARE = 1 / 60  # Of the top level's rate.
 CALL_SHARE = 1 + 0.373 + 0.16 + BASE_SHARE
 FAULTS_APART = 10 * SECOND  # Failures this far apart count as one.
+AFTERMATH = 2 * SECOND  # A gap that touches this long after a fault or a move is put down to it.
 FOCUS_DEG = 30
 STILL_DEG = 5
 RAYS = 24  # Across a view: about 4 degrees apart.
@@ -141,7 +142,7 @@ class Findings:
     """Counts of what was checked and what was broken, with the first case of each breach."""
 
     def __init__(self):
-        self.counts, self.examples, self.longest_gap = collections.Counter(), {}, 0
+        self.counts, self.examples, self.longest = collections.Counter(), {}, collections.Counter()
 
     def breach(self, name, where, at):
         self.counts[name] += 1
@@ -150,7 +151,7 @@ class Findings:
     def add(self, other):
         self.counts.update(other.counts)
         self.examples = other.examples | self.examples
-        self.longest_gap = max(self.longest_gap, other.longest_gap)
+        self.longest |= other.longest
 
 
 def check_pictures(history, viewer, found, who):
@@ -193,8 +194,13 @@ def longest_fed(link, needed, start, end):
 def check_freezes(history, viewer, found, who):
     times = [shown["at"] for shown in viewer["shown"]] + [viewer["leave"]]
     needed = 2 * BASE_SHARE * history.top_rate(viewer["call"])
+    causes = [(fault["at"], fault["at"]) for fault in history.run["faults"]]
+    moves = [at for at, note in viewer["notes"] if isinstance(note, dict)][1:]
+    calm = [("move", at) for at in moves if not any(0 <= at - since < 2 * AFTERMATH for _, since in causes)]
+    found.counts["moves"] += len(calm)
     for start, end in zip(times, times[1:]):
-        found.longest_gap = max(found.longest_gap, end - start)
+        for cause in ["any"] + [cause for cause, at in causes + calm if at <= end and start < at + AFTERMATH]:
+            found.longest[cause] = max(found.longest[cause], end - start)
         if end - start > LONGEST_FREEZE and longest_fed(viewer["link"], needed, start, end) > LONGEST_FREEZE:
             found.breach("freeze", f"{who}, for {(end - start) // 1000} ms", start)
 
@@ -287,10 +293,14 @@ def check_recording(history, camera):
     for saved in camera["saved"]:
         for frame in range(saved["frames"]["start"], saved["frames"]["end"]):
             keys = [(saved["take"], track, frame) for track in tracks]
-            holders = {relay for relay, disk in disks if all(disk.get(key, math.inf) <= saved["at"] for key in keys)}
+            copies = [(relay, max(disk.get(key, math.inf) for key in keys) - saved["at"]) for relay, disk in disks]
+            holders = {relay for relay, after in copies if after <= 0}
+            found.counts["third copy"] += len({relay for relay, after in copies if after <= SECOND}) > 2
             if len(holders & set(saved["holders"])) < 2:
                 found.breach("saved_early", f"{who}, frame {frame}", saved["at"])
-            if any(read.get(key) != 0 for key in keys) and not both_failed(history, saved, reading["at"]):
+            if all(read.get(key) == 0 for key in keys):
+                found.counts["read"] += 1
+            elif not both_failed(history, saved, reading["at"]):
                 found.breach("saved_lost", f"{who}, frame {frame}", saved["at"])
             found.counts["saved"] += 1
     found.counts["captured"] += sum(len(take["captured"]) for take in camera["takes"])
@@ -327,8 +337,11 @@ def audit(history):
             found.add(part)
     counts = close(history, found).counts
     print("{admitted} viewers admitted, {refused} refused; {pictures} pictures of {units} units".format_map(counts))
-    print("{saved} of {captured} recorded frames saved".format_map(counts))
-    print(f"{len(history.run['faults'])} faults; longest gap {found.longest_gap // 1000} ms")
+    print("{saved} of {captured} recorded frames saved, {read} read back".format_map(counts))
+    print("{third copy} had a third copy within a second".format_map(counts))
+    at_faults = [f"{fault['kind']} {found.longest[fault['at']] // 1000}" for fault in history.run["faults"]]
+    print(f"longest gap {found.longest['any'] // 1000} ms; at each fault:", ", ".join(at_faults))
+    print(f"{counts['moves']} moves apart from faults; longest gap at one {found.longest['move'] // 1000} ms")
     print("still frames outshone, by cohort:", *(f"{share:.2%}" for share in outshone_shares(history, found)))
     for name, meaning in BREACHES.items():
         example = f" (first: {found.examples[name]})" if counts[name] else ""

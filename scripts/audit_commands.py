@@ -24,6 +24,7 @@ RECORD = struct.Struct(">4sIIQII")  # See "On disk" in docs/recording.md.
 MANIFEST = 0xFFFFFFFF
 SETTLE_S = 3
 REPAIR_S = 10
+THIRD_COPY_S = 1
 LONGEST_FREEZE_MS = 500
 
 
@@ -58,17 +59,21 @@ class Cluster:
         self.saved, self.bodies = set(), {}
 
     def spawn(self, command):
-        child = subprocess.Popen(
-            [PROGRAM, *command.split()], cwd=self.folder, text=True, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL
-        )
+        with open(self.folder / "log", "a") as log:
+            child = subprocess.Popen(
+                [PROGRAM, *command.split()], cwd=self.folder, text=True, stdout=subprocess.PIPE, stderr=log
+            )
         self.children.append(child)
         return child
+
+    def flags(self, _number):
+        return ""
 
     def start(self, *numbers):
         (self.folder / "members").touch()
         for n in numbers:
             flags = f"--id {n} --port 0 --http-port 0 --threads 1 --members members --recordings {n}"
-            self.relays[n] = self.spawn(f"relay {flags}")
+            self.relays[n] = self.spawn(f"relay {flags} {self.flags(n)}")
             self.members[n] = json.loads(self.relays[n].stdout.readline())
         (self.folder / "list").write_text("\n".join(map(json.dumps, self.members.values())))
         (self.folder / "list").replace(self.folder / "members")
@@ -81,8 +86,8 @@ class Cluster:
     def others(self, number):
         return [n for n in self.all if n != number]
 
-    def client(self, command):
-        entries = ",".join(f"127.0.0.1:{self.members[n]['ports'][0]}" for n in self.relays)
+    def client(self, command, through=None):
+        entries = ",".join(f"127.0.0.1:{self.members[n]['ports'][0]}" for n in through or self.relays)
         return self.spawn(f"{command} --relay {entries}")
 
     def hear(self, camera):
@@ -120,10 +125,10 @@ class Cluster:
             log.seek(at)
             log.write(bytes([byte ^ 1]))
 
-    def fetch(self, when, must_succeed=True):
+    def fetch(self, when, must_succeed=True, flags=""):
         file = self.folder / "hall.panorec"
         file.unlink(missing_ok=True)
-        fetch = self.client("recording fetch hall")
+        fetch = self.client(f"recording fetch hall {flags}")
         said = fetch.communicate()[0]
         if fetch.returncode:
             expect(not must_succeed and not file.exists(), f"{when}: the fetch failed: {said}")
@@ -260,6 +265,43 @@ def a_deleted_take_returns_on_an_old_disk(cluster):
     expect(not cluster.takes(), "the old disk never learned of the deletion")
 
 
+def both_first_holders_are_wiped_with_the_camera_a_second_after_a_save(cluster):
+    camera = cluster.client(f"{CAMERA} 60")
+    time.sleep(5)
+    manifest = cluster.takes()[-1]["account"]["manifest"]
+    cluster.saved = {(manifest["take"]["id"], frame) for span in manifest["saved"] for frame in range(*span)}
+    expect(len(cluster.saved) > 60, "next to nothing was saved")
+    time.sleep(THIRD_COPY_S)
+    camera.kill()
+    pair = manifest["pair"]["relays"]
+    cluster.kill(*pair)
+    for number in pair:
+        cluster.wipe(number)
+    cluster.start(*pair)
+    # Frames of the last second may be lost, so only a partial fetch need succeed.
+    cluster.fetch("from the third copy", flags="--partial")
+
+
+def a_take_is_handed_on_as_two_disks_after_two_are_wiped(cluster):
+    cluster.record(4)
+    cluster.fetch("at first")
+    time.sleep(THIRD_COPY_S)
+    for turn in range(3):
+        held = cluster.takes()[-1]["held"]
+        holders = [int(number) for number in held if held[number]]
+        victims = (holders * 2)[turn : turn + 2]
+        cluster.kill(*victims)
+        for number in victims:
+            cluster.wipe(number)
+        cluster.start(*victims)
+        cluster.fetch(f"after wiping {victims}")
+        time.sleep(REPAIR_S)
+
+
+THIRD_COPY_CASES = [
+    both_first_holders_are_wiped_with_the_camera_a_second_after_a_save,
+    a_take_is_handed_on_as_two_disks_after_two_are_wiped,
+]
 CASES = [
     a_holder_is_killed_under_a_viewer,
     the_whole_cluster_is_killed_in_mid_call,
@@ -272,9 +314,9 @@ CASES = [
 ]
 
 
-def attempt(case, size):
+def attempt(case, size, kind=Cluster):
     with tempfile.TemporaryDirectory() as folder:
-        cluster = Cluster(folder, size)
+        cluster = kind(folder, size)
         try:
             cluster.start(*cluster.all)
             time.sleep(SETTLE_S)
@@ -290,7 +332,13 @@ def attempt(case, size):
                 child.wait()
 
 
-if __name__ == "__main__":
-    trials = [(case, size) for case in CASES for size in (2, 3, 5)]
+def attempt_all(trials):
     with concurrent.futures.ThreadPoolExecutor(len(trials)) as pool:
-        sys.exit(0 if all(list(pool.map(attempt, *zip(*trials)))) else 1)
+        sys.exit(0 if all(list(pool.map(lambda trial: attempt(*trial), trials))) else 1)
+
+
+if __name__ == "__main__":
+    attempt_all(
+        [(case, size) for case in CASES for size in (2, 3, 5)]
+        + [(case, size) for case in THIRD_COPY_CASES for size in (3, 5)]
+    )
