@@ -303,6 +303,8 @@ def check_recording(history, camera):
             elif not both_failed(history, saved, reading["at"]):
                 found.breach("saved_lost", f"{who}, frame {frame}", saved["at"])
             found.counts["saved"] += 1
+    saves = [saved["at"] for saved in camera["saved"]]
+    found.longest["saving"] = max((end - start for start, end in zip(saves, saves[1:])), default=0)
     found.counts["captured"] += sum(len(take["captured"]) for take in camera["takes"])
     return found
 
@@ -339,6 +341,7 @@ def audit(history):
     print("{admitted} viewers admitted, {refused} refused; {pictures} pictures of {units} units".format_map(counts))
     print("{saved} of {captured} recorded frames saved, {read} read back".format_map(counts))
     print("{third copy} had a third copy within a second".format_map(counts))
+    print(f"saving paused for at most {found.longest['saving'] // 1000} ms")
     at_faults = [f"{fault['kind']} {found.longest[fault['at']] // 1000}" for fault in history.run["faults"]]
     print(f"longest gap {found.longest['any'] // 1000} ms; at each fault:", ", ".join(at_faults))
     print(f"{counts['moves']} moves apart from faults; longest gap at one {found.longest['move'] // 1000} ms")
