@@ -104,6 +104,8 @@ That is too dear to have always, and cheap beside falling behind. So `relay/thro
 any tile is shed. 3,200 light viewers on two shards then ran at 2,250 a core, with 97% of turns in time and 3 ms of gaze lag.
 The first 200 random trials passed with the widest gap forced on; as they stand, they never use it, since `sim` has no CPU.
 
+- Gaze lag is taken when a report is read, so it does not see the gap. That flatters it.
+- On thin links either gap took `age` from 289 ms to 303 and 308, just over its guard.
 - A gap of 28 ms raised `age` from 290 to 306 ms, where 20 and 45 did not. Bursts fell in step with the frames, so no
   frame ever left at once, and the viewer sets its clock by the quickest. Hence three fixed gaps, and no dial.
 - At first a gap cost light viewers four points. The sender took its own deeper queue for another flow's, and halved its rate.
