@@ -40,12 +40,12 @@ and one process each, on the same kind of machine, with no finding:
 | Target | Runs | Edges | Target | Runs | Edges |
 |---|---|---|---|---|---|
 | `datagram` | 258 million | 845 | `connection` | 439,000 | 9,677 |
-| `message` | 61 million | 2,539 | `recording` | 174,000 | 2,582 |
+| `message` | 61 million | 2,539 | `recording` | 4.9 million | 3,587 |
 | `credentials` | 11 million | 2,378 | `hostile_clients` | 54,000 | 12,485 |
 | `member` | 50 million | 1,800 | `hostile_relays` | 56,000 | 13,384 |
 | `quic_frames` | 127 million | 202 | `scenario`, which is new | 2.1 million | 3,023 |
 
-`recording` writes real files, and ran 25 times slower than before, on a machine whose disk was busy; it reached less.
+`recording` writes real files: on a busy disk it managed 174,000 runs, so its figure is with `TMPDIR=/dev/shm`.
 The targets had a workspace and a lock file of their own, and nothing compiled them. Now they are in the main
 workspace, so `make lint` does, with the stable compiler.
 
