@@ -1,7 +1,12 @@
 //! The frames that can still reach a viewer in time, and when each is due.
 
-use crate::quantity::Span;
+use crate::cache::Cache;
+use crate::quantity::{Span, Time};
 use crate::unit::Frame;
+use crate::wire::Due;
+
+/// No more slack than this is counted on, whatever a viewer claims.
+const MAX_SLACK: Span = Span::ms(1000);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Horizon {
@@ -13,6 +18,21 @@ pub(super) struct Horizon {
 }
 
 impl Horizon {
+    /// For a burst that begins to arrive at `arrival`, on the viewer's clock. A viewer that has not
+    /// said when frames are `due` wants the newest at once.
+    pub fn new(cache: &Cache, newest: Frame, due: Option<Due>, arrival: Time) -> Self {
+        let frame_span = cache.take().frame_span();
+        let Some(due) = due else {
+            return Self { first: newest, newest, slack: Span::ZERO, frame_span };
+        };
+        let late = arrival - due.at;
+        let missed = (late / frame_span + 1.0).clamp(0.0, 1e9) as Frame;
+        let oldest = newest.saturating_sub(cache.reach());
+        let first = due.frame.saturating_add(missed).clamp(oldest, newest);
+        let slack = frame_span * (f64::from(first) - f64::from(due.frame)) - late;
+        Self { first, newest, slack: slack.clamp(-frame_span, MAX_SLACK), frame_span }
+    }
+
     /// The same as `slack`, for any frame.
     pub fn slack_of(&self, frame: Frame) -> Span {
         self.slack + Span(self.frame_span.0 * i64::from(frame.saturating_sub(self.first)))

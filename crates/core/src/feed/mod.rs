@@ -9,6 +9,7 @@ mod allowance;
 mod burst;
 mod echo;
 mod entry;
+mod flow;
 mod horizon;
 mod ledger;
 mod plan;
@@ -17,34 +18,21 @@ mod rank;
 mod rescue;
 mod schedule;
 
-use std::sync::Arc;
-
 use serde::{Deserialize, Serialize};
 
-use self::allowance::Allowance;
 use self::burst::Burst;
-use self::echo::Echoes;
+use self::flow::{Flow, Settled};
 use self::horizon::Horizon;
-use self::ledger::Ledger;
-use self::plan::{Plan, Situation};
 use self::predict::Predictor;
-use self::rescue::Rescue;
 use self::schedule::Scheduler;
-use crate::atlas::Atlas;
 use crate::cache::Cache;
-use crate::extreme::RecentMin;
 use crate::hop::{Run, Sender};
-
 use crate::machine::{ConnId, Net};
 use crate::prefetch::prefetch;
 use crate::quantity::{Rate, Span, Time};
-use crate::unit::{Frame, Level, TakeId, Track, UnitId};
+use crate::unit::{Frame, Track, UnitId};
 use crate::wire::{Due, Report, Start};
 
-/// Until the link has been measured, it is taken to carry this many times the base.
-const FIRST_RATE: f64 = 4.0;
-/// A rate from before a pause is believed only up to this many times the base.
-const STALE_RATE: f64 = 9.0;
 /// A feed looks for new units this often even if no report comes.
 const IDLE_WAKE: Span = Span::ms(25);
 /// Whatever the link's queue and the relay's limit, the base may go at the link's rate, kept
@@ -55,12 +43,6 @@ const ESSENTIAL_RATES: [f64; 2] = [0.5, 1.5];
 const REST: Span = Span::ms(40);
 /// The round trip assumed until it has been measured.
 const FIRST_ROUND_TRIP: Span = Span::ms(80);
-/// A viewer may change to another atlas this often, since making one is dear.
-const ATLAS_HOLD: Span = Span::ms(500);
-/// A rate is relied on once the link has kept it up for this long.
-const SURE_AFTER: Span = Span::ms(720);
-/// The first rate is a guess, and not held against the link for a round trip and this long.
-const FIRST_MEASURE: Span = Span::ms(250);
 /// In a queue for the egress, a second of the base that is lacking counts against this much waiting.
 const LACK_WEIGHT: f64 = 0.3;
 /// But nobody gives way to later comers for longer than this.
@@ -69,10 +51,10 @@ const LONGEST_YIELD: Span = Span::ms(150);
 const REPAIR_HEAD_START: Span = Span::ms(400);
 /// A feed that has had to wait sends this much of the base at a time, and then waits its turn again.
 const TURN_SPAN: Span = Span::ms(130);
+/// But at least two packets, however thin the base.
 const LEAST_TURN_BYTES: usize = 2700;
 /// About how long a viewer has gone without the base when it turns to a relay.
 const WANTED_FOR: Span = Span::ms(200);
-
 /// Without a report for this long, tiles stop. They would only hide from the viewer that its relay
 /// cannot hear it, or pile up in a link that is out.
 const UNHEARD_AFTER: Span = Span::ms(120);
@@ -96,9 +78,9 @@ pub struct Feed {
     strategy: Strategy,
     sender: Sender<UnitId>,
     predictor: Predictor,
-    /// When the newest report was sent, on the viewer's clock, and when it came, on ours.
-    reported: Option<(Time, Time)>,
+    reported: Option<Reported>,
     active: bool,
+    /// Whether the next burst has had to wait for the egress, and so is of the base alone.
     yielding: bool,
     /// The least time between two bursts.
     gap: Span,
@@ -110,47 +92,13 @@ pub struct Feed {
     deadline: Time,
 }
 
-/// The state of sending one take.
-#[derive(Debug)]
-struct Flow {
-    take: TakeId,
-    began: Time,
-    atlas: (Time, Arc<Atlas>),
-    ledger: Ledger,
-    echoes: Echoes,
-    rescue: Option<Rescue>,
-    plan: Plan,
-    sure_rate: RecentMin<Rate>,
-    essential: Allowance,
-    capped: Allowance,
-    demand: Rate,
-    /// When the gap after the last burst ends.
-    resumes: Time,
-    /// When nothing more was wanted, and the newest frame then.
-    settled: Option<(Time, Frame)>,
-}
-
-impl Flow {
-    /// Turns what was lost, and the second copies that are due, into debts.
-    fn note_losses(&mut self, now: Time, sender: &mut Sender<UnitId>) {
-        while let Some(run) = sender.pop_lost() {
-            self.echoes.on_loss(now, run, sender.round_trip());
-            self.ledger.owe(run);
-            self.settled = None;
-        }
-        while let Some(run) = self.echoes.pop_due(now) {
-            self.ledger.owe(run);
-            self.settled = None;
-        }
-    }
-
-    /// Takes a burst out of the allowances, and returns its size.
-    fn account(&mut self, burst: &Burst<'_>) -> usize {
-        let (all, essential) = burst.bytes();
-        self.essential.spend(essential);
-        self.capped.overdraw(all);
-        all
-    }
+/// The times of the newest report.
+#[derive(Clone, Copy, Debug, Default)]
+struct Reported {
+    /// On the viewer's clock.
+    sent: Time,
+    /// On ours.
+    came: Time,
 }
 
 impl Feed {
@@ -174,10 +122,10 @@ impl Feed {
 
     /// Takes in a report, unless a newer one has come.
     pub fn on_report(&mut self, now: Time, report: &Report) {
-        if self.reported.is_some_and(|(sent, _)| report.arrivals.sent < sent) {
+        if self.reported.is_some_and(|newest| report.arrivals.sent < newest.sent) {
             return;
         }
-        self.reported = Some((report.arrivals.sent, now));
+        self.reported = Some(Reported { sent: report.arrivals.sent, came: now });
         if self.due.map(|due| due.take) != report.due.map(|due| due.take) {
             // What it said that it holds is of another take.
             (self.start.holds, self.start.partial) = Default::default();
@@ -213,23 +161,20 @@ impl Feed {
         self.sender.space_bursts(self.gap);
         flow.note_losses(now, &mut self.sender);
         flow.rescue.take_if(|rescue| rescue.is_over(self.due));
-        let (mut sent, has_waited) = (0, self.yielding);
+        let mut sent = 0;
         if !self.rests(now, &flow, cache) && !self.sender.is_stalled(now) {
-            let link_room = self.sender.room(now);
+            let (link_room, has_waited) = (self.sender.room(now), self.yielding);
             // With no room for tiles, it does not matter which are wanted.
             if link_room > 0 {
                 self.replan(now, &mut flow, cache, cap);
             }
-            let horizon = self.horizon(now, cache, newest);
-            let mut burst = Burst::default();
-            let starved = self.schedule(now, &mut flow, cache, cap, horizon, &mut burst);
+            let (burst, starved) = self.schedule(now, &mut flow, cache, cap, newest);
             burst.prefetch();
-            flow.settled = (!starved).then_some((now, newest));
+            flow.settled = (!starved).then_some(Settled { at: now, newest });
             sent = flow.account(&burst);
             if burst.fragments().any(|(_, fragment)| fragment.ends_base()) {
                 self.fed_at = now;
             }
-            flow.rescue.iter_mut().for_each(|rescue| rescue.on_burst(&burst));
             self.sender.send(now, burst.fragments(), conn, net);
             if sent > 0 {
                 flow.resumes = now + self.gap;
@@ -254,12 +199,7 @@ impl Feed {
     /// The same for a burst, unless none is likely, and says whether one is.
     pub fn prefetch_for_burst(&self, now: Time, cache: &Cache) -> bool {
         let flow = self.flow.as_deref().filter(|flow| !self.rests(now, flow, cache));
-        flow.inspect(|flow| {
-            prefetch(&flow.plan.wants[..]);
-            flow.ledger.prefetch();
-            flow.sure_rate.prefetch();
-        })
-        .is_some()
+        flow.inspect(|flow| flow.prefetch()).is_some()
     }
 
     /// The same for the tiles that it wanted last time. Best called a while after
@@ -282,7 +222,7 @@ impl Feed {
     /// Its place among feeds that wait for a relay's egress. The longer since it finished a unit of
     /// the base the earlier, so that nobody starves. The less it lacks the earlier too, so that a
     /// keyframe once begun is finished, and a small frame does not wait for another call's keyframes.
-    pub fn turn(&self, now: Time, cache: &Cache) -> Time {
+    pub fn queue_place(&self, now: Time, cache: &Cache) -> Time {
         let lacking = self.flow.as_ref().map_or(0, |flow| flow.ledger.base_lacking(cache));
         // A viewer that has shown nothing yet cannot freeze.
         let since = if self.due.is_some() { self.fed_at } else { now };
@@ -328,7 +268,7 @@ impl Feed {
 
     /// Whether the last burst left nothing wanting, and nothing has changed since.
     fn rests(&self, now: Time, flow: &Flow, cache: &Cache) -> bool {
-        flow.settled.is_some_and(|(at, frame)| Some(frame) == cache.newest() && now - at < REST)
+        flow.settled.is_some_and(|it| Some(it.newest) == cache.newest() && now - it.at < REST)
             && self.predictor.is_slow()
     }
 
@@ -339,15 +279,17 @@ impl Feed {
         flow: &mut Flow,
         cache: &'c Cache,
         cap: Rate,
-        horizon: Horizon,
-        burst: &mut Burst<'c>,
-    ) -> bool {
+        newest: Frame,
+    ) -> (Burst<'c>, bool) {
+        let due = self.due.filter(|due| due.take == flow.take);
+        let horizon = Horizon::new(cache, newest, due, self.arrival(now));
+        let mut burst = Burst::default();
         let (link_room, base_rate) = (self.sender.room(now), cache.take().base_rate);
         let room = link_room.min(flow.capped.earn(now, cap));
         if let Some(rescue) = &mut flow.rescue {
             rescue.repeat(link_room, &self.sender, &mut flow.ledger);
         }
-        let is_unheard = self.reported.is_some_and(|(_, came)| now - came > UNHEARD_AFTER);
+        let is_unheard = self.reported.is_some_and(|it| now - it.came > UNHEARD_AFTER);
         let has_waited = std::mem::take(&mut self.yielding);
         let is_base_only = has_waited || flow.rescue.is_some() || is_unheard;
         let room = if is_base_only { 0 } else { room };
@@ -356,7 +298,7 @@ impl Feed {
         // On a link that seems too slow for the base, that trickle would keep it from being measured again.
         let essential_room = if self.sender.rate() < base_rate { 0 } else { earned };
         flow.ledger.write_off(horizon.first, cache);
-        if self.due.is_none_or(|due| due.take != flow.take) {
+        if due.is_none() {
             // One byte of the newest frame sets the viewer's clock, before a chain that starts seconds back.
             let id = UnitId { track: Track::BASE, frame: horizon.newest };
             cache.get(id).inspect(|unit| burst.push(Run { unit: id, offset: 0, len: 1 }, unit));
@@ -367,104 +309,23 @@ impl Feed {
             horizon,
             rate: self.sender.payload_rate().min(cap),
             strategy: self.strategy,
-            burst,
+            burst: &mut burst,
         };
         let most = if has_waited {
             base_rate.bytes_in(TURN_SPAN).max(LEAST_TURN_BYTES)
         } else {
             usize::MAX
         };
-        scheduler.fill(&flow.plan.wants, room, essential_room.max(link_room).min(most))
-    }
-
-    fn begin(&mut self, now: Time, cache: &Cache) -> Box<Flow> {
-        let take = cache.take();
-        let (known, base) = (self.sender.rate(), take.base_rate);
-        let rate = match std::mem::take(&mut self.start.rate).min(take.full_rate()) {
-            Rate::ZERO if known > base => known.min(base * STALE_RATE),
-            Rate::ZERO => base * FIRST_RATE,
-            hint => hint,
-        };
-        self.sender.restart(now, rate.max(base * 2.0));
-        let round_trip = std::mem::take(&mut self.start.round_trip);
-        if let Some((sent, came)) = self.reported.filter(|_| round_trip > Span::ZERO) {
-            self.sender.expect(now, round_trip - (came - sent));
-        }
-        let mut ledger = Ledger::new(take.track_count());
-        let (holds, partial) = (std::mem::take(&mut self.start.holds), self.start.partial.take());
-        let due = self.due.filter(|due| due.take == take.id);
-        if due.is_some() {
-            holds.into_iter().for_each(|id| ledger.credit(id, cache));
-            partial.iter().for_each(|partial| ledger.credit_part(partial, cache));
-        }
-
-        let rescue = due.and_then(|due| Rescue::begin(due, self.arrival(now) - due.at));
-        if rescue.is_some() {
-            self.sender.assume(Rate::ZERO..=base * STALE_RATE);
-        }
-        Box::new(Flow {
-            take: take.id,
-            began: now,
-            atlas: (now, Atlas::shared(take.layout, self.predictor.view().fov_deg)),
-            ledger,
-            echoes: Echoes::default(),
-            rescue,
-            plan: Plan::default(),
-            sure_rate: RecentMin::new(SURE_AFTER),
-            essential: Allowance::full(now),
-            capped: Allowance::full(now),
-            resumes: now,
-            settled: None,
-            demand: take.base_rate,
-        })
-    }
-
-    fn replan(&self, now: Time, flow: &mut Flow, cache: &Cache, cap: Rate) {
-        let (take, view) = (cache.take(), self.predictor.view());
-        if !flow.atlas.1.suits(take.layout, view.fov_deg) && now - flow.atlas.0 > ATLAS_HOLD {
-            flow.atlas = (now, Atlas::shared(take.layout, view.fov_deg));
-        }
-        let (atlas, link) = (&flow.atlas.1, self.sender.rate());
-        let most = take.tile_rate(Level::Top) * (2 * atlas.widest_focus()) as f64;
-        flow.demand = link.min(take.base_rate + most).max(take.base_rate);
-        let rate = link.min(cap);
-        if now - flow.began > self.sender.round_trip().unwrap_or(FIRST_ROUND_TRIP) + FIRST_MEASURE {
-            flow.sure_rate.push(now, rate);
-        }
-        let lead = (self.arrival(now) - view.at).clamp(Span::ZERO, Span::ms(500));
-        let situation = Situation {
-            take,
-            atlas,
-            forecast: self.predictor.forecast(lead),
-            rate,
-            sure_rate: flow.sure_rate.get().unwrap_or(rate),
-            decoders: view.decoders,
-        };
-        match self.strategy {
-            Strategy::Chain | Strategy::Keyframe => flow.plan.follow_gaze(&situation),
-            Strategy::Sphere => flow.plan.cover_sphere(&situation),
-        }
+        let starved =
+            scheduler.fill(&flow.plan.wants, room, essential_room.max(link_room).min(most));
+        (burst, starved)
     }
 
     /// When a burst sent now would begin to arrive, on the viewer's clock.
     fn arrival(&self, now: Time) -> Time {
-        let (sent, came) = self.reported.unwrap_or_default();
+        let Reported { sent, came } = self.reported.unwrap_or_default();
         let guess = sent + (now - came) + FIRST_ROUND_TRIP + self.sender.backlog(now);
         self.sender.arrival(now).unwrap_or(guess)
-    }
-
-    fn horizon(&self, now: Time, cache: &Cache, newest: Frame) -> Horizon {
-        let frame_span = cache.take().frame_span();
-        let Some(due) = self.due.filter(|due| due.take == cache.take().id) else {
-            return Horizon { first: newest, newest, slack: Span::ZERO, frame_span };
-        };
-
-        let late = self.arrival(now) - due.at;
-        let missed = (late / frame_span + 1.0).clamp(0.0, 1e9) as Frame;
-        let oldest = newest.saturating_sub(cache.reach());
-        let first = due.frame.saturating_add(missed).clamp(oldest, newest);
-        let slack = frame_span * (f64::from(first) - f64::from(due.frame)) - late;
-        Horizon { first, newest, slack: slack.clamp(-frame_span, Span::ms(1000)), frame_span }
     }
 }
 

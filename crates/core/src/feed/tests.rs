@@ -1,9 +1,11 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use super::*;
 use crate::sample;
 use crate::sphere::{Gaze, Tile};
+use crate::unit::{Level, TakeId};
 use crate::wire::{Arrivals, Datagram, Message, Partial, View};
 
 /// The gaze rests on the corner between these four tiles.

@@ -287,7 +287,7 @@ impl Guest {
     /// Joins the pacer's queue, ahead of all who are further from a freeze, or moves well up in it.
     pub fn wait(&mut self, conn: ConnId, audience: Option<&Audience>, cx: &mut Context<'_>) {
         let feed = self.feed.as_ref().zip(audience.and_then(|audience| audience.cache.as_ref()));
-        let turn = feed.map_or(cx.now, |(feed, cache)| feed.turn(cx.now, cache));
+        let turn = feed.map_or(cx.now, |(feed, cache)| feed.queue_place(cx.now, cache));
         if self.turn.is_none_or(|old| turn + WORTH_MOVING < old) {
             self.turn = Some(turn);
             cx.shard.pacer.enqueue(conn, turn);
