@@ -76,7 +76,8 @@ pub struct Trunk {
     /// What has been sent since anything was last known of the link.
     blind_bytes: usize,
     /// The most that the link has lately been believed to carry, and when that was last revised.
-    proven: (Rate, Time),
+    proven_rate: Rate,
+    proven_at: Time,
 }
 
 impl Trunk {
@@ -87,7 +88,8 @@ impl Trunk {
             queues: Default::default(),
             send_at: Time::NEVER,
             blind_bytes: 0,
-            proven: (rate, now),
+            proven_rate: rate,
+            proven_at: now,
         }
     }
 
@@ -118,7 +120,7 @@ impl Trunk {
     /// Keeps its belief within `rates`. A trunk that carries little cannot measure a link that another
     /// keeps full: it sees only the gaps that the other leaves it.
     pub fn assume(&mut self, rates: RangeInclusive<Rate>) {
-        self.proven.0 = self.proven.0.max(*rates.start());
+        self.proven_rate = self.proven_rate.max(*rates.start());
         self.sender.assume(rates);
     }
 
@@ -139,9 +141,10 @@ impl Trunk {
     /// Takes in the inlet's feedback. What was lost goes again, if it is backlog or still `wanted`.
     pub fn on_arrivals(&mut self, now: Time, arrivals: &Arrivals, wanted: impl Fn(&Unit) -> bool) {
         self.sender.on_arrivals(now, arrivals);
-        self.sender.assume(Rate::ZERO..=self.proven.0 * FASTEST_GROWTH);
-        if now - self.proven.1 >= PROVEN_AFTER {
-            self.proven = (self.sender.rate().max(self.proven.0 * PROOF_FADE), now);
+        self.sender.assume(Rate::ZERO..=self.proven_rate * FASTEST_GROWTH);
+        if now - self.proven_at >= PROVEN_AFTER {
+            self.proven_rate = self.sender.rate().max(self.proven_rate * PROOF_FADE);
+            self.proven_at = now;
         }
         let lost = std::iter::from_fn(|| self.sender.pop_lost());
         for run in

@@ -33,7 +33,7 @@ pub enum BadUnit {
 }
 
 #[derive(Debug)]
-struct Partial {
+struct Unfinished {
     header: Header,
     touched: Time,
     /// Sorted, and with gaps between them.
@@ -44,7 +44,7 @@ struct Partial {
 /// The units that have partly arrived.
 #[derive(Debug, Default)]
 pub struct Assembler {
-    partials: FxHashMap<(TakeId, UnitId), Partial>,
+    unfinished: FxHashMap<(TakeId, UnitId), Unfinished>,
     bytes: usize,
     swept: Time,
 }
@@ -54,7 +54,7 @@ impl Assembler {
     pub fn push(&mut self, now: Time, fragment: &Fragment<'_>) -> Result<Option<Unit>, BadUnit> {
         self.sweep(now);
         let header = fragment.header;
-        let mut entry = match self.partials.entry((header.take, header.id())) {
+        let mut entry = match self.unfinished.entry((header.take, header.id())) {
             Entry::Occupied(entry) => entry,
             Entry::Vacant(_) if fragment.len == header.size => {
                 return checked(header, fragment.bytes.to_vec()).map(Some);
@@ -63,21 +63,21 @@ impl Assembler {
                 self.bytes += header.size as usize;
                 let size = if fragment.bytes.is_empty() { 0 } else { header.size as usize };
                 let (pieces, bytes) = (SmallVec::new(), Vec::with_capacity(size));
-                entry.insert_entry(Partial { header, touched: now, pieces, bytes })
+                entry.insert_entry(Unfinished { header, touched: now, pieces, bytes })
             }
         };
         let added = entry.get_mut().add(now, fragment);
         if added == Ok(false) {
             return Ok(None);
         }
-        let partial = entry.remove();
-        self.bytes -= partial.header.size as usize;
-        added.and_then(|_| checked(header, partial.bytes)).map(Some)
+        let part = entry.remove();
+        self.bytes -= part.header.size as usize;
+        added.and_then(|_| checked(header, part.bytes)).map(Some)
     }
 
     /// The runs that a unit lacks, if some of it has come.
     pub fn gaps(&self, take: TakeId, id: UnitId) -> Option<Vec<Range<u32>>> {
-        let Partial { header, pieces, .. } = self.partials.get(&(take, id))?;
+        let Unfinished { header, pieces, .. } = self.unfinished.get(&(take, id))?;
         let starts = [0].into_iter().chain(pieces.iter().map(|piece| piece.end));
         let ends = pieces.iter().map(|piece| piece.start).chain([header.size]);
         Some(
@@ -87,25 +87,25 @@ impl Assembler {
 
     /// Asks the processor for the unfinished units, but not for their bytes.
     pub fn prefetch(&self) {
-        self.partials.values().take(PREFETCHED_UNITS).for_each(prefetch);
+        self.unfinished.values().take(PREFETCHED_UNITS).for_each(prefetch);
     }
 
     fn sweep(&mut self, now: Time) {
-        let keep_after = if self.partials.len() >= MAX_UNITS || self.bytes >= MAX_BYTES {
-            let mut times: Vec<_> = self.partials.values().map(|partial| partial.touched).collect();
-            *times.select_nth_unstable(self.partials.len() / 2).1
+        let keep_after = if self.unfinished.len() >= MAX_UNITS || self.bytes >= MAX_BYTES {
+            let mut times: Vec<_> = self.unfinished.values().map(|part| part.touched).collect();
+            *times.select_nth_unstable(self.unfinished.len() / 2).1
         } else if now - self.swept > PATIENCE * 0.25 {
             now - PATIENCE
         } else {
             return;
         };
         self.swept = now;
-        self.partials.retain(|_, partial| partial.touched > keep_after);
-        self.bytes = self.partials.values().map(|partial| partial.header.size as usize).sum();
+        self.unfinished.retain(|_, part| part.touched > keep_after);
+        self.bytes = self.unfinished.values().map(|part| part.header.size as usize).sum();
     }
 }
 
-impl Partial {
+impl Unfinished {
     /// Returns whether the unit is whole.
     fn add(&mut self, now: Time, fragment: &Fragment<'_>) -> Result<bool, BadUnit> {
         if fragment.header != self.header || self.pieces.len() > MAX_PIECES {
@@ -172,7 +172,7 @@ mod tests {
         let mut assembler = Assembler::default();
         for frame in 0..3 * MAX_UNITS as u32 {
             assembler.push(Time(frame.into()), &Fragment::of(&unit(frame), 0, 1)).unwrap();
-            assert!(assembler.partials.len() <= MAX_UNITS);
+            assert!(assembler.unfinished.len() <= MAX_UNITS);
         }
     }
 }

@@ -10,10 +10,15 @@ mod estimate;
 mod overrun;
 mod receiver;
 mod sender;
+mod train;
 
 pub use assembler::{Assembler, BadUnit};
 pub use receiver::Receiver;
 pub use sender::{Run, Sender};
 
+use crate::quantity::Span;
+
 /// What IP, UDP and QUIC add to each datagram. Links count it, so rates here do too.
 const PACKET_OVERHEAD_BYTES: usize = 58;
+/// A packet later than the least delay by no more than this may not have queued at all.
+const JITTER: Span = Span::ms(3);

@@ -14,7 +14,6 @@ const REPEATS: usize = 3;
 const RATE_MEMORY: Span = Span::ms(70);
 /// A longer gap between packets is silence, which says nothing about the link.
 const MAX_GAP: Span = Span::ms(30);
-
 /// Jitter can squeeze a short burst, so only this share of its rate is counted on.
 const TRAIN_TRUST: f64 = 0.85;
 /// No path's full packets are smaller.
@@ -33,7 +32,8 @@ pub struct Receiver {
     full_bytes: usize,
     was_full: bool,
     /// The same as `recent_bytes`, of packets that followed a full one, and the time that they took.
-    train: (f64, Span),
+    train_bytes: f64,
+    train_span: Span,
 }
 
 impl Receiver {
@@ -65,8 +65,8 @@ impl Receiver {
     /// A rate that the link can carry: that of the last bursts, or at which media last flowed. 0 if
     /// unknown.
     pub fn rate(&self) -> Rate {
-        let (bytes, span) = self.train;
-        let bursts = Rate::of(bytes as usize, span.max(RATE_MEMORY * 0.25)) * TRAIN_TRUST;
+        let bursts = Rate::of(self.train_bytes as usize, self.train_span.max(RATE_MEMORY * 0.25))
+            * TRAIN_TRUST;
         bursts.max(Rate::of(self.recent_bytes as usize, RATE_MEMORY))
     }
 
@@ -93,12 +93,13 @@ impl Receiver {
 
     fn measure(&mut self, now: Time, bytes: usize) {
         let gap = (now - self.last_arrival).clamp(Span::ZERO, MAX_GAP);
-        self.recent_bytes = self.recent_bytes * (1.0 - gap / RATE_MEMORY) + bytes as f64;
+        let keep = 1.0 - gap / RATE_MEMORY;
+        self.recent_bytes = self.recent_bytes * keep + bytes as f64;
         self.last_arrival = now;
         // Only a burst's last packet is short, so the gap after a full one is the link's doing.
         if self.was_full {
-            let keep = 1.0 - gap / RATE_MEMORY;
-            self.train = (self.train.0 * keep + bytes as f64, self.train.1 * keep + gap);
+            self.train_bytes = self.train_bytes * keep + bytes as f64;
+            self.train_span = self.train_span * keep + gap;
         }
         self.full_bytes = self.full_bytes.max(bytes);
         self.was_full = bytes >= self.full_bytes.max(LEAST_FULL_BYTES);

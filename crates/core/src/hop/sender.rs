@@ -5,12 +5,12 @@ use std::ops::RangeInclusive;
 
 use smallvec::SmallVec;
 
-use super::PACKET_OVERHEAD_BYTES;
 use super::buffer::Buffer;
 use super::estimate::Estimate;
 use super::overrun::Overrun;
+use super::train::{Passage, Train};
+use super::{JITTER, PACKET_OVERHEAD_BYTES};
 use crate::extreme::RecentMin;
-
 use crate::machine::{ConnId, Net};
 use crate::prefetch::prefetch;
 use crate::quantity::{Rate, Span, Time};
@@ -28,14 +28,6 @@ const REFILL: Span = Span::ms(3);
 const MAX_BURST_BYTES: usize = 256 << 10;
 /// The share of a full packet that is a unit's own bytes.
 const PAYLOAD_SHARE: f64 = 0.94;
-/// A packet later than the least delay by no more than this may not have queued at all.
-const JITTER: Span = Span::ms(3);
-/// Packets keep their order, so a train takes on its jitter in its first moments.
-const TRAIN_SETTLES: Span = Span(600);
-/// A packet counts for this much of that at least, or a rate far too high would never be corrected.
-const LEAST_IN_TRAIN: Span = Span(60);
-/// The gap before a smaller packet says more about jitter, and others' traffic, than about the rate.
-const LEAST_SAMPLE_BYTES: u16 = 600;
 /// A loss shows only when a later packet arrives, so one is sent after this much quiet.
 const PROBE_AFTER: Span = Span::ms(30);
 /// And never further apart than this, since only a probe shows that a link has come back.
@@ -82,10 +74,7 @@ pub struct Sender<T> {
     overrun: Overrun,
     buffer: Buffer,
     round_trip: RecentMin<Span>,
-    /// When the newest confirmed packet was sent and when it arrived.
-    confirmed: Option<(Time, Time)>,
-    /// How long the link had been busy with our packets by then.
-    train: Span,
+    train: Train,
     /// When the link will have passed on all that we have sent.
     busy_until: Time,
     /// The same if nothing had to queue, and were sent at our rate.
@@ -107,8 +96,7 @@ impl<T: Clone> Sender<T> {
             overrun: Overrun::default(),
             buffer: Buffer::new(),
             round_trip: RecentMin::new(ROUND_TRIP_MEMORY),
-            confirmed: None,
-            train: Span::ZERO,
+            train: Train::default(),
             busy_until: now,
             paced_until: now,
             last_sent: now,
@@ -125,7 +113,7 @@ impl<T: Clone> Sender<T> {
     /// Otherwise it takes any queue that its first packets meet for the length of the path.
     pub fn expect(&mut self, now: Time, delay: Span) {
         self.buffer.expect(now, delay + JITTER);
-        self.confirmed = Some((now - Span(1), now + delay));
+        self.train.last = Some(Passage { sent: now - Span(1), arrived: now + delay });
     }
 
     /// Asks the processor for what [`Self::on_arrivals`] needs beyond the sender's own bytes.
@@ -327,37 +315,23 @@ impl<T: Clone> Sender<T> {
             return None;
         };
         drop(runs);
-        if let Some((sent_before, arrived_before)) = self.confirmed {
-            // Another flow's packets may lie between two bursts of ours, but not within one.
-            let alone =
-                self.buffer.least_delay().filter(|_| self.buffer.standing_queue().is_none());
-            let unqueued = alone.map(|delay| packet.sent + delay + JITTER);
-            let queued = unqueued.is_some_and(|at| at <= arrived_before);
-            if packet.sent == sent_before || (queued && packet.bytes >= LEAST_SAMPLE_BYTES) {
-                let gap = (arrived - arrived_before).clamp(Span::ZERO, PROBE_AFTER * 5.0);
-                self.train +=
-                    self.estimate.rate().time_for(packet.bytes.into()).max(LEAST_IN_TRAIN);
-
-                if self.train > TRAIN_SETTLES {
-                    self.estimate.sample(packet.bytes.into(), gap);
-                }
-            } else {
-                self.train = Span::ZERO;
-            }
+        let passage = Passage { sent: packet.sent, arrived };
+        if let Some(gap) = self.train.add(passage, packet.bytes, self.estimate.rate(), &self.buffer)
+        {
+            self.estimate.sample(packet.bytes.into(), gap);
         }
-        self.confirmed = Some((packet.sent, arrived));
         Some(arrived - packet.sent)
     }
 
     /// Replays the packets still in flight through a link of the estimated rate.
     fn model_queue(&mut self, now: Time, reported: Time) {
-        let (Some((_, arrived)), Some(delay)) = (self.confirmed, self.buffer.least_delay()) else {
+        let (Some(last), Some(delay)) = (self.train.last, self.buffer.least_delay()) else {
             return;
         };
         let micros_a_byte = 8e6 / self.rate().0 as f64;
         // None of them had arrived when the receiver reported, so none left the link before this.
         let not_before = reported - delay - JITTER;
-        let busy_until = self.in_flight.iter().fold(arrived - delay, |free, packet| {
+        let busy_until = self.in_flight.iter().fold(last.arrived - delay, |free, packet| {
             let sending = Span((f64::from(packet.bytes) * micros_a_byte) as i64);
             (free.max(packet.sent) + sending).max(not_before)
         });

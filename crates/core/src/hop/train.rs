@@ -1,0 +1,55 @@
+//! Which gaps between arrivals measure the link: those in a train of packets that queued behind one
+//! another.
+
+use super::JITTER;
+use super::buffer::Buffer;
+use crate::quantity::{Rate, Span, Time};
+
+/// Packets keep their order, so a train takes on its jitter in its first moments.
+const TRAIN_SETTLES: Span = Span(600);
+/// A packet counts for this much of that at least, or a rate far too high would never be corrected.
+const LEAST_IN_TRAIN: Span = Span(60);
+/// The gap before a smaller packet says more about jitter, and others' traffic, than about the rate.
+const LEAST_SAMPLE_BYTES: u16 = 600;
+/// A longer gap is an outage rather than a rate, and counts as this long.
+const LONGEST_GAP: Span = Span::ms(150);
+
+/// When a packet was sent, on our clock, and when it arrived, on the receiver's.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Passage {
+    pub sent: Time,
+    pub arrived: Time,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Train {
+    /// The newest confirmed packet.
+    pub last: Option<Passage>,
+    /// How long the link had been busy with our packets by then.
+    length: Span,
+}
+
+impl Train {
+    /// Adds the next packet to arrive, on a link believed to carry `rate`. Returns the gap before
+    /// it, if that is the time which the link took over it.
+    pub fn add(
+        &mut self,
+        packet: Passage,
+        bytes: u16,
+        rate: Rate,
+        buffer: &Buffer,
+    ) -> Option<Span> {
+        let before = self.last.replace(packet)?;
+        // Another flow's packets may lie between two bursts of ours, but not within one.
+        let alone = buffer.least_delay().filter(|_| buffer.standing_queue().is_none());
+        let queued = alone.is_some_and(|delay| packet.sent + delay + JITTER <= before.arrived);
+        let follows = packet.sent == before.sent || (queued && bytes >= LEAST_SAMPLE_BYTES);
+        if !follows {
+            self.length = Span::ZERO;
+            return None;
+        }
+        self.length += rate.time_for(bytes.into()).max(LEAST_IN_TRAIN);
+        let gap = (packet.arrived - before.arrived).clamp(Span::ZERO, LONGEST_GAP);
+        (self.length > TRAIN_SETTLES).then_some(gap)
+    }
+}
