@@ -47,22 +47,8 @@ impl Viewer {
             self.paths[1].deactivate(now);
             self.promote(now);
         } else if self.doubts(now, edge, standby) {
-            if standby.is_mute(now) {
-                // The fault is most likely in the viewer's own link. When that comes back, two
-                // relays sending at once would overflow it.
-                let with = edge.deadline();
-                if !standby.is_offering() {
-                    self.starts += 1;
-                    self.paths[1].offer(now, self.starts);
-                }
-                self.paths[1].poll(with);
-            } else if standby.has_camera && now - standby.recovered >= EDGE_FIRST {
-                self.turn_to(now, 1);
-            }
-        } else if (standby.is_active() || standby.is_offering())
-            && edge.has_started()
-            && edge.newest >= standby.newest
-        {
+            self.ask_standby(now);
+        } else if was_false_alarm(edge, standby) {
             self.paths[1].deactivate(now);
             self.paths[0].reprieve(now);
         } else if edge.troubled.is_some_and(|since| standby.sign.answers < since) {
@@ -71,6 +57,22 @@ impl Viewer {
         let (beside, standby) = (self.paths[0].relay, &mut self.paths[1]);
         if !standby.is_active() && standby.beside.replace(beside) != Some(beside) {
             net.send(standby.conn, Message::Standby { beside });
+        }
+    }
+
+    /// Asks the standby for media beside a doubted edge, or only offers to take it.
+    fn ask_standby(&mut self, now: Time) {
+        let [edge, standby, ..] = &mut self.paths[..] else { return };
+        if standby.is_mute(now) {
+            // The fault is most likely in the viewer's own link. When that comes back, two relays
+            // sending at once would overflow it.
+            if !standby.is_offering() {
+                self.starts += 1;
+                standby.offer(now, self.starts);
+            }
+            standby.poll(edge.deadline());
+        } else if standby.has_camera && now - standby.recovered >= EDGE_FIRST {
+            self.turn_to(now, 1);
         }
     }
 
@@ -88,6 +90,7 @@ impl Viewer {
         }
     }
 
+    /// Whether the edge seems to have failed, so that the standby is worth asking.
     fn doubts(&self, now: Time, edge: &Path, standby: &Path) -> bool {
         let Some(welcomed) = edge.welcomed else {
             return standby.welcomed.is_some_and(|at| now - at > WELCOME_GAP);
@@ -112,30 +115,42 @@ impl Viewer {
 /// Whether to change over without waiting for a lead. The edge stops as the standby starts, so
 /// nothing is missed.
 fn should_leave(now: Time, edge: &Path, standby: &Path, is_prompt: bool) -> bool {
-    let answers = standby.welcomed.is_some() && !standby.leaving && !standby.is_mute(now);
     if edge.welcomed.is_none() && standby.has_started() && standby.is_ready(now) {
         return true;
     }
-    // A standby is seldom heard from, and may be the very relay whose death has left the edge alone.
-    let is_fresh = edge.troubled.is_some_and(|since| standby.sign.answers >= since);
-    // An edge also takes a moment to notice a relay that has just come back.
-    let is_new = edge.troubled.is_some_and(|since| standby.dialled > since);
-    let back =
-        standby.welcomed.filter(|_| is_new).unwrap_or(standby.recovered).max(standby.recovered);
-    let is_steady = now - back > STEADY_AFTER;
-    let is_cut_off = is_fresh && is_steady && edge.sign.alone && !standby.sign.alone;
+    let is_fresh = has_answered_since_trouble(edge, standby);
+    let is_cut_off =
+        is_fresh && is_steady(now, edge, standby) && edge.sign.alone && !standby.sign.alone;
     if standby.has_camera && edge.has_camera {
         // A keyframe that is under way would be delayed by a round trip, and a queue in the link
         // made longer by a relay that starts blind.
-        ((edge.leaving && is_prompt) || is_cut_off)
-            && is_fresh
-            && standby.is_ready(now)
-            && !edge.is_working(now)
+        let has_reason = (edge.leaving && is_prompt) || is_cut_off;
+        has_reason && is_fresh && standby.is_ready(now) && !edge.is_working(now)
     } else {
         // With no media to go by, the better of two is the one that can still be asked for seats.
+        let answers = standby.welcomed.is_some() && !standby.leaving && !standby.is_mute(now);
         let is_spent = edge.leaving || is_cut_off || edge.is_gone(now);
         answers && is_spent && (standby.has_camera || !edge.has_camera || edge.is_gone(now))
     }
+}
+
+/// A standby is seldom heard from, and may be the very relay whose death has left the edge alone.
+fn has_answered_since_trouble(edge: &Path, standby: &Path) -> bool {
+    edge.troubled.is_some_and(|since| standby.sign.answers >= since)
+}
+
+/// Whether the standby has been there for long enough that the edge should have noticed it.
+fn is_steady(now: Time, edge: &Path, standby: &Path) -> bool {
+    let is_new = edge.troubled.is_some_and(|since| standby.dialled > since);
+    let welcomed = standby.welcomed.filter(|_| is_new);
+    let back = welcomed.map_or(standby.recovered, |at| at.max(standby.recovered));
+    now - back > STEADY_AFTER
+}
+
+/// Whether the standby is being asked though the edge has kept up with it.
+fn was_false_alarm(edge: &Path, standby: &Path) -> bool {
+    let is_asked = standby.is_active() || standby.is_offering();
+    is_asked && edge.has_started() && edge.newest >= standby.newest
 }
 
 /// Whether the base that is coming on one path is well ahead of that on another.

@@ -6,6 +6,7 @@
 
 mod failover;
 mod path;
+mod rejoin;
 mod seats;
 mod shift;
 
@@ -280,7 +281,7 @@ impl Machine for Viewer {
         self.review_at = now + REVIEW_EVERY;
         if let Some(picture) = self.screen.poll(now) {
             self.shown_at = Some(now);
-            self.seats.on_picture();
+            self.seats.rejoining.on_picture();
             self.notice.take_if(|notice| *notice == Output::Waiting);
             self.outputs.push(Output::Picture(picture));
         }

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use super::path::Path;
+use super::rejoin::Rejoining;
 use super::{Config, Output, Viewer};
 use crate::access::Ticket;
 use crate::door::Door;
@@ -22,14 +23,6 @@ const MOVE_RETRY: Span = Span::ms(700);
 const REDIAL_AFTER: Span = Span::ms(1500);
 /// A relay that has failed is avoided for this long, which is longer than a home takes to notice.
 const AVOID_FOR: Span = Span::ms(2500);
-/// With nothing from either relay for this long, it enters the cluster afresh.
-const LOST_AFTER: Span = Span::ms(1000);
-/// Without a standby to turn to, it does so when the edge is this much later than a round trip.
-const UNAIDED_AFTER: Span = Span::ms(60);
-/// Two paths that fell silent further apart than this and a round trip did so for different reasons.
-const APART: Span = Span::ms(250);
-/// If that brings no picture, it waits this long before the next time, and then twice as long.
-const REJOIN_WAITS: [Span; 2] = [Span::ms(50), Span::ms(5000)];
 /// How long the least round trip is remembered.
 const ROUND_TRIP_MEMORY: Span = Span::ms(30_000);
 /// The round trip assumed until it has been measured.
@@ -37,20 +30,14 @@ const FIRST_ROUND_TRIP: Span = Span::ms(150);
 /// A path that has been silent for this long is about to time out at the relay's end.
 const DEAD_AFTER: Span = Span::ms(29_000);
 
-/// Stands for a relay that has yet to say which it is.
-const UNKNOWN: RelayId = RelayId(u32::MAX);
-
 pub(super) struct Seats {
     pub door: Door,
     pub ticket: Option<Ticket>,
     hello: Hello,
     wants_standby: bool,
-    /// Whether it has ever had a standby, and so knows that there are other relays to find.
-    has_choice: bool,
     /// When to ask for a new standby, while it needs one.
     move_at: Option<Time>,
-    /// When it may next enter afresh, and how long it will wait after that.
-    rejoin: (Time, Span),
+    pub rejoining: Rejoining,
     round_trip: RecentMin<Span>,
     avoided: VecDeque<(RelayId, Time)>,
     random: fastrand::Rng,
@@ -63,9 +50,8 @@ impl Seats {
             door: Door::new(now, config.entries),
             ticket: None,
             wants_standby: config.standby,
-            has_choice: false,
             move_at: None,
-            rejoin: (now, REJOIN_WAITS[0]),
+            rejoining: Rejoining::new(now),
             round_trip: RecentMin::new(ROUND_TRIP_MEMORY),
             avoided: VecDeque::new(),
             random: fastrand::Rng::with_seed(config.seed),
@@ -77,13 +63,8 @@ impl Seats {
         self.round_trip.push(now, span);
     }
 
-    fn round_trip(&self) -> Span {
+    pub fn round_trip(&self) -> Span {
         self.round_trip.get().unwrap_or(FIRST_ROUND_TRIP)
-    }
-
-    /// A picture has been shown.
-    pub fn on_picture(&mut self) {
-        self.rejoin.1 = REJOIN_WAITS[0];
     }
 
     fn avoid(&mut self, now: Time, relay: RelayId) {
@@ -97,7 +78,7 @@ impl Seats {
         Message::Move(Wish { edge, avoid: recent.map(|&(relay, _)| relay).collect() })
     }
 
-    fn greeting(&self) -> Message {
+    pub fn greeting(&self) -> Message {
         Message::Join { hello: self.hello.clone(), ticket: self.ticket.clone() }
     }
 
@@ -193,18 +174,17 @@ impl Viewer {
         if let Some(index) = self.paths.iter().rposition(|path| now - path.heard > DEAD_AFTER) {
             self.lose(now, index, net);
         }
-        self.seats.has_choice |= self.paths.len() > 1;
-        self.settle_third(now, net);
-        if !self.is_lost(now) || self.paths.len() > 2 {
-            self.seats.door.shut(net);
-        } else if self.seats.ticket.is_some() {
-            self.seats.door.hurry(self.seats.rejoin.0.max(now));
-        }
+        self.knock_if_lost(now, net);
         self.seats.door.wake(now, net);
-        if !self.needs_standby(now) {
+        if self.needs_standby(now) {
+            self.ask_for_standby(now, net);
+        } else {
             self.seats.move_at = None;
-            return;
         }
+    }
+
+    /// Asks the edge for a new standby, when the time for that has come.
+    fn ask_for_standby(&mut self, now: Time, net: &mut dyn Net) {
         let seats = &mut self.seats;
         if seats.move_at.is_none() {
             self.paths.get(1).into_iter().for_each(|standby| seats.avoid(now, standby.relay));
@@ -218,44 +198,6 @@ impl Viewer {
         if *seats.move_at.get_or_insert_with(|| now + spread * seats.random.f64()) <= now {
             seats.move_at = Some(now + MOVE_RETRY * (1.0 + seats.random.f64()));
             net.send(self.paths[0].conn, seats.wish(now, Some(self.paths[0].relay)));
-        }
-    }
-
-    /// Takes a new connection, made because the others had failed, and asks for media at once. They
-    /// may be about to recover, so they stay until it has answered.
-    fn rejoin(&mut self, now: Time, conn: ConnId, net: &mut dyn Net) {
-        let seats = &mut self.seats;
-        seats.door.pass(conn, net);
-        seats.rejoin = (now + seats.rejoin.1, (seats.rejoin.1 * 2.0).min(REJOIN_WAITS[1]));
-        net.send(conn, seats.greeting());
-
-        let index = self.paths.len();
-        self.paths.push(Path::new(now, conn, UNKNOWN));
-        self.paths[index].on_opened(now);
-        self.turn_to(now, index);
-    }
-
-    /// Keeps a third path in place of the worse of the others once it has answered, or closes it if
-    /// they have recovered, it has not, or it leads to a relay that was answering all along.
-    fn settle_third(&mut self, now: Time, net: &mut dyn Net) {
-        let Some(third) = self.paths.get(2) else { return };
-        let is_twin = self.paths[..2]
-            .iter()
-            .any(|old| old.relay == third.relay && old.welcomed.is_some() && !old.is_mute(now));
-        if !self.is_lost(now) || is_twin || third.is_overdue(now, self.seats.round_trip() * 0.5) {
-            net.close(self.paths.remove(2).conn);
-        } else if third.welcomed.is_some() {
-            let relay = third.relay;
-            let rank = |old: &Path| {
-                (old.relay == relay, old.welcomed.is_none(), old.is_stranded(), !old.is_active())
-            };
-            let worse = usize::from(rank(&self.paths[0]) <= rank(&self.paths[1]));
-            net.close(self.paths.remove(worse).conn);
-            if worse == 0 {
-                self.paths.swap(0, 1);
-                self.promote(now);
-            }
-            self.outputs.push(Output::Standby(self.paths[1].relay));
         }
     }
 
@@ -289,43 +231,17 @@ impl Viewer {
             return self.seats.wants_standby || edge.leaving;
         };
         let is_silent = standby.is_gone(now) || standby.is_overdue(now, self.seats.round_trip());
+        let is_cut_off = standby.sign.alone && !edge.sign.alone;
+        let has_no_media = !standby.has_camera && edge.vouched > standby.heard;
+        // Silence and a lack of media are the standby's fault only if the edge does better.
         standby.leaving
             || standby.relay == edge.relay
+            || is_cut_off
             || (is_silent && !edge.is_mute(now))
-            || (standby.sign.alone && !edge.sign.alone)
-            || (self.is_well(now, edge) && !standby.has_camera && edge.vouched > standby.heard)
+            || (has_no_media && self.is_well(now, edge))
     }
 
     fn is_well(&self, now: Time, edge: &Path) -> bool {
         edge.has_camera && now - edge.vouched < EDGE_WELL + self.frame_span()
-    }
-
-    /// Whether neither relay is of any use. Two that fall silent together get longer, since the
-    /// fault is most likely in the viewer's own link.
-    fn is_lost(&self, now: Time) -> bool {
-        let round_trip = self.seats.round_trip();
-        let is_useless = |path: &Path| path.is_stranded() || path.is_overdue(now, round_trip);
-        let is_silent = |path: &Path| path.owing(now) > LOST_AFTER;
-        let is_late = |path: &Path| path.owing(now) > round_trip + UNAIDED_AFTER;
-        match &self.paths[..] {
-            [edge, standby, ..] => {
-                let died_before = |one: &Path, other: &Path| {
-                    one.owing(now) > other.owing(now) + round_trip + APART
-                };
-                let is_unaided = |one: &Path, other: &Path| {
-                    (is_useless(other)
-                        || died_before(other, one)
-                        || (other.relay == one.relay && !is_useless(one)))
-                        && (is_useless(one) || is_late(one))
-                };
-                is_unaided(edge, standby)
-                    || is_unaided(standby, edge)
-                    || (is_silent(edge) && is_silent(standby))
-            }
-            [edge] => {
-                is_useless(edge) || is_silent(edge) || (self.seats.has_choice && is_late(edge))
-            }
-            _ => true,
-        }
     }
 }
