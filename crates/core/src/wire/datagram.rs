@@ -3,10 +3,10 @@
 use smallvec::SmallVec;
 
 use super::bytes::{Reader, put, put_all, width};
-use super::{Arrivals, Malformed, Report, Sign};
+use super::{Arrivals, Malformed, Report, Sign, parent_of};
 use crate::prefetch::prefetch;
 use crate::quantity::Time;
-use crate::unit::{Frame, Header, MAX_CHAIN_FRAMES, MAX_UNIT_BYTES, TakeId, Track, Unit};
+use crate::unit::{Frame, Header, MAX_UNIT_BYTES, TakeId, Track, Unit};
 
 const MEDIA: u8 = 1;
 const REPORT: u8 = 2;
@@ -109,10 +109,7 @@ impl<'a> Fragment<'a> {
         if size > MAX_UNIT_BYTES || len == 0 || offset > size || len > size - offset {
             return Err(Malformed("fragment"));
         }
-        if back > frame.min(MAX_CHAIN_FRAMES) || frame >= 1 << 31 {
-            return Err(Malformed("frame or parent"));
-        }
-        let parent = (back > 0).then(|| frame - back);
+        let parent = parent_of(frame, back)?;
         let header = Header { take, track, frame, parent, captured, size, checksum };
         Ok(Self { header, offset, len, bytes: reader.bytes(len as usize)? })
     }

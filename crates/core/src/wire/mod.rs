@@ -16,7 +16,17 @@ pub use report::{Arrivals, Due, Partial, Report, Start, View};
 pub use sign::Sign;
 pub use whole::Piece;
 
+use crate::unit::{Frame, MAX_CHAIN_FRAMES};
+
 /// Bytes that are not what the protocol says. They end the connection that carried them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("malformed {0}")]
 pub struct Malformed(pub &'static str);
+
+/// The parent of a frame that is predicted from `back` frames before. 0 stands for a keyframe.
+fn parent_of(frame: Frame, back: Frame) -> Result<Option<Frame>, Malformed> {
+    if back > frame.min(MAX_CHAIN_FRAMES) || frame >= 1 << 31 {
+        return Err(Malformed("frame or parent"));
+    }
+    Ok((back > 0).then(|| frame - back))
+}

@@ -2,9 +2,9 @@
 
 use bytes::{Buf, BufMut, Bytes};
 
-use super::{Fragment, Malformed};
+use super::{Fragment, Malformed, parent_of};
 use crate::quantity::Time;
-use crate::unit::{Header, MAX_CHAIN_FRAMES, MAX_UNIT_BYTES, TakeId, Track, Unit, checksum};
+use crate::unit::{Header, MAX_UNIT_BYTES, TakeId, Track, Unit, checksum};
 
 impl Header {
     /// The length of its encoding.
@@ -29,13 +29,13 @@ impl Header {
             (TakeId(bytes.get_u64()), Track(bytes.get_u16()), bytes.get_u32());
         let (back, captured) = (u32::from(bytes.get_u8()), Time(bytes.get_i64()));
         let (size, checksum) = (bytes.get_u32(), bytes.get_u32());
-        if back > frame.min(MAX_CHAIN_FRAMES) || frame >= 1 << 31 || captured < Time(0) {
+        let parent = parent_of(frame, back)?;
+        if captured < Time(0) {
             return Err(Malformed("frame or parent"));
         }
         if !(1..=MAX_UNIT_BYTES).contains(&size) {
             return Err(Malformed("unit"));
         }
-        let parent = (back > 0).then(|| frame - back);
         Ok(Self { take, track, frame, parent, captured, size, checksum })
     }
 }
