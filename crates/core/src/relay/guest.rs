@@ -194,6 +194,14 @@ impl Guest {
             let strategy = cx.shard.config.strategy;
             self.feed.get_or_insert_with(|| Box::new(Feed::new(cx.now, strategy)));
         }
+        self.answer(conn, report, audience, cx);
+        if let Some(feed) = &mut self.feed {
+            feed.on_report(cx.now, report);
+        }
+    }
+
+    /// Answers a report with a sign, unless media will.
+    fn answer(&mut self, conn: ConnId, report: &Report, audience: &Audience, cx: &mut Context<'_>) {
         let alone = cx.shard.summary.alone;
         let patience = SIGN_AFTER.max(cx.shard.gap * 1.5);
         let is_due =
@@ -209,9 +217,6 @@ impl Guest {
                 alone,
             };
             cx.net.send_datagram(conn, Datagram::Sign(sign));
-        }
-        if let Some(feed) = &mut self.feed {
-            feed.on_report(cx.now, report);
         }
     }
 

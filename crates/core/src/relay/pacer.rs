@@ -49,7 +49,8 @@ pub(super) struct Pacer {
     /// When all that has been sent will have left.
     done_at: Time,
     /// What viewers have been sent since the budget was last set, and when that was.
-    spent: (usize, Time),
+    spent_bytes: usize,
+    budgeted_at: Time,
     /// What the socket should have sent by now, going by all that has been counted.
     counted_bytes: u64,
     overbooking: f64,
@@ -65,7 +66,8 @@ impl Pacer {
             eased_at: now,
             behind_until: now,
             done_at: now,
-            spent: (0, now),
+            spent_bytes: 0,
+            budgeted_at: now,
             counted_bytes: 0,
             overbooking: 1.0,
         }
@@ -73,7 +75,8 @@ impl Pacer {
 
     /// Takes a new budget, and returns how much the viewers' caps may add up to.
     pub fn set_budget(&mut self, now: Time, Budget { viewers: budget, pace }: Budget) -> Rate {
-        let (bytes, since) = std::mem::replace(&mut self.spent, (0, now));
+        let bytes = std::mem::take(&mut self.spent_bytes);
+        let since = std::mem::replace(&mut self.budgeted_at, now);
         let spent = Rate::of(bytes, now - since) / budget.max(Rate(1));
         self.overbooking = (self.overbooking + GAIN * (AIM - spent)).clamp(1.0, MAX_OVERBOOKING);
         let rate = pace.max(SLOWEST);
@@ -118,7 +121,7 @@ impl Pacer {
 
     /// Counts a burst of so many bytes of units to a viewer.
     pub fn spend(&mut self, now: Time, bytes: usize) {
-        self.spent.0 += with_headers(bytes);
+        self.spent_bytes += with_headers(bytes);
         self.spend_on_trunk(now, bytes);
     }
 

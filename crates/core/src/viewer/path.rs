@@ -66,14 +66,28 @@ pub(super) struct Path {
     pub detour: Span,
     /// When the first report since the last answer left.
     owing_since: Option<Time>,
-    /// The count to put in reports until one is answered, and when the first of them was due.
-    start: Option<(u32, Time)>,
+    start: Option<Unanswered>,
     /// The base's bytes lately, fading with time, and when the last came.
     base_bytes: f64,
     base_at: Time,
     receiver: Receiver,
-    /// When the last report left, and when the next will. None until the connection opens.
-    reports: Option<(Time, Time)>,
+    /// None until the connection opens.
+    reports: Option<Reporting>,
+}
+
+/// A start that goes in every report until one is answered.
+#[derive(Clone, Copy, Debug)]
+struct Unanswered {
+    count: u32,
+    /// When the first of those reports was due.
+    since: Time,
+}
+
+/// When the last report left, and when the next will.
+#[derive(Clone, Copy, Debug)]
+struct Reporting {
+    last: Time,
+    next: Time,
 }
 
 impl Path {
@@ -152,7 +166,7 @@ impl Path {
 
     /// Has it report `at` this time without asking for media, unless it has only just done so.
     pub fn poll(&mut self, at: Time) {
-        if self.reports.is_some_and(|(last, _)| at - last >= POLL_GAP) {
+        if self.reports.is_some_and(|reports| at - reports.last >= POLL_GAP) {
             self.report_by(at);
         }
     }
@@ -197,14 +211,15 @@ impl Path {
     pub fn activate(&mut self, now: Time, count: u32) {
         self.active_since.get_or_insert(now);
         // Its relay may have taken up the offer already.
-        self.start = Some((self.start.map_or(count, |(offered, _)| offered), now));
+        let count = self.start.map_or(count, |offered| offered.count);
+        self.start = Some(Unanswered { count, since: now });
         self.report_by(now);
     }
 
     /// Stops asking for media, but lets its relay begin the `count`th start if it sees fit.
     pub fn offer(&mut self, now: Time, count: u32) {
         self.deactivate(now);
-        self.start = Some((count, now));
+        self.start = Some(Unanswered { count, since: now });
     }
 
     pub fn is_offering(&self) -> bool {
@@ -218,7 +233,7 @@ impl Path {
     }
 
     pub fn on_opened(&mut self, now: Time) {
-        self.reports = Some((now - REPORT_GAP, now));
+        self.reports = Some(Reporting { last: now - REPORT_GAP, next: now });
     }
 
     pub fn on_welcome(&mut self, now: Time) {
@@ -239,7 +254,7 @@ impl Path {
     }
 
     pub fn on_sign(&mut self, now: Time, sign: Sign) {
-        if self.start.is_some_and(|(_, since)| sign.answers < since) {
+        if self.start.is_some_and(|start| sign.answers < start.since) {
             return;
         }
         if self.is_active() && self.start.take().is_some() {
@@ -253,7 +268,9 @@ impl Path {
         self.round_trip = (now - sign.answers).clamp(Span::ZERO, MUTE_AFTER);
         self.working = sign.queued.then_some(now).or(self.working);
         (self.sign, self.heard, self.owing_since) = (sign, now, None);
-        if let Some((last, next)) = self.reports.as_mut().filter(|_| self.active_since.is_none()) {
+        if let Some(Reporting { last, next }) =
+            self.reports.as_mut().filter(|_| self.active_since.is_none())
+        {
             *next = *last + if sign.live || sign.dry { STANDBY_EVERY } else { STANDBY_RETRY };
         }
     }
@@ -296,9 +313,9 @@ impl Path {
         }
         let active = self.is_active();
         let every = if active { EDGE_EVERY } else { STANDBY_RETRY };
-        self.reports = Some((now, now + every));
+        self.reports = Some(Reporting { last: now, next: now + every });
         self.owing_since.get_or_insert(now);
-        let start = self.start.map(|(count, _)| Start {
+        let start = self.start.map(|Unanswered { count, .. }| Start {
             count,
             rate,
             round_trip: if active && screen.is_prompt(now) { self.round_trip } else { Span::ZERO },
@@ -311,7 +328,7 @@ impl Path {
     }
 
     pub fn deadline(&self) -> Time {
-        self.reports.map_or(Time::NEVER, |(_, next)| next)
+        self.reports.map_or(Time::NEVER, |reports| reports.next)
     }
 
     pub fn prefetch(&self) {
@@ -319,7 +336,7 @@ impl Path {
     }
 
     fn report_by(&mut self, at: Time) {
-        if let Some((last, next)) = &mut self.reports {
+        if let Some(Reporting { last, next }) = &mut self.reports {
             *next = (*next).min(at.max(*last + REPORT_GAP));
         }
     }

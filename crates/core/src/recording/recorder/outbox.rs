@@ -36,7 +36,8 @@ pub(super) struct Outbox {
     bytes: usize,
     served: ConnId,
     /// How many bytes it was ahead of its pace, and when.
-    ahead: (usize, Time),
+    ahead_bytes: usize,
+    ahead_at: Time,
     pub sent_bytes: u64,
 }
 
@@ -55,8 +56,17 @@ fn carry(key: &Key, frame: &RecordedFrame, most: usize) -> impl Iterator<Item = 
 
 impl Outbox {
     pub fn new(rate: Rate) -> Self {
-        let (reading, queues, ahead) = Default::default();
-        Self { rate, reading, queues, bytes: 0, served: ConnId(0), ahead, sent_bytes: 0 }
+        let (reading, queues, ahead_at) = Default::default();
+        Self {
+            rate,
+            reading,
+            queues,
+            bytes: 0,
+            served: ConnId(0),
+            ahead_bytes: 0,
+            ahead_at,
+            sent_bytes: 0,
+        }
     }
 
     /// How long it will take to send what has been ordered.
@@ -113,8 +123,9 @@ impl Outbox {
     }
 
     pub fn send(&mut self, now: Time, net: &mut dyn Net) {
-        self.ahead = (self.ahead.0.saturating_sub(self.rate.bytes_in(now - self.ahead.1)), now);
-        while self.ahead.0 <= self.rate.bytes_in(BURST)
+        let earned = self.rate.bytes_in(now - self.ahead_at);
+        (self.ahead_bytes, self.ahead_at) = (self.ahead_bytes.saturating_sub(earned), now);
+        while self.ahead_bytes <= self.rate.bytes_in(BURST)
             && let Some(conn) = self.next_turn()
             && let Some(queue) = self.queues.get_mut(&conn)
             && let Some(message) = queue.messages.pop_front()
@@ -123,7 +134,8 @@ impl Outbox {
             queue.frames -= usize::from(matches!(message, Message::Recording(_)));
             self.bytes -= bytes;
             self.sent_bytes += bytes as u64;
-            self.ahead.0 += bytes + (bytes as f64 * HEADER_SHARE) as usize + MESSAGE_OVERHEAD_BYTES;
+            self.ahead_bytes +=
+                bytes + (bytes as f64 * HEADER_SHARE) as usize + MESSAGE_OVERHEAD_BYTES;
             self.served = conn;
             net.send(conn, message);
         }
@@ -131,8 +143,9 @@ impl Outbox {
     }
 
     pub fn deadline(&self) -> Time {
-        self.next_turn()
-            .map_or(Time::NEVER, |_| self.ahead.1 + self.rate.time_for(self.ahead.0) - BURST * 0.5)
+        self.next_turn().map_or(Time::NEVER, |_| {
+            self.ahead_at + self.rate.time_for(self.ahead_bytes) - BURST * 0.5
+        })
     }
 
     fn next_turn(&self) -> Option<ConnId> {

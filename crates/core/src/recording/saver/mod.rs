@@ -45,7 +45,8 @@ pub struct Saver {
     /// Whether nothing more of this take can ever be saved.
     abandoned: bool,
     /// When it last asked for another home, and how long it must then wait.
-    objected: (Time, Span),
+    objected_at: Time,
+    pause: Span,
     /// The reasons for not saving that have been reported since a frame was last saved.
     troubles: Vec<String>,
     outputs: Vec<Output>,
@@ -62,7 +63,8 @@ impl Saver {
             told: now,
             finished: false,
             abandoned: false,
-            objected: (now - LONGEST_PAUSE, Span::ZERO),
+            objected_at: now - LONGEST_PAUSE,
+            pause: Span::ZERO,
             troubles: Vec::new(),
             outputs: Vec::new(),
         }
@@ -127,7 +129,7 @@ impl Saver {
         let from = self.spool.oldest_kept();
         let (at_ingest, at_second) = (ingest.held().since(from), second.held().since(from));
         let stuck = [ingest.is_stuck(now, &at_second), second.is_stuck(now, &at_ingest)];
-        let (since, pause) = (now - self.objected.0, self.objected.1);
+        let (since, pause) = (now - self.objected_at, self.pause);
         let culprit = match stuck {
             _ if since < pause || self.spool.oldest_unsaved().is_none() => return None,
             [false, false] => return None,
@@ -135,7 +137,7 @@ impl Saver {
             [true, false] => ingest,
         };
         let pause = if since >= LONGEST_PAUSE + pause { FIRST_PAUSE } else { pause * 2.0 };
-        self.objected = (now, pause.clamp(FIRST_PAUSE, LONGEST_PAUSE));
+        (self.objected_at, self.pause) = (now, pause.clamp(FIRST_PAUSE, LONGEST_PAUSE));
         Some(culprit.relay)
     }
 

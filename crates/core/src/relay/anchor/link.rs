@@ -36,7 +36,7 @@ pub(super) struct Link {
     pub knows: Option<(TakeId, u32)>,
     pub load_sent: Option<Time>,
     /// The last pull, whichever end sent it.
-    pub pull: (TakeId, Want),
+    pub pull: Pull,
     /// The last watched tracks, likewise.
     pub watched: Tracks,
     /// What the far end has said it holds, until the outlet is told.
@@ -47,6 +47,13 @@ pub(super) struct Link {
     pub detour_ms: u16,
     pub inlet: Inlet,
     pub outlet: Option<Outlet>,
+}
+
+/// Which tracks of which take cross a link.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Pull {
+    pub take: TakeId,
+    pub want: Want,
 }
 
 impl Link {
@@ -78,7 +85,7 @@ impl Link {
 
     /// Whether media is going along it, or has been.
     pub fn flows(&self) -> bool {
-        self.outlet.is_some() || self.pull.1 > Want::Nothing || self.deadline() != Time::NEVER
+        self.outlet.is_some() || self.pull.want > Want::Nothing || self.deadline() != Time::NEVER
     }
 
     /// Sends a load, if it is time.
@@ -92,7 +99,7 @@ impl Link {
 
     /// What it would be sent under a ceiling.
     pub fn selection(&self, homes: &Homes, ceiling: Ceiling) -> Selection {
-        let (take, want) = self.pull;
+        let Pull { take, want } = self.pull;
         let want = if self.dialled || take != homes.take.id { Want::Nothing } else { want };
         ceiling.select(want, self.is_recorder(homes))
     }
@@ -134,8 +141,9 @@ impl Link {
     /// Asks the far end for other tracks, unless these are what it was last asked for.
     pub fn ask_for(&mut self, conn: ConnId, want: Want, cache: &Cache, cx: &mut Context<'_>) {
         let take = cache.take().id;
-        let idle = want == Want::Nothing && self.pull.1 == Want::Nothing;
-        if !idle && std::mem::replace(&mut self.pull, (take, want)) != (take, want) {
+        let pull = Pull { take, want };
+        let idle = want == Want::Nothing && self.pull.want == Want::Nothing;
+        if !idle && std::mem::replace(&mut self.pull, pull) != pull {
             if want > Want::Nothing && cache.newest().is_some() {
                 cx.net.send(conn, Message::Holds(holds(cache)));
             }

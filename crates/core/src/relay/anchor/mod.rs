@@ -229,7 +229,7 @@ impl Anchor {
                 self.refuse_old_cameras(cx);
             }
             Message::Pull { take, want } if !link.dialled => {
-                link.pull = (take, want);
+                link.pull = link::Pull { take, want };
                 self.reconcile(cx);
             }
             Message::Watched { tracks } if !link.dialled => {

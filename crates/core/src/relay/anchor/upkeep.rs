@@ -48,8 +48,8 @@ impl Anchor {
             self.cache.as_ref().map_or(Rate::ZERO, |it| claim(it) - it.take().base_rate);
         usage.work += TRUNK_WORK * u32::from(homes.ingest == cx.shard.id());
         for link in self.links.open.values().filter(|link| link.is_alive(cx.now)) {
-            usage.work += TRUNK_WORK * u32::from(link.pull.1 > Want::Base);
-            if link.pull.1 >= Want::Base {
+            usage.work += TRUNK_WORK * u32::from(link.pull.want > Want::Base);
+            if link.pull.want >= Want::Base {
                 usage.claims += keyframes;
             }
             for (sum, ceiling) in usage.trunks.iter_mut().zip(Ceiling::ALL) {
@@ -162,7 +162,7 @@ impl Anchor {
     fn send_holds(&self, cx: &mut Context<'_>) {
         let is_second = self.homes.as_ref().is_some_and(|it| it.second == Some(cx.shard.id()));
         let has_tiles =
-            self.links.open.values().any(|link| link.dialled && link.pull.1 > Want::Base);
+            self.links.open.values().any(|link| link.dialled && link.pull.want > Want::Base);
         if let Some(holds) = self.cache.as_ref().filter(|_| is_second && has_tiles).map(holds) {
             self.sources.keys().for_each(|&conn| cx.net.send(conn, Message::Holds(holds.clone())));
         }
@@ -172,13 +172,13 @@ impl Anchor {
     fn send_watched(&mut self, cx: &mut Context<'_>) {
         let mut watched = Tracks::default();
         self.audiences.values().for_each(|audience| watched.merge(&audience.watched));
-        let beyond = self.links.open.values().filter(|it| !it.dialled && it.pull.1 == Want::All);
+        let beyond = self.links.open.values().filter(|it| !it.dialled && it.pull.want == Want::All);
         beyond.for_each(|link| watched.merge(&link.watched));
         let is_ingest = self.homes.as_ref().is_some_and(|homes| homes.ingest == cx.shard.id());
         let cameras = self.sources.iter_mut().filter(|_| is_ingest);
         let cameras = cameras.map(|(conn, source)| (conn, &mut source.watched));
         let pulls =
-            self.links.open.iter_mut().filter(|(_, it)| it.dialled && it.pull.1 == Want::All);
+            self.links.open.iter_mut().filter(|(_, it)| it.dialled && it.pull.want == Want::All);
         for (&conn, told) in cameras.chain(pulls.map(|(conn, link)| (conn, &mut link.watched))) {
             if std::mem::replace(told, watched) != watched {
                 cx.net.send(conn, Message::Watched { tracks: watched.to_vec() });
