@@ -1,8 +1,8 @@
 //! What a relay sends to one viewer.
 //!
-//! As a rule, a report prompts a burst. `predict` says where the head will point, `plan` which tiles
-//! are worth their bytes and when, `entry` where each is entered, `schedule` which units go now,
-//! and `ledger` remembers what has gone. Joining, turning, changing level, repairing a loss and
+//! As a rule, a report prompts a burst. `predict` says where the head will point, `plan` which
+//! tiles are worth their bytes and when, `entry` where each is entered, `schedule` which units go
+//! now, and `ledger` remembers what has gone. Joining, turning, changing level, repairing a loss and
 //! taking over from another relay are all the same step: send the part of a chain that it lacks.
 
 mod allowance;

@@ -1,6 +1,6 @@
 //! Moving to a lighter relay when asked to, without a moment in which either relay is alone.
 //!
-//! The viewer opens a third path and keeps the other two until that has shown a live base. It then
+//! The viewer opens another path and keeps the other two until that has shown a live base. It then
 //! becomes the edge, the old edge becomes the standby, and only then is the old standby closed.
 
 use super::Viewer;
@@ -21,7 +21,7 @@ impl Viewer {
         }
     }
 
-    /// Takes an event on the third path.
+    /// Takes an event on the new path.
     pub(super) fn on_next_event(&mut self, now: Time, event: Event<'_>, net: &mut dyn Net) {
         let Some(next) = &mut self.next else { return };
         match event {
@@ -34,7 +34,7 @@ impl Viewer {
         }
     }
 
-    /// Moves once the third path has answered, unless the viewer is in trouble just then.
+    /// Moves once the new path has answered, unless the viewer is in trouble just then.
     pub(super) fn shift(&mut self, now: Time, net: &mut dyn Net) {
         let Some(next) = &self.next else { return };
         if now - next.dialled > SHIFT_PATIENCE {
