@@ -45,9 +45,9 @@ was not void on any of six seeds.
 - *Pinning* each driver thread to a core and the relays to the rest. Under overload it was worse both times that it was tried
   (3.2 s late at p99 against 1.2, and 945 ms against 209), and it would make two benches on one machine collide. Removed.
 - *Tuning on the shared machine.* One binary cost 1.0 to 1.3 ms of CPU for each viewer and second from one run to the next, more
-  than any change that was tried. Slabs for packets in flight, longer turns and a quicker checksum were kept on the profile's word alone.
-- *The guess that tour-light was only a matter of a lean driver.* See [docs/scale.md](../docs/scale.md#20000-viewers): the
-  relays ran out of CPU at the same size.
+  than any change that was tried. Slabs for packets in flight (since replaced), longer turns and a quicker checksum were kept on the profile's word alone.
+- *The guess that tour-light was only a matter of a lean driver.* The
+  relays ran out of CPU at the same size. [lean-driver.md](lean-driver.md) goes on from here.
 
 **Several machines.** Drivers meet over TCP, take every n-th party each, and set their clocks by the quickest of twelve
 exchanges with the leader, before and after the run. Half that round trip plus the drift bounds the error, and is printed.
