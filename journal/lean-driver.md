@@ -22,7 +22,7 @@ Shares are of the driver's time, by `perf` on the Xeon.
 | A second round trip in every handshake | | See below |
 
 With the relay's cheaper keys, which the driver shares, that took it from 1.1 ms or more (the old binary could not keep up beside
-the new) to 0.67 to 0.8 on the Xeon, and from 1.5 to about 0.8 on the EPYC. The aim had been a half to a third. What is left is flat: a third
+the new) to between 0.55 and 0.8 on the Xeon, and from 1.5 to 0.95 on the EPYC. The aim had been a half to a third. What is left is flat: a third
 is the kernel on the Xeon and 45% on the EPYC, mostly one trip through the IP stack for each report, and no function has over 6%.
 
 **The handshake.** Native clients sent an X25519 share but also listed the post-quantum group, which rustls's server ranks first
@@ -36,9 +36,10 @@ outbox 6 to 50 ms before it is due, so any thread can send it. Each now looks at
 is 1.5 ms overdue. With each of four pinned threads kept off its core for 5 to 20 ms about four times a second, as a busy host would,
 p99 fell from 11.0 ms to 1.7. It does not help when the host takes a third of all the cores: those runs were seconds late.
 
-How many threads, for 20,000 on the EPYC: with 16 or 17 they saturate while the shards leave cores idle. With 24 each costs more
-(0.95 ms at 16,000 viewers) and the kernel keeps waking them on the shards' cores, so shards waited for 3 cores' worth while 6 were idle. So there is
-one for each 1,000 viewers, and they ask for a higher priority. A late driver does not recover: its viewers doubt their edges,
+How many threads, for 20,000 on the EPYC: with 16 or 17 they saturate while the shards leave cores idle. With 24 they get in
+the shards' way: at 16,000 viewers, shards waited for 3 cores' worth while 6 were idle. So there is
+one for each 1,000 viewers, and they ask for a higher priority. On the EPYC that is too few for 16,000, which were void
+with 16 threads and not with 24. A late driver does not recover: its viewers doubt their edges,
 then knock at every door, and the handshakes take what CPU was left.
 
 ## What broke in the relay
@@ -46,11 +47,12 @@ then knock at every door, and the handshakes take what CPU was left.
 Found at a quarter of the size on the Xeon: 5,000 viewers, four relays of one shard.
 
 - **After the death, reports waited 51 ms.** A saturated shard sent all that was due before it read again. Now it sends for 3 ms
-  and reads, so lateness falls on bursts, which merge, and not on reports. At first it could also send for as long as it had read, against floods; on the
+  and reads, so lateness falls on bursts, which merge, and not on reports. That moves the queue past the point where gaze lag is
+  measured: each burst is planned on a fresher gaze, but leaves no sooner. At first it could also send for as long as it had read, against floods; on the
   EPYC, where reading alone takes half of a shard, each turn then made the next longer, up to 80 ms.
 - **Half of all viewers shook hands at once**, those that had lost an edge and those that had lost a standby, just as the
   survivors took on a third more media. A shard now finds 250 standbys a second, or 125 when short of CPU. With the first change, gaze lag went
-  from 51 ms to 6, and the socket stopped overflowing. The price is up to about 8 s without a standby in the largest crowds.
+  from 51 ms to 6, for the reason just given, and the socket stopped overflowing. The price is up to about 8 s without a standby in the largest crowds.
   Spreading the requests at the viewer would have made every small call pay it.
 - **Pictures were 309 ms old** at p99 once shards sent fewer and larger bursts, since a full packet takes 37 ms on the thinnest of these
   links. The screen's allowance for that assumed a link of 12 times the base, and now assumes 6. At the usual rates it is 1 ms.
