@@ -23,7 +23,7 @@ const KEYFRAMES_TRUSTED: u32 = 3;
 /// A keyframe that was cut is sharpened this many frames later. That comes before a full relay has
 /// finished with the keyframe, and counts for this share of its size.
 const LONG_STEP: Frame = 4;
-const SHARPENING_SHARE: f32 = 0.5;
+const SHARPENING_SHARE: f32 = 0.75;
 
 /// A unit's place in its chain, and its size: all that choosing it takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -59,10 +59,15 @@ pub(super) struct Settled {
 }
 
 impl Flow {
+    /// Whether the base is in such trouble that nothing may get in its way.
+    pub fn is_hurt(&self, now: Time) -> bool {
+        self.rescue.is_some() || self.echoes.is_shielding(now)
+    }
+
     /// Turns what was lost, and the second copies that are due, into debts.
     pub fn note_losses(&mut self, now: Time, sender: &mut Sender<UnitId>) {
         while let Some(run) = sender.pop_lost() {
-            self.echoes.on_loss(now, run, sender.round_trip());
+            self.echoes.on_loss(now, run, sender.round_trip(), sender.is_overflowing());
             self.ledger.owe(run);
             self.settled = None;
         }

@@ -291,12 +291,14 @@ impl Feed {
         }
         let is_unheard = self.reported.is_some_and(|it| now - it.came > UNHEARD_AFTER);
         let has_waited = std::mem::take(&mut self.yielding);
-        let is_base_only = has_waited || flow.rescue.is_some() || is_unheard;
+        let is_hurt = flow.is_hurt(now);
+        let is_base_only = has_waited || is_hurt || is_unheard;
         let room = if is_base_only { 0 } else { room };
         let [least, most] = ESSENTIAL_RATES.map(|times| base_rate * times);
         let earned = flow.essential.earn(now, self.sender.rate().clamp(least, most));
-        // On a link that seems too slow for the base, that trickle would keep it from being measured again.
-        let essential_room = if self.sender.rate() < base_rate { 0 } else { earned };
+        // That trickle would keep a buffer overflowing, or a link that seems too slow for the base
+        // from being measured again.
+        let essential_room = if is_hurt || self.sender.rate() < base_rate { 0 } else { earned };
         flow.ledger.write_off(horizon.first, cache);
         if due.is_none() {
             // One byte of the newest frame sets the viewer's clock, before a chain that starts seconds back.

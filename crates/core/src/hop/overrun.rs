@@ -23,6 +23,11 @@ pub(super) struct Overrun {
 }
 
 impl Overrun {
+    /// Whether so much has just been lost that a buffer must be overflowing.
+    pub fn is_overflowing(&self) -> bool {
+        self.runs >= 2 && f64::from(self.lost) > f64::from(self.packets) * LOST_SHARE * 0.5
+    }
+
     /// Counts the next packet. Returns the rate that came through, if the link is overrun.
     pub fn count(&mut self, bytes: usize, arrived: Option<Time>) -> Option<Rate> {
         self.packets = self.packets.saturating_add(1);

@@ -350,6 +350,11 @@ impl<T: Clone> Sender<T> {
         self.lost.iter()
     }
 
+    /// Whether what has just been lost was lost to a full buffer.
+    pub fn is_overflowing(&self) -> bool {
+        self.overrun.is_overflowing()
+    }
+
     /// The next run that did not arrive. The caller decides whether it is worth sending again.
     pub fn pop_lost(&mut self) -> Option<Run<T>> {
         self.lost.pop_front()

@@ -1,7 +1,8 @@
 //! The recorder's part of a relay's egress.
 //!
-//! It sends from a thread of its own and cannot make way for a keyframe. So it is given only what
-//! the bases will not need even in a burst, and the shards are told of it before it is used.
+//! It sends from a thread of its own and cannot make way for a keyframe. So it is given what
+//! the bases will not need even in a burst, or on a full relay what they leave between bursts, and
+//! the shards are told of it before it is used.
 
 use crate::quantity::{Rate, Time};
 use crate::recording::Need;
@@ -9,6 +10,10 @@ use crate::recording::Need;
 /// It leaves the bases this many times their rate, or the second while it rescues saved frames.
 const BASE_BURST: f64 = 3.0;
 const LEAST_BASE_BURST: f64 = 2.0;
+/// A relay that is full of bases would then never copy anything. So while none of them is queueing it
+/// leaves them only this many times their rate, as long as it takes no more than this share.
+const CALM_BURST: f64 = 1.1;
+const CALM_SHARE: f64 = 0.3;
 /// Keeping up with running takes may have this share of what bases and other relays leave, at the
 /// cost of viewers' tiles.
 const STEADY_SHARE: f64 = 0.5;
@@ -31,6 +36,18 @@ pub(super) struct Live {
     pub trunks: Rate,
     /// All that is wanted.
     pub demand: Rate,
+    /// What the bases take between keyframes, unless some shard's are queueing now.
+    pub calm: Option<Rate>,
+}
+
+impl Live {
+    /// What the recorder can have of `usable` if it leaves the bases `burst` times their rate.
+    fn room(&self, usable: Rate, burst: f64) -> Rate {
+        let lull = self
+            .calm
+            .map_or(Rate::ZERO, |bases| (usable - bases * CALM_BURST).min(usable * CALM_SHARE));
+        (usable - self.bases * burst).max(lull).max(Rate::ZERO)
+    }
 }
 
 /// What the recorder is given.
@@ -64,8 +81,8 @@ impl Copying {
     }
 
     /// The most that tiles to other relays may take of `usable`, so as not to hold up a rescue.
-    pub fn left_for_trunks(&self, limit: Rate, usable: Rate, bases: Rate) -> Rate {
-        let room = usable - bases * LEAST_BASE_BURST;
+    pub fn left_for_trunks(&self, limit: Rate, usable: Rate, live: &Live) -> Rate {
+        let room = live.room(usable, LEAST_BASE_BURST);
         match self.need.urgent.min(room).min(self.reach(limit)) {
             urgent if urgent > Rate::ZERO => room - urgent,
             _ => Rate::UNLIMITED,
@@ -79,13 +96,14 @@ impl Copying {
 
         let burst = if self.need.urgent > Rate::ZERO { LEAST_BASE_BURST } else { BASE_BURST };
         let kept = live.bases * burst + live.trunks;
-        let (room, reach) = ((usable - kept).max(Rate::ZERO), self.reach(limit));
+        let (room, reach) =
+            ((live.room(usable, burst) - live.trunks).max(Rate::ZERO), self.reach(limit));
         let claimed = self.need.urgent + self.need.steady.min(room * STEADY_SHARE);
         let claimed = claimed.min(room).min(reach);
         let idle = (usable - claimed - live.demand.max(kept)).max(Rate::ZERO);
         let rate = (claimed + idle * IDLE_SHARE).clamp(limit * LEAST_SHARE, reach);
         // Should it ever send more than it may, the bases do not make way for that.
-        let most = (usable - live.bases * LEAST_BASE_BURST).max(limit * STEP_SHARE);
+        let most = live.room(usable, LEAST_BASE_BURST).max(limit * STEP_SHARE);
         let from_pace = self.rate.max(rate - limit * STEP_SHARE).min(most);
         Grant { rate, from_viewers: claimed.max(self.rate), from_pace }
     }
@@ -103,7 +121,7 @@ mod tests {
 
     const LIMIT: Rate = Rate::mbps(100.0);
     const LIVE: Live =
-        Live { bases: Rate::mbps(10.0), trunks: Rate::ZERO, demand: Rate::mbps(500.0) };
+        Live { bases: Rate::mbps(10.0), trunks: Rate::ZERO, demand: Rate::mbps(500.0), calm: None };
 
     /// The grants to a recorder that sends all it may, up to `most`, beside greedy viewers.
     fn grants(need: Need, most: Rate) -> Vec<Grant> {
@@ -122,6 +140,13 @@ mod tests {
         let grants = grants(Need { urgent: Rate::UNLIMITED, ..Need::default() }, Rate::UNLIMITED);
         assert_eq!(grants[9].rate, LIMIT - LIVE.bases * LEAST_BASE_BURST);
         assert!(grants.iter().all(|grant| grant.rate - grant.from_pace <= LIMIT * STEP_SHARE));
+    }
+
+    #[test]
+    fn a_relay_full_of_bases_copies_between_their_bursts() {
+        let room =
+            |calm| Live { bases: Rate::mbps(63.0), calm, ..LIVE }.room(LIMIT, LEAST_BASE_BURST);
+        assert_eq!([Some(Rate::mbps(55.0)), None].map(room), [LIMIT * CALM_SHARE, Rate::ZERO]);
     }
 
     #[test]

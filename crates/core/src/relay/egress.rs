@@ -137,13 +137,16 @@ impl Accounts {
         } else if now - self.held_at > RAISE_AFTER {
             self.ceiling = higher;
         }
-        let left = self.copying.left_for_trunks(limit, usable, bases);
+        let is_calm = !self.shards.iter().any(|shard| shard.behind);
+        let calm = is_calm.then(|| self.sum(|shard| shard.bases) + self.trunks(Ceiling::Base));
+        let demand = self.sum(|shard| shard.demand) + self.trunks(Ceiling::Top);
+        let live = Live { bases, trunks: Rate::ZERO, demand, calm };
+        let left = self.copying.left_for_trunks(limit, usable, &live);
         let yields = |&ceiling: &Ceiling| self.trunks(ceiling) - self.trunks(Ceiling::Base) <= left;
         let highest = Ceiling::ALL.into_iter().rfind(yields).unwrap_or(Ceiling::Base);
         self.ceiling = self.ceiling.min(highest);
         let trunks = self.trunks(self.ceiling);
-        let demand = self.sum(|shard| shard.demand) + self.trunks(Ceiling::Top);
-        let live = Live { bases, trunks: trunks - self.trunks(Ceiling::Base), demand };
+        let live = Live { trunks: trunks - self.trunks(Ceiling::Base), ..live };
         let copies = self.copying.settle(now, limit, usable, &live);
         let any = |flag: fn(&Usage) -> bool| self.shards.iter().any(flag);
         self.alone = (self.alone || any(|shard| shard.unheard)) && !any(|shard| shard.hears);
