@@ -20,7 +20,7 @@ const TRUNK_DEPTHS: [Span; 2] = [Span::ms(26), Span::ms(12)];
 const SPARE_DEPTH: Span = Span::ms(16);
 const TILES_DEPTH: Span = Span::ms(10);
 /// So does the ingest's, once a viewer is this long past its turn.
-const STARVING_AFTER: Span = Span::ms(200);
+const STARVING_AFTER: Span = Span::ms(120);
 /// A trunk sends at least a packet's worth, or waits.
 const LEAST_BURST_BYTES: usize = 1200;
 /// Headers, as a share of a burst's units and for its last, short packet.
