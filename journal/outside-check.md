@@ -7,6 +7,7 @@ and checked by scripts written from the definitions and the history's format, be
 panorelay bench scenarios/audit.toml --traces DIR --seed N --out out/audit && scripts/audit.py out/audit
 scripts/audit.py out/audit --doctor     # spoils the history in 13 ways, and must notice each
 scripts/audit_commands.py target/release/panorelay
+scripts/audit_calls.py target/release/panorelay
 ```
 
 `audit.toml` wipes, pauses, isolates, drains and kills ingests, recorders and edges, six times in 72 s. It has recording,
@@ -121,3 +122,73 @@ Commit 1ac2b3b, the last to change behaviour, on 8-core EPYC VMs. New seeds, eac
 - Waiting longer for a first picture moves an early stall from `freeze` to `join`, which held in all three.
 - Any two relays now vouch for the list of takes. Two that both have old disks could miss one; that was not tested.
 - Random trials on this commit lost saved frames in 3 of 9,840, which these runs did not show: see promise 3.
+
+## The fourth round
+
+The promises were listed anew. What no outside check had covered, and now has one:
+
+| Promise | Check |
+|---|---|
+| A third copy within a second, which outlives any two failures | `audit.py` counts them. `audit_commands.py` wipes two holders at once, with the camera dead |
+| Saving resumes within 2 s of losing a holder; a move to a lighter relay freezes nobody | `audit.py` gives the longest pause, and the longest gap at each fault and at moves |
+| Rights, expiry, a change of key, no secret in the log; regions; healing after 25 and 35 s of silence | `scripts/audit_calls.py`, with tokens made from the documentation |
+| All of it with uneven traffic, on short egress, in a full cluster, on busy cores | `audit-uneven`, `audit-full`, `audit-full-8k`, `audit-saturated` |
+
+Still held only by the project's own tests: etcd, a full disk, hostile peers, certificates, a change of address, unsynced
+writes, and the browser. So are signs and offers, which need a partition in one direction: `bench` has none.
+
+**Found in `sim` first, and then worked on.** A newcomer whose rate was guessed far too high froze for 1,065 ms when its link
+fell. On a full relay the frame that sharpens a cut keyframe took 530 ms. And `audit-full` lost saved frames in five seeds of
+six, because a relay full of bases made next to no copies. After 2dacbf7, 12 new seeds of `audit-full` and 4 of `audit-uneven`
+were clean. But with a take of 60 Mbit/s (`audit-full-8k`), three of six still lost frames.
+
+**Commit ae8bd2a**, real processes on a 32-core Xeon VM, up to four runs at a time on cores of their own. New seeds, held-out
+traces, each run once, none void.
+
+| Run, seed | Admitted, never | Frames saved, read back | Third copy in 1 s | Longest pause in saving | Longest gap | Breaches |
+|---|---|---|---|---|---|---|
+| `audit`, 421843 | 367, 0 | 3,840, all | 83% | 1.2 s | 268 ms | none |
+| `failover`, 552309 | 489, 0 | 14,249, all | 86% | 1.1 s | 168 ms | none |
+| `failover`, 754534 | 497, 0 | 14,250, all | 87% | 1.1 s | 169 ms | none |
+| `audit-saturated`, 2720 | 1,800, 0 | 1,200, all | 71% | 0.8 s | 169 ms | none |
+| `audit-still`, 72262 | 40, 0 | | | | 189 ms | none |
+| ... `--whole-keyframes`, 58282 | 40, 0 | | | | 349 ms | none |
+| `overload`, 178735 | 313, 927 | | | | 168 ms | none |
+| `audit-uneven`, 688428 | 974, 0 | 3,200, all | 15% | 6.3 s | 437 ms | none |
+| `audit-uneven`, 23365 | 957, 0 | 3,200, all | 11% | 3.3 s | 571 ms | **1 freeze** |
+| `moves`, 344895 | 400, 0 | | | | 592 ms | **1 freeze** |
+| `audit-full`, 618284 | 288, 426 | 780, all | 4% | 6.7 s | 206 ms | none |
+| `audit-full`, 986080 | 295, 433 | 780, all | 13% | 6.7 s | 289 ms | none |
+| `audit-full-8k`, 819306 | 815, 389 | 2,109, 1,606 | 22% | 12.9 s | 235 ms | **503 saved frames lost** |
+
+The judge counted the same breaches. Its guards all held only in `failover`; `audit` failed `sharp`, `fair`, `quality` and `join`.
+`audit_commands.py` passed 28 of 28, `audit_calls.py` 5 of 5, and all 13 doctored histories were caught. `cluster/regions`
+(635863), which needs `sim` for its distances, had no breach. In over 1,300 moves apart from faults the longest gap was 175 ms.
+
+1. **A cluster that is full of bases can lose saved frames to a second failure.** One holder was wiped, and the other paused
+   for good 10.1 s later. The oldest frame lost had been saved 13 s before the wipe, and still had no third copy.
+   Admission keeps no egress
+   for recordings, so nothing bounds how far behind the copies are. *Open.* One failure alone lost nothing in any run.
+2. **On short egress, saving does not resume within 2 s**, and the `saving` guard failed in all five such runs. *Open.*
+3. **Both freezes** were of a viewer whose link fell to about three times the base just as a drain moved it.
+   [promises.md](../docs/promises.md) names that case.
+4. **Sharp again within 1 s** held at p99 at 10 of 12 faults in `failover`, and was 1.15 s at worst. In `audit` it held at one
+   of six, and was 1.7 s at worst. Where egress or CPU was short, it was off the judge's scale.
+
+### Changes to tests and instruments since 19f4123
+
+The judge's rules, the link model, the existing scenarios and the draws of the existing random trials are unchanged.
+
+| Change | Verdict |
+|---|---|
+| `sim` charges a recording's copies in full, under a NewReno window | Stricter: they were nearly free. The window replaced a stream that sent everything again at a timeout, after trials had failed with that. It is nearer to QUIC, but has not been compared with it |
+| A simulated connection lasts 30 s of silence, not 10 | True of the real transport. But the trials' outages of up to 13 s no longer end one, so part of the fall in their freezes is that this is not drawn any more. One fixed test of 32 s, on good links and with no fault, is weaker than that was |
+| The base's large keyframes are cut | Measured on OpenH264 at equal PSNR, and the model charges at least as much at each depth: 20% for 19% when halved. The real camera does the same. But the sample is two chains of each clip, no script repeats it, and the model never lets a sharpening frame pass the budget, as the real one can. Trials no longer try whole keyframes |
+| Stories and tests of repair run with two copies | As strict: a third copy would hide the repair. Three copies have tests of their own |
+| `audit_commands.py` wipes the other relays before it corrupts a copy | As strict: it keeps that copy the only one in reach |
+| Trials from 4000000000, with a floor on egress | New, and fair as far as they go. But they have at most four viewers a call and at least 1.5 times the egress that copying needs, so never a full cluster. That is why they missed 1 above |
+| The driver runs at a higher priority, and its threads send for each other | Lateness is counted as before, for every packet, so fewer void runs is a real gain. A busy thread sleeps 0.5 ms longer, which is counted too, and may hand relays slightly larger batches |
+| Gaze lag | Counted as before: until the report is read. But a saturated shard now reads first and acts later, by up to 45 ms and its backlog. **Its gain there is partly an artefact** |
+| An outlet's test leaves the base out of its selection | As strict for the tile that it is about. The base's order has a test beside it |
+| Bounds in `rank`'s and `admission`'s tests were widened (0.5 to 1 s; 4 to 5 relays); the screen's times moved by 1 ms | Looser, or the same, on policy. None holds a promise |
+| A dead connection must close in 34 s, and a dial to nowhere in 10 s; both were 14 | Follows the new timeouts; the second is stricter |
