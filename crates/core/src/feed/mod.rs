@@ -296,9 +296,9 @@ impl Feed {
         let room = if is_base_only { 0 } else { room };
         let [least, most] = ESSENTIAL_RATES.map(|times| base_rate * times);
         let earned = flow.essential.earn(now, self.sender.rate().clamp(least, most));
-        // That trickle would keep a buffer overflowing, or a link that seems too slow for the base
+        // That trickle would keep a buffer overflowing, or a link that seems barely to carry the base
         // from being measured again.
-        let essential_room = if is_hurt || self.sender.rate() < base_rate { 0 } else { earned };
+        let essential_room = if is_hurt || self.sender.rate() < most { 0 } else { earned };
         flow.ledger.write_off(horizon.first, cache);
         if due.is_none() {
             // One byte of the newest frame sets the viewer's clock, before a chain that starts seconds back.

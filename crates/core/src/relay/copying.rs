@@ -13,7 +13,7 @@ const LEAST_BASE_BURST: f64 = 2.0;
 /// A relay that is full of bases would then never copy anything. So while none of them is queueing it
 /// leaves them only this many times their rate, as long as it takes no more than this share.
 const CALM_BURST: f64 = 1.1;
-const CALM_SHARE: f64 = 0.3;
+const CALM_SHARE: f64 = 0.5;
 /// Keeping up with running takes may have this share of what bases and other relays leave, at the
 /// cost of viewers' tiles.
 const STEADY_SHARE: f64 = 0.5;
@@ -43,10 +43,12 @@ pub(super) struct Live {
 impl Live {
     /// What the recorder can have of `usable` if it leaves the bases `burst` times their rate.
     fn room(&self, usable: Rate, burst: f64) -> Rate {
-        let lull = self
-            .calm
-            .map_or(Rate::ZERO, |bases| (usable - bases * CALM_BURST).min(usable * CALM_SHARE));
-        (usable - self.bases * burst).max(lull).max(Rate::ZERO)
+        (usable - self.bases * burst).max(self.lull(usable)).max(Rate::ZERO)
+    }
+
+    /// What it can have between the bases' bursts.
+    fn lull(&self, usable: Rate) -> Rate {
+        self.calm.map_or(Rate::ZERO, |bases| (usable - bases * CALM_BURST).min(usable * CALM_SHARE))
     }
 }
 
@@ -98,7 +100,8 @@ impl Copying {
         let kept = live.bases * burst + live.trunks;
         let (room, reach) =
             ((live.room(usable, burst) - live.trunks).max(Rate::ZERO), self.reach(limit));
-        let claimed = self.need.urgent + self.need.steady.min(room * STEADY_SHARE);
+        let steady = (room * STEADY_SHARE).max(live.lull(usable) - live.trunks);
+        let claimed = self.need.urgent + self.need.steady.min(steady);
         let claimed = claimed.min(room).min(reach);
         let idle = (usable - claimed - live.demand.max(kept)).max(Rate::ZERO);
         let rate = (claimed + idle * IDLE_SHARE).clamp(limit * LEAST_SHARE, reach);
@@ -146,7 +149,7 @@ mod tests {
     fn a_relay_full_of_bases_copies_between_their_bursts() {
         let room =
             |calm| Live { bases: Rate::mbps(63.0), calm, ..LIVE }.room(LIMIT, LEAST_BASE_BURST);
-        assert_eq!([Some(Rate::mbps(55.0)), None].map(room), [LIMIT * CALM_SHARE, Rate::ZERO]);
+        assert_eq!([Some(Rate::mbps(40.0)), None].map(room), [LIMIT * CALM_SHARE, Rate::ZERO]);
     }
 
     #[test]

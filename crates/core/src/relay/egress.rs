@@ -20,6 +20,7 @@ const LEAST_SHARE: f64 = 0.4;
 const BEHIND_WEIGHT: f64 = 4.0;
 /// When egress is short, tiles to other relays get at most this share of what the bases leave.
 const TRUNK_SHARE: f64 = 0.5;
+
 /// About how much of their demand viewers spend.
 const SPENT_SHARE: f64 = 0.75;
 /// An idle shard's claim on spare egress, as a share of an even split.
@@ -66,6 +67,8 @@ pub(super) struct Usage {
     pub demand: Rate,
     /// What it would send to other relays under each ceiling.
     pub trunks: [Rate; 5],
+    /// One copy of each recorded take of which it is a home.
+    pub recordings: Rate,
     /// The claims of its standbys, by the edge that they are on.
     pub handovers: BTreeMap<RelayId, Rate>,
     /// Whether its bases are queueing in its pacer.
@@ -148,11 +151,16 @@ impl Accounts {
         let trunks = self.trunks(self.ceiling);
         let live = Live { trunks: trunks - self.trunks(Ceiling::Base), ..live };
         let copies = self.copying.settle(now, limit, usable, &live);
+        // Newcomers may not take the room that recordings need for a copy, and as much again to catch
+        // up after a failure. Where viewers are few, their tiles can make way for that.
+        let recordings = self.sum(|shard| shard.recordings);
+        let copies_kept = recordings + recordings.min(self.sum(|shard| shard.claims));
         let any = |flag: fn(&Usage) -> bool| self.shards.iter().any(flag);
         self.alone = (self.alone || any(|shard| shard.unheard)) && !any(|shard| shard.hears);
         Summary {
             alone: self.alone,
-            committed: self.sum(|shard| shard.claims) + trunks,
+            committed: self.sum(|shard| shard.claims)
+                + trunks.max(self.trunks(Ceiling::Base) + copies_kept),
             reserved,
             demand: self.sum(|shard| shard.demand) * SPENT_SHARE + self.trunks(Ceiling::Top),
             strained: 2 * self.shards.iter().filter(|it| it.strained).count() > self.shards.len(),

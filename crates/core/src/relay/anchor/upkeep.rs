@@ -47,6 +47,9 @@ impl Anchor {
         let keyframes =
             self.cache.as_ref().map_or(Rate::ZERO, |it| claim(it) - it.take().base_rate);
         usage.work += TRUNK_WORK * u32::from(homes.ingest == cx.shard.id());
+        if homes.record && homes.include(cx.shard.id()) {
+            usage.recordings += Ceiling::Recording.select(Want::Recorded, true).rate(&homes.take);
+        }
         for link in self.links.open.values().filter(|link| link.is_alive(cx.now)) {
             usage.work += TRUNK_WORK * u32::from(link.pull.want > Want::Base);
             if link.pull.want >= Want::Base {
