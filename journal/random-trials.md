@@ -15,7 +15,7 @@ three relays to enter by, and a trial could kill all three. Viewers now get six,
 | After a round of fixes to failover and pacing | 25 of 1,200 |
 | After the changes below (commit 491f126, `panorelay chaos --from 20000 --seeds 1000`) | 10 of 1,000 |
 
-**The aim of 10,000 clean seeds is not met**, and that many were never run. Those ten are all freezes: eight in crowded
+[last-freezes.md](last-freezes.md) goes on from there to 10,000 clean seeds. Those ten were all freezes: eight in crowded
 clusters, and two after a viewer's own outage during which a relay failed. Most last 530 to 720 ms, and one 3.8 s. At one
 in a hundred, any change to core can turn one of the 200 seeds of `make test` red without being its cause. Such a seed is
 still a real freeze.
