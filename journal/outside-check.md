@@ -192,3 +192,40 @@ The judge's rules, the link model, the existing scenarios and the draws of the e
 | An outlet's test leaves the base out of its selection | As strict for the tile that it is about. The base's order has a test beside it |
 | Bounds in `rank`'s and `admission`'s tests were widened (0.5 to 1 s; 4 to 5 relays); the screen's times moved by 1 ms | Looser, or the same, on policy. None holds a promise |
 | A dead connection must close in 34 s, and a dial to nowhere in 10 s; both were 14 | Follows the new timeouts; the second is stricter |
+
+## The fifth round
+
+**Commit 681902b**, whose admission keeps room for recordings' copies. Real processes on a 32-core Xeon VM, two runs at a time
+on 16 cores each. New seeds, held-out traces, each run once, none void. The list of runs was fixed beforehand.
+
+| Run, seed | Admitted, never | Frames made, saved, read back | Third copy in 1 s | Longest pause in saving | Longest gap | Breaches |
+|---|---|---|---|---|---|---|
+| `audit`, 4360091 | 335, 0 | 3,840, all, all | 77% | 1.1 s | 186 ms | none |
+| `audit-uneven`, 3756315 | 985, 0 | 3,200, all, all | 10% | 3.8 s | 291 ms | none |
+| `audit-still`, 6612141 | 40, 0 | | | | 168 ms | none |
+| `moves`, 1147648 | 400, 0 | | | | 747 ms | **2 freezes** |
+| `audit-full`, 1109795 | 297, 432 | 780, all, all | 3% | 3.3 s | 548 ms | **1 freeze** |
+| `audit-full-8k`, 9533261 | 707, 499 | 2,340, all, all | 10% | 3.3 s | 201 ms | none |
+| `audit-full-8k`, 1291226 | 717, 490 | 2,340, 1,892, all | 6% | 9.3 s | 204 ms | none |
+| `audit-full-8k`, 3875007 | 740, 457 | 2,340, 2,317, all | 24% | 9.9 s | 201 ms | **278 refusals with room** |
+| `audit-full-8k`, 5366118 | 729, 444 | 2,340, 2,244, 2,082 | 9% | 7.2 s | 201 ms | **162 saved frames lost**, 6 refusals with room |
+
+The judge counted the same freezes and lost frames. Refusals with room fail its `join` guard, where it counted 242 and 6.
+`audit_commands.py` passed 28 of 28, and `audit_calls.py` 5 of 5.
+
+1. **A full cluster can still lose saved frames to a second failure,** in one run of four. One holder was wiped, and the other
+   paused for good 10.1 s later. The oldest frame lost had been saved 5.8 s before the wipe. *Open.* Four runs cannot say
+   whether it has become rarer.
+2. **On short egress, saving still does not resume within 2 s.** The `saving` guard failed in all six such runs, and three
+   ended with frames not yet saved, up to 19% of them. *Open.*
+3. **Newcomers were refused while the measure says there was room,** in two runs of four, all 2 to 6 s into the first rush.
+   The fourth round had no such refusal. The room now kept for copies, which the measure does not count, is the likely cause. *Open.*
+4. **Two of the three freezes are outside the cases that [promises.md](../docs/promises.md) names.** In `audit-full` it came 1.4 s after
+   another relay was paused, on a steady link of 13 times the base, 135 ms away. Its cause is not known. In `moves`, both links fell
+   just as a drain moved the viewer: one to 3.7 times the base (747 ms), but the other only to 6.6 times (630 ms). *Open.*
+
+**The one test that changed,** `a_relay_full_of_bases_copies_between_their_bursts`, is as strict: it still asks for exactly the
+recorder's largest share when the bases are calm, and nothing when they queue. That share rose from 30% to 50%, and the test's calm
+bases fell from 55% of the limit to 40% so that they would still reach it. At 55% the bases' own margin now sets the limit instead,
+and this test does not try that. The commit adds no test for the room kept in admission, the larger steady share or the
+feed's new threshold.
