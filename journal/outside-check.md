@@ -220,7 +220,7 @@ The judge counted the same freezes and lost frames. Refusals with room fail its 
    ended with frames not yet saved, up to 19% of them. *Open.*
 3. **Newcomers were refused while the measure says there was room,** in two runs of four, all 2 to 6 s into the first rush.
    The fourth round had no such refusal. The room now kept for copies, which the measure does not count, is the likely cause. *Open.*
-4. **Two of the three freezes are outside the cases that [promises.md](../docs/promises.md) names.** In `audit-full` it came 1.4 s after
+4. **Two of the three freezes were outside the cases that [promises.md](../docs/promises.md) then named.** In `audit-full` it came 1.4 s after
    another relay was paused, on a steady link of 13 times the base, 135 ms away. Its cause is not known. In `moves`, both links fell
    just as a drain moved the viewer: one to 3.7 times the base (747 ms), but the other only to 6.6 times (630 ms). *Open.*
 
