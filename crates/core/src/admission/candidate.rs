@@ -1,6 +1,8 @@
 //! One relay as a home sees it: its last load, and the seats that this does not show yet.
 
+use std::cmp::Ordering;
 use std::collections::VecDeque;
+use std::ops::Deref;
 
 use super::{Load, Outlook, PROMISED_SHARE, TAKEOVER_SHARE};
 use crate::call::CallName;
@@ -156,4 +158,9 @@ impl Candidate {
         self.work[shard] += 1;
         self.load.member.place(shard)
     }
+}
+
+/// Orders relays from the lightest to the busiest.
+pub(super) fn by_usage<C: Deref<Target = Candidate>>(take: &Take) -> impl Fn(&C, &C) -> Ordering {
+    |a, b| a.usage(take).total_cmp(&b.usage(take))
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use fastrand::Rng;
 
 use super::Load;
-use super::candidate::Candidate;
+use super::candidate::{Candidate, by_usage};
 use crate::call::{CallName, Homes};
 use crate::member::{Place, RelayId};
 use crate::quantity::{Rate, Time};
@@ -134,7 +134,7 @@ impl Roster {
         let region = allowed.clone().min_by_key(remoteness)?.region();
         let (old, mut new): (Vec<_>, Vec<_>) =
             allowed.filter(|it| it.is_in(region)).partition(|it| it.is_edge(outlook));
-        if let Some(old) = old.into_iter().min_by(|a, b| a.usage(take).total_cmp(&b.usage(take))) {
+        if let Some(old) = old.into_iter().min_by(by_usage(take)) {
             if !self.is_outgrown(outlook, region) {
                 let pull = take.full_rate() / old.load.member.capacity;
                 // The ingest must keep room for the pulls of the edges that will relieve it.
@@ -147,7 +147,7 @@ impl Roster {
             }
         }
         // Other calls see the same loads, and would all take the lightest at the same moment.
-        new.sort_by(|a, b| a.usage(take).total_cmp(&b.usage(take)));
+        new.sort_by(by_usage(take));
         draw(&new[..new.len().div_ceil(2)], take, random)
     }
 
@@ -173,7 +173,7 @@ impl Roster {
             allowed.filter(|it| class(it) == best).partition(|it| are_full || carries(it));
         let lacking = self.spread(&party.region).saturating_sub(pool.len());
         if lacking > 0 {
-            others.sort_by(|a, b| a.usage(take).total_cmp(&b.usage(take)));
+            others.sort_by(by_usage(take));
             pool.extend(others.into_iter().take(lacking));
         }
         draw(&pool, take, random)

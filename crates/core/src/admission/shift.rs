@@ -1,6 +1,6 @@
 //! Evens out a tour whose viewers are seated already, as after a relay has come or come back.
 
-use super::candidate::Candidate;
+use super::candidate::{Candidate, by_usage};
 use super::roster::CROWDED;
 use super::{Outlook, Roster};
 use crate::member::{Place, RelayId};
@@ -56,9 +56,8 @@ impl Roster {
         let mut shifts = Vec::new();
         for (from, region) in leavers.collect::<Vec<_>>() {
             let roomy =
-                self.relays.values_mut().filter(|it| it.region() == region && it.has_room(outlook));
-            let usage = |relay: &Candidate| relay.usage(&outlook.homes.take);
-            let to = roomy.min_by(|a, b| usage(a).total_cmp(&usage(b)));
+                self.relays.values_mut().filter(|it| it.is_in(&region) && it.has_room(outlook));
+            let to = roomy.min_by(by_usage(&outlook.homes.take));
             shifts.extend(to.map(|to| (from, to.promise(now, outlook.call))));
         }
         shifts
@@ -102,7 +101,7 @@ impl Roster {
         let arriving = edges.iter().map(|edge| edge.viewers).sum::<u32>() - viewers;
         let is_settled = f64::from(arriving) <= f64::from(viewers) * ARRIVING_SHARE;
         others.retain(|relay| relay.has_room(outlook));
-        others.sort_by(|a, b| a.usage(take).total_cmp(&b.usage(take)));
+        others.sort_by(by_usage(take));
         let spread = self.spread(region);
         for other in others {
             let is_idle = is_settled && other.usage(take) < mean * IDLE_SHARE;
