@@ -33,9 +33,10 @@ pub(super) struct Audience {
     /// What the anchor was last told, and what is being counted for it now.
     pub told: Interest,
     pub counted: Interest,
+    /// Whether no other relay answers the anchor.
+    pub is_cut_off: bool,
     /// When the base last advanced.
     advanced: Time,
-
     notice: Notice,
     /// The last relay that ceased to be the ingest or a home, and when.
     dropped: Option<(RelayId, Time)>,
@@ -51,6 +52,7 @@ impl Audience {
             seats,
             told,
             counted,
+            is_cut_off: false,
             advanced: now,
             notice: Notice::Live,
             dropped: None,
@@ -71,6 +73,13 @@ impl Audience {
     /// Whether its frames are too old to send. Another relay may have newer ones.
     pub fn is_stale(&self) -> bool {
         self.notice == Notice::Waiting
+    }
+
+    /// Whether its viewers would do better at a relay that is in touch with others. They would not
+    /// while this one is the ingest: the camera leaves first, if it finds a better.
+    pub fn is_alone(&self, cx: &Context<'_>) -> bool {
+        let is_ingest = || self.homes.as_ref().is_some_and(|homes| homes.ingest == cx.shard.id());
+        (self.is_cut_off || cx.shard.summary.alone) && !(is_ingest() && self.is_live())
     }
 
     /// Whether the camera has turned away from a relay `since` some time, as it does from a dead one.

@@ -100,6 +100,8 @@ pub(super) struct Guest {
     /// When it was last sent anything, and when a sign.
     spoke: Time,
     signed: Time,
+    /// Whether the last sign said that this relay is alone.
+    told_alone: bool,
     /// Whether its request for seats is with the anchor. It may have only one there.
     asking: bool,
     /// When it arrived, or was last asked to move.
@@ -127,6 +129,7 @@ impl Guest {
             settled: now,
             spoke: now,
             signed: now,
+            told_alone: false,
             asking: false,
             unsettled: now,
             start: 0,
@@ -202,10 +205,12 @@ impl Guest {
 
     /// Answers a report with a sign, unless media will.
     fn answer(&mut self, conn: ConnId, report: &Report, audience: &Audience, cx: &mut Context<'_>) {
-        let alone = cx.shard.summary.alone;
+        let alone = audience.is_alone(cx);
         let patience = SIGN_AFTER.max(cx.shard.gap * 1.5);
-        let is_due =
-            cx.now - self.spoke >= patience || (alone && cx.now - self.signed >= ALONE_EVERY);
+        let is_news = std::mem::replace(&mut self.told_alone, alone) != alone;
+        let is_due = is_news
+            || cx.now - self.spoke >= patience
+            || (alone && cx.now - self.signed >= ALONE_EVERY);
         if is_due || !report.active || report.start.is_some() {
             (self.spoke, self.signed) = (cx.now, cx.now);
             let (live, dry) = (audience.is_live(), audience.is_dry());

@@ -31,6 +31,8 @@ pub(super) enum Letter {
     Homes(CallName, Arc<Homes>),
     /// Likewise: how long media takes from the ingest's region, in milliseconds.
     Detour(CallName, u16),
+    /// Likewise: whether no other relay answers it.
+    CutOff(CallName, bool),
     /// From an anchor to one such shard: one of its viewers should move.
     Shift(CallName, Place),
     /// From an anchor to each: new units.

@@ -289,6 +289,9 @@ impl Shard {
             Letter::Detour(call, ms) => {
                 audiences.entry(call).and_modify(|audience| audience.on_detour(ms, cx));
             }
+            Letter::CutOff(call, is_cut_off) => {
+                audiences.entry(call).and_modify(|audience| audience.is_cut_off = is_cut_off);
+            }
             Letter::Shift(call, place) => self.hall.shift(&call, place, cx),
             Letter::Units(call, units) => {
                 audiences.entry(call).and_modify(|audience| audience.on_units(&units, cx));

@@ -151,6 +151,10 @@ pub enum Message {
 
     /// From relay to relay, twice a second or more: how busy the sender is.
     Load(Load),
+    /// From a relay whose trunks have gone unanswered: is it heard at all? Answered by `Pong`.
+    Ping,
+    /// From relay to relay: it is.
+    Pong,
     /// From the relay that dialled: what to send it from now on.
     Pull {
         /// Of which take.

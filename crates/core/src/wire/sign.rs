@@ -16,7 +16,7 @@ pub struct Sign {
     pub dry: bool,
     /// Whether the viewer's burst is waiting its turn there.
     pub queued: bool,
-    /// Whether it hears no other relay. It may be the last, or cut off.
+    /// Whether it reaches no other relay, and is not the ingest. It may be the last, or cut off.
     pub alone: bool,
 }
 

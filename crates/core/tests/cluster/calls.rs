@@ -79,6 +79,33 @@ fn relays_may_die_one_after_another_down_to_the_last() {
 }
 
 #[test]
+fn tiles_are_back_within_a_second_when_a_home_is_cut_off_from_the_other_relays() {
+    for (home, [inbound, outbound]) in
+        (0..2).flat_map(|home| [[true, true], [true, false], [false, true]].map(|cut| (home, cut)))
+    {
+        let mut world = running(3, 10_000.0, 120);
+        let cut = ranked(&world.members)[home];
+        assert!(world.viewers().any(|viewer| viewer.edge == Some(cut)));
+        world.is_cut =
+            Box::new(move |from, to| (inbound && to == cut) || (outbound && from == cut));
+        world.run(900);
+        for _ in 0..20 {
+            world.assert_all_well(500);
+            world.run(100);
+        }
+    }
+}
+
+#[test]
+fn when_two_relays_lose_each_other_all_viewers_go_to_the_ingest() {
+    let mut world = running(2, 10_000.0, 120);
+    assert!(world.viewers().any(|viewer| viewer.edge != Some(ingest(&world))));
+    world.is_cut = Box::new(|_, _| true);
+    world.run(900);
+    world.assert_all_well(500);
+}
+
+#[test]
 fn a_viewer_gets_a_picture_within_a_second_although_its_entry_and_the_ingest_just_died() {
     let mut world = running(3, 1000.0, 0);
     let dead = ingest(&world);

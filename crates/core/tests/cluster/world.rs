@@ -147,6 +147,8 @@ pub struct World {
     pub keys: Arc<Keys>,
     pub parties: Vec<Party>,
     pub wires: Wires,
+    /// Whether packets from one relay to another are lost.
+    pub is_cut: Box<dyn Fn(RelayId, RelayId) -> bool>,
 }
 
 impl World {
@@ -164,7 +166,8 @@ impl World {
             member
         };
         let (parties, keys, wires) = Default::default();
-        let mut world = Self { members: (0..relays).map(member).collect(), keys, parties, wires };
+        let (members, is_cut) = ((0..relays).map(member).collect(), Box::new(|_, _| false));
+        let mut world = Self { members, keys, parties, wires, is_cut };
         let list = world.members.clone().into();
         (0..relays).for_each(|id| world.start(RelayId(id), &list));
         world
@@ -294,6 +297,12 @@ impl World {
 
     fn deliver(&mut self, conn: ConnId, packet: Packet) {
         let Some(owner) = self.wires.owners[conn.0 as usize] else { return };
+        let sender = self.wires.owners[conn.0 as usize ^ 1].map(|it| &self.parties[it]);
+        if let (Some(&Party::Shard(from, _)), &Party::Shard(to, _)) = (sender, &self.parties[owner])
+            && (self.is_cut)(from, to)
+        {
+            return;
+        }
         let event = match &packet {
             Packet::Opened => Event::Opened,
             Packet::Message(message) => Event::Message((**message).clone()),

@@ -151,18 +151,16 @@ impl Link {
         }
     }
 
-    pub fn wake(&mut self, conn: ConnId, is_spare: bool, cx: &mut Context<'_>) {
+    /// Sends what is due. Returns how many bytes of units that was.
+    pub fn wake(&mut self, conn: ConnId, is_spare: bool, cx: &mut Context<'_>) -> usize {
         self.inlet.wake(cx.now, conn, cx.net);
-        if let Some(outlet) = self.outlet.as_mut().filter(|it| it.trunk.deadline() <= cx.now) {
-            let sent = outlet.trunk.wake_within(
-                cx.now,
-                cx.shard.pacer.trunk_limits(cx.now, is_spare),
-                conn,
-                cx.net,
-            );
-            cx.shard.pacer.spend_on_trunk(cx.now, sent);
-            cx.shard.counters.bytes_to_relays += sent as u64;
-        }
+        let outlet = self.outlet.as_mut().filter(|it| it.trunk.deadline() <= cx.now);
+        let Some(outlet) = outlet else { return 0 };
+        let limits = cx.shard.pacer.trunk_limits(cx.now, is_spare);
+        let sent = outlet.trunk.wake_within(cx.now, limits, conn, cx.net);
+        cx.shard.pacer.spend_on_trunk(cx.now, sent);
+        cx.shard.counters.bytes_to_relays += sent as u64;
+        sent
     }
 
     pub fn deadline(&self) -> Time {

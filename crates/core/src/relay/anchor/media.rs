@@ -99,6 +99,7 @@ impl Anchor {
     /// Gives a shard that has just gained an audience all that it has missed.
     pub(super) fn catch_up(&self, shard: usize, cx: &mut Context<'_>) {
         let (Some(homes), Some(cache)) = (&self.homes, &self.cache) else { return };
+        cx.shard.post(shard, Letter::CutOff(self.call.clone(), self.contact.is_lost()));
         cx.shard.post(shard, Letter::Detour(self.call.clone(), self.detour_ms));
         let units = cache.take().tracks().flat_map(|track| cache.units(track)).cloned().collect();
         cx.shard.post(shard, Letter::Homes(self.call.clone(), homes.clone()));

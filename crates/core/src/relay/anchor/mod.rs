@@ -4,6 +4,7 @@
 //! [`Homes`] from the camera or from any link, and passes them on. It pulls what its audience
 //! needs from the homes, and serves whatever others pull from it.
 
+mod contact;
 mod desk;
 mod link;
 mod links;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 
 pub(super) use source::candidates;
 
+use self::contact::Contact;
 use self::desk::Desk;
 use self::link::Link;
 use self::links::Links;
@@ -47,6 +49,7 @@ pub(super) struct Anchor {
     call: CallName,
     sources: BTreeMap<ConnId, Source>,
     links: Links,
+    contact: Contact,
     desk: Desk,
     /// The call's viewers on each shard of this relay that has any, or standbys.
     audiences: BTreeMap<usize, Interest>,
@@ -72,6 +75,7 @@ impl Anchor {
             call,
             sources: BTreeMap::new(),
             links: Links::default(),
+            contact: Contact::default(),
             desk: Desk::default(),
             audiences: BTreeMap::new(),
             fresh: Vec::new(),
@@ -90,7 +94,7 @@ impl Anchor {
             stalest.into_iter().for_each(|(&stalest, _)| cx.close(stalest));
         }
         let mut source = Source::new(pass, cx);
-        source.tell_alone(conn, cx);
+        source.tell_alone(conn, self.is_alone(cx), cx);
         cx.net.send(conn, Message::Welcome { relay: cx.shard.id() });
         self.sources.insert(conn, source);
         self.reconcile(cx);
@@ -136,6 +140,9 @@ impl Anchor {
             Event::Datagram(Datagram::Arrivals(arrivals)) => {
                 let outlet = self.links.open.get_mut(&conn).and_then(|link| link.outlet.as_mut());
                 outlet.into_iter().for_each(|it| it.on_arrivals(cx.now, &arrivals));
+                if self.links.open.contains_key(&conn) {
+                    self.set_contact(Contact::Answered, cx);
+                }
                 Ok(())
             }
             Event::Datagram(_) => Err(misbehaved("that passes only between a viewer and a relay")),
@@ -156,12 +163,17 @@ impl Anchor {
         self.review(cx);
         self.sources.iter_mut().for_each(|(&conn, it)| it.inlet.wake(cx.now, conn, cx.net));
         let is_spare = self.homes.as_ref().is_some_and(|homes| homes.ingest != cx.shard.id());
-        self.links.each_flowing(|conn, link| link.wake(conn, is_spare, cx));
+        self.links.each_flowing(|conn, link| {
+            if link.wake(conn, is_spare, cx) > 0 {
+                self.contact.on_sent(cx.now);
+            }
+        });
+        self.check_contact(cx);
     }
 
     pub fn deadline(&self) -> Time {
         let sources = self.sources.values().map(|source| source.inlet.deadline());
-        let soonest = self.desk.deadline().min(self.links.deadline());
+        let soonest = self.desk.deadline().min(self.links.deadline()).min(self.contact.deadline());
         sources.chain(self.flush_at).fold(soonest, Time::min)
     }
 
@@ -223,6 +235,8 @@ impl Anchor {
                     self.nudge_desk(cx.now);
                 }
             }
+            Message::Ping => cx.net.send(conn, Message::Pong),
+            Message::Pong => self.set_contact(Contact::Answered, cx),
             Message::Homes(homes) => {
                 link.knows = link.knows.max(Some(homes.stamp()));
                 self.learn(*homes, cx)?;

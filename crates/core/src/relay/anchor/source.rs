@@ -56,8 +56,7 @@ impl Source {
         self.messages.allows(now, MESSAGE_COST)
     }
 
-    pub fn tell_alone(&mut self, conn: ConnId, cx: &mut Context<'_>) {
-        let alone = cx.shard.summary.alone;
+    pub fn tell_alone(&mut self, conn: ConnId, alone: bool, cx: &mut Context<'_>) {
         if std::mem::replace(&mut self.alone, alone) != alone {
             cx.net.send(conn, Message::Alone { alone });
         }
@@ -68,7 +67,6 @@ impl Source {
             return cx.close(conn);
         }
         self.pass.renew(call, conn, cx);
-        self.tell_alone(conn, cx);
         if !Arc::ptr_eq(&self.members, &cx.shard.members) {
             self.members = cx.shard.members.clone();
             cx.net.send(conn, candidates(call, cx.shard));

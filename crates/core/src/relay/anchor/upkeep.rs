@@ -34,6 +34,7 @@ impl Anchor {
         for (&conn, source) in &mut self.sources {
             source.tick(&self.call, conn, cx);
         }
+        self.tell_cameras_alone(cx);
         self.reconcile(cx);
         if cx.now - self.watched_sent >= WATCHED_EVERY {
             self.watched_sent = cx.now;
