@@ -199,11 +199,17 @@ impl Accounts {
         let weights = self.sum(weight).max(Rate(1));
         let viewers = |shard: &Usage| share(shard) + left * (weight(shard) / weights);
         // Whatever else the relay has promised, the bases go, and those that may be handed to it.
-        let need = |shard: &Usage| {
+        let own_need = |shard: &Usage| {
             let handover = shard.handovers.values().copied().max().unwrap_or_default();
-            let need = viewers(shard).max(shard.claims + handover) + trunks(shard);
-            if shard.behind { (need * BEHIND_WEIGHT).max(pace) } else { need }
+            viewers(shard).max(shard.claims + handover) + trunks(shard)
         };
+        // Shards that are behind send only bases, and so divide what they gain by those alone.
+        let urged = |it: &Usage, need: Rate| {
+            if it.behind { (need * BEHIND_WEIGHT).max(pace) } else { Rate::ZERO }
+        };
+        let bases = |it: &Usage| urged(it, it.claims + it.trunks[Ceiling::Base as usize]);
+        let gain = self.sum(|it| urged(it, own_need(it))) / self.sum(bases).max(Rate(1));
+        let need = |it: &Usage| if it.behind { bases(it) * gain } else { own_need(it) };
         let scale = pace / self.sum(need).max(Rate(1));
         let is_calm = !self.shards.iter().any(|shard| shard.behind);
         let least =
@@ -281,6 +287,18 @@ mod tests {
             accounts(vec![behind, usage(30, 15.0, 0.0)]).settle(Time(0), Rate::mbps(200.0));
         let [first, second] = [0, 1].map(|shard| summary.budgets[shard].pace);
         assert!(first > second * 3.0 && first + second <= Rate::mbps(200.0));
+    }
+
+    #[test]
+    fn shards_that_are_all_behind_share_by_their_bases_whatever_their_trunks_and_standbys() {
+        let behind = |viewers, trunks| {
+            let usage = usage(viewers, 15.0, trunks);
+            Usage { behind: true, claims: usage.bases, ..usage }
+        };
+        let handovers = [(RelayId(2), Rate::mbps(80.0))].into();
+        let shards = vec![behind(70, 0.0), Usage { handovers, ..behind(70, 1.0) }];
+        let summary = accounts(shards).settle(Time(0), Rate::mbps(250.0));
+        assert!(summary.budgets[1].pace / summary.budgets[0].pace < 1.05);
     }
 
     #[test]
