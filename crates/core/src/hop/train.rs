@@ -11,7 +11,10 @@ const TRAIN_SETTLES: Span = Span(600);
 const LEAST_IN_TRAIN: Span = Span(60);
 /// The gap before a smaller packet says more about jitter, and others' traffic, than about the rate.
 const LEAST_SAMPLE_BYTES: u16 = 600;
-/// A longer gap is an outage rather than a rate, and counts as this long.
+/// One packet alone that comes this much later than the rate explains was held by an outage. The
+/// link is as fast afterwards as before, so only a second in a row is taken to measure it.
+const HELD_FOR: Span = Span::ms(40);
+/// No gap counts as longer than this.
 const LONGEST_GAP: Span = Span::ms(150);
 
 /// When a packet was sent, on our clock, and when it arrived, on the receiver's.
@@ -27,6 +30,8 @@ pub(super) struct Train {
     pub last: Option<Passage>,
     /// How long the link had been busy with our packets by then.
     length: Span,
+    /// Whether the last gap in a train was far longer than the rate explains.
+    was_held: bool,
 }
 
 impl Train {
@@ -50,6 +55,24 @@ impl Train {
         }
         self.length += rate.time_for(bytes.into()).max(LEAST_IN_TRAIN);
         let gap = (packet.arrived - before.arrived).clamp(Span::ZERO, LONGEST_GAP);
-        (self.length > TRAIN_SETTLES).then_some(gap)
+        let is_held = gap - rate.time_for(bytes.into()) > HELD_FOR;
+        let is_outage = !std::mem::replace(&mut self.was_held, is_held) && is_held;
+        (self.length > TRAIN_SETTLES && !is_outage).then_some(gap)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_long_gap_is_an_outage_and_two_are_a_fall() {
+        let (mut train, buffer, mut arrived) = (Train::default(), Buffer::new(), Time(0));
+        let gaps = [0, 5, 120, 5, 120, 120].map(|ms| {
+            arrived += Span::ms(ms);
+            train.add(Passage { sent: Time(0), arrived }, 1250, Rate::mbps(2.0), &buffer)
+        });
+        let expected = [None, Some(5), None, Some(5), None, Some(120)];
+        assert_eq!(gaps, expected.map(|ms| ms.map(Span::ms)));
     }
 }
