@@ -58,6 +58,9 @@ const WANTED_FOR: Span = Span::ms(200);
 /// Without a report for this long, tiles stop. They would only hide from the viewer that its relay
 /// cannot hear it, or pile up in a link that is out.
 const UNHEARD_AFTER: Span = Span::ms(120);
+/// Nor do tiles go to a viewer that says that its next picture is this late. Whatever it waits for,
+/// they would be in its way.
+const STOPPED_AFTER: Span = Span::ms(200);
 
 /// How tiles are chosen and entered. All but the first are baselines, for benchmarks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -292,7 +295,9 @@ impl Feed {
         let is_unheard = self.reported.is_some_and(|it| now - it.came > UNHEARD_AFTER);
         let has_waited = std::mem::take(&mut self.yielding);
         let is_hurt = flow.is_hurt(now);
-        let is_base_only = has_waited || is_hurt || is_unheard;
+        let has_stopped =
+            due.zip(self.reported).is_some_and(|(due, it)| it.sent - due.at > STOPPED_AFTER);
+        let is_base_only = has_waited || is_hurt || is_unheard || has_stopped;
         let room = if is_base_only { 0 } else { room };
         let [least, most] = ESSENTIAL_RATES.map(|times| base_rate * times);
         let earned = flow.essential.earn(now, self.sender.rate().clamp(least, most));

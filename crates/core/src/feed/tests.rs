@@ -13,6 +13,7 @@ const FOCUS: [Tile; 4] = [Tile(11), Tile(12), Tile(19), Tile(20)];
 const NEWEST: Frame = 50;
 /// The frame that the viewer shows next. It is far enough off that nothing is ever late.
 const DUE: Frame = 43;
+const SLACK: Span = Span::ms(900);
 
 /// A viewer on a link with no delay, which takes packets at a fixed rate.
 struct Bench {
@@ -24,6 +25,8 @@ struct Bench {
     free_at: Time,
     lose: Option<u64>,
     partial: Option<Partial>,
+    /// When the next picture is due, from each report but the first.
+    due_in: Span,
     /// Each unit's bytes received, and the units in the order that they began.
     bytes: BTreeMap<UnitId, u32>,
     order: Vec<UnitId>,
@@ -68,6 +71,7 @@ impl Bench {
             free_at: Time(0),
             lose: None,
             partial: None,
+            due_in: SLACK,
             bytes: BTreeMap::new(),
             order: Vec::new(),
             bursts: Vec::new(),
@@ -78,7 +82,7 @@ impl Bench {
     fn run(mut self, holds: &[UnitId], cap: Rate) -> Self {
         let mut feed = std::mem::replace(&mut self.feed, Feed::new(Time(0), Strategy::Chain));
         let cache = std::mem::replace(&mut self.cache, Cache::new(sample::take()));
-        for _ in 0..100 {
+        for due_in in [SLACK].into_iter().chain([self.due_in; 99]) {
             self.now += Span::ms(20);
             let sent = self.now;
             let come = self.arrivals.iter().rposition(|at| at.is_some_and(|at| at <= sent));
@@ -87,7 +91,7 @@ impl Bench {
                 arrivals: Arrivals { sent, first: 0, times },
                 active: true,
                 view: View { at: sent, gaze: Gaze::default(), fov_deg: [90; 2], ..View::default() },
-                due: Some(Due { take: TakeId(1), frame: DUE, at: sent + Span::ms(900) }),
+                due: Some(Due { take: TakeId(1), frame: DUE, at: sent + due_in }),
                 start: Some(Start {
                     count: 1,
                     rate: Rate::mbps(self.mbps),
@@ -200,4 +204,13 @@ fn a_keyframe_that_another_relay_began_is_finished_and_not_repeated() {
     let bench = Bench { partial, ..Bench::new(Strategy::Chain, 10.0) }.run(&[], Rate::UNLIMITED);
     assert_eq!(bench.bytes[&UnitId { track: Track::BASE, frame: 32 }], 1500);
     assert_eq!(bench.frames(Track::BASE), CHAIN_AND_ON[1..]);
+}
+
+#[test]
+fn no_tiles_go_to_a_viewer_whose_picture_has_stopped() {
+    let tiles = |late_ms: i64| {
+        let bench = Bench { due_in: Span::ms(-late_ms), ..Bench::new(Strategy::Chain, 3.0) };
+        bench.run(&[], Rate::UNLIMITED).order.iter().filter(|id| id.track.tile().is_some()).count()
+    };
+    assert!(tiles(150) > 0 && tiles(250) == 0);
 }
