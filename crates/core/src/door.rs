@@ -12,8 +12,10 @@ const EAGER_WAIT: Span = Span::ms(150);
 /// thin link with handshakes just as it comes back.
 const HURRIED_WAIT: Span = Span::ms(50);
 const HURRIED_TRIES: usize = 4;
-/// After this many tries, the wait is longer.
+/// After this many tries, which take half a minute, the wait is longer. One whose picture has
+/// stopped keeps it up for ten minutes: it may be in a tunnel, where its tries cost no relay anything.
 const EAGER_TRIES: usize = 200;
+const HURRIED_EAGER_TRIES: usize = 4000;
 const WEARY_WAIT: Span = Span::ms(2000);
 /// How long a relay that has shaken hands gets to answer, beyond the round trip.
 const ANSWER_WAIT: Span = Span::ms(500);
@@ -148,6 +150,7 @@ impl Door {
     fn wait(&self) -> Span {
         match self.turn {
             ..HURRIED_TRIES if self.hurried => HURRIED_WAIT,
+            ..HURRIED_EAGER_TRIES if self.hurried => EAGER_WAIT,
             ..EAGER_TRIES => EAGER_WAIT,
             _ => WEARY_WAIT,
         }
@@ -156,5 +159,18 @@ impl Door {
     /// When [`Self::wake`] is next needed.
     pub fn deadline(&self) -> Time {
         self.next_at
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_viewer_in_a_long_tunnel_keeps_knocking_often_and_a_stranger_tires() {
+        let mut door = Door { turn: 1000, ..Door::new(Time(0), Vec::new()) };
+        assert_eq!(door.wait(), WEARY_WAIT);
+        door.hurry(Time(0));
+        assert_eq!(door.wait(), EAGER_WAIT);
     }
 }
