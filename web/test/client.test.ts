@@ -14,6 +14,7 @@ const FRAME: Micros = 33_333;
 const PLACES: Place[] = [0, 1, 2].map((relay) => ({ relay, address: `10.0.0.${relay}:443` }));
 
 const ALONE = 8;
+const STARVED = 16;
 
 /** The answer of a relay with a live base to a report that was sent at this time. */
 function sign(sent: Micros, flags: number): Uint8Array {
@@ -36,6 +37,8 @@ class World {
   readonly dead = new Set<number>();
   /** Those that hear no other relay. */
   readonly alone = new Set<number>();
+  /** Whether the camera's frames reach the relays. */
+  isFilming = true;
   /** Answers to newcomers, before they are given seats. */
   readonly refusals: Answer[] = [];
   readonly shownAt: Micros[] = [];
@@ -73,7 +76,7 @@ class World {
       for (const { act } of due) act();
       const bytes = basePacket(Math.floor(this.now / FRAME));
       const fed = this.peers.filter((peer) => peer.active && this.now % FRAME < ms(1));
-      for (const peer of fed) peer.tell({ type: "datagram", bytes });
+      for (const peer of this.isFilming ? fed : []) peer.tell({ type: "datagram", bytes });
       if (this.client.deadline() <= this.now) this.client.wake(this.now);
     }
   }
@@ -92,7 +95,10 @@ class World {
           if (message) tell({ type: "message", message });
         }),
       sendDatagram: ([, flags = 0]) => {
-        const bytes = sign(this.now, this.alone.has(relay) ? ALONE : 0);
+        const bytes = sign(
+          this.now,
+          (this.alone.has(relay) ? ALONE : 0) | (this.isFilming ? 0 : STARVED),
+        );
         later(() => {
           peer.active = (flags & 1) === 1;
           tell({ type: "datagram", bytes });
@@ -200,4 +206,11 @@ test("an edge that dies soon after the standby is not waited for as if the link 
   world.run(3000);
   expect(world.relays[0]).toBe(2);
   expect(world.longestGap).toBeLessThan(ms(1400));
+});
+
+test("a standby that lacks the base too is not asked for it", () => {
+  const world = watching();
+  world.isFilming = false;
+  world.run(550);
+  expect(world.client.paths.all.map((path) => path.active)).toEqual([true, false]);
 });

@@ -17,6 +17,8 @@ use crate::wire::Message;
 
 /// With no new base for this long, and two frames, the call is taken to have no camera.
 const STALE_AFTER: Span = Span::ms(600);
+/// A frame that is this late has not merely met jitter, or followed a keyframe.
+const STARVED_AFTER: Span = Span::ms(100);
 
 /// What viewers have been told about the camera.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -63,6 +65,12 @@ impl Audience {
     /// Whether it could feed a viewer now.
     pub fn is_live(&self) -> bool {
         self.notice == Notice::Live && self.cache.as_ref().and_then(Cache::newest).is_some()
+    }
+
+    /// Whether the base has been coming, and its next frame is overdue.
+    pub fn is_starved(&self, now: Time) -> bool {
+        let cache = self.cache.as_ref().filter(|cache| cache.newest().is_some());
+        cache.is_some_and(|it| now - self.advanced > STARVED_AFTER + it.take().frame_span())
     }
 
     /// Whether it has stopped expecting more of the take.

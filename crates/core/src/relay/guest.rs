@@ -220,6 +220,7 @@ impl Guest {
                 dry,
                 queued: self.turn.is_some(),
                 alone,
+                starved: audience.is_starved(cx.now),
             };
             cx.net.send_datagram(conn, Datagram::Sign(sign));
         }

@@ -21,6 +21,9 @@ const FROZEN: Span = Span::ms(170);
 /// while the base does. That is a queue after a fall, or a keyframe on a thin link, and a second
 /// copy would only slow it.
 const CATCHING_UP: f64 = 1.3;
+/// Once a frame is this late, the standby is asked whether it lacks it too. If so the camera is
+/// late, and when it comes back two relays sending at once would overflow the link.
+const INQUIRE_AFTER: Span = Span::ms(100);
 /// An edge that is busy sending keyframes gets this much longer: its standby is busy with the same.
 const WORKING_GRACE: Span = Span::ms(300);
 /// A relay that has only just been asked may have to fetch the call, and gets this much longer.
@@ -51,7 +54,9 @@ impl Viewer {
         } else if was_false_alarm(edge, standby) {
             self.paths[1].deactivate(now);
             self.paths[0].reprieve(now);
-        } else if edge.troubled.is_some_and(|since| standby.sign.answers < since) {
+        } else if edge.troubled.is_some_and(|since| standby.sign.answers < since)
+            || edge.is_late(now, INQUIRE_AFTER + self.frame_span())
+        {
             self.paths[1].poll(now);
         }
         let (beside, standby) = (self.paths[0].relay, &mut self.paths[1]);
@@ -101,13 +106,14 @@ impl Viewer {
         }
         let started = edge.active_since.unwrap_or(now).max(welcomed) + START_GRACE;
         let quiet_for = |since: Time| now - since.max(started);
+        let late_for = |since: Time| quiet_for(since.max(standby.starved));
         let base_rate = self.screen.take().map_or(Rate::ZERO, |take| take.base_rate);
         let patience = frame + if edge.is_working(now) { WORKING_GRACE } else { Span::ZERO };
         let busy = base_rate * CATCHING_UP;
         let stands_since = self.shown_at.map(|shown| shown.max(edge.restarted));
-        let is_frozen = stands_since.is_some_and(|since| quiet_for(since) > FROZEN + patience);
+        let is_frozen = stands_since.is_some_and(|since| late_for(since) > FROZEN + patience);
         quiet_for(edge.heard) > SILENCE
-            || (quiet_for(edge.vouched) > STALL + patience && edge.flow(now) < busy)
+            || (late_for(edge.vouched) > STALL + patience && edge.flow(now) < busy)
             || (is_frozen && edge.base_rate(now) < busy)
     }
 }

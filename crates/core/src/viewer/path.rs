@@ -45,13 +45,15 @@ pub(super) struct Path {
     pub troubled: Option<Time>,
     /// When it last answered after having been mute.
     pub recovered: Time,
+    /// When its relay last said that it is waiting for the base itself.
+    pub starved: Time,
     /// What its relay last said of itself.
     pub sign: Sign,
     /// When it was last turned to, while media is wanted from it.
     pub active_since: Option<Time>,
     /// When a unit's bytes last came, or any other answer.
     pub heard: Time,
-    /// When it last answered a start; and that, or finished a newer base.
+    /// When it last answered a start or got its camera back; and that, or finished a newer base.
     pub restarted: Time,
     pub vouched: Time,
     /// The newest base whose end has come on it.
@@ -101,6 +103,7 @@ impl Path {
             has_camera: true,
             troubled: None,
             recovered: Time(i64::MIN / 2),
+            starved: Time(i64::MIN / 2),
             sign: Sign::default(),
             active_since: None,
             heard: now,
@@ -137,6 +140,11 @@ impl Path {
     /// Whether more of the base is on its way.
     pub fn is_working(&self, now: Time) -> bool {
         self.working.is_some_and(|at| now - at < WORKING_FOR)
+    }
+
+    /// Whether its next frame of the base is late `by` so much, and not even on its way.
+    pub fn is_late(&self, now: Time, by: Span) -> bool {
+        self.has_camera && self.newest.is_some() && now - self.vouched > by && !self.is_working(now)
     }
 
     /// Whether its relay has no base and no way to get one.
@@ -248,7 +256,7 @@ impl Path {
     /// Its relay has said whether the call has a camera.
     pub fn on_camera(&mut self, now: Time, has_camera: bool) {
         if has_camera && !self.has_camera {
-            self.vouched = now;
+            (self.restarted, self.vouched) = (now, now);
         }
         self.has_camera = has_camera;
     }
@@ -264,6 +272,9 @@ impl Path {
             self.recovered = now;
         }
         self.troubled = (self.leaving || sign.alone).then(|| self.troubled.unwrap_or(now));
+        if sign.starved {
+            self.starved = now;
+        }
         self.on_camera(now, !sign.dry);
         self.round_trip = (now - sign.answers).clamp(Span::ZERO, MUTE_AFTER);
         self.working = sign.queued.then_some(now).or(self.working);
@@ -287,9 +298,9 @@ impl Path {
             let Header { take, track, frame, .. } = fragment.header;
             if fragment.ends_base() && Some((take, frame)) > self.newest {
                 (self.newest, self.vouched, self.working) = (Some((take, frame)), now, None);
-                self.sign.live |= self.start.is_none();
             }
             if track == Track::BASE {
+                self.sign.live |= self.start.is_none();
                 self.base_bytes = self.recent_base_bytes(now) + f64::from(fragment.len);
                 self.base_at = now;
                 if Some((take, frame)) > self.newest {
@@ -339,5 +350,24 @@ impl Path {
         if let Some(Reporting { last, next }) = &mut self.reports {
             *next = (*next).min(at.max(*last + REPORT_GAP));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::sample;
+    use crate::wire::Fragment;
+
+    #[test]
+    fn a_relay_whose_camera_is_back_has_a_fresh_start_and_is_not_stranded_during_a_keyframe() {
+        let (mut path, back) = (Path::new(Time(0), ConnId(0), RelayId(0)), Time(900_000));
+        path.on_sign(Time(0), Sign { dry: true, alone: true, ..Sign::default() });
+        assert!(path.is_stranded());
+        path.on_camera(back, true);
+        let keyframe = sample::unit(Track::BASE, 32);
+        let fragments = [Fragment::of(&keyframe, 0, 1)].into_iter().collect();
+        path.on_media(back, &Media { number: 0, fragments, padding: 0 });
+        assert!(path.restarted == back && !path.is_stranded());
     }
 }

@@ -18,18 +18,20 @@ pub struct Sign {
     pub queued: bool,
     /// Whether it reaches no other relay, and is not the ingest. It may be the last, or cut off.
     pub alone: bool,
+    /// Whether its own next frame of the base is overdue.
+    pub starved: bool,
 }
 
 impl Sign {
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
         put(out, zigzag(self.answers.0));
-        let flags = [self.live, self.dry, self.queued, self.alone];
+        let flags = [self.live, self.dry, self.queued, self.alone, self.starved];
         out.push(flags.into_iter().rfold(0, |bits, flag| bits << 1 | u8::from(flag)));
     }
 
     pub(super) fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
         let (answers, bits) = (Time(reader.signed()?), reader.byte()?);
-        let [live, dry, queued, alone] = [0, 1, 2, 3].map(|bit| bits >> bit & 1 == 1);
-        Ok(Self { answers, live, dry, queued, alone })
+        let [live, dry, queued, alone, starved] = [0, 1, 2, 3, 4].map(|bit| bits >> bit & 1 == 1);
+        Ok(Self { answers, live, dry, queued, alone, starved })
     }
 }

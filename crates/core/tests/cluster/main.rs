@@ -4,5 +4,6 @@
 
 mod calls;
 mod hostile;
+mod outages;
 mod seats;
 mod world;

@@ -21,6 +21,11 @@ const FROZEN = ms(170);
  * the base does. That is a queue after a fall, or a keyframe on a thin link.
  */
 const CATCHING_UP = 1.3;
+/**
+ * Once a frame is this late, the standby is asked whether it lacks it too. If so the camera is
+ * late, and when it comes back two relays sending at once would overflow the link.
+ */
+const INQUIRE_AFTER = ms(100);
 /** An edge that is busy sending keyframes gets this much longer: its standby has the same to send. */
 const WORKING_GRACE = ms(300);
 /** A relay that has only just been asked may have to fetch the call, and gets this much longer. */
@@ -92,7 +97,10 @@ export class Paths {
     } else if (isAsked && edge.started && standby.leadOver(edge) <= 0) {
       standby.deactivate(now);
       edge.reprieve(now);
-    } else if (edge.troubled !== NEVER && standby.sign.answers < edge.troubled) {
+    } else if (
+      (edge.troubled !== NEVER && standby.sign.answers < edge.troubled) ||
+      edge.isLate(now, INQUIRE_AFTER + this.frameSpan)
+    ) {
       standby.poll(now);
     }
     this.tellStandby();
@@ -132,13 +140,14 @@ export class Paths {
     if (!edge.hasCamera || edge.stranded) return standby.hasCamera || standby.isMute(now);
     const started = Math.max(edge.activeSince ?? now, edge.welcomed) + START_GRACE;
     const quietFor = (since: Micros) => now - Math.max(since, started);
+    const lateFor = (since: Micros) => quietFor(Math.max(since, standby.starved));
     const patience = this.frameSpan + (edge.isWorking(now) ? WORKING_GRACE : 0);
     const busy = (this.take?.base_rate ?? 0) * CATCHING_UP;
     const standsSince = Math.max(this.shownAt ?? NEVER, edge.restarted);
     return (
       quietFor(edge.heard) > SILENCE ||
-      (quietFor(edge.vouched) > STALL + patience && edge.receiver.flow(now) < busy) ||
-      (quietFor(standsSince) > FROZEN + patience && edge.baseRate(now) < busy)
+      (lateFor(edge.vouched) > STALL + patience && edge.receiver.flow(now) < busy) ||
+      (lateFor(standsSince) > FROZEN + patience && edge.baseRate(now) < busy)
     );
   }
 }

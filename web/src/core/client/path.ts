@@ -57,13 +57,15 @@ export class Path {
   troubled = NEVER;
   /** When it last answered after having been mute. */
   recovered = -NEVER;
+  /** When its relay last said that it is waiting for the base itself. */
+  starved = -NEVER;
   /** What its relay last said of itself. */
-  sign: Sign = { answers: 0, live: false, dry: false, queued: false, alone: false };
+  sign: Sign = { answers: 0, live: false, dry: false, queued: false, alone: false, starved: false };
   /** When it was last turned to, while media is wanted from it. */
   activeSince: Micros | undefined;
   /** When a unit's bytes last came, or any other answer. */
   heard: Micros;
-  /** When it last answered a start; and that, or finished a newer base. */
+  /** When it last answered a start or got its camera back; and that, or finished a newer base. */
   restarted: Micros;
   vouched: Micros;
   /** The edge that it was last told it stands by for. */
@@ -202,9 +204,15 @@ export class Path {
     this.hear(now);
   }
 
+  /** Whether its next frame of the base is this late, and not even on its way. */
+  isLate(now: Micros, by: Micros): boolean {
+    const hasHadBase = this.hasCamera && this.newest.take >= 0;
+    return hasHadBase && now - this.vouched > by && !this.isWorking(now);
+  }
+
   /** Its relay has said whether the call has a camera. */
   onCamera(now: Micros, hasCamera: boolean): void {
-    if (hasCamera && !this.hasCamera) this.vouched = now;
+    if (hasCamera && !this.hasCamera) this.restarted = this.vouched = now;
     this.hasCamera = hasCamera;
   }
 
@@ -221,6 +229,7 @@ export class Path {
     }
     if (this.isMute(now)) this.recovered = now;
     this.troubled = this.leaving || sign.alone ? Math.min(this.troubled, now) : NEVER;
+    if (sign.starved) this.starved = now;
     this.onCamera(now, !sign.dry);
     if (sign.queued) this.working = now;
     this.sign = sign;
@@ -276,13 +285,13 @@ export class Path {
 
   private onBase(now: Micros, { header, offset, bytes }: Fragment): void {
     this.base = { bytes: this.recentBaseBytes(now) + bytes.length, at: now };
+    if (!this.start && !this.sign.live) this.sign = { ...this.sign, live: true };
     if (lead(header, this.newest) <= 0) return;
     this.working = now;
     if (offset + bytes.length < header.size) return;
     this.newest = header;
     this.vouched = now;
     this.working = -NEVER;
-    if (!this.start) this.sign = { ...this.sign, live: true };
   }
 
   private recentBaseBytes(now: Micros): number {

@@ -18,6 +18,8 @@ export interface Sign {
   readonly queued: boolean;
   /** Whether it hears no other relay. */
   readonly alone: boolean;
+  /** Whether its own next frame of the base is overdue. */
+  readonly starved: boolean;
 }
 
 /** Reads a datagram if it is a sign. Throws {@link Malformed}. */
@@ -28,7 +30,14 @@ export function decodeSign(datagram: Uint8Array): Sign | undefined {
   const answers = zigzag % 2 ? -(zigzag + 1) / 2 : zigzag / 2;
   const bits = reader.unsigned();
   const flag = (bit: number) => ((bits >> bit) & 1) === 1;
-  return { answers, live: flag(0), dry: flag(1), queued: flag(2), alone: flag(3) };
+  return {
+    answers,
+    live: flag(0),
+    dry: flag(1),
+    queued: flag(2),
+    alone: flag(3),
+    starved: flag(4),
+  };
 }
 
 /** A run of one unit's bytes. Never empty. */
