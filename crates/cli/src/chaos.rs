@@ -17,9 +17,10 @@ pub struct Args {
     /// How many seeds to try
     #[arg(long, value_name = "N", default_value_t = 1000)]
     seeds: u32,
-    /// The first of them. From 4000000000 on, recordings lose one holder after another
+    /// The first of them. From 4000000000 on, recordings lose one holder after another. From
+    /// 5000000000 on, there are regions, tours, whole keyframes and very long outages
     #[arg(long, value_name = "SEED", default_value_t = 0)]
-    from: u32,
+    from: u64,
     /// Run this one seed, and print its scenario, its log and its report
     #[arg(long, value_name = "SEED", conflicts_with_all = ["seeds", "from"])]
     replay: Option<u64>,
@@ -35,7 +36,7 @@ pub fn run(Args { seeds, from, replay: seed, messages, out }: Args) -> Outcome {
     if let Some(seed) = seed {
         return replay(seed, messages, out.as_deref());
     }
-    let (from, seeds) = (u64::from(from), u64::from(seeds));
+    let seeds = u64::from(seeds).min(u64::MAX - from);
     let bar = progress_bar("chaos", seeds);
     let Sweep { failures, admitted, refused, faults } =
         Sweep::run(from..from + seeds, None, || bar.inc(1));

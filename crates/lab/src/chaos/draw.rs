@@ -23,28 +23,13 @@ pub(super) const TAIL_S: f64 = 2.0;
 /// The cast and the options that a seed stands for.
 pub fn draw(seed: u64) -> (Cast, Options) {
     let dice = &mut Dice(stream(seed, "chaos", 0));
-    let duration_s = dice.between(10.0, 24.0);
-    let calls: Vec<_> = (0..dice.pick([1, 1, 2, 3])).map(|_| dice.calls()).collect();
-    let cluster = dice.cluster(&calls);
-    let (name, events) = (format!("chaos {seed}"), Vec::new());
-    let mut scenario = Scenario { name, seed, duration_s, warmup_s: 0.0, cluster, calls, events };
-    let mut options = Options {
-        structure: dice.structure(),
-        max_drift: dice.pick([50e-6, 50e-6, 500e-6, 2000e-6]),
-        lease: dice.chance(0.5).then(|| dice.span(2.0, 6.0)),
-        ..Options::default()
-    };
+    let (mut scenario, mut options) = dice.outline(seed);
     let crowding = &mut Dice(stream(seed, "crowding", 0));
     let crowded = crowding.chance(0.1);
     if crowded {
         scenario.cluster.egress_mbps = crowding.scarce_egress_mbps(&scenario.calls);
     }
-    dice.faults(&mut scenario, &mut options, crowded);
-    dice.storms(&mut scenario);
-    let mut cast = Cast::new(scenario, None).expect("every draw is a valid scenario");
-    dice.upsets(&mut cast, &mut options);
-    dice.full_disk(&cast.scenario, &mut options);
-    (cast, options)
+    (dice.troubles(scenario, &mut options, crowded), options)
 }
 
 pub(super) struct Dice(pub Rng);
@@ -72,13 +57,43 @@ impl Dice {
         choices[self.0.usize(..N)]
     }
 
+    /// Calls and a cluster, to which nothing happens yet.
+    pub fn outline(&mut self, seed: u64) -> (Scenario, Options) {
+        let duration_s = self.between(10.0, 24.0);
+        let calls: Vec<_> = (0..self.pick([1, 1, 2, 3])).map(|_| self.calls()).collect();
+        let cluster = self.cluster(&calls);
+        let (name, events) = (format!("chaos {seed}"), Vec::new());
+        let options = Options {
+            structure: self.structure(),
+            max_drift: self.pick([50e-6, 50e-6, 500e-6, 2000e-6]),
+            lease: self.chance(0.5).then(|| self.span(2.0, 6.0)),
+            ..Options::default()
+        };
+        (Scenario { name, seed, duration_s, warmup_s: 0.0, cluster, calls, events }, options)
+    }
+
+    /// Adds all that befalls them.
+    pub fn troubles(
+        &mut self,
+        mut scenario: Scenario,
+        options: &mut Options,
+        crowded: bool,
+    ) -> Cast {
+        self.faults(&mut scenario, options, crowded);
+        self.storms(&mut scenario);
+        let mut cast = Cast::new(scenario, None).expect("every draw is a valid scenario");
+        self.upsets(&mut cast, options);
+        self.full_disk(&cast.scenario, options);
+        cast
+    }
+
     fn structure(&mut self) -> Structure {
         let mut spacing = || self.pick([8, 32, 32, 32, 64, 128]);
         let spacings = [None, Some(spacing()), Some(spacing()), Some(spacing())];
         Structure { spacings, ..Structure::default() }
     }
 
-    fn cluster(&mut self, calls: &[Calls]) -> Cluster {
+    pub fn cluster(&mut self, calls: &[Calls]) -> Cluster {
         let demand = |calls: &Calls| calls.camera.top_mbps * (3.0 + 0.4 * calls.viewers.high);
         let ample: f64 = calls.iter().map(demand).sum();
         let share = if self.chance(0.2) { self.between(0.1, 1.0) } else { 4.0 };
@@ -105,6 +120,16 @@ impl Dice {
             audience: (0..self.0.usize(1..=2)).map(|_| self.cohort(camera.top_mbps)).collect(),
             camera,
             ..Calls::default()
+        }
+    }
+
+    /// Ones that are cheap to simulate, with at most so many viewers.
+    pub fn light_calls(&mut self, viewers: f64) -> Calls {
+        loop {
+            let calls = self.calls();
+            if calls.viewers.high <= viewers && calls.camera.top_mbps <= 12.0 {
+                return calls;
+            }
         }
     }
 

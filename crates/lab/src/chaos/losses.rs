@@ -37,12 +37,7 @@ pub fn draw(seed: u64) -> (Cast, Options) {
 
 impl Dice {
     fn recorded_calls(&mut self) -> Calls {
-        loop {
-            let calls = self.calls();
-            if calls.viewers.high <= 4.0 && calls.camera.top_mbps <= 12.0 {
-                return Calls { record: true, start_s: 0.0, ..calls };
-            }
-        }
+        Calls { record: true, start_s: 0.0, ..self.light_calls(4.0) }
     }
 
     /// Adds the failures. Returns the least egress with which any system could outlive them, as a

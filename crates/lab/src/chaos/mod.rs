@@ -4,6 +4,7 @@
 
 mod draw;
 mod losses;
+mod rarities;
 mod stalls;
 #[cfg(test)]
 mod tests;
@@ -21,6 +22,8 @@ use crate::sim::{self, Options, Sabotage};
 
 /// Seeds from this one on stand for trials in which recordings lose one holder after another.
 pub const FIRST_LOSS_SEED: u64 = 4_000_000_000;
+/// Those from this one on have regions, tours, whole keyframes or very long outages.
+pub const FIRST_RARE_SEED: u64 = 5_000_000_000;
 
 /// One seed's scenario, with all that befalls it.
 pub struct Trial {
@@ -31,8 +34,11 @@ pub struct Trial {
 impl Trial {
     /// The trial that a seed stands for, on a system that may be broken on purpose.
     pub fn new(seed: u64, sabotage: Option<Sabotage>) -> Self {
-        let draw = if seed < FIRST_LOSS_SEED { draw::draw } else { losses::draw };
-        let (cast, options) = draw(seed);
+        let (cast, options) = match seed {
+            ..FIRST_LOSS_SEED => draw::draw(seed),
+            FIRST_LOSS_SEED..FIRST_RARE_SEED => losses::draw(seed),
+            FIRST_RARE_SEED.. => rarities::draw(seed),
+        };
         Self { cast, options: Options { sabotage, ..options } }
     }
 

@@ -1,6 +1,6 @@
 //! The promises under random faults, and proof that these trials would notice a broken one.
 
-use panorelay_core::quantity::Time;
+use panorelay_core::quantity::{Span, Time};
 
 use super::*;
 use crate::cast::Party;
@@ -22,6 +22,12 @@ fn random_faults_break_no_promise() {
 #[test]
 fn recordings_outlive_one_loss_after_another_on_short_egress() {
     let sweep = Sweep::run(FIRST_LOSS_SEED..FIRST_LOSS_SEED + 32, None, || {});
+    assert!(sweep.failures.is_empty() && sweep.faults > 64, "{sweep:#?}");
+}
+
+#[test]
+fn regions_tours_whole_keyframes_and_long_outages_break_no_promise() {
+    let sweep = Sweep::run(FIRST_RARE_SEED..FIRST_RARE_SEED + 36, None, || {});
     assert!(sweep.failures.is_empty() && sweep.faults > 64, "{sweep:#?}");
 }
 
@@ -59,13 +65,26 @@ fn a_cluster_that_answers_nobody_is_caught() {
 #[test]
 fn outages_that_outlast_every_connection_heal_by_themselves() {
     let text = "name = 'x'\nduration_s = 42\n[[calls]]\nviewers = 2\nrecord = true\n[calls.camera]\ntop_mbps = 8";
-    for party in [Party::Viewer(0), Party::Camera(0)] {
+    for (party, until_s) in
+        [(Party::Viewer(0), 36.0), (Party::Viewer(1), 36.9), (Party::Camera(0), 36.0)]
+    {
         let mut cast = Cast::new(Scenario::parse(text).unwrap(), None).unwrap();
-        cast.outages.insert(party, moment(4.0)..moment(36.0));
+        cast.outages.insert(party, moment(4.0)..moment(until_s));
         let verdict = Trial { cast, options: Options::default() }.run(None).unwrap();
         assert!(verdict.wrong.is_empty(), "{party:?}: {:?}", verdict.wrong);
         assert!(verdict.report.longest_freeze_ms > 30_000, "the outage did not happen");
     }
+}
+
+#[test]
+fn a_camera_that_restarts_knows_the_relays_that_came_while_it_was_down() {
+    let text = "name = 'x'\nduration_s = 14\nevents = [{ at_s = 8, fault = { kind = 'kill', relay = 0 } }]\n\
+        cluster = { relays = 2 }\n[[calls]]\nviewers = 1\ncamera = { top_mbps = 8 }";
+    let cast = Cast::new(Scenario::parse(text).unwrap(), None).unwrap();
+    let restart = Mishap::CameraRestart { call: 0, span: Span::secs(8.0) };
+    let mishaps = vec![(moment(2.0), restart), (moment(3.0), Mishap::Arrive { relay: 1 })];
+    let options = Options { mishaps, lease: Some(Span::secs(3.0)), ..Options::default() };
+    assert_eq!(Trial { cast, options }.run(None).unwrap().wrong, [""; 0]);
 }
 
 #[test]

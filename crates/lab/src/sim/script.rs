@@ -142,7 +142,9 @@ impl Script {
             Mishap::Arrive { relay } => recover(FaultKind::Kill, relay, world),
             Mishap::Disk { relay, full } => world.relays[relay].drive().disk.full = full,
             Mishap::CameraRestart { call, span } => {
-                let (now, members) = (world.now, world.members());
+                // Like any client it was set up with relays' addresses, whether they are up or not.
+                let members = world.relays.iter().map(|relay| relay.member.clone()).collect();
+                let now = world.now;
                 let take = TakeId(now.0 as u64 + 2);
                 let next = camera(world.cast, world.options, &members, call, take, now + span);
                 let host = &mut world.cameras[call].host;
