@@ -5,7 +5,7 @@ use crate::frames::RecentFrames;
 use crate::hop::Run;
 use crate::prefetch::prefetch;
 use crate::sphere::Tile;
-use crate::unit::{Frame, Level, Track, UnitId};
+use crate::unit::{Frame, Level, MAX_CHAIN_FRAMES, Track, UnitId};
 use crate::wire::Partial;
 
 /// The most unsent or lost runs remembered. Beyond it, the oldest one's track starts over.
@@ -65,11 +65,16 @@ impl Ledger {
         })
     }
 
-    /// Notes what another relay sent: this unit and, as far as the cache shows it, its chain.
+    /// Notes the newest unit of a track that another relay sent. Of the base, only its chain is
+    /// counted on. Of a tile, all before it is: a standby has no tiles to show it the chain, and a
+    /// later unit can need nothing older that is not in that chain.
     pub fn credit(&mut self, id: UnitId, cache: &Cache) {
-        if id.track.index() < self.sent.len() {
-            self.mark(id);
-            cache.steps(id).for_each(|step| self.mark(step.id));
+        let Some(sent) = self.sent.get_mut(id.track.index()) else { return };
+        if id.track.is_essential() {
+            sent.insert(id.frame);
+            cache.steps(id).for_each(|step| sent.insert(step.id.frame));
+        } else {
+            (id.frame.saturating_sub(MAX_CHAIN_FRAMES)..=id.frame).for_each(|it| sent.insert(it));
         }
     }
 
