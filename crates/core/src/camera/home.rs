@@ -36,6 +36,8 @@ pub(super) struct Home {
     pub outlet: Outlet,
     /// Whether it has said that it is cut off from the other relays.
     pub alone: bool,
+    /// Until then it keeps its place, even if it is to leave.
+    pub kept_until: Time,
     adopted: Time,
     /// When it was given the first unit since its last answer.
     owing_since: Option<Time>,
@@ -51,6 +53,7 @@ impl Home {
             place,
             outlet: Outlet::new(now, rate),
             alone: false,
+            kept_until: now,
             adopted: now,
             owing_since: None,
             forgiven: now,
@@ -79,6 +82,10 @@ impl Home {
         self.leaving_since.get_or_insert(now);
     }
 
+    fn is_leaving(&self, now: Time) -> bool {
+        self.leaving_since.is_some() && now >= self.kept_until
+    }
+
     /// For how long an answer has been overdue.
     pub fn overdue(&self, now: Time) -> Span {
         let round_trip = self.outlet.trunk.round_trip().unwrap_or(FIRST_ROUND_TRIP);
@@ -101,17 +108,17 @@ impl Home {
     }
 
     fn standing(&self, now: Time) -> Standing {
-        match (self.is_silent(now), self.leaving_since) {
+        match (self.is_silent(now), self.is_leaving(now)) {
             (true, _) => Standing::Silent,
             (false, _) if self.alone => Standing::Alone,
-            (false, Some(_)) => Standing::Leaving,
-            (false, None) => Standing::Good,
+            (false, true) => Standing::Leaving,
+            (false, false) => Standing::Good,
         }
     }
 
     /// Whether it needs no replacement.
     pub fn is_sound(&self, now: Time) -> bool {
-        self.is_there(now) && self.leaving_since.is_none() && !self.alone
+        self.is_there(now) && !self.is_leaving(now) && !self.alone
     }
 
     /// Whether a new connection to the same relay would gain nothing.

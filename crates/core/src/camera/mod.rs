@@ -32,6 +32,9 @@ const REVIEW_EVERY: Span = Span::ms(20);
 const SECOND_SHARE: f64 = 0.5;
 /// After an outage this long, it is quicker to start from the newest frame than to catch up.
 const LONG_OUTAGE: Span = Span::ms(400);
+/// An ingest that is draining is kept this long, while the second pulls every track's chain from it
+/// and says that it holds them.
+const INGEST_NOTICE: Span = Span::ms(600);
 /// At the end of a take, what is undelivered by now is abandoned, unless it is being recorded.
 const FINISH_WAIT: Span = Span::ms(3000);
 
@@ -237,6 +240,9 @@ impl Camera {
             Event::Message(Message::Alone { alone }) => self.homes[index].alone = alone,
             Event::Message(Message::Leave) => {
                 self.homes[index].told_to_leave(now);
+                if index == 0 {
+                    self.homes[index].kept_until = now + INGEST_NOTICE;
+                }
                 self.review(now, net);
             }
             Event::Closed => {

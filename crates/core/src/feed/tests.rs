@@ -2,6 +2,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use super::ledger::Ledger;
 use super::*;
 use crate::sample;
 use crate::sphere::{Gaze, Tile};
@@ -141,6 +142,16 @@ fn a_viewer_from_another_relay_is_not_sent_what_it_holds() {
     let holds = [UnitId { track: Track::BASE, frame: 42 }];
     let bench = Bench::new(Strategy::Chain, 10.0).run(&holds, Rate::UNLIMITED);
     assert_eq!(bench.frames(Track::BASE), CHAIN_AND_ON[4..]);
+}
+
+#[test]
+fn a_standby_that_has_yet_to_pull_the_tiles_does_not_send_their_chains_again() {
+    let held = UnitId { track: Track::of(FOCUS[0], Level::Top), frame: 39 };
+    let mut ledger = Ledger::new(sample::take().track_count());
+    ledger.credit(held, &Cache::new(sample::take()));
+    let next = UnitId { frame: 40, ..held };
+    let unsent = sample::cache(NEWEST).steps(next).filter(|step| !ledger.has(step.id)).count();
+    assert_eq!(unsent, 1);
 }
 
 #[test]

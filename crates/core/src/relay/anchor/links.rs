@@ -117,7 +117,7 @@ impl Links {
         self.ranking.best.iter().map(|&(relay, _)| relay).filter(|&relay| !self.is_draining(relay))
     }
 
-    fn is_draining(&self, relay: RelayId) -> bool {
+    pub fn is_draining(&self, relay: RelayId) -> bool {
         self.met.get(&relay).is_some_and(|member| member.draining)
     }
 

@@ -120,7 +120,9 @@ impl Anchor {
     fn wants(&self, homes: &Homes, cx: &Context<'_>) -> (Want, Want) {
         let is_home = self.is_home(cx) && !self.sources.is_empty();
         let base = if is_home || !self.audiences.is_empty() { Want::Base } else { Want::Nothing };
-        if self.watched_at.is_some_and(|at| cx.now - at < TILES_LINGER) {
+        // A camera's uplink is slow to carry every chain, so the next ingest gets them from the last.
+        let is_heir = is_home && self.links.is_draining(homes.ingest);
+        if is_heir || self.watched_at.is_some_and(|at| cx.now - at < TILES_LINGER) {
             (Want::All, base)
         } else if is_home && homes.record {
             (Want::Recorded, base)
