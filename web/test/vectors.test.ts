@@ -2,6 +2,7 @@
 
 import { readFileSync } from "node:fs";
 import { expect, test } from "vitest";
+import { Meter } from "../src/core/hop/meter";
 import { Receiver } from "../src/core/hop/receiver";
 import { Screen } from "../src/core/screen";
 import { angleDeg, axesOf, degrees, directionOf, gaze, placeOf, tileAt } from "../src/core/sphere";
@@ -40,9 +41,10 @@ test("the same packets are malformed", () => {
 
 test("the same packets give the same pictures and reports", () => {
   const [{ take, delay }, ...expected] = vectors("viewer");
-  const [screen, receiver] = [
+  const [screen, receiver, meter] = [
     new Screen({ fovDeg: [80, 60], decoders: 12, delay }),
     new Receiver(),
+    new Meter(),
   ];
   screen.begin(take);
   const lines = [];
@@ -60,12 +62,13 @@ test("the same packets give the same pictures and reports", () => {
     } else if (packet) {
       const bytes = Buffer.from(packet, "hex");
       const { number, fragments } = decodeMedia(bytes);
-      receiver.onMedia(now, number, bytes.length);
+      receiver.onMedia(now, number);
+      meter.onPacket(now, bytes.length);
       lines.push({ at, packet, units: fragments.filter((it) => screen.onFragment(at, it)).length });
     } else {
       const start = {
         count: 1,
-        rate: receiver.rate,
+        rate: meter.rate,
         roundTrip: screen.isPrompt(at) ? 1000 : 0,
         holds: screen.holds(),
         partial: screen.partial(),

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use panorelay_core::hop::Receiver;
+use panorelay_core::hop::{Meter, Receiver};
 use panorelay_core::quantity::{Rate, Span, Time};
 use panorelay_core::screen::{Screen, Settings};
 use panorelay_core::sphere::{Gaze, Layout, Projection};
@@ -143,7 +143,20 @@ fn story(take: &Take) -> Vec<(Time, Input)> {
     }
     inputs.sort_by_key(|(at, _)| *at);
     inputs.extend(scattered_keyframe(inputs[inputs.len() - 1].0, number));
+    inputs.extend(full_packets(inputs[inputs.len() - 1].0, number + 23));
     inputs
+}
+
+/// Full packets on a link that falls, and the reports that give its rate.
+fn full_packets(mut at: Time, first_number: u64) -> impl Iterator<Item = (Time, Input)> {
+    let id = UnitId { track: Track::BASE, frame: FRAMES + 1 };
+    let unit = Unit::seal(TAKE, id, Some(FRAMES), Time(82_040_000), vec![7; 20_000].into());
+    (0..12).flat_map(move |step| {
+        at += Span::ms(if step < 9 { 12 + i64::from(step % 3) } else { 40 });
+        let bytes =
+            packet(first_number + u64::from(step), &[Fragment::of(&unit, step * 1000, 1000)]);
+        [Input::Packet(bytes), Input::Report].map(|input| (at, input))
+    })
 }
 
 /// A keyframe of the base that comes a byte at a time, for a while with more gaps than are named.
@@ -170,6 +183,7 @@ fn the_same_packets_give_the_same_pictures_and_reports() {
     };
     let settings = Settings { fov_deg: [80, 60], decoders: 12, ..Settings::default() };
     let (mut screen, mut receiver) = (Screen::new(settings), Receiver::default());
+    let mut meter = Meter::default();
     screen.begin(take.clone());
     let mut lines = vec![json!({ "take": take, "delay": settings.delay })];
     let mut now = Time(0);
@@ -182,12 +196,18 @@ fn the_same_packets_give_the_same_pictures_and_reports() {
             }));
         }
         now = at;
-        lines.push(apply(now, input, &mut screen, &mut receiver));
+        lines.push(apply(now, input, &mut screen, &mut receiver, &mut meter));
     }
     check("viewer.jsonl", lines);
 }
 
-fn apply(now: Time, input: Input, screen: &mut Screen, receiver: &mut Receiver) -> Value {
+fn apply(
+    now: Time,
+    input: Input,
+    screen: &mut Screen,
+    receiver: &mut Receiver,
+    meter: &mut Meter,
+) -> Value {
     match input {
         Input::Look(gaze) => {
             screen.look(now, gaze);
@@ -196,6 +216,7 @@ fn apply(now: Time, input: Input, screen: &mut Screen, receiver: &mut Receiver) 
         Input::Packet(bytes) => {
             let Ok(Datagram::Media(media)) = Datagram::decode(&bytes) else { unreachable!() };
             receiver.on_media(now, &media);
+            meter.on_packet(now, bytes.len());
             let whole =
                 media.fragments.iter().filter_map(|it| screen.on_fragment(now, it).unwrap());
             json!({ "at": now, "packet": hex(&bytes), "units": whole.count() })
@@ -203,7 +224,7 @@ fn apply(now: Time, input: Input, screen: &mut Screen, receiver: &mut Receiver) 
         Input::Report => {
             let start = Some(Start {
                 count: 1,
-                rate: receiver.rate(),
+                rate: meter.rate(),
                 round_trip: Span::ms(screen.is_prompt(now).into()),
                 holds: screen.holds(),
                 partial: screen.partial(),

@@ -1,6 +1,6 @@
 /** A slower link, played in the browser, whose own tools cannot slow WebTransport. */
 
-import { PACKET_OVERHEAD_BYTES } from "../core/hop/receiver";
+import { PACKET_OVERHEAD_BYTES } from "../core/hop/meter";
 import { type Micros, ms, NEVER } from "../core/unit";
 
 /** A packet that finds this much queue ahead of it is dropped, as by a router. */

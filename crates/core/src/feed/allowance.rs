@@ -29,9 +29,4 @@ impl Allowance {
     pub fn overdraw(&mut self, bytes: usize) {
         self.bytes -= bytes as i64;
     }
-
-    /// Takes out what was sent. Any excess is forgiven.
-    pub fn spend(&mut self, bytes: usize) {
-        self.bytes = (self.bytes - bytes as i64).max(0);
-    }
 }

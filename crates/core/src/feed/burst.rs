@@ -23,12 +23,8 @@ impl<'c> Burst<'c> {
         self.0.push((run, unit));
     }
 
-    /// Its size: of all its runs, and of those of the base and the sound.
-    pub fn bytes(&self) -> (usize, usize) {
-        self.0.iter().fold((0, 0), |(all, essential), (run, _)| {
-            let len = run.len as usize;
-            (all + len, essential + len * usize::from(run.unit.track.is_essential()))
-        })
+    pub fn bytes(&self) -> usize {
+        self.0.iter().map(|(run, _)| run.len as usize).sum()
     }
 
     /// Asks the processor for the bytes themselves.

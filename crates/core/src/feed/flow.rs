@@ -1,4 +1,4 @@
-//! The sending of one take to one viewer: how it begins, and which tiles it wants as it goes on.
+//! The sending of one take to one viewer: what it owes, and which tiles it wants.
 
 use std::sync::Arc;
 
@@ -8,33 +8,34 @@ use super::echo::Echoes;
 use super::ledger::Ledger;
 use super::plan::{Plan, Situation};
 use super::rescue::Rescue;
-use super::{FIRST_ROUND_TRIP, Feed, Reported, Strategy};
+use super::{Feed, Strategy};
 use crate::atlas::Atlas;
 use crate::cache::Cache;
 use crate::extreme::RecentMin;
-use crate::hop::Sender;
+use crate::hop::{Run, Sender};
 use crate::prefetch::prefetch;
 use crate::quantity::{Rate, Span, Time};
-use crate::unit::{Frame, Level, TakeId, UnitId};
+use crate::take::Take;
+use crate::unit::{Frame, Level, TakeId, Track, UnitId};
 
-/// Until the link has been measured, it is taken to carry this many times the base.
-const FIRST_RATE: f64 = 4.0;
-/// A rate from before a pause is believed only up to this many times the base.
-const STALE_RATE: f64 = 9.0;
 /// A viewer may change to another atlas this often, since making one is dear.
 const ATLAS_HOLD: Span = Span::ms(500);
 /// A rate is relied on once the link has kept it up for this long.
 const SURE_AFTER: Span = Span::ms(720);
-/// The first rate is a guess, and not held against the link for a round trip and this long.
-const FIRST_MEASURE: Span = Span::ms(250);
 /// The head is foreseen no further ahead than this, however long the link's queue.
 const LONGEST_LEAD: Span = Span::ms(500);
+/// A link that seems to have no room may have dropped what we think it holds. So the base still
+/// goes at this many times its own rate, in bursts of between a packet and this long.
+const TRICKLE_RATE: f64 = 1.5;
+const TRICKLE_BYTES: usize = 1300;
+const TRICKLE_SPAN: Span = Span::ms(50);
 
 /// The state of sending one take.
 #[derive(Debug)]
 pub(super) struct Flow {
     pub take: TakeId,
-    began: Time,
+    /// Whether it has taken the place of one that flooded the link.
+    pub is_second_try: bool,
     atlas: Arc<Atlas>,
     atlas_chosen: Time,
     pub ledger: Ledger,
@@ -42,10 +43,10 @@ pub(super) struct Flow {
     pub rescue: Option<Rescue>,
     pub plan: Plan,
     sure_rate: RecentMin<Rate>,
-    pub essential: Allowance,
     pub capped: Allowance,
     pub demand: Rate,
-    /// When the gap after the last burst ends.
+    /// When the last burst left, and when the gap after it ends.
+    pub sent_at: Time,
     pub resumes: Time,
     pub settled: Option<Settled>,
 }
@@ -59,28 +60,66 @@ pub(super) struct Settled {
 }
 
 impl Flow {
+    /// A flow that has sent nothing, to a viewer with this width and height of view.
+    pub fn new(now: Time, take: &Take, fov_deg: [u8; 2]) -> Self {
+        Self {
+            take: take.id,
+            is_second_try: false,
+            atlas: Atlas::shared(take.layout, fov_deg),
+            atlas_chosen: now,
+            ledger: Ledger::new(take.track_count()),
+            echoes: Echoes::default(),
+            rescue: None,
+            plan: Plan::default(),
+            sure_rate: RecentMin::new(SURE_AFTER),
+            capped: Allowance::full(now),
+            demand: take.base_rate,
+            sent_at: now,
+            resumes: now,
+            settled: None,
+        }
+    }
+
+    /// How much of the base may go though a `link` of this rate seems full. It is earned from the
+    /// last burst on, so that a buffer which that filled has passed on a packet first.
+    pub fn trickle(&self, now: Time, base: Rate, link: Rate) -> usize {
+        let rate = base * TRICKLE_RATE;
+        let earned = rate.bytes_in(now - self.sent_at);
+        // On a link that seems barely to carry the base, it would keep that from being measured again.
+        if link < rate || earned < TRICKLE_BYTES {
+            return 0;
+        }
+        earned.min(rate.bytes_in(TRICKLE_SPAN).max(TRICKLE_BYTES))
+    }
+
     /// Whether the base is in such trouble that nothing may get in its way.
     pub fn is_hurt(&self, now: Time) -> bool {
         self.rescue.is_some() || self.echoes.is_shielding(now)
     }
 
-    /// Turns what was lost, and the second copies that are due, into debts.
+    /// Turns what was lost or is likely to be, and the second copies that are due, into debts.
     pub fn note_losses(&mut self, now: Time, sender: &mut Sender<UnitId>) {
+        let is_base = |id: &UnitId| id.track == Track::BASE;
+        // A copy that left with the repair would share its fate.
+        let is_repaired = self.ledger.debts(Track::BASE).next().is_none();
+        while let Some(run) = is_repaired.then(|| self.echoes.pop_due(now)).flatten() {
+            self.owe(run);
+        }
+        sender.give_up(now, is_base).into_iter().for_each(|run| self.owe(run));
         while let Some(run) = sender.pop_lost() {
             self.echoes.on_loss(now, run, sender.round_trip(), sender.is_overflowing());
-            self.ledger.owe(run);
-            self.settled = None;
-        }
-        while let Some(run) = self.echoes.pop_due(now) {
-            self.ledger.owe(run);
-            self.settled = None;
+            self.owe(run);
         }
     }
 
-    /// Takes a burst out of the allowances, tells a rescue of it, and returns its size.
+    fn owe(&mut self, run: Run<UnitId>) {
+        self.ledger.owe(run);
+        self.settled = None;
+    }
+
+    /// Takes a burst out of the allowance, tells a rescue of it, and returns its size.
     pub fn account(&mut self, burst: &Burst<'_>) -> usize {
-        let (all, essential) = burst.bytes();
-        self.essential.spend(essential);
+        let all = burst.bytes();
         self.capped.overdraw(all);
         self.rescue.iter_mut().for_each(|rescue| rescue.on_burst(burst));
         all
@@ -95,50 +134,6 @@ impl Flow {
 }
 
 impl Feed {
-    /// Starts a flow from what the viewer has said of its link, and of the units that it holds.
-    pub(super) fn begin(&mut self, now: Time, cache: &Cache) -> Box<Flow> {
-        let take = cache.take();
-        let (known, base) = (self.sender.rate(), take.base_rate);
-        let rate = match std::mem::take(&mut self.start.rate).min(take.full_rate()) {
-            Rate::ZERO if known > base => known.min(base * STALE_RATE),
-            Rate::ZERO => base * FIRST_RATE,
-            hint => hint,
-        };
-        self.sender.restart(now, rate.max(base * 2.0));
-        let round_trip = std::mem::take(&mut self.start.round_trip);
-        if let Some(Reported { sent, came }) = self.reported.filter(|_| round_trip > Span::ZERO) {
-            self.sender.expect(now, round_trip - (came - sent));
-        }
-        let mut ledger = Ledger::new(take.track_count());
-        let (holds, partial) = (std::mem::take(&mut self.start.holds), self.start.partial.take());
-        let due = self.due.filter(|due| due.take == take.id);
-        if due.is_some() {
-            holds.into_iter().for_each(|id| ledger.credit(id, cache));
-            partial.iter().for_each(|partial| ledger.credit_part(partial, cache));
-        }
-
-        let rescue = due.and_then(|due| Rescue::begin(due, self.arrival(now) - due.at));
-        if rescue.is_some() {
-            self.sender.assume(Rate::ZERO..=base * STALE_RATE);
-        }
-        Box::new(Flow {
-            take: take.id,
-            began: now,
-            atlas: Atlas::shared(take.layout, self.predictor.view().fov_deg),
-            atlas_chosen: now,
-            ledger,
-            echoes: Echoes::default(),
-            rescue,
-            plan: Plan::default(),
-            sure_rate: RecentMin::new(SURE_AFTER),
-            essential: Allowance::full(now),
-            capped: Allowance::full(now),
-            resumes: now,
-            settled: None,
-            demand: take.base_rate,
-        })
-    }
-
     /// Decides afresh which tiles are wanted.
     pub(super) fn replan(&self, now: Time, flow: &mut Flow, cache: &Cache, cap: Rate) {
         let (take, view) = (cache.take(), self.predictor.view());
@@ -149,7 +144,7 @@ impl Feed {
         let most = take.tile_rate(Level::Top) * (2 * atlas.widest_focus()) as f64;
         flow.demand = link.min(take.base_rate + most).max(take.base_rate);
         let rate = link.min(cap);
-        if now - flow.began > self.sender.round_trip().unwrap_or(FIRST_ROUND_TRIP) + FIRST_MEASURE {
+        if self.sender.is_measured() {
             flow.sure_rate.push(now, rate);
         }
         let lead = (self.arrival(now) - view.at).clamp(Span::ZERO, LONGEST_LEAD);
@@ -165,5 +160,19 @@ impl Feed {
             Strategy::Chain | Strategy::Keyframe => flow.plan.follow_gaze(&situation),
             Strategy::Sphere => flow.plan.cover_sphere(&situation),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::sample;
+
+    #[test]
+    fn the_trickle_waits_for_a_whole_packet_and_for_a_link_that_can_carry_it() {
+        let (flow, base) = (Flow::new(Time(0), &sample::take(), [90; 2]), Rate::mbps(0.1));
+        let earned = |ms: i64, mbps| flow.trickle(Time(ms * 1000), base, Rate::mbps(mbps));
+        assert_eq!([earned(60, 0.3), earned(70, 0.3), earned(900, 0.3)], [0, 1300, 1300]);
+        assert_eq!(earned(900, 0.12), 0);
     }
 }

@@ -17,6 +17,7 @@ mod predict;
 mod rank;
 mod rescue;
 mod schedule;
+mod start;
 
 use serde::{Deserialize, Serialize};
 
@@ -35,9 +36,6 @@ use crate::wire::{Due, Report, Start};
 
 /// A feed looks for new units this often even if no report comes.
 const IDLE_WAKE: Span = Span::ms(25);
-/// Whatever the link's queue and the relay's limit, the base may go at the link's rate, kept
-/// between these multiples of its own.
-const ESSENTIAL_RATES: [f64; 2] = [0.5, 1.5];
 /// A slow head that has all it wants is looked at again with the next frame, or after this long.
 /// That halves the bursts, and a burst costs the relay more than its bytes do.
 const REST: Span = Span::ms(40);
@@ -53,8 +51,6 @@ const REPAIR_HEAD_START: Span = Span::ms(400);
 const TURN_SPAN: Span = Span::ms(130);
 /// But at least two packets, however thin the base.
 const LEAST_TURN_BYTES: usize = 2700;
-/// About how long a viewer has gone without the base when it turns to a relay.
-const WANTED_FOR: Span = Span::ms(200);
 /// Without a report for this long, tiles stop. They would only hide from the viewer that its relay
 /// cannot hear it, or pile up in a link that is out.
 const UNHEARD_AFTER: Span = Span::ms(120);
@@ -135,9 +131,7 @@ impl Feed {
         }
         (self.active, self.due) = (report.active, report.due);
         self.predictor.observe(report.view);
-        if let Some(start) = report.start.as_ref().filter(|it| it.count != self.start.count) {
-            (self.start, self.flow, self.fed_at) = (start.clone(), None, now - WANTED_FOR);
-        }
+        self.on_start(now, report.start.as_ref());
         if !self.active {
             (self.flow, self.deadline) = (None, Time::NEVER);
             self.sender.restart(now, self.sender.rate());
@@ -159,8 +153,7 @@ impl Feed {
     ) -> usize {
         self.idle(now);
         let Some(newest) = cache.newest().filter(|_| self.active) else { return 0 };
-        let flow = self.flow.take().filter(|flow| flow.take == cache.take().id);
-        let mut flow = flow.unwrap_or_else(|| self.begin(now, cache));
+        let mut flow = self.resume(now, cache);
         self.sender.space_bursts(self.gap);
         flow.note_losses(now, &mut self.sender);
         flow.rescue.take_if(|rescue| rescue.is_over(self.due));
@@ -180,7 +173,7 @@ impl Feed {
             }
             self.sender.send(now, burst.fragments(), conn, net);
             if sent > 0 {
-                flow.resumes = now + self.gap;
+                (flow.sent_at, flow.resumes) = (now, now + self.gap);
             }
             if starved && sent >= link_room {
                 self.deadline = self.deadline.min(self.sender.refill_at(now).max(flow.resumes));
@@ -294,16 +287,11 @@ impl Feed {
         }
         let is_unheard = self.reported.is_some_and(|it| now - it.came > UNHEARD_AFTER);
         let has_waited = std::mem::take(&mut self.yielding);
-        let is_hurt = flow.is_hurt(now);
         let has_stopped =
             due.zip(self.reported).is_some_and(|(due, it)| it.sent - due.at > STOPPED_AFTER);
-        let is_base_only = has_waited || is_hurt || is_unheard || has_stopped;
+        let is_base_only = has_waited || flow.is_hurt(now) || is_unheard || has_stopped;
         let room = if is_base_only { 0 } else { room };
-        let [least, most] = ESSENTIAL_RATES.map(|times| base_rate * times);
-        let earned = flow.essential.earn(now, self.sender.rate().clamp(least, most));
-        // That trickle would keep a buffer overflowing, or a link that seems barely to carry the base
-        // from being measured again.
-        let essential_room = if is_hurt || self.sender.rate() < most { 0 } else { earned };
+        let essential_room = link_room.max(flow.trickle(now, base_rate, self.sender.rate()));
         flow.ledger.write_off(horizon.first, cache);
         if due.is_none() {
             // One byte of the newest frame sets the viewer's clock, before a chain that starts seconds back.
@@ -323,8 +311,7 @@ impl Feed {
         } else {
             usize::MAX
         };
-        let starved =
-            scheduler.fill(&flow.plan.wants, room, essential_room.max(link_room).min(most));
+        let starved = scheduler.fill(&flow.plan.wants, room, essential_room.min(most));
         (burst, starved)
     }
 

@@ -1,4 +1,4 @@
-//! The first moments of feeding a viewer whose picture has already stopped.
+//! The first moments of feeding a viewer whose picture has stopped, or would after one loss.
 //!
 //! All that matters then is one frame of the base. The link's rate is a guess, so tiles might
 //! overflow it, and a loss would cost a round trip that the viewer does not have. So no tiles go,
@@ -11,26 +11,26 @@ use crate::quantity::Span;
 use crate::unit::{Frame, UnitId};
 use crate::wire::Due;
 
-/// A viewer needs rescue if the first burst will be this late for the frame that it wants next.
-const LATE: Span = Span::ms(200);
+/// A viewer needs rescue if a frame that had to be sent again would be this late.
+const LATE: Span = Span::ms(120);
 
 #[derive(Debug)]
 pub(super) struct Rescue {
-    /// The frame that the viewer was waiting for.
+    /// The first frame that the viewer lacked.
     wanted: Frame,
     /// The first unit that was sent to its end, and the offset down to which it has been repeated.
     repeating: Option<(UnitId, u32)>,
 }
 
 impl Rescue {
-    /// One for a viewer that will get its first burst so `late` for the frame that is `due`.
-    pub fn begin(due: Due, late: Span) -> Option<Self> {
-        (late > LATE).then_some(Self { wanted: due.frame, repeating: None })
+    /// One for a viewer that lacks the `wanted` frame, and would get it so `late` at the second try.
+    pub fn begin(wanted: Frame, late: Span) -> Option<Self> {
+        (late > LATE).then_some(Self { wanted, repeating: None })
     }
 
-    /// Whether the picture has moved on.
+    /// Whether the picture has moved on to what we sent.
     pub fn is_over(&self, due: Option<Due>) -> bool {
-        due.is_none_or(|due| due.frame != self.wanted)
+        due.is_none_or(|due| due.frame > self.wanted)
     }
 
     /// Notes a burst that is being sent.

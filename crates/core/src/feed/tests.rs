@@ -225,3 +225,72 @@ fn no_tiles_go_to_a_viewer_whose_picture_has_stopped() {
     };
     assert!(tiles(150) > 0 && tiles(250) == 0);
 }
+
+/// A viewer 100 ms away that holds the base up to the frame before [`DUE`], and has just turned
+/// to this relay. Nothing has reached it. It has last seen its link carry `mbps`.
+fn far_report(sent: Time, mbps: f64, due_at: Time) -> Report {
+    let holds = vec![UnitId { track: Track::BASE, frame: DUE - 1 }];
+    let (rate, round_trip) = (Rate::mbps(mbps), Span::ms(100));
+    Report {
+        arrivals: Arrivals { sent, ..Arrivals::default() },
+        active: true,
+        view: View { at: sent, fov_deg: [90; 2], ..View::default() },
+        due: Some(Due { take: TakeId(1), frame: DUE, at: due_at }),
+        start: Some(Start { count: 1, rate, round_trip, holds, partial: None }),
+    }
+}
+
+impl Bench {
+    /// Takes a report that was sent just now, and returns the bytes of units that it prompts.
+    fn answer(&mut self, report: &Report) -> usize {
+        let mut feed = std::mem::replace(&mut self.feed, Feed::new(Time(0), Strategy::Chain));
+        self.now = report.arrivals.sent;
+        feed.on_report(self.now, report);
+        let sent = feed.wake(self.now, &sample::cache(NEWEST), Rate::UNLIMITED, ConnId(0), self);
+        self.feed = feed;
+        sent
+    }
+
+    /// How many times over the frame that is due has been sent on the base.
+    fn copies_of_due(&self) -> u32 {
+        let unit = sample::unit(Track::BASE, DUE);
+        self.bytes[&unit.header.id()] / unit.header.size
+    }
+}
+
+#[test]
+fn a_start_that_flooded_a_fallen_link_is_made_again_at_the_rate_that_the_viewer_sees() {
+    let (mut bench, due_at) = (Bench::new(Strategy::Chain, 3.0), Time(0) + SLACK);
+    bench.answer(&far_report(Time(0), 20.0, due_at));
+    assert_eq!((bench.feed.rate(), bench.copies_of_due()), (Rate::mbps(20.0), 1));
+    assert_eq!(bench.answer(&far_report(Time(30_000), 3.0, due_at)), 0, "the buffer is full");
+    bench.answer(&far_report(Time(60_000), 3.0, due_at));
+    assert_eq!((bench.feed.rate(), bench.copies_of_due()), (Rate::mbps(3.0), 2));
+}
+
+#[test]
+fn base_that_a_fall_has_likely_lost_goes_again_before_any_word_of_that() {
+    let copies = |queue_ms: i64| {
+        let (mut bench, due_at) = (Bench::new(Strategy::Chain, 20.0), Time(0) + SLACK);
+        bench.answer(&far_report(Time(0), 20.0, due_at));
+        // It turns out that the burst has met this much queue.
+        bench.feed.sender.expect(Time(0), Span::ms(100), Span::ms(queue_ms));
+        for sent in [Time(5000), Time(30_000)] {
+            bench.answer(&Report { start: None, ..far_report(sent, 0.0, due_at) });
+        }
+        bench.copies_of_due()
+    };
+    assert_eq!([copies(50), copies(190)], [1, 2]);
+}
+
+#[test]
+fn a_far_viewer_whose_last_frame_is_on_the_screen_gets_no_tiles_until_it_has_the_next() {
+    let has_tiles = |due_in_ms: i64| {
+        let mut bench = Bench::new(Strategy::Chain, 20.0);
+        for ms in (0..100).step_by(20) {
+            bench.answer(&far_report(Time(ms * 1000), 9.0, Time(due_in_ms * 1000)));
+        }
+        bench.order.iter().any(|id| id.track.tile().is_some())
+    };
+    assert_eq!([has_tiles(200), has_tiles(20)], [true, false]);
+}

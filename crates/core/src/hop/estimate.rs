@@ -20,6 +20,8 @@ const JITTER_US: f64 = 2000.0;
 
 /// One late packet, above all an empty one, is no evidence of a change.
 const MIN_EVIDENCE_BYTES: f64 = 2000.0;
+/// After this much busy time the rate owes nothing to the one that was given, and little to jitter.
+const MEASURED_AFTER: Span = Span::ms(100);
 
 /// Bytes, and how long the link was busy with them.
 #[derive(Clone, Copy, Debug, Default)]
@@ -58,6 +60,8 @@ impl Suspicion {
 pub(super) struct Estimate {
     rate: Rate,
     work: Work,
+    /// The busy time sampled since the rate was given.
+    sampled: Span,
     slower: Suspicion,
     faster: Suspicion,
 }
@@ -67,16 +71,28 @@ impl Estimate {
         let rate = rate.clamp(SLOWEST, FASTEST);
         let busy_us = FIRST_WEIGHT.0 as f64;
         let work = Work { bytes: rate.as_mbps() * busy_us / 8.0, busy_us };
-        Self { rate, work, slower: Suspicion::default(), faster: Suspicion::default() }
+        Self {
+            rate,
+            work,
+            sampled: Span::ZERO,
+            slower: Suspicion::default(),
+            faster: Suspicion::default(),
+        }
     }
 
     pub fn rate(&self) -> Rate {
         self.rate
     }
 
+    /// Whether the rate is the link's own by now, and no longer the one that was given.
+    pub fn is_measured(&self) -> bool {
+        self.sampled >= MEASURED_AFTER
+    }
+
     /// Counts a packet that arrived `gap` after the one it queued behind.
     pub fn sample(&mut self, bytes: usize, gap: Span) {
         let sample = Work { bytes: bytes as f64, busy_us: gap.0 as f64 };
+        self.sampled += gap;
         let expected_us = sample.bytes * 8e6 / self.rate.0 as f64;
         let (surprise_us, tolerance_us) = (sample.busy_us - expected_us, expected_us * TOLERANCE);
         let slower = self.slower.weigh(sample, surprise_us - tolerance_us);

@@ -7,12 +7,14 @@
 mod assembler;
 mod buffer;
 mod estimate;
+mod meter;
 mod overrun;
 mod receiver;
 mod sender;
 mod train;
 
 pub use assembler::{Assembler, BadUnit};
+pub use meter::Meter;
 pub use receiver::Receiver;
 pub use sender::{Run, Sender};
 

@@ -37,6 +37,10 @@ const STALL: Span = Span::ms(400);
 /// An overrun cuts the rate to no less than this share at once. Where little is sent, runs of
 /// random loss can look like one, and a rate far too low is slow to be measured again.
 const DEEPEST_CUT: f64 = 0.15;
+/// A packet that was to wait for less than the first of these, and has met more queue than the
+/// second, may well have found the buffer full.
+const SAFE_WAIT: Span = Span::ms(100);
+const DOUBTFUL_WAIT: Span = Span::ms(160);
 /// The most packets remembered. Older ones count as lost.
 const MAX_IN_FLIGHT: usize = 16_384;
 /// How long the least round trip is remembered.
@@ -60,6 +64,8 @@ struct Packet {
     runs: u16,
     /// Whether it was sent into the deeper half of the queue.
     in_tail: bool,
+    /// Whether it was expected to find room in the buffer, and has not been given up since.
+    is_trusted: bool,
 }
 
 /// Sends media on one connection.
@@ -67,6 +73,7 @@ struct Packet {
 pub struct Sender<T> {
     next_number: u64,
     /// The packets before `next_number` whose fate is unknown, and their runs in the same order.
+    /// A run that has been given up is left empty.
     in_flight: VecDeque<Packet>,
     runs: VecDeque<Run<T>>,
     lost: VecDeque<Run<T>>,
@@ -111,9 +118,11 @@ impl<T: Clone> Sender<T> {
 
     /// Tells a fresh sender the delay of a packet that does not queue, between the two clocks.
     /// Otherwise it takes any queue that its first packets meet for the length of the path.
-    pub fn expect(&mut self, now: Time, delay: Span) {
+    /// It leaves a `queue` that is there already to drain.
+    pub fn expect(&mut self, now: Time, delay: Span, queue: Span) {
+        self.busy_until = now + queue;
         self.buffer.expect(now, delay + JITTER);
-        self.train.last = Some(Passage { sent: now - Span(1), arrived: now + delay });
+        self.train.last = Some(Passage { sent: now - Span(1), arrived: now + delay + queue });
     }
 
     /// Asks the processor for what [`Self::on_arrivals`] needs beyond the sender's own bytes.
@@ -135,6 +144,11 @@ impl<T: Clone> Sender<T> {
         if !rates.contains(&self.estimate.rate()) {
             self.estimate = Estimate::new(self.estimate.rate().clamp(*rates.start(), *rates.end()));
         }
+    }
+
+    /// Whether its rate is the link's own by now, and no longer one that it was given.
+    pub fn is_measured(&self) -> bool {
+        self.estimate.is_measured()
     }
 
     /// Our share of the link's rate, headers included.
@@ -263,12 +277,13 @@ impl<T: Clone> Sender<T> {
         if self.in_flight.len() >= MAX_IN_FLIGHT {
             self.settle(None);
         }
-        let (bytes, in_tail) = (bytes + PACKET_OVERHEAD_BYTES, self.backlog(now) > tail_from);
+        let (bytes, backlog) = (bytes + PACKET_OVERHEAD_BYTES, self.backlog(now));
         self.in_flight.push_back(Packet {
             sent: now,
             bytes: bytes as u16,
             runs: runs as u16,
-            in_tail,
+            in_tail: backlog > tail_from,
+            is_trusted: backlog < SAFE_WAIT,
         });
         self.next_number += 1;
         self.last_sent = now;
@@ -311,7 +326,7 @@ impl<T: Clone> Sender<T> {
             self.estimate = Estimate::new(rate.max(self.estimate.rate() * DEEPEST_CUT));
         }
         let Some(arrived) = arrived else {
-            self.lost.extend(runs);
+            self.lost.extend(runs.filter(|run| run.len > 0));
             return None;
         };
         drop(runs);
@@ -325,13 +340,13 @@ impl<T: Clone> Sender<T> {
 
     /// Replays the packets still in flight through a link of the estimated rate.
     fn model_queue(&mut self, now: Time, reported: Time) {
-        let (Some(last), Some(delay)) = (self.train.last, self.buffer.least_delay()) else {
+        let (Some(free), Some(delay)) = (self.confirmed_until(), self.buffer.least_delay()) else {
             return;
         };
         let micros_a_byte = 8e6 / self.rate().0 as f64;
         // None of them had arrived when the receiver reported, so none left the link before this.
         let not_before = reported - delay - JITTER;
-        let busy_until = self.in_flight.iter().fold(last.arrived - delay, |free, packet| {
+        let busy_until = self.in_flight.iter().fold(free, |free, packet| {
             let sending = Span((f64::from(packet.bytes) * micros_a_byte) as i64);
             (free.max(packet.sent) + sending).max(not_before)
         });
@@ -340,9 +355,36 @@ impl<T: Clone> Sender<T> {
         self.paced_until = self.paced_until.min(self.busy_until);
     }
 
+    /// After the link has fallen, hands back the runs that `matter` and have likely overflowed it.
+    /// Word of their loss would have to wait in the same queue, and then travel a round trip.
+    pub fn give_up(&mut self, now: Time, matter: impl Fn(&T) -> bool) -> Vec<Run<T>> {
+        let mut given_up = Vec::new();
+        let Some(mut free) = self.confirmed_until().filter(|_| self.backlog(now) > SAFE_WAIT)
+        else {
+            return given_up;
+        };
+        let (rate, mut first) = (self.rate(), 0);
+        for packet in &mut self.in_flight {
+            let end = first + usize::from(packet.runs);
+            if free - packet.sent > DOUBTFUL_WAIT && std::mem::take(&mut packet.is_trusted) {
+                for run in self.runs.range_mut(first..end).filter(|run| matter(&run.unit)) {
+                    given_up.push(run.clone());
+                    run.len = 0;
+                }
+            }
+            (free, first) = (free.max(packet.sent) + rate.time_for(packet.bytes.into()), end);
+        }
+        given_up
+    }
+
+    /// When the link had passed on the newest confirmed packet.
+    fn confirmed_until(&self) -> Option<Time> {
+        Some(self.train.last?.arrived - self.buffer.least_delay()?)
+    }
+
     /// The runs whose fate is unknown.
     pub fn unconfirmed(&self) -> impl DoubleEndedIterator<Item = &Run<T>> {
-        self.runs.iter()
+        self.runs.iter().filter(|run| run.len > 0)
     }
 
     /// The runs that did not arrive, and have yet to be popped.

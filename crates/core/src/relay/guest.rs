@@ -2,6 +2,7 @@
 
 use super::audience::Audience;
 use super::context::{Context, misbehaved};
+use super::freshness::Freshness;
 use super::limits::Quota;
 use super::mail::{Answer, Ask, Letter};
 use super::timers::Alarm;
@@ -95,6 +96,7 @@ pub(super) struct Guest {
     pub turn: Option<Time>,
 
     pub heard: Time,
+    freshness: Freshness,
     /// When it last reported without a start.
     settled: Time,
     /// When it was last sent anything, and when a sign.
@@ -126,6 +128,7 @@ impl Guest {
             turn: None,
 
             heard: now,
+            freshness: Freshness::default(),
             settled: now,
             spoke: now,
             signed: now,
@@ -188,7 +191,10 @@ impl Guest {
             return;
         }
         cx.shard.counters.reports += 1;
-        (self.heard, self.start) = (cx.now, start);
+        self.start = start;
+        if self.freshness.is_fresh(cx.now, report.arrivals.sent) {
+            self.heard = cx.now;
+        }
         if report.start.is_none() {
             self.settled = cx.now;
         }

@@ -9,6 +9,7 @@ mod audience;
 mod context;
 mod copying;
 mod egress;
+mod freshness;
 mod greeting;
 mod guest;
 mod hall;

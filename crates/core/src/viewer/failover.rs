@@ -113,7 +113,7 @@ impl Viewer {
         let stands_since = self.shown_at.map(|shown| shown.max(edge.restarted));
         let is_frozen = stands_since.is_some_and(|since| late_for(since) > FROZEN + patience);
         quiet_for(edge.heard) > SILENCE
-            || (late_for(edge.vouched) > STALL + patience && edge.flow(now) < busy)
+            || (late_for(edge.vouched) > STALL + patience && self.meter.flow(now) < busy)
             || (is_frozen && edge.base_rate(now) < busy)
     }
 }

@@ -15,6 +15,7 @@ use std::net::SocketAddr;
 use self::path::Path;
 use self::seats::Seats;
 use crate::call::CallName;
+use crate::hop::Meter;
 use crate::machine::{ConnId, Event, Machine, Net};
 use crate::member::RelayId;
 use crate::prefetch::{prefetch, prefetch_room};
@@ -93,8 +94,7 @@ pub struct Viewer {
     next: Option<Path>,
     /// Counts the times that it has turned to a relay.
     starts: u32,
-    /// The link's rate as last seen, which outlives the path that saw it.
-    rate: Rate,
+    meter: Meter,
     shown_at: Option<Time>,
     /// What it last said about the camera's absence, so that it does not repeat itself.
     notice: Option<Output>,
@@ -114,7 +114,7 @@ impl Viewer {
             paths: Vec::new(),
             next: None,
             starts: 0,
-            rate: Rate::ZERO,
+            meter: Meter::default(),
             shown_at: None,
             notice: None,
             turns_ms: Vec::new(),
@@ -147,7 +147,7 @@ impl Viewer {
 
     /// The link's rate, as it sees it.
     pub fn rate(&self) -> Rate {
-        self.rate
+        self.meter.rate()
     }
 
     /// What has happened since this was last called.
@@ -230,7 +230,12 @@ impl Viewer {
         if media.fragments.iter().any(|fragment| Some(fragment.header.take) > take) {
             return;
         }
+        self.meter.on_packet(now, media.encoded_len());
         self.paths[index].on_media(now, media);
+        if !self.paths[index].is_active() && !self.paths[0].has_started() {
+            // The new edge's answer is queued behind what the old one sent.
+            self.paths[0].heard = now;
+        }
         for fragment in &media.fragments {
             match self.screen.on_fragment(now, fragment) {
                 Ok(unit) => self.outputs.extend(unit.map(Output::Unit)),
@@ -289,11 +294,9 @@ impl Machine for Viewer {
         self.choose_edge(now, net);
         self.keep_seats(now, net);
         self.send_turns(now, net);
-        let rate = self.paths.first().map(Path::rate).filter(|&rate| rate > Rate::ZERO);
-        self.rate = rate.unwrap_or(self.rate);
         self.paths.first().into_iter().for_each(|edge| self.screen.set_detour(edge.detour));
         let paths = self.paths.iter_mut().chain(&mut self.next);
-        paths.for_each(|path| path.report(now, &self.screen, self.rate, net));
+        paths.for_each(|path| path.report(now, &self.screen, self.meter.rate(), net));
     }
 
     fn deadline(&self) -> Time {

@@ -1,5 +1,6 @@
 //! A viewer's connection to one relay: what has come on it, and when to report.
 
+use crate::extreme::RecentMin;
 use crate::hop::Receiver;
 use crate::machine::{ConnId, Net};
 use crate::member::RelayId;
@@ -31,6 +32,8 @@ const WELCOME_SLACK: Span = Span::ms(200);
 /// With a report unanswered for the first of these a path is mute, and for the second, gone.
 const MUTE_AFTER: Span = Span::ms(400);
 const GONE_AFTER: Span = Span::ms(800);
+/// How long the least round trip is remembered.
+const ROUND_TRIP_MEMORY: Span = Span::ms(10_000);
 
 pub(super) struct Path {
     pub conn: ConnId,
@@ -60,8 +63,8 @@ pub(super) struct Path {
     pub newest: Option<(TakeId, Frame)>,
     /// When it last showed that more of the base is on its way, unless that has come.
     working: Option<Time>,
-    /// How long its last sign took to come.
-    round_trip: Span,
+    /// How long its signs take to come when the link has no queue.
+    round_trip: RecentMin<Span>,
     /// The edge that it was last told it stands by for.
     pub beside: Option<RelayId>,
     /// How long media takes to reach its relay from another region.
@@ -111,7 +114,7 @@ impl Path {
             vouched: now,
             newest: None,
             working: None,
-            round_trip: Span::ZERO,
+            round_trip: RecentMin::new(ROUND_TRIP_MEMORY),
             beside: None,
             detour: Span::ZERO,
             owing_since: None,
@@ -191,15 +194,6 @@ impl Path {
         self.troubled.get_or_insert(now);
     }
 
-    pub fn rate(&self) -> Rate {
-        self.receiver.rate()
-    }
-
-    /// The rate at which anything has been coming in the last moments.
-    pub fn flow(&self, now: Time) -> Rate {
-        self.receiver.flow(now)
-    }
-
     /// The rate at which the base has been coming in the last moments.
     pub fn base_rate(&self, now: Time) -> Rate {
         Rate::of(self.recent_base_bytes(now) as usize, BASE_MEMORY)
@@ -276,7 +270,7 @@ impl Path {
             self.starved = now;
         }
         self.on_camera(now, !sign.dry);
-        self.round_trip = (now - sign.answers).clamp(Span::ZERO, MUTE_AFTER);
+        self.round_trip.push(now, (now - sign.answers).clamp(Span::ZERO, MUTE_AFTER));
         self.working = sign.queued.then_some(now).or(self.working);
         (self.sign, self.heard, self.owing_since) = (sign, now, None);
         if let Some(Reporting { last, next }) =
@@ -329,7 +323,7 @@ impl Path {
         let start = self.start.map(|Unanswered { count, .. }| Start {
             count,
             rate,
-            round_trip: if active && screen.is_prompt(now) { self.round_trip } else { Span::ZERO },
+            round_trip: self.round_trip.get().unwrap_or_default(),
             holds: screen.holds(),
             partial: screen.partial(),
         });

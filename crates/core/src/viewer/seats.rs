@@ -233,8 +233,10 @@ impl Viewer {
         let is_silent = standby.is_gone(now) || standby.is_overdue(now, self.seats.round_trip());
         let is_cut_off = standby.sign.alone && !edge.sign.alone;
         let has_no_media = !standby.has_camera && edge.vouched > standby.heard;
+        // One that is draining is kept until the edge has taken over from it.
+        let is_relieved = standby.leaving && edge.has_started() && !standby.is_active();
         // Silence and a lack of media are the standby's fault only if the edge does better.
-        standby.leaving
+        is_relieved
             || standby.relay == edge.relay
             || is_cut_off
             || (is_silent && !edge.is_mute(now))

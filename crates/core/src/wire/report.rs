@@ -105,7 +105,7 @@ pub struct Start {
     pub count: u32,
     /// The link's rate as last seen; 0 if unknown.
     pub rate: Rate,
-    /// The round trip to this relay, if the viewer is changing over at leisure; otherwise 0.
+    /// The least recent round trip to this relay; 0 if unknown.
     pub round_trip: Span,
     /// Units of the take in [`Report::due`] that the viewer holds, each with its whole chain.
     pub holds: Vec<UnitId>,

@@ -7,7 +7,9 @@
  */
 
 import { RecentMin } from "../extreme";
+import { Meter } from "../hop/meter";
 import { frameSpan, type Micros, ms, NEVER, type Take } from "../unit";
+import type { Media } from "../wire/media";
 import type { Path } from "./path";
 
 /** An edge is doubted when nothing at all has come for this long. One that is idle answers. */
@@ -47,6 +49,7 @@ const ROUND_TRIP = { memory: ms(30_000), first: ms(150) };
 export class Paths {
   /** The edge, then the standby, and for a moment a third if both seem to have failed. */
   readonly all: Path[] = [];
+  readonly meter = new Meter();
   take: Take | undefined;
   /** When the last picture was shown. */
   shownAt: Micros | undefined;
@@ -74,6 +77,15 @@ export class Paths {
   /** Notes how long a report took to be answered. */
   onRoundTrip(now: Micros, span: Micros): void {
     this.roundTrips.push(now, span);
+  }
+
+  /** Takes a packet of so many bytes that came on a path. */
+  onMedia(now: Micros, path: Path, media: Media, bytes: number): void {
+    this.meter.onPacket(now, bytes);
+    path.onMedia(now, media);
+    const [edge] = this.all;
+    // The new edge's answer is queued behind what the old one sent.
+    if (edge && !path.active && !edge.started) edge.heard = now;
   }
 
   /** Goes on with these paths, the first as the edge, and closes any others. */
@@ -146,7 +158,7 @@ export class Paths {
     const standsSince = Math.max(this.shownAt ?? NEVER, edge.restarted);
     return (
       quietFor(edge.heard) > SILENCE ||
-      (lateFor(edge.vouched) > STALL + patience && edge.receiver.flow(now) < busy) ||
+      (lateFor(edge.vouched) > STALL + patience && this.meter.flow(now) < busy) ||
       (lateFor(standsSince) > FROZEN + patience && edge.baseRate(now) < busy)
     );
   }

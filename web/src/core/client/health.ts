@@ -15,7 +15,9 @@ const APART = ms(250);
 export function needsStandby(now: Micros, paths: Paths): boolean {
   const [edge, standby] = paths.all;
   if (edge?.welcomed === undefined || paths.all.length > 2) return false;
-  if (!standby || standby.leaving || standby.place.relay === edge.place.relay) return true;
+  if (!standby || standby.place.relay === edge.place.relay) return true;
+  // One that is draining is kept until the edge has taken over from it.
+  if (standby.leaving && edge.started && !standby.active) return true;
   const isSilent = standby.isGone(now) || standby.isOverdue(now, paths.roundTrip);
   return (
     (isSilent && !edge.isMute(now)) ||

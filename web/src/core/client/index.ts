@@ -48,8 +48,6 @@ export class Client implements Guest {
   private notice: Status | undefined;
   /** How it stands if no relay has said anything, and until when. */
   private standing: { readonly status: Status; readonly until: Micros };
-  /** The link's rate as last seen, which outlives the path that saw it. */
-  private rate = 0;
   private turnsMs: number[] = [];
   private turnsSent = 0;
   private reviewAt: Micros;
@@ -107,9 +105,8 @@ export class Client implements Guest {
       this.turnsSent = now;
       paths.all[0]?.connection.send({ type: "turns", sharp_ms: this.turnsMs.splice(0) });
     }
-    this.rate = paths.all[0]?.receiver.rate || this.rate;
     screen.detour = paths.all[0]?.detour ?? screen.detour;
-    for (const path of [...paths.all, this.shift.next]) path?.report(now, screen, this.rate);
+    for (const path of [...paths.all, this.shift.next]) path?.report(now, screen, paths.meter.rate);
   }
 
   /** When {@link wake} is next needed. Any call may change it. */
@@ -198,7 +195,7 @@ export class Client implements Guest {
     const media = decodeMedia(datagram);
     // Media may overtake the message that declares its take. Unacknowledged, it comes again.
     if (media.fragments.some(({ header }) => header.take > (this.screen.take?.id ?? -1))) return;
-    path.onMedia(now, media, datagram.length);
+    this.paths.onMedia(now, path, media, datagram.length);
     for (const fragment of media.fragments) {
       const unit = this.screen.onFragment(now, fragment);
       if (unit) this.outputs.unit(unit);

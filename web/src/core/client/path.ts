@@ -1,5 +1,6 @@
 /** A viewer's connection to one relay: what has come on it, and when to report. */
 
+import { RecentMin } from "../extreme";
 import { Receiver } from "../hop/receiver";
 import type { Connection } from "../net";
 import type { Screen } from "../screen";
@@ -33,6 +34,8 @@ const WELCOME = { roundTrips: 4.5, slack: ms(1000) };
 /** With a report unanswered for the first of these a path is mute, and for the second, gone. */
 const MUTE_AFTER = ms(400);
 const GONE_AFTER = ms(800);
+/** How long the least round trip is remembered. */
+const ROUND_TRIP_MEMORY = ms(10_000);
 /** An edge is asked for its estimate of the link this long after its last answer. */
 const GAUGE_EVERY = ms(400);
 
@@ -76,7 +79,7 @@ export class Path {
   deadline = NEVER;
   /** What its relay last said that the link can carry, in bits a second. */
   estimate = 0;
-  readonly receiver = new Receiver();
+  private readonly receiver = new Receiver();
   /** The newest base whose end has come on it. */
   private newest: Mark = { take: -1, frame: 0 };
   /** When it last showed that more of the base is on its way, unless that has come. */
@@ -86,8 +89,8 @@ export class Path {
   private reported = NEVER;
   /** When the first report since the last answer left. */
   private owingSince = NEVER;
-  /** How long its last sign took to come. */
-  private roundTrip: Micros = 0;
+  /** How long its signs take to come when the link has no queue. */
+  private readonly roundTrips = new RecentMin(ROUND_TRIP_MEMORY);
   private gaugeAt = 0;
   /** The base's bytes lately, fading with time, and when the last came. */
   private base = { bytes: 0, at: 0 };
@@ -233,7 +236,7 @@ export class Path {
     this.onCamera(now, !sign.dry);
     if (sign.queued) this.working = now;
     this.sign = sign;
-    this.roundTrip = Math.round(Math.max(0, Math.min(now - sign.answers, MUTE_AFTER)));
+    this.roundTrips.push(now, Math.round(Math.max(0, Math.min(now - sign.answers, MUTE_AFTER))));
     this.hear(now);
     if (this.active) return;
     this.deadline = this.reported + (sign.live || sign.dry ? STANDBY_EVERY : STANDBY_RETRY);
@@ -248,8 +251,8 @@ export class Path {
     if (this.active) this.reportBy(now);
   }
 
-  onMedia(now: Micros, media: Media, bytes: number): void {
-    this.receiver.onMedia(now, media.number, bytes);
+  onMedia(now: Micros, media: Media): void {
+    this.receiver.onMedia(now, media.number);
     for (const fragment of media.fragments) {
       if (fragment.header.track === BASE) this.onBase(now, fragment);
       // What comes before a start is answered may have lain in the link all through an outage.
@@ -266,7 +269,7 @@ export class Path {
     this.reported = now;
     this.owingSince = Math.min(this.owingSince, now);
     this.deadline = now + (active ? EDGE_EVERY : STANDBY_RETRY);
-    const roundTrip = active && screen.isPrompt(now) ? this.roundTrip : 0;
+    const roundTrip = this.roundTrips.get() ?? 0;
     const start =
       count === undefined
         ? null

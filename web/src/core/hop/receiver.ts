@@ -1,16 +1,10 @@
 /** The receiving end: notes when each packet arrives, for the relay to learn from. */
 
-import { type Micros, ms } from "../unit";
+import type { Micros } from "../unit";
 import { type Arrivals, MAX_PACKETS } from "../wire/report";
 
-/** What IP, UDP and QUIC add to each datagram. Links count it, so rates here do too. */
-export const PACKET_OVERHEAD_BYTES = 58;
 /** Each packet is described this many times, so that losing feedback seldom costs a resend. */
 const REPEATS = 3;
-/** The received rate is a mean over about this long: a relay that takes over starts at it. */
-const RATE_MEMORY = ms(70);
-/** A longer gap between packets is silence, which says nothing about the link. */
-const MAX_GAP = ms(30);
 
 /** Receives media on one connection. */
 export class Receiver {
@@ -18,22 +12,9 @@ export class Receiver {
   private readonly times: (Micros | null)[] = [];
   /** Where each of the last few runs of arrivals ended, oldest first. */
   private readonly told: number[] = Array(REPEATS).fill(0);
-  private lastArrival: Micros = 0;
-  private recentBytes = 0;
 
-  /** The bits a second at which media last flowed, which the link can at least carry. */
-  get rate(): number {
-    return Math.trunc((Math.trunc(this.recentBytes) * 8e6) / RATE_MEMORY);
-  }
-
-  /** The bits a second at which media is flowing now, silence counted. */
-  flow(now: Micros): number {
-    return this.rate * Math.exp((this.lastArrival - now) / RATE_MEMORY);
-  }
-
-  /** Notes the arrival of a packet of so many bytes. */
-  onMedia(now: Micros, number: number, bytes: number): void {
-    this.measure(now, bytes + PACKET_OVERHEAD_BYTES);
+  /** Notes a packet's arrival. */
+  onMedia(now: Micros, number: number): void {
     this.forgetBefore(number + 1 - MAX_PACKETS);
     if (number < this.first) return;
     while (this.end() <= number) this.times.push(null);
@@ -61,11 +42,5 @@ export class Receiver {
     if (number <= this.first) return;
     this.times.splice(0, number - this.first);
     this.first = number;
-  }
-
-  private measure(now: Micros, bytes: number): void {
-    const gap = Math.min(now - this.lastArrival, MAX_GAP);
-    this.recentBytes = this.recentBytes * (1 - gap / RATE_MEMORY) + bytes;
-    this.lastArrival = now;
   }
 }

@@ -52,7 +52,7 @@ export interface Start {
   readonly count: number;
   /** The link's rate as last seen, in bits a second; 0 if unknown. */
   readonly rate: number;
-  /** The round trip to this relay, if the viewer is changing over at leisure; otherwise 0. */
+  /** The least recent round trip to this relay; 0 if unknown. */
   readonly roundTrip: Micros;
   /** Units that the viewer holds, each with its whole chain. */
   readonly holds: readonly UnitId[];
