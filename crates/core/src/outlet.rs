@@ -1,16 +1,20 @@
 //! Which of a take's units go down one trunk, and how urgently.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use crate::cache::Cache;
-use crate::quantity::{Rate, Time};
+use crate::quantity::{Rate, Span, Time};
 use crate::take::Take;
 use crate::trunk::{Priority, Trunk};
-use crate::unit::{Level, Track, Unit};
+use crate::unit::{Frame, Level, Track, Unit};
 use crate::wire::{Arrivals, Holds};
 
 /// How many of a track's newest units may still be waiting for a parent that is on its way.
 const RECENT_UNITS: usize = 4;
+/// When an ingest dies, those who watch a track have been sent its chain up to about this far back.
+/// The new one gets the rest of that chain last: it may take most of a second on a camera's uplink.
+const VIEWERS_LAG: Span = Span::ms(250);
 
 /// A set of tracks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -116,10 +120,23 @@ impl Outlet {
         }
         self.trunk.retain(|unit| selection.includes(unit.header.track));
         let is_new = |&track: &Track| selection.includes(track) && !before.includes(track);
+        let lag = (VIEWERS_LAG / cache.take().frame_span()) as Frame;
+        let seen = cache.newest().and_then(|newest| newest.checked_sub(lag));
+        let mut ancestors = Vec::new();
         for track in cache.take().tracks().filter(is_new) {
-            // Viewers are showing frames older than the newest, and must have the base for those.
-            let frames = if track.is_essential() { cache.reach() } else { 1 };
-            self.open(now, track, frames as usize, cache);
+            let mut chain = self.lacking(track, cache);
+            if self.watched.contains(track) && !track.is_essential() {
+                ancestors.extend(chain.extract_if(.., |unit| Some(unit.header.frame) < seen));
+            }
+            chain.into_iter().for_each(|unit| self.offer(now, unit));
+            if track.is_essential() {
+                self.open_older(now, track, cache);
+            }
+        }
+        // The newer an ancestor, the likelier that a slow viewer still lacks it.
+        ancestors.sort_by_key(|unit| Reverse(unit.header.frame));
+        for unit in ancestors {
+            self.trunk.push(now, unit.clone(), Priority::Ancestors);
         }
     }
 
@@ -133,7 +150,7 @@ impl Outlet {
         let before = std::mem::replace(&mut self.spared, spared);
         for track in cache.take().tracks().filter(|&track| before.contains(track)) {
             if !spared.contains(track) {
-                self.open(now, track, 1, cache);
+                self.open(now, track, cache);
             }
         }
     }
@@ -146,31 +163,41 @@ impl Outlet {
     /// Starts afresh from the newest frame, after an outage. What was missed is too old to show.
     pub fn resume(&mut self, now: Time, cache: &Cache) {
         self.trunk.restart(now);
-        cache.take().tracks().for_each(|track| self.open(now, track, 1, cache));
+        cache.take().tracks().for_each(|track| self.open(now, track, cache));
     }
 
-    /// Queues what the far end lacks of the chains to a track's last few frames, the newest's first.
-    fn open(&mut self, now: Time, track: Track, frames: usize, cache: &Cache) {
-        let held = self.holds.frames.get(track.index()).copied().flatten();
+    /// Queues what the far end lacks of the chain to a track's newest unit.
+    fn open(&mut self, now: Time, track: Track, cache: &Cache) {
+        self.lacking(track, cache).into_iter().for_each(|unit| self.offer(now, unit));
+    }
+
+    /// Queues the base's or the sound's other frames that viewers may still be showing. They only
+    /// soften a takeover, and must not hold up the sender's own viewers.
+    fn open_older(&mut self, now: Time, track: Track, cache: &Cache) {
+        let mut sent: Vec<_> =
+            self.lacking(track, cache).iter().map(|it| it.header.frame).collect();
+        for last in cache.units(track).rev().take(cache.reach() as usize) {
+            for unit in self.lacking_for(last, cache) {
+                if !sent.contains(&unit.header.frame) {
+                    sent.push(unit.header.frame);
+                    self.trunk.push(now, unit.clone(), Priority::Watched);
+                }
+            }
+        }
+    }
+
+    /// What the far end lacks of the chain to a track's newest unit, oldest first.
+    fn lacking<'c>(&self, track: Track, cache: &'c Cache) -> Vec<&'c Arc<Unit>> {
+        cache.units(track).next_back().map_or_else(Vec::new, |last| self.lacking_for(last, cache))
+    }
+
+    fn lacking_for<'c>(&self, last: &Unit, cache: &'c Cache) -> Vec<&'c Arc<Unit>> {
+        let held = self.holds.frames.get(last.header.track.index()).copied().flatten();
         let held = held.filter(|_| self.holds.take == cache.take().id);
-        let mut lacking: Vec<&Arc<Unit>> = Vec::new();
-        for last in cache.units(track).rev().take(frames) {
-            let is_new = |unit: &&Arc<Unit>| {
-                Some(unit.header.frame) > held && !lacking.iter().any(|it| Arc::ptr_eq(it, unit))
-            };
-            let chain: Vec<_> = cache.chain(last.header.id()).take_while(is_new).collect();
-            lacking.extend(chain.into_iter().rev());
-        }
-        let newest = lacking.iter().map(|unit| unit.header.frame).max();
-        let urgent = lacking
-            .iter()
-            .position(|unit| Some(unit.header.frame) == newest)
-            .map_or(0, |last| last + 1);
-        lacking.drain(..urgent).for_each(|unit| self.offer(now, unit));
-        // Older frames only soften a takeover, and must not hold up the sender's own viewers.
-        for unit in lacking.into_iter().filter(|_| self.selection.includes(track)) {
-            self.trunk.push(now, unit.clone(), Priority::Watched);
-        }
+        let chain = cache.chain(last.header.id());
+        let mut lacking: Vec<_> = chain.take_while(|it| Some(it.header.frame) > held).collect();
+        lacking.reverse();
+        lacking
     }
 
     /// Lets nothing more flow, as when the take has changed.
@@ -219,6 +246,19 @@ mod tests {
         assert_eq!(outlet.trunk.waiting(Priority::Essential), chain.iter().sum::<u32>() as usize);
         assert!(outlet.trunk.waiting(Priority::Watched) > 0);
         assert_eq!(outlet.trunk.waiting(Priority::Live), 0);
+    }
+
+    #[test]
+    fn new_units_of_a_watched_track_do_not_wait_for_the_part_of_its_chain_that_viewers_have() {
+        let (cache, track) = (sample::cache(53), Track(50));
+        let mut outlet = Outlet::new(Time(0), Rate::mbps(100.0));
+        outlet.watch([track].into_iter().collect());
+        outlet.select(Time(0), Selection { essentials: false, ..Selection::ALL }, &cache);
+        let bytes = |frames: &[Frame]| -> usize {
+            frames.iter().map(|&frame| sample::unit(track, frame).header.size as usize).sum()
+        };
+        let waiting = [Priority::Watched, Priority::Ancestors].map(|it| outlet.trunk.waiting(it));
+        assert_eq!(waiting, [bytes(&[48, 52, 53]), bytes(&[32, 36, 40, 44])]);
     }
 
     #[test]

@@ -34,6 +34,8 @@ pub enum Priority {
     Essential,
     /// Tiles that someone is looking at.
     Watched,
+    /// The older part of their chains, which those who are looking have already.
+    Ancestors,
     /// The other live tiles.
     Live,
     /// Old units for a recording. They wait for as long as it takes.
@@ -71,7 +73,7 @@ impl Queue {
 #[derive(Debug)]
 pub struct Trunk {
     sender: Sender<Parcel>,
-    queues: [Queue; 4],
+    queues: [Queue; 5],
     send_at: Time,
     /// What has been sent since anything was last known of the link.
     blind_bytes: usize,
@@ -107,7 +109,7 @@ impl Trunk {
     /// Moves what waits of these tracks ahead of the other live tiles. Their newer units would
     /// otherwise overtake it, and be of no use until it came.
     pub fn hasten(&mut self, is_watched: impl Fn(Track) -> bool) {
-        let [_, watched, live, _] = &mut self.queues;
+        let [_, watched, _, live, _] = &mut self.queues;
         for mut run in std::mem::take(live).runs {
             let is_watched = is_watched(run.unit.unit.header.track);
             run.unit.priority = if is_watched { Priority::Watched } else { Priority::Live };
@@ -177,9 +179,8 @@ impl Trunk {
         let is_blind = self.sender.round_trip().is_none();
         let limits = [limits[0], if is_blind { limits[1].min(blind_room) } else { limits[1] }];
         let (link_room, mut sent, mut burst) = (self.sender.room(now), 0, Vec::new());
-        for (queue, limit) in
-            self.queues.iter_mut().zip([limits[0], limits[1], limits[1], limits[1]])
-        {
+        let limits = std::iter::once(limits[0]).chain(std::iter::repeat(limits[1]));
+        for (queue, limit) in self.queues.iter_mut().zip(limits) {
             let limit = limit.min(link_room);
             while queue.runs.front().is_some_and(|run| run.unit.is_stale(now)) {
                 queue.pop(usize::MAX);
