@@ -189,6 +189,17 @@ test("asked to move, it keeps both its relays until the third has answered", () 
   expect(world.longestGap).toBeLessThan(ms(150));
 });
 
+test("asked by its standby to move, it keeps its edge", () => {
+  const world = watching();
+  const message = { type: "shift", place: PLACES[2] as Place, beside: 0 } as const;
+  world.tell(0, { type: "message", message });
+  world.run(1000);
+  expect(world.relays).toEqual([0, 1]);
+  world.tell(1, { type: "message", message });
+  world.run(1000);
+  expect(world.relays).toEqual([0, 2]);
+});
+
 test("an edge that is cut off from the other relays is left before its base runs out", () => {
   const world = watching();
   world.alone.add(0);

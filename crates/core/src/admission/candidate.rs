@@ -4,7 +4,9 @@ use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::ops::Deref;
 
-use super::{Load, Outlook, PROMISED_SHARE, TAKEOVER_SHARE};
+use fastrand::Rng;
+
+use super::{Load, OVERFULL_SHARE, Outlook, PROMISED_SHARE, TAKEOVER_SHARE};
 use crate::call::CallName;
 use crate::member::{Place, RelayId};
 use crate::placement::anchor_shard;
@@ -18,8 +20,7 @@ const VIEWERS_PER_SHARD: u32 = 48;
 pub const SEAT_KEPT: Span = Span::ms(1500);
 /// A standby shows in its relay's load about this long after it was named.
 const STANDBY_LAG: Span = Span::ms(600);
-/// A little above [`PROMISED_SHARE`], so that a cluster that has lost a relay and is full stays still.
-const OVERFULL_SHARE: f64 = 0.7;
+
 /// How long one viewer's failure to reach a relay is held against it.
 const SHUNNED_FOR: Span = Span::ms(10_000);
 /// About how much of the top level's rate one viewer draws.
@@ -102,13 +103,30 @@ impl Candidate {
         self.load.committed + claim * self.promised.len() as f64
     }
 
+    /// The share of its egress that cannot make way, with the seats that its load does not show yet.
+    pub fn fullness(&self, claim: Rate) -> f64 {
+        (self.load.firm + claim * self.promised.len() as f64) / self.load.member.capacity
+    }
+
     fn can_take_over(&self, claim: Rate) -> bool {
         self.committed(claim) + self.load.reserved < self.load.member.capacity * TAKEOVER_SHARE
     }
 
     /// Whether it carries more bases than any relay is ever given but by a failure.
     pub fn is_overfull(&self) -> bool {
-        self.load.committed > self.load.member.capacity * OVERFULL_SHARE
+        self.load.firm > self.load.member.capacity * OVERFULL_SHARE
+    }
+
+    /// Whether it can take a viewer from a relay that is overfull, and not become so itself.
+    pub fn can_relieve(&self, claim: Rate) -> bool {
+        !self.load.strained
+            && self.fullness(claim) + claim / self.load.member.capacity < PROMISED_SHARE
+    }
+
+    /// What its fullness would be after the worst failure of another relay.
+    pub fn exposure(&self, claim: Rate) -> f64 {
+        let handed = self.load.reserved + claim * self.named.len() as f64;
+        self.fullness(claim) + handed / self.load.member.capacity
     }
 
     /// Whether it seems to be in reach of relays but not of viewers: one has failed, and none is there.
@@ -118,17 +136,22 @@ impl Candidate {
 
     /// How ill it would take over one more viewer: 0 with ease, 1 at a pinch, and 2 not at all.
     pub fn strain_as_standby(&self, claim: Rate) -> usize {
-        let taken = self.committed(claim) + self.load.reserved + claim * self.named.len() as f64;
-        [PROMISED_SHARE, TAKEOVER_SHARE]
-            .into_iter()
-            .filter(|&share| taken >= self.load.member.capacity * share)
-            .count()
+        let exposure = self.exposure(claim);
+        [PROMISED_SHARE, TAKEOVER_SHARE].into_iter().filter(|&share| exposure >= share).count()
     }
 
-    /// Counts a viewer that is being sent to it as a standby.
-    pub fn name_as_standby(&mut self, now: Time) {
+    /// Gives a standby's seat, on the shards that the call would use if its edge's `viewers` came.
+    pub fn name_as_standby(
+        &mut self,
+        now: Time,
+        call: &CallName,
+        viewers: u32,
+        random: &mut Rng,
+    ) -> Place {
         self.stands_by = true;
         self.named.push_back(now);
+        let shard = random.choice(self.shards(call, self.viewers.max(viewers)));
+        self.load.member.place(shard.unwrap_or(0))
     }
 
     pub fn has_room(&self, Outlook { claim, threshold, .. }: Outlook<'_>) -> bool {
@@ -139,7 +162,7 @@ impl Candidate {
     }
 
     /// The shards for so many of a call's viewers. Each must be sent every unit, so they are few.
-    pub fn shards(&self, call: &CallName, viewers: u32) -> Vec<usize> {
+    fn shards(&self, call: &CallName, viewers: u32) -> Vec<usize> {
         let (first, all) = (anchor_shard(call, &self.load.member), self.work.len());
         let count = (1 + (viewers / VIEWERS_PER_SHARD) as usize).min(all);
         (first..first + count).map(|shard| shard % all).collect()

@@ -15,7 +15,7 @@ pub use candidate::SEAT_KEPT;
 pub use roster::{Outlook, Party, Roster};
 
 use crate::cache::Cache;
-use crate::member::Member;
+use crate::member::{Member, RelayId};
 use crate::quantity::{Rate, Span};
 
 /// How much of the egress that would remain after losing the largest relay may be promised.
@@ -32,6 +32,10 @@ const KEYFRAME_SPAN: Span = Span::ms(450);
 const EXCESS_SPAN: Span = Span::ms(200);
 /// Each frame takes a packet however small it is, which matters where the base is thin.
 const FRAME_OVERHEAD_BYTES: usize = 90;
+/// [`PROMISED_SHARE`] leaves room for this much of that, as a share of the base.
+const ALLOWED_OVERHEAD: f64 = 0.12;
+/// A little above [`PROMISED_SHARE`], so that a cluster that has lost a relay and is full stays still.
+const OVERFULL_SHARE: f64 = 0.7;
 /// How full a relay may become by taking over another's viewers.
 const TAKEOVER_SHARE: f64 = 0.9;
 
@@ -40,10 +44,16 @@ const TAKEOVER_SHARE: f64 = 0.9;
 pub struct Load {
     /// The relay, in its own words.
     pub member: Member,
-    /// Its viewers' [`claim`]s, and what it sends to other relays.
+    /// Its viewers' [`claim`]s, and what it sends to other relays, live or as copies.
     pub committed: Rate,
+    /// The part of that which cannot make way: all but tiles that are not recorded.
+    #[serde(default)]
+    pub firm: Rate,
     /// The bases that it would take over if the worst one of the other relays died.
     pub reserved: Rate,
+    /// Which relay that is.
+    #[serde(default)]
+    pub reserved_for: Option<RelayId>,
     /// All that it would send if it had no limit.
     pub demand: Rate,
     /// Whether it is so short of CPU that it can take no newcomers.
@@ -58,7 +68,7 @@ impl Load {
     /// Whether it can be reckoned with. Checked wherever one arrives from the network.
     pub fn is_valid(&self) -> bool {
         let shards = self.member.ports.len();
-        let rates = [self.member.capacity, self.committed, self.reserved, self.demand];
+        let rates = [self.member.capacity, self.committed, self.firm, self.reserved, self.demand];
         (1..=1024).contains(&shards)
             && self.work.len() == shards
             && self.viewers.len() == shards
@@ -72,7 +82,8 @@ impl Load {
 pub fn claim(cache: &Cache) -> Rate {
     let base = cache.take().base_rate;
     let excess = cache.base_keyframe_bytes().saturating_sub(base.bytes_in(KEYFRAME_SPAN));
-    base + Rate::of(excess, EXCESS_SPAN) + Rate::of(FRAME_OVERHEAD_BYTES, cache.take().frame_span())
+    let overhead = Rate::of(FRAME_OVERHEAD_BYTES, cache.take().frame_span());
+    base + Rate::of(excess, EXCESS_SPAN) + (overhead - base * ALLOWED_OVERHEAD).max(Rate::ZERO)
 }
 
 /// The share of each living relay's egress that may be committed, given the capacity of the

@@ -20,6 +20,7 @@ const MAX_SPREAD: u32 = 32;
 const ENOUGH_CHOICES: usize = 100;
 /// Beyond this share of its egress, a relay passes even a small call's viewers on.
 pub(super) const CROWDED: f64 = 0.5;
+
 /// An idle relay is drawn as if it had this share of the mean load.
 const LIGHTNESS_LIMIT: f64 = 0.3;
 
@@ -109,6 +110,9 @@ impl Roster {
             self.relays.entry(*relay).and_modify(|it| it.avoided = Some(now));
         }
         let mut places = Vec::new();
+        if party.newcomer && self.is_full(outlook) {
+            return places;
+        }
         if party.wish.edge.is_none() {
             let Some(edge) = self.edge(outlook, party, random) else { return places };
             places.extend(self.relays.get_mut(&edge).map(|edge| edge.promise(now, outlook.call)));
@@ -116,12 +120,16 @@ impl Roster {
         let edge = party.wish.edge.or(places.first().map(|place| place.relay));
         let per_edge = edge.and_then(|edge| self.relays.get(&edge)).map_or(0, |edge| edge.viewers);
         let standby = self.standby(outlook, party, edge, random);
-        if let Some(standby) = standby.and_then(|standby| self.relays.get_mut(&standby)) {
-            standby.name_as_standby(now);
-            let shards = standby.shards(outlook.call, standby.viewers.max(per_edge));
-            places.extend(random.choice(shards).map(|shard| standby.load.member.place(shard)));
-        }
+        let standby = standby.and_then(|standby| self.relays.get_mut(&standby));
+        places.extend(standby.map(|it| it.name_as_standby(now, outlook.call, per_edge, random)));
         places
+    }
+
+    /// Whether its relays together have promised all that they may, as when one has come back empty
+    /// and the others still carry its viewers.
+    fn is_full(&self, Outlook { claim, threshold, .. }: Outlook<'_>) -> bool {
+        let room = |it: &Candidate| it.load.member.capacity * (threshold - it.fullness(claim));
+        self.relays.values().fold(Rate::ZERO, |sum, relay| sum + room(relay)) <= Rate::ZERO
     }
 
     /// The least used of the call's edges near the viewer, or a new edge if the call has outgrown

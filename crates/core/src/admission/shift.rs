@@ -1,10 +1,13 @@
-//! Evens out a tour whose viewers are seated already, as after a relay has come or come back.
+//! Evens out a call whose viewers are seated already, as after a relay has come or come back.
+
+use fastrand::Rng;
 
 use super::candidate::{Candidate, by_usage};
 use super::roster::CROWDED;
-use super::{Outlook, Roster};
-use crate::member::{Place, RelayId};
+use super::{OVERFULL_SHARE, Outlook, Roster};
+use crate::member::RelayId;
 use crate::quantity::{Rate, Time};
+use crate::wire::Shift;
 
 /// Viewers move only to a relay with less than this share of their own relay's usage, and lighter
 /// by so many viewers besides. Swinging links alone make smaller differences than that.
@@ -21,6 +24,11 @@ const MAX_SHIFTS: usize = 256;
 
 /// A relay that is too full sheds one in this many of a call's viewers in each round.
 const RELIEF_ROUNDS: u32 = 4;
+/// Standbys move only to a relay that a failure would leave this much less full.
+const SAFER_BY: f64 = 0.05;
+
+/// Moves, each with the relay that should ask a viewer to make it.
+type Shifts = Vec<(RelayId, Shift)>;
 
 /// A relay, as it will be once the viewers chosen so far have moved.
 struct Pan {
@@ -35,17 +43,50 @@ struct Pan {
 }
 
 impl Roster {
-    /// One round of moves: for each, the relay that should send a viewer away, and its new seat.
-    pub fn shifts(&mut self, now: Time, outlook: Outlook<'_>) -> Vec<(RelayId, Place)> {
+    /// One round of moves.
+    pub fn shifts(&mut self, now: Time, outlook: Outlook<'_>, random: &mut Rng) -> Shifts {
         let tours = self.regions().into_iter().filter(|region| self.spread(region) > 1);
         let regions: Vec<_> = tours.map(str::to_owned).collect();
         let mut shifts = self.relieve(now, outlook);
         regions.iter().for_each(|region| self.even_out(now, outlook, region, &mut shifts));
+        let exposed = self.relays.values().filter(|it| it.exposure(outlook.claim) > OVERFULL_SHARE);
+        for from in exposed.map(Candidate::id).collect::<Vec<_>>() {
+            shifts.extend(self.spread_standbys(now, outlook, from, random).into_iter().flatten());
+        }
         shifts
     }
 
+    /// Moves standbys off a relay that one failure would leave too full. They gather there while a
+    /// third relay is away, and nothing else would ever part them.
+    fn spread_standbys(
+        &mut self,
+        now: Time,
+        outlook: Outlook<'_>,
+        from: RelayId,
+        random: &mut Rng,
+    ) -> Option<Shifts> {
+        let (claim, exposed) = (outlook.claim, &self.relays[&from]);
+        let edge = self.relays.get(&exposed.load.reserved_for?)?;
+        let (beside, viewers, region) = (edge.id(), edge.seated(), exposed.region().to_owned());
+        let (mut exposure, step) = (exposed.exposure(claim), claim / exposed.load.member.capacity);
+        let mut shifts = Vec::new();
+        for _ in 0..viewers.div_ceil(RELIEF_ROUNDS).min(MAX_SHIFTS as u32) {
+            let others = self.relays.values_mut().filter(|it| {
+                ![from, beside].contains(&it.id()) && it.is_in(&region) && !it.is_shunned()
+            });
+            let to = others.min_by(|a, b| a.exposure(claim).total_cmp(&b.exposure(claim)))?;
+            exposure -= step;
+            if to.exposure(claim) + step + SAFER_BY > exposure {
+                break;
+            }
+            let place = to.name_as_standby(now, outlook.call, viewers, random);
+            shifts.push((from, Shift { place, beside: Some(beside) }));
+        }
+        Some(shifts)
+    }
+
     /// Moves a few viewers, of any call, off each relay that is too full of bases, as after a takeover.
-    fn relieve(&mut self, now: Time, outlook: Outlook<'_>) -> Vec<(RelayId, Place)> {
+    fn relieve(&mut self, now: Time, outlook: Outlook<'_>) -> Shifts {
         let full = self.relays.values().filter(|relay| relay.is_overfull());
         let leavers = full.flat_map(|it| {
             std::iter::repeat_n(
@@ -55,21 +96,19 @@ impl Roster {
         });
         let mut shifts = Vec::new();
         for (from, region) in leavers.collect::<Vec<_>>() {
-            let roomy =
-                self.relays.values_mut().filter(|it| it.is_in(&region) && it.has_room(outlook));
-            let to = roomy.min_by(by_usage(&outlook.homes.take));
-            shifts.extend(to.map(|to| (from, to.promise(now, outlook.call))));
+            let roomy = self
+                .relays
+                .values_mut()
+                .filter(|it| it.is_in(&region) && it.can_relieve(outlook.claim));
+            let share = |it: &Candidate| it.fullness(outlook.claim);
+            let to = roomy.min_by(|a, b| share(a).total_cmp(&share(b)));
+            let place = to.map(|to| to.promise(now, outlook.call));
+            shifts.extend(place.map(|place| (from, Shift { place, beside: None })));
         }
         shifts
     }
 
-    fn even_out(
-        &mut self,
-        now: Time,
-        outlook: Outlook<'_>,
-        region: &str,
-        shifts: &mut Vec<(RelayId, Place)>,
-    ) {
+    fn even_out(&mut self, now: Time, outlook: Outlook<'_>, region: &str, shifts: &mut Shifts) {
         let mut pans = self.pans(outlook, region);
         for _ in 0..MAX_SHIFTS {
             pans.sort_by(|a, b| a.usage.total_cmp(&b.usage));
@@ -85,7 +124,7 @@ impl Roster {
             (from.usage, from.viewers) = (from.usage - from.step, from.viewers - 1);
             to.usage += to.step;
             let place = self.relays.get_mut(&to.relay).map(|it| it.promise(now, outlook.call));
-            shifts.extend(place.map(|place| (from.relay, place)));
+            shifts.extend(place.map(|place| (from.relay, Shift { place, beside: None })));
         }
     }
 

@@ -20,7 +20,9 @@ impl Home {
         let load = |id| Load {
             member: Member::new(RelayId(id), [10, 0, 0, 1].into(), vec![1, 2, 3], Rate::mbps(mbps)),
             committed: Rate::ZERO,
+            firm: Rate::ZERO,
             reserved: Rate::ZERO,
+            reserved_for: None,
             demand: Rate::ZERO,
             strained: false,
             work: vec![0; 3],
@@ -66,7 +68,7 @@ impl Home {
 
     /// How many viewers one round moves.
     fn shifts(&mut self) -> usize {
-        self.ask(|home, outlook| home.roster.shifts(Time(0), outlook).len())
+        self.ask(|home, outlook| home.roster.shifts(Time(0), outlook, &mut home.random).len())
     }
 
     fn admit(&mut self, count: usize) -> Vec<Vec<Place>> {
@@ -152,6 +154,37 @@ fn room_is_kept_for_the_next_failure_too() {
     assert_eq!(threshold(&members, Rate::mbps(900.0)), PROMISED_SHARE);
 }
 
+/// Three relays of which one has just come back, while the others carry all and stand by for each other.
+fn after_a_return() -> Home {
+    let mut home = Home::new(3, 1000.0);
+    for (relay, other) in [(0, 1), (1, 0)] {
+        home.fill(relay, 200, 200);
+        let load = &mut home.loads[relay];
+        [load.committed, load.firm, load.reserved] = [Rate::mbps(630.0); 3];
+        load.reserved_for = Some(RelayId(other));
+    }
+    home.loads[2].demand = Rate::mbps(1000.0);
+    home
+}
+
+#[test]
+fn a_relay_that_returns_to_a_full_cluster_takes_standbys_and_no_newcomers() {
+    let mut home = after_a_return();
+    assert_eq!(home.admit(1), [[]]);
+    let shifts = home.ask(|home, outlook| home.roster.shifts(Time(0), outlook, &mut home.random));
+    let moves = tally(shifts.iter().map(|(from, it)| (from.0, it.beside, it.place.relay.0)));
+    let [first, second] = [0, 1].map(|relay| Some(RelayId(relay)));
+    assert_eq!(moves, [((0, second, 2), 150), ((1, first, 2), 150)].into());
+}
+
+#[test]
+fn a_relay_that_has_taken_over_too_many_sheds_them_to_one_that_takes_no_newcomers() {
+    let mut home = after_a_return();
+    home.loads.pop();
+    (home.loads[0].firm, home.loads[1].firm) = (Rate::mbps(800.0), Rate::mbps(460.0));
+    assert_eq!((home.admit(1), home.shifts()), (vec![vec![]], 150));
+}
+
 #[test]
 fn tours_that_see_the_same_loads_do_not_take_the_same_edges() {
     let tour = |seed| {
@@ -194,8 +227,9 @@ fn a_tour_that_has_all_its_edges_takes_on_a_few_idle_relays_but_no_others() {
         (0..32).for_each(|relay| home.fill(relay, 200, 200));
         (32..50).for_each(|relay| home.fill(relay, 0, work));
         home.admit(arriving);
-        let shifts = home.ask(|home, outlook| home.roster.shifts(Time(0), outlook));
-        tally(shifts.into_iter().map(|(_, place)| place.relay)).len()
+        let shifts =
+            home.ask(|home, outlook| home.roster.shifts(Time(0), outlook, &mut home.random));
+        tally(shifts.into_iter().map(|(_, shift)| shift.place.relay)).len()
     };
     assert!((1..=5).contains(&targets(0, 0)));
     assert_eq!([targets(120, 0), targets(0, 1000)], [0, 0]);

@@ -50,7 +50,7 @@ impl Commons {
     pub fn new(now: Time, config: Config) -> Self {
         let shards = config.member.ports.len();
         let share = config.member.capacity * (1.0 / shards as f64);
-        let budgets = vec![Budget { viewers: share, pace: share }; shards];
+        let budgets = vec![Budget::of(share); shards];
         Self {
             members: Arc::new([config.member.clone()]),
             summary: Arc::new(Summary { work: vec![0; shards], budgets, ..Summary::default() }),

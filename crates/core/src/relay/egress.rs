@@ -1,8 +1,8 @@
-//! Shares a relay's egress: bases first, then other relays, then viewers equally.
+//! Shares a relay's egress: bases first, then recordings, then other relays, then viewers equally.
 
 use std::collections::BTreeMap;
 
-use super::copying::{Copying, Live};
+use super::copying::{Copying, Grant};
 use crate::member::RelayId;
 use crate::outlet::Selection;
 use crate::quantity::{Rate, Span, Time};
@@ -67,8 +67,7 @@ pub(super) struct Usage {
     pub demand: Rate,
     /// What it would send to other relays under each ceiling.
     pub trunks: [Rate; 5],
-    /// One copy of each recorded take of which it is a home.
-    pub recordings: Rate,
+
     /// The claims of its standbys, by the edge that they are on.
     pub handovers: BTreeMap<RelayId, Rate>,
     /// Whether its bases are queueing in its pacer.
@@ -83,7 +82,9 @@ pub(super) struct Usage {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Summary {
     pub committed: Rate,
+    pub firm: Rate,
     pub reserved: Rate,
+    pub reserved_for: Option<RelayId>,
     pub demand: Rate,
     pub strained: bool,
     /// Whether it was cut off from the other relays, or the last alive, when it last tried them.
@@ -102,6 +103,17 @@ pub(super) struct Budget {
     pub viewers: Rate,
     /// In all, at any moment.
     pub pace: Rate,
+    /// The part of that which it lends the recorder while no base queues.
+    pub lent: Rate,
+    /// By how much the recorder slows down when one does.
+    pub recalled: Rate,
+}
+
+impl Budget {
+    /// One that has `rate` all to itself.
+    pub fn of(rate: Rate) -> Self {
+        Self { viewers: rate, pace: rate, ..Self::default() }
+    }
 }
 
 /// The first shard's table of what all would send.
@@ -132,62 +144,56 @@ impl Accounts {
         for (&edge, &rate) in self.shards.iter().flat_map(|shard| &shard.handovers) {
             *handovers.entry(edge).or_default() += rate;
         }
-        let reserved = handovers.into_values().max().unwrap_or_default();
-        let bases = self.sum(|shard| shard.claims) + self.trunks(Ceiling::Base);
-        let higher = self.fitting(usable * RAISE_SLACK);
+        let worst = handovers.into_iter().max_by_key(|&(_, rate)| rate);
+        let higher = self.fitting(limit, usable * RAISE_SLACK);
         if higher <= self.ceiling {
-            (self.ceiling, self.held_at) = (self.ceiling.min(self.fitting(usable)), now);
+            (self.ceiling, self.held_at) = (self.ceiling.min(self.fitting(limit, usable)), now);
         } else if now - self.held_at > RAISE_AFTER {
             self.ceiling = higher;
         }
-        let is_calm = !self.shards.iter().any(|shard| shard.behind);
-        let calm = is_calm.then(|| self.sum(|shard| shard.bases) + self.trunks(Ceiling::Base));
-        let demand = self.sum(|shard| shard.demand) + self.trunks(Ceiling::Top);
-        let live = Live { bases, trunks: Rate::ZERO, demand, calm };
-        let left = self.copying.left_for_trunks(limit, usable, &live);
-        let yields = |&ceiling: &Ceiling| self.trunks(ceiling) - self.trunks(Ceiling::Base) <= left;
-        let highest = Ceiling::ALL.into_iter().rfind(yields).unwrap_or(Ceiling::Base);
-        self.ceiling = self.ceiling.min(highest);
-        let trunks = self.trunks(self.ceiling);
-        let live = Live { trunks: trunks - self.trunks(Ceiling::Base), ..live };
-        let copies = self.copying.settle(now, limit, usable, &live);
-        // Newcomers may not take the room that recordings need for a copy, and as much again to catch
-        // up after a failure. Where viewers are few, their tiles can make way for that.
-        let recordings = self.sum(|shard| shard.recordings);
-        let copies_kept = recordings + recordings.min(self.sum(|shard| shard.claims));
+        let (trunks, bases) = (self.trunks(self.ceiling), self.sum(|shard| shard.bases));
+        let tiles = self.sum(|shard| shard.demand) - bases + self.trunks(Ceiling::Top) - trunks;
+        let copies = self.copying.settle(now, limit, usable - bases - trunks, tiles);
+        let claims = self.sum(|shard| shard.claims);
+        let firm = claims + self.trunks(Ceiling::Recording) + copies.steady;
         let any = |flag: fn(&Usage) -> bool| self.shards.iter().any(flag);
         self.alone = (self.alone || any(|shard| shard.unheard)) && !any(|shard| shard.hears);
         Summary {
             alone: self.alone,
-            committed: self.sum(|shard| shard.claims)
-                + trunks.max(self.trunks(Ceiling::Base) + copies_kept),
-            reserved,
+            committed: firm.max(claims + trunks),
+            firm,
+            reserved: worst.map_or(Rate::ZERO, |(_, rate)| rate),
+            reserved_for: worst.map(|(edge, _)| edge),
             demand: self.sum(|shard| shard.demand) * SPENT_SHARE + self.trunks(Ceiling::Top),
             strained: 2 * self.shards.iter().filter(|it| it.strained).count() > self.shards.len(),
             work: self.shards.iter().map(|shard| shard.work).collect(),
             ceiling: self.ceiling,
-            budgets: self
-                .budgets(usable - copies.from_viewers - trunks, limit * PACED - copies.from_pace),
+            budgets: self.budgets(usable - copies.from_viewers - trunks, limit * PACED, &copies),
             copies: copies.rate,
         }
     }
 
-    /// The highest ceiling that leaves the viewers their due.
-    fn fitting(&self, usable: Rate) -> Ceiling {
+    /// The highest ceiling that leaves the viewers and the recorder their due.
+    fn fitting(&self, limit: Rate, usable: Rate) -> Ceiling {
         let (bases, demand) = (self.sum(|shard| shard.bases), self.sum(|shard| shard.demand));
         let recording = self.trunks(Ceiling::Recording);
         let spare = usable - bases - recording;
         let fits = |&ceiling: &Ceiling| {
             let trunks = self.trunks(ceiling);
-            demand * SPENT_SHARE + trunks <= usable || trunks - recording <= spare * TRUNK_SHARE
+            let copies = match ceiling {
+                Ceiling::Recording => self.copying.pressing(limit),
+                _ => self.copying.urgent(limit),
+            };
+            let is_fair = demand * SPENT_SHARE + trunks <= usable
+                || trunks - recording <= spare * TRUNK_SHARE;
+            is_fair && (bases + copies + trunks <= usable || trunks == self.trunks(Ceiling::Base))
         };
-        let highest = Ceiling::ALL.into_iter().rfind(fits).filter(|_| spare >= Rate::ZERO);
-        highest.unwrap_or(Ceiling::Base)
+        Ceiling::ALL.into_iter().rfind(fits).unwrap_or(Ceiling::Base)
     }
 
     /// Gives every viewer of the relay the same, whatever its shard, and spreads what is left.
     /// The shards' paces add up to `pace`.
-    fn budgets(&self, total: Rate, pace: Rate) -> Vec<Budget> {
+    fn budgets(&self, total: Rate, pace: Rate, copies: &Grant) -> Vec<Budget> {
         let level = water_level(self.shards.iter().map(|it| (it.demand, it.viewers)), total);
         let share = |shard: &Usage| shard.demand.min(level * shard.viewers.into());
         let left = (total - self.sum(share)).max(Rate::ZERO);
@@ -214,8 +220,11 @@ impl Accounts {
         let is_calm = !self.shards.iter().any(|shard| shard.behind);
         let least =
             if is_calm { pace * (LEAST_SHARE / self.shards.len() as f64) } else { Rate::ZERO };
-        let budget =
-            |shard| Budget { viewers: viewers(shard), pace: least.max(need(shard) * scale) };
+        let budget = |shard| {
+            let own = least.max(need(shard) * scale);
+            let [lent, recalled] = [copies.lent, copies.yielding].map(|rate| rate * (own / pace));
+            Budget { viewers: viewers(shard), pace: own, lent, recalled }
+        };
         self.shards.iter().map(budget).collect()
     }
 

@@ -157,11 +157,15 @@ impl Guest {
         now - self.heard < REPORT_PATIENCE * 3.0
     }
 
-    /// Whether it can be asked to move now. If so, it is not asked again for a while.
-    pub fn agrees_to_shift(&mut self, now: Time, cache: &Cache) -> bool {
+    /// Whether it can be asked to move now: as the standby `beside` an edge, or else as the edge.
+    /// If so, it is not asked again for a while.
+    pub fn agrees_to_shift(&mut self, now: Time, beside: Option<RelayId>, cache: &Cache) -> bool {
         let is_fast = |feed: &Feed| feed.rate() >= claim(cache) * SHIFT_HEADROOM;
-        let agrees =
-            now - self.unsettled > SHIFT_REST && self.active_feed(now).is_some_and(is_fast);
+        let fits = match self.active_feed(now) {
+            Some(feed) => beside.is_none() && is_fast(feed),
+            None => beside.is_some() && beside == self.beside && self.is_present(now),
+        };
+        let agrees = fits && now - self.unsettled > SHIFT_REST;
         if agrees {
             self.unsettled = now;
         }

@@ -15,10 +15,10 @@ use crate::admission::{SEAT_KEPT, claim};
 use crate::call::CallName;
 use crate::feed::Feed;
 use crate::machine::{ConnId, Event};
-use crate::member::Place;
+
 use crate::prefetch::prefetch;
 use crate::quantity::{Rate, Time};
-use crate::wire::{Datagram, Message, Reason, Refusal, Wish};
+use crate::wire::{Datagram, Message, Reason, Refusal, Shift, Wish};
 
 /// A ticket that is passed around gains next to nothing. One seat would be too few: after an outage
 /// a viewer dials afresh while its old connection may yet recover.
@@ -136,14 +136,15 @@ impl Hall {
     }
 
     /// Asks one of a call's viewers to move. Viewers' numbers are random, so this draws evenly.
-    pub fn shift(&mut self, call: &CallName, place: Place, cx: &mut Context<'_>) {
+    pub fn shift(&mut self, call: &CallName, shift: Shift, cx: &mut Context<'_>) {
         let Some(Audience { seats, cache: Some(cache), .. }) = self.audiences.get(call) else {
             return;
         };
         let first = (ViewerId(cx.shard.random.u64(..)), ConnId(0));
         for &(_, conn) in seats.range(first..).chain(seats.range(..first)).take(SHIFT_TRIES) {
-            if self.guests.get_mut(&conn).is_some_and(|it| it.agrees_to_shift(cx.now, cache)) {
-                return cx.net.send(conn, Message::Shift { place });
+            let guest = self.guests.get_mut(&conn);
+            if guest.is_some_and(|it| it.agrees_to_shift(cx.now, shift.beside, cache)) {
+                return cx.net.send(conn, Message::Shift(shift));
             }
         }
     }

@@ -9,7 +9,7 @@ use crate::member::Place;
 use crate::outlet::Tracks;
 use crate::take::Take;
 use crate::unit::Unit;
-use crate::wire::Wish;
+use crate::wire::{Shift, Wish};
 
 /// What one shard of a relay says to another. The driver carries it, reliably and in order.
 #[derive(Debug)]
@@ -34,7 +34,7 @@ pub(super) enum Letter {
     /// Likewise: whether no other relay answers it.
     CutOff(CallName, bool),
     /// From an anchor to one such shard: one of its viewers should move.
-    Shift(CallName, Place),
+    Shift(CallName, Shift),
     /// From an anchor to each: new units.
     Units(CallName, Arc<[Arc<Unit>]>),
 }

@@ -172,6 +172,11 @@ impl Shard {
         Some(self.commons.summary.copies).filter(|&granted| granted > Rate::ZERO)
     }
 
+    /// What the recorder must do without at this moment, as bases are queueing on this shard.
+    pub fn recalled_egress(&self, now: Time) -> Rate {
+        self.commons.pacer.recalled(now)
+    }
+
     /// Whether nobody depends on it any longer.
     pub fn is_drained(&self) -> bool {
         let needs_it = |guest: &guest::Guest| guest.admitted && guest.is_present(self.tick_at);
@@ -293,7 +298,7 @@ impl Shard {
             Letter::CutOff(call, is_cut_off) => {
                 audiences.entry(call).and_modify(|audience| audience.is_cut_off = is_cut_off);
             }
-            Letter::Shift(call, place) => self.hall.shift(&call, place, cx),
+            Letter::Shift(call, shift) => self.hall.shift(&call, shift, cx),
             Letter::Units(call, units) => {
                 audiences.entry(call).and_modify(|audience| audience.on_units(&units, cx));
             }

@@ -2,7 +2,7 @@
 //!
 //! Caps see to the mean. But all of a call's viewers want the base's keyframe at the same moment,
 //! and a network card drops what it cannot queue. So bursts wait here instead, and while any
-//! wait, only the base goes.
+//! wait, only the base goes: no tiles, and none of the recorder's copies.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -19,6 +19,8 @@ const TRUNK_DEPTHS: [Span; 2] = [Span::ms(26), Span::ms(12)];
 /// The second home's copy of the base is a spare, and ranks just below its own viewers'.
 const SPARE_DEPTH: Span = Span::ms(16);
 const TILES_DEPTH: Span = Span::ms(10);
+/// The recorder's copies go before all tiles, and stop while the queue is deeper than this.
+const COPIES_DEPTH: Span = Span::ms(14);
 /// So does the ingest's, once a viewer is this long past its turn.
 const STARVING_AFTER: Span = Span::ms(120);
 /// A trunk sends at least a packet's worth, or waits.
@@ -46,8 +48,13 @@ pub(super) struct Pacer {
     /// When it last had room for tiles.
     eased_at: Time,
     behind_until: Time,
-    /// When all that has been sent will have left.
-    done_at: Time,
+    /// How long all that had been sent would take to leave at `rate`, and when that was.
+    queue: Span,
+    queued_at: Time,
+    /// The share of `rate` that is the shard's own while the recorder sends.
+    kept: f64,
+    /// By how much the recorder slows down when it may not.
+    recalled: Rate,
     /// What viewers have been sent since the budget was last set, and when that was.
     spent_bytes: usize,
     budgeted_at: Time,
@@ -65,7 +72,10 @@ impl Pacer {
             rate,
             eased_at: now,
             behind_until: now,
-            done_at: now,
+            queue: Span::ZERO,
+            queued_at: now,
+            kept: 1.0,
+            recalled: Rate::ZERO,
             spent_bytes: 0,
             budgeted_at: now,
             counted_bytes: 0,
@@ -74,23 +84,29 @@ impl Pacer {
     }
 
     /// Takes a new budget, and returns how much the viewers' caps may add up to.
-    pub fn set_budget(&mut self, now: Time, Budget { viewers: budget, pace }: Budget) -> Rate {
+    pub fn set_budget(&mut self, now: Time, budget: Budget) -> Rate {
+        let Budget { viewers: budget, pace, lent, recalled } = budget;
         let bytes = std::mem::take(&mut self.spent_bytes);
         let since = std::mem::replace(&mut self.budgeted_at, now);
         let spent = Rate::of(bytes, now - since) / budget.max(Rate(1));
         self.overbooking = (self.overbooking + GAIN * (AIM - spent)).clamp(1.0, MAX_OVERBOOKING);
         let rate = pace.max(SLOWEST);
-        self.done_at = now + (self.done_at - now) * (self.rate / rate);
-        self.rate = rate;
+        (self.queue, self.queued_at) = (self.queue(now) * (self.rate / rate), now);
+        (self.rate, self.kept, self.recalled) = (rate, 1.0 - lent / rate, recalled);
         budget * self.overbooking
     }
 
     pub fn has_room(&self, now: Time) -> bool {
-        self.done_at - now <= DEPTH
+        self.queue(now) <= DEPTH
     }
 
     pub fn has_room_for_tiles(&self, now: Time) -> bool {
-        self.done_at - now <= TILES_DEPTH
+        self.queue(now) <= TILES_DEPTH
+    }
+
+    /// What the recorder must do without at this moment.
+    pub fn recalled(&self, now: Time) -> Rate {
+        if self.queue(now) > COPIES_DEPTH { self.recalled } else { Rate::ZERO }
     }
 
     /// Whether a burst of keyframes needs more than this shard's share of the egress.
@@ -113,7 +129,7 @@ impl Pacer {
         let is_starving = self.waiting.peek().is_some_and(|first| now - first.0.0 > STARVING_AFTER);
         let depths =
             if is_spare || is_starving { [SPARE_DEPTH, TRUNK_DEPTHS[1]] } else { TRUNK_DEPTHS };
-        depths.map(|depth| match depth - (self.done_at - now).max(Span::ZERO) {
+        depths.map(|depth| match depth - self.queue(now) {
             free if free > Span::ZERO => self.rate.bytes_in(free).max(LEAST_BURST_BYTES),
             _ => 0,
         })
@@ -138,19 +154,27 @@ impl Pacer {
         self.counted_bytes = self.counted_bytes.min(sent_bytes + self.rate.bytes_in(DEPTH) as u64);
     }
 
+    /// A deep queue drains at the full rate, and a shallow one at what the recorder leaves.
+    fn queue(&self, now: Time) -> Span {
+        let since = now - self.queued_at;
+        let alone = (self.queue - COPIES_DEPTH).clamp(Span::ZERO, since.max(Span::ZERO));
+        (self.queue - alone - (since - alone) * self.kept).max(Span::ZERO)
+    }
+
     fn count(&mut self, now: Time, bytes: usize) {
-        if self.done_at - now <= TRUNK_DEPTHS[1] {
+        let queue = self.queue(now);
+        if queue <= TRUNK_DEPTHS[1] {
             self.eased_at = now;
         } else if now - self.eased_at > BEHIND_AFTER {
             self.behind_until = now + BEHIND_FOR;
         }
         self.counted_bytes += bytes as u64;
-        self.done_at = self.done_at.max(now) + self.rate.time_for(bytes);
+        (self.queue, self.queued_at) = (queue + self.rate.time_for(bytes), now);
     }
 
     /// When the next waiting viewer may be served.
     pub fn deadline(&self) -> Time {
-        if self.waiting.is_empty() { Time::NEVER } else { self.done_at - DEPTH }
+        if self.waiting.is_empty() { Time::NEVER } else { self.queued_at + self.queue - DEPTH }
     }
 }
 
@@ -193,11 +217,30 @@ mod tests {
     }
 
     #[test]
+    fn a_keyframe_takes_back_what_was_lent_and_tiles_do_not() {
+        let (mut pacer, lent) = (Pacer::new(Time(0), BUDGET), BUDGET * 0.6);
+        pacer.set_budget(Time(0), Budget { lent, recalled: lent, ..Budget::of(BUDGET) });
+        let mut second = |from_ms: i64, has_room: fn(&Pacer, Time) -> bool| {
+            let (mut sent, mut copies) = (0, Rate::ZERO);
+            for now in (from_ms..from_ms + 1000).map(|ms| Time(ms * 1000)) {
+                while has_room(&pacer, now) {
+                    pacer.spend(now, 5000);
+                    sent += with_headers(5000);
+                }
+                copies += (lent - pacer.recalled(now)) * 0.001;
+            }
+            [Rate::of(sent, Span::ms(1000)), copies].map(|rate| (rate / BUDGET * 10.0).round())
+        };
+        assert_eq!(second(0, Pacer::has_room_for_tiles), [4.0, 6.0]);
+        assert_eq!(second(1000, Pacer::has_room), [10.0, 0.0]);
+    }
+
+    #[test]
     fn caps_grow_until_the_budget_is_nearly_spent() {
         let (mut pacer, mut caps) = (Pacer::new(Time(0), BUDGET), BUDGET);
         for now in (1..100).map(|tick| Time(tick * 100_000)) {
             pacer.spend(now, (caps * 0.7).bytes_in(Span::ms(100)));
-            caps = pacer.set_budget(now, Budget { viewers: BUDGET, pace: BUDGET });
+            caps = pacer.set_budget(now, Budget::of(BUDGET));
         }
         assert!((0.85..0.95).contains(&(caps * 0.7 / BUDGET)));
     }

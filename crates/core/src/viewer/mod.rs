@@ -92,6 +92,8 @@ pub struct Viewer {
     paths: Vec<Path>,
     /// The relay that it has been asked to move to, until it has.
     next: Option<Path>,
+    /// Whether that is to replace the standby, and not the edge.
+    next_stands_by: bool,
     /// Counts the times that it has turned to a relay.
     starts: u32,
     meter: Meter,
@@ -113,6 +115,7 @@ impl Viewer {
             seats: Seats::new(now, config),
             paths: Vec::new(),
             next: None,
+            next_stands_by: false,
             starts: 0,
             meter: Meter::default(),
             shown_at: None,
@@ -204,7 +207,9 @@ impl Viewer {
             }
             Message::Leave => path.on_leave(now),
             Message::Detour { ms } => path.on_detour(ms),
-            Message::Shift { place } if index == 0 => self.begin_shift(now, &place, net),
+            Message::Shift(shift) if index == usize::from(shift.beside.is_some()) => {
+                self.begin_shift(now, &shift, net);
+            }
             Message::Ticket { ticket } => self.seats.ticket = Some(ticket),
             // Its ticket was no longer good, and it has been admitted afresh.
             Message::Seats { places, ticket, .. } if path.welcomed.is_none() && index == 0 => {

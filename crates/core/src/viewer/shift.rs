@@ -1,23 +1,25 @@
 //! Moving to a lighter relay when asked to, without a moment in which either relay is alone.
 //!
 //! The viewer opens another path and keeps the other two until that has shown a live base. It then
-//! becomes the edge, the old edge becomes the standby, and only then is the old standby closed.
+//! becomes the edge, the old edge becomes the standby, and only then is the old standby closed. If
+//! it was the standby that asked, the new path simply takes its place.
 
-use super::Viewer;
 use super::path::Path;
+use super::{Output, Viewer};
 use crate::machine::{Event, Net};
-use crate::member::Place;
+
 use crate::quantity::{Span, Time};
-use crate::wire::{Datagram, Message};
+use crate::wire::{Datagram, Message, Shift};
 
 /// A move that has not come about by now is given up. Nothing is lost by staying.
 const SHIFT_PATIENCE: Span = Span::ms(2000);
 
 impl Viewer {
-    /// Takes the edge's request to move.
-    pub(super) fn begin_shift(&mut self, now: Time, place: &Place, net: &mut dyn Net) {
+    /// Takes a relay's request to move.
+    pub(super) fn begin_shift(&mut self, now: Time, shift: &Shift, net: &mut dyn Net) {
         if self.next.is_none() {
-            self.next = Some(self.seats.dial(now, place, net));
+            self.next = Some(self.seats.dial(now, &shift.place, net));
+            self.next_stands_by = shift.beside.is_some();
         }
     }
 
@@ -47,7 +49,11 @@ impl Viewer {
             && !edge.is_working(now);
         let is_ready =
             |next: &mut Path| next.is_ready(now) && !next.sign.alone && next.relay != edge.relay;
-        if let Some(next) = self.next.take_if(|next| is_calm && is_ready(next)) {
+        let Some(next) = self.next.take_if(|next| is_calm && is_ready(next)) else { return };
+        if self.next_stands_by {
+            self.outputs.push(Output::Standby(next.relay));
+            net.close(std::mem::replace(&mut self.paths[1], next).conn);
+        } else {
             self.paths.insert(0, next);
             self.paths.drain(2..).for_each(|standby| net.close(standby.conn));
             self.paths[1].deactivate(now);

@@ -93,12 +93,9 @@ pub enum Message {
     Waiting,
     /// To a viewer: the camera has finished. If it stays connected, it gets any later take.
     Ended,
-    /// From the ingest to a busy edge, and from there to one viewer: it should make this its edge
-    /// once that answers. It may also stay.
-    Shift {
-        /// Where.
-        place: Place,
-    },
+    /// From the ingest to a busy relay, and from there to one viewer: it should put another in that
+    /// relay's place once that answers. It may also stay.
+    Shift(Shift),
     /// From a home to a relay of another region, and from there to its viewers: how long media
     /// takes to cross. They shorten their playout delay by it.
     Detour {
@@ -218,6 +215,16 @@ pub struct Holds {
     pub take: TakeId,
     /// By track, the newest frame that it holds with its whole chain.
     pub frames: Vec<Option<Frame>>,
+}
+
+/// One viewer's move to a lighter relay.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Shift {
+    /// Where to.
+    pub place: Place,
+    /// If it is a standby that should move: the edge that its viewer must be on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub beside: Option<RelayId>,
 }
 
 /// The seats that a viewer needs.

@@ -11,7 +11,9 @@ mod sign;
 mod whole;
 
 pub use datagram::{Datagram, Fragment, Media};
-pub use message::{Hello, Holds, MAX_MESSAGE_BYTES, Message, Reason, Refusal, VERSION, Want, Wish};
+pub use message::{
+    Hello, Holds, MAX_MESSAGE_BYTES, Message, Reason, Refusal, Shift, VERSION, Want, Wish,
+};
 pub use report::{Arrivals, Due, Partial, Report, Start, View};
 pub use sign::Sign;
 pub use whole::Piece;

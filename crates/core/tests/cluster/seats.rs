@@ -105,3 +105,18 @@ fn relays_that_are_short_of_cpu_take_no_newcomers_whatever_their_egress() {
     assert!(world.viewers().all(|viewer| viewer.longest_gap.as_ms() <= 500.0));
     assert_eq!(set_load(&mut world, 0, 0.5), Some(RelayId(0)));
 }
+
+#[test]
+fn standbys_move_to_a_relay_that_returns_to_a_full_cluster() {
+    let mut world = running(3, 5.0, 100);
+    let all: Arc<[_]> = world.members.clone().into();
+    world.kill(LATE);
+    world.run(4000);
+    world.start(LATE, &all);
+    world.run(10_000);
+    world.kill(RelayId(0));
+    world.run(700);
+    let seated = edges(&world);
+    let all: usize = seated.values().sum();
+    assert!(seated.len() == 2 && seated.values().all(|&count| count * 3 < all * 2), "{seated:?}");
+}

@@ -2,6 +2,7 @@
 //!
 //! A seed stands for a whole trial, so one that fails can be replayed exactly.
 
+mod crowds;
 mod draw;
 mod losses;
 mod rarities;
@@ -24,6 +25,8 @@ use crate::sim::{self, Options, Sabotage};
 pub const FIRST_LOSS_SEED: u64 = 4_000_000_000;
 /// Those from this one on have regions, tours, whole keyframes or very long outages.
 pub const FIRST_RARE_SEED: u64 = 5_000_000_000;
+/// In those from this one on, the cluster is full.
+pub const FIRST_CROWD_SEED: u64 = 6_000_000_000;
 
 /// One seed's scenario, with all that befalls it.
 pub struct Trial {
@@ -37,7 +40,8 @@ impl Trial {
         let (cast, options) = match seed {
             ..FIRST_LOSS_SEED => draw::draw(seed),
             FIRST_LOSS_SEED..FIRST_RARE_SEED => losses::draw(seed),
-            FIRST_RARE_SEED.. => rarities::draw(seed),
+            FIRST_RARE_SEED..FIRST_CROWD_SEED => rarities::draw(seed),
+            FIRST_CROWD_SEED.. => crowds::draw(seed),
         };
         Self { cast, options: Options { sabotage, ..options } }
     }

@@ -31,6 +31,12 @@ fn regions_tours_whole_keyframes_and_long_outages_break_no_promise() {
     assert!(sweep.failures.is_empty() && sweep.faults > 64, "{sweep:#?}");
 }
 
+#[test]
+fn a_full_cluster_outlives_one_failure_after_another() {
+    let sweep = Sweep::run(FIRST_CROWD_SEED..FIRST_CROWD_SEED + 16, None, || {});
+    assert!(sweep.failures.is_empty() && sweep.refused > 1000, "{sweep:#?}");
+}
+
 /// The same seeds pass without sabotage, as part of [`SEEDS`].
 fn assert_caught(sabotage: Sabotage, violation: &str) {
     let sweep = Sweep::run(FEW_SEEDS, Some(sabotage), || {});

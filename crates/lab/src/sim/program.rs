@@ -94,14 +94,18 @@ impl Program {
         }
     }
 
-    /// Settles the egress between this, the relay's first shard, and its recorder.
-    pub fn share_egress(&mut self, recorder: &mut Self) {
-        if let (Role::Shard(shard), Role::Recorder(it)) = (&mut self.role, &mut recorder.role)
-            && let Some(granted) =
-                shard.share_egress(it.recorder.needed_egress(), recorder.sent_bytes)
-        {
-            it.recorder.set_egress(granted);
+    /// Settles the egress between this, the relay's recorder, and its shards.
+    pub fn share_egress<'a>(&mut self, now: Time, shards: impl Iterator<Item = &'a mut Self>) {
+        let Role::Recorder(recording) = &mut self.role else { return };
+        let (recorder, mut recalled) = (&mut recording.recorder, Rate::ZERO);
+        for program in shards {
+            let Role::Shard(shard) = &mut program.role else { continue };
+            recalled += shard.recalled_egress(self.clock.local(now));
+            if let Some(granted) = shard.share_egress(recorder.needed_egress(), self.sent_bytes) {
+                recorder.set_egress(granted);
+            }
         }
+        recorder.set_recalled_egress(recalled);
     }
 
     /// The relay's disk, if this is its recorder.

@@ -226,8 +226,9 @@ impl Relay {
             self.threads[index].outputs = outputs;
         }
         self.queued_bytes = self.queued_bytes.saturating_sub(self.member.capacity.bytes_in(STEP));
-        if let [first, .., recorder] = &mut self.threads[..] {
-            first.host.machine.share_egress(&mut recorder.host.machine);
+        if let [shards @ .., recorder] = &mut self.threads[..] {
+            let shards = shards.iter_mut().map(|thread| &mut thread.host.machine);
+            recorder.host.machine.share_egress(now + STEP, shards);
         }
         let drained = |thread: &Thread| thread.host.machine.is_drained();
         if self.state == State::Draining && self.threads.iter().all(drained) {

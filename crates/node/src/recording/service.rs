@@ -31,23 +31,30 @@ pub(crate) struct Tap {
     units: Sender<(CallName, Arc<Unit>)>,
     egress: Arc<Egress>,
     recorder: Handle<Recorder>,
+    /// This shard's part of what is recalled.
+    recalled: Rate,
 }
 
 /// What the recorder needs and what it has been granted, in bits a second; 0 until known.
 #[derive(Default)]
 struct Egress {
-    urgent: AtomicI64,
-    steady: AtomicI64,
+    needs: [AtomicI64; 3],
     granted: AtomicI64,
+    recalled: AtomicI64,
 }
 
 impl Tap {
     /// Takes a shard's units for the recorder, and settles the egress between the two.
-    pub fn serve(&self, shard: &mut Shard) {
+    pub fn serve(&mut self, now: Time, shard: &mut Shard) {
         shard.recorded().for_each(|recorded| drop(self.units.try_send(recorded)));
-        let Egress { urgent, steady, .. } = &*self.egress;
-        let needed =
-            Need { urgent: Rate(urgent.load(Relaxed)), steady: Rate(steady.load(Relaxed)) };
+        let recalled = shard.recalled_egress(now);
+        let more = recalled - std::mem::replace(&mut self.recalled, recalled);
+        if more != Rate::ZERO {
+            self.egress.recalled.fetch_add(more.0, Relaxed);
+        }
+        let [urgent, pressing, steady] =
+            self.egress.needs.each_ref().map(|it| Rate(it.load(Relaxed)));
+        let needed = Need { urgent, pressing, steady };
         if let Some(granted) = shard.share_egress(needed, self.recorder.meter().sent_bytes()) {
             self.egress.granted.store(granted.0, Relaxed);
         }
@@ -64,7 +71,8 @@ pub(crate) fn start(
 ) -> io::Result<(Running<Recorder>, Tap)> {
     let runner = Runner::new(socket, Host::new(&transport.clone().bulk(), recorder), TURN)?;
     let (units, tapped) = crossbeam_channel::bounded(MAX_TAPPED);
-    let tap = Tap { units, egress: Arc::default(), recorder: runner.handle() };
+    let tap =
+        Tap { units, egress: Arc::default(), recorder: runner.handle(), recalled: Rate::ZERO };
     // Events answer requests, which the recorder bounds. None may be dropped.
     let (events, answers) = crossbeam_channel::unbounded();
     let (handle, egress) = (runner.handle(), tap.egress.clone());
@@ -81,9 +89,11 @@ pub(crate) fn start(
         for (call, unit) in tapped.try_iter().take(tapped.len()) {
             recorder.record(now, call, unit);
         }
-        let Need { urgent, steady } = recorder.needed_egress();
-        egress.urgent.store(urgent.0, Relaxed);
-        egress.steady.store(steady.0, Relaxed);
+        let Need { urgent, pressing, steady } = recorder.needed_egress();
+        for (shared, need) in egress.needs.iter().zip([urgent, pressing, steady]) {
+            shared.store(need.0, Relaxed);
+        }
+        recorder.set_recalled_egress(Rate(egress.recalled.load(Relaxed)));
         if let granted @ 1.. = egress.granted.load(Relaxed) {
             recorder.set_egress(Rate(granted));
         }

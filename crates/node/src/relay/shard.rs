@@ -41,6 +41,7 @@ pub(super) fn spawn_all(
         runner.spawn(&format!("shard-{index}"), move |now, shard, _| {
             chores.post_mail(shard);
             chores.report_load(now, shard);
+            chores.tap.serve(now, shard);
         })
     };
     runners.into_iter().enumerate().map(spawn).collect()
@@ -73,7 +74,6 @@ impl Chores {
     }
 
     fn post_mail(&mut self, shard: &mut Shard) {
-        self.tap.serve(shard);
         shard.outbox().for_each(|(to, mail)| self.bags[to].push(mail));
         for (bag, to) in self.bags.iter_mut().zip(&self.shards).filter(|(bag, _)| !bag.is_empty()) {
             let bag = std::mem::take(bag);

@@ -173,7 +173,7 @@ export class Client implements Guest {
         path.detour = ms(message.ms);
         break;
       case "shift":
-        if (path === this.paths.all[0]) this.shift.next ??= this.seats.sit(now, message.place);
+        this.shift.begin(path, "beside" in message, () => this.seats.sit(now, message.place));
         break;
       case "seats":
         // In place of a welcome: its ticket was no longer good, and it has been admitted afresh.

@@ -2,7 +2,8 @@
  * Moving to a lighter relay when asked to, without a moment in which either relay is alone.
  *
  * The viewer opens a third path and keeps the other two until that has shown a live base. It then
- * becomes the edge, the old edge becomes the standby, and only then is the old standby closed.
+ * becomes the edge, the old edge becomes the standby, and only then is the old standby closed. If
+ * it was the standby that asked, the new path simply takes its place.
  */
 
 import type { NetEvent } from "../net";
@@ -18,8 +19,16 @@ const SHIFT_PATIENCE = ms(2000);
 export class Shift {
   /** The relay that the viewer has been asked to move to. */
   next: Path | undefined;
+  /** Whether that is to replace the standby, and not the edge. */
+  private standsBy = false;
 
   constructor(private readonly paths: Paths) {}
+
+  /** Takes a relay's request to move, unless a move is under way. */
+  begin(asker: Path, standsBy: boolean, dial: () => Path): void {
+    if (this.next || asker !== this.paths.all[Number(standsBy)]) return;
+    [this.next, this.standsBy] = [dial(), standsBy];
+  }
 
   /** Takes an event on the third path. */
   onEvent(now: Micros, next: Path, event: NetEvent): void {
@@ -42,8 +51,8 @@ export class Shift {
     const ready = next.isReady(now) && !next.sign.alone && next.place.relay !== edge.place.relay;
     if (!calm || !ready || edge.isWorking(now)) return;
     this.next = undefined;
-    edge.deactivate(now);
-    paths.replace(now, [next, edge]);
+    if (!this.standsBy) edge.deactivate(now);
+    paths.replace(now, this.standsBy ? [edge, next] : [next, edge]);
   }
 
   private drop(): void {

@@ -44,7 +44,7 @@ export type Answer =
   | { type: "seats"; places: Place[]; ticket: string; take: Take | null }
   | { type: "welcome"; relay: number }
   | { type: "estimate"; rate: number }
-  | { type: "shift"; place: Place }
+  | { type: "shift"; place: Place; beside?: number }
   | { type: "detour"; ms: number }
   | { type: "ticket"; ticket: string }
   | ({ type: "take" } & Take)

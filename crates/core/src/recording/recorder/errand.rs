@@ -12,24 +12,33 @@ use crate::recording::{FrameSet, Key};
 const RESCUE: Pace =
     Pace { window_bytes: 32 << 20, backlog: Span::ms(100), within: Span::ms(1500) };
 /// Frames that a camera is waiting for have room beyond a rescue's.
-const LIVE: Pace = Pace { window_bytes: 48 << 20, backlog: Span::ms(200), within: Span::ms(1000) };
+const LIVE: Pace = Pace { window_bytes: 48 << 20, backlog: Span::ms(200), within: Span::ms(300) };
 /// Third copies have less, and are ordered only while nothing else is waiting.
-const SPARE: Pace = Pace { window_bytes: 16 << 20, backlog: Span::ms(60), within: Span::ms(2000) };
+const SPARE: Pace = Pace { window_bytes: 16 << 20, backlog: Span::ms(60), within: Span::ms(500) };
 /// No window holds more than it sends in this time: after an outage, all of it leaves at once.
 const UNCONFIRMED: Span = Span::ms(400);
 /// A rescue that takes longer than this, as of a whole archive, goes on in what viewers leave.
 const HURRY_FOR: Span = Span::ms(15_000);
-/// A take that is behind catches up at this many times its own rate, unless egress is idle.
-const CATCH_UP: f64 = 1.5;
-/// Cameras are served before a rescue only if that cannot take more than this share of the egress.
-const LIVE_SHARE: f64 = 0.1;
+/// Unless egress is idle, saving catches up at this many times the take's rate, and third copies at
+/// the second. They matter only for the failure after next, and viewers' tiles make way for them.
+const CATCH_UP: f64 = 2.0;
+const SPARE_CATCH_UP: f64 = 1.2;
+/// Saving new frames goes before a rescue only while that can still end this soon after the loss was
+/// noticed, which leaves half of the time until the next failure to spare.
+const RESCUED_WITHIN: Span = Span::ms(4000);
+/// And again once it could not end by that failure anyway, even at this many times the present rate:
+/// a rescue of hours must not stop all saving.
+const NEXT_FAILURE: Span = Span::ms(8500);
+const HOPE: f64 = 1.5;
 
 /// The egress that a recorder needs even if live tiles must make way. Mostly none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Need {
-    /// For saved frames that have only one copy. They cannot be replaced, and yield only to bases.
+    /// For saved frames that have only one copy, and frames that cameras are waiting for.
     pub urgent: Rate,
-    /// To keep up with running takes.
+    /// The part of that which cannot wait even for new frames to be saved.
+    pub pressing: Rate,
+    /// For third copies of running takes.
     pub steady: Rate,
 }
 
@@ -50,18 +59,23 @@ pub(super) struct Errand {
     frame_bytes: usize,
     /// The rate at which the take grows.
     growth: Rate,
+    /// When its latest loss of a copy was noticed.
+    lost_at: Time,
 }
 
 impl Errand {
     pub fn new(tape: &Tape, to: RelayId, frames: FrameSet) -> Self {
-        let &Tape { ref manifest, frame_bytes, .. } = tape;
-        let growth =
-            tape.session.as_ref().map(|_| Rate::of(frame_bytes, manifest.take.frame_span()));
-        Self { key: manifest.key(), to, frames, frame_bytes, growth: growth.unwrap_or_default() }
+        let &Tape { ref manifest, frame_bytes, single: (_, lost_at), .. } = tape;
+        Self { key: manifest.key(), to, frames, frame_bytes, growth: tape.growth(), lost_at }
     }
 
-    fn rate(&self, pace: &Pace) -> Rate {
-        Rate::of(self.frames.len().saturating_mul(self.frame_bytes), pace.within)
+    fn rate(&self, within: Span) -> Rate {
+        Rate::of(self.frames.len().saturating_mul(self.frame_bytes), within)
+    }
+
+    /// The rate at which a rescue ends so long after its loss was noticed, or else soon.
+    fn rate_by(&self, now: Time, after: Span) -> Rate {
+        self.rate((self.lost_at + after - now).max(RESCUE.within))
     }
 }
 
@@ -76,6 +90,8 @@ pub(super) struct Errands {
     pub tails: Vec<Errand>,
     /// Third copies.
     pub spare: Vec<Errand>,
+    /// What the relay sends second homes, for the takes of which it is the ingest.
+    pub growth: Rate,
 }
 
 fn total(errands: &[Errand], part: impl Fn(&Errand) -> Rate) -> Rate {
@@ -105,16 +121,24 @@ impl Hurry {
 
 impl Recorder {
     /// Orders as many copies as there is room for, and works out what egress they need.
-    pub(super) fn copy(&mut self, now: Time, Errands { live, rescue, tails, spare }: Errands) {
-        let steady = |errands, pace| total(errands, |it| it.rate(pace).min(it.growth * CATCH_UP));
-        let urgent = |errands| total(errands, |errand| errand.rate(&RESCUE));
-        self.need = Need {
-            urgent: self.hurry.update(now, urgent(&rescue) + urgent(&tails)),
-            steady: steady(&live, &LIVE) + steady(&spare, &SPARE),
+    pub(super) fn copy(&mut self, now: Time, errands: Errands) {
+        let Errands { live, rescue, tails, spare, growth } = errands;
+        let waiting = total(&live, |it| it.rate(LIVE.within).min(it.growth * CATCH_UP));
+        let third = |take: &[Errand]| {
+            total(take, |it| it.rate(SPARE.within)).min(take[0].growth * SPARE_CATCH_UP)
         };
+        let steady =
+            spare.chunk_by(|a, b| a.key == b.key).map(third).fold(Rate::ZERO, |a, b| a + b);
+        let single = |part: &dyn Fn(&Errand) -> Rate| total(&rescue, part) + total(&tails, part);
+        let urgent = self.hurry.update(now, single(&|errand| errand.rate(RESCUE.within)));
+        let has_hope =
+            single(&|it| it.rate_by(now, NEXT_FAILURE)) < (self.outbox.rate + growth) * HOPE;
+        let pressing = single(&|it| it.rate_by(now, RESCUED_WITHIN)).min(urgent);
+        let pressing = if has_hope { pressing } else { Rate::ZERO };
+        self.need = Need { urgent: urgent + waiting, pressing, steady };
         // A camera can send its frames again, so when egress is short it is the one to wait.
-        let is_short = total(&live, |errand| errand.growth) > self.outbox.rate * LIVE_SHARE;
-        let order = match is_short && self.need.urgent > Rate::ZERO {
+        let is_short = pressing + total(&live, |errand| errand.growth) > self.outbox.rate;
+        let order = match is_short && pressing > Rate::ZERO {
             true => vec![(rescue, RESCUE), (tails, RESCUE), (live, SPARE)],
             false => vec![(live, LIVE), (rescue, RESCUE), (tails, RESCUE), (spare, SPARE)],
         };

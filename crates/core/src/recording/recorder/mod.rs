@@ -140,6 +140,11 @@ impl Recorder {
         self.outbox.rate = granted;
     }
 
+    /// Tells it how much of that all shards together have recalled, for the moment.
+    pub fn set_recalled_egress(&mut self, recalled: Rate) {
+        self.outbox.recalled = recalled;
+    }
+
     /// Takes in a unit that has reached this relay as a home of a recorded call.
     pub fn record(&mut self, now: Time, call: CallName, unit: Arc<Unit>) {
         let key = Key { call, take: unit.header.take };

@@ -29,6 +29,8 @@ struct Queue {
 #[derive(Debug)]
 pub(super) struct Outbox {
     pub rate: Rate,
+    /// The part of that which it must do without for the moment.
+    pub recalled: Rate,
     /// Frames being read: whom they are for, and their likely size.
     reading: BTreeMap<(Key, Frame), (Vec<ConnId>, usize)>,
     queues: BTreeMap<ConnId, Queue>,
@@ -59,6 +61,7 @@ impl Outbox {
         let (reading, queues, ahead_at) = Default::default();
         Self {
             rate,
+            recalled: Rate::ZERO,
             reading,
             queues,
             bytes: 0,
@@ -123,7 +126,7 @@ impl Outbox {
     }
 
     pub fn send(&mut self, now: Time, net: &mut dyn Net) {
-        let earned = self.rate.bytes_in(now - self.ahead_at);
+        let earned = (self.rate - self.recalled).max(Rate::ZERO).bytes_in(now - self.ahead_at);
         (self.ahead_bytes, self.ahead_at) = (self.ahead_bytes.saturating_sub(earned), now);
         while self.ahead_bytes <= self.rate.bytes_in(BURST)
             && let Some(conn) = self.next_turn()

@@ -38,10 +38,15 @@ impl Recorder {
         let Some(tape) = self.tapes.get_mut(key) else { return };
         tape.age(now);
         tape.copying = false;
+        if tape.manifest.pair.relays.first() == Some(&self.me) {
+            errands.growth += tape.growth();
+        }
         let Some(Census { single, shared }) = census else { return };
         tape.lacking_copy = single.len();
         let (later, has_camera) = (single.since(tape.manifest.saved.end()), tape.has_camera(now));
-        let rescue = self.errand(key, single.without(&later), &partners);
+        let saved = single.without(&later);
+        tape.single = (saved.len(), if saved.len() > tape.single.0 { now } else { tape.single.1 });
+        let rescue = self.errand(key, saved, &partners);
         let tail = self.errand(key, later, &partners).filter(|_| !has_camera);
 
         let mut spare = Vec::new();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crate::machine::ConnId;
 use crate::member::RelayId;
-use crate::quantity::{Span, Time};
+use crate::quantity::{Rate, Span, Time};
 use crate::recording::intake::Intake;
 use crate::recording::{FrameSet, Holding, Manifest, RecordedFrame};
 use crate::unit::{Frame, Unit};
@@ -75,6 +75,8 @@ pub(super) struct Tape {
     pub candidates: Vec<RelayId>,
     /// How many frames no partner is known to hold.
     pub lacking_copy: usize,
+    /// How many of those are saved ones, and when they last became more.
+    pub single: (usize, Time),
     /// Whether it has frames that are short of copies, and a partner to send them to.
     pub copying: bool,
 }
@@ -99,6 +101,7 @@ impl Tape {
             consultations: BTreeMap::new(),
             candidates: Vec::new(),
             lacking_copy: 0,
+            single: (0, now),
             copying: false,
         }
     }
@@ -141,6 +144,12 @@ impl Tape {
             return None;
         }
         self.session.as_mut()?.intake.insert(unit)
+    }
+
+    /// The rate at which it grows.
+    pub fn growth(&self) -> Rate {
+        let rate = Rate::of(self.frame_bytes, self.manifest.take.frame_span());
+        if self.session.is_some() { rate } else { Rate::ZERO }
     }
 
     pub fn has(&self, frame: Frame) -> bool {

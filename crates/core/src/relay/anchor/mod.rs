@@ -252,7 +252,7 @@ impl Anchor {
             Message::Holds(holds) if !link.dialled => link.holds = Some(holds),
             Message::Seat { ask, newcomer, wish } => self.on_seat((conn, ask), newcomer, wish, cx),
             Message::Seated { ask, places } => self.on_seated(ask, places, cx),
-            Message::Shift { place } => self.on_shift(place, cx),
+            Message::Shift(shift) => self.on_shift(shift, cx),
             Message::Detour { ms } if link.dialled => link.detour_ms = ms,
             Message::Refused(_) => cx.close(conn),
             _ => return Err(misbehaved("a relay may not send that")),

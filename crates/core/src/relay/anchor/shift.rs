@@ -1,11 +1,11 @@
-//! The ingest evens out a tour's seats, and its edges ask the viewers to move.
+//! The ingest evens out a call's seats, and the relays that have them ask the viewers to move.
 
 use super::Anchor;
-use crate::member::Place;
+
 use crate::quantity::Span;
 use crate::relay::context::Context;
-use crate::relay::mail::Letter;
-use crate::wire::Message;
+use crate::relay::mail::{Interest, Letter};
+use crate::wire::{Message, Shift};
 
 /// Rounds are one to two times this apart: long enough for the loads to show the last one, and at
 /// random so that tours do not act in step.
@@ -22,23 +22,25 @@ impl Anchor {
         self.desk.shift_at = cx.now + SHIFT_EVERY * (1.0 + cx.shard.random.f64());
         let call = self.call.clone();
         let outlook = self.outlook(&call, &homes, cx);
-        for (edge, place) in self.desk.roster.shifts(cx.now, outlook) {
-            if edge == cx.shard.id() {
-                self.on_shift(place, cx);
-            } else if let Some(conn) = self.links.living(cx.now, edge) {
-                cx.net.send(conn, Message::Shift { place });
+        for (from, shift) in self.desk.roster.shifts(cx.now, outlook, &mut cx.shard.random) {
+            if from == cx.shard.id() {
+                self.on_shift(shift, cx);
+            } else if let Some(conn) = self.links.living(cx.now, from) {
+                cx.net.send(conn, Message::Shift(shift));
             }
         }
     }
 
-    /// Passes a move to a shard, drawn by how many of the call's viewers it has.
-    pub(super) fn on_shift(&mut self, place: Place, cx: &mut Context<'_>) {
-        let viewers: u32 = self.audiences.values().map(|audience| audience.viewers).sum();
-        let mut left = cx.shard.random.u32(..viewers.max(1));
+    /// Passes a move to a shard, drawn by how many of the call's viewers it has, or evenly for a standby.
+    pub(super) fn on_shift(&mut self, shift: Shift, cx: &mut Context<'_>) {
+        let weight =
+            |audience: &Interest| if shift.beside.is_some() { 1 } else { audience.viewers };
+        let mut left =
+            cx.shard.random.u32(..self.audiences.values().map(weight).sum::<u32>().max(1));
         for (&shard, audience) in &self.audiences {
-            match left.checked_sub(audience.viewers) {
+            match left.checked_sub(weight(audience)) {
                 Some(rest) => left = rest,
-                None => return cx.shard.post(shard, Letter::Shift(self.call.clone(), place)),
+                None => return cx.shard.post(shard, Letter::Shift(self.call.clone(), shift)),
             }
         }
     }

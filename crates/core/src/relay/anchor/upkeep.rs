@@ -48,9 +48,7 @@ impl Anchor {
         let keyframes =
             self.cache.as_ref().map_or(Rate::ZERO, |it| claim(it) - it.take().base_rate);
         usage.work += TRUNK_WORK * u32::from(homes.ingest == cx.shard.id());
-        if homes.record && homes.include(cx.shard.id()) {
-            usage.recordings += Ceiling::Recording.select(Want::Recorded, true).rate(&homes.take);
-        }
+
         for link in self.links.open.values().filter(|link| link.is_alive(cx.now)) {
             usage.work += TRUNK_WORK * u32::from(link.pull.want > Want::Base);
             if link.pull.want >= Want::Base {
@@ -137,7 +135,9 @@ impl Anchor {
         Load {
             member: cx.shard.config.member.clone(),
             committed: summary.committed,
+            firm: summary.firm,
             reserved: summary.reserved,
+            reserved_for: summary.reserved_for,
             demand: summary.demand,
             strained: summary.strained,
             work: summary.work.clone(),
