@@ -24,7 +24,8 @@ const MAX_SHIFTS: usize = 256;
 
 /// A relay that is too full sheds one in this many of a call's viewers in each round.
 const RELIEF_ROUNDS: u32 = 4;
-/// Standbys move only to a relay that a failure would leave this much less full.
+/// Standbys move twice as fast, and only to a relay that a failure would leave this much less full.
+const STANDBY_ROUNDS: u32 = 2;
 const SAFER_BY: f64 = 0.05;
 
 /// Moves, each with the relay that should ask a viewer to make it.
@@ -70,10 +71,11 @@ impl Roster {
         let (beside, viewers, region) = (edge.id(), edge.seated(), exposed.region().to_owned());
         let (mut exposure, step) = (exposed.exposure(claim), claim / exposed.load.member.capacity);
         let mut shifts = Vec::new();
-        for _ in 0..viewers.div_ceil(RELIEF_ROUNDS).min(MAX_SHIFTS as u32) {
-            let others = self.relays.values_mut().filter(|it| {
-                ![from, beside].contains(&it.id()) && it.is_in(&region) && !it.is_shunned()
-            });
+        for _ in 0..viewers.div_ceil(STANDBY_ROUNDS).min(MAX_SHIFTS as u32) {
+            let others = self
+                .relays
+                .values_mut()
+                .filter(|it| ![from, beside].contains(&it.id()) && it.is_in(&region));
             let to = others.min_by(|a, b| a.exposure(claim).total_cmp(&b.exposure(claim)))?;
             exposure -= step;
             if to.exposure(claim) + step + SAFER_BY > exposure {

@@ -174,7 +174,7 @@ fn a_relay_that_returns_to_a_full_cluster_takes_standbys_and_no_newcomers() {
     let shifts = home.ask(|home, outlook| home.roster.shifts(Time(0), outlook, &mut home.random));
     let moves = tally(shifts.iter().map(|(from, it)| (from.0, it.beside, it.place.relay.0)));
     let [first, second] = [0, 1].map(|relay| Some(RelayId(relay)));
-    assert_eq!(moves, [((0, second, 2), 150), ((1, first, 2), 150)].into());
+    assert_eq!(moves, [((0, second, 2), 256), ((1, first, 2), 256)].into());
 }
 
 #[test]

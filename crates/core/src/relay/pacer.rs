@@ -21,7 +21,7 @@ const SPARE_DEPTH: Span = Span::ms(16);
 const TILES_DEPTH: Span = Span::ms(10);
 /// The recorder's copies go before all tiles, and stop while the queue is deeper than this.
 const COPIES_DEPTH: Span = Span::ms(14);
-/// So does the ingest's, once a viewer is this long past its turn.
+/// So does the ingest's to a relay without viewers, once one of its own is this long past its turn.
 const STARVING_AFTER: Span = Span::ms(120);
 /// A trunk sends at least a packet's worth, or waits.
 const LEAST_BURST_BYTES: usize = 1200;
@@ -125,10 +125,13 @@ impl Pacer {
     }
 
     /// The most that a trunk may send now, and the most of that which may be tiles.
-    pub fn trunk_limits(&self, now: Time, is_spare: bool) -> [usize; 2] {
+    pub fn trunk_limits(&self, now: Time, is_spare: bool, is_watched: bool) -> [usize; 2] {
         let is_starving = self.waiting.peek().is_some_and(|first| now - first.0.0 > STARVING_AFTER);
-        let depths =
-            if is_spare || is_starving { [SPARE_DEPTH, TRUNK_DEPTHS[1]] } else { TRUNK_DEPTHS };
+        let depths = if is_spare || (is_starving && !is_watched) {
+            [SPARE_DEPTH, TRUNK_DEPTHS[1]]
+        } else {
+            TRUNK_DEPTHS
+        };
         depths.map(|depth| match depth - self.queue(now) {
             free if free > Span::ZERO => self.rate.bytes_in(free).max(LEAST_BURST_BYTES),
             _ => 0,

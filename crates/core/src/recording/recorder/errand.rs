@@ -30,6 +30,8 @@ const RESCUED_WITHIN: Span = Span::ms(4000);
 /// a rescue of hours must not stop all saving.
 const NEXT_FAILURE: Span = Span::ms(8500);
 const HOPE: f64 = 1.5;
+/// It always does if that cannot take more than this share of the egress.
+const LIVE_SHARE: f64 = 0.1;
 
 /// The egress that a recorder needs even if live tiles must make way. Mostly none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -71,11 +73,6 @@ impl Errand {
 
     fn rate(&self, within: Span) -> Rate {
         Rate::of(self.frames.len().saturating_mul(self.frame_bytes), within)
-    }
-
-    /// The rate at which a rescue ends so long after its loss was noticed, or else soon.
-    fn rate_by(&self, now: Time, after: Span) -> Rate {
-        self.rate((self.lost_at + after - now).max(RESCUE.within))
     }
 }
 
@@ -131,14 +128,14 @@ impl Recorder {
             spare.chunk_by(|a, b| a.key == b.key).map(third).fold(Rate::ZERO, |a, b| a + b);
         let single = |part: &dyn Fn(&Errand) -> Rate| total(&rescue, part) + total(&tails, part);
         let urgent = self.hurry.update(now, single(&|errand| errand.rate(RESCUE.within)));
-        let has_hope =
-            single(&|it| it.rate_by(now, NEXT_FAILURE)) < (self.outbox.rate + growth) * HOPE;
-        let pressing = single(&|it| it.rate_by(now, RESCUED_WITHIN)).min(urgent);
-        let pressing = if has_hope { pressing } else { Rate::ZERO };
-        self.need = Need { urgent: urgent + waiting, pressing, steady };
+        let needed = |after, least| single(&|it| it.rate((it.lost_at + after - now).max(least)));
+        let has_hope = needed(NEXT_FAILURE, RESCUE.within) < (self.outbox.rate + growth) * HOPE;
+        let in_time = if has_hope { needed(RESCUED_WITHIN, Span::ms(1)) } else { Rate::ZERO };
+        self.need = Need { urgent: urgent + waiting, pressing: in_time.min(urgent), steady };
         // A camera can send its frames again, so when egress is short it is the one to wait.
-        let is_short = pressing + total(&live, |errand| errand.growth) > self.outbox.rate;
-        let order = match is_short && pressing > Rate::ZERO {
+        let spared = (self.outbox.rate - in_time).max(self.outbox.rate * LIVE_SHARE);
+        let is_short = total(&live, |errand| errand.growth) > spared;
+        let order = match is_short && self.need.pressing > Rate::ZERO {
             true => vec![(rescue, RESCUE), (tails, RESCUE), (live, SPARE)],
             false => vec![(live, LIVE), (rescue, RESCUE), (tails, RESCUE), (spare, SPARE)],
         };

@@ -156,7 +156,7 @@ impl Link {
         self.inlet.wake(cx.now, conn, cx.net);
         let outlet = self.outlet.as_mut().filter(|it| it.trunk.deadline() <= cx.now);
         let Some(outlet) = outlet else { return 0 };
-        let limits = cx.shard.pacer.trunk_limits(cx.now, is_spare);
+        let limits = cx.shard.pacer.trunk_limits(cx.now, is_spare, self.pull.want == Want::All);
         let sent = outlet.trunk.wake_within(cx.now, limits, conn, cx.net);
         cx.shard.pacer.spend_on_trunk(cx.now, sent);
         cx.shard.counters.bytes_to_relays += sent as u64;

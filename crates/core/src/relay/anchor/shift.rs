@@ -10,6 +10,8 @@ use crate::wire::{Message, Shift};
 /// Rounds are one to two times this apart: long enough for the loads to show the last one, and at
 /// random so that tours do not act in step.
 const SHIFT_EVERY: Span = Span::ms(1500);
+/// The same after a round in which nobody had to move.
+const LOOK_EVERY: Span = Span::ms(500);
 
 impl Anchor {
     /// Starts a round of moves, if this is the ingest and one is due.
@@ -19,10 +21,13 @@ impl Anchor {
         else {
             return;
         };
-        self.desk.shift_at = cx.now + SHIFT_EVERY * (1.0 + cx.shard.random.f64());
+
         let call = self.call.clone();
         let outlook = self.outlook(&call, &homes, cx);
-        for (from, shift) in self.desk.roster.shifts(cx.now, outlook, &mut cx.shard.random) {
+        let shifts = self.desk.roster.shifts(cx.now, outlook, &mut cx.shard.random);
+        let pause = if shifts.is_empty() { LOOK_EVERY } else { SHIFT_EVERY };
+        self.desk.shift_at = cx.now + pause * (1.0 + cx.shard.random.f64());
+        for (from, shift) in shifts {
             if from == cx.shard.id() {
                 self.on_shift(shift, cx);
             } else if let Some(conn) = self.links.living(cx.now, from) {
