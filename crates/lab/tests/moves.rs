@@ -5,10 +5,10 @@ use panorelay_lab::judge::judge;
 use panorelay_lab::scenario::Scenario;
 use panorelay_lab::sim::{self, Options};
 
-/// Runs `scenarios/moves.toml` with this kind of fault.
-fn assert_no_violation(fault: &str) {
-    let text = include_str!("../../../scenarios/moves.toml").replace("drain", fault);
-    let cast = Cast::new(Scenario::parse(&text).unwrap(), None).unwrap();
+const MOVES: &str = include_str!("../../../scenarios/moves.toml");
+
+fn assert_no_violation(scenario: &str) {
+    let cast = Cast::new(Scenario::parse(scenario).unwrap(), None).unwrap();
     let history = sim::run(&cast, &Options::default(), |_| {});
     let report = judge(&cast, history.run, &history.viewers, None).unwrap();
     assert_eq!(report.violations, Default::default(), "{}", report.summary());
@@ -16,10 +16,31 @@ fn assert_no_violation(fault: &str) {
 
 #[test]
 fn nobody_freezes_who_is_drained_as_the_link_falls() {
-    assert_no_violation("drain");
+    assert_no_violation(MOVES);
 }
 
 #[test]
 fn a_relay_that_wakes_from_a_pause_does_not_flood_those_who_have_left_it() {
-    assert_no_violation("pause");
+    assert_no_violation(&MOVES.replace("drain", "pause"));
+}
+
+/// So far away, one lost report makes a standby seem mute, and it is only offered a start.
+#[test]
+fn a_standby_that_takes_up_an_offer_becomes_the_edge() {
+    assert_no_violation(
+        "name = 'offers'
+        duration_s = 28
+        cluster = { relays = 3, threads = 1, egress_mbps = 2000 }
+        events = [
+            { at_s = 6, fault = { kind = 'kill', relay = 0, for_s = 2.5 } },
+            { at_s = 12, fault = { kind = 'kill', relay = 1, for_s = 2.5 } },
+            { at_s = 18, fault = { kind = 'kill', relay = 2, for_s = 2.5 } },
+            { at_s = 24, fault = { kind = 'kill', relay = 0 } },
+        ]
+        [[calls]]
+        count = 5
+        viewers = 20
+        camera = { top_mbps = 6, grid = [4, 2] }
+        audience = [{ head = { model = 'still' }, link = { mbps = 3, rtt_ms = 250, loss = 0.005 } }]",
+    );
 }

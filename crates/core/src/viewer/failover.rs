@@ -110,10 +110,12 @@ impl Viewer {
         let base_rate = self.screen.take().map_or(Rate::ZERO, |take| take.base_rate);
         let patience = frame + if edge.is_working(now) { WORKING_GRACE } else { Span::ZERO };
         let busy = base_rate * CATCHING_UP;
+        // What an offer brings is no excuse for the edge.
+        let is_queued = self.meter.flow(now) >= busy && !standby.is_offering();
         let stands_since = self.shown_at.map(|shown| shown.max(edge.restarted));
         let is_frozen = stands_since.is_some_and(|since| late_for(since) > FROZEN + patience);
         quiet_for(edge.heard) > SILENCE
-            || (late_for(edge.vouched) > STALL + patience && self.meter.flow(now) < busy)
+            || (late_for(edge.vouched) > STALL + patience && !is_queued)
             || (is_frozen && edge.base_rate(now) < busy)
     }
 }
@@ -155,8 +157,7 @@ fn is_steady(now: Time, edge: &Path, standby: &Path) -> bool {
 
 /// Whether the standby is being asked though the edge has kept up with it.
 fn was_false_alarm(edge: &Path, standby: &Path) -> bool {
-    let is_asked = standby.is_active() || standby.is_offering();
-    is_asked && edge.has_started() && edge.newest >= standby.newest
+    standby.is_asked() && edge.has_started() && edge.newest >= standby.newest
 }
 
 /// Whether the base that is coming on one path is well ahead of that on another.

@@ -237,7 +237,7 @@ impl Viewer {
         }
         self.meter.on_packet(now, media.encoded_len());
         self.paths[index].on_media(now, media);
-        if !self.paths[index].is_active() && !self.paths[0].has_started() {
+        if !self.paths[index].is_asked() && !self.paths[0].has_started() {
             // The new edge's answer is queued behind what the old one sent.
             self.paths[0].heard = now;
         }

@@ -130,6 +130,11 @@ impl Path {
         self.active_since.is_some()
     }
 
+    /// Whether it is being asked for media, or has been offered a start.
+    pub fn is_asked(&self) -> bool {
+        self.is_active() || self.start.is_some()
+    }
+
     /// Whether it is being asked for media, and has answered that.
     pub fn has_started(&self) -> bool {
         self.is_active() && self.start.is_none()

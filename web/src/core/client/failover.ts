@@ -85,7 +85,7 @@ export class Paths {
     path.onMedia(now, media);
     const [edge] = this.all;
     // The new edge's answer is queued behind what the old one sent.
-    if (edge && !path.active && !edge.started) edge.heard = now;
+    if (edge && !path.asked && !edge.started) edge.heard = now;
   }
 
   /** Goes on with these paths, the first as the edge, and closes any others. */
@@ -100,13 +100,12 @@ export class Paths {
     const [edge, standby] = this.all;
     this.turnTo(now, edge);
     if (!edge || !standby) return;
-    const isAsked = standby.active || standby.offering;
     if (shouldLeave(now, edge, standby, isPrompt) || leads(now, standby, edge)) {
       edge.deactivate(now);
       this.replace(now, [standby, edge]);
     } else if (this.doubts(now, edge, standby)) {
       this.askStandby(now, edge, standby);
-    } else if (isAsked && edge.started && standby.leadOver(edge) <= 0) {
+    } else if (standby.asked && edge.started && standby.leadOver(edge) <= 0) {
       standby.deactivate(now);
       edge.reprieve(now);
     } else if (
@@ -155,10 +154,12 @@ export class Paths {
     const lateFor = (since: Micros) => quietFor(Math.max(since, standby.starved));
     const patience = this.frameSpan + (edge.isWorking(now) ? WORKING_GRACE : 0);
     const busy = (this.take?.base_rate ?? 0) * CATCHING_UP;
+    // What an offer brings is no excuse for the edge.
+    const isQueued = this.meter.flow(now) >= busy && !standby.offering;
     const standsSince = Math.max(this.shownAt ?? NEVER, edge.restarted);
     return (
       quietFor(edge.heard) > SILENCE ||
-      (lateFor(edge.vouched) > STALL + patience && this.meter.flow(now) < busy) ||
+      (lateFor(edge.vouched) > STALL + patience && !isQueued) ||
       (lateFor(standsSince) > FROZEN + patience && edge.baseRate(now) < busy)
     );
   }

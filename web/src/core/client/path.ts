@@ -107,6 +107,11 @@ export class Path {
     return this.activeSince !== undefined;
   }
 
+  /** Whether it is being asked for media, or has been offered a start. */
+  get asked(): boolean {
+    return this.active || !!this.start;
+  }
+
   /** Whether it is being asked for media, and has answered that. */
   get started(): boolean {
     return this.active && !this.start;
@@ -193,7 +198,7 @@ export class Path {
   }
 
   deactivate(now: Micros): void {
-    if (this.active || this.start) this.reportBy(now);
+    if (this.asked) this.reportBy(now);
     this.activeSince = this.start = undefined;
   }
 
