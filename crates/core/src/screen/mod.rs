@@ -125,6 +125,11 @@ impl Screen {
         self.showing.as_ref().is_none_or(|showing| showing.is_prompt(now))
     }
 
+    /// When a frame of the base last came to be whole, with all its chain.
+    pub fn restocked(&self) -> Option<Time> {
+        self.showing.as_ref()?.restocked
+    }
+
     /// When [`Self::poll`] is next needed.
     pub fn deadline(&self) -> Time {
         self.showing.as_ref().and_then(Showing::deadline).unwrap_or(Time::NEVER)

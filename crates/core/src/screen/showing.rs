@@ -69,6 +69,8 @@ pub(super) struct Showing {
     delay: Span,
     /// The frames not yet shown whose base can be decoded, in order.
     waiting: VecDeque<Stamp>,
+    /// When one was last added.
+    pub restocked: Option<Time>,
     /// The newest frame of which some base has come.
     newest: Option<Stamp>,
     /// The same among its keyframes.
@@ -94,6 +96,7 @@ impl Showing {
             transit: RecentMin::new(TRANSIT_MEMORY),
             delay: FIRST_DELAY.min(settings.delay),
             waiting: VecDeque::new(),
+            restocked: None,
             newest: None,
             keyframe: None,
             first_by: if is_first { Time::NEVER } else { Time(i64::MIN) },
@@ -119,6 +122,7 @@ impl Showing {
         for header in self.stock.add(header) {
             if header.track == Track::BASE {
                 self.enqueue(header.frame, header.captured);
+                self.restocked = Some(now);
                 // A held frame may now have a successor.
                 self.retry_at = self.retry_at.map(|_| now);
             }

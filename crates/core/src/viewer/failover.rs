@@ -13,7 +13,8 @@ use crate::wire::Message;
 
 /// An edge is doubted when nothing at all has come for this long. One that is merely idle answers.
 const SILENCE: Span = Span::ms(120);
-/// Or when packets come, but for this long no base is finished.
+/// Or when packets come, but for this long no base is finished, or none that can be decoded.
+/// An edge that cannot hear the viewer goes on sending, and repairs nothing.
 const STALL: Span = Span::ms(270);
 /// Or when the picture has stood still for this long beyond a frame, whatever has come.
 const FROZEN: Span = Span::ms(170);
@@ -114,8 +115,9 @@ impl Viewer {
         let is_queued = self.meter.flow(now) >= busy && !standby.is_offering();
         let stands_since = self.shown_at.map(|shown| shown.max(edge.restarted));
         let is_frozen = stands_since.is_some_and(|since| late_for(since) > FROZEN + patience);
+        let restocked = self.screen.restocked().map_or(Time::NEVER, |at| at.max(edge.restarted));
         quiet_for(edge.heard) > SILENCE
-            || (late_for(edge.vouched) > STALL + patience && !is_queued)
+            || (late_for(edge.vouched.min(restocked)) > STALL + patience && !is_queued)
             || (is_frozen && edge.base_rate(now) < busy)
     }
 }

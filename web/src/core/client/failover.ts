@@ -14,7 +14,10 @@ import type { Path } from "./path";
 
 /** An edge is doubted when nothing at all has come for this long. One that is idle answers. */
 const SILENCE = ms(120);
-/** Or when packets come, but for this long no base is finished. */
+/**
+ * Or when packets come, but for this long no base is finished, or none that can be decoded. An
+ * edge that cannot hear the viewer goes on sending, and repairs nothing.
+ */
 const STALL = ms(270);
 /** Or when the picture has stood still for this long beyond a frame, whatever has come. */
 const FROZEN = ms(170);
@@ -53,6 +56,8 @@ export class Paths {
   take: Take | undefined;
   /** When the last picture was shown. */
   shownAt: Micros | undefined;
+  /** When the screen last gained a frame that it can decode. */
+  restocked = NEVER;
   /** Counts the times that the viewer has turned to a relay. */
   private starts = 0;
   private readonly roundTrips = new RecentMin(ROUND_TRIP.memory);
@@ -157,9 +162,10 @@ export class Paths {
     // What an offer brings is no excuse for the edge.
     const isQueued = this.meter.flow(now) >= busy && !standby.offering;
     const standsSince = Math.max(this.shownAt ?? NEVER, edge.restarted);
+    const restocked = Math.max(this.restocked, edge.restarted);
     return (
       quietFor(edge.heard) > SILENCE ||
-      (lateFor(edge.vouched) > STALL + patience && !isQueued) ||
+      (lateFor(Math.min(edge.vouched, restocked)) > STALL + patience && !isQueued) ||
       (lateFor(standsSince) > FROZEN + patience && edge.baseRate(now) < busy)
     );
   }

@@ -99,6 +99,7 @@ export class Client implements Guest {
       this.outputs.picture(picture);
     }
     this.shift.wake(now, screen.isPrompt(now));
+    paths.restocked = screen.restocked();
     paths.chooseEdge(now, screen.isPrompt(now));
     this.seats.keep(now);
     if (this.turnsMs.length > 0 && now - this.turnsSent >= TURNS_EVERY) {

@@ -61,6 +61,11 @@ export class Screen {
     return this.showing?.isPrompt(now) ?? true;
   }
 
+  /** When a frame of the base last came to be whole, with all its chain. */
+  restocked(): Micros {
+    return this.showing?.restocked ?? NEVER;
+  }
+
   /** When {@link poll} is next needed. */
   deadline(): Micros {
     return this.showing?.deadline() ?? NEVER;

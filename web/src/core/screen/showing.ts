@@ -88,6 +88,8 @@ export class Showing {
   private delay: Micros;
   /** The frames not yet shown whose base can be decoded, in order. */
   private readonly waiting: Moment[] = [];
+  /** When one was last added. */
+  restocked: Micros | undefined;
   /** The newest frame of which some base has come. */
   private newest: Moment | undefined;
   /** The same among its keyframes. */
@@ -123,7 +125,10 @@ export class Showing {
     }
     const unit = this.assembler.push(now, fragment);
     for (const freed of unit ? this.stock.add(header) : []) {
-      if (freed.track === BASE) this.enqueue(freed);
+      if (freed.track === BASE) {
+this.enqueue(freed);
+this.restocked = now;
+}
       // A held frame may now have a successor.
       if (freed.track === BASE && this.retryAt !== undefined) this.retryAt = now;
       // It may be what a held frame waits for, or complete the next frame's focus.
