@@ -190,8 +190,10 @@ impl Links {
     /// Dials the relays that are `wanted`, and hangs up on the others that it had dialled.
     pub fn seek(&mut self, call: &CallName, wanted: &[RelayId], cx: &mut Context<'_>) {
         self.sought.retain(|relay, _| wanted.contains(relay));
+        let outlived = self.outlived(cx.now);
         self.open.retain(|&conn, link| {
-            let keep = !link.is_dead(cx.now) && (!link.dialled || wanted.contains(&link.relay));
+            let is_dead = link.is_dead(cx.now) || outlived.contains(&conn);
+            let keep = !is_dead && (!link.dialled || wanted.contains(&link.relay));
             if !keep {
                 self.by_relay.remove(&(link.relay, conn));
                 cx.close(conn);
@@ -211,6 +213,17 @@ impl Links {
         }
     }
 
+    /// The silent links to relays that have since linked anew. Those have restarted, and know nothing
+    /// of what is pulled on the old.
+    fn outlived(&self, now: Time) -> Vec<ConnId> {
+        let has_successor = |old: &Link, heard: Time| {
+            self.with(old.relay).any(|(_, new)| new.since > heard && new.is_alive(now))
+        };
+        let silent = self.open.iter().filter(|(_, link)| !link.is_alive(now));
+        let outlived = silent.filter(|(_, it)| it.heard.is_some_and(|at| has_successor(it, at)));
+        outlived.map(|(&conn, _)| conn).collect()
+    }
+
     fn dial(&mut self, call: &CallName, relay: RelayId, cx: &mut Context<'_>) {
         let listed = cx.shard.members.iter().find(|it| it.id == relay && !it.ports.is_empty());
         let met = self.met.get(&relay);
@@ -228,4 +241,20 @@ impl Links {
 
 fn all_of(relay: RelayId) -> RangeInclusive<(RelayId, ConnId)> {
     (relay, ConnId(0))..=(relay, ConnId(u64::MAX))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_silent_link_goes_as_soon_as_its_relay_has_linked_anew() {
+        let (mut links, now) = (Links::default(), Time(800_000));
+        for relay in [0, 1] {
+            let link = Link { heard: Some(Time(0)), ..Link::new(Time(0), RelayId(relay), true) };
+            links.add(ConnId(relay.into()), link);
+        }
+        links.add(ConnId(2), Link::new(now, RelayId(1), false));
+        assert_eq!(links.outlived(now), [ConnId(1)]);
+    }
 }
