@@ -159,15 +159,19 @@ impl Screen {
         self.showing.as_ref().map(|showing| showing.stock.newest()).unwrap_or_default()
     }
 
-    /// The newest keyframe of the base, if only part of it has come.
+    /// The newest keyframe of the base, or else the frame that completes it, if only part has come.
     pub fn partial(&self) -> Option<Partial> {
         let showing = self.showing.as_ref()?;
-        let id = UnitId { track: Track::BASE, frame: showing.keyframe? };
-        let mut gaps = self.assembler.gaps(showing.take.id, id)?;
+        let gaps_of = |frame| {
+            let id = UnitId { track: Track::BASE, frame };
+            Some((frame, self.assembler.gaps(showing.take.id, id)?))
+        };
+        let (frame, mut gaps) =
+            showing.keyframe.into_iter().chain(showing.refinement).find_map(gaps_of)?;
         let end = gaps.last()?.end;
         gaps.truncate(Start::MAX_GAPS);
         gaps.last_mut()?.end = end;
-        Some(Partial { frame: id.frame, gaps })
+        Some(Partial { frame, gaps })
     }
 }
 

@@ -75,6 +75,8 @@ pub(super) struct Showing {
     newest: Option<Stamp>,
     /// The same among its keyframes.
     pub keyframe: Option<Frame>,
+    /// And among the frames predicted from one. If that was halved, this is the other half.
+    pub refinement: Option<Frame>,
     /// When to show a first picture, however old. A take that follows another does not wait.
     first_by: Time,
     shown: Option<(Time, Picture)>,
@@ -99,6 +101,7 @@ impl Showing {
             restocked: None,
             newest: None,
             keyframe: None,
+            refinement: None,
             first_by: if is_first { Time::NEVER } else { Time(i64::MIN) },
             shown: None,
             retry_at: None,
@@ -114,6 +117,7 @@ impl Showing {
         let Header { frame, captured, parent, .. } = *header;
         self.transit.push(now, now - captured);
         self.keyframe = self.keyframe.max(parent.is_none().then_some(frame));
+        self.refinement = self.refinement.max((parent == self.keyframe).then_some(frame));
         self.newest = self.newest.max(Some(Stamp { frame, captured }));
     }
 

@@ -135,3 +135,16 @@ fn when_the_base_stops_the_last_frames_are_spread_out() {
     let [.., (before, _), (last, 11)] = shown[..] else { panic!("{shown:?}") };
     assert!((150..190).contains(&(last - before)), "{shown:?}");
 }
+
+#[test]
+fn the_rest_of_a_keyframe_is_asked_for_and_then_the_rest_of_its_other_half() {
+    let mut screen = screen();
+    let mut give = |frame, from, len: u32| {
+        let unit = sample::unit(Track::BASE, frame);
+        let fragment = Fragment::of(&unit, from, len.min(unit.header.size - from));
+        screen.on_fragment(Time(0), &fragment).unwrap();
+        screen.partial().map(|partial| (partial.frame, partial.gaps[0].start))
+    };
+    assert_eq!([give(0, 0, 10), give(4, 0, 20)], [Some((0, 10)); 2]);
+    assert_eq!(give(0, 10, u32::MAX), Some((4, 20)));
+}

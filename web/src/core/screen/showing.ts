@@ -94,6 +94,8 @@ export class Showing {
   private newest: Moment | undefined;
   /** The same among its keyframes. */
   private keyframe = -1;
+  /** And among the frames predicted from one. If that was halved, this is the other half. */
+  private refinement = -1;
   private shown: { readonly at: Micros; readonly picture: Picture } | undefined;
   /** When to look again at a frame that is being waited for. */
   private retryAt: Micros | undefined;
@@ -120,15 +122,16 @@ export class Showing {
     if (header.track === BASE) {
       this.transit.push(now, now - header.captured);
       if (header.parent === null) this.keyframe = Math.max(this.keyframe, header.frame);
-
+      if (header.parent === this.keyframe)
+        this.refinement = Math.max(this.refinement, header.frame);
       if (!this.newest || header.frame > this.newest.frame) this.newest = header;
     }
     const unit = this.assembler.push(now, fragment);
     for (const freed of unit ? this.stock.add(header) : []) {
       if (freed.track === BASE) {
-this.enqueue(freed);
-this.restocked = now;
-}
+        this.enqueue(freed);
+        this.restocked = now;
+      }
       // A held frame may now have a successor.
       if (freed.track === BASE && this.retryAt !== undefined) this.retryAt = now;
       // It may be what a held frame waits for, or complete the next frame's focus.
@@ -165,10 +168,14 @@ this.restocked = now;
   }
 
   partial(): Remainder | null {
-    const gaps = this.assembler.gaps({ track: BASE, frame: this.keyframe });
+    return this.remainder(this.keyframe) ?? this.remainder(this.refinement);
+  }
+
+  private remainder(frame: number): Remainder | null {
+    const gaps = this.assembler.gaps({ track: BASE, frame });
     const rest = gaps.splice(MAX_GAPS - 1).flat();
     if (rest.length > 0) gaps.push([Math.min(...rest), Math.max(...rest)]);
-    return gaps.length > 0 ? { frame: this.keyframe, gaps } : null;
+    return gaps.length > 0 ? { frame, gaps } : null;
   }
 
   private frames(count: number): Micros {
