@@ -293,9 +293,9 @@ impl Feed {
         let room = if is_base_only { 0 } else { room };
         let essential_room = link_room.max(flow.trickle(now, base_rate, self.sender.rate()));
         flow.ledger.write_off(horizon.first, cache);
-        if due.is_none() {
+        let id = UnitId { track: Track::BASE, frame: horizon.newest };
+        if due.is_none() && !flow.ledger.has(id) {
             // One byte of the newest frame sets the viewer's clock, before a chain that starts seconds back.
-            let id = UnitId { track: Track::BASE, frame: horizon.newest };
             cache.get(id).inspect(|unit| burst.push(Run { unit: id, offset: 0, len: 1 }, unit));
         }
         let mut scheduler = Scheduler {

@@ -294,3 +294,15 @@ fn a_far_viewer_whose_last_frame_is_on_the_screen_gets_no_tiles_until_it_has_the
     };
     assert_eq!([has_tiles(200), has_tiles(20)], [true, false]);
 }
+
+#[test]
+fn a_feed_that_has_nothing_more_for_an_unheard_newcomer_falls_silent() {
+    let mut bench = Bench::new(Strategy::Chain, 10.0);
+    let (mut feed, cache) = (Feed::new(Time(0), Strategy::Chain), sample::cache(NEWEST));
+    let start = Some(Start { count: 1, rate: Rate::mbps(10.0), ..Start::default() });
+    let (arrivals, view) = Default::default();
+    feed.on_report(Time(0), &Report { arrivals, active: true, view, due: None, start });
+    let mut wake = |ms: i64| feed.wake(Time(ms * 1000), &cache, Rate::ZERO, ConnId(0), &mut bench);
+    let sent = [0, 50, 100, 150, 200, 250, 300].map(&mut wake);
+    assert!(sent[0] > 0 && sent[6] == 0, "{sent:?}");
+}

@@ -105,7 +105,8 @@ impl Viewer {
         if !edge.has_camera || edge.is_stranded() {
             return standby.has_camera || standby.is_mute(now);
         }
-        let started = edge.active_since.unwrap_or(now).max(welcomed) + START_GRACE;
+        let grace = if edge.has_delivered() { Span::ZERO } else { START_GRACE };
+        let started = edge.active_since.unwrap_or(now).max(welcomed) + grace;
         let quiet_for = |since: Time| now - since.max(started);
         let late_for = |since: Time| quiet_for(since.max(standby.starved));
         let base_rate = self.screen.take().map_or(Rate::ZERO, |take| take.base_rate);
@@ -166,4 +167,50 @@ fn was_false_alarm(edge: &Path, standby: &Path) -> bool {
 fn leads(now: Time, one: &Path, other: &Path) -> bool {
     let mark = other.newest.map(|(take, frame)| (take, frame + LEAD_FRAMES));
     one.has_started() && now - one.vouched < STALL && one.newest.is_some() && one.newest >= mark
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::machine::ConnId;
+    use crate::member::RelayId;
+    use crate::sample;
+    use crate::unit::Track;
+    use crate::viewer::Config;
+    use crate::wire::{Fragment, Media, Sign};
+
+    /// The millisecond at which a new edge is first doubted, if it sends these frames on time.
+    fn doubted_at(is_sent: impl Fn(Frame) -> bool) -> Option<i64> {
+        let config = Config::new(Vec::new(), "hall".parse().unwrap(), String::new(), 0);
+        let mut viewer = Viewer::new(Time(0), config);
+        viewer.screen.begin(sample::take());
+        let [mut edge, standby] =
+            [0, 1].map(|it| Path::new(Time(0), ConnId(it), RelayId(it as u32)));
+        edge.on_welcome(Time(0));
+        edge.activate(Time(0), 1);
+        edge.on_sign(Time(0), Sign { live: true, ..Sign::default() });
+        (1..1000).find(|&ms| {
+            let (now, frame) = (Time(ms * 1000), ms as Frame / 40);
+            if ms % 40 == 1 && is_sent(frame) {
+                // One byte stands for the whole on the path, which so never seems to be catching up.
+                let unit = sample::unit(Track::BASE, frame);
+                let fragments =
+                    [Fragment::of(&unit, unit.header.size - 1, 1)].into_iter().collect();
+                edge.on_media(now, &Media { number: frame.into(), fragments, padding: 0 });
+                viewer.screen.on_fragment(now, &Fragment::of(&unit, 0, unit.header.size)).unwrap();
+            }
+            viewer.doubts(now, &edge, &standby)
+        })
+    }
+
+    #[test]
+    fn an_edge_that_goes_on_sending_but_repairs_nothing_is_doubted() {
+        assert_eq!(doubted_at(|_| true), None);
+        assert_eq!(doubted_at(|frame| frame != 8), Some(592));
+    }
+
+    #[test]
+    fn a_new_edge_has_no_more_grace_once_it_has_delivered() {
+        assert_eq!((doubted_at(|_| false), doubted_at(|frame| frame == 0)), (Some(321), Some(122)));
+    }
 }

@@ -140,6 +140,11 @@ impl Path {
         self.is_active() && self.start.is_none()
     }
 
+    /// Whether a unit of the base has come to its end since then.
+    pub fn has_delivered(&self) -> bool {
+        self.has_started() && self.vouched > self.restarted
+    }
+
     /// Whether it could take over: it answers, has the base, and is not about to go.
     pub fn is_ready(&self, now: Time) -> bool {
         self.sign.live && self.has_camera && !self.leaving && !self.is_mute(now)

@@ -212,6 +212,11 @@ export class Path {
     this.hear(now);
   }
 
+  /** Whether a unit of the base has come to its end since it started. */
+  get hasDelivered(): boolean {
+    return this.started && this.vouched > this.restarted;
+  }
+
   /** Whether its next frame of the base is this late, and not even on its way. */
   isLate(now: Micros, by: Micros): boolean {
     const hasHadBase = this.hasCamera && this.newest.take >= 0;
