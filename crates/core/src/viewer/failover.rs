@@ -102,7 +102,7 @@ impl Viewer {
             return standby.welcomed.is_some_and(|at| now - at > WELCOME_GAP);
         };
         let frame = self.frame_span();
-        if !edge.has_camera || edge.is_stranded() {
+        if !edge.has_camera || edge.is_stranded(now) {
             return standby.has_camera || standby.is_mute(now);
         }
         let grace = if edge.has_delivered() { Span::ZERO } else { START_GRACE };

@@ -27,6 +27,8 @@ const BASE_MEMORY: Span = Span::ms(100);
 const WORKING_FOR: Span = Span::ms(120);
 /// After this much silence, a new start is a round trip quicker than finding out what was lost.
 const RESTART_AFTER: Span = Span::ms(300);
+/// A relay fetches the base from another of its region well within this time.
+const FETCH_WAIT: Span = Span::ms(100);
 /// A handshake and a greeting take two round trips. One that has lost a packet gets this much more.
 const WELCOME_SLACK: Span = Span::ms(200);
 /// With a report unanswered for the first of these a path is mute, and for the second, gone.
@@ -160,9 +162,11 @@ impl Path {
         self.has_camera && self.newest.is_some() && now - self.vouched > by && !self.is_working(now)
     }
 
-    /// Whether its relay has no base and no way to get one.
-    pub fn is_stranded(&self) -> bool {
-        self.sign.alone && !self.sign.live
+    /// Whether its relay has no base, and no way to get one. One that is new to the call takes a while
+    /// to find out that it is alone.
+    pub fn is_stranded(&self, now: Time) -> bool {
+        let is_fetching = self.has_started() && self.has_camera && self.newest.is_none();
+        !self.sign.live && (self.sign.alone || (is_fetching && now - self.restarted > FETCH_WAIT))
     }
 
     /// Whether it has not been welcomed in the time that this takes on a path of `round_trip`.
@@ -367,11 +371,19 @@ mod tests {
     fn a_relay_whose_camera_is_back_has_a_fresh_start_and_is_not_stranded_during_a_keyframe() {
         let (mut path, back) = (Path::new(Time(0), ConnId(0), RelayId(0)), Time(900_000));
         path.on_sign(Time(0), Sign { dry: true, alone: true, ..Sign::default() });
-        assert!(path.is_stranded());
+        assert!(path.is_stranded(Time(0)));
         path.on_camera(back, true);
         let keyframe = sample::unit(Track::BASE, 32);
         let fragments = [Fragment::of(&keyframe, 0, 1)].into_iter().collect();
         path.on_media(back, &Media { number: 0, fragments, padding: 0 });
-        assert!(path.restarted == back && !path.is_stranded());
+        assert!(path.restarted == back && !path.is_stranded(back));
+    }
+
+    #[test]
+    fn a_relay_that_is_slow_to_fetch_its_first_base_is_stranded() {
+        let mut path = Path::new(Time(0), ConnId(0), RelayId(0));
+        path.activate(Time(0), 1);
+        path.on_sign(Time(0), Sign::default());
+        assert!(!path.is_stranded(Time(0) + FETCH_WAIT) && path.is_stranded(Time(1) + FETCH_WAIT));
     }
 }

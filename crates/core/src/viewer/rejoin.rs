@@ -84,7 +84,7 @@ impl Viewer {
             let relay = third.relay;
             // The best reason for giving a path up comes first.
             let faults = |old: &Path| {
-                (old.relay == relay, old.welcomed.is_none(), old.is_stranded(), !old.is_active())
+                (old.relay == relay, old.welcomed.is_none(), old.is_stranded(now), !old.is_active())
             };
             let worse = usize::from(faults(&self.paths[0]) <= faults(&self.paths[1]));
             net.close(self.paths.remove(worse).conn);
@@ -100,7 +100,7 @@ impl Viewer {
     /// fault is most likely in the viewer's own link.
     fn is_lost(&self, now: Time) -> bool {
         let round_trip = self.seats.round_trip();
-        let is_useless = |path: &Path| path.is_stranded() || path.is_overdue(now, round_trip);
+        let is_useless = |path: &Path| path.is_stranded(now) || path.is_overdue(now, round_trip);
         let is_silent = |path: &Path| path.owing(now) > LOST_AFTER;
         let is_late = |path: &Path| path.owing(now) > round_trip + UNAIDED_AFTER;
         // Whether one path is in trouble, and the other cannot stand in for it.

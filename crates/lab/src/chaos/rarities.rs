@@ -1,6 +1,8 @@
 //! An ordinary random scenario with what those never have: regions, a tour that is evened out,
 //! whole keyframes, or an outage that ends every connection.
 
+use panorelay_core::quantity::Span;
+
 use super::draw::{Dice, TAIL_S};
 use crate::cast::{Cast, Party, stream};
 use crate::scenario::{Calls, Link, Range, Scenario, moment};
@@ -12,6 +14,8 @@ const FURTHEST_MS: f64 = 150.0;
 const REDIAL_FROM_MS: f64 = 75.0;
 /// A connection ends after 30 s of silence. Some outages are over just before that.
 const LONG_OUTAGE_S: [f64; 2] = [28.0, 34.0];
+/// One who dials afresh has a standby within this time. A relay's failure before that is a second one.
+const REDIAL: Span = Span::ms(1000);
 
 /// What a trial must have. It may have regions or whole keyframes besides.
 #[derive(Clone, Copy, PartialEq)]
@@ -44,7 +48,7 @@ pub fn draw(seed: u64) -> (Cast, Options) {
     let can_lose_only_one = scenario.cluster.regions > 1;
     let mut cast = dice.troubles(scenario, &mut options, can_lose_only_one);
     if rarity == LongOutages {
-        dice.long_outages(&mut cast);
+        dice.long_outages(&mut cast, &options);
     }
     (cast, options)
 }
@@ -69,13 +73,18 @@ impl Dice {
         shorten_paths(scenario, share);
     }
 
-    fn long_outages(&mut self, cast: &mut Cast) {
+    fn long_outages(&mut self, cast: &mut Cast, options: &Options) {
+        let mishaps = options.mishaps.iter().map(|&(at, _)| at);
+        let faults: Vec<_> = cast.scenario.faults().map(|(at, _)| at).chain(mishaps).collect();
         let latest_s = cast.scenario.duration_s - LONG_OUTAGE_S[1] - TAIL_S;
         for party in (0..cast.viewers.len()).map(Party::Viewer).chain([Party::Camera(0)]) {
             if self.chance(0.4) {
                 let start = moment(self.between(0.0, latest_s));
                 let span = self.span(LONG_OUTAGE_S[0], LONG_OUTAGE_S[1]);
-                cast.outages.insert(party, start..start + span);
+                let bare = start + span..start + span + REDIAL;
+                if !faults.iter().any(|at| bare.contains(at)) {
+                    cast.outages.insert(party, start..start + span);
+                }
             }
         }
     }

@@ -153,7 +153,7 @@ export class Paths {
 
   private doubts(now: Micros, edge: Path, standby: Path): boolean {
     if (edge.welcomed === undefined) return now - (standby.welcomed ?? NEVER) > WELCOME_GAP;
-    if (!edge.hasCamera || edge.stranded) return standby.hasCamera || standby.isMute(now);
+    if (!edge.hasCamera || edge.isStranded(now)) return standby.hasCamera || standby.isMute(now);
     const started =
       Math.max(edge.activeSince ?? now, edge.welcomed) + (edge.hasDelivered ? 0 : START_GRACE);
     const quietFor = (since: Micros) => now - Math.max(since, started);

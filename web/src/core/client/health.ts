@@ -32,7 +32,7 @@ export function needsStandby(now: Micros, paths: Paths): boolean {
  */
 export function isLost(now: Micros, { all, roundTrip }: Paths, hasChoice: boolean): boolean {
   const [edge, standby] = all;
-  const isUseless = (path: Path) => path.stranded || path.isOverdue(now, roundTrip);
+  const isUseless = (path: Path) => path.isStranded(now) || path.isOverdue(now, roundTrip);
   const isSilent = (path: Path) => path.owing(now) > LOST_AFTER;
   const isLate = (path: Path) => path.owing(now) > roundTrip + UNAIDED_AFTER;
   if (!edge) return true;

@@ -22,6 +22,8 @@ const STANDBY_EVERY = ms(1000);
 const STANDBY_RETRY = ms(250);
 /** How long the base's rate is averaged over. */
 const BASE_MEMORY = ms(100);
+/** A relay fetches the base from another of its region well within this time. */
+const FETCH_WAIT = ms(100);
 /** Part of a unit of the base, or a sign that it is queued, shows for this long that more will come. */
 const WORKING_FOR = ms(120);
 /** After this much silence, a new start is a round trip quicker than finding out what was lost. */
@@ -122,9 +124,14 @@ export class Path {
     return !this.active && !!this.start;
   }
 
-  /** Whether its relay has no base and no way to get one. */
-  get stranded(): boolean {
-    return this.sign.alone && !this.sign.live;
+  /**
+   * Whether its relay has no base, and no way to get one. One that is new to the call takes a
+   * while to find out that it is alone.
+   */
+  isStranded(now: Micros): boolean {
+    const isFetching = this.started && this.hasCamera && this.newest.take < 0;
+    const isOverdue = isFetching && now - this.restarted > FETCH_WAIT;
+    return !this.sign.live && (this.sign.alone || isOverdue);
   }
 
   /** How many frames of the base more than another path it has brought. */

@@ -158,7 +158,7 @@ export class Seats {
       [
         old.place.relay === third.place.relay,
         old.welcomed === undefined,
-        old.stranded,
+        old.isStranded(now),
         !old.active,
       ].reduce((rank, flaw) => 2 * rank + Number(flaw), 0);
     const isTwin = (old: Path) =>
