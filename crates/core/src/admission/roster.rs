@@ -12,14 +12,18 @@ use crate::quantity::{Rate, Time};
 use crate::take::Take;
 use crate::wire::Wish;
 
-/// A call gains an edge for each so many viewers. Pulling it costs about eight viewers' worth.
+/// Pulling a call costs about so many viewers' worth.
+const PULL_VIEWERS: u32 = 8;
+/// A call gains an edge for each so many viewers.
 const VIEWERS_PER_EDGE: u32 = 64;
 /// A call spreads no wider unless its edges are crowded: one core of its ingest feeds them all.
 const MAX_SPREAD: u32 = 32;
 /// With so many relays to choose from in a region, more would gain little.
 const ENOUGH_CHOICES: usize = 100;
-/// Beyond this share of its egress, a relay passes even a small call's viewers on.
+/// Beyond this share of its egress, a relay passes a call's viewers on. It waits for the second
+/// while they are too few to pay for another pull.
 pub(super) const CROWDED: f64 = 0.5;
+const SHORT: f64 = 0.9;
 
 /// An idle relay is drawn as if it had this share of the mean load.
 const LIGHTNESS_LIMIT: f64 = 0.3;
@@ -144,11 +148,7 @@ impl Roster {
             allowed.filter(|it| it.is_in(region)).partition(|it| it.is_edge(outlook));
         if let Some(old) = old.into_iter().min_by(by_usage(take)) {
             if !self.is_outgrown(outlook, region) {
-                let pull = take.full_rate() / old.load.member.capacity;
-                // The ingest must keep room for the pulls of the edges that will relieve it.
-                let kept = if old.id() == outlook.homes.ingest { 2.0 * pull } else { 0.0 };
-                let usage = old.usage(take) + kept;
-                new.retain(|new| usage > CROWDED && new.usage(take) < usage - pull);
+                self.keep_relievers(outlook, old, &mut new);
             }
             if new.is_empty() {
                 return Some(old.id());
@@ -157,6 +157,23 @@ impl Roster {
         // Other calls see the same loads, and would all take the lightest at the same moment.
         new.sort_by(by_usage(take));
         draw(&new[..new.len().div_ceil(2)], take, random)
+    }
+
+    /// Keeps those of the `new` relays that are worth making an edge, only to relieve the `old` one.
+    fn keep_relievers(&self, outlook: Outlook<'_>, old: &Candidate, new: &mut Vec<&Candidate>) {
+        let Homes { take, ingest, second, record, .. } = outlook.homes;
+        let pull = take.full_rate() / old.load.member.capacity;
+        // The ingest must keep room for the pulls of the edges that will relieve it.
+        let usage = old.usage(take) + if old.id() == *ingest { 2.0 * pull } else { 0.0 };
+        new.retain(|new| usage > CROWDED && new.usage(take) < usage - pull);
+        // A recorded call's second home is sent most of it anyway.
+        let is_cheap = |it: &&Candidate| *record && *second == Some(it.id());
+        let edges = || self.within(old.region()).filter(|it| it.is_edge(outlook));
+        let is_small =
+            edges().map(|it| it.viewers).sum::<u32>() < PULL_VIEWERS * edges().count() as u32;
+        if new.iter().any(is_cheap) || (is_small && old.usage(take) < SHORT) {
+            new.retain(is_cheap);
+        }
     }
 
     /// One of the near relays that carry the call anyway, drawn at random so that a dead edge's

@@ -154,6 +154,16 @@ fn room_is_kept_for_the_next_failure_too() {
     assert_eq!(threshold(&members, Rate::mbps(900.0)), PROMISED_SHARE);
 }
 
+#[test]
+fn a_crowded_relay_passes_a_call_on_only_if_that_is_worth_another_pull() {
+    let stays = |viewers, work| {
+        let mut home = Home::new(4, 6000.0);
+        home.fill(0, viewers, work);
+        home.admit(1)[0][0].relay == RelayId(0)
+    };
+    assert_eq!([stays(1, 100), stays(4, 100), stays(1, 160)], [true, false, false]);
+}
+
 /// Three relays of which one has just come back, while the others carry all and stand by for each other.
 fn after_a_return() -> Home {
     let mut home = Home::new(3, 1000.0);
