@@ -76,7 +76,7 @@ impl Entries<'_> {
                 || self.cache.mean_bytes(track) as f64 * (STAY_FOR / self.horizon.frame_span);
             self.ledger.has_near(id)
                 && self.cache.steps(id).next().is_some()
-                && self.unsent(id).all(|step| step.parent.is_some())
+                && self.ledger.unsent(id, self.cache).all(|step| step.parent.is_some())
                 && !self.is_warm(own.track, own.frames)
                 && self.cost(id) + (staying() as usize)
                     < self.cost(UnitId { track: own.track, frame })
@@ -101,7 +101,7 @@ impl Entries<'_> {
     /// Whether the first of `frames` needs little but itself.
     pub fn is_warm(&self, track: Track, frames: u64) -> bool {
         let frame = self.horizon.first + frames.trailing_zeros();
-        let mut unsent = self.unsent(UnitId { track, frame }).enumerate();
+        let mut unsent = self.ledger.unsent(UnitId { track, frame }, self.cache).enumerate();
         !unsent.any(|(depth, step)| depth > 2 || step.parent.is_none() && step.id.frame + 4 < frame)
     }
 
@@ -160,15 +160,10 @@ impl Entries<'_> {
         step.map_or(0, |step| 1u64.unbounded_shl(step.id.frame.wrapping_sub(first))) & unsent
     }
 
-    /// The part of a unit's chain that has not been sent, newest first.
-    pub fn unsent(&self, id: UnitId) -> impl Iterator<Item = Step> {
-        self.cache.steps(id).take_while(|step| !self.ledger.has(step.id))
-    }
-
     /// The bytes still to be sent before a unit can be decoded.
     pub fn cost(&self, id: UnitId) -> usize {
         let debts = self.ledger.debts(id.track).filter(|run| run.unit.frame <= id.frame);
-        let lens = self.unsent(id).map(|step| step.size).chain(debts.map(|run| run.len));
-        lens.map(|len| len as usize).sum()
+        let unsent = self.ledger.unsent(id, self.cache).map(|step| step.size);
+        unsent.chain(debts.map(|run| run.len)).map(|len| len as usize).sum()
     }
 }

@@ -1,6 +1,6 @@
 //! What a viewer has been sent.
 
-use crate::cache::Cache;
+use crate::cache::{Cache, Step};
 use crate::frames::RecentFrames;
 use crate::hop::Run;
 use crate::prefetch::prefetch;
@@ -107,12 +107,17 @@ impl Ledger {
         self.debts.iter().filter(move |run| run.unit.track == track)
     }
 
+    /// The part of a unit's chain that has not been sent, newest first.
+    pub fn unsent(&self, id: UnitId, cache: &Cache) -> impl Iterator<Item = Step> {
+        cache.steps(id).take_while(|step| !self.has(step.id))
+    }
+
     /// The bytes that have yet to go before one more frame of the base can be shown.
     pub fn base_lacking(&self, cache: &Cache) -> usize {
         let owed: u32 = self.debts(Track::BASE).map(|run| run.len).sum();
         let newest = UnitId { track: Track::BASE, frame: cache.newest().unwrap_or_default() };
-        let unsent = cache.chain(newest).take_while(|unit| !self.has(unit.header.id()));
-        (if owed > 0 { owed } else { unsent.last().map_or(0, |unit| unit.header.size) }) as usize
+        let next = || self.unsent(newest, cache).last().map_or(0, |step| step.size);
+        (if owed > 0 { owed } else { next() }) as usize
     }
 
     /// Removes a track's oldest debt, to pay it.

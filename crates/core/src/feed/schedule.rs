@@ -202,7 +202,7 @@ impl Scheduler<'_, '_> {
             Some(frame) => self.ledger.has(UnitId { frame, ..id }),
             None => self.may_enter_at(oldest.id),
         };
-        let oldest = self.entries().unsent(id).last().filter(rooted);
+        let oldest = self.ledger.unsent(id, self.cache).last().filter(rooted);
         if oldest.is_none_or(|oldest| oldest.id.frame == frame) {
             claim.frames &= claim.frames - 1;
         }

@@ -150,8 +150,7 @@ fn a_standby_that_has_yet_to_pull_the_tiles_does_not_send_their_chains_again() {
     let mut ledger = Ledger::new(sample::take().track_count());
     ledger.credit(held, &Cache::new(sample::take()));
     let next = UnitId { frame: 40, ..held };
-    let unsent = sample::cache(NEWEST).steps(next).filter(|step| !ledger.has(step.id)).count();
-    assert_eq!(unsent, 1);
+    assert_eq!(ledger.unsent(next, &sample::cache(NEWEST)).count(), 1);
 }
 
 #[test]
