@@ -12,8 +12,10 @@ use crate::wire::Message;
 
 /// With no feedback on any trunk for this long, the links are pinged.
 const PING_AFTER: Span = Span::ms(80);
-/// A round trip to another region, or a lost packet sent again within one.
-const PONG_WAIT: Span = Span::ms(200);
+/// An answer is awaited this long beyond a round trip: enough for a lost packet to be sent again.
+const PONG_SLACK: Span = Span::ms(100);
+/// The round trip assumed until a trunk has measured one.
+const FIRST_ROUND_TRIP: Span = Span::ms(200);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum Contact {
@@ -22,7 +24,7 @@ pub(super) enum Contact {
     Answered,
     /// Media has left at this time, and nothing has come back since.
     Owed(Time),
-    /// The links were pinged at this time.
+    /// The links have been pinged, and an answer is due by this time.
     Pinged(Time),
     /// The same, and earlier pings have gone unanswered.
     Lost(Time),
@@ -39,18 +41,18 @@ impl Contact {
         matches!(self, Self::Lost(_))
     }
 
-    /// What it becomes with a ping, if one is due. The wait counts from the ping, so a relay that
+    /// What it becomes with a ping. The wait counts from the ping, so a relay that
     /// was paused does not take its own silence for the others'.
-    fn ping(self, now: Time) -> Option<Self> {
-        let next = if matches!(self, Self::Owed(_)) { Self::Pinged(now) } else { Self::Lost(now) };
-        (now >= self.deadline()).then_some(next)
+    fn pinged(self, now: Time, round_trip: Span) -> Self {
+        let due = now + round_trip + PONG_SLACK;
+        if matches!(self, Self::Owed(_)) { Self::Pinged(due) } else { Self::Lost(due) }
     }
 
     pub fn deadline(self) -> Time {
         match self {
             Self::Answered => Time::NEVER,
             Self::Owed(since) => since + PING_AFTER,
-            Self::Pinged(at) | Self::Lost(at) => at + PONG_WAIT,
+            Self::Pinged(due) | Self::Lost(due) => due,
         }
     }
 }
@@ -63,7 +65,10 @@ impl Anchor {
 
     /// Pings every link, if that is due.
     pub(super) fn check_contact(&mut self, cx: &mut Context<'_>) {
-        if let Some(pinged) = self.contact.ping(cx.now) {
+        if cx.now >= self.contact.deadline() {
+            let outlets = self.links.open.values().filter_map(|link| link.outlet.as_ref());
+            let round_trip = outlets.filter_map(|outlet| outlet.trunk.round_trip()).min();
+            let pinged = self.contact.pinged(cx.now, round_trip.unwrap_or(FIRST_ROUND_TRIP));
             self.links.open.keys().for_each(|&conn| cx.net.send(conn, Message::Ping));
             self.set_contact(pinged, cx);
         }
@@ -92,8 +97,8 @@ mod tests {
     #[test]
     fn a_relay_that_wakes_from_a_pause_asks_before_it_believes_itself_alone() {
         let woken = Time(5_000_000);
-        let pinged = Contact::Owed(Time(0)).ping(woken).unwrap();
-        assert!(!pinged.is_lost() && pinged.ping(woken + PONG_WAIT * 0.9).is_none());
-        assert!(pinged.ping(woken + PONG_WAIT).is_some_and(Contact::is_lost));
+        let pinged = Contact::Owed(Time(0)).pinged(woken, Span::ZERO);
+        assert!(!pinged.is_lost() && pinged.deadline() == woken + PONG_SLACK);
+        assert!(pinged.pinged(pinged.deadline(), Span::ZERO).is_lost());
     }
 }
