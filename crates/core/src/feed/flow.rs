@@ -94,7 +94,7 @@ impl Flow {
 
     /// Whether the base is in such trouble that nothing may get in its way.
     pub fn is_hurt(&self, now: Time) -> bool {
-        self.rescue.is_some() || self.echoes.is_shielding(now)
+        self.rescue.as_ref().is_some_and(|it| it.is_dire) || self.echoes.is_shielding(now)
     }
 
     /// Turns what was lost or is likely to be, and the second copies that are due, into debts.

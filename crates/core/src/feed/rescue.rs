@@ -1,8 +1,8 @@
 //! The first moments of feeding a viewer whose picture has stopped, or would after one loss.
 //!
 //! All that matters then is one frame of the base. The link's rate is a guess, so tiles might
-//! overflow it, and a loss would cost a round trip that the viewer does not have. So no tiles go,
-//! and the room is spent on sending the end of that frame twice.
+//! overflow it, and a loss would cost a round trip that the viewer does not have. So the end of that
+//! frame is sent twice, and if the viewer is far behind, no tiles go.
 
 use super::burst::Burst;
 use super::ledger::Ledger;
@@ -13,9 +13,14 @@ use crate::wire::Due;
 
 /// A viewer needs rescue if a frame that had to be sent again would be this late.
 const LATE: Span = Span::ms(120);
+/// Tiles make way only from this on. They cost a round trip and then their chains, and most viewers
+/// over 100 ms away are between the two whenever their edge dies.
+const DIRE: Span = Span::ms(200);
 
 #[derive(Debug)]
 pub(super) struct Rescue {
+    /// Whether no tiles may go.
+    pub is_dire: bool,
     /// The first frame that the viewer lacked.
     wanted: Frame,
     /// The first unit that was sent to its end, and the offset down to which it has been repeated.
@@ -25,7 +30,7 @@ pub(super) struct Rescue {
 impl Rescue {
     /// One for a viewer that lacks the `wanted` frame, and would get it so `late` at the second try.
     pub fn begin(wanted: Frame, late: Span) -> Option<Self> {
-        (late > LATE).then_some(Self { wanted, repeating: None })
+        (late > LATE).then_some(Self { is_dire: late > DIRE, wanted, repeating: None })
     }
 
     /// Whether the picture has moved on to what we sent.

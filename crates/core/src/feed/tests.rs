@@ -283,7 +283,7 @@ fn base_that_a_fall_has_likely_lost_goes_again_before_any_word_of_that() {
 }
 
 #[test]
-fn a_far_viewer_whose_last_frame_is_on_the_screen_gets_no_tiles_until_it_has_the_next() {
+fn a_far_viewer_whose_next_frame_is_overdue_gets_no_tiles_until_it_has_that() {
     let has_tiles = |due_in_ms: i64| {
         let mut bench = Bench::new(Strategy::Chain, 20.0);
         for ms in (0..100).step_by(20) {
@@ -291,7 +291,7 @@ fn a_far_viewer_whose_last_frame_is_on_the_screen_gets_no_tiles_until_it_has_the
         }
         bench.order.iter().any(|id| id.track.tile().is_some())
     };
-    assert_eq!([has_tiles(200), has_tiles(20)], [true, false]);
+    assert_eq!([200, 20, -20].map(has_tiles), [true, true, false]);
 }
 
 #[test]
