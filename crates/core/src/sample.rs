@@ -1,12 +1,15 @@
 //! A small take with the usual structure, for tests.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use crate::cache::Cache;
+use crate::machine::{ConnId, Net};
 use crate::quantity::{Rate, Time};
 use crate::sphere::{Layout, Projection};
 use crate::take::Take;
 use crate::unit::{Frame, Header, TakeId, Track, Unit};
+use crate::wire::{Datagram, Message};
 
 /// 8 by 4 tiles at 25 frames a second, with the rates of an 8K camera.
 pub fn take() -> Take {
@@ -42,4 +45,21 @@ pub fn cache(newest: Frame) -> Cache {
         }
     }
     cache
+}
+
+/// Counts packets.
+pub struct Wire(pub usize);
+
+impl Net for Wire {
+    fn dial(&mut self, _: SocketAddr) -> ConnId {
+        unreachable!()
+    }
+    fn close(&mut self, _: ConnId) {}
+    fn send(&mut self, _: ConnId, _: Message) {}
+    fn send_datagram(&mut self, _: ConnId, _: Datagram<'_>) {
+        self.0 += 1;
+    }
+    fn max_datagram(&self, _: ConnId) -> usize {
+        1400
+    }
 }

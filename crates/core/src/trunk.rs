@@ -280,31 +280,11 @@ impl Inlet {
 
 #[cfg(test)]
 mod tests {
-    use std::net::SocketAddr;
-
     use super::*;
-    use crate::sample;
+    use crate::sample::{self, Wire};
     use crate::unit::Track;
-    use crate::wire::Message;
 
     const RATE: Rate = Rate::mbps(100.0);
-
-    /// Counts packets.
-    struct Wire(usize);
-
-    impl Net for Wire {
-        fn dial(&mut self, _: SocketAddr) -> ConnId {
-            unreachable!()
-        }
-        fn close(&mut self, _: ConnId) {}
-        fn send(&mut self, _: ConnId, _: Message) {}
-        fn send_datagram(&mut self, _: ConnId, _: Datagram<'_>) {
-            self.0 += 1;
-        }
-        fn max_datagram(&self, _: ConnId) -> usize {
-            1400
-        }
-    }
 
     /// A trunk that has had more than enough to send for 300 ms, and no answer.
     fn unanswered() -> (Trunk, Wire, usize) {

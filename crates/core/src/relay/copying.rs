@@ -17,6 +17,10 @@ const GROWTH: f64 = 1.5;
 const STEP_SHARE: f64 = 0.1;
 /// What it has sent is remembered by this much at each settling, so through a keyframe's burst.
 const FADE: f64 = 0.8;
+/// Headers of tiny units, notes and resends may make it send up to this many times what it counts.
+/// It is then given so much less, and that is forgotten by this much at each settling.
+const MAX_EXCESS: f64 = 2.5;
+const EXCESS_FADE: f64 = 0.97;
 
 /// What the recorder is given.
 #[derive(Debug)]
@@ -41,11 +45,15 @@ pub(super) struct Copying {
     settled: (u64, Time),
     /// The most that it has lately been sending, with its notes to cameras and partners.
     rate: Rate,
+    /// What it was last given, and by what factor it has lately exceeded that.
+    given: Rate,
+    excess: f64,
 }
 
 impl Copying {
     pub fn new(now: Time) -> Self {
-        Self { need: Need::default(), sent_bytes: 0, settled: (0, now), rate: Rate::ZERO }
+        let (need, rate, given) = (Need::default(), Rate::ZERO, Rate::UNLIMITED);
+        Self { need, sent_bytes: 0, settled: (0, now), rate, given, excess: 1.0 }
     }
 
     pub fn update(&mut self, need: Need, sent_bytes: u64) {
@@ -67,15 +75,17 @@ impl Copying {
         let (bytes, since) = std::mem::replace(&mut self.settled, (self.sent_bytes, now));
         let sent = Rate::of(self.sent_bytes.saturating_sub(bytes) as usize, now - since);
         self.rate = sent.max(self.rate * FADE);
+        self.excess = (sent / self.given).max(self.excess * EXCESS_FADE).clamp(1.0, MAX_EXCESS);
 
         let (least, step) = (limit * LEAST_SHARE, limit * STEP_SHARE);
         let claimed =
             (self.need.urgent + self.need.steady).min(self.reach(limit)).min(room).max(Rate::ZERO);
         let idle = (room - claimed - tiles).max(Rate::ZERO);
         let rate = (claimed + idle * IDLE_SHARE).clamp(least, self.reach(limit));
+        self.given = (rate * self.excess.recip()).max(least).max(Rate(1));
         Grant {
-            rate,
-            yielding: rate - least,
+            rate: self.given,
+            yielding: self.given - least,
             from_viewers: claimed.max(self.rate),
             // Should it ever send more than it may, the bases do not make way for that.
             lent: self.rate.max(rate - step).min(room.max(step)),
@@ -114,6 +124,17 @@ mod tests {
         let grants = grants(Need { urgent: Rate::UNLIMITED, ..Need::default() }, Rate::UNLIMITED);
         assert_eq!(grants[9].rate, ROOM);
         assert!(grants.iter().all(|grant| grant.rate - grant.lent <= LIMIT * STEP_SHARE));
+    }
+
+    #[test]
+    fn a_recorder_whose_packets_cost_more_than_it_counts_is_given_less() {
+        let (mut copying, mut sent_bytes, mut sent) = (Copying::new(Time(0)), 0, Rate::ZERO);
+        for tick in 1..=10 {
+            copying.update(Need { urgent: Rate::UNLIMITED, ..Need::default() }, sent_bytes);
+            sent = copying.settle(Time(tick * 100_000), LIMIT, ROOM, Rate::UNLIMITED).rate * 1.6;
+            sent_bytes += sent.bytes_in(Span::ms(100)) as u64;
+        }
+        assert!((0.99..1.01).contains(&(sent / ROOM)), "{sent:?}");
     }
 
     #[test]

@@ -218,7 +218,7 @@ impl Hall {
     pub fn tick(&mut self, cx: &mut Context<'_>) -> Usage {
         self.knocked.retain(|_, &mut at| cx.now - at < SEAT_KEPT);
         let (mut usage, demands) = self.count(cx);
-        let egress = cx.shard.summary.budgets[cx.shard.config.shard];
+        let egress = cx.shard.summary.budgets[cx.shard.config.shard].viewers;
         let budget = cx.shard.pacer.set_budget(cx.now, egress).min(self.throttle.step(&usage));
         cx.shard.gap = self.throttle.step_gap();
         usage.behind = cx.shard.pacer.is_behind(cx.now);

@@ -282,7 +282,10 @@ impl Shard {
                     accounts.shards[shard] = usage;
                 }
             }
-            Letter::Summary(summary) => cx.shard.summary = summary,
+            Letter::Summary(summary) => {
+                cx.shard.pacer.set_pace(now, summary.budgets[cx.shard.config.shard]);
+                cx.shard.summary = summary;
+            }
             Letter::Interest(call, shard, interest) => {
                 let interest = interest.map(|interest| *interest);
                 self.anchorage.with(now, &call, |anchor| anchor.on_interest(shard, interest, cx));
@@ -351,5 +354,27 @@ impl Machine for Shard {
 
     fn prefetch_for(&self, conns: &[ConnId]) {
         self.hall.prefetch_for_reports(conns);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::egress::{Budget, Summary};
+    use super::*;
+    use crate::access::Open;
+    use crate::member::RelayId;
+    use crate::sample::Wire;
+
+    #[test]
+    fn a_shard_takes_a_new_pace_at_once_and_not_at_its_next_tick() {
+        let member = Member::new(RelayId(0), [0; 4].into(), vec![1, 2], Rate::mbps(1000.0));
+        let (authority, strategy) = (Arc::new(Open), Strategy::Chain);
+        let config = Config { member, shard: 1, authority, strategy, seed: 0 };
+        let mut shard = Shard::new(Time(0), config);
+        let summary =
+            Summary { budgets: vec![Budget::of(Rate::mbps(1.0)); 2], ..Summary::default() };
+        shard.deliver(Time(0), Mail(Letter::Summary(Arc::new(summary))), &mut Wire(0));
+        shard.set_sent_bytes(Time(0), 10_000);
+        assert!(!shard.commons.pacer.has_room(Time(0)));
     }
 }

@@ -83,17 +83,20 @@ impl Pacer {
         }
     }
 
-    /// Takes a new budget, and returns how much the viewers' caps may add up to.
-    pub fn set_budget(&mut self, now: Time, budget: Budget) -> Rate {
-        let Budget { viewers: budget, pace, lent, recalled } = budget;
+    /// Takes the viewers' new budget, and returns how much their caps may add up to.
+    pub fn set_budget(&mut self, now: Time, budget: Rate) -> Rate {
         let bytes = std::mem::take(&mut self.spent_bytes);
         let since = std::mem::replace(&mut self.budgeted_at, now);
         let spent = Rate::of(bytes, now - since) / budget.max(Rate(1));
         self.overbooking = (self.overbooking + GAIN * (AIM - spent)).clamp(1.0, MAX_OVERBOOKING);
+        budget * self.overbooking
+    }
+
+    /// Takes a new pace. All shards must do so at once, or their paces add up to more than the limit.
+    pub fn set_pace(&mut self, now: Time, Budget { pace, lent, recalled, .. }: Budget) {
         let rate = pace.max(SLOWEST);
         (self.queue, self.queued_at) = (self.queue(now) * (self.rate / rate), now);
         (self.rate, self.kept, self.recalled) = (rate, 1.0 - lent / rate, recalled);
-        budget * self.overbooking
     }
 
     pub fn has_room(&self, now: Time) -> bool {
@@ -222,7 +225,7 @@ mod tests {
     #[test]
     fn a_keyframe_takes_back_what_was_lent_and_tiles_do_not() {
         let (mut pacer, lent) = (Pacer::new(Time(0), BUDGET), BUDGET * 0.6);
-        pacer.set_budget(Time(0), Budget { lent, recalled: lent, ..Budget::of(BUDGET) });
+        pacer.set_pace(Time(0), Budget { lent, recalled: lent, ..Budget::of(BUDGET) });
         let mut second = |from_ms: i64, has_room: fn(&Pacer, Time) -> bool| {
             let (mut sent, mut copies) = (0, Rate::ZERO);
             for now in (from_ms..from_ms + 1000).map(|ms| Time(ms * 1000)) {
@@ -243,7 +246,7 @@ mod tests {
         let (mut pacer, mut caps) = (Pacer::new(Time(0), BUDGET), BUDGET);
         for now in (1..100).map(|tick| Time(tick * 100_000)) {
             pacer.spend(now, (caps * 0.7).bytes_in(Span::ms(100)));
-            caps = pacer.set_budget(now, Budget::of(BUDGET));
+            caps = pacer.set_budget(now, BUDGET);
         }
         assert!((0.85..0.95).contains(&(caps * 0.7 / BUDGET)));
     }
