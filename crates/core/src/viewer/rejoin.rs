@@ -9,8 +9,6 @@ use crate::machine::{ConnId, Net};
 use crate::member::RelayId;
 use crate::quantity::{Span, Time};
 
-/// With nothing from either relay for this long, it enters the cluster afresh.
-const LOST_AFTER: Span = Span::ms(1000);
 /// Without a standby to turn to, it does so when the edge is this much later than a round trip.
 const UNAIDED_AFTER: Span = Span::ms(60);
 /// Two paths that fell silent further apart than this and a round trip did so for different reasons.
@@ -101,7 +99,7 @@ impl Viewer {
     fn is_lost(&self, now: Time) -> bool {
         let round_trip = self.seats.round_trip();
         let is_useless = |path: &Path| path.is_stranded(now) || path.is_overdue(now, round_trip);
-        let is_silent = |path: &Path| path.owing(now) > LOST_AFTER;
+        let is_silent = |path: &Path| path.is_silent(now);
         let is_late = |path: &Path| path.owing(now) > round_trip + UNAIDED_AFTER;
         // Whether one path is in trouble, and the other cannot stand in for it.
         let is_unaided = |one: &Path, other: &Path| {

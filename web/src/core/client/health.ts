@@ -4,8 +4,6 @@ import { type Micros, ms } from "../unit";
 import type { Paths } from "./failover";
 import type { Path } from "./path";
 
-/** With nothing from either relay for this long, the viewer enters the cluster afresh. */
-const LOST_AFTER = ms(1000);
 /** Without a standby to turn to, it does so when the edge is this much later than a round trip. */
 const UNAIDED_AFTER = ms(60);
 /** Two paths that fell silent further apart than this and a round trip did so for different reasons. */
@@ -33,7 +31,7 @@ export function needsStandby(now: Micros, paths: Paths): boolean {
 export function isLost(now: Micros, { all, roundTrip }: Paths, hasChoice: boolean): boolean {
   const [edge, standby] = all;
   const isUseless = (path: Path) => path.isStranded(now) || path.isOverdue(now, roundTrip);
-  const isSilent = (path: Path) => path.owing(now) > LOST_AFTER;
+  const isSilent = (path: Path) => path.isSilent(now);
   const isLate = (path: Path) => path.owing(now) > roundTrip + UNAIDED_AFTER;
   if (!edge) return true;
   if (!standby) return isUseless(edge) || isSilent(edge) || (hasChoice && isLate(edge));

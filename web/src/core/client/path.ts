@@ -22,6 +22,11 @@ const STANDBY_EVERY = ms(1000);
 const STANDBY_RETRY = ms(250);
 /** How long the base's rate is averaged over. */
 const BASE_MEMORY = ms(100);
+/**
+ * With no answer for this long a path is silent, unless packets are coming. When a link comes back,
+ * they are ahead of the answer, and a third relay would only get in its way.
+ */
+const SILENT_AFTER = ms(1000);
 /** A relay fetches the base from another of its region well within this time. */
 const FETCH_WAIT = ms(100);
 /** Part of a unit of the base, or a sign that it is queued, shows for this long that more will come. */
@@ -82,6 +87,8 @@ export class Path {
   /** What its relay last said that the link can carry, in bits a second. */
   estimate = 0;
   private readonly receiver = new Receiver();
+  /** When a packet of media last came, even an empty or an old one. */
+  private stirred = -NEVER;
   /** The newest base whose end has come on it. */
   private newest: Mark = { take: -1, frame: 0 };
   /** When it last showed that more of the base is on its way, unless that has come. */
@@ -224,6 +231,11 @@ export class Path {
     return this.started && this.vouched > this.restarted;
   }
 
+  /** Whether nothing at all has come for so long that the cluster is worth entering afresh. */
+  isSilent(now: Micros): boolean {
+    return this.owing(now) > SILENT_AFTER && now - this.stirred > WORKING_FOR;
+  }
+
   /** Whether its next frame of the base is this late, and not even on its way. */
   isLate(now: Micros, by: Micros): boolean {
     const hasHadBase = this.hasCamera && this.newest.take >= 0;
@@ -270,6 +282,7 @@ export class Path {
 
   onMedia(now: Micros, media: Media): void {
     this.receiver.onMedia(now, media.number);
+    this.stirred = now;
     for (const fragment of media.fragments) {
       if (fragment.header.track === BASE) this.onBase(now, fragment);
       // What comes before a start is answered may have lain in the link all through an outage.

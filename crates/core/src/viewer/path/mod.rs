@@ -34,6 +34,9 @@ const WELCOME_SLACK: Span = Span::ms(200);
 /// With a report unanswered for the first of these a path is mute, and for the second, gone.
 const MUTE_AFTER: Span = Span::ms(400);
 const GONE_AFTER: Span = Span::ms(800);
+/// After this long it is silent, unless packets are coming. When a link comes back, they are ahead of
+/// the answer, and a third relay would only get in its way.
+const SILENT_AFTER: Span = Span::ms(1000);
 /// How long the least round trip is remembered.
 const ROUND_TRIP_MEMORY: Span = Span::ms(10_000);
 
@@ -71,6 +74,8 @@ pub(super) struct Path {
     pub beside: Option<RelayId>,
     /// How long media takes to reach its relay from another region.
     pub detour: Span,
+    /// When a packet of media last came, even an empty or an old one.
+    stirred: Time,
     /// When the first report since the last answer left.
     owing_since: Option<Time>,
     start: Option<Unanswered>,
@@ -119,6 +124,7 @@ impl Path {
             round_trip: RecentMin::new(ROUND_TRIP_MEMORY),
             beside: None,
             detour: Span::ZERO,
+            stirred: now,
             owing_since: None,
             start: None,
             base_bytes: 0.0,
@@ -187,6 +193,11 @@ impl Path {
     /// Whether it is so long that its relay must be dead or out of reach.
     pub fn is_gone(&self, now: Time) -> bool {
         self.owing(now) > GONE_AFTER
+    }
+
+    /// Whether nothing at all has come for so long that the cluster is worth entering afresh.
+    pub fn is_silent(&self, now: Time) -> bool {
+        self.owing(now) > SILENT_AFTER && now - self.stirred > WORKING_FOR
     }
 
     /// Has it report `at` this time without asking for media, unless it has only just done so.
@@ -302,6 +313,7 @@ impl Path {
 
     pub fn on_media(&mut self, now: Time, media: &Media<'_>) {
         self.receiver.on_media(now, media);
+        self.stirred = now;
         for fragment in &media.fragments {
             let Header { take, track, frame, .. } = fragment.header;
             if fragment.ends_base() && Some((take, frame)) > self.newest {
@@ -362,28 +374,4 @@ impl Path {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::sample;
-    use crate::wire::Fragment;
-
-    #[test]
-    fn a_relay_whose_camera_is_back_has_a_fresh_start_and_is_not_stranded_during_a_keyframe() {
-        let (mut path, back) = (Path::new(Time(0), ConnId(0), RelayId(0)), Time(900_000));
-        path.on_sign(Time(0), Sign { dry: true, alone: true, ..Sign::default() });
-        assert!(path.is_stranded(Time(0)));
-        path.on_camera(back, true);
-        let keyframe = sample::unit(Track::BASE, 32);
-        let fragments = [Fragment::of(&keyframe, 0, 1)].into_iter().collect();
-        path.on_media(back, &Media { number: 0, fragments, padding: 0 });
-        assert!(path.restarted == back && !path.is_stranded(back));
-    }
-
-    #[test]
-    fn a_relay_that_is_slow_to_fetch_its_first_base_is_stranded() {
-        let mut path = Path::new(Time(0), ConnId(0), RelayId(0));
-        path.activate(Time(0), 1);
-        path.on_sign(Time(0), Sign::default());
-        assert!(!path.is_stranded(Time(0) + FETCH_WAIT) && path.is_stranded(Time(1) + FETCH_WAIT));
-    }
-}
+mod tests;
