@@ -21,7 +21,7 @@ const UNCONFIRMED: Span = Span::ms(400);
 const HURRY_FOR: Span = Span::ms(15_000);
 /// Unless egress is idle, saving catches up at this many times the take's rate, and third copies at
 /// the second. They matter only for the failure after next, and viewers' tiles make way for them.
-const CATCH_UP: f64 = 2.0;
+const CATCH_UP: f64 = 4.0;
 const SPARE_CATCH_UP: f64 = 1.2;
 /// Saving new frames goes before a rescue only while that can still end this soon after the loss was
 /// noticed, which leaves half of the time until the next failure to spare.
