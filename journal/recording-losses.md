@@ -49,6 +49,8 @@ which was too much. Since then none of 2,500 trials has lost a frame.
 
 ## The recorder delayed bases
 
+The shares of egress in this entry were later [replaced](full-clusters.md).
+
 The simulator had been flattering. A hollow unit encodes to its header, so copies cost the network card 36 bytes a unit.
 What did fill relays of a few megabits was *reports*: up to 3 KB, 50 times a second. Now copies count in full, and:
 
