@@ -146,8 +146,8 @@ impl Args {
 
     /// The shards' ports, and the recorder's.
     fn ports(&self, listed: Option<&Member>) -> anyhow::Result<(Vec<u16>, u16)> {
-        let cores = thread::available_parallelism().map_or(1, |cores| cores.get() as u16);
-        let shards = self.threads.unwrap_or(cores);
+        let cores = thread::available_parallelism().map_or(1, |cores| cores.get());
+        let shards = self.threads.unwrap_or(cores.min(Member::MAX_SHARDS) as u16);
         let ports = match (self.port, listed) {
             (0, Some(listed)) => Some((listed.ports.clone(), listed.recorder_port)),
             (0, None) => Some((vec![0; shards.into()], 0)),
