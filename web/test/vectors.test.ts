@@ -69,7 +69,7 @@ test("the same packets give the same pictures and reports", () => {
       const start = {
         count: 1,
         rate: meter.rate,
-        roundTrip: screen.isPrompt(at) ? 1000 : 0,
+        roundTrip: 1000,
         holds: screen.holds(),
         partial: screen.partial(),
       };

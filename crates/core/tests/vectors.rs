@@ -225,7 +225,7 @@ fn apply(
             let start = Some(Start {
                 count: 1,
                 rate: meter.rate(),
-                round_trip: Span::ms(screen.is_prompt(now).into()),
+                round_trip: Span::ms(1),
                 holds: screen.holds(),
                 partial: screen.partial(),
             });

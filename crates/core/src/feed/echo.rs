@@ -8,7 +8,7 @@ use crate::unit::{Frame, Track, UnitId};
 
 /// Beyond this round trip, the picture freezes if a resend of the base is lost too. On shorter
 /// paths copies gain nothing: see `journal/delivery.md`.
-const LONG_ROUND_TRIP: Span = Span::ms(90);
+pub(super) const LONG_ROUND_TRIP: Span = Span::ms(90);
 /// The copy follows this much later, so that one run of losses does not take both.
 const GAP: Span = Span::ms(30);
 /// More losses than this at once are an overflow, which more copies would only prolong.

@@ -105,7 +105,11 @@ impl Flow {
         while let Some(run) = is_repaired.then(|| self.echoes.pop_due(now)).flatten() {
             self.owe(run);
         }
-        sender.give_up(now, is_base).into_iter().for_each(|run| self.owe(run));
+        for run in sender.give_up(now, is_base) {
+            self.owe(run);
+            let rescue = Rescue::after_fall(run.unit.frame, sender.round_trip());
+            self.rescue = rescue.or(self.rescue.take());
+        }
         while let Some(run) = sender.pop_lost() {
             self.echoes.on_loss(now, run, sender.round_trip(), sender.is_overflowing());
             self.owe(run);

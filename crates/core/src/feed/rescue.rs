@@ -1,10 +1,11 @@
-//! The first moments of feeding a viewer whose picture has stopped, or would after one loss.
+//! Feeding a viewer whose picture has stopped, or would after one loss.
 //!
 //! All that matters then is one frame of the base. The link's rate is a guess, so tiles might
 //! overflow it, and a loss would cost a round trip that the viewer does not have. So the end of that
 //! frame is sent twice, and if the viewer is far behind, no tiles go.
 
 use super::burst::Burst;
+use super::echo::LONG_ROUND_TRIP;
 use super::ledger::Ledger;
 use crate::hop::Sender;
 use crate::quantity::Span;
@@ -23,7 +24,8 @@ pub(super) struct Rescue {
     pub is_dire: bool,
     /// The first frame that the viewer lacked.
     wanted: Frame,
-    /// The first unit that was sent to its end, and the offset down to which it has been repeated.
+    /// The first unit that was sent to its end, or a later keyframe, and the offset down to which
+    /// it has been repeated.
     repeating: Option<(UnitId, u32)>,
 }
 
@@ -33,6 +35,15 @@ impl Rescue {
         (late > LATE).then_some(Self { is_dire: late > DIRE, wanted, repeating: None })
     }
 
+    /// One for a viewer whose link has fallen and likely lost the `wanted` frame, if it is far away.
+    pub fn after_fall(wanted: Frame, round_trip: Option<Span>) -> Option<Self> {
+        (round_trip > Some(LONG_ROUND_TRIP)).then_some(Self {
+            is_dire: false,
+            wanted,
+            repeating: None,
+        })
+    }
+
     /// Whether the picture has moved on to what we sent.
     pub fn is_over(&self, due: Option<Due>) -> bool {
         due.is_none_or(|due| due.frame > self.wanted)
@@ -40,8 +51,12 @@ impl Rescue {
 
     /// Notes a burst that is being sent.
     pub fn on_burst(&mut self, burst: &Burst<'_>) {
-        let finished = burst.fragments().find(|(_, fragment)| fragment.ends_base());
-        self.repeating = self.repeating.or(finished.map(|(id, _)| (id, u32::MAX)));
+        for (id, fragment) in burst.fragments().filter(|(_, fragment)| fragment.ends_base()) {
+            let is_keyframe = fragment.header.parent.is_none();
+            if self.repeating.is_none_or(|(old, _)| is_keyframe && old.frame < id.frame) {
+                self.repeating = Some((id, u32::MAX));
+            }
+        }
     }
 
     /// Owes again up to `room` bytes that may yet turn out to be lost. Known losses go first. The
@@ -55,5 +70,26 @@ impl Rescue {
                 ledger.owe(run);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::hop::Run;
+    use crate::sample;
+    use crate::unit::Track;
+
+    #[test]
+    fn after_a_fall_on_a_long_path_a_keyframe_is_repeated_rather_than_the_frame_before() {
+        assert!(Rescue::after_fall(30, Some(Span::ms(60))).is_none());
+        let mut rescue = Rescue::after_fall(30, Some(Span::ms(140))).unwrap();
+        let (units, mut burst) =
+            ([30, 32, 33].map(|it| sample::unit(Track::BASE, it)), Burst::default());
+        for unit in &units {
+            burst.push(Run { unit: unit.header.id(), offset: 0, len: unit.header.size }, unit);
+        }
+        rescue.on_burst(&burst);
+        assert_eq!(rescue.repeating.map(|(id, _)| id.frame), Some(32));
     }
 }

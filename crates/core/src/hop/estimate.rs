@@ -100,6 +100,9 @@ impl Estimate {
         if let Some(since) = slower.or(faster) {
             // Packets that arrive in one batch would otherwise show an endless rate.
             let busy_us = since.busy_us.max(since.bytes * 8e6 / self.rate.0 as f64 / 3.0);
+            // Jitter can squeeze a first few packets to half their time, with none to outweigh them.
+            let is_hasty = faster.is_some() && !self.is_measured();
+            let busy_us = busy_us.max(since.busy_us + if is_hasty { JITTER_US } else { 0.0 });
             (self.slower, self.faster) = Default::default();
             self.work = Work { busy_us, ..since };
         } else {
@@ -108,5 +111,17 @@ impl Estimate {
             self.work.busy_us = self.work.busy_us * keep + sample.busy_us;
         }
         self.rate = Rate::mbps(self.work.bytes * 8.0 / self.work.busy_us).clamp(SLOWEST, FASTEST);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_squeezed_packets_do_not_triple_a_rate_twice() {
+        let mut estimate = Estimate::new(Rate::mbps(0.9));
+        (0..2).for_each(|_| estimate.sample(1230, Span::ms(1)));
+        assert!(!estimate.is_measured() && estimate.rate() < Rate::mbps(5.0), "{estimate:?}");
     }
 }

@@ -120,11 +120,6 @@ impl Screen {
         Some(picture)
     }
 
-    /// Whether some base has just come about as quickly as any does, so that the link has no queue.
-    pub fn is_prompt(&self, now: Time) -> bool {
-        self.showing.as_ref().is_none_or(|showing| showing.is_prompt(now))
-    }
-
     /// When a frame of the base last came to be whole, with all its chain.
     pub fn restocked(&self) -> Option<Time> {
         self.showing.as_ref()?.restocked

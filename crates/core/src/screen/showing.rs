@@ -21,8 +21,6 @@ const DELAY_STEP: f64 = 0.15;
 /// How long the quickest delivery is remembered. After a lasting change of route, the delay is
 /// right again within this time.
 const TRANSIT_MEMORY: Span = Span::ms(4000);
-/// A base that is less than this behind the quickest has waited for one burst at most.
-const PROMPT: Span = Span::ms(25);
 /// A sharp picture is held at most this long beyond its time, rather than replaced by a soft one.
 const MAX_HOLD: Span = Span::ms(135);
 /// A focus that has been softer for this long is no longer expected to get its level back.
@@ -152,11 +150,6 @@ impl Showing {
         let sending = (self.take.base_rate * LINK_OVER_BASE).time_for(PACKET_BYTES);
         let longest = usual - (sending + detour).min(usual * 0.25);
         self.delay = (self.delay + step).min(longest);
-    }
-
-    pub fn is_prompt(&self, now: Time) -> bool {
-        let known = self.newest.zip(self.transit.get());
-        known.is_none_or(|(newest, quickest)| now - newest.captured - quickest < PROMPT)
     }
 
     pub fn deadline(&self) -> Option<Time> {

@@ -13,6 +13,8 @@ use crate::wire::Message;
 
 /// An edge is doubted when nothing at all has come for this long. One that is merely idle answers.
 const SILENCE: Span = Span::ms(120);
+/// With the next picture overdue it gets only a little more than the time between two answers.
+const SILENCE_IF_OVERDUE: Span = Span::ms(85);
 /// Or when packets come, but for this long no base is finished, or none that can be decoded.
 /// An edge that cannot hear the viewer goes on sending, and repairs nothing.
 const STALL: Span = Span::ms(270);
@@ -45,8 +47,7 @@ impl Viewer {
             self.turn_to(now, 0);
         }
         let [edge, standby, ..] = &self.paths[..] else { return };
-        if should_leave(now, edge, standby, self.screen.is_prompt(now)) || leads(now, standby, edge)
-        {
+        if should_leave(now, edge, standby) || leads(now, standby, edge) {
             self.paths.swap(0, 1);
             self.paths[1].deactivate(now);
             self.promote(now);
@@ -114,10 +115,11 @@ impl Viewer {
         let busy = base_rate * CATCHING_UP;
         // What an offer brings is no excuse for the edge.
         let is_queued = self.meter.flow(now) >= busy && !standby.is_offering();
+        let is_overdue = self.screen.due().is_some_and(|due| due.at < now);
         let stands_since = self.shown_at.map(|shown| shown.max(edge.restarted));
         let is_frozen = stands_since.is_some_and(|since| late_for(since) > FROZEN + patience);
         let restocked = self.screen.restocked().map_or(Time::NEVER, |at| at.max(edge.restarted));
-        quiet_for(edge.heard) > SILENCE
+        quiet_for(edge.heard) > if is_overdue { SILENCE_IF_OVERDUE } else { SILENCE }
             || (late_for(edge.vouched.min(restocked)) > STALL + patience && !is_queued)
             || (is_frozen && edge.base_rate(now) < busy)
     }
@@ -125,7 +127,7 @@ impl Viewer {
 
 /// Whether to change over without waiting for a lead. The edge stops as the standby starts, so
 /// nothing is missed.
-fn should_leave(now: Time, edge: &Path, standby: &Path, is_prompt: bool) -> bool {
+fn should_leave(now: Time, edge: &Path, standby: &Path) -> bool {
     if edge.welcomed.is_none() && standby.has_started() && standby.is_ready(now) {
         return true;
     }
@@ -133,10 +135,8 @@ fn should_leave(now: Time, edge: &Path, standby: &Path, is_prompt: bool) -> bool
     let is_cut_off =
         is_fresh && is_steady(now, edge, standby) && edge.sign.alone && !standby.sign.alone;
     if standby.has_camera && edge.has_camera {
-        // A keyframe that is under way would be delayed by a round trip, and a queue in the link
-        // made longer by a relay that starts blind.
-        let has_reason = (edge.leaving && is_prompt) || is_cut_off;
-        has_reason && is_fresh && standby.is_ready(now) && !edge.is_working(now)
+        // A keyframe that is under way would be delayed by a round trip.
+        (edge.leaving || is_cut_off) && is_fresh && standby.is_ready(now) && !edge.is_working(now)
     } else {
         // With no media to go by, the better of two is the one that can still be asked for seats.
         let answers = standby.welcomed.is_some() && !standby.leaving && !standby.is_mute(now);

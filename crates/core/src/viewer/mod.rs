@@ -237,9 +237,12 @@ impl Viewer {
         }
         self.meter.on_packet(now, media.encoded_len());
         self.paths[index].on_media(now, media);
-        if !self.paths[index].is_asked() && !self.paths[0].has_started() {
-            // The new edge's answer is queued behind what the old one sent.
-            self.paths[0].heard = now;
+        if let [edge, standby, ..] = &mut self.paths[..]
+            && !edge.has_started()
+            && !standby.is_asked()
+        {
+            // The new edge's answer is queued behind this, or has overflowed.
+            edge.heard = now;
         }
         for fragment in &media.fragments {
             match self.screen.on_fragment(now, fragment) {
@@ -319,3 +322,6 @@ impl Machine for Viewer {
         self.paths.first().into_iter().for_each(Path::prefetch);
     }
 }
+
+#[cfg(test)]
+mod tests;

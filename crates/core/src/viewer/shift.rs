@@ -43,10 +43,7 @@ impl Viewer {
             return self.drop_next(net);
         }
         let [edge, standby] = &self.paths[..] else { return };
-        let is_calm = self.screen.is_prompt(now)
-            && !edge.leaving
-            && !standby.is_active()
-            && !edge.is_working(now);
+        let is_calm = !edge.leaving && !standby.is_active() && !edge.is_working(now);
         let is_ready =
             |next: &mut Path| next.is_ready(now) && !next.sign.alone && next.relay != edge.relay;
         let Some(next) = self.next.take_if(|next| is_calm && is_ready(next)) else { return };

@@ -14,6 +14,8 @@ import type { Path } from "./path";
 
 /** An edge is doubted when nothing at all has come for this long. One that is idle answers. */
 const SILENCE = ms(120);
+/** With the next picture overdue it gets only a little more than the time between two answers. */
+const SILENCE_IF_OVERDUE = ms(85);
 /**
  * Or when packets come, but for this long no base is finished, or none that can be decoded. An
  * edge that cannot hear the viewer goes on sending, and repairs nothing.
@@ -88,9 +90,9 @@ export class Paths {
   onMedia(now: Micros, path: Path, media: Media, bytes: number): void {
     this.meter.onPacket(now, bytes);
     path.onMedia(now, media);
-    const [edge] = this.all;
-    // The new edge's answer is queued behind what the old one sent.
-    if (edge && !path.asked && !edge.started) edge.heard = now;
+    const [edge, standby] = this.all;
+    // The new edge's answer is queued behind this, or has overflowed.
+    if (edge && standby && !edge.started && !standby.asked) edge.heard = now;
   }
 
   /** Goes on with these paths, the first as the edge, and closes any others. */
@@ -100,15 +102,15 @@ export class Paths {
     this.turnTo(now, paths[0]);
   }
 
-  /** Asks the standby, stops asking it, or makes it the edge. */
-  chooseEdge(now: Micros, isPrompt: boolean): void {
+  /** Asks the standby, stops asking it, or makes it the edge. `isOverdue` is of the next picture. */
+  chooseEdge(now: Micros, isOverdue: boolean): void {
     const [edge, standby] = this.all;
     this.turnTo(now, edge);
     if (!edge || !standby) return;
-    if (shouldLeave(now, edge, standby, isPrompt) || leads(now, standby, edge)) {
+    if (shouldLeave(now, edge, standby) || leads(now, standby, edge)) {
       edge.deactivate(now);
       this.replace(now, [standby, edge]);
-    } else if (this.doubts(now, edge, standby)) {
+    } else if (this.doubts(now, edge, standby, isOverdue)) {
       this.askStandby(now, edge, standby);
     } else if (standby.asked && edge.started && standby.leadOver(edge) <= 0) {
       standby.deactivate(now);
@@ -151,7 +153,7 @@ export class Paths {
     standby.connection.send({ type: "standby", beside: standby.beside });
   }
 
-  private doubts(now: Micros, edge: Path, standby: Path): boolean {
+  private doubts(now: Micros, edge: Path, standby: Path, isOverdue: boolean): boolean {
     if (edge.welcomed === undefined) return now - (standby.welcomed ?? NEVER) > WELCOME_GAP;
     if (!edge.hasCamera || edge.isStranded(now)) return standby.hasCamera || standby.isMute(now);
     const started =
@@ -165,7 +167,7 @@ export class Paths {
     const standsSince = Math.max(this.shownAt ?? NEVER, edge.restarted);
     const restocked = Math.max(this.restocked, edge.restarted);
     return (
-      quietFor(edge.heard) > SILENCE ||
+      quietFor(edge.heard) > (isOverdue ? SILENCE_IF_OVERDUE : SILENCE) ||
       (lateFor(Math.min(edge.vouched, restocked)) > STALL + patience && !isQueued) ||
       (lateFor(standsSince) > FROZEN + patience && edge.baseRate(now) < busy)
     );
@@ -173,7 +175,7 @@ export class Paths {
 }
 
 /** Whether to change over without waiting for a lead. The edge stops as the standby starts. */
-function shouldLeave(now: Micros, edge: Path, standby: Path, isPrompt: boolean): boolean {
+function shouldLeave(now: Micros, edge: Path, standby: Path): boolean {
   if (edge.welcomed === undefined && standby.started && standby.isReady(now)) return true;
   // A standby is seldom heard from, and may be the very relay whose death has left the edge alone.
   const isFresh = standby.sign.answers >= edge.troubled;
@@ -182,11 +184,9 @@ function shouldLeave(now: Micros, edge: Path, standby: Path, isPrompt: boolean):
   const isSteady = now - Math.max(joined ?? -NEVER, standby.recovered) > STEADY_AFTER;
   const isCutOff = isFresh && isSteady && edge.sign.alone && !standby.sign.alone;
   const isUnfit = edge.leaving || isCutOff;
-  // A keyframe that is under way would be delayed by a round trip, and a queue in the link made
-  // longer by a relay that starts blind.
+  // A keyframe that is under way would be delayed by a round trip.
   if (standby.hasCamera && edge.hasCamera) {
-    const isTime = (edge.leaving && isPrompt) || isCutOff;
-    return isTime && isFresh && standby.isReady(now) && !edge.isWorking(now);
+    return isUnfit && isFresh && standby.isReady(now) && !edge.isWorking(now);
   }
   // With no media to go by, the better of two is the one that can still be asked for seats.
   const answers = standby.welcomed !== undefined && !standby.leaving && !standby.isMute(now);

@@ -98,9 +98,9 @@ export class Client implements Guest {
       if (this.notice !== "ended") this.notice = undefined;
       this.outputs.picture(picture);
     }
-    this.shift.wake(now, screen.isPrompt(now));
+    this.shift.wake(now);
     paths.restocked = screen.restocked();
-    paths.chooseEdge(now, screen.isPrompt(now));
+    paths.chooseEdge(now, (screen.due()?.at ?? NEVER) < now);
     this.seats.keep(now);
     if (this.turnsMs.length > 0 && now - this.turnsSent >= TURNS_EVERY) {
       this.turnsSent = now;

@@ -43,11 +43,11 @@ export class Shift {
   }
 
   /** Moves once the third path has answered, unless the viewer is in trouble just then. */
-  wake(now: Micros, isPrompt: boolean): void {
+  wake(now: Micros): void {
     if (this.next && now - this.next.dialled > SHIFT_PATIENCE) this.drop();
     const [{ next, paths }, [edge, standby]] = [this, this.paths.all];
     if (!next || !edge || !standby) return;
-    const calm = isPrompt && !edge.leaving && !standby.active;
+    const calm = !edge.leaving && !standby.active;
     const ready = next.isReady(now) && !next.sign.alone && next.place.relay !== edge.place.relay;
     if (!calm || !ready || edge.isWorking(now)) return;
     this.next = undefined;

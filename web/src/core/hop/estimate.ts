@@ -64,7 +64,10 @@ export class Estimate {
     const since = slower ?? faster;
     if (since) {
       // Packets that arrive in one batch would otherwise show an endless rate.
-      this.work = { ...since, busy: Math.max(since.busy, (since.bytes * 8e6) / this.rate / 3) };
+      const least = (since.bytes * 8e6) / this.rate / 3;
+      // Jitter can squeeze a first few packets to half their time, with none to outweigh them.
+      const slack = faster && !this.measured ? JITTER : 0;
+      this.work = { ...since, busy: Math.max(since.busy + slack, least) };
       [this.slower, this.faster] = [new Suspicion(), new Suspicion()];
     } else {
       const keep = Math.min(MEMORY / this.work.busy, 1);

@@ -56,11 +56,6 @@ export class Screen {
     return this.showing?.poll(now, this.detour);
   }
 
-  /** Whether some base has just come about as quickly as any does, so that the link has no queue. */
-  isPrompt(now: Micros): boolean {
-    return this.showing?.isPrompt(now) ?? true;
-  }
-
   /** When a frame of the base last came to be whole, with all its chain. */
   restocked(): Micros {
     return this.showing?.restocked ?? NEVER;

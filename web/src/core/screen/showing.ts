@@ -25,8 +25,6 @@ const FIRST_DELAY = ms(120);
 const DELAY_STEP = 0.15;
 /** How long the quickest delivery is remembered. */
 const TRANSIT_MEMORY = ms(4000);
-/** A base that is less than this behind the quickest has waited for one burst at most. */
-const PROMPT = ms(25);
 /** A sharp picture is held at most this long beyond its time, rather than replaced by a soft one. */
 const MAX_HOLD = ms(135);
 /** A focus that has been softer for this long is no longer expected to get its level back. */
@@ -150,10 +148,6 @@ export class Showing {
     const longest = this.settings.delay - Math.trunc(onTheWay);
     this.delay = Math.min(this.delay + this.frames(DELAY_STEP), longest);
     return picture;
-  }
-
-  isPrompt(now: Micros): boolean {
-    return now - (this.newest?.captured ?? NEVER) - (this.transit.get() ?? 0) < PROMPT;
   }
 
   deadline(): Micros {
