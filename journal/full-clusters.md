@@ -51,7 +51,8 @@ which has 20 recorded calls on four relays of 2 Gbit/s. Keeping up takes egress 
 
 The last change was found by reading the same accounts. A relay over half full passed on even a call of five, and each new edge pulled 93 Mbit/s:
 those pulls came to a sixth of the egress. On three new seeds the result was 80.1, 89.5 and 76.3%, against 79.4, 93.3 and 75.1% before. So third
-copies now keep up for about nothing. Letting newcomers sit on an ingest that is full only of trunks gained nothing more.
+copies now keep up for about nothing. Without the kill, seeds 1 and 2 went from 80.0 and 90.5% to 83.1 and 98.6%. What a kill still costs there is that
+cameras never go back to a relay that has returned, so one ingest is left with more pulls than it can send at the top level. Letting newcomers sit on an ingest that is full only of trunks gained nothing more.
 
 An edge that pulls a recorded call could write it to its disk too, which would make many third copies free. That is not built.
 
