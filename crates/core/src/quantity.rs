@@ -1,6 +1,7 @@
 //! Moments, spans of time and bit rates.
 
 use std::fmt;
+use std::iter::Sum;
 use std::ops::{Add, AddAssign, Div, Mul, Neg, Sub, SubAssign};
 
 use serde::{Deserialize, Serialize};
@@ -148,6 +149,12 @@ impl Sub for Time {
     type Output = Span;
     fn sub(self, other: Self) -> Span {
         Span(self.0 - other.0)
+    }
+}
+
+impl Sum for Rate {
+    fn sum<I: Iterator<Item = Self>>(rates: I) -> Self {
+        rates.fold(Self::ZERO, Add::add)
     }
 }
 

@@ -90,7 +90,7 @@ pub fn claim(cache: &Cache) -> Rate {
 /// members that are known to be `dead`.
 pub fn threshold(members: &[Member], dead: Rate) -> f64 {
     let capacities = members.iter().filter(|member| !member.draining).map(|member| member.capacity);
-    let living = capacities.clone().fold(Rate::ZERO, |sum, capacity| sum + capacity) - dead;
+    let living = capacities.clone().sum::<Rate>() - dead;
     let all_but_one = living - capacities.max().unwrap_or_default();
     // A relay that is alone has no failure to prepare for.
     PROMISED_SHARE * if all_but_one > Rate::ZERO { all_but_one / living } else { 1.0 }

@@ -133,7 +133,7 @@ impl Roster {
     /// and the others still carry its viewers.
     fn is_full(&self, Outlook { claim, threshold, .. }: Outlook<'_>) -> bool {
         let room = |it: &Candidate| it.load.member.capacity * (threshold - it.fullness(claim));
-        self.relays.values().fold(Rate::ZERO, |sum, relay| sum + room(relay)) <= Rate::ZERO
+        self.relays.values().map(room).sum::<Rate>() <= Rate::ZERO
     }
 
     /// The least used of the call's edges near the viewer, or a new edge if the call has outgrown

@@ -135,7 +135,7 @@ impl Roster {
         let take = &outlook.homes.take;
         let (mut edges, mut others): (Vec<_>, Vec<_>) =
             self.within(region).partition(|relay| relay.is_edge(outlook));
-        let demand = edges.iter().fold(Rate::ZERO, |sum, edge| sum + edge.load.demand);
+        let demand: Rate = edges.iter().map(|edge| edge.load.demand).sum();
         let viewers: u32 = edges.iter().map(|edge| edge.seated()).sum();
         let each = demand * (1.0 / f64::from(viewers.max(1)));
         let mean = edges.iter().map(|edge| edge.usage(take)).sum::<f64>() / edges.len() as f64;

@@ -131,7 +131,7 @@ impl Links {
     pub fn lost_capacity(&self, now: Time) -> Rate {
         let lost = |relay| self.is_missing(now, relay) || self.is_draining(relay);
         let lost = self.ranking.best.iter().filter(|&&(relay, _)| lost(relay));
-        lost.fold(Rate::ZERO, |sum, &(_, capacity)| sum + capacity)
+        lost.map(|&(_, capacity)| capacity).sum()
     }
 
     /// The link that was dialled to a relay.
