@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use super::egress::{Budget, Summary};
+use super::budget::Budget;
+use super::egress::Summary;
 use super::guest::MOVE_BURST;
 use super::limits::Quota;
 use super::mail::{Letter, Mail};

@@ -1,8 +1,12 @@
 //! Shares a relay's egress: bases first, then recordings, then other relays, then viewers equally.
+//!
+//! The first shard settles this at every tick. [`super::copying`] works out the recorder's part,
+//! and [`super::budget`] divides the rest among the shards.
 
 use std::collections::BTreeMap;
 
-use super::copying::{Copying, Grant};
+use super::budget::{self, Budget};
+use super::copying::Copying;
 use crate::member::RelayId;
 use crate::outlet::Selection;
 use crate::quantity::{Rate, Span, Time};
@@ -13,18 +17,10 @@ use crate::wire::Want;
 const USABLE: f64 = 0.9;
 /// The share of the limit that bursts may fill. The rest is for shards that were idle.
 const PACED: f64 = 0.97;
-/// Budgets lag behind a failure, so an idle shard keeps this much of an even share.
-const LEAST_SHARE: f64 = 0.4;
-/// A shard whose bases are queueing counts this many times, or as the whole relay, at the cost of
-/// others' tiles.
-const BEHIND_WEIGHT: f64 = 4.0;
 /// When egress is short, tiles to other relays get at most this share of what the bases leave.
 const TRUNK_SHARE: f64 = 0.5;
-
 /// About how much of their demand viewers spend.
 const SPENT_SHARE: f64 = 0.75;
-/// An idle shard's claim on spare egress, as a share of an even split.
-const IDLE_WEIGHT: f64 = 0.1;
 /// Raising the ceiling costs a chain for every tile, so it needs this much slack, for this long.
 const RAISE_SLACK: f64 = 0.85;
 const RAISE_AFTER: Span = Span::ms(2000);
@@ -66,8 +62,7 @@ pub(super) struct Usage {
     /// What its viewers would take, bases included.
     pub demand: Rate,
     /// What it would send to other relays under each ceiling.
-    pub trunks: [Rate; 5],
-
+    pub trunks: [Rate; Ceiling::ALL.len()],
     /// The claims of its standbys, by the edge that they are on.
     pub handovers: BTreeMap<RelayId, Rate>,
     /// Whether its bases are queueing in its pacer.
@@ -75,10 +70,18 @@ pub(super) struct Usage {
     /// Whether any of its calls hears another relay, and whether any has long tried in vain.
     pub hears: bool,
     pub unheard: bool,
+    /// Whether it is short of CPU.
     pub strained: bool,
 }
 
-/// The whole relay's load, and each shard's share of the egress.
+impl Usage {
+    /// What it sends to other relays under a ceiling.
+    pub fn trunks_under(&self, ceiling: Ceiling) -> Rate {
+        self.trunks[ceiling as usize]
+    }
+}
+
+/// The whole relay's [`Load`](crate::admission::Load), and each shard's share of the egress.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Summary {
     pub committed: Rate,
@@ -94,26 +97,6 @@ pub(super) struct Summary {
     pub budgets: Vec<Budget>,
     /// What the recorder may send.
     pub copies: Rate,
-}
-
-/// What one shard may send.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Budget {
-    /// To its viewers, on average.
-    pub viewers: Rate,
-    /// In all, at any moment.
-    pub pace: Rate,
-    /// The part of that which it lends the recorder while no base queues.
-    pub lent: Rate,
-    /// By how much the recorder slows down when one does.
-    pub recalled: Rate,
-}
-
-impl Budget {
-    /// One that has `rate` all to itself.
-    pub fn of(rate: Rate) -> Self {
-        Self { viewers: rate, pace: rate, ..Self::default() }
-    }
 }
 
 /// The first shard's table of what all would send.
@@ -138,120 +121,98 @@ impl Accounts {
         }
     }
 
+    /// Shares out `limit`, by what the shards and the recorder have last said.
     pub fn settle(&mut self, now: Time, limit: Rate) -> Summary {
-        let usable = limit * USABLE;
-        let mut handovers = BTreeMap::<RelayId, Rate>::new();
-        for (&edge, &rate) in self.shards.iter().flat_map(|shard| &shard.handovers) {
-            *handovers.entry(edge).or_default() += rate;
-        }
-        let worst = handovers.into_iter().max_by_key(|&(_, rate)| rate);
-        let higher = self.fitting(limit, usable * RAISE_SLACK);
-        if higher <= self.ceiling {
-            (self.ceiling, self.held_at) = (self.ceiling.min(self.fitting(limit, usable)), now);
-        } else if now - self.held_at > RAISE_AFTER {
-            self.ceiling = higher;
-        }
-        let (trunks, bases) = (self.trunks(self.ceiling), self.sum(|shard| shard.bases));
-        let tiles = self.sum(|shard| shard.demand) - bases + self.trunks(Ceiling::Top) - trunks;
-        let copies = self.copying.settle(now, limit, usable - bases - trunks, tiles);
-        let claims = self.sum(|shard| shard.claims);
-        let firm = claims + self.trunks(Ceiling::Recording) + copies.steady;
+        self.move_ceiling(now, limit);
         let any = |flag: fn(&Usage) -> bool| self.shards.iter().any(flag);
         self.alone = (self.alone || any(|shard| shard.unheard)) && !any(|shard| shard.hears);
+
+        let (bases, demand) = (self.sum(|shard| shard.bases), self.sum(|shard| shard.demand));
+        let (trunks, all_trunks) = (self.trunks(self.ceiling), self.trunks(Ceiling::Top));
+        let after_trunks = limit * USABLE - trunks;
+        let wanted_tiles = (demand - bases) + (all_trunks - trunks);
+        let copies = self.copying.settle(now, limit, after_trunks - bases, wanted_tiles);
+        let for_viewers = after_trunks - copies.from_viewers;
+
+        let claims = self.sum(|shard| shard.claims);
+        let firm = claims + self.trunks(Ceiling::Recording) + copies.steady;
+        let handover = self.worst_handover();
         Summary {
-            alone: self.alone,
             committed: firm.max(claims + trunks),
             firm,
-            reserved: worst.map_or(Rate::ZERO, |(_, rate)| rate),
-            reserved_for: worst.map(|(edge, _)| edge),
-            demand: self.sum(|shard| shard.demand) * SPENT_SHARE + self.trunks(Ceiling::Top),
+            reserved: handover.map_or(Rate::ZERO, |(_, rate)| rate),
+            reserved_for: handover.map(|(edge, _)| edge),
+            demand: demand * SPENT_SHARE + all_trunks,
             strained: 2 * self.shards.iter().filter(|it| it.strained).count() > self.shards.len(),
+            alone: self.alone,
             work: self.shards.iter().map(|shard| shard.work).collect(),
             ceiling: self.ceiling,
-            budgets: self.budgets(usable - copies.from_viewers - trunks, limit * PACED, &copies),
+            budgets: budget::divide(
+                &self.shards,
+                self.ceiling,
+                for_viewers,
+                limit * PACED,
+                &copies,
+            ),
             copies: copies.rate,
         }
     }
 
-    /// The highest ceiling that leaves the viewers and the recorder their due.
-    fn fitting(&self, limit: Rate, usable: Rate) -> Ceiling {
-        let (bases, demand) = (self.sum(|shard| shard.bases), self.sum(|shard| shard.demand));
-        let recording = self.trunks(Ceiling::Recording);
-        let spare = usable - bases - recording;
-        let fits = |&ceiling: &Ceiling| {
-            let trunks = self.trunks(ceiling);
-            let copies = match ceiling {
-                Ceiling::Recording => self.copying.pressing(limit),
-                _ => self.copying.urgent(limit),
-            };
-            let is_fair = demand * SPENT_SHARE + trunks <= usable
-                || trunks - recording <= spare * TRUNK_SHARE;
-            is_fair && (bases + copies + trunks <= usable || trunks == self.trunks(Ceiling::Base))
+    /// The edge whose death would hand this relay the most, and the claims of those viewers.
+    fn worst_handover(&self) -> Option<(RelayId, Rate)> {
+        let mut handovers = BTreeMap::<RelayId, Rate>::new();
+        for (&edge, &rate) in self.shards.iter().flat_map(|shard| &shard.handovers) {
+            *handovers.entry(edge).or_default() += rate;
+        }
+        handovers.into_iter().max_by_key(|&(_, rate)| rate)
+    }
+
+    /// Lowers the ceiling at once if it must, and raises it once that has long been possible.
+    fn move_ceiling(&mut self, now: Time, limit: Rate) {
+        let usable = limit * USABLE;
+        let with_slack = self.highest_ceiling(limit, usable * RAISE_SLACK);
+        if with_slack <= self.ceiling {
+            self.ceiling = self.ceiling.min(self.highest_ceiling(limit, usable));
+            self.held_at = now;
+        } else if now - self.held_at > RAISE_AFTER {
+            self.ceiling = with_slack;
+        }
+    }
+
+    /// The highest ceiling that leaves the viewers and the recorder their due of `usable`.
+    fn highest_ceiling(&self, limit: Rate, usable: Rate) -> Ceiling {
+        let fits = |&it: &Ceiling| {
+            self.is_fair_to_viewers(it, usable) && self.leaves_room_for_copies(it, limit, usable)
         };
         Ceiling::ALL.into_iter().rfind(fits).unwrap_or(Ceiling::Base)
     }
 
-    /// Gives every viewer of the relay the same, whatever its shard, and spreads what is left.
-    /// The shards' paces add up to `pace`.
-    fn budgets(&self, total: Rate, pace: Rate, copies: &Grant) -> Vec<Budget> {
-        let level = water_level(self.shards.iter().map(|it| (it.demand, it.viewers)), total);
-        let share = |shard: &Usage| shard.demand.min(level * shard.viewers.into());
-        let left = (total - self.sum(share)).max(Rate::ZERO);
-        let trunks = |shard: &Usage| shard.trunks[self.ceiling as usize];
-        // The busy need room for their bursts, and the idle for whatever comes next.
-        let weight = |shard: &Usage| {
-            share(shard) + trunks(shard) + total * (IDLE_WEIGHT / self.shards.len() as f64)
+    /// Whether the relay's own viewers get all that they would spend, or else their share of tiles.
+    fn is_fair_to_viewers(&self, ceiling: Ceiling, usable: Rate) -> bool {
+        let (trunks, recording) = (self.trunks(ceiling), self.trunks(Ceiling::Recording));
+        let for_tiles = usable - self.sum(|shard| shard.bases) - recording;
+        self.sum(|shard| shard.demand) * SPENT_SHARE + trunks <= usable
+            || trunks - recording <= for_tiles * TRUNK_SHARE
+    }
+
+    /// Whether the bases and the copies that outrank these trunks fit, or no lower ceiling would help.
+    fn leaves_room_for_copies(&self, ceiling: Ceiling, limit: Rate, usable: Rate) -> bool {
+        let copies = match ceiling {
+            Ceiling::Recording => self.copying.pressing(limit),
+            _ => self.copying.urgent(limit),
         };
-        let weights = self.sum(weight).max(Rate(1));
-        let viewers = |shard: &Usage| share(shard) + left * (weight(shard) / weights);
-        // Whatever else the relay has promised, the bases go, and those that may be handed to it.
-        let own_need = |shard: &Usage| {
-            let handover = shard.handovers.values().copied().max().unwrap_or_default();
-            viewers(shard).max(shard.claims + handover) + trunks(shard)
-        };
-        // Shards that are behind send only bases, and so divide what they gain by those alone.
-        let urged = |it: &Usage, need: Rate| {
-            if it.behind { (need * BEHIND_WEIGHT).max(pace) } else { Rate::ZERO }
-        };
-        let bases = |it: &Usage| urged(it, it.claims + it.trunks[Ceiling::Base as usize]);
-        let gain = self.sum(|it| urged(it, own_need(it))) / self.sum(bases).max(Rate(1));
-        let need = |it: &Usage| if it.behind { bases(it) * gain } else { own_need(it) };
-        let scale = pace / self.sum(need).max(Rate(1));
-        let is_calm = !self.shards.iter().any(|shard| shard.behind);
-        let least =
-            if is_calm { pace * (LEAST_SHARE / self.shards.len() as f64) } else { Rate::ZERO };
-        let budget = |shard| {
-            let own = least.max(need(shard) * scale);
-            let [lent, recalled] = [copies.lent, copies.yielding].map(|rate| rate * (own / pace));
-            Budget { viewers: viewers(shard), pace: own, lent, recalled }
-        };
-        self.shards.iter().map(budget).collect()
+        let trunks = self.trunks(ceiling);
+        self.sum(|shard| shard.bases) + copies + trunks <= usable
+            || trunks == self.trunks(Ceiling::Base)
     }
 
     fn trunks(&self, ceiling: Ceiling) -> Rate {
-        self.sum(|shard| shard.trunks[ceiling as usize])
+        self.sum(|shard| shard.trunks_under(ceiling))
     }
 
     fn sum(&self, part: impl Fn(&Usage) -> Rate) -> Rate {
-        self.shards.iter().fold(Rate::ZERO, |sum, shard| sum + part(shard))
+        self.shards.iter().map(part).sum()
     }
-}
-
-/// The cap on each viewer under which all fit `budget`, given groups' demands and sizes. If all
-/// fit uncapped, it is the greatest demand and an equal share of the surplus.
-pub(super) fn water_level(groups: impl Iterator<Item = (Rate, u32)>, budget: Rate) -> Rate {
-    let each = |(demand, heads): (Rate, u32)| (Rate(demand.0 / i64::from(heads)), i64::from(heads));
-    let mut groups: Vec<_> = groups.filter(|&(_, heads)| heads > 0).map(each).collect();
-    groups.sort_unstable();
-    let all: i64 = groups.iter().map(|&(_, heads)| heads).sum();
-    let (mut left, mut unserved) = (budget.0.max(0), all);
-    for &(demand, heads) in &groups {
-        if demand.0 * unserved > left {
-            return Rate(left / unserved);
-        }
-        (left, unserved) = (left - demand.0 * heads, unserved - heads);
-    }
-    groups.last().map_or(Rate::ZERO, |&(demand, _)| demand) + Rate(left / all.max(1))
 }
 
 #[cfg(test)]
@@ -266,15 +227,6 @@ mod tests {
 
     fn accounts(shards: Vec<Usage>) -> Accounts {
         Accounts { shards, ..Accounts::new(Time(0), 0) }
-    }
-
-    #[test]
-    fn the_modest_get_their_fill_and_the_rest_share_equally() {
-        let demands = || [2.0, 20.0, 4.0, 25.0].into_iter().map(|mbps| (Rate::mbps(mbps), 1));
-        assert_eq!(water_level(demands(), Rate::mbps(26.0)), Rate::mbps(10.0));
-        assert_eq!(water_level(demands(), Rate::mbps(4.0)), Rate::mbps(1.0));
-        assert_eq!(water_level(demands(), Rate::mbps(91.0)), Rate::mbps(35.0));
-        assert_eq!(water_level(demands(), Rate::mbps(-5.0)), Rate::ZERO);
     }
 
     #[test]

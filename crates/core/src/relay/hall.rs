@@ -3,8 +3,9 @@
 use rustc_hash::FxHashMap;
 
 use super::audience::Audience;
+use super::budget::water_level;
 use super::context::{Context, misbehaved};
-use super::egress::{Usage, water_level};
+use super::egress::Usage;
 use super::guest::{Guest, Pass};
 use super::mail::{Answer, Letter};
 

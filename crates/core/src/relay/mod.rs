@@ -6,6 +6,7 @@
 
 mod anchor;
 mod audience;
+mod budget;
 mod context;
 mod copying;
 mod egress;
@@ -359,7 +360,8 @@ impl Machine for Shard {
 
 #[cfg(test)]
 mod tests {
-    use super::egress::{Budget, Summary};
+    use super::budget::Budget;
+    use super::egress::Summary;
     use super::*;
     use crate::access::Open;
     use crate::member::RelayId;

@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use super::egress::Budget;
+use super::budget::Budget;
 use crate::machine::ConnId;
 use crate::quantity::{Rate, Span, Time};
 
