@@ -27,6 +27,19 @@ const PROOF_FADE: f64 = 0.7;
 const REPORT_AFTER: Span = Span::ms(10);
 const REPORT_PACKETS: usize = Arrivals::MAX_PACKETS / 3;
 
+/// Where one burst stops, however much room the link has.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Its length, after which not even the most urgent units go.
+    pub bytes: usize,
+    /// Its length after which no others go.
+    pub bytes_with_tiles: usize,
+}
+
+impl Limits {
+    const NONE: Self = Self { bytes: usize::MAX, bytes_with_tiles: usize::MAX };
+}
+
 /// What goes first when the link is too thin for everything.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Priority {
@@ -163,23 +176,22 @@ impl Trunk {
 
     /// Sends what the link has room for. Returns how many bytes of units that was.
     pub fn wake(&mut self, now: Time, conn: ConnId, net: &mut dyn Net) -> usize {
-        self.wake_within(now, [usize::MAX; 2], conn, net)
+        self.wake_within(now, Limits::NONE, conn, net)
     }
 
-    /// The same, for a sender whose egress is shared: the burst stops at the first of `limits`, and
-    /// its tiles at the second.
+    /// The same, for a sender whose egress is shared.
     pub fn wake_within(
         &mut self,
         now: Time,
-        limits: [usize; 2],
+        limits: Limits,
         conn: ConnId,
         net: &mut dyn Net,
     ) -> usize {
         let blind_room = self.sender.rate().bytes_in(BLIND_FOR).saturating_sub(self.blind_bytes);
         let is_blind = self.sender.round_trip().is_none();
-        let limits = [limits[0], if is_blind { limits[1].min(blind_room) } else { limits[1] }];
+        let tiles = limits.bytes_with_tiles.min(if is_blind { blind_room } else { usize::MAX });
         let (link_room, mut sent, mut burst) = (self.sender.room(now), 0, Vec::new());
-        let limits = std::iter::once(limits[0]).chain(std::iter::repeat(limits[1]));
+        let limits = std::iter::once(limits.bytes).chain(std::iter::repeat(tiles));
         for (queue, limit) in self.queues.iter_mut().zip(limits) {
             let limit = limit.min(link_room);
             while queue.runs.front().is_some_and(|run| run.unit.is_stale(now)) {

@@ -29,8 +29,9 @@ pub(super) struct Grant {
     pub rate: Rate,
     /// The part of that which makes way for bases.
     pub yielding: Rate,
-    /// What viewers' tiles give up for it on average, and the shards while no base queues.
+    /// What viewers' tiles give up for it on average.
     pub from_viewers: Rate,
+    /// What the shards give up for it while no base queues.
     pub lent: Rate,
     /// What it is sending as third copies of running takes.
     pub steady: Rate,
@@ -40,9 +41,11 @@ pub(super) struct Grant {
 #[derive(Debug)]
 pub(super) struct Copying {
     need: Need,
-    /// All that it has sent; the same when last settled, and when that was.
+    /// All that it has sent.
     sent_bytes: u64,
-    settled: (u64, Time),
+    /// The same at the last settling, and when that was.
+    settled_bytes: u64,
+    settled_at: Time,
     /// The most that it has lately been sending, with its notes to cameras and partners.
     rate: Rate,
     /// What it was last given, and by what factor it has lately exceeded that.
@@ -52,8 +55,15 @@ pub(super) struct Copying {
 
 impl Copying {
     pub fn new(now: Time) -> Self {
-        let (need, rate, given) = (Need::default(), Rate::ZERO, Rate::UNLIMITED);
-        Self { need, sent_bytes: 0, settled: (0, now), rate, given, excess: 1.0 }
+        Self {
+            need: Need::default(),
+            sent_bytes: 0,
+            settled_bytes: 0,
+            settled_at: now,
+            rate: Rate::ZERO,
+            given: Rate::UNLIMITED,
+            excess: 1.0,
+        }
     }
 
     pub fn update(&mut self, need: Need, sent_bytes: u64) {
@@ -72,11 +82,7 @@ impl Copying {
 
     /// Grants it some of the `room` that bases and trunks leave, of which viewers want `tiles`.
     pub fn settle(&mut self, now: Time, limit: Rate, room: Rate, tiles: Rate) -> Grant {
-        let (bytes, since) = std::mem::replace(&mut self.settled, (self.sent_bytes, now));
-        let sent = Rate::of(self.sent_bytes.saturating_sub(bytes) as usize, now - since);
-        self.rate = sent.max(self.rate * FADE);
-        self.excess = (sent / self.given).max(self.excess * EXCESS_FADE).clamp(1.0, MAX_EXCESS);
-
+        self.measure(now);
         let (least, step) = (limit * LEAST_SHARE, limit * STEP_SHARE);
         let claimed =
             (self.need.urgent + self.need.steady).min(self.reach(limit)).min(room).max(Rate::ZERO);
@@ -91,6 +97,15 @@ impl Copying {
             lent: self.rate.max(rate - step).min(room.max(step)),
             steady: self.need.steady.min(self.rate),
         }
+    }
+
+    /// Takes in what it has sent since the last settling.
+    fn measure(&mut self, now: Time) {
+        let bytes = self.sent_bytes.saturating_sub(self.settled_bytes);
+        let sent = Rate::of(bytes as usize, now - self.settled_at);
+        (self.settled_bytes, self.settled_at) = (self.sent_bytes, now);
+        self.rate = sent.max(self.rate * FADE);
+        self.excess = (sent / self.given).max(self.excess * EXCESS_FADE).clamp(1.0, MAX_EXCESS);
     }
 
     /// The most that it can be sending by the next settling.

@@ -10,18 +10,26 @@ use std::collections::BinaryHeap;
 use super::budget::Budget;
 use crate::machine::ConnId;
 use crate::quantity::{Rate, Span, Time};
+use crate::trunk::Limits;
 
-/// How much a shard may have queued in the network card when it sends a base to a viewer. It sends
-/// a base to another relay into a deeper queue, and tiles only into a shallower. Those for its own
-/// viewers come last, since a trunk's tiles are for many.
-const DEPTH: Span = Span::ms(18);
-const TRUNK_DEPTHS: [Span; 2] = [Span::ms(26), Span::ms(12)];
-/// The second home's copy of the base is a spare, and ranks just below its own viewers'.
+// What goes first is decided by depths: each kind of traffic is sent only while the shard has less
+// than its depth queued in the network card. They are listed from the first to the last.
+
+/// A base to another relay, where many may be waiting for it.
+const TRUNK_DEPTH: Span = Span::ms(26);
+/// A base to a viewer.
+const BASE_DEPTH: Span = Span::ms(18);
+/// A base to another relay that has it from elsewhere too, as the second home's copy.
 const SPARE_DEPTH: Span = Span::ms(16);
-const TILES_DEPTH: Span = Span::ms(10);
-/// The recorder's copies go before all tiles, and stop while the queue is deeper than this.
+/// The recorder's copies.
 const COPIES_DEPTH: Span = Span::ms(14);
-/// So does the ingest's to a relay without viewers, once one of its own is this long past its turn.
+/// Tiles to another relay, which are for many.
+const TRUNK_TILES_DEPTH: Span = Span::ms(12);
+/// Tiles to a viewer.
+const TILES_DEPTH: Span = Span::ms(10);
+
+/// A base to a relay without viewers ranks as a spare too, once one of the shard's own viewers is
+/// this long past its turn.
 const STARVING_AFTER: Span = Span::ms(120);
 /// A trunk sends at least a packet's worth, or waits.
 const LEAST_BURST_BYTES: usize = 1200;
@@ -39,6 +47,17 @@ const MAX_OVERBOOKING: f64 = 1.5;
 /// The share of the budget that overbooking aims to spend, and how fast it moves toward that.
 const AIM: f64 = 0.92;
 const GAIN: f64 = 0.15;
+
+/// How much the far end of a trunk depends on its base.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum TrunkRole {
+    /// It has viewers of the call.
+    Watched,
+    /// It has none yet, being a standby or a second home.
+    Unwatched,
+    /// It gets the same base from the ingest.
+    Spare,
+}
 
 #[derive(Debug)]
 pub(super) struct Pacer {
@@ -100,7 +119,7 @@ impl Pacer {
     }
 
     pub fn has_room(&self, now: Time) -> bool {
-        self.queue(now) <= DEPTH
+        self.queue(now) <= BASE_DEPTH
     }
 
     pub fn has_room_for_tiles(&self, now: Time) -> bool {
@@ -124,21 +143,25 @@ impl Pacer {
 
     /// The next waiting viewer and its turn, if there is room for it.
     pub fn next(&mut self, now: Time) -> Option<(Time, ConnId)> {
-        Some(self.has_room(now).then(|| self.waiting.pop())??.0)
+        let Reverse(first) = self.has_room(now).then(|| self.waiting.pop())??;
+        Some(first)
     }
 
-    /// The most that a trunk may send now, and the most of that which may be tiles.
-    pub fn trunk_limits(&self, now: Time, is_spare: bool, is_watched: bool) -> [usize; 2] {
-        let is_starving = self.waiting.peek().is_some_and(|first| now - first.0.0 > STARVING_AFTER);
-        let depths = if is_spare || (is_starving && !is_watched) {
-            [SPARE_DEPTH, TRUNK_DEPTHS[1]]
-        } else {
-            TRUNK_DEPTHS
+    /// The most that a trunk may send now.
+    pub fn trunk_limits(&self, now: Time, role: TrunkRole) -> Limits {
+        let is_starving = |&Reverse((turn, _)): &Reverse<(Time, _)>| now - turn > STARVING_AFTER;
+        let depth = match role {
+            TrunkRole::Spare => SPARE_DEPTH,
+            TrunkRole::Unwatched if self.waiting.peek().is_some_and(is_starving) => SPARE_DEPTH,
+            TrunkRole::Unwatched | TrunkRole::Watched => TRUNK_DEPTH,
         };
-        depths.map(|depth| match depth - self.queue(now) {
-            free if free > Span::ZERO => self.rate.bytes_in(free).max(LEAST_BURST_BYTES),
-            _ => 0,
-        })
+        Limits { bytes: self.room(now, depth), bytes_with_tiles: self.room(now, TRUNK_TILES_DEPTH) }
+    }
+
+    /// The bytes that would fill the queue to `depth`.
+    fn room(&self, now: Time, depth: Span) -> usize {
+        let free = depth - self.queue(now);
+        if free > Span::ZERO { self.rate.bytes_in(free).max(LEAST_BURST_BYTES) } else { 0 }
     }
 
     /// Counts a burst of so many bytes of units to a viewer.
@@ -157,7 +180,8 @@ impl Pacer {
     pub fn reconcile(&mut self, now: Time, sent_bytes: u64) {
         self.count(now, sent_bytes.saturating_sub(self.counted_bytes) as usize);
         // A burst may be counted a moment before it leaves. Any more is an error of the estimate.
-        self.counted_bytes = self.counted_bytes.min(sent_bytes + self.rate.bytes_in(DEPTH) as u64);
+        self.counted_bytes =
+            self.counted_bytes.min(sent_bytes + self.rate.bytes_in(BASE_DEPTH) as u64);
     }
 
     /// A deep queue drains at the full rate, and a shallow one at what the recorder leaves.
@@ -169,7 +193,7 @@ impl Pacer {
 
     fn count(&mut self, now: Time, bytes: usize) {
         let queue = self.queue(now);
-        if queue <= TRUNK_DEPTHS[1] {
+        if queue <= TRUNK_TILES_DEPTH {
             self.eased_at = now;
         } else if now - self.eased_at > BEHIND_AFTER {
             self.behind_until = now + BEHIND_FOR;
@@ -180,7 +204,7 @@ impl Pacer {
 
     /// When the next waiting viewer may be served.
     pub fn deadline(&self) -> Time {
-        if self.waiting.is_empty() { Time::NEVER } else { self.queued_at + self.queue - DEPTH }
+        if self.waiting.is_empty() { Time::NEVER } else { self.queued_at + self.queue - BASE_DEPTH }
     }
 }
 

@@ -9,6 +9,7 @@ use crate::outlet::{Outlet, Selection, Tracks, holds};
 use crate::quantity::{Rate, Span, Time};
 use crate::relay::context::Context;
 use crate::relay::egress::Ceiling;
+use crate::relay::pacer::TrunkRole;
 use crate::trunk::Inlet;
 use crate::unit::TakeId;
 use crate::wire::{Holds, Message, Want};
@@ -156,7 +157,12 @@ impl Link {
         self.inlet.wake(cx.now, conn, cx.net);
         let outlet = self.outlet.as_mut().filter(|it| it.trunk.deadline() <= cx.now);
         let Some(outlet) = outlet else { return 0 };
-        let limits = cx.shard.pacer.trunk_limits(cx.now, is_spare, self.pull.want == Want::All);
+        let role = match self.pull.want {
+            _ if is_spare => TrunkRole::Spare,
+            Want::All => TrunkRole::Watched,
+            _ => TrunkRole::Unwatched,
+        };
+        let limits = cx.shard.pacer.trunk_limits(cx.now, role);
         let sent = outlet.trunk.wake_within(cx.now, limits, conn, cx.net);
         cx.shard.pacer.spend_on_trunk(cx.now, sent);
         cx.shard.counters.bytes_to_relays += sent as u64;
