@@ -30,7 +30,7 @@ const RESCUED_WITHIN: Span = Span::ms(4000);
 /// a rescue of hours must not stop all saving.
 const NEXT_FAILURE: Span = Span::ms(8500);
 const HOPE: f64 = 1.5;
-/// It always does if that cannot take more than this share of the egress.
+/// Saving also goes first if it cannot take more than this share of the egress.
 const LIVE_SHARE: f64 = 0.1;
 
 /// The egress that a recorder needs even if live tiles must make way. Mostly none.
@@ -67,10 +67,11 @@ pub(super) struct Errand {
 
 impl Errand {
     pub fn new(tape: &Tape, to: RelayId, frames: FrameSet) -> Self {
-        let &Tape { ref manifest, frame_bytes, single: (_, lost_at), .. } = tape;
+        let &Tape { ref manifest, frame_bytes, lost_at, .. } = tape;
         Self { key: manifest.key(), to, frames, frame_bytes, growth: tape.growth(), lost_at }
     }
 
+    /// The rate that would see it done `within` so long.
     fn rate(&self, within: Span) -> Rate {
         Rate::of(self.frames.len().saturating_mul(self.frame_bytes), within)
     }
@@ -91,8 +92,38 @@ pub(super) struct Errands {
     pub growth: Rate,
 }
 
+impl Errands {
+    /// What lets saving catch up with the cameras.
+    fn saving_rate(&self) -> Rate {
+        total(&self.live, |it| it.rate(LIVE.within).min(it.growth * CATCH_UP))
+    }
+
+    /// What keeps up the third copies of running takes.
+    fn steady_rate(&self) -> Rate {
+        let of_take = |take: &[Errand]| {
+            total(take, |it| it.rate(SPARE.within)).min(take[0].growth * SPARE_CATCH_UP)
+        };
+        self.spare.chunk_by(|a, b| a.key == b.key).map(of_take).sum()
+    }
+
+    /// What gives every frame its second copy, if each errand has so much `time`.
+    fn rescue_rate(&self, time: impl Fn(&Errand) -> Span) -> Rate {
+        let rate = |errand: &Errand| errand.rate(time(errand));
+        total(&self.rescue, rate) + total(&self.tails, rate)
+    }
+
+    /// What ends the rescue in time. Nothing if that is hopeless for a recorder that may send `rate`.
+    fn timely_rate(&self, now: Time, rate: Rate) -> Rate {
+        let barely = self.rescue_rate(|it| (it.lost_at + NEXT_FAILURE - now).max(RESCUE.within));
+        if barely >= (rate + self.growth) * HOPE {
+            return Rate::ZERO;
+        }
+        self.rescue_rate(|it| (it.lost_at + RESCUED_WITHIN - now).max(Span::ms(1)))
+    }
+}
+
 fn total(errands: &[Errand], part: impl Fn(&Errand) -> Rate) -> Rate {
-    errands.iter().fold(Rate::ZERO, |sum, errand| sum + part(errand).min(Rate::UNLIMITED))
+    errands.iter().map(|errand| part(errand).min(Rate::UNLIMITED)).sum()
 }
 
 /// A rescue's claim on the egress. It does not slacken as the rescue nears its end.
@@ -119,33 +150,36 @@ impl Hurry {
 impl Recorder {
     /// Orders as many copies as there is room for, and works out what egress they need.
     pub(super) fn copy(&mut self, now: Time, errands: Errands) {
-        let Errands { live, rescue, tails, spare, growth } = errands;
-        let waiting = total(&live, |it| it.rate(LIVE.within).min(it.growth * CATCH_UP));
-        let third = |take: &[Errand]| {
-            total(take, |it| it.rate(SPARE.within)).min(take[0].growth * SPARE_CATCH_UP)
+        let rate = self.outbox.rate;
+        let hurried = self.hurry.update(now, errands.rescue_rate(|_| RESCUE.within));
+        let timely = errands.timely_rate(now, rate);
+        self.need = Need {
+            urgent: hurried + errands.saving_rate(),
+            pressing: timely.min(hurried),
+            steady: errands.steady_rate(),
         };
-        let steady =
-            spare.chunk_by(|a, b| a.key == b.key).map(third).fold(Rate::ZERO, |a, b| a + b);
-        let single = |part: &dyn Fn(&Errand) -> Rate| total(&rescue, part) + total(&tails, part);
-        let urgent = self.hurry.update(now, single(&|errand| errand.rate(RESCUE.within)));
-        let needed = |after, least| single(&|it| it.rate((it.lost_at + after - now).max(least)));
-        let has_hope = needed(NEXT_FAILURE, RESCUE.within) < (self.outbox.rate + growth) * HOPE;
-        let in_time = if has_hope { needed(RESCUED_WITHIN, Span::ms(1)) } else { Rate::ZERO };
-        self.need = Need { urgent: urgent + waiting, pressing: in_time.min(urgent), steady };
+
         // A camera can send its frames again, so when egress is short it is the one to wait.
-        let spared = (self.outbox.rate - in_time).max(self.outbox.rate * LIVE_SHARE);
-        let is_short = total(&live, |errand| errand.growth) > spared;
-        let order = match is_short && self.need.pressing > Rate::ZERO {
-            true => vec![(rescue, RESCUE), (tails, RESCUE), (live, SPARE)],
-            false => vec![(live, LIVE), (rescue, RESCUE), (tails, RESCUE), (spare, SPARE)],
+        let Errands { live, rescue, tails, spare, .. } = errands;
+        let left_for_saving = (rate - timely).max(rate * LIVE_SHARE);
+        let is_short = total(&live, |errand| errand.growth) > left_for_saving;
+        let order = if is_short && self.need.pressing > Rate::ZERO {
+            vec![(rescue, RESCUE), (tails, RESCUE), (live, SPARE)]
+        } else {
+            vec![(live, LIVE), (rescue, RESCUE), (tails, RESCUE), (spare, SPARE)]
         };
-        for (mut errands, pace) in order {
-            // Takes go in turn, from a different one each time, as there may be room for only one.
-            let first = now.0.unsigned_abs() as usize / 1000 % errands.len().max(1);
-            errands.rotate_left(first);
-            while !errands.is_empty() {
-                errands.retain(|errand| self.run(now, errand, &pace));
-            }
+        for (errands, pace) in order {
+            self.run_in_turn(now, errands, &pace);
+        }
+    }
+
+    /// Orders a frame of each errand in turn, until none has a frame and room for it.
+    fn run_in_turn(&mut self, now: Time, mut errands: Vec<Errand>, pace: &Pace) {
+        // A different one begins each time, as there may be room for only one.
+        let first = now.0.unsigned_abs() as usize / 1000 % errands.len().max(1);
+        errands.rotate_left(first);
+        while !errands.is_empty() {
+            errands.retain(|errand| self.run(now, errand, pace));
         }
     }
 

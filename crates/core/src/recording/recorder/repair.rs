@@ -42,19 +42,12 @@ impl Recorder {
             errands.growth += tape.growth();
         }
         let Some(Census { single, shared }) = census else { return };
-        tape.lacking_copy = single.len();
-        let (later, has_camera) = (single.since(tape.manifest.saved.end()), tape.has_camera(now));
-        let saved = single.without(&later);
-        tape.single = (saved.len(), if saved.len() > tape.single.0 { now } else { tape.single.1 });
+        let (saved, later) = tape.on_census(now, &single);
+        let has_camera = tape.has_camera(now);
         let rescue = self.errand(key, saved, &partners);
         let tail = self.errand(key, later, &partners).filter(|_| !has_camera);
+        let mut spare = self.spare_errands(key, shared, &partners);
 
-        let mut spare = Vec::new();
-        for (other, frames) in shared.into_iter().filter(|&(other, _)| self.makes_third(key, other))
-        {
-            let rest: Vec<_> = partners.iter().copied().filter(|&relay| relay != other).collect();
-            spare.extend(self.errand(key, frames, &rest));
-        }
         let tape = self.tapes.get_mut(key).expect("it was just counted");
         tape.copying = rescue.is_some() || tail.is_some() || !spare.is_empty();
         errands.rescue.extend(rescue);
@@ -72,6 +65,21 @@ impl Recorder {
         let frames = tape.ripe(now).since(from).without(&self.answer(key, to)?.has());
         let is_due = !frames.is_empty() && self.partners.get(to)?.is_willing();
         is_due.then(|| Errand::new(tape, to, frames))
+    }
+
+    /// The third copies that are this relay's to make, of frames `shared` with one partner each.
+    fn spare_errands(
+        &self,
+        key: &Key,
+        shared: Vec<(RelayId, FrameSet)>,
+        partners: &[RelayId],
+    ) -> Vec<Errand> {
+        let errand = |(other, frames)| {
+            let rest: Vec<_> = partners.iter().copied().filter(|&relay| relay != other).collect();
+            self.errand(key, frames, &rest)
+        };
+        let mine = shared.into_iter().filter(|&(other, _)| self.makes_third(key, other));
+        mine.filter_map(errand).collect()
     }
 
     /// None while a partner that may hold frames has yet to answer.

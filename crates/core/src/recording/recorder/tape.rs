@@ -76,7 +76,8 @@ pub(super) struct Tape {
     /// How many frames no partner is known to hold.
     pub lacking_copy: usize,
     /// How many of those are saved ones, and when they last became more.
-    pub single: (usize, Time),
+    saved_lacking_copy: usize,
+    pub lost_at: Time,
     /// Whether it has frames that are short of copies, and a partner to send them to.
     pub copying: bool,
 }
@@ -101,7 +102,8 @@ impl Tape {
             consultations: BTreeMap::new(),
             candidates: Vec::new(),
             lacking_copy: 0,
-            single: (0, now),
+            saved_lacking_copy: 0,
+            lost_at: now,
             copying: false,
         }
     }
@@ -183,6 +185,17 @@ impl Tape {
     pub fn ripe(&self, now: Time) -> FrameSet {
         let fresh = self.fresh.iter().filter(|&&(came, _)| now - came < FRESH);
         self.held.without(&fresh.map(|&(_, frame)| frame).collect())
+    }
+
+    /// Takes in which frames no partner is known to hold, and returns the saved ones and the rest.
+    pub fn on_census(&mut self, now: Time, single: &FrameSet) -> (FrameSet, FrameSet) {
+        let later = single.since(self.manifest.saved.end());
+        let saved = single.without(&later);
+        if saved.len() > self.saved_lacking_copy {
+            self.lost_at = now;
+        }
+        (self.lacking_copy, self.saved_lacking_copy) = (single.len(), saved.len());
+        (saved, later)
     }
 
     /// The manifest, if it is time to write it.
