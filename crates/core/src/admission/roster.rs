@@ -20,11 +20,10 @@ const VIEWERS_PER_EDGE: u32 = 64;
 const MAX_SPREAD: u32 = 32;
 /// With so many relays to choose from in a region, more would gain little.
 const ENOUGH_CHOICES: usize = 100;
-/// Beyond this share of its egress, a relay passes a call's viewers on. It waits for the second
-/// while they are too few to pay for another pull.
+/// Beyond this share of its egress, a relay passes a call's viewers on.
 pub(super) const CROWDED: f64 = 0.5;
+/// While they are too few to pay for another pull, it keeps them up to this share.
 const SHORT: f64 = 0.9;
-
 /// An idle relay is drawn as if it had this share of the mean load.
 const LIGHTNESS_LIMIT: f64 = 0.3;
 

@@ -1,4 +1,7 @@
-//! Evens out a call whose viewers are seated already, as after a relay has come or come back.
+//! Moves viewers that are seated already, as after a relay has died, come or come back.
+//!
+//! A round has three parts: viewers leave relays that are too full of bases, tours are evened out,
+//! and standbys leave relays that the next failure would make too full.
 
 use fastrand::Rng;
 
@@ -20,7 +23,7 @@ const IDLE_SHARE: f64 = 0.5;
 /// But not while more than this share of its viewers are arriving: many relays look idle then.
 const ARRIVING_SHARE: f64 = 0.02;
 /// The most viewers that move in one round in a region. Each costs a handshake and its chains.
-const MAX_SHIFTS: usize = 256;
+const MAX_SHIFTS: u32 = 256;
 
 /// A relay that is too full sheds one in this many of a call's viewers in each round.
 const RELIEF_ROUNDS: u32 = 4;
@@ -46,13 +49,46 @@ struct Pan {
 impl Roster {
     /// One round of moves.
     pub fn shifts(&mut self, now: Time, outlook: Outlook<'_>, random: &mut Rng) -> Shifts {
-        let tours = self.regions().into_iter().filter(|region| self.spread(region) > 1);
-        let regions: Vec<_> = tours.map(str::to_owned).collect();
-        let mut shifts = self.relieve(now, outlook);
-        regions.iter().for_each(|region| self.even_out(now, outlook, region, &mut shifts));
-        let exposed = self.relays.values().filter(|it| it.exposure(outlook.claim) > OVERFULL_SHARE);
-        for from in exposed.map(Candidate::id).collect::<Vec<_>>() {
-            shifts.extend(self.spread_standbys(now, outlook, from, random).into_iter().flatten());
+        // Taken first: a seat that is promised counts as a viewer in its region.
+        let toured = self.regions().into_iter().filter(|region| self.spread(region) > 1);
+        let toured: Vec<_> = toured.map(str::to_owned).collect();
+        let mut shifts = Vec::new();
+        for from in self.ids_where(Candidate::is_overfull) {
+            shifts.extend(self.relieve(now, outlook, from));
+        }
+        for region in toured {
+            shifts.extend(self.even_out(now, outlook, &region));
+        }
+        for from in self.ids_where(|relay| relay.exposure(outlook.claim) > OVERFULL_SHARE) {
+            shifts.extend(self.spread_standbys(now, outlook, from, random));
+        }
+        shifts
+    }
+
+    fn ids_where(&self, test: impl Fn(&Candidate) -> bool) -> Vec<RelayId> {
+        self.relays.values().filter(|relay| test(relay)).map(Candidate::id).collect()
+    }
+
+    /// The relay in a region that has the least `load`, of those that are fit.
+    fn lightest(
+        &mut self,
+        region: &str,
+        is_fit: impl Fn(&Candidate) -> bool,
+        load: impl Fn(&Candidate) -> f64,
+    ) -> Option<&mut Candidate> {
+        let fit = self.relays.values_mut().filter(|it| it.is_in(region) && is_fit(it));
+        fit.min_by(|a, b| load(a).total_cmp(&load(b)))
+    }
+
+    /// Moves a few viewers, of any call, off a relay that is too full of bases, as after a takeover.
+    fn relieve(&mut self, now: Time, outlook: Outlook<'_>, from: RelayId) -> Shifts {
+        let (claim, full) = (outlook.claim, &self.relays[&from]);
+        let (viewers, region) = (full.seated(), full.region().to_owned());
+        let mut shifts = Vec::new();
+        for _ in 0..viewers.div_ceil(RELIEF_ROUNDS).min(MAX_SHIFTS) {
+            let to = self.lightest(&region, |it| it.can_relieve(claim), |it| it.fullness(claim));
+            let Some(to) = to else { break };
+            shifts.push((from, Shift { place: to.promise(now, outlook.call), beside: None }));
         }
         shifts
     }
@@ -65,18 +101,16 @@ impl Roster {
         outlook: Outlook<'_>,
         from: RelayId,
         random: &mut Rng,
-    ) -> Option<Shifts> {
+    ) -> Shifts {
         let (claim, exposed) = (outlook.claim, &self.relays[&from]);
-        let edge = self.relays.get(&exposed.load.reserved_for?)?;
+        let mut shifts = Vec::new();
+        let edge = exposed.load.reserved_for.and_then(|edge| self.relays.get(&edge));
+        let Some(edge) = edge else { return shifts };
         let (beside, viewers, region) = (edge.id(), edge.seated(), exposed.region().to_owned());
         let (mut exposure, step) = (exposed.exposure(claim), claim / exposed.load.member.capacity);
-        let mut shifts = Vec::new();
-        for _ in 0..viewers.div_ceil(STANDBY_ROUNDS).min(MAX_SHIFTS as u32) {
-            let others = self
-                .relays
-                .values_mut()
-                .filter(|it| ![from, beside].contains(&it.id()) && it.is_in(&region));
-            let to = others.min_by(|a, b| a.exposure(claim).total_cmp(&b.exposure(claim)))?;
+        let is_third = |relay: &Candidate| ![from, beside].contains(&relay.id());
+        for _ in 0..viewers.div_ceil(STANDBY_ROUNDS).min(MAX_SHIFTS) {
+            let Some(to) = self.lightest(&region, is_third, |it| it.exposure(claim)) else { break };
             exposure -= step;
             if to.exposure(claim) + step + SAFER_BY > exposure {
                 break;
@@ -84,33 +118,12 @@ impl Roster {
             let place = to.name_as_standby(now, outlook.call, viewers, random);
             shifts.push((from, Shift { place, beside: Some(beside) }));
         }
-        Some(shifts)
-    }
-
-    /// Moves a few viewers, of any call, off each relay that is too full of bases, as after a takeover.
-    fn relieve(&mut self, now: Time, outlook: Outlook<'_>) -> Shifts {
-        let full = self.relays.values().filter(|relay| relay.is_overfull());
-        let leavers = full.flat_map(|it| {
-            std::iter::repeat_n(
-                (it.id(), it.region().to_owned()),
-                it.seated().div_ceil(RELIEF_ROUNDS).min(MAX_SHIFTS as u32) as usize,
-            )
-        });
-        let mut shifts = Vec::new();
-        for (from, region) in leavers.collect::<Vec<_>>() {
-            let roomy = self
-                .relays
-                .values_mut()
-                .filter(|it| it.is_in(&region) && it.can_relieve(outlook.claim));
-            let share = |it: &Candidate| it.fullness(outlook.claim);
-            let to = roomy.min_by(|a, b| share(a).total_cmp(&share(b)));
-            let place = to.map(|to| to.promise(now, outlook.call));
-            shifts.extend(place.map(|place| (from, Shift { place, beside: None })));
-        }
         shifts
     }
 
-    fn even_out(&mut self, now: Time, outlook: Outlook<'_>, region: &str, shifts: &mut Shifts) {
+    /// Moves a tour's viewers from its busiest edges in a region to its lightest.
+    fn even_out(&mut self, now: Time, outlook: Outlook<'_>, region: &str) -> Shifts {
+        let mut shifts = Vec::new();
         let mut pans = self.pans(outlook, region);
         for _ in 0..MAX_SHIFTS {
             pans.sort_by(|a, b| a.usage.total_cmp(&b.usage));
@@ -118,38 +131,27 @@ impl Roster {
             let to = pans.iter().position(|pan| self.relays[&pan.relay].has_room(outlook));
             let Some(Ok([from, to])) = from.zip(to).map(|it| pans.get_disjoint_mut(it.into()))
             else {
-                return;
+                break;
             };
             if to.usage + to.margin + to.step > CROWDED.min(from.usage * LIGHTER_SHARE) {
-                return;
+                break;
             }
             (from.usage, from.viewers) = (from.usage - from.step, from.viewers - 1);
             to.usage += to.step;
             let place = self.relays.get_mut(&to.relay).map(|it| it.promise(now, outlook.call));
             shifts.extend(place.map(|place| (from.relay, Shift { place, beside: None })));
         }
+        shifts
     }
 
     /// The call's edges in a region, and the lightest others if it should have more.
     fn pans(&self, outlook: Outlook<'_>, region: &str) -> Vec<Pan> {
         let take = &outlook.homes.take;
-        let (mut edges, mut others): (Vec<_>, Vec<_>) =
-            self.within(region).partition(|relay| relay.is_edge(outlook));
+        let mut edges: Vec<_> = self.within(region).filter(|it| it.is_edge(outlook)).collect();
         let demand: Rate = edges.iter().map(|edge| edge.load.demand).sum();
         let viewers: u32 = edges.iter().map(|edge| edge.seated()).sum();
         let each = demand * (1.0 / f64::from(viewers.max(1)));
-        let mean = edges.iter().map(|edge| edge.usage(take)).sum::<f64>() / edges.len() as f64;
-        let arriving = edges.iter().map(|edge| edge.viewers).sum::<u32>() - viewers;
-        let is_settled = f64::from(arriving) <= f64::from(viewers) * ARRIVING_SHARE;
-        others.retain(|relay| relay.has_room(outlook));
-        others.sort_by(by_usage(take));
-        let spread = self.spread(region);
-        for other in others {
-            let is_idle = is_settled && other.usage(take) < mean * IDLE_SHARE;
-            if edges.len() < spread + if is_idle { spread / EDGES_PER_SPARE } else { 0 } {
-                edges.push(other);
-            }
-        }
+        self.widen(outlook, region, &mut edges);
         let pan = |relay: &Candidate| Pan {
             relay: relay.id(),
             usage: relay.usage(take),
@@ -158,5 +160,25 @@ impl Roster {
             viewers: relay.seated(),
         };
         edges.into_iter().map(pan).collect()
+    }
+
+    /// Adds the lightest other relays to a call's `edges` in a region, until it has all it should.
+    fn widen<'a>(&'a self, outlook: Outlook<'_>, region: &str, edges: &mut Vec<&'a Candidate>) {
+        let take = &outlook.homes.take;
+        let mean = edges.iter().map(|edge| edge.usage(take)).sum::<f64>() / edges.len() as f64;
+        let seated: u32 = edges.iter().map(|edge| edge.seated()).sum();
+        let arriving = edges.iter().map(|edge| edge.viewers).sum::<u32>() - seated;
+        let is_settled = f64::from(arriving) <= f64::from(seated) * ARRIVING_SHARE;
+        let others = self.within(region).filter(|it| !it.is_edge(outlook) && it.has_room(outlook));
+        let mut others: Vec<_> = others.collect();
+        others.sort_by(by_usage(take));
+        let spread = self.spread(region);
+        for other in others {
+            let is_idle = is_settled && other.usage(take) < mean * IDLE_SHARE;
+            let spares = if is_idle { spread / EDGES_PER_SPARE } else { 0 };
+            if edges.len() < spread + spares {
+                edges.push(other);
+            }
+        }
     }
 }
