@@ -23,7 +23,7 @@ use crate::tls::{Trust, self_signed_pem};
 /// What a supervised relay reads on its standard input, to start losing all its packets.
 pub const ISOLATE: &str = "isolate";
 /// The same, to stop losing them.
-pub const REJOIN: &str = "rejoin";
+const REJOIN: &str = "rejoin";
 
 /// What the names of the settings in the environment start with.
 pub const VARIABLE_PREFIX: &str = "PANORELAY_";
@@ -275,9 +275,14 @@ impl LocalCluster {
         fs::create_dir(self.plan.recordings(relay))
     }
 
-    /// SIGSTOP, or SIGCONT.
-    pub fn pause(&mut self, relay: usize, paused: bool) -> io::Result<()> {
-        self.signal(relay, if paused { Signal::STOP } else { Signal::CONT })
+    /// SIGSTOP.
+    pub fn pause(&mut self, relay: usize) -> io::Result<()> {
+        self.signal(relay, Signal::STOP)
+    }
+
+    /// SIGCONT.
+    pub fn resume(&mut self, relay: usize) -> io::Result<()> {
+        self.signal(relay, Signal::CONT)
     }
 
     /// SIGTERM: the relay sends everyone away, and then ends.
@@ -285,10 +290,14 @@ impl LocalCluster {
         self.signal(relay, Signal::TERM)
     }
 
-    /// Has a relay lose all its UDP packets both ways, or stop doing so.
-    pub fn isolate(&mut self, relay: usize, isolated: bool) -> io::Result<()> {
-        let input = self.processes[relay].0.stdin.as_mut().ok_or(io::ErrorKind::BrokenPipe)?;
-        writeln!(input, "{}", if isolated { ISOLATE } else { REJOIN })
+    /// Has a relay lose all its UDP packets, both ways.
+    pub fn isolate(&mut self, relay: usize) -> io::Result<()> {
+        self.order(relay, ISOLATE)
+    }
+
+    /// Ends its isolation.
+    pub fn rejoin(&mut self, relay: usize) -> io::Result<()> {
+        self.order(relay, REJOIN)
     }
 
     /// Starts a relay afresh on its old ports, killing it first if need be.
@@ -296,6 +305,11 @@ impl LocalCluster {
         self.kill(relay)?;
         (self.processes[relay], self.members[relay]) = self.launch(relay)?;
         self.await_ready(relay)
+    }
+
+    fn order(&mut self, relay: usize, order: &str) -> io::Result<()> {
+        let input = self.processes[relay].0.stdin.as_mut().ok_or(io::ErrorKind::BrokenPipe)?;
+        writeln!(input, "{order}")
     }
 
     fn signal(&mut self, relay: usize, signal: Signal) -> io::Result<()> {

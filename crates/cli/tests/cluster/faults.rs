@@ -27,12 +27,12 @@ fn a_viewer_survives_kills() {
 
 #[test]
 fn a_viewer_survives_pauses() {
-    survives(|all, at| all.pause(at, true).unwrap(), |all, at| all.pause(at, false).unwrap());
+    survives(|all, at| all.pause(at).unwrap(), |all, at| all.resume(at).unwrap());
 }
 
 #[test]
 fn a_viewer_survives_partitions() {
-    survives(|all, at| all.isolate(at, true).unwrap(), |all, at| all.isolate(at, false).unwrap());
+    survives(|all, at| all.isolate(at).unwrap(), |all, at| all.rejoin(at).unwrap());
 }
 
 #[test]

@@ -147,9 +147,9 @@ impl Site {
         match kind {
             FaultKind::Kill => local.kill(relay),
             FaultKind::Wipe => local.wipe(relay),
-            FaultKind::Pause => local.pause(relay, true),
-            FaultKind::Isolate if account.doomed => local.isolate(relay, true).or(Ok(())),
-            FaultKind::Isolate => local.isolate(relay, true),
+            FaultKind::Pause => local.pause(relay),
+            FaultKind::Isolate if account.doomed => local.isolate(relay).or(Ok(())),
+            FaultKind::Isolate => local.isolate(relay),
             FaultKind::Drain => local.drain(relay),
         }
     }
@@ -160,10 +160,10 @@ impl Site {
         match kind {
             FaultKind::Pause => {
                 account.paused = false;
-                local.pause(relay, false)
+                local.resume(relay)
             }
-            FaultKind::Isolate if account.doomed => local.isolate(relay, false).or(Ok(())),
-            FaultKind::Isolate => local.isolate(relay, false),
+            FaultKind::Isolate if account.doomed => local.rejoin(relay).or(Ok(())),
+            FaultKind::Isolate => local.rejoin(relay),
             FaultKind::Kill | FaultKind::Wipe | FaultKind::Drain => {
                 *account = Account::default();
                 local.restart(relay)
