@@ -100,18 +100,8 @@ impl Relay {
     /// Binds the ports and starts the threads. It is not ready until [`Control::set_members`].
     pub fn start(settings: Settings) -> Result<Self, StartError> {
         let Settings { mut member, listen, identity, name, trust, keys, .. } = settings;
-        let bind = |port: &mut u16| {
-            let address = SocketAddr::new(listen, *port);
-            let socket =
-                Socket::bind(address).map_err(|e| StartError::Listen("UDP", address, e))?;
-            *port = socket.address()?.port();
-            Ok(socket)
-        };
-        let sockets = member.ports.iter_mut().map(bind).collect::<Result<_, StartError>>()?;
-        let recorder_socket = bind(&mut member.recorder_port)?;
-        let address = SocketAddr::new(listen, settings.http_port);
-        let listener =
-            TcpListener::bind(address).map_err(|e| StartError::Listen("TCP", address, e))?;
+        let (sockets, recorder_socket) = bind_udp(listen, &mut member)?;
+        let listener = bind_tcp(SocketAddr::new(listen, settings.http_port))?;
         let certificate_hash = name.is_none().then(|| identity.fingerprint().to_string());
         let public_key = identity.public_key().filter(|_| name.is_none());
         let http_port = listener.local_addr()?.port();
@@ -124,13 +114,14 @@ impl Relay {
         let mut recorder = Recorder::new(crate::clock::now(), &member, authority.clone());
         recorder.set_redundancy(settings.redundancy);
         let (recorder, tap) = recording::start(recorder, recorder_socket, &transport, store)?;
+        let outputs = shard::Outputs { tap, turns: turns.clone() };
         let threads = shard::spawn_all(
             &member,
             sockets,
             &transport,
             &authority,
             settings.strategy,
-            (&tap, &turns),
+            &outputs,
         )?;
         let control = Arc::new(Control {
             member: watch::Sender::new(member),
@@ -143,11 +134,7 @@ impl Relay {
             keys,
             turns,
         });
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(HTTP_THREADS)
-            .thread_name("http")
-            .enable_all()
-            .build()?;
+        let runtime = http_runtime()?;
         http::spawn(runtime.handle(), listener, control.clone(), settings.page, settings.sync_log)?;
         Ok(Self { control, threads, recorder, runtime })
     }
@@ -227,6 +214,27 @@ impl Control {
         let index = self.member.borrow().ports.iter().position(|&own| own == port)?;
         self.shards.get(index).cloned()
     }
+}
+
+/// The shards' sockets, and the recorder's. Each of the member's ports that was 0 is filled in.
+fn bind_udp(listen: IpAddr, member: &mut Member) -> Result<(Vec<Socket>, Socket), StartError> {
+    let bind = |port: &mut u16| {
+        let address = SocketAddr::new(listen, *port);
+        let socket = Socket::bind(address).map_err(|e| StartError::Listen("UDP", address, e))?;
+        *port = socket.address()?.port();
+        Ok(socket)
+    };
+    let shards = member.ports.iter_mut().map(bind).collect::<Result<_, StartError>>()?;
+    Ok((shards, bind(&mut member.recorder_port)?))
+}
+
+fn bind_tcp(address: SocketAddr) -> Result<TcpListener, StartError> {
+    TcpListener::bind(address).map_err(|e| StartError::Listen("TCP", address, e))
+}
+
+fn http_runtime() -> io::Result<Runtime> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(HTTP_THREADS).thread_name("http").enable_all().build()
 }
 
 fn authority(keys: &Option<Arc<Keys>>) -> Arc<dyn Authority> {

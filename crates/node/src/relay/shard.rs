@@ -21,13 +21,23 @@ const TICK: Span = Span::ms(2);
 /// Long enough to span several frames, whose arrival makes the work uneven.
 const LOAD_WINDOW: Span = Span::ms(200);
 
+/// Where every shard leaves what is not for the network.
+#[derive(Clone)]
+pub(super) struct Outputs {
+    /// Recorded units.
+    pub tap: Tap,
+    /// The turn-to-sharp times that viewers report.
+    pub turns: Histogram,
+}
+
+/// Starts a shard on each socket, in a thread of its own.
 pub(super) fn spawn_all(
     member: &Member,
     sockets: Vec<Socket>,
     transport: &Config,
     authority: &Arc<dyn Authority>,
     strategy: Strategy,
-    (tap, turns): (&Tap, &Histogram),
+    outputs: &Outputs,
 ) -> io::Result<Vec<Running<Shard>>> {
     let prepare = |(shard, socket)| {
         let (member, authority) = (member.clone(), authority.clone());
@@ -37,11 +47,11 @@ pub(super) fn spawn_all(
     let runners = sockets.into_iter().enumerate().map(prepare).collect::<io::Result<Vec<_>>>()?;
     let shards: Vec<_> = runners.iter().map(Runner::handle).collect();
     let spawn = |(index, runner): (usize, Runner<Shard>)| {
-        let mut chores = Chores::new(index, shards.clone(), tap.clone(), turns.clone());
+        let mut chores = Chores::new(index, shards.clone(), outputs.clone());
         runner.spawn(&format!("shard-{index}"), move |now, shard, _| {
             chores.post_mail(shard);
             chores.report_load(now, shard);
-            chores.tap.serve(now, shard);
+            chores.outputs.tap.serve(now, shard);
         })
     };
     runners.into_iter().enumerate().map(spawn).collect()
@@ -55,22 +65,13 @@ struct Chores {
     bags: Vec<Vec<Mail>>,
     window_start: Time,
     busy_before: Span,
-    tap: Tap,
-    turns: Histogram,
+    outputs: Outputs,
 }
 
 impl Chores {
-    fn new(index: usize, shards: Vec<Handle<Shard>>, tap: Tap, turns: Histogram) -> Self {
+    fn new(index: usize, shards: Vec<Handle<Shard>>, outputs: Outputs) -> Self {
         let bags = shards.iter().map(|_| Vec::new()).collect();
-        Self {
-            index,
-            shards,
-            bags,
-            window_start: clock::now(),
-            busy_before: Span::ZERO,
-            tap,
-            turns,
-        }
+        Self { index, shards, bags, window_start: clock::now(), busy_before: Span::ZERO, outputs }
     }
 
     fn post_mail(&mut self, shard: &mut Shard) {
@@ -91,10 +92,9 @@ impl Chores {
             let busy = self.shards[self.index].meter().busy();
             shard.set_cpu_load(((busy - self.busy_before) / (now - self.window_start)).min(1.0));
             (self.window_start, self.busy_before) = (now, busy);
-            shard
-                .take_turns_ms()
-                .into_iter()
-                .for_each(|ms| self.turns.observe(f64::from(ms) / 1e3));
+            for ms in shard.take_turns_ms() {
+                self.outputs.turns.observe(f64::from(ms) / 1e3);
+            }
         }
     }
 }

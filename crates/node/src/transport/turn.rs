@@ -96,20 +96,30 @@ impl<'a> Turn<'a> {
         if let Some(inner) = inner {
             self.give_quinn(Packet { from, ..packet }, inner, machine);
         }
-        for bytes in opened.datagrams.iter().map(|range| &opened.payload[range.clone()]) {
-            if self.endpoint.get(slot).is_some_and(|connection| connection.phase == Phase::Open) {
-                match bytes
-                    .strip_prefix(prefix)
-                    .ok_or(Malformed("session"))
-                    .and_then(Datagram::decode)
-                {
-                    Ok(datagram) => machine.handle(self.now, conn, Event::Datagram(datagram), self),
-                    Err(malformed) => self.reject(slot, malformed),
-                }
-            }
-        }
+        self.deliver_datagrams(slot, conn, prefix, opened, machine);
         self.scratch.touched.push(slot);
         Some(())
+    }
+
+    /// Gives the machine a packet's datagrams, each of which must begin with `prefix`.
+    fn deliver_datagrams(
+        &mut self,
+        slot: usize,
+        conn: ConnId,
+        prefix: &[u8],
+        opened: &Opened,
+        machine: &mut impl Machine,
+    ) {
+        for bytes in opened.datagrams.iter().map(|range| &opened.payload[range.clone()]) {
+            if self.endpoint.get(slot).is_none_or(|connection| connection.phase != Phase::Open) {
+                return;
+            }
+            let bytes = bytes.strip_prefix(prefix).ok_or(Malformed("session"));
+            match bytes.and_then(Datagram::decode) {
+                Ok(datagram) => machine.handle(self.now, conn, Event::Datagram(datagram), self),
+                Err(malformed) => self.reject(slot, malformed),
+            }
+        }
     }
 
     fn give_quinn(&mut self, packet: Packet<'_>, bytes: BytesMut, machine: &mut impl Machine) {
