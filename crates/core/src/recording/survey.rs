@@ -123,24 +123,27 @@ impl Survey {
             true => (missing, FrameSet::default()),
             false => (FrameSet::default(), missing),
         };
-        // Either relay of the last pair was given all that was saved after the manifest's latest
-        // news. One that has restarted since may have lost it, but then the other has not.
-        let pair = || manifest.pair.relays.iter();
-        let is_sure = |relay| !is_silent(relay) && copies.with_tail.contains(relay);
-        let was_wiped =
-            |relay| manifest.holders.contains(relay) && !copies.held.contains_key(relay);
-        let has_tail = pair().any(is_sure) || !(pair().any(is_silent) || pair().all(was_wiped));
         Account {
             single: present.common(&manifest.saved).without(twice),
             never_saved: FrameSet::from(0..manifest.settled)
                 .without(&manifest.saved)
                 .without(&present),
-            tail_unknown: !has_tail && !manifest.is_closed(),
+            tail_unknown: !manifest.is_closed() && !self.knows_tail(copies),
             manifest,
             present,
             unreachable,
             lost,
             silent,
         }
+    }
+
+    /// Either relay of the last pair was given all that was saved after the manifest's latest news.
+    /// One that has restarted since may have lost it, but then the other has not.
+    fn knows_tail(&self, Copies { manifest, held, with_tail }: &Copies) -> bool {
+        let pair = &manifest.pair.relays;
+        let has_answered = |relay| self.answered.contains(relay);
+        let was_wiped = |relay| manifest.holders.contains(relay) && !held.contains_key(relay);
+        pair.iter().any(|relay| has_answered(relay) && with_tail.contains(relay))
+            || (pair.iter().all(has_answered) && !pair.iter().all(was_wiped))
     }
 }

@@ -94,7 +94,7 @@ pub(super) struct Guest {
     pub alarm: Alarm,
     /// Its place in the pacer's queue, while it is there.
     pub turn: Option<Time>,
-
+    /// When its last fresh report came.
     pub heard: Time,
     freshness: Freshness,
     /// When it last reported without a start.
@@ -126,7 +126,6 @@ impl Guest {
             beside: None,
             alarm: Alarm::OFF,
             turn: None,
-
             heard: now,
             freshness: Freshness::default(),
             settled: now,

@@ -8,7 +8,6 @@ use super::context::{Context, misbehaved};
 use super::egress::Usage;
 use super::guest::{Guest, Pass};
 use super::mail::{Answer, Letter};
-
 use super::throttle::Throttle;
 use super::timers::{Batch, Timers};
 use crate::access::ViewerId;
@@ -16,7 +15,6 @@ use crate::admission::{SEAT_KEPT, claim};
 use crate::call::CallName;
 use crate::feed::Feed;
 use crate::machine::{ConnId, Event};
-
 use crate::prefetch::prefetch;
 use crate::quantity::{Rate, Time};
 use crate::wire::{Datagram, Message, Reason, Refusal, Shift, Wish};
@@ -35,7 +33,6 @@ pub(super) struct Hall {
     /// The most that one viewer is sent, and whether that holds any of them back.
     pub cap: Rate,
     pub is_short: bool,
-
     /// Who has lately asked to be admitted, and when. Room is kept for each, so each asks once.
     knocked: FxHashMap<(CallName, ViewerId), Time>,
     timers: Timers<ConnId>,

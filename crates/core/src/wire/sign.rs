@@ -16,7 +16,8 @@ pub struct Sign {
     pub dry: bool,
     /// Whether the viewer's burst is waiting its turn there.
     pub queued: bool,
-    /// Whether it reaches no other relay, and is not the ingest. It may be the last, or cut off.
+    /// Whether it reaches no other relay, unless it is the ingest and has a live base. It may be
+    /// the last, or cut off.
     pub alone: bool,
     /// Whether its own next frame of the base is overdue.
     pub starved: bool,

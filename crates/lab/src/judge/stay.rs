@@ -128,7 +128,7 @@ impl<'a> Stay<'a> {
     }
 
     /// Each tile's grade, if there is a picture and it is not frozen.
-    pub fn live_grades(&self, picture: Option<usize>) -> Option<&[Grade]> {
+    fn live_grades(&self, picture: Option<usize>) -> Option<&[Grade]> {
         Some(&self.pictures[picture?]).filter(|picture| !picture.frozen).map(|p| &p.grades[..])
     }
 

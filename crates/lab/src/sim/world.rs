@@ -46,24 +46,8 @@ impl<'a> World<'a> {
         let mut relays: Vec<_> = (0..cluster.relays).map(relay).collect();
         let members: Arc<[Member]> = relays.iter().map(|relay| relay.member.clone()).collect();
         relays.iter_mut().for_each(|relay| relay.set_members(&members));
-        let lengthen = |link: Link| Link { rtt: link.rtt.max(STEP), ..link };
-        let camera = |call: usize| {
-            let actor = camera(cast, options, &members, call, TakeId(1), cast.calls[call].start);
-            let link = lengthen(cast.uplink(call));
-            let (host, lanes) = (cluster.relays + call, [link.backward(), link.forward()]);
-            (Client::new(host, actor, lanes, cast.outage(Party::Camera(call))), link.rtt)
-        };
-        let viewer = |viewer: usize| {
-            let host = cluster.relays + cast.calls.len() + viewer;
-            let near = Regions::of(cluster).near(host, &members);
-            let mut config = ViewerActor::config(cast, viewer, &near);
-            config.standby = options.sabotage != Some(Sabotage::NoStandby);
-            let mut actor = ViewerActor::new(cast, viewer, config, options.max_drift);
-            actor.stale = (options.sabotage == Some(Sabotage::StaleTile)).then(Vec::new);
-            let link = lengthen(cast.link(viewer));
-            let lanes = [link.forward(), link.backward()];
-            (Client::new(host, actor, lanes, cast.outage(Party::Viewer(viewer))), link.rtt)
-        };
+        let camera = |call| camera_client(cast, options, &members, call);
+        let viewer = |viewer| viewer_client(cast, options, &members, viewer);
         let (cameras, uplinks): (Vec<_>, Vec<_>) =
             (0..cast.calls.len()).into_par_iter().map(camera).unzip();
         let (viewers, links): (Vec<_>, Vec<_>) =
@@ -123,6 +107,43 @@ impl<'a> World<'a> {
             egress: self.relays.iter().map(|relay| relay.egress.rate(warm, end - warm)).collect(),
         }
     }
+}
+
+/// A call's first camera behind its uplink, and the round trip of that.
+fn camera_client(
+    cast: &Cast,
+    options: &Options,
+    members: &Arc<[Member]>,
+    call: usize,
+) -> (Client<CameraActor>, Span) {
+    let actor = camera(cast, options, members, call, TakeId(1), cast.calls[call].start);
+    let link = at_least_a_step(cast.uplink(call));
+    let (host, lanes) = (cast.scenario.cluster.relays + call, [link.backward(), link.forward()]);
+    (Client::new(host, actor, lanes, cast.outage(Party::Camera(call))), link.rtt)
+}
+
+/// A viewer behind its link, and the round trip of that.
+fn viewer_client(
+    cast: &Cast,
+    options: &Options,
+    members: &Arc<[Member]>,
+    viewer: usize,
+) -> (Client<ViewerActor>, Span) {
+    let cluster = &cast.scenario.cluster;
+    let host = cluster.relays + cast.calls.len() + viewer;
+    let near = Regions::of(cluster).near(host, members);
+    let mut config = ViewerActor::config(cast, viewer, &near);
+    config.standby = options.sabotage != Some(Sabotage::NoStandby);
+    let mut actor = ViewerActor::new(cast, viewer, config, options.max_drift);
+    actor.stale = (options.sabotage == Some(Sabotage::StaleTile)).then(Vec::new);
+    let link = at_least_a_step(cast.link(viewer));
+    let lanes = [link.forward(), link.backward()];
+    (Client::new(host, actor, lanes, cast.outage(Party::Viewer(viewer))), link.rtt)
+}
+
+/// Parties take turns by steps, so no round trip can be shorter than one.
+fn at_least_a_step(link: Link) -> Link {
+    Link { rtt: link.rtt.max(STEP), ..link }
 }
 
 /// A camera that begins a take at `start`.

@@ -117,23 +117,10 @@ fn spawn(
     command.args(fps.iter().flat_map(|fps| ["-r".into(), fps.to_string()]));
     // Frames are repeated or dropped, and sound is stretched, so that counts alone tell the time.
     command.args(["-vsync", "cfr", "-c:v", "rawvideo", "-pix_fmt", "yuv420p"]);
-    command.args([
-        "-af",
-        "aresample=48000:async=1000:first_pts=0",
-        "-ac",
-        "2",
-        "-c:a",
-        "pcm_f32le",
-    ]);
-    command.args([
-        "-max_interleave_delta",
-        "1000000",
-        "-flush_packets",
-        "1",
-        "-f",
-        "avi",
-        "pipe:1",
-    ]);
+    command.args(["-af", "aresample=48000:async=1000:first_pts=0"]);
+    command.args(["-ac", "2", "-c:a", "pcm_f32le"]);
+    command.args(["-max_interleave_delta", "1000000", "-flush_packets", "1"]);
+    command.args(["-f", "avi", "pipe:1"]);
     Ffmpeg::spawn(command.stdout(output))
 }
 

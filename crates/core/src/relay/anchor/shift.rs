@@ -1,7 +1,6 @@
 //! The ingest evens out a call's seats, and the relays that have them ask the viewers to move.
 
 use super::Anchor;
-
 use crate::quantity::Span;
 use crate::relay::context::Context;
 use crate::relay::mail::{Interest, Letter};
