@@ -15,7 +15,7 @@ Shares are of the driver's time, by `perf` on the Xeon.
 | Which units can be decoded, kept by track: one frame's answer lay in 96 places | 9% | Kept by frame (`screen/units.rs`): two words |
 | Composing a picture at every wake, only to ask whether it was sharper | 4% | Ask the tiles of the focus, and compose what is shown |
 | Fetching a viewer to shape each packet, and again for its turn | 4% | Packets wait unread in the agenda |
-| A unit's bytes in memory that mimalloc had last used long ago | 8% | A stack of the blocks just freed (`cli/allocator.rs`) |
+| A unit's bytes in memory that mimalloc had last used long ago | 8% | A stack of the blocks just freed (`cli/src/allocator.rs`) |
 | Some 30 objects, each missed in its turn | spread | A turn begins by asking for them all |
 | Waking 4,000 times a second, 12 µs each | 5% of a core | A busy thread without a camera rests 0.5 ms longer |
 | P-384 certificates, the library's default | over 20% while joining | P-256 |

@@ -1,0 +1,66 @@
+# The journal
+
+One entry for each design decision: the problem, the options with their numbers, and what failed. An entry tells how things
+stood when it was written, so its figures, and the names of files and tests, may be older than those in [docs/](../docs).
+
+## Where it began
+
+- [The first version](first-version.md)
+
+## Sharp after a turn
+
+- [Ways into a tile: chains, and nothing asked of the camera](ways-into-a-tile.md)
+- [Scheduling: what goes in the next burst](scheduling.md)
+- [Planning by when a tile is needed](when-a-tile-is-needed.md)
+- [Keyframe spacing follows the footage](keyframe-spacing.md)
+- [Delivery: datagrams that we resend ourselves](delivery.md)
+- [Rate control: arrival times, not a congestion window](rate-control.md)
+
+## Through a failure
+
+- [Placement: the camera decides, and relays only pass it on](placement.md)
+- [Failover: when to doubt a relay](failover.md)
+- [A large keyframe of the base is halved, and no more](base-keyframes.md)
+- [From one failed trial in 200 to three in 10,000](last-freezes.md)
+- [Membership: etcd advises, and the relay decides](membership.md)
+
+## Room for everyone
+
+- [Admission, and sharing a short egress](admission.md)
+- [Even seats: a herd, a second move, and regions](even-seats.md)
+- [A full cluster, one failure after another](full-clusters.md)
+
+## Recording
+
+- [Recording: who counts, who copies, and who knows what should exist](recording-two-copies.md)
+- [Recording against live video: whose bytes go first](recording-bandwidth.md)
+- [Saved frames were lost: a third copy, and who yields to a rescue](recording-losses.md)
+
+## The relay as a process
+
+- [The transport: QUIC without its congestion control, and then without its bookkeeping](transport.md)
+- [The lane, held against RFC 9000, 9001 and 9221](lane-review.md)
+- [What a viewer costs a relay, and what was done about it](relay-cost.md)
+- [Tokens and keys](access.md)
+
+## Cameras and browsers
+
+- [Encoding: one OpenH264 for each track, steered from outside](video-encoding.md)
+- [The built-in scene: rays traced once, and a reel for small machines](built-in-scene.md)
+- [Two viewers, and what holds them together](browser-twin.md)
+- [The browser's three threads, and drawing without a GPU](browser-threads.md)
+
+## Measuring
+
+- [The judge: its own geometry, and one viewer at a time](judge.md)
+- [A simulator that is parallel, exact and close to the truth](simulator.md)
+- [The link shaper: a packet's fate is settled as it enters](link-shaper.md)
+- [The load driver: parties keep the link's time, not the wall's](load-driver.md)
+- [Fitting 20,000 viewers and their relays on one machine](lean-driver.md)
+- [Many machines: what one machine had not shown](many-machines.md)
+
+## Looking for what is wrong
+
+- [Random trials, and what they found](random-trials.md)
+- [Fuzzing](fuzzing.md)
+- [A checker written apart from the judge](outside-check.md)
