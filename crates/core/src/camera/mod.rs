@@ -13,11 +13,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use self::home::Home;
-use self::search::Search;
+use self::search::{Found, Search};
 use crate::cache::Cache;
 use crate::call::{CallName, Homes};
 use crate::machine::{ConnId, Event, Machine, Net};
-use crate::member::{Place, RelayId};
+use crate::member::RelayId;
 use crate::outlet::{Selection, Tracks};
 use crate::quantity::{Span, Time};
 use crate::recording::Saver;
@@ -160,7 +160,8 @@ impl Camera {
 
     /// Takes on a relay that has agreed to be a home, in place of one that has failed. One that is
     /// `alone` is better only than one that is silent.
-    fn adopt(&mut self, now: Time, conn: ConnId, (place, alone): (Place, bool), net: &mut dyn Net) {
+    fn adopt(&mut self, now: Time, conn: ConnId, found: Found, net: &mut dyn Net) {
+        let Found { place, alone } = found;
         let same = self.homes.iter().position(|home| home.place.relay == place.relay);
         let is_kept = |home: &Home| if alone { home.is_there(now) } else { home.is_sound(now) };
         let spent = |&index: &usize| !self.homes.get(index).is_some_and(is_kept);
@@ -290,8 +291,8 @@ impl Machine for Camera {
             }
             (event, Some(index)) => self.on_home_event(now, index, event, net),
             (event, None) => {
-                if let Some((place, alone)) = self.search.handle(now, conn, &event, net) {
-                    self.adopt(now, conn, (place, alone), net);
+                if let Some(found) = self.search.handle(now, conn, &event, net) {
+                    self.adopt(now, conn, found, net);
                 }
                 self.review(now, net);
             }

@@ -41,6 +41,19 @@ struct Trial {
     alone: bool,
 }
 
+impl Trial {
+    fn new(now: Time, conn: ConnId, place: Place) -> Self {
+        Self { conn, place, since: now, insist: false, alone: false }
+    }
+}
+
+/// A relay that has agreed to be a home.
+pub(super) struct Found {
+    pub place: Place,
+    /// Whether it is cut off from the others.
+    pub alone: bool,
+}
+
 impl Search {
     pub fn new(now: Time, config: &Config) -> Self {
         Self {
@@ -67,13 +80,7 @@ impl Search {
         if let Some(place) = places.iter().take(2).find(|place| Some(place.address) == address) {
             self.door.pass(conn, net);
             self.tried.insert(place.relay, now);
-            self.trials.push(Trial {
-                conn,
-                place: place.clone(),
-                since: now,
-                insist: false,
-                alone: false,
-            });
+            self.trials.push(Trial::new(now, conn, place.clone()));
         }
         self.candidates = places;
         self.door.shut(net);
@@ -89,8 +96,8 @@ impl Search {
         self.tried.insert(relay, now);
     }
 
-    /// Tries candidates until, with those of `homes` that are sound, there may be two. A take that is `running`
-    /// goes even to a busy relay.
+    /// Tries candidates until, with those of `homes` that are sound, there may be two. A take that
+    /// is `running` goes even to a busy relay.
     pub fn seek(&mut self, now: Time, homes: &[Home], running: bool, net: &mut dyn Net) {
         let sound = homes.iter().filter(|home| home.is_sound(now)).count();
         let is_over = |trial: &mut Trial| sound >= 2 || now - trial.since > GIVE_UP_AFTER;
@@ -100,15 +107,9 @@ impl Search {
         for _ in sound + hopes..2 {
             let Some(place) = self.next(now, homes, is_cut_off) else { break };
             let insist = self.tried.insert(place.relay, now).is_some() || running;
-            self.trials.push(Trial {
-                conn: net.dial(place.address),
-                place,
-                since: now,
-                insist,
-                alone: false,
-            });
+            self.trials.push(Trial { insist, ..Trial::new(now, net.dial(place.address), place) });
         }
-        if !homes.iter().any(|home| home.is_there(now)) {
+        if is_cut_off {
             self.door.knock(now + ASK_AGAIN_AFTER);
         } else {
             self.door.shut(net);
@@ -116,15 +117,14 @@ impl Search {
         self.door.wake(now, net);
     }
 
-    /// Takes an event on a connection that is not a home. Returns its place if it may become one,
-    /// and whether it is alone.
+    /// Takes an event on a connection that is not a home. Returns its relay if that may become one.
     pub fn handle(
         &mut self,
         now: Time,
         conn: ConnId,
         event: &Event<'_>,
         net: &mut dyn Net,
-    ) -> Option<(Place, bool)> {
+    ) -> Option<Found> {
         let trial = self.trials.iter().position(|trial| trial.conn == conn);
         match (event, trial) {
             (Event::Opened, Some(index)) => {
@@ -135,7 +135,7 @@ impl Search {
             }
             (Event::Message(Message::Welcome { relay }), Some(index)) => {
                 let Trial { place, alone, .. } = self.trials.remove(index);
-                return Some((Place { relay: *relay, ..place }, alone));
+                return Some(Found { place: Place { relay: *relay, ..place }, alone });
             }
             (Event::Message(Message::Alone { alone }), Some(index)) => {
                 self.trials[index].alone = *alone
