@@ -79,10 +79,9 @@ impl Hall {
         let same = audience.seats.range((pass.viewer, ConnId(0))..=(pass.viewer, ConnId(u64::MAX)));
         if same.clone().count() >= SEATS_PER_TICKET {
             let heard = |conn: &ConnId| self.guests.get(conn).map(|guest| guest.heard);
-            same.map(|&(_, conn)| conn)
-                .min_by_key(heard)
-                .into_iter()
-                .for_each(|conn| cx.close(conn));
+            if let Some(quietest) = same.map(|&(_, conn)| conn).min_by_key(heard) {
+                cx.close(quietest);
+            }
         }
         audience.seats.insert((pass.viewer, conn));
         cx.net.send(conn, Message::Welcome { relay: cx.shard.id() });

@@ -12,7 +12,8 @@ const CPU_LOW: f64 = 0.8;
 /// the picture.
 const GAPS: [Span; 3] = [Span::ZERO, Span::ms(20), Span::ms(45)];
 /// The gap widens above the first of these loads, and narrows below the second.
-const GAP_LOADS: [f64; 2] = [0.78, 0.62];
+const WIDEN_ABOVE: f64 = 0.78;
+const NARROW_BELOW: f64 = 0.62;
 /// It takes so many ticks to narrow by one step, and a tick of high load undoes so many of those.
 const TICKS_A_GAP: usize = 20;
 const TICKS_UNDONE: usize = 10;
@@ -41,9 +42,9 @@ impl Throttle {
 
     /// Takes one step toward the gap between a viewer's bursts that the core affords, and returns it.
     pub fn step_gap(&mut self) -> Span {
-        if self.busy > GAP_LOADS[0] {
+        if self.busy > WIDEN_ABOVE {
             self.pressure = (self.pressure + TICKS_UNDONE).min(TICKS_A_GAP * (GAPS.len() - 1));
-        } else if self.busy < GAP_LOADS[1] {
+        } else if self.busy < NARROW_BELOW {
             self.pressure = self.pressure.saturating_sub(1);
         }
         GAPS[self.pressure.div_ceil(TICKS_A_GAP)]

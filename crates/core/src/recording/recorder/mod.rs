@@ -29,7 +29,7 @@ use crate::call::CallName;
 use crate::machine::{ConnId, Event, Machine, Net};
 use crate::member::{Member, RelayId};
 use crate::quantity::{Rate, Span, Time};
-use crate::unit::Unit;
+use crate::unit::{Frame, Unit};
 
 /// How often a busy recorder syncs, reports and plans. Each sync then covers a frame or two of
 /// every take, and adds on average half of this to the time until a frame is saved.
@@ -172,21 +172,22 @@ impl Recorder {
             DiskEvent::Refused(key, frame, why) => self.on_refused(now, &key, frame, why, net),
             DiskEvent::Synced(outcome) => self.on_synced(now, outcome, net),
             DiskEvent::Read(key, frame) => self.outbox.on_read(&key, &frame),
-            DiskEvent::Damaged(key, frame) => {
-                for conn in self.outbox.on_unreadable(&key, frame) {
-                    self.partners.landed(now, conn, &key, |flying| flying == frame);
-                    if self.guests.contains_key(&conn) {
-                        Note::Missing { key: key.clone(), frame }.send(conn, net);
-                    }
-                }
-                if let Some(tape) =
-                    self.tapes.get_mut(&key).filter(|tape| tape.held.contains(frame))
-                {
-                    tape.held.remove(frame);
-                    self.damaged_frames += 1;
-                    self.active.insert(key);
-                }
+            DiskEvent::Damaged(key, frame) => self.on_damaged(now, key, frame, net),
+        }
+    }
+
+    /// Tells those who were waiting for a frame that it cannot be read, and stops claiming it.
+    fn on_damaged(&mut self, now: Time, key: Key, frame: Frame, net: &mut dyn Net) {
+        for conn in self.outbox.on_unreadable(&key, frame) {
+            self.partners.landed(now, conn, &key, |flying| flying == frame);
+            if self.guests.contains_key(&conn) {
+                Note::Missing { key: key.clone(), frame }.send(conn, net);
             }
+        }
+        if let Some(tape) = self.tapes.get_mut(&key).filter(|tape| tape.held.contains(frame)) {
+            tape.held.remove(frame);
+            self.damaged_frames += 1;
+            self.active.insert(key);
         }
     }
 

@@ -12,7 +12,8 @@ use crate::wire::{Message, Piece};
 /// Sending may run this far ahead of its pace, so that it need not wake for every unit.
 const BURST: Span = Span::ms(4);
 /// A piece is a burst's worth, but fills at least one packet and is no burden to any buffer.
-const PIECE_BYTES: [usize; 2] = [1200, 64 << 10];
+const MIN_PIECE_BYTES: usize = 1200;
+const MAX_PIECE_BYTES: usize = 64 << 10;
 /// Packets' headers, as a share of what they carry; and a piece's own.
 const HEADER_SHARE: f64 = 0.045;
 const MESSAGE_OVERHEAD_BYTES: usize = 42;
@@ -103,7 +104,7 @@ impl Outbox {
     }
 
     pub fn on_read(&mut self, key: &Key, frame: &RecordedFrame) {
-        let most = self.rate.bytes_in(BURST).clamp(PIECE_BYTES[0], PIECE_BYTES[1]);
+        let most = self.rate.bytes_in(BURST).clamp(MIN_PIECE_BYTES, MAX_PIECE_BYTES);
         for conn in self.end_read(key, frame.frame) {
             if let Some(queue) = self.queues.get_mut(&conn) {
                 self.bytes += frame.bytes();

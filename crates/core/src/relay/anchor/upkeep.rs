@@ -5,13 +5,11 @@
 
 use super::Anchor;
 use super::desk::DIRECTORY_WIDTH;
-use crate::admission::Load;
-use crate::admission::claim;
+use crate::admission::{Load, claim};
 use crate::call::Homes;
 use crate::member::RelayId;
 use crate::outlet::{Tracks, holds};
-use crate::quantity::Rate;
-use crate::quantity::Span;
+use crate::quantity::{Rate, Span};
 use crate::relay::context::Context;
 use crate::relay::egress::{Ceiling, Usage};
 use crate::relay::mail::Letter;
@@ -43,12 +41,15 @@ impl Anchor {
             self.send_detour(cx);
         }
         self.even_out(cx);
+        self.count_trunks(usage, cx);
+    }
+
+    fn count_trunks(&self, usage: &mut Usage, cx: &Context<'_>) {
         let Some(homes) = &self.homes else { return };
         // The base's keyframes need as much room on a trunk as on their way to a viewer.
         let keyframes =
             self.cache.as_ref().map_or(Rate::ZERO, |it| claim(it) - it.take().base_rate);
         usage.work += TRUNK_WORK * u32::from(homes.ingest == cx.shard.id());
-
         for link in self.links.open.values().filter(|link| link.is_alive(cx.now)) {
             usage.work += TRUNK_WORK * u32::from(link.pull.want > Want::Base);
             if link.pull.want >= Want::Base {
