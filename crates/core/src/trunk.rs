@@ -69,6 +69,16 @@ struct Queue {
 }
 
 impl Queue {
+    fn push_back(&mut self, run: Run<Parcel>) {
+        self.bytes += run.len as usize;
+        self.runs.push_back(run);
+    }
+
+    fn push_front(&mut self, run: Run<Parcel>) {
+        self.bytes += run.len as usize;
+        self.runs.push_front(run);
+    }
+
     fn pop(&mut self, most: usize) -> Option<Run<Parcel>> {
         let first = self.runs.front_mut()?;
         let len = first.len.min(most.try_into().unwrap_or(u32::MAX));
@@ -111,8 +121,7 @@ impl Trunk {
     /// Queues a unit.
     pub fn push(&mut self, now: Time, unit: Arc<Unit>, priority: Priority) {
         let (queue, len) = (&mut self.queues[priority as usize], unit.header.size);
-        queue.bytes += len as usize;
-        queue.runs.push_back(Run { unit: Parcel { unit, priority, pushed: now }, offset: 0, len });
+        queue.push_back(Run { unit: Parcel { unit, priority, pushed: now }, offset: 0, len });
         while queue.bytes > MAX_WAITING_BYTES {
             queue.pop(usize::MAX);
         }
@@ -127,8 +136,7 @@ impl Trunk {
             let is_watched = is_watched(run.unit.unit.header.track);
             run.unit.priority = if is_watched { Priority::Watched } else { Priority::Live };
             let queue = if is_watched { &mut *watched } else { &mut *live };
-            queue.bytes += run.len as usize;
-            queue.runs.push_back(run);
+            queue.push_back(run);
         }
     }
 
@@ -162,12 +170,9 @@ impl Trunk {
             self.proven_at = now;
         }
         let lost = std::iter::from_fn(|| self.sender.pop_lost());
-        for run in
-            lost.filter(|run| run.unit.priority == Priority::Backlog || wanted(&run.unit.unit))
+        for run in lost.filter(|it| it.unit.priority == Priority::Backlog || wanted(&it.unit.unit))
         {
-            let queue = &mut self.queues[run.unit.priority as usize];
-            queue.bytes += run.len as usize;
-            queue.runs.push_front(run);
+            self.queues[run.unit.priority as usize].push_front(run);
         }
         if !self.is_empty() {
             self.send_at = now;
