@@ -63,6 +63,5 @@ Most of the tail is a turn or a fall of the link late in that second. Three caus
 When the ingest dies, most viewers now see no blur at all, where the median was 440 ms. They hold the last sharp frame and then
 leap to the first new one ([when-a-tile-is-needed.md](when-a-tile-is-needed.md)), so about eight frames are skipped instead.
 
-**Still over a second:** a home that is cut off from the other relays but not from the camera. Its silence is believed after
-750 ms, or after 1.5 s if it still hears the others, and the slowest viewers are sharp after 1.9 to 2.4 s. Believing it sooner would
-take faster heartbeats on every link of every call, and a false alarm costs each tile's chain.
+That left a home that is cut off from the other relays but not from the camera, whose viewers were sharp after 1.9 to 2.4 s.
+[sharp-again.md](sharp-again.md) goes on from there.
