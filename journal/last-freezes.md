@@ -44,3 +44,5 @@ Having the relay say which it is, and echo the viewer's report to show that the 
 - Seeds that were debugged against say little: the honest rate is that of the new ones, about 3 in 10,000, all freezes.
 - Two seeds failed in other ways on earlier commits, and had no fix of their own. In 116516 two holders failed 7.5 s apart with less egress than the
   recording needs, and a frame was lost. In 101322 the camera's uplink was below its rate, and saving stalled.
+
+[near-misses.md](near-misses.md) goes on from here.
