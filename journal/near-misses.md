@@ -42,7 +42,7 @@ the first cause below alone took it from 87 to 22.
 
 **Two failures were not the system's.** In 6003098 the simulator gave a restarted camera only the addresses that were listed when the old one
 died, and its single one was dead. It now has those of the first camera. In 101322 the camera films a still scene with a keyframe of the top level every 8
-frames. That makes 26.6 Mbit/s of a nominal 8, on an uplink of 21. The check for stalls goes by the nominal rate, and took that for room. It is unchanged.
+frames. That makes 26.6 Mbit/s of a nominal 8, on an uplink of 21. The check for stalls goes by the nominal rate, and took that for room. It is unchanged, and the seed still fails.
 
 ## A family for what the trials never drew
 
@@ -71,4 +71,4 @@ Seeds 5000001341 and 5000001728 failed like the second. One in 6,000 is too few 
 - An edge could stop the base when it hears nothing, so that a deaf one looks dead. But a stall of 150 ms on the way up would then freeze a healthy viewer.
 - A starved edge cannot tell the viewer that the camera is to blame: it learns too late that it is cut off. Only the standby can say so in time.
 - With a few megabits of egress, a home's keyframes to five relays take most of 500 ms (6002271). Admission does not limit how many relays pull a call.
-  That seed passes now, but we did not remove its cause.
+  That seed passes or fails with the timing of each commit, and fails on 4df6382. Both homes also serve those relays in the same order, and each other.
