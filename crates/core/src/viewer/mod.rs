@@ -2,7 +2,7 @@
 //!
 //! `seats` gets it admitted and keeps it supplied with two relays. `failover` decides which of the
 //! two to ask for media. Each is a `path`, and both feed one [`Screen`]. `shift` moves it to
-//! a lighter relay.
+//! a lighter relay, and `rejoin` finds another when both have failed.
 
 mod failover;
 mod path;
@@ -14,6 +14,7 @@ use std::net::SocketAddr;
 
 use self::path::Path;
 use self::seats::Seats;
+use self::shift::Shifting;
 use crate::call::CallName;
 use crate::hop::Meter;
 use crate::machine::{ConnId, Event, Machine, Net};
@@ -90,10 +91,7 @@ pub struct Viewer {
     seats: Seats,
     /// The edge, then the standby, and for a moment a third if both seem to have failed.
     paths: Vec<Path>,
-    /// The relay that it has been asked to move to, until it has.
-    next: Option<Path>,
-    /// Whether that is to replace the standby, and not the edge.
-    next_stands_by: bool,
+    shifting: Option<Shifting>,
     /// Counts the times that it has turned to a relay.
     starts: u32,
     meter: Meter,
@@ -114,8 +112,7 @@ impl Viewer {
             screen: Screen::new(Settings { fov_deg, decoders, ..Settings::default() }),
             seats: Seats::new(now, config),
             paths: Vec::new(),
-            next: None,
-            next_stands_by: false,
+            shifting: None,
             starts: 0,
             meter: Meter::default(),
             shown_at: None,
@@ -143,7 +140,7 @@ impl Viewer {
     /// Closes its connections, for good.
     pub fn leave(&mut self, net: &mut dyn Net) {
         self.paths.drain(..).for_each(|path| net.close(path.conn));
-        self.drop_next(net);
+        self.give_up_shift(net);
         self.seats.door.shut(net);
         self.review_at = Time::NEVER;
     }
@@ -183,16 +180,7 @@ impl Viewer {
     fn on_message(&mut self, now: Time, index: usize, message: Message, net: &mut dyn Net) {
         let path = &mut self.paths[index];
         match message {
-            Message::Welcome { relay } => {
-                path.on_welcome(now);
-                if std::mem::replace(&mut path.relay, relay) != relay && index < 2 {
-                    self.outputs.push(if index == 0 {
-                        Output::Moved(relay)
-                    } else {
-                        Output::Standby(relay)
-                    });
-                }
-            }
+            Message::Welcome { relay } => self.on_welcome(now, index, relay),
             Message::Take(take) => {
                 path.on_camera(now, true);
                 self.begin(take);
@@ -207,9 +195,7 @@ impl Viewer {
             }
             Message::Leave => path.on_leave(now),
             Message::Detour { ms } => path.on_detour(ms),
-            Message::Shift(shift) if index == usize::from(shift.beside.is_some()) => {
-                self.begin_shift(now, &shift, net);
-            }
+            Message::Shift(shift) => self.begin_shift(now, index, &shift, net),
             Message::Ticket { ticket } => self.seats.ticket = Some(ticket),
             // Its ticket was no longer good, and it has been admitted afresh.
             Message::Seats { places, ticket, .. } if path.welcomed.is_none() && index == 0 => {
@@ -225,6 +211,18 @@ impl Viewer {
                     self.on_refused(now, refusal, net);
                 }
             }
+            _ => {}
+        }
+    }
+
+    /// A relay has said which it is, and that may be another than was expected there.
+    fn on_welcome(&mut self, now: Time, index: usize, relay: RelayId) {
+        let path = &mut self.paths[index];
+        path.on_welcome(now);
+        let is_news = std::mem::replace(&mut path.relay, relay) != relay;
+        match index {
+            0 if is_news => self.outputs.push(Output::Moved(relay)),
+            1 if is_news => self.outputs.push(Output::Standby(relay)),
             _ => {}
         }
     }
@@ -280,8 +278,8 @@ impl Machine for Viewer {
     fn handle(&mut self, now: Time, conn: ConnId, event: Event<'_>, net: &mut dyn Net) {
         if let Some(index) = self.paths.iter().position(|path| path.conn == conn) {
             self.on_path_event(now, index, event, net);
-        } else if self.next.as_ref().is_some_and(|next| next.conn == conn) {
-            self.on_next_event(now, event, net);
+        } else if self.shifting.as_ref().is_some_and(|it| it.path.conn == conn) {
+            self.on_shift_event(now, event, net);
         } else if self.seats.door.owns(conn) {
             self.on_door_event(now, conn, event, net);
         }
@@ -303,7 +301,7 @@ impl Machine for Viewer {
         self.keep_seats(now, net);
         self.send_turns(now, net);
         self.paths.first().into_iter().for_each(|edge| self.screen.set_detour(edge.detour));
-        let paths = self.paths.iter_mut().chain(&mut self.next);
+        let paths = self.paths.iter_mut().chain(self.shifting.as_mut().map(|it| &mut it.path));
         paths.for_each(|path| path.report(now, &self.screen, self.meter.rate(), net));
     }
 
@@ -312,7 +310,8 @@ impl Machine for Viewer {
             return Time::NEVER;
         }
         let own = self.review_at.min(self.screen.deadline()).min(self.seats.door.deadline());
-        self.paths.iter().chain(&self.next).map(Path::deadline).fold(own, Time::min)
+        let paths = self.paths.iter().chain(self.shifting.as_ref().map(|it| &it.path));
+        paths.map(Path::deadline).fold(own, Time::min)
     }
 
     fn prefetch(&self) {

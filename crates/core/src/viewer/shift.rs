@@ -7,58 +7,87 @@
 use super::path::Path;
 use super::{Output, Viewer};
 use crate::machine::{Event, Net};
-
 use crate::quantity::{Span, Time};
 use crate::wire::{Datagram, Message, Shift};
 
 /// A move that has not come about by now is given up. Nothing is lost by staying.
 const SHIFT_PATIENCE: Span = Span::ms(2000);
 
+/// A move that is under way.
+pub(super) struct Shifting {
+    /// To the relay that the viewer has been asked to move to.
+    pub path: Path,
+    replaces: Seat,
+}
+
+/// One of a viewer's two relays. Its value is that relay's place among the viewer's paths.
+#[derive(Clone, Copy)]
+enum Seat {
+    Edge = 0,
+    Standby = 1,
+}
+
 impl Viewer {
-    /// Takes a relay's request to move.
-    pub(super) fn begin_shift(&mut self, now: Time, shift: &Shift, net: &mut dyn Net) {
-        if self.next.is_none() {
-            self.next = Some(self.seats.dial(now, &shift.place, net));
-            self.next_stands_by = shift.beside.is_some();
+    /// Takes a request to move, which came on the path at `index`. A relay can give away only its
+    /// own seat.
+    pub(super) fn begin_shift(
+        &mut self,
+        now: Time,
+        index: usize,
+        shift: &Shift,
+        net: &mut dyn Net,
+    ) {
+        let replaces = if shift.beside.is_some() { Seat::Standby } else { Seat::Edge };
+        if self.shifting.is_none() && index == replaces as usize {
+            let path = self.seats.dial(now, &shift.place, net);
+            self.shifting = Some(Shifting { path, replaces });
         }
     }
 
     /// Takes an event on the new path.
-    pub(super) fn on_next_event(&mut self, now: Time, event: Event<'_>, net: &mut dyn Net) {
-        let Some(next) = &mut self.next else { return };
+    pub(super) fn on_shift_event(&mut self, now: Time, event: Event<'_>, net: &mut dyn Net) {
+        let Some(Shifting { path, .. }) = &mut self.shifting else { return };
         match event {
-            Event::Opened => next.on_opened(now),
-            Event::Message(Message::Welcome { .. }) => next.on_welcome(now),
-            Event::Message(Message::Detour { ms }) => next.on_detour(ms),
-            Event::Datagram(Datagram::Sign(sign)) => next.on_sign(now, sign),
+            Event::Opened => path.on_opened(now),
+            Event::Message(Message::Welcome { .. }) => path.on_welcome(now),
+            Event::Message(Message::Detour { ms }) => path.on_detour(ms),
+            Event::Datagram(Datagram::Sign(sign)) => path.on_sign(now, sign),
             Event::Message(Message::Take(_) | Message::Ticket { .. }) | Event::Datagram(_) => {}
-            Event::Message(_) | Event::Closed => self.drop_next(net),
+            Event::Message(_) | Event::Closed => self.give_up_shift(net),
         }
     }
 
     /// Moves once the new path has answered, unless the viewer is in trouble just then.
     pub(super) fn shift(&mut self, now: Time, net: &mut dyn Net) {
-        let Some(next) = &self.next else { return };
-        if now - next.dialled > SHIFT_PATIENCE {
-            return self.drop_next(net);
+        let Some(Shifting { path, .. }) = &self.shifting else { return };
+        if now - path.dialled > SHIFT_PATIENCE {
+            return self.give_up_shift(net);
         }
-        let [edge, standby] = &self.paths[..] else { return };
-        let is_calm = !edge.leaving && !standby.is_active() && !edge.is_working(now);
-        let is_ready =
-            |next: &mut Path| next.is_ready(now) && !next.sign.alone && next.relay != edge.relay;
-        let Some(next) = self.next.take_if(|next| is_calm && is_ready(next)) else { return };
-        if self.next_stands_by {
-            self.outputs.push(Output::Standby(next.relay));
-            net.close(std::mem::replace(&mut self.paths[1], next).conn);
-        } else {
-            self.paths.insert(0, next);
-            self.paths.drain(2..).for_each(|standby| net.close(standby.conn));
-            self.paths[1].deactivate(now);
-            self.promote(now);
+        let is_time = self.can_move_to(now, path);
+        let Some(Shifting { path, replaces }) = self.shifting.take_if(|_| is_time) else { return };
+        match replaces {
+            Seat::Standby => {
+                self.outputs.push(Output::Standby(path.relay));
+                net.close(std::mem::replace(&mut self.paths[1], path).conn);
+            }
+            Seat::Edge => {
+                self.paths.insert(0, path);
+                self.paths.drain(2..).for_each(|standby| net.close(standby.conn));
+                self.paths[1].deactivate(now);
+                self.promote(now);
+            }
         }
     }
 
-    pub(super) fn drop_next(&mut self, net: &mut dyn Net) {
-        self.next.take().into_iter().for_each(|next| net.close(next.conn));
+    fn can_move_to(&self, now: Time, new: &Path) -> bool {
+        let [edge, standby] = &self.paths[..] else { return false };
+        let is_calm = !edge.leaving && !standby.is_active() && !edge.is_working(now);
+        is_calm && new.is_ready(now) && !new.sign.alone && new.relay != edge.relay
+    }
+
+    pub(super) fn give_up_shift(&mut self, net: &mut dyn Net) {
+        if let Some(Shifting { path, .. }) = self.shifting.take() {
+            net.close(path.conn);
+        }
     }
 }
