@@ -102,26 +102,46 @@ impl Viewer {
         let Some(welcomed) = edge.welcomed else {
             return standby.welcomed.is_some_and(|at| now - at > WELCOME_GAP);
         };
-        let frame = self.frame_span();
         if !edge.has_camera || edge.is_stranded(now) {
             return standby.has_camera || standby.is_mute(now);
         }
         let grace = if edge.has_delivered() { Span::ZERO } else { START_GRACE };
         let started = edge.active_since.unwrap_or(now).max(welcomed) + grace;
-        let quiet_for = |since: Time| now - since.max(started);
-        let late_for = |since: Time| quiet_for(since.max(standby.starved));
-        let base_rate = self.screen.take().map_or(Rate::ZERO, |take| take.base_rate);
-        let patience = frame + if edge.is_working(now) { WORKING_GRACE } else { Span::ZERO };
-        let busy = base_rate * CATCHING_UP;
-        // What an offer brings is no excuse for the edge.
-        let is_queued = self.meter.flow(now) >= busy && !standby.is_offering();
-        let is_overdue = self.screen.due().is_some_and(|due| due.at < now);
-        let stands_since = self.shown_at.map(|shown| shown.max(edge.restarted));
-        let is_frozen = stands_since.is_some_and(|since| late_for(since) > FROZEN + patience);
+        // The edge is not to blame for a base that the standby lacked too.
+        let blamed_from = started.max(standby.starved);
+        now - edge.heard.max(started) > self.longest_silence(now)
+            || self.has_stalled(now, edge, standby, blamed_from)
+            || self.has_frozen(now, edge, blamed_from)
+    }
+
+    fn longest_silence(&self, now: Time) -> Span {
+        if self.screen.due().is_some_and(|due| due.at < now) { SILENCE_IF_OVERDUE } else { SILENCE }
+    }
+
+    /// Whether the edge has finished no base that can be decoded for too long, with no queue to
+    /// excuse it.
+    fn has_stalled(&self, now: Time, edge: &Path, standby: &Path, blamed_from: Time) -> bool {
         let restocked = self.screen.restocked().map_or(Time::NEVER, |at| at.max(edge.restarted));
-        quiet_for(edge.heard) > if is_overdue { SILENCE_IF_OVERDUE } else { SILENCE }
-            || (late_for(edge.vouched.min(restocked)) > STALL + patience && !is_queued)
-            || (is_frozen && edge.base_rate(now) < busy)
+        let since = edge.vouched.min(restocked).max(blamed_from);
+        // What an offer brings is no excuse for the edge.
+        let is_queued = self.meter.flow(now) >= self.catching_up_rate() && !standby.is_offering();
+        now - since > STALL + self.patience(now, edge) && !is_queued
+    }
+
+    /// Whether the picture has stood still for too long, and the edge's base is not catching up.
+    fn has_frozen(&self, now: Time, edge: &Path, blamed_from: Time) -> bool {
+        let Some(shown) = self.shown_at else { return false };
+        now - shown.max(edge.restarted).max(blamed_from) > FROZEN + self.patience(now, edge)
+            && edge.base_rate(now) < self.catching_up_rate()
+    }
+
+    /// What is added to the limits on a stall and a freeze.
+    fn patience(&self, now: Time, edge: &Path) -> Span {
+        self.frame_span() + if edge.is_working(now) { WORKING_GRACE } else { Span::ZERO }
+    }
+
+    fn catching_up_rate(&self) -> Rate {
+        self.screen.take().map_or(Rate::ZERO, |take| take.base_rate * CATCHING_UP)
     }
 }
 

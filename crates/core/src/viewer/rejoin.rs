@@ -13,8 +13,10 @@ use crate::quantity::{Span, Time};
 const UNAIDED_AFTER: Span = Span::ms(60);
 /// Two paths that fell silent further apart than this and a round trip did so for different reasons.
 const APART: Span = Span::ms(250);
-/// If entering afresh brings no picture, it waits this long before the next time, and then twice as long.
-const REJOIN_WAITS: [Span; 2] = [Span::ms(50), Span::ms(5000)];
+/// If entering afresh brings no picture, it waits this long before the next time, and then twice as
+/// long each time, up to the second.
+const FIRST_WAIT: Span = Span::ms(50);
+const LONGEST_WAIT: Span = Span::ms(5000);
 
 /// Stands for a relay that has yet to say which it is.
 const UNKNOWN: RelayId = RelayId(u32::MAX);
@@ -31,17 +33,17 @@ pub(super) struct Rejoining {
 
 impl Rejoining {
     pub fn new(now: Time) -> Self {
-        Self { has_choice: false, allowed_at: now, wait: REJOIN_WAITS[0] }
+        Self { has_choice: false, allowed_at: now, wait: FIRST_WAIT }
     }
 
     /// A picture has been shown.
     pub fn on_picture(&mut self) {
-        self.wait = REJOIN_WAITS[0];
+        self.wait = FIRST_WAIT;
     }
 
     fn back_off(&mut self, now: Time) {
         self.allowed_at = now + self.wait;
-        self.wait = (self.wait * 2.0).min(REJOIN_WAITS[1]);
+        self.wait = (self.wait * 2.0).min(LONGEST_WAIT);
     }
 }
 
@@ -98,26 +100,36 @@ impl Viewer {
     /// fault is most likely in the viewer's own link.
     fn is_lost(&self, now: Time) -> bool {
         let round_trip = self.seats.round_trip();
-        let is_useless = |path: &Path| path.is_stranded(now) || path.is_overdue(now, round_trip);
-        let is_silent = |path: &Path| path.is_silent(now);
-        let is_late = |path: &Path| path.owing(now) > round_trip + UNAIDED_AFTER;
-        // Whether one path is in trouble, and the other cannot stand in for it.
-        let is_unaided = |one: &Path, other: &Path| {
-            let died_first = other.owing(now) > one.owing(now) + round_trip + APART;
-            let shares_fate = other.relay == one.relay && !is_useless(one);
-            (is_useless(one) || is_late(one)) && (is_useless(other) || died_first || shares_fate)
-        };
         match &self.paths[..] {
             [edge, standby, ..] => {
-                is_unaided(edge, standby)
-                    || is_unaided(standby, edge)
-                    || (is_silent(edge) && is_silent(standby))
+                is_unaided(now, edge, standby, round_trip)
+                    || is_unaided(now, standby, edge, round_trip)
+                    || (edge.is_silent(now) && standby.is_silent(now))
             }
             [edge] => {
-                let has_choice = self.seats.rejoining.has_choice;
-                is_useless(edge) || is_silent(edge) || (has_choice && is_late(edge))
+                is_useless(now, edge, round_trip)
+                    || edge.is_silent(now)
+                    || (self.seats.rejoining.has_choice && is_unanswered(now, edge, round_trip))
             }
             [] => true,
         }
     }
+}
+
+/// Whether one path is in trouble, and the other cannot stand in for it.
+fn is_unaided(now: Time, one: &Path, other: &Path, round_trip: Span) -> bool {
+    let [one_is_useless, other_is_useless] = [one, other].map(|it| is_useless(now, it, round_trip));
+    let died_first = other.owing(now) > one.owing(now) + round_trip + APART;
+    let shares_fate = other.relay == one.relay && !one_is_useless;
+    (one_is_useless || is_unanswered(now, one, round_trip))
+        && (other_is_useless || died_first || shares_fate)
+}
+
+/// Whether its relay has nothing to send, or has not even shaken hands.
+fn is_useless(now: Time, path: &Path, round_trip: Span) -> bool {
+    path.is_stranded(now) || path.is_overdue(now, round_trip)
+}
+
+fn is_unanswered(now: Time, path: &Path, round_trip: Span) -> bool {
+    path.owing(now) > round_trip + UNAIDED_AFTER
 }

@@ -158,19 +158,38 @@ export class Paths {
     if (!edge.hasCamera || edge.isStranded(now)) return standby.hasCamera || standby.isMute(now);
     const started =
       Math.max(edge.activeSince ?? now, edge.welcomed) + (edge.hasDelivered ? 0 : START_GRACE);
-    const quietFor = (since: Micros) => now - Math.max(since, started);
-    const lateFor = (since: Micros) => quietFor(Math.max(since, standby.starved));
-    const patience = this.frameSpan + (edge.isWorking(now) ? WORKING_GRACE : 0);
-    const busy = (this.take?.base_rate ?? 0) * CATCHING_UP;
-    // What an offer brings is no excuse for the edge.
-    const isQueued = this.meter.flow(now) >= busy && !standby.offering;
-    const standsSince = Math.max(this.shownAt ?? NEVER, edge.restarted);
-    const restocked = Math.max(this.restocked, edge.restarted);
+    // The edge is not to blame for a base that the standby lacked too.
+    const blamedFrom = Math.max(started, standby.starved);
     return (
-      quietFor(edge.heard) > (isOverdue ? SILENCE_IF_OVERDUE : SILENCE) ||
-      (lateFor(Math.min(edge.vouched, restocked)) > STALL + patience && !isQueued) ||
-      (lateFor(standsSince) > FROZEN + patience && edge.baseRate(now) < busy)
+      now - Math.max(edge.heard, started) > (isOverdue ? SILENCE_IF_OVERDUE : SILENCE) ||
+      this.hasStalled(now, edge, standby, blamedFrom) ||
+      this.hasFrozen(now, edge, blamedFrom)
     );
+  }
+
+  /** Whether no base that can be decoded has come for too long, with no queue to excuse that. */
+  private hasStalled(now: Micros, edge: Path, standby: Path, blamedFrom: Micros): boolean {
+    const restocked = Math.max(this.restocked, edge.restarted);
+    const since = Math.max(Math.min(edge.vouched, restocked), blamedFrom);
+    // What an offer brings is no excuse for the edge.
+    const isQueued = this.meter.flow(now) >= this.catchingUpRate && !standby.offering;
+    return now - since > STALL + this.patience(now, edge) && !isQueued;
+  }
+
+  /** Whether the picture has stood still for too long, and the edge's base is not catching up. */
+  private hasFrozen(now: Micros, edge: Path, blamedFrom: Micros): boolean {
+    const since = Math.max(this.shownAt ?? NEVER, edge.restarted, blamedFrom);
+    const isCatchingUp = edge.baseRate(now) >= this.catchingUpRate;
+    return now - since > FROZEN + this.patience(now, edge) && !isCatchingUp;
+  }
+
+  /** What is added to the limits on a stall and a freeze. */
+  private patience(now: Micros, edge: Path): Micros {
+    return this.frameSpan + (edge.isWorking(now) ? WORKING_GRACE : 0);
+  }
+
+  private get catchingUpRate(): number {
+    return (this.take?.base_rate ?? 0) * CATCHING_UP;
   }
 }
 

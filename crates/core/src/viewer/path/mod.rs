@@ -15,9 +15,9 @@ const REPORT_GAP: Span = Span::ms(5);
 const CONFIRM_AFTER: Span = Span::ms(20);
 const CONFIRM_PACKETS: usize = Arrivals::MAX_PACKETS / 3;
 const EDGE_EVERY: Span = Span::ms(33);
-/// So does a standby that is being waited for, or nearly.
+/// A standby that is being waited for gets one no more often than this.
 const POLL_GAP: Span = Span::ms(25);
-/// A standby gets one this often, and again sooner if it has not answered.
+/// Any other gets one this often, and again sooner if it has not answered.
 const STANDBY_EVERY: Span = Span::ms(1000);
 const STANDBY_RETRY: Span = Span::ms(250);
 
@@ -39,6 +39,8 @@ const GONE_AFTER: Span = Span::ms(800);
 const SILENT_AFTER: Span = Span::ms(1000);
 /// How long the least round trip is remembered.
 const ROUND_TRIP_MEMORY: Span = Span::ms(10_000);
+/// When something that has never happened last did. It leaves room to reckon with.
+const LONG_AGO: Time = Time(i64::MIN / 2);
 
 pub(super) struct Path {
     pub conn: ConnId,
@@ -61,8 +63,9 @@ pub(super) struct Path {
     pub active_since: Option<Time>,
     /// When a unit's bytes last came, or any other answer.
     pub heard: Time,
-    /// When it last answered a start or got its camera back; and that, or finished a newer base.
+    /// When it last answered a start, or got its camera back.
     pub restarted: Time,
+    /// When it last did that, or finished a newer base.
     pub vouched: Time,
     /// The newest base whose end has come on it.
     pub newest: Option<(TakeId, Frame)>,
@@ -112,8 +115,8 @@ impl Path {
             leaving: false,
             has_camera: true,
             troubled: None,
-            recovered: Time(i64::MIN / 2),
-            starved: Time(i64::MIN / 2),
+            recovered: LONG_AGO,
+            starved: LONG_AGO,
             sign: Sign::default(),
             active_since: None,
             heard: now,
@@ -298,8 +301,8 @@ impl Path {
         self.round_trip.push(now, (now - sign.answers).clamp(Span::ZERO, MUTE_AFTER));
         self.working = sign.queued.then_some(now).or(self.working);
         (self.sign, self.heard, self.owing_since) = (sign, now, None);
-        if let Some(Reporting { last, next }) =
-            self.reports.as_mut().filter(|_| self.active_since.is_none())
+        if !self.is_active()
+            && let Some(Reporting { last, next }) = &mut self.reports
         {
             *next = *last + if sign.live || sign.dry { STANDBY_EVERY } else { STANDBY_RETRY };
         }
