@@ -36,9 +36,9 @@ pub(crate) struct Door {
     /// The tries since it began knocking, and since it was made.
     turn: usize,
     dials: usize,
+    /// Whether it knocks for a viewer whose picture has stopped.
     hurried: bool,
     attempts: Vec<Attempt>,
-
     next_at: Time,
 }
 

@@ -165,16 +165,8 @@ impl Feed {
                 self.replan(now, &mut flow, cache, cap);
             }
             let (burst, starved) = self.schedule(now, &mut flow, cache, cap, newest);
-            burst.prefetch();
             flow.settled = (!starved).then_some(Settled { at: now, newest });
-            sent = flow.account(&burst);
-            if burst.fragments().any(|(_, fragment)| fragment.ends_base()) {
-                self.fed_at = now;
-            }
-            self.sender.send(now, burst.fragments(), conn, net);
-            if sent > 0 {
-                (flow.sent_at, flow.resumes) = (now, now + self.gap);
-            }
+            sent = self.send(now, &mut flow, &burst, conn, net);
             if starved && sent >= link_room {
                 self.deadline = self.deadline.min(self.sender.refill_at(now).max(flow.resumes));
             } else if has_waited && sent > 0 && flow.ledger.base_lacking(cache) > 0 {
@@ -183,6 +175,27 @@ impl Feed {
         }
         self.sender.probe(now, conn, net);
         self.flow = Some(flow);
+        sent
+    }
+
+    /// Sends a burst that has been chosen, and returns its size.
+    fn send(
+        &mut self,
+        now: Time,
+        flow: &mut Flow,
+        burst: &Burst<'_>,
+        conn: ConnId,
+        net: &mut dyn Net,
+    ) -> usize {
+        burst.prefetch();
+        let sent = flow.account(burst);
+        if burst.fragments().any(|(_, fragment)| fragment.ends_base()) {
+            self.fed_at = now;
+        }
+        self.sender.send(now, burst.fragments(), conn, net);
+        if sent > 0 {
+            (flow.sent_at, flow.resumes) = (now, now + self.gap);
+        }
         sent
     }
 
@@ -285,17 +298,15 @@ impl Feed {
         if let Some(rescue) = &mut flow.rescue {
             rescue.repeat(link_room, &self.sender, &mut flow.ledger);
         }
-        let is_unheard = self.reported.is_some_and(|it| now - it.came > UNHEARD_AFTER);
         let has_waited = std::mem::take(&mut self.yielding);
-        let has_stopped =
-            due.zip(self.reported).is_some_and(|(due, it)| it.sent - due.at > STOPPED_AFTER);
-        let is_base_only = has_waited || flow.is_hurt(now) || is_unheard || has_stopped;
+        let is_base_only = has_waited || flow.is_hurt(now) || self.is_out_of_step(now, due);
         let room = if is_base_only { 0 } else { room };
         let essential_room = link_room.max(flow.trickle(now, base_rate, self.sender.rate()));
         flow.ledger.write_off(horizon.first, cache);
         let id = UnitId { track: Track::BASE, frame: horizon.newest };
         if due.is_none() && !flow.ledger.has(id) {
-            // One byte of the newest frame sets the viewer's clock, before a chain that starts seconds back.
+            // One byte of the newest frame sets the viewer's clock, before a chain that starts
+            // seconds back.
             cache.get(id).inspect(|unit| burst.push(Run { unit: id, offset: 0, len: 1 }, unit));
         }
         let mut scheduler = Scheduler {
@@ -313,6 +324,12 @@ impl Feed {
         };
         let starved = scheduler.fill(&flow.plan.wants, room, essential_room.min(most));
         (burst, starved)
+    }
+
+    /// Whether the viewer's reports have stopped, or say that its picture has.
+    fn is_out_of_step(&self, now: Time, due: Option<Due>) -> bool {
+        let Some(Reported { sent, came }) = self.reported else { return false };
+        now - came > UNHEARD_AFTER || due.is_some_and(|due| sent - due.at > STOPPED_AFTER)
     }
 
     /// When a burst sent now would begin to arrive, on the viewer's clock.

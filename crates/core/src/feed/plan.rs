@@ -9,7 +9,6 @@ use smallvec::SmallVec;
 use super::predict::Forecast;
 use super::rank::{Candidate, rank};
 use crate::atlas::{Atlas, touched};
-
 use crate::quantity::{Rate, Span};
 use crate::sphere::Tile;
 use crate::take::Take;

@@ -37,11 +37,8 @@ impl Rescue {
 
     /// One for a viewer whose link has fallen and likely lost the `wanted` frame, if it is far away.
     pub fn after_fall(wanted: Frame, round_trip: Option<Span>) -> Option<Self> {
-        (round_trip > Some(LONG_ROUND_TRIP)).then_some(Self {
-            is_dire: false,
-            wanted,
-            repeating: None,
-        })
+        let is_far = round_trip > Some(LONG_ROUND_TRIP);
+        is_far.then_some(Self { is_dire: false, wanted, repeating: None })
     }
 
     /// Whether the picture has moved on to what we sent.

@@ -10,7 +10,6 @@ use super::ledger::Ledger;
 use super::plan::{Purpose, Want};
 use crate::cache::{Cache, Step};
 use crate::hop::Run;
-
 use crate::quantity::{Rate, Span};
 use crate::unit::{Frame, Track, UnitId};
 
