@@ -68,6 +68,14 @@ struct Packet {
     is_trusted: bool,
 }
 
+/// What holds for all the packets of one burst.
+#[derive(Clone, Copy)]
+struct Pace {
+    rate: Rate,
+    /// The backlog at which the queue's deeper half begins.
+    tail_from: Span,
+}
+
 /// Sends media on one connection.
 #[derive(Debug)]
 pub struct Sender<T> {
@@ -267,13 +275,12 @@ impl<T: Clone> Sender<T> {
         }
     }
 
-    /// The rate, and the backlog at which the queue's deeper half begins.
-    fn pace(&self) -> (Rate, Span) {
-        (self.rate(), self.depth() * 0.5)
+    fn pace(&self) -> Pace {
+        Pace { rate: self.rate(), tail_from: self.depth() * 0.5 }
     }
 
     /// Remembers the next packet, of so many bytes and runs, and adds it to the queue.
-    fn count(&mut self, now: Time, bytes: usize, runs: usize, (rate, tail_from): (Rate, Span)) {
+    fn count(&mut self, now: Time, bytes: usize, runs: usize, pace: Pace) {
         if self.in_flight.len() >= MAX_IN_FLIGHT {
             self.settle(None);
         }
@@ -282,12 +289,12 @@ impl<T: Clone> Sender<T> {
             sent: now,
             bytes: bytes as u16,
             runs: runs as u16,
-            in_tail: backlog > tail_from,
+            in_tail: backlog > pace.tail_from,
             is_trusted: backlog < SAFE_WAIT,
         });
         self.next_number += 1;
         self.last_sent = now;
-        let sending = rate.time_for(bytes);
+        let sending = pace.rate.time_for(bytes);
         self.busy_until = self.busy_until.max(now) + sending;
         self.paced_until = self.paced_until.max(now) + sending;
     }

@@ -123,8 +123,8 @@ impl Links {
 
     /// Whether some relay that has just been dialled may yet answer.
     pub fn is_settling(&self, now: Time) -> bool {
-        let fresh = self.sought.iter().filter(|(_, it)| now - it.since < ANSWER_WAIT);
-        fresh.into_iter().any(|(&relay, _)| !self.is_alive(now, relay))
+        let mut fresh = self.sought.iter().filter(|(_, it)| now - it.since < ANSWER_WAIT);
+        fresh.any(|(&relay, _)| !self.is_alive(now, relay))
     }
 
     /// The capacity of the listed members that are missing or draining.

@@ -34,7 +34,7 @@ use crate::machine::{ConnId, Event};
 use crate::member::RelayId;
 use crate::quantity::{Rate, Time};
 use crate::unit::Unit;
-use crate::wire::{Datagram, Message, Reason, Refusal};
+use crate::wire::{Arrivals, Datagram, Message, Reason, Refusal};
 
 /// A camera that reconnects leaves a dead connection behind. Beyond this many, one that has
 /// declared no take goes, or else the oldest.
@@ -138,11 +138,7 @@ impl Anchor {
             Event::Closed => return cx.shard.closed.push(conn),
             Event::Datagram(Datagram::Media(media)) => self.on_media(conn, &media, cx),
             Event::Datagram(Datagram::Arrivals(arrivals)) => {
-                let outlet = self.links.open.get_mut(&conn).and_then(|link| link.outlet.as_mut());
-                outlet.into_iter().for_each(|it| it.on_arrivals(cx.now, &arrivals));
-                if self.links.open.contains_key(&conn) {
-                    self.set_contact(Contact::Answered, cx);
-                }
+                self.on_arrivals(conn, &arrivals, cx);
                 Ok(())
             }
             Event::Datagram(_) => Err(misbehaved("that passes only between a viewer and a relay")),
@@ -195,6 +191,14 @@ impl Anchor {
 
     fn is_home(&self, cx: &Context<'_>) -> bool {
         self.homes.as_ref().is_some_and(|homes| homes.include(cx.shard.id()))
+    }
+
+    fn on_arrivals(&mut self, conn: ConnId, arrivals: &Arrivals, cx: &mut Context<'_>) {
+        let Some(link) = self.links.open.get_mut(&conn) else { return };
+        if let Some(outlet) = &mut link.outlet {
+            outlet.on_arrivals(cx.now, arrivals);
+        }
+        self.set_contact(Contact::Answered, cx);
     }
 
     fn on_camera_message(
@@ -289,9 +293,8 @@ impl Anchor {
 
     fn refuse_old_cameras(&self, cx: &mut Context<'_>) {
         let newest = self.homes.as_ref().map(|homes| homes.take.id);
-        for (&conn, _) in
-            self.sources.iter().filter(|(_, it)| it.take.is_some() && it.take < newest)
-        {
+        let old = self.sources.iter().filter(|(_, it)| it.take.is_some() && it.take < newest);
+        for (&conn, _) in old {
             cx.refuse(conn, Refusal::new(Reason::Superseded, "a later camera has the call"));
         }
     }
