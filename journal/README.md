@@ -20,6 +20,7 @@ stood when it was written, so its figures, and the names of files and tests, may
 
 - [Placement: the camera decides, and relays only pass it on](placement.md)
 - [Failover: when to doubt a relay](failover.md)
+- [When a link falls as its viewer changes relay](falling-links.md)
 - [Sharp again within a second](sharp-again.md)
 - [A large keyframe of the base is halved, and no more](base-keyframes.md)
 - [From one failed trial in 200 to three in 10,000](last-freezes.md)

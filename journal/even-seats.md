@@ -58,6 +58,7 @@ and then took the queue for the path. `scenarios/moves.toml` makes that common: 
 | And tells the new relay their round trip, from which that knows the least delay before it sends | 3 |
 
 The three that remain fell to under five times the base, about 150 ms away, within 75 ms of the move.
+[falling-links.md](falling-links.md) ends those too, and drops the first of these two rules.
 
 ## A thousand relays
 
