@@ -52,7 +52,15 @@ struct Request {
     party: Party,
     since: Time,
     /// How many homes it has been passed to, and when last.
-    passed: (usize, Time),
+    passes: usize,
+    passed_at: Time,
+}
+
+impl Request {
+    /// Whether its viewer is at this relay.
+    fn is_local(&self) -> bool {
+        matches!(self.from, Asker::Shard(..))
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -141,39 +149,41 @@ impl Anchor {
             self.reconcile(cx);
         }
         self.desk.numbered += 1;
-        let request = Request { from, party, since: cx.now, passed: (0, cx.now) };
+        let request = Request { from, party, since: cx.now, passes: 0, passed_at: cx.now };
         self.attend(self.desk.numbered, request, cx);
     }
 
     /// Answers a request, passes it on, or leaves it waiting.
     fn attend(&mut self, number: u64, mut request: Request, cx: &mut Context<'_>) {
-        let age = cx.now - request.since;
-        let is_local = matches!(request.from, Asker::Shard(..));
-        // Neither home sees the other's seats until they are taken, so the second gives few.
-        let ingest = self.homes.as_ref().map(|homes| homes.ingest);
-        let defers =
-            is_local && age < HOME_WAIT && ingest.is_some_and(|it| self.links.is_alive(cx.now, it));
-        // A home without the camera may have been replaced while it was cut off.
-        // One that is alone soon will be, unless the camera finds none better.
-        let is_sure = self.has_camera()
-            && (!cx.shard.summary.alone || ingest == Some(cx.shard.id()) || age >= NEWCOMER_WAIT);
-        let decides = self.is_home(cx) && !defers && (is_sure || !request.party.newcomer);
-        if decides || (is_local && !request.party.newcomer && age >= MOVER_WAIT) {
+        if self.decides(&request, cx) {
             if let Some(mut places) = self.choose(&request, cx) {
-                if let (Some(edge), []) | (None, &[Place { relay: edge, .. }]) =
-                    (request.party.wish.edge, &places[..])
-                {
-                    places.extend(self.guess(edge, &request.party.wish, cx));
-                }
+                let wish = &request.party.wish;
+                let edge = edge_without_standby(wish, &places);
+                places.extend(edge.and_then(|edge| self.guess(edge, wish, cx)));
                 return self.answer(&request, Some(places), cx);
             }
-        } else if age >= NEWCOMER_WAIT {
+        } else if cx.now - request.since >= NEWCOMER_WAIT {
             return self.answer(&request, None, cx);
-        } else if is_local {
+        } else if request.is_local() {
             self.pass_on(number, &mut request, cx);
         }
         self.desk.waiting.insert(number, request);
         self.desk.review_at.get_or_insert(cx.now + REVIEW_EVERY);
+    }
+
+    /// Whether it is for this relay to give the seats: as a home, or for want of one that answers.
+    fn decides(&self, request: &Request, cx: &Context<'_>) -> bool {
+        let (age, is_mover) = (cx.now - request.since, !request.party.newcomer);
+        let ingest = self.homes.as_ref().map(|homes| homes.ingest);
+        // Neither home sees the other's seats until they are taken, so the second gives few.
+        let hears_ingest = || ingest.is_some_and(|it| self.links.is_alive(cx.now, it));
+        let defers = request.is_local() && age < HOME_WAIT && hears_ingest();
+        // A home without the camera may have been replaced while it was cut off.
+        // One that is alone soon will be, unless the camera finds none better.
+        let is_sure = self.has_camera()
+            && (!cx.shard.summary.alone || ingest == Some(cx.shard.id()) || age >= NEWCOMER_WAIT);
+        (self.is_home(cx) && !defers && (is_sure || is_mover))
+            || (request.is_local() && is_mover && age >= MOVER_WAIT)
     }
 
     /// Seats from the roster, unless it is worth waiting for the roster to grow.
@@ -233,16 +243,16 @@ impl Anchor {
 
     /// Sends a request to the ingest, and if that is slow or dead, to the other home.
     fn pass_on(&mut self, ask: u64, request: &mut Request, cx: &mut Context<'_>) {
-        let (count, last) = request.passed;
-        if count > 0 && cx.now - last < HOME_WAIT {
+        if request.passes > 0 && cx.now - request.passed_at < HOME_WAIT {
             return;
         }
         let mut homes: Vec<_> = self.homes.iter().flat_map(|homes| homes.relays()).collect();
         homes.sort_by_key(|&home| !self.links.is_alive(cx.now, home));
-        if let Some(conn) = homes.into_iter().filter_map(|home| self.links.to(home)).nth(count) {
+        let mut conns = homes.into_iter().filter_map(|home| self.links.to(home));
+        if let Some(conn) = conns.nth(request.passes) {
             let (newcomer, wish) = (request.party.newcomer, request.party.wish.clone());
             cx.net.send(conn, Message::Seat { ask, newcomer, wish });
-            request.passed = (count + 1, cx.now);
+            (request.passes, request.passed_at) = (request.passes + 1, cx.now);
         }
     }
 
@@ -258,5 +268,14 @@ impl Anchor {
             }
             (Asker::Relay(..), _) => {}
         }
+    }
+}
+
+/// A viewer's edge, if the `places` that answer its wish leave it with no standby.
+fn edge_without_standby(wish: &Wish, places: &[Place]) -> Option<RelayId> {
+    match (wish.edge, places) {
+        (Some(edge), []) => Some(edge),
+        (None, [edge]) => Some(edge.relay),
+        _ => None,
     }
 }
