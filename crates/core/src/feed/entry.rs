@@ -142,10 +142,8 @@ impl Entries<'_> {
             None if needed > newest => Some(needed),
             None => {
                 let sending = self.rate.time_for(self.cost(UnitId { track, frame: first }));
-                Some(
-                    needed
-                        .max(newest.min(first + self.horizon.frames_in(sending * ENTRY_SLOWNESS))),
-                )
+                let reached = first + self.horizon.frames_in(sending * ENTRY_SLOWNESS);
+                Some(needed.max(newest.min(reached)))
             }
         }
     }

@@ -58,9 +58,8 @@ impl Scheduler<'_, '_> {
         for track in [Track::BASE].into_iter().chain(sound) {
             let frames = !self.ledger.window(track, self.horizon.first);
             // A keyframe may take longer than its lead on a thin link, and must then start at once.
-            let sending = self
-                .rate
-                .time_for(self.entries().cost(UnitId { track, frame: self.horizon.newest }));
+            let cost = self.entries().cost(UnitId { track, frame: self.horizon.newest });
+            let sending = self.rate.time_for(cost);
             let head_start = ESSENTIAL_HEAD_START + sending * 4.0;
             claims.extend(self.claim(track, frames, -head_start));
         }

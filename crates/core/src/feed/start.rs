@@ -5,6 +5,7 @@ use super::rescue::Rescue;
 use super::{Feed, Reported};
 use crate::cache::Cache;
 use crate::quantity::{Rate, Span, Time};
+use crate::take::Take;
 use crate::unit::Track;
 use crate::wire::{Due, Start};
 
@@ -58,15 +59,9 @@ impl Feed {
 
     /// Begins a flow, on a link that is taken to hold this `queue` already.
     fn begin(&mut self, now: Time, cache: &Cache, queue: Span) -> Box<Flow> {
-        let (take, Start { rate, round_trip, holds, partial, .. }) =
-            (cache.take(), self.take_start());
-        let (known, base) = (self.sender.rate(), take.base_rate);
-        let rate = match rate.min(take.full_rate()) {
-            Rate::ZERO if known > base => known.min(base * STALE_RATE),
-            Rate::ZERO => base * FIRST_RATE,
-            seen => seen,
-        };
-        self.sender.restart(now, rate.max(base * LEAST_RATE));
+        let take = cache.take();
+        let Start { rate, round_trip, holds, partial, .. } = self.take_start();
+        self.sender.restart(now, self.first_rate(rate, take));
         if let Some(Reported { sent, came }) = self.reported.filter(|_| round_trip > Span::ZERO) {
             self.sender.expect(now, round_trip - (came - sent), queue);
         }
@@ -82,9 +77,20 @@ impl Feed {
         let late = self.arrival(now) - at - take.frame_span() * f64::from(in_hand);
         flow.rescue = Rescue::begin(frame + in_hand, late + round_trip);
         if flow.rescue.is_some() {
-            self.sender.assume(Rate::ZERO..=base * STALE_RATE);
+            self.sender.assume(Rate::ZERO..=take.base_rate * STALE_RATE);
         }
         flow
+    }
+
+    /// The rate to begin at, given the one that the viewer has `seen`, if any.
+    fn first_rate(&self, seen: Rate, take: &Take) -> Rate {
+        let (known, base) = (self.sender.rate(), take.base_rate);
+        let rate = match seen.min(take.full_rate()) {
+            Rate::ZERO if known > base => known.min(base * STALE_RATE),
+            Rate::ZERO => base * FIRST_RATE,
+            seen => seen,
+        };
+        rate.max(base * LEAST_RATE)
     }
 
     /// Takes out all that the viewer has said in its start, which is of use only once.

@@ -83,8 +83,9 @@ struct Thread {
     outputs: Vec<(usize, Input)>,
     unread: Vec<Packet>,
     last_departure: Time,
-    /// What it sent in this step to cameras and viewers, and to other relays.
-    sent_bytes: [usize; 2],
+    /// All that it sent in this step, and the part of that which was for other relays.
+    sent_bytes: usize,
+    relayed_bytes: usize,
 }
 
 impl Thread {
@@ -92,7 +93,7 @@ impl Thread {
         let Conditions { now, state, cut, .. } = conditions;
         let arrivals = post.arrivals(self.address).into_iter();
         let arrivals = arrivals.filter(|packet| !cut.inbound.include(packet.from.host, post));
-        self.sent_bytes = [0; 2];
+        (self.sent_bytes, self.relayed_bytes) = (0, 0);
         match state {
             State::Dead => {}
             State::Paused => {
@@ -123,7 +124,9 @@ impl Thread {
                 return None;
             }
             let to_relay = post.is_relay(packet.to.host);
-            self.sent_bytes[usize::from(to_relay)] += packet.bytes as usize + HEADER_BYTES;
+            let bytes = packet.bytes as usize + HEADER_BYTES;
+            self.sent_bytes += bytes;
+            self.relayed_bytes += if to_relay { bytes } else { 0 };
             self.last_departure = self.last_departure.max(packet.at + wait);
             let at = self.last_departure + if to_relay { STEP } else { Span::ZERO };
             Some(Packet { at, ..packet })
@@ -179,7 +182,8 @@ impl Relay {
             outputs: Vec::new(),
             unread: Vec::new(),
             last_departure: Time(0),
-            sent_bytes: [0; 2],
+            sent_bytes: 0,
+            relayed_bytes: 0,
         };
         let lies = options.sabotage == Some(Sabotage::NoSync)
             || (options.sabotage == Some(Sabotage::OneHolder) && index == 0);
@@ -217,10 +221,9 @@ impl Relay {
         self.threads.par_iter_mut().for_each(|thread| thread.step(conditions, post));
         for index in 0..self.threads.len() {
             let thread = &mut self.threads[index];
-            let [to_clients, to_relays] = thread.sent_bytes;
-            self.queued_bytes += to_clients + to_relays;
-            self.egress.add(now, to_clients + to_relays);
-            self.to_relays.add(now, to_relays);
+            self.queued_bytes += thread.sent_bytes;
+            self.egress.add(now, thread.sent_bytes);
+            self.to_relays.add(now, thread.relayed_bytes);
             let mut outputs = std::mem::take(&mut thread.outputs);
             outputs.drain(..).for_each(|(port, input)| self.threads[port].inputs.push(input));
             self.threads[index].outputs = outputs;

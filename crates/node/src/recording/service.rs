@@ -35,12 +35,46 @@ pub(crate) struct Tap {
     recalled: Rate,
 }
 
-/// What the recorder needs and what it has been granted, in bits a second; 0 until known.
+/// What the shards and the recorder tell each other of the egress.
 #[derive(Default)]
 struct Egress {
-    needs: [AtomicI64; 3],
-    granted: AtomicI64,
-    recalled: AtomicI64,
+    urgent: SharedRate,
+    pressing: SharedRate,
+    steady: SharedRate,
+    /// 0 until it is known.
+    granted: SharedRate,
+    /// The sum of every shard's part.
+    recalled: SharedRate,
+}
+
+impl Egress {
+    fn need(&self) -> Need {
+        Need { urgent: self.urgent.get(), pressing: self.pressing.get(), steady: self.steady.get() }
+    }
+
+    fn set_need(&self, need: Need) {
+        self.urgent.set(need.urgent);
+        self.pressing.set(need.pressing);
+        self.steady.set(need.steady);
+    }
+}
+
+/// A rate that threads share. Each is read again within a turn, so none is ordered with another.
+#[derive(Default)]
+struct SharedRate(AtomicI64);
+
+impl SharedRate {
+    fn get(&self) -> Rate {
+        Rate(self.0.load(Relaxed))
+    }
+
+    fn set(&self, rate: Rate) {
+        self.0.store(rate.0, Relaxed);
+    }
+
+    fn add(&self, more: Rate) {
+        self.0.fetch_add(more.0, Relaxed);
+    }
 }
 
 impl Tap {
@@ -50,13 +84,11 @@ impl Tap {
         let recalled = shard.recalled_egress(now);
         let more = recalled - std::mem::replace(&mut self.recalled, recalled);
         if more != Rate::ZERO {
-            self.egress.recalled.fetch_add(more.0, Relaxed);
+            self.egress.recalled.add(more);
         }
-        let [urgent, pressing, steady] =
-            self.egress.needs.each_ref().map(|it| Rate(it.load(Relaxed)));
-        let needed = Need { urgent, pressing, steady };
+        let needed = self.egress.need();
         if let Some(granted) = shard.share_egress(needed, self.recorder.meter().sent_bytes()) {
-            self.egress.granted.store(granted.0, Relaxed);
+            self.egress.granted.set(granted);
         }
     }
 }
@@ -89,13 +121,11 @@ pub(crate) fn start(
         for (call, unit) in tapped.try_iter().take(tapped.len()) {
             recorder.record(now, call, unit);
         }
-        let Need { urgent, pressing, steady } = recorder.needed_egress();
-        for (shared, need) in egress.needs.iter().zip([urgent, pressing, steady]) {
-            shared.store(need.0, Relaxed);
-        }
-        recorder.set_recalled_egress(Rate(egress.recalled.load(Relaxed)));
-        if let granted @ 1.. = egress.granted.load(Relaxed) {
-            recorder.set_egress(Rate(granted));
+        egress.set_need(recorder.needed_egress());
+        recorder.set_recalled_egress(egress.recalled.get());
+        let granted = egress.granted.get();
+        if granted > Rate::ZERO {
+            recorder.set_egress(granted);
         }
         recorder.disk_requests().for_each(|request| disk.ask(request));
     })?;
