@@ -16,7 +16,7 @@ use crate::member::{Member, RelayId};
 use crate::placement::anchor_shard;
 use crate::quantity::{Span, Time};
 use crate::unit::Unit;
-use crate::wire::{Message, Reason, Refusal};
+use crate::wire::{Message, Refusal};
 
 /// The part of a shard that belongs to no one call.
 pub(super) struct Commons {
@@ -106,9 +106,4 @@ impl Context<'_> {
         self.net.send(conn, Message::Refused(refusal));
         self.close(conn);
     }
-}
-
-/// The refusal of a peer that has broken the protocol.
-pub(super) fn misbehaved(what: impl ToString) -> Refusal {
-    Refusal::new(Reason::Misbehaved, what)
 }

@@ -1,11 +1,11 @@
 //! A connection's first message: who is it, and may it?
 
-use super::context::{Context, misbehaved};
+use super::context::Context;
 use super::guest::Pass;
 use crate::access::{Right, Ticket, ViewerId};
 use crate::call::CallName;
 use crate::member::RelayId;
-use crate::wire::{Hello, Message, Reason, Refusal, VERSION};
+use crate::wire::{Hello, Message, Reason, Refusal, VERSION, misbehaved};
 
 /// Tokens are kept for as long as their connections, so they cannot be of any length.
 const MAX_TOKEN_BYTES: usize = 4096;

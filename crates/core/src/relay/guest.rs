@@ -1,7 +1,7 @@
 //! One viewer's connection to a shard: a newcomer at the door, a standby, or a viewer being fed.
 
 use super::audience::Audience;
-use super::context::{Context, misbehaved};
+use super::context::Context;
 use super::freshness::Freshness;
 use super::limits::Quota;
 use super::mail::{Answer, Ask, Letter};
@@ -14,7 +14,7 @@ use crate::feed::Feed;
 use crate::machine::ConnId;
 use crate::member::RelayId;
 use crate::quantity::{Rate, Span, Time};
-use crate::wire::{Datagram, Message, Reason, Refusal, Report, Sign, Wish};
+use crate::wire::{Datagram, Message, Reason, Refusal, Report, Sign, Wish, misbehaved};
 
 /// A viewer that has not reported for this long is no longer fed, nor counted as load.
 const REPORT_PATIENCE: Span = Span::ms(1000);

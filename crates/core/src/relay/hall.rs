@@ -4,7 +4,7 @@ use rustc_hash::FxHashMap;
 
 use super::audience::Audience;
 use super::budget::water_level;
-use super::context::{Context, misbehaved};
+use super::context::Context;
 use super::egress::Usage;
 use super::guest::{Guest, Pass};
 use super::mail::{Answer, Letter};
@@ -17,7 +17,7 @@ use crate::feed::Feed;
 use crate::machine::{ConnId, Event};
 use crate::prefetch::prefetch;
 use crate::quantity::{Rate, Time};
-use crate::wire::{Datagram, Message, Reason, Refusal, Shift, Wish};
+use crate::wire::{Datagram, Message, Reason, Refusal, Shift, Wish, misbehaved};
 
 /// A ticket that is passed around gains next to nothing. One seat would be too few: after an outage
 /// a viewer dials afresh while its old connection may yet recover.

@@ -28,7 +28,7 @@ use rustc_hash::FxHashMap;
 pub use status::{CallStatus, Counters, Status};
 
 use self::anchor::Anchor;
-use self::context::{Commons, Context, misbehaved};
+use self::context::{Commons, Context};
 use self::egress::Accounts;
 use self::greeting::Party;
 use self::hall::Hall;
@@ -43,7 +43,7 @@ use crate::member::Member;
 use crate::quantity::{Rate, Span, Time};
 use crate::recording::{Need, Note};
 use crate::unit::Unit;
-use crate::wire::Message;
+use crate::wire::{Message, misbehaved};
 
 /// How often a shard counts its load and sees to its links.
 const TICK: Span = Span::ms(100);

@@ -25,6 +25,11 @@ use crate::unit::{Frame, MAX_CHAIN_FRAMES};
 #[error("malformed {0}")]
 pub struct Malformed(pub &'static str);
 
+/// The refusal of a peer that has broken the protocol.
+pub(crate) fn misbehaved(what: impl ToString) -> Refusal {
+    Refusal::new(Reason::Misbehaved, what)
+}
+
 /// The parent of a frame that is predicted from `back` frames before. 0 stands for a keyframe.
 fn parent_of(frame: Frame, back: Frame) -> Result<Option<Frame>, Malformed> {
     if back > frame.min(MAX_CHAIN_FRAMES) || frame >= 1 << 31 {

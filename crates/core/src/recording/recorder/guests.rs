@@ -10,7 +10,7 @@ use crate::quantity::{Span, Time};
 use crate::recording::intake::Arrival;
 use crate::recording::{Greeting, Key, Manifest, Note};
 use crate::unit::Frame;
-use crate::wire::{Message, Piece, Reason, Refusal, VERSION};
+use crate::wire::{Message, Piece, Reason, Refusal, VERSION, misbehaved};
 
 /// Enough for every relay of the largest cluster and the cameras of a full relay.
 const MAX_GUESTS: usize = 4096;
@@ -40,10 +40,6 @@ pub(super) struct Guest {
 /// Stands for the call in checks of rights that are not about one call.
 fn any_call() -> CallName {
     "cluster".parse().expect("it is a valid name")
-}
-
-fn misbehaved(detail: &str) -> Refusal {
-    Refusal::new(Reason::Misbehaved, detail)
 }
 
 fn other_version(version: u32) -> Refusal {
@@ -243,7 +239,7 @@ impl Recorder {
     ) -> Result<(), Refusal> {
         let offer = self.guest(conn).offer.as_mut();
         let (key, arrival) = offer.ok_or(misbehaved("a piece outside any frame"))?;
-        if let Some(whole) = arrival.add(piece).map_err(|bad| misbehaved(&bad.to_string()))? {
+        if let Some(whole) = arrival.add(piece).map_err(misbehaved)? {
             let (key, frame) = (key.clone(), whole.frame);
             if !self.write(now, &key, whole) {
                 Note::Missing { key, frame }.send(conn, net);

@@ -6,10 +6,10 @@ use super::Anchor;
 use crate::machine::ConnId;
 use crate::quantity::{Rate, Span};
 use crate::recording::is_recorded;
-use crate::relay::context::{Context, misbehaved};
+use crate::relay::context::Context;
 use crate::relay::mail::Letter;
 use crate::unit::Unit;
-use crate::wire::{Media, Refusal};
+use crate::wire::{Media, Refusal, misbehaved};
 
 /// New units are passed on in batches this far apart: waking a shard costs more than a unit does.
 const BATCH: Span = Span::ms(2);

@@ -23,7 +23,7 @@ use self::desk::Desk;
 use self::link::Link;
 use self::links::Links;
 use self::source::Source;
-use super::context::{Context, misbehaved};
+use super::context::Context;
 use super::guest::Pass;
 use super::limits::Quota;
 use super::mail::{Interest, Letter};
@@ -34,7 +34,7 @@ use crate::machine::{ConnId, Event};
 use crate::member::RelayId;
 use crate::quantity::{Rate, Time};
 use crate::unit::Unit;
-use crate::wire::{Arrivals, Datagram, Message, Reason, Refusal};
+use crate::wire::{Arrivals, Datagram, Message, Reason, Refusal, misbehaved};
 
 /// A camera that reconnects leaves a dead connection behind. Beyond this many, one that has
 /// declared no take goes, or else the oldest.
