@@ -96,8 +96,10 @@ pub(super) struct Situation<'a> {
 pub(super) struct Plan {
     /// The focus comes first.
     pub wants: Vec<Want>,
-    /// The focus's level, which the link has afforded for a while, and the one it affords now.
-    levels: Option<[Level; 2]>,
+    /// The focus's level, which the link has afforded for a while.
+    level: Option<Level>,
+    /// The one that it affords now, which may be higher.
+    rising: Option<Level>,
     /// The tiles that have a higher level from the spare rate.
     raised: SmallVec<[Tile; 16]>,
 }
@@ -113,12 +115,9 @@ struct Budget<'a> {
 impl Plan {
     pub fn follow_gaze(&mut self, it: &Situation<'_>) {
         let next = it.atlas.around(it.forecast.next);
-        let affordable = |index: usize, rate| {
-            affordable(it, rate, touched(next), self.levels.map(|held| held[index]))
-        };
-        let level = affordable(0, it.sure_rate);
-        let rising = affordable(1, it.rate).max(level);
-        self.levels = Some([level, rising]);
+        let level = affordable(it, it.sure_rate, touched(next), self.level);
+        let rising = affordable(it, it.rate, touched(next), self.rising).max(level);
+        (self.level, self.rising) = (Some(level), Some(rising));
 
         let mut candidates = rank(it.atlas, &it.forecast);
         candidates.retain(|it| it.in_focus || it.in_view || it.needed_s[0] < MARGIN_S);

@@ -8,7 +8,8 @@ use std::net::SocketAddr;
 
 use super::intake::Arrival;
 use super::reading::Reading;
-use super::{Account, Copies, FrameSet, Greeting, Key, Manifest, Note, RecordedFrame, Survey};
+use super::survey::Found;
+use super::{Account, Copies, Greeting, Key, Manifest, Note, RecordedFrame, Survey};
 use crate::access::Right;
 use crate::call::CallName;
 use crate::machine::{ConnId, Event, Machine, Net};
@@ -98,7 +99,7 @@ struct Line {
     heard: Time,
     /// Known once it has answered the survey; until then, its findings wait here.
     relay: Option<RelayId>,
-    found: Vec<(Manifest, FrameSet, bool)>,
+    found: Vec<Found>,
     arrival: Option<Arrival>,
 }
 
@@ -165,15 +166,13 @@ impl Operator {
                 self.next_tick = now;
             }
             (Note::Found { manifest, held, has_tail }, _, None) if manifest.is_valid() => {
-                line.found.push((manifest, held, has_tail));
+                line.found.push(Found { manifest, held, has_tail });
             }
             (Note::Surveyed { relay, members, in_touch }, _, None) => {
                 line.relay = Some(relay);
-                let wanted =
-                    |manifest: &Manifest| self.request.take.is_none_or(|id| id == manifest.take.id);
-                for (manifest, held, has_tail) in line.found.drain(..).filter(|it| wanted(&it.0)) {
-                    self.survey.add(relay, manifest, held, has_tail);
-                }
+                let wanted = self.request.take;
+                line.found.retain(|it| wanted.is_none_or(|id| id == it.manifest.take.id));
+                line.found.drain(..).for_each(|found| self.survey.add(relay, found));
                 self.survey.answered.insert(relay);
                 self.survey.vouched |= in_touch;
                 self.survey.silent.remove(&relay);

@@ -20,6 +20,15 @@ pub struct Survey {
     pub vouched: bool,
 }
 
+/// One take, as one relay has it.
+#[derive(Debug)]
+pub(super) struct Found {
+    pub manifest: Manifest,
+    pub held: FrameSet,
+    /// Whether the relay is sure to have the end of what was saved to it.
+    pub has_tail: bool,
+}
+
 /// One take, across the cluster.
 #[derive(Clone, Debug)]
 pub struct Copies {
@@ -94,13 +103,7 @@ impl Survey {
         self.account(copies, once, &twice)
     }
 
-    pub(super) fn add(
-        &mut self,
-        relay: RelayId,
-        manifest: Manifest,
-        held: FrameSet,
-        has_tail: bool,
-    ) {
+    pub(super) fn add(&mut self, relay: RelayId, Found { manifest, held, has_tail }: Found) {
         let new = || Copies {
             manifest: manifest.clone(),
             held: BTreeMap::new(),
