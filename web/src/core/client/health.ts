@@ -31,14 +31,14 @@ export function needsStandby(now: Micros, paths: Paths): boolean {
 export function isLost(now: Micros, { all, roundTrip }: Paths, hasChoice: boolean): boolean {
   const [edge, standby] = all;
   const isUseless = (path: Path) => path.isStranded(now) || path.isOverdue(now, roundTrip);
-  const isSilent = (path: Path) => path.isSilent(now);
-  const isLate = (path: Path) => path.owing(now) > roundTrip + UNAIDED_AFTER;
+  const isUnanswered = (path: Path) => path.owing(now) > roundTrip + UNAIDED_AFTER;
   if (!edge) return true;
-  if (!standby) return isUseless(edge) || isSilent(edge) || (hasChoice && isLate(edge));
+  if (!standby) return isUseless(edge) || edge.isSilent(now) || (hasChoice && isUnanswered(edge));
   const isUnaided = (one: Path, other: Path) =>
     (isUseless(other) ||
       (other.place.relay === one.place.relay && !isUseless(one)) ||
       other.owing(now) > one.owing(now) + roundTrip + APART) &&
-    (isUseless(one) || isLate(one));
-  return isUnaided(edge, standby) || isUnaided(standby, edge) || [edge, standby].every(isSilent);
+    (isUseless(one) || isUnanswered(one));
+  const areSilent = edge.isSilent(now) && standby.isSilent(now);
+  return isUnaided(edge, standby) || isUnaided(standby, edge) || areSilent;
 }

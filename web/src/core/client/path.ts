@@ -15,9 +15,9 @@ const REPORT_GAP = ms(5);
 const CONFIRM_AFTER = ms(20);
 const CONFIRM_PACKETS = MAX_PACKETS / 3;
 const EDGE_EVERY = ms(33);
-/** So does a standby that is being waited for, or nearly. */
+/** A standby that is being waited for gets one no more often than this. */
 const POLL_GAP = ms(25);
-/** A standby gets one this often, and again sooner if it has not answered. */
+/** Any other gets one this often, and again sooner if it has not answered. */
 const STANDBY_EVERY = ms(1000);
 const STANDBY_RETRY = ms(250);
 /** How long the base's rate is averaged over. */
@@ -75,8 +75,9 @@ export class Path {
   activeSince: Micros | undefined;
   /** When a unit's bytes last came, or any other answer. */
   heard: Micros;
-  /** When it last answered a start or got its camera back; and that, or finished a newer base. */
+  /** When it last answered a start, or got its camera back. */
   restarted: Micros;
+  /** When it last did that, or finished a newer base. */
   vouched: Micros;
   /** The edge that it was last told it stands by for. */
   beside: number | undefined;
@@ -124,6 +125,11 @@ export class Path {
   /** Whether it is being asked for media, and has answered that. */
   get started(): boolean {
     return this.active && !this.start;
+  }
+
+  /** Whether a unit of the base has come to its end since it started. */
+  get hasDelivered(): boolean {
+    return this.started && this.vouched > this.restarted;
   }
 
   /** Whether its relay may start sending if it sees fit, though it is not asked to. */
@@ -177,6 +183,17 @@ export class Path {
     return this.owing(now) > GONE_AFTER;
   }
 
+  /** Whether nothing at all has come for so long that the cluster is worth entering afresh. */
+  isSilent(now: Micros): boolean {
+    return this.owing(now) > SILENT_AFTER && now - this.stirred > WORKING_FOR;
+  }
+
+  /** Whether its next frame of the base is this late, and not even on its way. */
+  isLate(now: Micros, by: Micros): boolean {
+    const hasHadBase = this.hasCamera && this.newest.take >= 0;
+    return hasHadBase && now - this.vouched > by && !this.isWorking(now);
+  }
+
   /** Has it report `at` this time without asking for media, unless it has only just done so. */
   poll(at: Micros): void {
     if (at - this.reported >= POLL_GAP) this.reportBy(at);
@@ -224,22 +241,6 @@ export class Path {
   onWelcome(now: Micros): void {
     this.welcomed = this.vouched = now;
     this.hear(now);
-  }
-
-  /** Whether a unit of the base has come to its end since it started. */
-  get hasDelivered(): boolean {
-    return this.started && this.vouched > this.restarted;
-  }
-
-  /** Whether nothing at all has come for so long that the cluster is worth entering afresh. */
-  isSilent(now: Micros): boolean {
-    return this.owing(now) > SILENT_AFTER && now - this.stirred > WORKING_FOR;
-  }
-
-  /** Whether its next frame of the base is this late, and not even on its way. */
-  isLate(now: Micros, by: Micros): boolean {
-    const hasHadBase = this.hasCamera && this.newest.take >= 0;
-    return hasHadBase && now - this.vouched > by && !this.isWorking(now);
   }
 
   /** Its relay has said whether the call has a camera. */

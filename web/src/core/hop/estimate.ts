@@ -5,14 +5,18 @@ import { type Micros, ms } from "../unit";
 /** The rate is the mean over about this much busy time, which averages jitter down to about 2%. */
 const MEMORY = ms(250);
 /** No estimate leaves these bounds, in bits a second. It begins at the first. */
-const [SLOWEST, FASTEST] = [20e3, 4e9];
+const SLOWEST = 20e3;
+const FASTEST = 4e9;
 /** That first rate counts as this much busy time, and is forgotten after this much. */
-const [FIRST_WEIGHT, MEASURED_AFTER] = [ms(5), ms(100)];
+const FIRST_WEIGHT = ms(5);
+const MEASURED_AFTER = ms(100);
 /**
  * The link has changed when packets have strayed this far from the estimate, beyond this share of
  * their expected time. Jitter adds up to a few milliseconds and no more.
  */
-const [CHANGE, TOLERANCE, JITTER] = [9500, 0.12, 2000];
+const CHANGE: Micros = 9500;
+const TOLERANCE = 0.12;
+const JITTER: Micros = 2000;
 /** One late packet, above all an empty one, is no evidence of a change. */
 const MIN_EVIDENCE_BYTES = 2000;
 
