@@ -64,5 +64,6 @@ stood when it was written, so its figures, and the names of files and tests, may
 ## Looking for what is wrong
 
 - [Random trials, and what they found](random-trials.md)
+- [Finding rare freezes by their near misses](near-misses.md)
 - [Fuzzing](fuzzing.md)
 - [A checker written apart from the judge](outside-check.md)

@@ -13,7 +13,7 @@ The guess was that repair was too slow. It was, but mostly because it did the wr
 |---|---|---|---|
 | 3003622 | A relay that had lost its *inbound* packets went on sending heartbeats, and so passed for a copy | A heartbeat answers one | `a_holder_that_can_speak_but_not_hear_…` |
 | 3005940, 3005943 | Copies went newest first, and frames that the camera still kept counted as lonely too. On short egress new frames came as fast as they left, and the saved ones never had their turn | Oldest first; saved frames before the camera's | `on_thin_egress_saved_frames_are_copied_before_…` |
-| The same | Repair aimed at 6.5 s and took only viewers' tiles. With two relays it cannot start until the wiped one is back, which may be 4 s before the next failure | It aims at 1.5 s, and takes tiles between relays too | `a_rescue_takes_all_but_the_bases_room_…` |
+| The same | Repair aimed at 6.5 s and took only viewers' tiles. With two relays it cannot start until the wiped one is back, which may be 4 s before the next failure | It aims at 1.5 s, and takes tiles between relays too | `a_rescue_takes_all_the_room_…` |
 | By reading | The claim on egress lapsed after 15 s of *any* copying, and on a short relay there always is some | Each new loss starts the 15 s afresh | `a_long_rescue_stops_claiming_…` |
 | 3005943 | Frames were taken to have their nominal size. With a keyframe every 8 frames of still footage they have nearly three times that | The size is measured | |
 | 3001497, 1002436 | Not a starved backlog, as we had guessed. The relay's clock gained on the camera's, the one-way delay grew by 25 ms, and the hop took that for another flow's queue and halved its rate | Growth that the round trip does not show is drift | `a_clock_that_gains_is_not_taken_for_a_queue` |
