@@ -39,6 +39,8 @@ test("WebTransport opens, sends a gaze, and gets that gaze's units with good che
   const link = cluster.link("units", "transport=webtransport");
   const page = await openPage(browser, link, { prepare: keepUnits });
   await page.getByText("Nothing to show").waitFor();
+  // The page hears of the link only four times a second, and so perhaps after the take.
+  await page.waitForFunction(() => viewer.link.transport);
   expect(await page.evaluate(() => viewer.link.transport)).toBe("webtransport");
 
   // On a grid of 8 by 4, these are the middles of tiles 14 and 18, which face away from each other.
