@@ -12,10 +12,12 @@ const EAGER_WAIT: Span = Span::ms(150);
 /// thin link with handshakes just as it comes back.
 const HURRIED_WAIT: Span = Span::ms(50);
 const HURRIED_TRIES: usize = 4;
+/// After those it makes two in each [`EAGER_WAIT`], since the first after an outage may go to a dead relay.
+const ANXIOUS_WAIT: Span = Span::ms(75);
 /// After this many tries, which take half a minute, the wait is longer. One whose picture has
 /// stopped keeps it up for ten minutes: it may be in a tunnel, where its tries cost no relay anything.
 const EAGER_TRIES: usize = 200;
-const HURRIED_EAGER_TRIES: usize = 4000;
+const ANXIOUS_TRIES: usize = 8000;
 const WEARY_WAIT: Span = Span::ms(2000);
 /// How long a relay that has shaken hands gets to answer, beyond the round trip.
 const ANSWER_WAIT: Span = Span::ms(500);
@@ -23,8 +25,8 @@ const ANSWER_WAIT: Span = Span::ms(500);
 /// for one such step longer.
 const PATIENCE_STEP: Span = Span::ms(1000);
 const MAX_PATIENCE_STEPS: usize = 15;
-/// The most attempts under way at once. Each gets over a second, for a very long path.
-const MAX_ATTEMPTS: usize = 8;
+/// The most attempts under way at once. Each gets nearly a second or more, for a very long path.
+const MAX_ATTEMPTS: usize = 12;
 /// How many addresses are remembered besides those given.
 const MAX_LEARNED: usize = 2;
 
@@ -150,7 +152,7 @@ impl Door {
     fn wait(&self) -> Span {
         match self.turn {
             ..HURRIED_TRIES if self.hurried => HURRIED_WAIT,
-            ..HURRIED_EAGER_TRIES if self.hurried => EAGER_WAIT,
+            ..ANXIOUS_TRIES if self.hurried => ANXIOUS_WAIT,
             ..EAGER_TRIES => EAGER_WAIT,
             _ => WEARY_WAIT,
         }
@@ -171,6 +173,6 @@ mod tests {
         let mut door = Door { turn: 1000, ..Door::new(Time(0), Vec::new()) };
         assert_eq!(door.wait(), WEARY_WAIT);
         door.hurry(Time(0));
-        assert_eq!(door.wait(), EAGER_WAIT);
+        assert_eq!(door.wait() * 2.0, EAGER_WAIT);
     }
 }
