@@ -47,6 +47,8 @@ const LACK_WEIGHT: f64 = 0.3;
 const LONGEST_YIELD: Span = Span::ms(150);
 /// What was lost of the base holds up all that followed it, and goes this much sooner.
 const REPAIR_HEAD_START: Span = Span::ms(400);
+/// A thin link moves up by the time that a keyframe takes on it, but by no more than this.
+const LONGEST_HEAD_START: Span = Span::ms(250);
 /// A feed that has had to wait sends this much of the base at a time, and then waits its turn again.
 const TURN_SPAN: Span = Span::ms(130);
 /// But at least two packets, however thin the base.
@@ -231,13 +233,17 @@ impl Feed {
     /// Its place among feeds that wait for a relay's egress. The longer since it finished a unit of
     /// the base the earlier, so that nobody starves. The less it lacks the earlier too, so that a
     /// keyframe once begun is finished, and a small frame does not wait for another call's keyframes.
+    /// And the thinner its link the earlier, as that cannot make up for time in which it stood idle.
     pub fn queue_place(&self, now: Time, cache: &Cache) -> Time {
         let lacking = self.flow.as_ref().map_or(0, |flow| flow.ledger.base_lacking(cache));
         // A viewer that has shown nothing yet cannot freeze.
         let since = if self.due.is_some() { self.fed_at } else { now };
         let is_hurt = |run: &Run<UnitId>| run.unit.track == Track::BASE;
         let since = if self.sender.lost().any(is_hurt) { since - REPAIR_HEAD_START } else { since };
-        since + (cache.take().base_rate.time_for(lacking) * LACK_WEIGHT).min(LONGEST_YIELD)
+        let head_start =
+            self.sender.rate().time_for(cache.base_keyframe_bytes()).min(LONGEST_HEAD_START);
+        since - head_start
+            + (cache.take().base_rate.time_for(lacking) * LACK_WEIGHT).min(LONGEST_YIELD)
     }
 
     /// Lets a wake-up pass when there is nothing to send from.
