@@ -27,6 +27,8 @@ const PATIENCE_STEP: Span = Span::ms(1000);
 const MAX_PATIENCE_STEPS: usize = 15;
 /// The most attempts under way at once. Each gets nearly a second or more, for a very long path.
 const MAX_ATTEMPTS: usize = 12;
+/// An attempt that is no longer needed is kept until this long after it was dialled.
+const SPARE_FOR: Span = Span::ms(1000);
 /// How many addresses are remembered besides those given.
 const MAX_LEARNED: usize = 2;
 
@@ -49,6 +51,8 @@ struct Attempt {
     conn: ConnId,
     address: SocketAddr,
     dialled: Time,
+    /// Whether it has shaken hands, and has not been used.
+    is_spare: bool,
 }
 
 impl Door {
@@ -95,6 +99,24 @@ impl Door {
     pub fn shut(&mut self, net: &mut dyn Net) {
         self.attempts.drain(..).for_each(|attempt| net.close(attempt.conn));
         self.next_at = Time::NEVER;
+    }
+
+    /// Stops knocking, but keeps its latest attempts for a moment. When a link comes back it first
+    /// delivers what it held, perhaps from a relay that has died since.
+    pub fn rest(&mut self, now: Time, net: &mut dyn Net) {
+        let old = self.attempts.extract_if(.., |attempt| now - attempt.dialled > SPARE_FOR);
+        old.for_each(|attempt| net.close(attempt.conn));
+        self.next_at = Time::NEVER;
+    }
+
+    /// An attempt has shaken hands, and may or may not be needed.
+    pub fn set_aside(&mut self, conn: ConnId) {
+        self.attempts.iter_mut().for_each(|attempt| attempt.is_spare |= attempt.conn == conn);
+    }
+
+    /// An attempt that was set aside.
+    pub fn spare(&self) -> Option<ConnId> {
+        Some(self.attempts.iter().find(|attempt| attempt.is_spare)?.conn)
     }
 
     /// Whether a connection is one of its attempts.
@@ -144,7 +166,12 @@ impl Door {
             net.close(self.attempts.remove(0).conn);
         }
         if let Some(&address) = addresses.nth(self.dials % count.max(1)) {
-            self.attempts.push(Attempt { conn: net.dial(address), address, dialled: now });
+            self.attempts.push(Attempt {
+                conn: net.dial(address),
+                address,
+                dialled: now,
+                is_spare: false,
+            });
             (self.turn, self.dials) = (self.turn + 1, self.dials + 1);
         }
     }

@@ -69,7 +69,7 @@ impl Load {
     pub fn is_valid(&self) -> bool {
         let shards = self.member.ports.len();
         let rates = [self.member.capacity, self.committed, self.firm, self.reserved, self.demand];
-        (1..=1024).contains(&shards)
+        (1..=Member::MAX_SHARDS).contains(&shards)
             && self.work.len() == shards
             && self.viewers.len() == shards
             && rates.iter().all(|rate| (Rate::ZERO..=Rate::UNLIMITED).contains(rate))

@@ -53,7 +53,9 @@ impl Viewer {
         self.seats.rejoining.has_choice |= self.paths.len() > 1;
         self.settle_third(now, net);
         if !self.is_lost(now) || self.paths.len() > 2 {
-            self.seats.door.shut(net);
+            self.seats.door.rest(now, net);
+        } else if let Some(conn) = self.seats.door.spare() {
+            self.rejoin(now, conn, net);
         } else if self.seats.ticket.is_some() {
             self.seats.door.hurry(self.seats.rejoining.allowed_at.max(now));
         }

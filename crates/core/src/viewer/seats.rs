@@ -100,7 +100,10 @@ impl Viewer {
     ) {
         let seats = &mut self.seats;
         match event {
-            Event::Opened if seats.ticket.is_some() => self.rejoin(now, conn, net),
+            Event::Opened if seats.ticket.is_some() => {
+                seats.door.set_aside(conn);
+                self.knock_if_lost(now, net);
+            }
             Event::Opened => {
                 seats.door.opened(now, conn, net);
                 net.send(conn, seats.greeting());

@@ -37,6 +37,14 @@ fn a_full_cluster_outlives_one_failure_after_another() {
     assert!(sweep.failures.is_empty() && sweep.refused > 1000, "{sweep:#?}");
 }
 
+/// Two viewers come out of a tunnel to find their relays gone, and one has a thin link to a full relay.
+#[test]
+fn trials_that_once_froze_a_viewer_pass() {
+    for seed in [7048, 8789, 9723] {
+        assert_eq!(Trial::new(seed, None).run(None).unwrap().wrong, [""; 0], "seed {seed}");
+    }
+}
+
 /// The same seeds pass without sabotage, as part of [`SEEDS`].
 fn assert_caught(sabotage: Sabotage, violation: &str) {
     let sweep = Sweep::run(FEW_SEEDS, Some(sabotage), || {});
