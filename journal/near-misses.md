@@ -64,6 +64,18 @@ On commit ae40c1c, with seeds that had never been run:
 
 Seeds 5000001341 and 5000001728 failed like the second. One in 6,000 is too few to show that the rate has fallen from 3 in 10,000. The near misses do show it.
 
+## Three more, from the first 10,080
+
+With all of that, and the changes for [falling links](falling-links.md), three of the first 10,080 seeds froze again, by 1 to 40 ms.
+
+| Seed | Cause | Now |
+|---|---|---|
+| 7048, 8789 | A link that came back delivered the packets that it had held, from a relay that was gone. The viewer took that for a recovery, and closed two handshakes 70 ms before they opened | It keeps them for a second, unused. The browser, which dials far less often, does not |
+| 9723 | In a full relay's queue, viewers on fast links took nearly every turn until their keyframe was done. A thin link stood idle for a third of the time | A viewer moves up by the time that a keyframe takes on its link |
+
+Our first guess for the first two was that the first dial went to a dead relay. Dialling twice as often moved 7048 under the limit and left 8789 as it was.
+It is kept, since that case is real too. The cause showed only in the packets.
+
 ## Wrong guesses, and what was not done
 
 - We expected regions and evening out to break something. Neither did.
