@@ -229,3 +229,62 @@ recorder's largest share when the bases are calm, and nothing when they queue. T
 bases fell from 55% of the limit to 40% so that they would still reach it. At 55% the bases' own margin now sets the limit instead,
 and this test does not try that. The commit adds no test for the room kept in admission, the larger steady share or the
 feed's new threshold.
+
+## The sixth round
+
+**Commit f5d7da4**, after the work on [full clusters](full-clusters.md), [near misses](near-misses.md), [falling links](falling-links.md)
+and [being sharp again](sharp-again.md). Real processes on a 32-core Xeon VM, two runs at a time on 12 cores each, with held-out traces.
+The list was fixed beforehand, each ran once, and none was void. The two seeds marked * had failed, and are not fresh samples.
+
+Two scenarios are new. In `audit-returns` the cluster is full, and a relay fails 1 to 4 s after another has come back.
+`audit-wipes` has 24 small recorded calls on short egress, and wipes all four relays, 10.1 s apart.
+
+| Run, seed | Admitted, never | Frames made, saved, read back | Third copy in 1 s | Longest pause in saving | Longest gap | Breaches |
+|---|---|---|---|---|---|---|
+| `audit`, 75402506 | 347, 0 | 3,840, all, all | 85% | 1.0 s | 176 ms | none |
+| `audit-uneven`, 31024121 | 954, 0 | 3,200, all, all | 18% | 2.2 s | 266 ms | none |
+| `audit-still`, 28321266 | 40, 0 | | | | 168 ms | none |
+| `moves`, 32729832 | 400, 0 | | | | 361 ms | none |
+| `ingests`, 44143440 | 330, 0 | | | | 168 ms | none |
+| `audit-full`, 68861737 | 206, 505 | 780, all, all | 26% | 2.1 s | 201 ms | none |
+| `audit-full`, 1109795* | 216, 513 | 780, all, all | 17% | 2.2 s | 201 ms | none |
+| `audit-full-8k`, 80168051 | 571, 643 | 2,340, all, all | 24% | 7.0 s | 201 ms | none |
+| `audit-full-8k`, 81176749 | 578, 622 | 2,340, all, all | 26% | 8.3 s | 201 ms | none |
+| `audit-full-8k`, 19869168 | 553, 636 | 2,340, all, all | 27% | 6.8 s | 201 ms | none |
+| `audit-full-8k`, 5366118* | 545, 628 | 2,340, all, all | 31% | 6.3 s | 201 ms | none |
+| `audit-returns`, 62992232 | 654, 491 | 3,600, all, all | 25% | 6.3 s | 173 ms | none |
+| `audit-returns`, 66068301 | 666, 497 | 3,600, all, all | 29% | 7.2 s | 176 ms | none |
+| ... with four relays of 170 Mbit/s, 17574764 | 716, 430 | 3,600, all, all | 20% | 9.5 s | 172 ms | none |
+| `audit-wipes`, 97895299 | 211, 0 | 36,000, all, all | 48% | 8.8 s | 250 ms | none |
+| `audit-wipes`, 29673733 | 177, 0 | 36,000, all, all | 49% | 9.5 s | 168 ms | none |
+
+The judge found no broken promise either. `audit_commands.py` passed 28 of 28, `audit_calls.py` 5 of 5, and all 13 doctored
+histories were caught.
+
+1. **On short egress, saving still does not resume within 2 s of a later loss.** After a run's first fault it paused for at most 1.3 s.
+   After later ones it paused for 6 to 9.5 s in nine runs, which all fail the `saving` guard, and for just over 2 s in three more.
+   Every run had caught up by its end. [promises.md](../docs/promises.md) names this case. *Open.*
+2. **A full cluster admits about a quarter fewer viewers than in the fifth round:** 545 for 729, and 216 for 297, on the same seeds.
+   No refusal came while the measure says there was room. But those two seeds passed under a lighter load than they failed under.
+3. **Sharp again within 1 s is still missed at p99:** at five of six faults in `audit` (up to 1.6 s), and at all four in `ingests`
+   (1.0 to 1.7 s). In `moves` it was 2 to 2.8 s. Where egress or links were short, it was nearly always off the judge's scale. *Open.*
+4. **Other guards that fail:** `sharp`, `fair` and `quality` in `audit`, `audit-uneven` and `audit-wipes`; `age`, `sharp` and `fair` in
+   `audit-still`; `sharp` and `join` (1,080 ms) in `moves`.
+
+### Changes to tests and instruments since e9379c8
+
+The judge's rules, the link model, the existing scenarios and the audit scripts are unchanged. The code that draws the existing trials
+was rearranged, and eight seeds that were compared drew the same trials as before.
+
+| Change | Verdict |
+|---|---|
+| A restarted camera in `sim` has the first camera's addresses, not those of the relays then listed | Fair: every other party has those, and dead ones are among them. It no longer tries a camera whose only address is dead, which nothing could serve |
+| `sim` lets shards recall the recorder's egress | Follows the real relay, but acts at every step of 2 ms, where a real thread may be late. The real runs above cover that |
+| Trials from 5000000000, narrowed three times after failures | New, so nothing is weaker than it was, but their failure rate is that of the narrowed family. Keeping a relay in each region is fair. So is sparing the second after a long outage, since 4 s are allowed. **The limit of 75 ms is a real narrowing:** "from far away" had no number, and no trial has a long outage at 75 to 150 ms |
+| Trials from 6000000000 | New, and fair. But their egress is under the floor of the check for stalled saving, and trials ignore guards. So they cannot notice 1 above, nor a refusal with room |
+| A rescued viewer gets no tiles when its frame is due in -20 ms, not 20 | Follows a change of policy, in a test as new as the policy. It now holds the threshold from both sides, and no promise rests on it |
+| `copying`'s tests were rewritten, and `a_relay_full_of_bases_copies_between_their_bursts` removed | The rule that it held is gone. `a_keyframe_takes_back_what_was_lent_and_tiles_do_not` holds the new one as strictly. **Looser in two ways:** the room beside the bases is now given to the test, and no unit test works it out; and third copies, once held to 35% of the limit, have no bound there. Neither is a promise |
+| The test of a drained ingest has round trips of 40 ms, not 20 to 60 | Slightly narrower, in a new test. Its first form still passed when run as a scenario |
+| The shared vectors have a fixed round trip, and the link's meter | Stricter: a falling link is added, and what was dropped no longer exists |
+| Outages that outlast a connection; three seeds that once froze; the door's wait | Stricter: cases were added, and the wait is halved |
+| The browser's test waits for a transport before naming it | As strict: any other transport, or none, still fails |
