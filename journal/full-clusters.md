@@ -28,11 +28,15 @@ With room for only one, saved frames with a single copy go first. But the old ru
 | The rescue | Goes |
 |---|---|
 | Can still end 4 s after the loss was noticed | After new frames |
-| Cannot, but might before a next failure at 10 s | First. Saving pauses until it ends |
+| Cannot, but might within 15 s | First. Saving pauses until it ends |
 | Could not end by then even at 1.5 times the rate, as with a take of hours | After new frames. Stopping them would keep no promise |
 
 Our first version gave the deadline a floor of 1.5 s. A rescue with little left then never looked pressing, and waited for ever behind the camera's
 backlog. Four of the first 48 new trials lost frames that way.
+
+Our second drew the last line at 10 s, since that is when the next failure may come. But it may as well come at 13. In trial 5000010209 a rescue
+was judged hopeless, and got nothing for 12 s behind a backlog that never cleared: 324 frames went. It now takes all the egress, and the trial
+**still loses frames**. Two relays are left, and 356 Mbit must cross a link of 31 Mbit/s in the 12 s between one wipe's end and the next.
 
 The middle row is what remains of the pause: 4 s and more in `audit-full-8k.toml`, at a second loss that comes before third copies have been
 restored. Restoring them at the cost of all tiles would avoid it, and would blur a busy cluster for seconds after every first loss.

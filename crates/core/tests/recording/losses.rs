@@ -62,6 +62,22 @@ fn on_thin_egress_saved_frames_are_copied_before_those_that_the_camera_still_kee
 }
 
 #[test]
+fn a_rescue_goes_first_even_if_it_takes_longer_than_ten_seconds_but_not_if_it_takes_minutes() {
+    let copies_the_start = |recorded_s| {
+        let mut studio = Studio::new(2);
+        studio.run(recorded_s);
+        studio.wipe(1);
+        studio.trunk = false;
+        studio.run(2.0);
+        studio.start(1);
+        studio.grant(THIN);
+        studio.run(4.0);
+        studio.on_disk(1).contains(30)
+    };
+    assert_eq!([30.0, 120.0].map(copies_the_start), [true, false]);
+}
+
+#[test]
 fn a_long_rescue_stops_claiming_egress_and_a_new_loss_claims_it_again() {
     let mut studio = Studio::with_two_copies(4);
     studio.run(60.0);

@@ -26,9 +26,8 @@ const SPARE_CATCH_UP: f64 = 1.2;
 /// Saving new frames goes before a rescue only while that can still end this soon after the loss was
 /// noticed, which leaves half of the time until the next failure to spare.
 const RESCUED_WITHIN: Span = Span::ms(4000);
-/// And again once it could not end by that failure anyway, even at this many times the present rate:
-/// a rescue of hours must not stop all saving.
-const NEXT_FAILURE: Span = Span::ms(8500);
+/// And again if it could not end within [`HURRY_FOR`] anyway, even at this many times the present
+/// rate: a rescue of hours must not stop all saving.
 const HOPE: f64 = 1.5;
 /// Saving also goes first if it cannot take more than this share of the egress.
 const LIVE_SHARE: f64 = 0.1;
@@ -114,7 +113,7 @@ impl Errands {
 
     /// What ends the rescue in time. Nothing if that is hopeless for a recorder that may send `rate`.
     fn timely_rate(&self, now: Time, rate: Rate) -> Rate {
-        let barely = self.rescue_rate(|it| (it.lost_at + NEXT_FAILURE - now).max(RESCUE.within));
+        let barely = self.rescue_rate(|it| (it.lost_at + HURRY_FOR - now).max(RESCUE.within));
         if barely >= (rate + self.growth) * HOPE {
             return Rate::ZERO;
         }
