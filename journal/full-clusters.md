@@ -35,8 +35,9 @@ Our first version gave the deadline a floor of 1.5 s. A rescue with little left 
 backlog. Four of the first 48 new trials lost frames that way.
 
 Our second drew the last line at 10 s, since that is when the next failure may come. But it may as well come at 13. In trial 5000010209 a rescue
-was judged hopeless, and got nothing for 12 s behind a backlog that never cleared: 324 frames went. It now takes all the egress, and the trial
-**still loses frames**. Two relays are left, and 356 Mbit must cross a link of 31 Mbit/s in the 12 s between one wipe's end and the next.
+was judged hopeless, and got nothing for 12 s behind a backlog that never cleared. It now goes first, and the trial
+**still loses 126 frames** where the judge had counted 228. Two relays are left, and 362 Mbit would have to cross a link of 31 Mbit/s in the 11.7 s between one wipe's end and
+the next; 261 did. No copying between relays can pass it. A camera that kept its saved frames and sent them again might, for a take as short as this.
 
 The middle row is what remains of the pause: 4 s and more in `audit-full-8k.toml`, at a second loss that comes before third copies have been
 restored. Restoring them at the cost of all tiles would avoid it, and would blur a busy cluster for seconds after every first loss.
@@ -80,3 +81,7 @@ scenario's viewers, whose bases take 3% of its egress.
 The random trials had recordings on short egress, and full clusters, but never both, and never a second failure in a full one. Seeds from
 6000000000 now draw that. Besides the deadline's floor, they found an overfull ingest that put its own viewers before the base to another edge,
 whose viewers then froze for 715 ms.
+
+The last that they found, in 2 of 1,200, was a crowd that waits for its camera. It was admitted in the moment before the first keyframe, when a still
+picture's claim looks like any other's, and filled three relays to 100% of their egress. Until that keyframe a viewer now counts for four bases,
+and one who does not fit waits for it. That alone still let in 288 of the 429, because both homes gave out the same room. The second now gives an eighth.

@@ -145,6 +145,12 @@ impl Cache {
         if count < KEYFRAMES_TRUSTED { guess.max(mean as usize) } else { mean as usize }
     }
 
+    /// Whether it has had a keyframe of the base to go by.
+    pub fn knows_base_keyframes(&self) -> bool {
+        let (_, count) = self.base_keyframes;
+        count > 0
+    }
+
     /// One unit, if held.
     pub fn get(&self, id: UnitId) -> Option<&Arc<Unit>> {
         Some(&self.shelves.get(id.track.index())?.get(id.frame)?.unit)

@@ -45,6 +45,12 @@ fn trials_that_once_froze_a_viewer_pass() {
     }
 }
 
+#[test]
+fn a_crowd_that_comes_before_the_first_keyframe_is_not_all_let_in() {
+    let Verdict { report, wrong } = Trial::new(FIRST_CROWD_SEED + 3220, None).run(None).unwrap();
+    assert!(wrong.is_empty() && report.viewers.admitted < 220, "{wrong:?} {:?}", report.viewers);
+}
+
 /// The same seeds pass without sabotage, as part of [`SEEDS`].
 fn assert_caught(sabotage: Sabotage, violation: &str) {
     let sweep = Sweep::run(FEW_SEEDS, Some(sabotage), || {});

@@ -9,7 +9,7 @@ use crate::call::{CallName, Homes};
 use crate::machine::ConnId;
 use crate::member::{Place, RelayId};
 use crate::placement;
-use crate::quantity::{Span, Time};
+use crate::quantity::{Rate, Span, Time};
 use crate::relay::context::Context;
 use crate::relay::mail::{Answer, Ask, Letter};
 use crate::wire::{Message, Wish};
@@ -31,6 +31,12 @@ pub(super) const DIRECTORY_WIDTH: usize = 3;
 /// How many members a home considers once those are all busy, and for how long.
 const CROWDED_WIDTH: usize = 8;
 const WIDENED_FOR: Span = Span::ms(10_000);
+/// A crowd that has waited for the camera asks before the first keyframe has come. Until then each
+/// counts for this many bases, as it would for the stillest picture.
+const UNKNOWN_CLAIM: f64 = 4.0;
+/// The second home does not see the seats that the ingest is giving at the same moment. So while the
+/// ingest lives, each of its own counts for this many.
+const DEPUTY_CLAIMS: f64 = 8.0;
 /// The most requests waiting for one call. Beyond it, those from other relays are dropped.
 const MAX_WAITING: usize = 1 << 16;
 
@@ -201,12 +207,16 @@ impl Anchor {
             return None;
         }
         let call = self.call.clone();
-        let outlook = self.outlook(&call, &homes, cx);
+        let mut outlook = self.outlook(&call, &homes, cx);
+        let is_deputy = request.party.newcomer && self.links.is_alive(cx.now, homes.ingest);
+        outlook.claim = outlook.claim * if is_deputy { DEPUTY_CLAIMS } else { 1.0 };
         let places = self.desk.roster.seat(cx.now, outlook, &request.party, &mut cx.shard.random);
         if places.is_empty() && request.party.newcomer {
-            // Nobody is refused before every member in reach has had its say.
+            // Nobody is refused before every member in reach has had its say, nor on a guess.
             self.widen(MAX_WIDTH, cx);
-            return (!self.links.is_settling(cx.now)).then_some(places);
+            let is_guess = is_deputy || self.known_claim().is_none();
+            let may_shrink = is_guess && cx.now - request.since < NEWCOMER_WAIT;
+            return (!may_shrink && !self.links.is_settling(cx.now)).then_some(places);
         }
         Some(places)
     }
@@ -218,8 +228,13 @@ impl Anchor {
         cx: &Context<'_>,
     ) -> Outlook<'a> {
         let threshold = threshold(&cx.shard.members, self.links.lost_capacity(cx.now));
-        let claim = self.cache.as_ref().map_or(homes.take.base_rate, claim);
+        let claim = self.known_claim().unwrap_or(homes.take.base_rate * UNKNOWN_CLAIM);
         Outlook { call, homes, claim, threshold }
+    }
+
+    /// What one viewer needs, once a keyframe has shown how still the picture is.
+    fn known_claim(&self) -> Option<Rate> {
+        self.cache.as_ref().filter(|cache| cache.knows_base_keyframes()).map(claim)
     }
 
     /// A standby among the relays that this one cannot reach. The fault may be its own, and then
