@@ -288,3 +288,44 @@ was rearranged, and eight seeds that were compared drew the same trials as befor
 | The shared vectors have a fixed round trip, and the link's meter | Stricter: a falling link is added, and what was dropped no longer exists |
 | Outages that outlast a connection; three seeds that once froze; the door's wait | Stricter: cases were added, and the wait is halved |
 | The browser's test waits for a transport before naming it | As strict: any other transport, or none, still fails |
+
+## The seventh round
+
+**Commit d424a9f**, which puts a rescue first if it might end within 15 s, and admits no crowd on a guess. Real processes on a 32-core
+Xeon VM, two runs at a time on 12 cores each, while random trials ran on the other eight. New seeds and held-out traces. The list was
+fixed beforehand, each ran once, and none was void. A pause marked + had not ended when the recording was read.
+
+| Run, seed | Admitted, never | Frames made, saved, read back | Third copy in 1 s | Longest pause in saving | Longest gap | Breaches |
+|---|---|---|---|---|---|---|
+| `audit`, 63846538 | 366, 0 | 3,840, all, all | 82% | 1.2 s | 292 ms | none |
+| `audit-uneven`, 92272893 | 995, 0 | 3,201, all, all | 15% | 5.1 s | 337 ms | none |
+| `moves`, 59629440 | 400, 0 | | | | 323 ms | none |
+| `audit-full`, 97417933 | 205, 515 | 780, all, all | 26% | 2.4 s | 201 ms | none |
+| ... with `join_over_s = 0.05`, 64272186 | 342, 436 | 780, all, all | 0% | 2.2 s | 310 ms | none |
+| `audit-full-8k`, 33467989 | 568, 623 | 2,340, **2,163**, all | 31% | 9.6 s + | 201 ms | none |
+| `audit-full-8k`, 58351325 | 578, 652 | 2,340, **2,155**, all | 26% | 9.5 s + | 201 ms | none |
+| `audit-returns`, 24890166 | 656, 491 | 3,600, **3,024**, all | 34% | 12.6 s + | 173 ms | none |
+| `audit-returns`, 10325936 | 653, 485 | 3,600, **3,062**, all | 33% | 12.6 s + | 168 ms | none |
+| `audit-wipes`, 82706645 | 181, 0 | 36,001, all, all | 51% | 9.7 s | 168 ms | none |
+| `audit-wipes`, 10448344 | 178, 0 | 36,000, all, all | 44% | 8.4 s | 168 ms | none |
+
+The judge found no broken promise either. `audit_commands.py` passed 28 of 28, and `audit_calls.py` 5 of 5.
+
+1. **Saving pauses for longer than in the sixth round.** Four runs ended with 8 to 16% of their frames not yet saved, where none had.
+   In `sim`, the first seed of each of those scenarios was run 25 s longer. All frames were then saved, after pauses of 13.2 and 13.3 s,
+   against 5.8 and 7.1 s on f5d7da4. That is the price of the longer rescue, and only the camera has those frames meanwhile.
+   `audit.py` counts only pauses that end, and printed 5.2 to 8.8 s for these four. *Open.*
+2. **A crowd that comes all at once still gets more seats:** 342, against 205 when it comes over 8 s. Nobody froze, in this one run.
+3. **Sharp again within 1 s is still missed at p99:** at five of six faults in `audit` (up to 1.6 s), and in `moves` (2.2 to 2.7 s).
+   Where egress or links were short, it was nearly always off the judge's scale. *Open.*
+4. **Guards that fail:** `saving` in the seven runs with pauses over 5 s; `sharp`, `fair` and `quality` in `audit`, `audit-uneven` and
+   `audit-wipes`; `age` (308 ms) in `audit-uneven`; `sharp` and `join` (1,060 ms) in `moves`.
+
+**Trial 5000010209 still loses 126 saved frames,** which the measure counts and [promises.md](../docs/promises.md) excludes, as only two
+relays are left. Between its wipes, 362 Mbit had one copy within reach. The holder could send for 11.7 s at 31 Mbit/s, or 363 Mbit with headers
+and bases, so no copying between relays could pass. It delivered 261. But a system could pass: the camera ran for 6.7 s of that time on an
+uplink of 27 Mbit/s, and the whole take would have fitted in its memory, had it kept saved frames. And 41 of the 126 are on the intact disk of a
+drained relay. Sending first those that no other disk had (72 Mbit, and their chains) would have left every frame on some disk.
+
+**The new story in `losses.rs`** adds to the tests and loosens none. By its numbers it fails under the old rule; that was not run. It holds
+the line only between takes of 30 and 120 s. It does not ask that the rescue ends, which would take 22 s at its rate, nor that saving goes on in the long case.
