@@ -39,7 +39,7 @@ was judged hopeless, and got nothing for 12 s behind a backlog that never cleare
 **still loses 126 frames** where the judge had counted 228. Two relays are left, and 362 Mbit would have to cross a link of 31 Mbit/s in the 11.7 s between one wipe's end and
 the next; 261 did. No copying between relays can pass it. A camera that kept its saved frames and sent them again might, for a take as short as this.
 
-The middle row is what remains of the pause: 4 s and more in `audit-full-8k.toml`, at a second loss that comes before third copies have been
+The middle row is what remains of the pause: up to 15 s (13 in `audit-full-8k.toml`, where it was 7 with the line at 10 s), at a second loss that comes before third copies have been
 restored. Restoring them at the cost of all tiles would avoid it, and would blur a busy cluster for seconds after every first loss.
 
 ## What third copies cost
