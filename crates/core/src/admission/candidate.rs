@@ -20,7 +20,6 @@ const VIEWERS_PER_SHARD: u32 = 48;
 pub const SEAT_KEPT: Span = Span::ms(1500);
 /// A standby shows in its relay's load about this long after it was named.
 const STANDBY_LAG: Span = Span::ms(600);
-
 /// How long one viewer's failure to reach a relay is held against it.
 const SHUNNED_FOR: Span = Span::ms(10_000);
 /// About how much of the top level's rate one viewer draws.

@@ -3,13 +3,11 @@
 //! Calls are recorded, so bases and copies compete for what a failure leaves. Every relay comes
 //! back, and finds the others still carrying its viewers.
 
-use super::draw::{Dice, RECOVERY_S, TAIL_S};
+use super::draw::{APART_S, Dice, RECOVERY_S, TAIL_S};
 use crate::cast::{Cast, stream};
 use crate::scenario::{Calls, Cluster, Event, Fault, FaultKind, Range, Scenario, Target};
 use crate::sim::Options;
 
-/// Failures this far apart count as one.
-const APART_S: f64 = 10.0;
 /// A relay's egress, as a multiple of the top rate. The least can copy all that a third failure needs.
 const EGRESS: [f64; 2] = [4.0, 6.0];
 /// The share of the egress of all relays but one that the bases of all who come would take.

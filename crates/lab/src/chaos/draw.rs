@@ -17,6 +17,8 @@ use crate::source::{Motion, Structure};
 
 /// Second paths have been rebuilt this long after a relay fails or returns.
 pub(super) const RECOVERY_S: f64 = 4.0;
+/// Failures this far apart count as one.
+pub(super) const APART_S: f64 = 10.0;
 /// Nothing begins so late that its consequences would go unseen.
 pub(super) const TAIL_S: f64 = 2.0;
 

@@ -3,13 +3,11 @@
 //! Every call is recorded, a relay loses its disk or goes for good every ten seconds, and egress is
 //! little more than the copying in between needs. Calls are small, so that a trial can be long.
 
-use super::draw::{Dice, RECOVERY_S, TAIL_S};
+use super::draw::{APART_S, Dice, RECOVERY_S, TAIL_S};
 use crate::cast::{Cast, stream};
 use crate::scenario::{Calls, Cluster, Event, Fault, FaultKind, Scenario, Target, moment};
 use crate::sim::{Mishap, Options};
 
-/// Failures this far apart count as one.
-const APART_S: f64 = 10.0;
 /// How long a loss takes to be noticed, or a relay that is back to be found.
 const NOTICE_S: f64 = 1.5;
 /// The egress that carries a take to all three holders, as a multiple of its top rate.
