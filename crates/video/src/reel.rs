@@ -59,7 +59,7 @@ impl Reel {
         out.flush()
     }
 
-    /// The reel in a file, if there is a whole and sound one of this format.
+    /// The reel in a file, if there is a whole and intact one of this format.
     pub fn load(path: &Path, format: &Format) -> Option<Self> {
         let mut rest = Bytes::from(std::fs::read(path).ok()?);
         let mut piece = || {
@@ -70,8 +70,8 @@ impl Reel {
         (piece()? == serde_json::to_vec(&take).ok()?).then_some(())?;
         let mut unit = |id| {
             let (header, bytes): (Header, _) = (serde_json::from_slice(&piece()?).ok()?, piece()?);
-            let sound = header.id() == id && header.checksum == checksum(&bytes);
-            sound.then_some(Unit { header, bytes })
+            let is_intact = header.id() == id && header.checksum == checksum(&bytes);
+            is_intact.then_some(Unit { header, bytes })
         };
         let frame = |frame| take.tracks().map(|track| unit(UnitId { track, frame })).collect();
         Some(Self { frames: (0..Self::frames(format)).map(frame).collect::<Option<_>>()?, take })

@@ -119,3 +119,37 @@ fn a_gap_holds_the_last_picture_and_a_smaller_take_follows_at_the_same_size() {
     assert_eq!(matches(&input, &mp4), expected);
     assert!(matches!(tones(&mp4)[..], [995..=1015, 2995..=3015]), "{:?}", tones(&mp4));
 }
+
+#[test]
+fn a_file_that_is_named_like_a_stream_is_not_taken_for_one() {
+    // Only a relative name can begin like a scheme, and a test's own folder is its crate's.
+    let dir = tempfile::Builder::new().prefix("rtsp-").tempdir_in(".").unwrap();
+    let name = footage(dir.path().file_name().unwrap().as_ref(), "30");
+    assert!(!Input::open(&name, &[], None, Duration::from_secs(120)).unwrap().is_live());
+}
+
+#[test]
+fn a_picture_with_an_odd_number_of_bytes_is_read() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("odd.mkv");
+    ffmpeg("-f lavfi -i testsrc=s=769x385:r=10:d=1 -c:v ffv1", &path, "");
+    assert_eq!(encode(path.to_str().unwrap(), ERP, SIZE.width).1.len(), 10);
+}
+
+#[test]
+fn an_input_that_fails_part_way_is_not_named_since_its_address_may_hold_a_password() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("password.avi");
+    ffmpeg("-f lavfi -i testsrc=s=768x384:r=10:d=3 -c:v mjpeg", &path, "");
+    let file = std::fs::File::options().write(true).open(&path).unwrap();
+    file.set_len(file.metadata().unwrap().len() / 2).unwrap();
+    let (name, strict) = (path.to_str().unwrap(), ["-xerror".into()]);
+    let mut input = Input::open(name, &strict, None, Duration::from_secs(120)).unwrap();
+    let error = loop {
+        match input.advance() {
+            Ok(advance) => assert_ne!(advance, Advance::Ended),
+            Err(error) => break error.to_string(),
+        }
+    };
+    assert!(error.starts_with("ffmpeg failed") && !error.contains("password"), "{error}");
+}

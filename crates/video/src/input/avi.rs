@@ -78,6 +78,8 @@ impl<R: Read> Reader<R> {
                         return Err(Error::Ffmpeg("a picture has the wrong size".into()));
                     }
                     self.from.read_exact(picture.bytes_mut())?;
+                    // Every chunk is padded to an even length.
+                    self.from.read_exact(&mut [0][..len % 2])?;
                     if let Some(shot) = self.replace(Some(picture)) {
                         return Ok(Some(shot));
                     }

@@ -19,9 +19,10 @@ use crate::remap::Remap;
 use crate::sound::Sample;
 use crate::{Advance, Error, Format, Picture, Size, Source};
 
-/// Inputs that start so have a pace of their own, and cannot be made to wait.
-const LIVE: [&str; 9] =
-    ["rtsp", "rtmp", "srt:", "rtp:", "rist:", "udp:", "tcp:", "/dev/video", "/dev/v4l/"];
+/// Streams whose scheme starts so, and devices whose path does, have a pace of their own and cannot
+/// be made to wait.
+const LIVE_SCHEMES: [&str; 7] = ["rtsp", "rtmp", "srt", "rtp", "rist", "udp", "tcp"];
+const LIVE_DEVICES: [&str; 2] = ["/dev/video", "/dev/v4l/"];
 /// An input that gives no picture for this long has stalled.
 const STALL: Duration = Duration::from_secs(2);
 /// Decoded shots that may wait for the encoder: enough to ride out one slow frame.
@@ -31,6 +32,7 @@ const SHAPE_TOLERANCE: f64 = 0.01;
 
 /// An equirectangular picture from a file, a stream or a device, and its sound.
 pub struct Input {
+    name: String,
     ffmpeg: Ffmpeg,
     streams: Streams,
     live: bool,
@@ -66,7 +68,7 @@ impl Input {
         if is_path && !Path::new(name).exists() {
             return Err(Error::NoSuchFile(name.into()));
         }
-        let live = LIVE.iter().any(|start| name.starts_with(start));
+        let live = is_live(name);
         // A socket has a larger buffer than a pipe, and can time out.
         let (ours, theirs) = UnixStream::pair()?;
         ours.set_read_timeout(Some(patience))?;
@@ -83,6 +85,7 @@ impl Input {
         let ((queue, shots), (spares, used)) = (mpsc::sync_channel(QUEUED_SHOTS), mpsc::channel());
         std::thread::spawn(move || read(reader, live, &queue, &used));
         Ok(Self {
+            name: name.into(),
             ffmpeg,
             streams,
             live,
@@ -99,6 +102,11 @@ impl Input {
     pub fn size(&self) -> Size {
         self.streams.size
     }
+}
+
+fn is_live(name: &str) -> bool {
+    let starts = |start: &&str| name.starts_with(start);
+    (name.contains("://") && LIVE_SCHEMES.iter().any(starts)) || LIVE_DEVICES.iter().any(starts)
 }
 
 fn spawn(
@@ -124,14 +132,17 @@ fn spawn(
     Ffmpeg::spawn(command.stdout(output))
 }
 
-/// Why ffmpeg ended without a picture. A stream's address may hold a password, so it is left out.
+/// Why ffmpeg ended without a picture.
 fn refusal(name: &str, ending: Result<(), Error>) -> Error {
     Error::Unreadable(match ending {
-        Err(Error::Ffmpeg(words)) if !words.contains("matches no streams") => {
-            words.replace(&format!("{name}: "), "").replace(name, "the input")
-        }
+        Err(Error::Ffmpeg(words)) if !words.contains("matches no streams") => conceal(name, &words),
         _ => "it has no pictures".into(),
     })
+}
+
+/// ffmpeg's words without the input's name, since a stream's address may hold a password.
+fn conceal(name: &str, words: &str) -> String {
+    words.replace(&format!("{name}: "), "").replace(name, "the input")
 }
 
 fn check(Streams { size, fps, .. }: Streams) -> Result<(), Error> {
@@ -208,7 +219,10 @@ impl Source for Input {
                 let patient = self.stalled < self.patience;
                 if patient { Ok(Advance::Stalled) } else { Err(Error::Stalled(self.stalled)) }
             }
-            Err(RecvTimeoutError::Disconnected) => self.ffmpeg.wait().map(|()| Advance::Ended),
+            Err(RecvTimeoutError::Disconnected) => match self.ffmpeg.wait() {
+                Err(Error::Ffmpeg(words)) => Err(Error::Ffmpeg(conceal(&self.name, &words))),
+                ending => ending.map(|()| Advance::Ended),
+            },
         }
     }
 
