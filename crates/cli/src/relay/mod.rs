@@ -82,7 +82,7 @@ pub struct Args {
     #[arg(long, value_name = "SECONDS", default_value = "20", value_parser = options::seconds)]
     drain_s: Span,
     /// Feed viewers as a benchmark's baseline does: keyframe or sphere
-    #[arg(long, hide = true, default_value = "chain", value_parser = strategy)]
+    #[arg(long, hide = true, default_value = "chain", value_parser = options::word::<Strategy>)]
     strategy: Strategy,
     /// Obey a local cluster's supervisor on standard input, and end when it does
     #[arg(long, hide = true)]
@@ -93,10 +93,6 @@ pub struct Args {
     secrets: secrets::Args,
     #[command(flatten)]
     pub logs: logging::Args,
-}
-
-fn strategy(name: &str) -> serde_json::Result<Strategy> {
-    serde_json::from_value(name.into())
 }
 
 fn redundancy(copies: &str) -> Result<Redundancy, &'static str> {

@@ -173,9 +173,11 @@ impl Site {
 
     /// Ends the cluster, enters its accounts in the history, and tells of its mishaps.
     pub fn close(mut self, run: &mut Run, began: SystemTime) -> io::Result<Vec<String>> {
-        for (relay, local) in (0..self.accounts.len()).zip(self.local.iter().cycle()) {
-            let log = read_sync_log(&local.plan().sync_log(relay))?;
-            enter_sync_log(relay, &log, began, &mut run.cameras);
+        if let Some(local) = &self.local {
+            for relay in 0..self.accounts.len() {
+                let log = read_sync_log(&local.plan().sync_log(relay))?;
+                enter_sync_log(relay, &log, began, &mut run.cameras);
+            }
         }
         let recorded = run.scenario.calls.iter().any(|calls| calls.record);
         for (witness, client) in self.witnesses.iter().filter(|_| recorded) {

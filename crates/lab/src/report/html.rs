@@ -1,7 +1,7 @@
 //! `report.html`: one file, with no script and nothing to fetch.
 
 use super::tables::{self, Table, percent};
-use super::{Report, Sample, Violations, plot};
+use super::{Report, Sample, plot};
 
 /// The whole page.
 pub fn page(report: &Report) -> String {
@@ -40,7 +40,7 @@ pub fn page(report: &Report) -> String {
 
 fn cards(report: &Report) -> String {
     let all = report.turns.all;
-    let broken: u64 = Violations::counts(&report.violations).iter().map(|(_, count)| count).sum();
+    let broken: u64 = report.violations.counts().iter().map(|(_, count)| count).sum();
     let cards = [
         (percent(all.within_150ms), format!("of {} turns within 150 ms", all.count)),
         (format!("{} ms", all.p99_ms), "turn-to-sharp at p99".into()),
