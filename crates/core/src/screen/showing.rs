@@ -205,8 +205,9 @@ impl Showing {
     /// A frame that sharpens the focus is shown as soon as it is next, or by a [`Self::leap`].
     fn choose(&mut self, now: Time, head: &Head) -> Option<Picture> {
         self.retry_at = None;
-        let due = self.waiting.iter().take_while(|it| self.due_at(it.captured) <= now).count();
-        self.waiting.drain(..due.saturating_sub(1));
+        while self.overtaken_at() <= now {
+            self.waiting.pop_front();
+        }
         let &Stamp { frame, captured } = self.waiting.front().filter(|_| self.is_near(now))?;
         let sharpness = |shown: &Picture| self.sharpness(head, |tile| shown.levels[tile.index()]);
         let next = self.sharpness(head, self.stock.best(frame));
@@ -219,19 +220,24 @@ impl Showing {
         let leap = is_soft.then(|| self.leap(now, head, next)).flatten();
         // A picture that is still sharp is held first.
         if leap.is_none() || before == self.sharpest {
-            if due == 0 && next <= before && !self.has_stood(now) {
+            if now < self.due_at(captured) && next <= before && !self.has_stood(now) {
                 return None;
             }
             let until = self.hold(now, captured, is_seen && next < before);
             if let Some(until) = until.filter(|&until| now < until) {
-                let next_due =
-                    self.waiting.get(1).map_or(Time::NEVER, |next| self.due_at(next.captured));
-                self.retry_at = Some(until.min(next_due));
+                self.retry_at = Some(until.min(self.overtaken_at()));
                 return None;
             }
         }
         self.waiting.drain(..leap.unwrap_or(0));
         self.show(now, head)
+    }
+
+    /// When the next frame is skipped for the one after it. One of the reserve never is.
+    fn overtaken_at(&self) -> Time {
+        let is_spare = self.shown.is_none() || self.waiting.len() > self.reserve();
+        let after = self.waiting.get(1).filter(|_| is_spare);
+        after.map_or(Time::NEVER, |after| self.due_at(after.captured))
     }
 
     /// How many frames to skip for one that is sharper than `level`, if one is due soon enough.

@@ -131,9 +131,10 @@ fn the_old_frames_of_a_first_chain_are_not_shown() {
 fn when_the_base_stops_the_last_frames_are_spread_out() {
     let mut screen = Screen::new(Settings::default());
     screen.begin(sample::take());
-    let shown = times_and_frames(&play(&mut screen, &punctual(12)));
-    let [.., (before, _), (last, 11)] = shown[..] else { panic!("{shown:?}") };
-    assert!((150..190).contains(&(last - before)), "{shown:?}");
+    let shown = times_and_frames(&play(&mut screen, &punctual(30)));
+    let [.., (punctual, 27), (first, 28), (last, 29)] = shown[..] else { panic!("{shown:?}") };
+    let holds = [first - punctual, last - first];
+    assert!(holds.iter().all(|hold| (150..190).contains(hold)), "{shown:?}");
 }
 
 #[test]

@@ -206,7 +206,7 @@ export class Showing {
    */
   private choose(now: Micros): Picture | undefined {
     this.retryAt = undefined;
-    while (this.dueAt(this.waiting[1]) <= now) this.waiting.shift();
+    while (this.overtakenAt() <= now) this.waiting.shift();
     const next = this.near(now);
     if (!next) return undefined;
     const after = this.sharpness(this.compose(next));
@@ -222,11 +222,17 @@ export class Showing {
       if (this.dueAt(next) > now && after <= before && !this.hasStood(now)) return undefined;
       const until = this.hold(now, next, isSeen && after < before);
       if (now < until) {
-        this.retryAt = Math.min(until, this.dueAt(this.waiting[1]));
+        this.retryAt = Math.min(until, this.overtakenAt());
         return undefined;
       }
     }
     return this.show(now, this.waiting.splice(0, leap + 1)[leap] ?? next);
+  }
+
+  /** When the next frame is skipped for the one after it. One of the reserve never is. */
+  private overtakenAt(): Micros {
+    const isSpare = !this.shown || this.waiting.length > this.reserve();
+    return this.dueAt(isSpare ? this.waiting[1] : undefined);
   }
 
   /**
