@@ -26,6 +26,10 @@ const WHOLE_FRAMES: f64 = 6.0;
 /// A keyframe is cut by no more than this factor. Beyond it the picture pulses visibly, and the
 /// bytes that equal quality takes rise steeply.
 const DEEPEST_CUT: usize = 2;
+/// A frame that sharpens a keyframe has at most this much of the base's rate. It follows when the
+/// keyframe has used up the viewer's delay, so the picture stands for all the time that it takes:
+/// 425 ms on the thinnest link.
+const SHARPENING_SPAN: Span = Span::ms(800);
 /// With keyframes closer together than this, the picture would never be sharp again.
 const REFINING_FRAMES: Frame = 16;
 
@@ -117,8 +121,17 @@ pub fn keyframe_budget(take: &Take, track: Track, spacing: Frame, whole_bytes: u
     if track != Track::BASE || spacing < REFINING_FRAMES {
         return whole_bytes;
     }
-    let harmless = take.base_rate.bytes_in(WHOLE_SPAN.max(take.frame_span() * WHOLE_FRAMES));
-    harmless.clamp(whole_bytes.div_ceil(DEEPEST_CUT), whole_bytes)
+    base_bytes(take, WHOLE_SPAN).clamp(whole_bytes.div_ceil(DEEPEST_CUT), whole_bytes)
+}
+
+/// The most bytes in a frame that makes up for a cut keyframe, however large that was.
+pub fn sharpening_budget(take: &Take) -> usize {
+    base_bytes(take, SHARPENING_SPAN)
+}
+
+/// So much of the base's rate, or more for a camera so slow that this is only a few frames.
+fn base_bytes(take: &Take, span: Span) -> usize {
+    take.base_rate.bytes_in(span.max(take.frame_span() * WHOLE_FRAMES))
 }
 
 fn class_of(track: Track) -> usize {

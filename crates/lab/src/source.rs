@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use fastrand::Rng;
 use panorelay_core::quantity::{Rate, Time};
-use panorelay_core::spacing::{Spacing, is_keyframe, keyframe_budget};
+use panorelay_core::spacing::{Spacing, is_keyframe, keyframe_budget, sharpening_budget};
 use panorelay_core::sphere::Layout;
 use panorelay_core::take::Take;
 use panorelay_core::unit::{Frame, Header, Level, MAX_UNIT_BYTES, TakeId, Track, Unit, UnitId};
@@ -19,8 +19,9 @@ const NOMINAL_SPACING: Frame = 32;
 const SPREAD: f64 = 0.2;
 /// At equal PSNR, a chain whose keyframe was cut at all takes this many times the bytes...
 const CUT_COST: f64 = 1.02;
-/// ...and up to this much more if it was halved. No clip in `journal/base-keyframes.md` took more.
-const HALVING_COST: f64 = 0.18;
+/// ...and this much more for each step beyond the first in which the keyframe is sent. One that is
+/// halved has two. `journal/base-keyframes.md` has the measurements.
+const STEP_COST: f64 = 0.18;
 
 /// How much the footage moves, which decides how dear a keyframe is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,7 +106,8 @@ pub enum Payload {
 /// What cutting a keyframe down does to the sizes in its chain.
 #[derive(Debug, Default)]
 struct Refinement {
-    budget_bytes: f64,
+    /// The most that a frame after the keyframe is filled to.
+    step_bytes: f64,
     /// What every unit's size is multiplied by, for the same quality.
     cost: f64,
     /// What was cut, and has not yet been sent.
@@ -114,19 +116,19 @@ struct Refinement {
 
 impl Refinement {
     /// The size of a unit that would be `whole` if no keyframe were cut. Every fourth frame is
-    /// filled up to the keyframe's budget until nothing is owed.
+    /// filled up to a step until nothing is owed.
     fn size(&mut self, take: &Take, spacing: Frame, whole: &Header) -> u32 {
         let whole_bytes = f64::from(whole.size);
         let Some(parent) = whole.parent else {
             let budget = keyframe_budget(take, whole.track, spacing, whole.size as usize);
-            self.budget_bytes = budget as f64;
-            let cut = whole_bytes / self.budget_bytes - 1.0;
-            self.cost = if cut > 0.0 { CUT_COST + HALVING_COST * cut } else { 1.0 };
-            self.owed_bytes += whole_bytes * self.cost - self.budget_bytes;
+            self.step_bytes = budget.min(sharpening_budget(take)) as f64;
+            let (is_cut, steps) = (budget < whole.size as usize, whole_bytes / self.step_bytes);
+            self.cost = if is_cut { CUT_COST + STEP_COST * (steps - 1.0) } else { 1.0 };
+            self.owed_bytes += whole_bytes * self.cost - budget as f64;
             return budget as u32;
         };
         let bytes = whole_bytes * self.cost;
-        let room = if whole.frame - parent == 4 { self.budget_bytes - bytes } else { 0.0 };
+        let room = if whole.frame - parent == 4 { self.step_bytes - bytes } else { 0.0 };
         let paid = room.clamp(0.0, self.owed_bytes);
         self.owed_bytes -= paid;
         ((bytes + paid).ceil() as u32).min(MAX_UNIT_BYTES)
@@ -342,7 +344,7 @@ mod tests {
     }
 
     #[test]
-    fn halving_the_bases_keyframes_costs_a_fifth_more_and_leaves_the_tiles_alone() {
+    fn halving_the_bases_keyframes_costs_a_fifth_or_more_and_leaves_the_tiles_alone() {
         let footage = Footage { fps: 10.0, motion: Motion::Still, ..WALK };
         let [(cut, cut_tiles), (whole, whole_tiles)] = [false, true].map(|whole_keyframes| {
             let structure = Structure { whole_keyframes, ..USUAL };
@@ -352,9 +354,12 @@ mod tests {
         });
         assert_eq!(cut_tiles, whole_tiles);
         for (cut, whole) in cut.chunks(32).zip(whole.chunks(32)) {
-            assert!(cut.iter().all(|unit| unit.size <= whole[0].size / 2 + 2));
+            let step = (whole[0].size / 2).min(sharpening_budget(&footage.take(TakeId(1))) as u32);
+            assert!(cut[0].size <= whole[0].size / 2 + 2);
+            assert!(cut[1..].iter().all(|unit| unit.size <= step + 2));
+            let cost = 1.2 + STEP_COST * (f64::from(whole[0].size) / f64::from(step) - 2.0);
             let [cut, whole] = [cut, whole].map(|it| it.iter().map(|unit| unit.size).sum::<u32>());
-            assert!((1.199..1.201).contains(&(f64::from(cut) / f64::from(whole))));
+            assert!((f64::from(cut) / f64::from(whole) - cost).abs() < 0.001);
         }
     }
 

@@ -3,12 +3,13 @@
 use std::cmp::Reverse;
 
 use panorelay_core::quantity::Time;
-use panorelay_core::spacing::{Spacing, keyframe_budget};
+use panorelay_core::spacing::{Spacing, keyframe_budget, sharpening_budget};
 use panorelay_core::sphere::Tile;
 use panorelay_core::take::Take;
 use panorelay_core::unit::{Frame, Header, Level, MAX_CHAIN_FRAMES, TakeId, Track, Unit, UnitId};
 use rayon::prelude::*;
 
+use crate::refinement::Budget;
 use crate::track::{Encoded, TrackEncoder};
 use crate::{Error, Format, Picture, Source, sound, stamp};
 
@@ -94,7 +95,10 @@ impl Encoder {
         lanes.sort_by_key(|lane| Reverse(lane.picture.size().area()));
         let units = lanes.into_iter().par_bridge().map(|lane| {
             let spacing = fixed.unwrap_or_else(|| self.spacing.of(lane.track));
-            let budget = |whole| keyframe_budget(&self.take, lane.track, spacing, whole);
+            let budget = |whole| Budget {
+                keyframe_bytes: keyframe_budget(&self.take, lane.track, spacing, whole),
+                sharpening_bytes: sharpening_budget(&self.take),
+            };
             let Encoded { parent, bytes, whole_bytes } =
                 lane.encoder.encode(&lane.picture, frame, spacing, budget)?;
             let unit = seal(lane.track, parent, bytes);

@@ -5,7 +5,7 @@ use panorelay_core::quantity::Rate;
 use panorelay_core::spacing::is_keyframe;
 use panorelay_core::unit::Frame;
 
-use crate::refinement::Refinement;
+use crate::refinement::{Budget, Refinement};
 use crate::{Error, Picture, Size, h264};
 
 /// The quantiser stays within these. Below the first, more bytes
@@ -53,14 +53,14 @@ impl TrackEncoder {
         })
     }
 
-    /// Encodes the next frame. `spacing` may change at any time. `budget` says how many bytes a
-    /// keyframe may have, given how many it has when whole.
+    /// Encodes the next frame. `spacing` may change at any time. `budget` is asked at each
+    /// keyframe, with the bytes that it has when whole.
     pub fn encode(
         &mut self,
         picture: &Picture,
         frame: Frame,
         spacing: Frame,
-        budget: impl FnOnce(usize) -> usize,
+        budget: impl FnOnce(usize) -> Budget,
     ) -> Result<Encoded, Error> {
         if is_keyframe(frame, self.keyframe, spacing, self.phase) {
             (self.keyframe, self.refinement) = (frame, None);
@@ -71,11 +71,10 @@ impl TrackEncoder {
         let quantiser = self.refinement.as_mut().map_or(usual, |it| it.next(layer, usual));
         let mut bytes = self.codec.encode(picture, since_keyframe, quantiser)?;
         let whole_bytes = bytes.len();
-        let budget_bytes = if since_keyframe == 0 { budget(whole_bytes) } else { whole_bytes };
-        if whole_bytes > budget_bytes {
+        let budget = (since_keyframe == 0).then(|| budget(whole_bytes));
+        if let Some(budget) = budget.filter(|it| whole_bytes > it.keyframe_bytes) {
             let codec = &mut self.codec;
-            self.refinement =
-                Some(Refinement::begin(codec, picture, usual, &mut bytes, budget_bytes)?);
+            self.refinement = Some(Refinement::begin(codec, picture, usual, &mut bytes, budget)?);
         }
 
         let gain = GAIN.max(EARLY_GAIN / f64::from(frame + 8));
@@ -93,8 +92,9 @@ mod tests {
     use super::*;
     use crate::{Decoder, Format, Scene, Source};
 
-    /// Each frame's size and PSNR over a chain of a still picture, its keyframe cut by a factor.
-    fn chain(cut: usize) -> Vec<(usize, f64)> {
+    /// Each frame's size and PSNR over a chain of a still picture, its keyframe cut by a factor
+    /// and sharpened in about so many steps.
+    fn chain(cut: usize, steps: usize) -> Vec<(usize, f64)> {
         let layout = Layout { projection: Projection::Erp, columns: 1, rows: 1 };
         let format = Format { layout, width: 320, fps: 30.0, top_rate: None };
         let (mut scene, mut picture) = (Scene::new(format.fps), Picture::new(format.tile()));
@@ -104,7 +104,9 @@ mod tests {
         let mut encoder = TrackEncoder::new(picture.size(), format.fps, rate, 0.0).unwrap();
         let mut decoder = Decoder::new().unwrap();
         let frame = |frame| {
-            let bytes = encoder.encode(&picture, frame, 32, |whole| whole / cut).unwrap().bytes;
+            let budget =
+                |whole| Budget { keyframe_bytes: whole / cut, sharpening_bytes: whole / steps };
+            let bytes = encoder.encode(&picture, frame, 32, budget).unwrap().bytes;
             (bytes.len(), decoder.decode(&bytes).unwrap().psnr(&picture))
         };
         (0..20).map(frame).collect()
@@ -112,13 +114,20 @@ mod tests {
 
     #[test]
     fn a_halved_keyframe_is_made_up_for_by_frames_that_are_no_larger() {
-        let [whole, halved] = [1, 2].map(chain);
+        let [whole, halved] = [1, 2].map(|cut| chain(cut, 1));
         assert!(halved.iter().all(|(bytes, _)| *bytes <= whole[0].0 / 2), "{halved:?}");
         assert!(halved[19].1 > whole[19].1 - 0.5, "{halved:?} against {whole:?}");
     }
 
     #[test]
+    fn a_huge_keyframe_is_sharpened_in_smaller_steps() {
+        let largest = |steps| chain(2, steps)[1..].iter().map(|&(bytes, _)| bytes).max().unwrap();
+        let fifth = chain(1, 1)[0].0 / 5;
+        assert!(largest(5) <= fifth && fifth < largest(1), "{} {fifth} {}", largest(5), largest(1));
+    }
+
+    #[test]
     fn a_keyframe_that_cannot_fit_is_sent_as_coarse_as_it_can_be() {
-        assert!(chain(1000)[0].0 < chain(1)[0].0 / 4);
+        assert!(chain(1000, 1)[0].0 < chain(1, 1)[0].0 / 4);
     }
 }
