@@ -3,7 +3,7 @@
 PANORELAY := target/release/panorelay
 WEB_SOURCES := $(shell find web -type f -not -path 'web/node_modules/*' -not -path 'web/dist/*')
 
-.PHONY: build demo measure-browser test lint test-rust test-web tools
+.PHONY: build demo measure-browser measure-outages test lint test-rust test-web tools
 
 ## The binary, with the viewer's page inside it.
 build: tools web/dist/index.html
@@ -17,6 +17,11 @@ demo: build
 measure-browser: build
 	scripts/need.sh chromium:chromium
 	PANORELAY=$(abspath $(PANORELAY)) npm --prefix web run measure -- --reel $(abspath target/hall.reel)
+
+## How soon Chromium has its picture back after its link was cut: the other table there. Linux only.
+measure-outages: build
+	scripts/need.sh chromium:chromium ip:iproute2
+	PANORELAY=$(abspath $(PANORELAY)) unshare -rn npm --prefix web run outages
 
 ## Formatting, lints and all tests: exactly what CI runs.
 test: lint test-rust test-web

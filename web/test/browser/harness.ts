@@ -21,11 +21,14 @@ declare global {
 
 /** One run of `panorelay`. */
 export class Program {
+  /** The command that starts each one, if any. */
+  static runner: string[] = [];
   private readonly child: ChildProcess;
   private output = "";
 
   constructor(args: string[], env: Record<string, string> = {}) {
-    this.child = spawn(BINARY, args, { env: { ...process.env, ...env, NO_COLOR: "1" } });
+    const [command = BINARY, ...rest] = [...Program.runner, BINARY, ...args];
+    this.child = spawn(command, rest, { env: { ...process.env, ...env, NO_COLOR: "1" } });
     for (const stream of [this.child.stdout, this.child.stderr]) {
       stream?.on("data", (chunk) => {
         this.output += chunk;
@@ -52,7 +55,7 @@ export class Program {
   }
 }
 
-/** Three relays from `panorelay up`, and the cameras that have been started on them. */
+/** Relays from `panorelay up`, and the cameras that have been started on them. */
 export class Cluster {
   private readonly cameras: Program[] = [];
 
@@ -63,7 +66,7 @@ export class Cluster {
   ) {}
 
   static async start(...args: string[]): Promise<Cluster> {
-    const up = new Program(["up", "--relays", "3", "--threads", "1", ...args]);
+    const up = new Program(["up", "--threads", "1", ...args]);
     const text = await up.printed(/Ctrl-C/);
     const rows = [...text.matchAll(/^ +\d+ +(\d+) .*(http:\S+)/gm)];
     const relays = rows.map(([, pid, url]) => ({ pid: Number(pid), url: String(url) }));
@@ -101,7 +104,10 @@ export function launch(): Promise<Browser> {
   return chromium.launch({ executablePath, args: ["--enable-unsafe-swiftshader"] });
 }
 
-/** Opens a link in a window of its own. First of all `prepare` runs in the page, and `prepareWorkers` in each of its workers. */
+/**
+ * Opens a link in a window of its own. First of all `prepare` runs in the page, and
+ * `prepareWorkers` in each of its workers.
+ */
 export async function openPage(
   browser: Browser,
   link: string,
