@@ -1,125 +1,9 @@
-/** Admission and failover in virtual time, against relays that do only what the protocol says. */
+/** Admission and failover in virtual time. */
 
 import { expect, test } from "vitest";
-import { Client } from "../src/core/client";
-import type { Dial, NetEvent } from "../src/core/net";
-import { Screen } from "../src/core/screen";
-import { BASE, checksum, type Micros, ms } from "../src/core/unit";
-import { put, zigzag } from "../src/core/wire/bytes";
-import type { Answer, Place, Request } from "../src/core/wire/message";
-import { TAKE } from "./take";
-
-const ROUND_TRIP = ms(150);
-const FRAME: Micros = 33_333;
-const PLACES: Place[] = [0, 1, 2].map((relay) => ({ relay, address: `10.0.0.${relay}:443` }));
-
-const ALONE = 8;
-const STARVED = 16;
-
-/** The answer of a relay with a live base to a report that was sent at this time. */
-function sign(sent: Micros, flags: number): Uint8Array {
-  const out = [4];
-  put(out, zigzag(sent));
-  return Uint8Array.of(...out, 1 | flags);
-}
-
-/** A packet with one frame of the base: a keyframe of one byte. */
-function basePacket(frame: number): Uint8Array {
-  const out = [1];
-  for (const integer of [frame, TAKE.id, 1, 0, BASE, frame, 0, frame * FRAME]) put(out, integer);
-  const crc = checksum(Uint8Array.of(7));
-  return Uint8Array.of(...out, crc >>> 24, crc >>> 16, crc >>> 8, crc, 0, 1, 7);
-}
-
-/** Three relays and one viewer. All of the round trip lies on the way up. */
-class World {
-  now: Micros = 0;
-  readonly dead = new Set<number>();
-  /** Those that hear no other relay. */
-  readonly alone = new Set<number>();
-  /** Whether the camera's frames reach the relays. */
-  isFilming = true;
-  /** Answers to newcomers, before they are given seats. */
-  readonly refusals: Answer[] = [];
-  readonly shownAt: Micros[] = [];
-  readonly client: Client;
-  private readonly peers: { relay: number; active: boolean; tell(event: NetEvent): void }[] = [];
-  private pending: { at: Micros; act(): void }[] = [];
-
-  constructor() {
-    const screen = new Screen({ fovDeg: [90, 90], decoders: 0, delay: ms(245) });
-    const outputs = { take() {}, unit() {}, picture: () => void this.shownAt.push(this.now) };
-    this.client = new Client(0, { call: "hall", token: "" }, this.dial, screen, outputs);
-    this.client.learn(PLACES);
-  }
-
-  get relays(): number[] {
-    return this.client.paths.all.map((path) => path.place.relay);
-  }
-
-  get longestGap(): Micros {
-    return Math.max(
-      ...[...this.shownAt, this.now].map((at, i) => at - (this.shownAt[i - 1] ?? at)),
-    );
-  }
-
-  /** Has a relay send something on all its connections. */
-  tell(relay: number, event: NetEvent): void {
-    for (const peer of this.peers) if (peer.relay === relay) peer.tell(event);
-  }
-
-  run(spanMs: number): void {
-    for (const end = this.now + ms(spanMs); this.now < end; ) {
-      this.now += ms(1);
-      const due = this.pending.filter(({ at }) => at <= this.now);
-      this.pending = this.pending.filter(({ at }) => at > this.now);
-      for (const { act } of due) act();
-      const bytes = basePacket(Math.floor(this.now / FRAME));
-      const fed = this.peers.filter((peer) => peer.active && this.now % FRAME < ms(1));
-      for (const peer of this.isFilming ? fed : []) peer.tell({ type: "datagram", bytes });
-      if (this.client.deadline() <= this.now) this.client.wake(this.now);
-    }
-  }
-
-  private readonly dial: Dial = ({ relay }, handler) => {
-    let open = true;
-    const tell = (event: NetEvent) => open && !this.dead.has(relay) && handler(this.now, event);
-    const later = (act: () => void) => void this.pending.push({ at: this.now + ROUND_TRIP, act });
-    const peer = { relay, active: false, tell };
-    this.peers.push(peer);
-    later(() => tell({ type: "opened" }));
-    return {
-      send: (request) =>
-        later(() => {
-          const message = this.answer(relay, request);
-          if (message) tell({ type: "message", message });
-        }),
-      sendDatagram: ([, flags = 0]) => {
-        const bytes = sign(
-          this.now,
-          (this.alone.has(relay) ? ALONE : 0) | (this.isFilming ? 0 : STARVED),
-        );
-        later(() => {
-          peer.active = (flags & 1) === 1;
-          tell({ type: "datagram", bytes });
-        });
-      },
-      close: () => {
-        open = false;
-      },
-    };
-  };
-
-  private answer(relay: number, request: Request): Answer | undefined {
-    const seats = (...except: (number | null)[]): Answer => {
-      const places = PLACES.filter((it) => ![...this.dead, ...except].includes(it.relay));
-      return { type: "seats", places, ticket: "ticket", take: TAKE };
-    };
-    if (request.type === "move") return seats(request.edge, ...request.avoid);
-    if (request.type !== "join") return undefined;
-    return request.ticket ? { type: "welcome", relay } : (this.refusals.shift() ?? seats());
-  }
-}
+import { ms } from "../src/core/unit";
+import type { Place } from "../src/core/wire/message";
+import { basePacket, PLACES, World } from "./world";
 
 function watching(): World {
   const world = new World();
@@ -166,6 +50,7 @@ test("an outage of its own link is called that, and heals", () => {
 
 test("a newcomer gets in past a dead entry, and tries again when told that the call is full", () => {
   const world = new World();
+  while (world.dialled.length === 0) world.run(1);
   world.dead.add(0);
   world.refusals.push({ type: "refused", reason: "full", detail: "", retry_ms: 3000 });
   world.run(3000);
@@ -224,4 +109,59 @@ test("a standby that lacks the base too is not asked for it", () => {
   world.isFilming = false;
   world.run(550);
   expect(world.client.paths.all.map((path) => path.active)).toEqual([true, false]);
+});
+
+// TCP tries ever more rarely, so a longer outage may take longer to heal.
+test.each([
+  [7, 2],
+  [20, 2],
+  [45, 10],
+])("%i s without a link cost no handshake, and heal within %i s", (spanS, healS) => {
+  const world = watching();
+  world.cut(spanS * 1000);
+  world.dead.add(0);
+  world.run(healS * 1000);
+  expect([world.client.status(world.now), world.wasted]).toEqual(["live", 0]);
+});
+
+test("where relays cannot be asked, a long outage costs few handshakes", () => {
+  const world = watching();
+  world.canAsk = false;
+  world.cut(45_000);
+  world.run(20_000);
+  expect(world.client.status(world.now)).toBe("live");
+  expect(world.wasted).toBeLessThanOrEqual(5);
+});
+
+test("where relays cannot be asked, one is found though the page's own is dead", () => {
+  const world = watching();
+  world.canAsk = false;
+  world.dead.add(0).add(1);
+  world.run(5000);
+  expect([world.client.status(world.now), world.relays[0]]).toEqual(["live", 2]);
+});
+
+test("a handshake outlives a false recovery", () => {
+  const world = watching();
+  world.dead.add(0).add(1);
+  while (world.dialled.at(-1) !== 2) world.run(1);
+  // The link delivers what it held from the dead edge.
+  world.dead.delete(0);
+  world.tell(0, { type: "datagram", bytes: basePacket(0) });
+  world.dead.add(0);
+  world.run(2000);
+  expect([world.relays.includes(2), world.wasted]).toEqual([true, 0]);
+});
+
+test("a viewer that waits for a camera learns of relays that are new since it came", () => {
+  const world = new World();
+  world.refusals.push({ type: "waiting" });
+  world.listed = PLACES.slice(0, 1);
+  world.run(700);
+  expect(world.client.status(world.now)).toBe("waiting");
+  world.listed = PLACES.slice(1);
+  world.dead.add(0);
+  world.named = 1;
+  world.run(4000);
+  expect(world.client.status(world.now)).toBe("live");
 });

@@ -23,5 +23,15 @@ export interface Connection {
   close(): void;
 }
 
-/** Starts a connection. An event `opened` or `closed` follows. */
-export type Dial = (place: Place, handler: Handler) => Connection;
+/** The ways to a cluster. */
+export interface Net {
+  /** Starts a connection. An event `opened` or `closed` follows. */
+  dial(place: Place, handler: Handler): Connection;
+  /**
+   * Asks a relay, or else the host that the page named, where to enter. `hear` is called once,
+   * later: with places, of which the first is on the relay that answered, or with none.
+   */
+  ask(place: Place | undefined, hear: (now: Micros, places: readonly Place[]) => void): void;
+  /** Whether the browser would let a relay's answer through. */
+  canAsk(place: Place): boolean;
+}

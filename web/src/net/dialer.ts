@@ -10,6 +10,8 @@ import { type Listener, openWebSocket, openWebTransport, type Pipe } from "./pip
  * had this head start, which is shorter when it lost the last race.
  */
 const HEAD_START_MS = { webtransport: 600, websocket: 250 };
+/** About how long TCP tries to connect. Giving a request up sooner would not free its socket. */
+const ASK_FOR_MS = 130_000;
 
 /** Dials the relays of one cluster. */
 export class Dialer {
@@ -32,17 +34,43 @@ export class Dialer {
     return new Race(openers, HEAD_START_MS[this.transport ?? "webtransport"], hear);
   }
 
-  private open({ address, web }: Place, transport: Transport, listener: Listener): Pipe {
-    const colon = address.lastIndexOf(":");
-    const [host, port] = [web?.name ?? address.slice(0, colon), address.slice(colon + 1)];
-    if (transport === "webtransport") {
-      return openWebTransport(`https://${host}:${port}/`, web?.public_key, listener);
+  /** What a relay, or else the host that the page named, gives as places to enter by. */
+  async ask(place: Place | undefined): Promise<Place[]> {
+    const base = place ? this.origin("http", place) : this.invitation.relay;
+    try {
+      // Requests for one URL would wait for each other at the browser's cache.
+      const options = { cache: "no-store", signal: AbortSignal.timeout(ASK_FOR_MS) } as const;
+      return [...(await (await fetch(new URL("entry", base), options)).json()).places];
+    } catch {
+      return [];
     }
-    const scheme = this.invitation.relay.startsWith("https:") ? "wss" : "ws";
+  }
+
+  /** Only WebTransport can pin the key of a relay whose certificate bears no name of its own. */
+  canAsk({ web }: Place): boolean {
+    return web !== undefined && (web.name !== undefined || !this.isSecure);
+  }
+
+  private get isSecure(): boolean {
+    return this.invitation.relay.startsWith("https:");
+  }
+
+  private origin(scheme: "http" | "ws", place: Place): string {
+    return `${scheme}${this.isSecure ? "s" : ""}://${hostOf(place)}:${place.web?.http_port}`;
+  }
+
+  private open(place: Place, transport: Transport, listener: Listener): Pipe {
+    const { address, web } = place;
+    if (transport === "webtransport") {
+      const port = address.slice(address.lastIndexOf(":") + 1);
+      return openWebTransport(`https://${hostOf(place)}:${port}/`, web?.public_key, listener);
+    }
     const query = new URLSearchParams({ shard: address });
-    return openWebSocket(`${scheme}://${host}:${web?.http_port}/ws?${query}`, listener);
+    return openWebSocket(`${this.origin("ws", place)}/ws?${query}`, listener);
   }
 }
+
+const hostOf = ({ address, web }: Place) => web?.name ?? address.slice(0, address.lastIndexOf(":"));
 
 /** Tries one pipe after another without giving up the last, and keeps the first that opens. */
 class Race implements Connection {

@@ -3,7 +3,7 @@
 import { Client } from "../core/client";
 import type { Path } from "../core/client/path";
 import { RecentMin } from "../core/extreme";
-import type { Connection, Handler, NetEvent } from "../core/net";
+import type { Connection, Handler, Net, NetEvent } from "../core/net";
 import { Screen } from "../core/screen";
 import { clamp, type Fov, gaze } from "../core/sphere";
 import { type Micros, ms, NEVER, SOUND, type Unit } from "../core/unit";
@@ -19,8 +19,6 @@ const DELAY = ms(245);
 const LINK_EVERY = ms(250);
 /** A page that is hidden, or busy, sends no gaze. After this long its head is at rest. */
 const LOOK_EVERY = ms(100);
-/** While no relay is heard, the way in is asked for anew this often: relays come and go. */
-const ENTRY_EVERY_MS = 2000;
 /** The two threads' clocks may part when the device sleeps, and are matched again within this. */
 const LAG_MEMORY = ms(4000);
 /** Units go to the decoders with the next picture, or alone when this many have gathered. */
@@ -50,7 +48,13 @@ export class Driver {
   ) {
     const credentials = { call: invitation.call, token: invitation.token ?? "" };
     this.dialer = new Dialer(invitation);
-    this.client = new Client(clock(), credentials, this.dial, this.screen, {
+    const net: Net = {
+      dial: (place, handler) => this.dial(place, handler),
+      ask: (place, hear) =>
+        void this.dialer.ask(place).then((places) => this.turn((now) => hear(now, places))),
+      canAsk: (place) => this.dialer.canAsk(place),
+    };
+    this.client = new Client(clock(), credentials, net, this.screen, {
       take: (take) => {
         [this.units, this.sound] = [[], []];
         decoders.postMessage({ type: "take", take });
@@ -65,7 +69,7 @@ export class Driver {
         post({ type: "sound", frame: picture.frame, units: this.sound.splice(0) });
       },
     });
-    void this.findEntries(new URL("entry", invitation.relay));
+    this.turn();
   }
 
   /** Carries out what the page says. */
@@ -88,16 +92,7 @@ export class Driver {
     });
   }
 
-  private async findEntries(url: URL): Promise<void> {
-    if (this.status === "lost" || this.status === "connecting") {
-      const answer = fetch(url, { signal: AbortSignal.timeout(ENTRY_EVERY_MS * 3) });
-      const entry = await answer.then((it) => it.json()).catch(() => undefined);
-      this.turn(() => this.client.learn(entry?.places ?? []));
-    }
-    setTimeout(() => this.findEntries(url), ENTRY_EVERY_MS);
-  }
-
-  private readonly dial = (place: Place, handler: Handler): Connection => {
+  private dial(place: Place, handler: Handler): Connection {
     let open = true;
     const close = () => {
       open = false;
@@ -122,7 +117,7 @@ export class Driver {
       sendDatagram: (bytes) => connection.sendDatagram(bytes),
       close,
     };
-  };
+  }
 
   /** Does something now, after all that came before it and before all that it makes due. */
   private turn(act: (now: Micros) => void = () => {}): void {

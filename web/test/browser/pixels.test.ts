@@ -1,5 +1,6 @@
 /** The promises, judged by the pixels that Chromium draws from real relays and a real encoder. */
 
+import { setTimeout as sleep } from "node:timers/promises";
 import type { Browser, Page } from "playwright-core";
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import { Cluster, launch, openPage, settled, startDemo } from "./harness";
@@ -138,6 +139,32 @@ test.each(["SIGKILL", "SIGTERM"])(
     await judge(page);
   },
 );
+
+test("a long silence is not met with handshakes, for which Chromium would delay later ones", async () => {
+  const cluster = await startCall();
+  const page = await watch(cluster.link("hall", "transport=webtransport"), () => {
+    globalThis.WebTransport = class extends WebTransport {
+      constructor(url: string, options: WebTransportOptions) {
+        super(url, options);
+        console.log("handshake");
+      }
+    } as typeof WebTransport;
+  });
+  await settled(page);
+  let handshakes = 0;
+  page.on("console", (message) => {
+    if (message.text() === "handshake") handshakes++;
+  });
+  for (const { pid } of cluster.relays) process.kill(pid, "SIGSTOP");
+  await sleep(10_000);
+  const unanswered = handshakes;
+  for (const { pid } of cluster.relays) process.kill(pid, "SIGCONT");
+  await frames(page, 10);
+  await turn(page, 180);
+  // On a busy machine, one may have been about to begin.
+  expect(unanswered).toBeLessThanOrEqual(1);
+  await judge(page);
+});
 
 test("where UDP is swallowed, the viewer falls back to a WebSocket by itself", async () => {
   const cluster = await startCall();

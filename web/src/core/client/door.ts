@@ -1,109 +1,142 @@
 /** How a viewer gets a first answer from a cluster in which some relays may be dead. */
 
-import type { Connection, Dial, NetEvent } from "../net";
+import type { Connection, Net, NetEvent } from "../net";
 import { type Micros, ms, NEVER } from "../unit";
 import type { Place } from "../wire/message";
+import { Scout } from "./scout";
 
-/**
- * The next place is tried after this long without a handshake, and the wait then doubles. It is
- * longer than a native viewer's, because browsers punish a page for each handshake that fails.
- */
-const FIRST_WAIT = ms(400);
-const LONGEST_WAIT = ms(1000);
+/** The search goes on after this long without a handshake: sooner, if the relay was only a guess. */
+const HANDSHAKE_WAIT = { answered: ms(1000), guessed: ms(400) };
 /** How long a relay that has shaken hands gets to answer, beyond the round trip. */
 const ANSWER_WAIT = ms(500);
 /** A relay that says `waiting` says so again within this. Each further one is believed that longer. */
 const PATIENCE_STEP = ms(1000);
 const MAX_PATIENCE_STEPS = 15;
 const MAX_ATTEMPTS = 4;
-const MAX_ENTRIES = 8;
+/** An attempt that is no longer needed is kept until this long after it was dialled. */
+const SPARE_FOR = ms(1000);
 
-/** Dials one place after another, without giving up on those before, until one answers. */
+/** One try at a relay. */
+export interface Attempt {
+  readonly place: Place;
+  readonly connection: Connection;
+  readonly dialled: Micros;
+  /** When it shook hands. */
+  opened: Micros | undefined;
+}
+
+/** Dials one relay after another, without giving up on those before, until one answers. */
 export class Door {
-  /** When {@link wake} is next needed. */
-  deadline = NEVER;
-  /** The latest learned last. */
-  private entries: Place[] = [];
+  private readonly scout: Scout;
   /** Oldest first. */
-  private readonly attempts = new Set<Connection>();
-  /** The tries since it began knocking, and since it was made. */
+  private readonly attempts = new Set<Attempt>();
+  /** When the next search begins. Never, while one is under way. */
+  private searchAt = NEVER;
+  /** Whether it knocks for a viewer whose picture has stopped. */
+  private isHurried = false;
+  /** The tries since it began knocking. */
   private turn = 0;
-  private dials = 0;
-  private openedAt: Micros = 0;
-  private wait = FIRST_WAIT;
 
   constructor(
-    private readonly dial: Dial,
-    private readonly handler: (
-      now: Micros,
-      place: Place,
-      connection: Connection,
-      event: NetEvent,
-    ) => void,
-  ) {}
+    private readonly net: Net,
+    private readonly handler: (now: Micros, attempt: Attempt, event: NetEvent) => void,
+  ) {
+    this.scout = new Scout(net, (now, place, isGuess) => {
+      this.searchAt = now + HANDSHAKE_WAIT[isGuess ? "guessed" : "answered"];
+      this.dial(now, place);
+    });
+  }
 
-  /** Adds a place to those that it tries in turn, or replaces its relay's. */
+  /** When {@link wake} is next needed. */
+  get deadline(): Micros {
+    return Math.min(this.searchAt, this.scout.deadline);
+  }
+
+  /** An attempt that has shaken hands, and has not been used. */
+  get spare(): Attempt | undefined {
+    return [...this.attempts].find(({ opened }) => opened !== undefined);
+  }
+
+  /** Adds a place to those that it tries. */
   learn(place: Place): void {
-    const known = this.entries.findIndex(({ relay }) => relay === place.relay);
-    if (known >= 0) this.entries[known] = place;
-    else this.entries = [...this.entries, place].slice(-MAX_ENTRIES);
+    this.scout.learn(place);
   }
 
   /** Starts knocking at `at`, unless it is knocking already. */
-  knock(at: Micros): void {
-    if (this.deadline !== NEVER || this.entries.length === 0) return;
-    this.deadline = at;
-    this.wait = FIRST_WAIT;
-    this.turn = 0;
+  knock(at: Micros, isHurried = false): void {
+    if (this.deadline === NEVER) [this.searchAt, this.isHurried, this.turn] = [at, isHurried, 0];
   }
 
   /** Stops knocking, and closes its attempts. */
   shut(): void {
-    for (const attempt of this.attempts) this.drop(attempt);
-    this.deadline = NEVER;
+    this.rest(NEVER);
+  }
+
+  /**
+   * Stops knocking, but keeps its latest attempts for a moment. When a link comes back it first
+   * delivers what it held, perhaps from a relay that has died since.
+   */
+  rest(now: Micros): void {
+    for (const attempt of this.attempts) if (now - attempt.dialled > SPARE_FOR) this.drop(attempt);
+    this.searchFrom(NEVER);
   }
 
   /** Lets go of an attempt that has been answered, and closes the others. */
-  pass(attempt: Connection): void {
+  pass(attempt: Attempt): void {
     this.attempts.delete(attempt);
     this.shut();
   }
 
+  /** An attempt has shaken hands, and is given time to answer. */
+  awaitAnswer(now: Micros, attempt: Attempt): void {
+    for (const other of this.attempts) if (other !== attempt) this.drop(other);
+    this.searchFrom(now + (now - attempt.dialled) + ANSWER_WAIT);
+  }
+
   /** A relay knows of no camera. It may only be cut off, so others are asked, ever less often. */
-  bePatient(now: Micros): void {
+  bePatient(now: Micros, { dialled }: Attempt): void {
     const patience = PATIENCE_STEP * Math.min(this.turn - 1, MAX_PATIENCE_STEPS);
-    this.deadline = Math.min(this.openedAt + patience, now + PATIENCE_STEP);
+    this.searchFrom(Math.min(dialled + patience, now + PATIENCE_STEP));
   }
 
   /** An attempt has failed. */
-  giveUp(now: Micros, attempt: Connection): void {
+  giveUp(now: Micros, attempt: Attempt): void {
     this.drop(attempt);
-    this.deadline = Math.min(this.deadline, now + this.wait);
+    if (this.searchAt === NEVER) return;
+    this.searchAt = Math.min(this.searchAt, now + HANDSHAKE_WAIT.guessed);
   }
 
-  /** Dials the next place, if that is due. */
+  /** Searches, if that is due. */
   wake(now: Micros): void {
-    if (now < this.deadline) return;
-    this.deadline = now + this.wait;
-    const place = this.entries[this.dials++ % this.entries.length];
-    if (!place) return;
-    // Every place gets a quick first try.
-    if (++this.turn >= this.entries.length) this.wait = Math.min(this.wait * 2, LONGEST_WAIT);
+    if (now >= this.searchAt) {
+      this.searchAt = NEVER;
+      this.scout.start(now, this.isHurried);
+    }
+    this.scout.wake(now);
+  }
+
+  private searchFrom(at: Micros): void {
+    this.scout.stop();
+    this.searchAt = at;
+  }
+
+  private dial(now: Micros, place: Place): void {
     const [oldest] = this.attempts;
     if (oldest && this.attempts.size >= MAX_ATTEMPTS) this.drop(oldest);
-    const attempt: Connection = this.dial(place, (at, event) => {
+    const connection = this.net.dial(place, (at, event) => {
       if (event.type === "opened") {
-        for (const other of this.attempts) if (other !== attempt) this.drop(other);
-        this.openedAt = at;
-        this.deadline = at + (at - now) + ANSWER_WAIT;
+        attempt.opened = at;
+        this.scout.onOpened();
       }
-      this.handler(at, place, attempt, event);
+      this.handler(at, attempt, event);
     });
+    const attempt: Attempt = { place, connection, dialled: now, opened: undefined };
     this.attempts.add(attempt);
+    this.turn++;
   }
 
-  private drop(attempt: Connection): void {
-    attempt.close();
+  private drop(attempt: Attempt): void {
+    attempt.connection.close();
     this.attempts.delete(attempt);
   }
 }

@@ -109,7 +109,7 @@ export class Paths {
     if (!edge || !standby) return;
     if (shouldLeave(now, edge, standby) || leads(now, standby, edge)) {
       edge.deactivate(now);
-      this.replace(now, [standby, edge]);
+      this.replace(now, [standby, edge, ...this.all.slice(2)]);
     } else if (this.doubts(now, edge, standby, isOverdue)) {
       this.askStandby(now, edge, standby);
     } else if (standby.asked && edge.started && standby.leadOver(edge) <= 0) {

@@ -6,12 +6,12 @@
  */
 
 import type { Status } from "../../status";
-import type { Dial, NetEvent } from "../net";
+import type { Net, NetEvent } from "../net";
 import type { Picture, Screen } from "../screen";
 import type { Gaze } from "../sphere";
 import { type Micros, ms, NEVER, type Take, type Unit } from "../unit";
 import { decodeMedia, decodeSign, type Sign } from "../wire/media";
-import type { Answer, Place, Refusal } from "../wire/message";
+import type { Answer, Refusal } from "../wire/message";
 import { Paths } from "./failover";
 import type { Path } from "./path";
 import { type Credentials, type Guest, Seats } from "./seats";
@@ -55,18 +55,13 @@ export class Client implements Guest {
   constructor(
     now: Micros,
     credentials: Credentials,
-    dial: Dial,
+    net: Net,
     private readonly screen: Screen,
     private readonly outputs: Outputs,
   ) {
-    this.seats = new Seats(credentials, dial, this.paths, this);
+    this.seats = new Seats(credentials, net, this.paths, this);
     this.standing = { status: "connecting", until: now + PATIENCE.first };
     this.reviewAt = now;
-  }
-
-  /** Adds places by which to enter the cluster. */
-  learn(places: readonly Place[]): void {
-    for (const place of places) this.seats.door.learn(place);
   }
 
   status(now: Micros): Status {
@@ -150,7 +145,7 @@ export class Client implements Guest {
     if ("ticket" in message) this.seats.ticket = message.ticket;
     switch (message.type) {
       case "welcome":
-        path.onWelcome(now);
+        path.onWelcome(now, message.relay);
         break;
       case "take":
         path.onCamera(now, true);

@@ -107,7 +107,7 @@ export class Path {
 
   constructor(
     readonly dialled: Micros,
-    readonly place: Place,
+    public place: Place,
     readonly connection: Connection,
   ) {
     this.heard = this.restarted = this.vouched = dialled;
@@ -238,7 +238,9 @@ export class Path {
     this.deadline = now;
   }
 
-  onWelcome(now: Micros): void {
+  /** Its relay has said which it is, and that may be another than was expected there. */
+  onWelcome(now: Micros, relay: number): void {
+    this.place = { ...this.place, relay };
     this.welcomed = this.vouched = now;
     this.hear(now);
   }

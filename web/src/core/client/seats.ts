@@ -1,9 +1,9 @@
 /** How a viewer is admitted, and keeps two relays for as long as it watches. */
 
-import type { Connection, Dial, NetEvent } from "../net";
+import type { Connection, Net, NetEvent } from "../net";
 import { type Micros, ms, NEVER, type Take } from "../unit";
 import { type Answer, type Place, type Refusal, type Request, VERSION } from "../wire/message";
-import { Door } from "./door";
+import { type Attempt, Door } from "./door";
 import type { Paths } from "./failover";
 import { isLost, needsStandby } from "./health";
 import { Path } from "./path";
@@ -53,16 +53,16 @@ export class Seats {
 
   constructor(
     private readonly credentials: Credentials,
-    private readonly dial: Dial,
+    private readonly net: Net,
     private readonly paths: Paths,
     private readonly guest: Guest,
   ) {
-    this.door = new Door(dial, (now, place, connection, event) => {
-      const path = paths.all.find((passed) => passed.connection === connection);
+    this.door = new Door(net, (now, attempt, event) => {
+      const path = paths.all.find((passed) => passed.connection === attempt.connection);
       if (path) guest.onPathEvent(now, path, event);
-      else if (event.type === "opened") this.onDoorOpened(now, place, connection);
-      else if (event.type === "closed") this.door.giveUp(now, connection);
-      else if (event.type === "message") this.onDoorMessage(now, connection, event.message);
+      else if (event.type === "opened") this.onDoorOpened(now, attempt);
+      else if (event.type === "closed") this.door.giveUp(now, attempt);
+      else if (event.type === "message") this.onDoorMessage(now, attempt, event.message);
     });
   }
 
@@ -75,11 +75,7 @@ export class Seats {
   keep(now: Micros): void {
     const dead = this.paths.all.findLast((path) => now - path.heard > DEAD_AFTER);
     if (dead) this.lose(now, dead);
-    this.hasChoice ||= this.paths.all.length > 1;
-    const lost = isLost(now, this.paths, this.hasChoice);
-    if (this.paths.all.length > 2) this.settleThird(now, lost);
-    else if (lost) this.door.knock(Math.max(now, this.rejoinAt));
-    else this.door.shut();
+    this.knockIfLost(now);
     this.door.wake(now);
     const [edge, standby] = this.paths.all;
     if (!edge || !needsStandby(now, this.paths)) {
@@ -129,17 +125,33 @@ export class Seats {
     if (refusal && this.paths.all.length === 0) this.onRefused(now, refusal);
   }
 
-  private onDoorOpened(now: Micros, place: Place, connection: Connection): void {
-    connection.send(this.greeting());
-    if (this.ticket) this.rejoin(now, new Path(now, place, connection));
+  /** Tries the door while it is lost and has no third path yet. */
+  private knockIfLost(now: Micros): void {
+    const { door, paths, ticket } = this;
+    this.hasChoice ||= paths.all.length > 1;
+    this.settleThird(now);
+    if (!isLost(now, paths, this.hasChoice) || paths.all.length > 2) door.rest(now);
+    else if (ticket && door.spare) this.rejoin(now, door.spare);
+    else door.knock(Math.max(now, this.rejoinAt), !!ticket);
+  }
+
+  private onDoorOpened(now: Micros, attempt: Attempt): void {
+    if (this.ticket) {
+      this.knockIfLost(now);
+    } else {
+      this.door.awaitAnswer(now, attempt);
+      attempt.connection.send(this.greeting());
+    }
   }
 
   /**
    * Takes a new connection, made because the others had failed, and asks for media at once. They
    * may be about to recover, so they stay until it has answered.
    */
-  private rejoin(now: Micros, path: Path): void {
-    this.door.pass(path.connection);
+  private rejoin(now: Micros, attempt: Attempt): void {
+    const path = new Path(now, attempt.place, attempt.connection);
+    this.door.pass(attempt);
+    path.connection.send(this.greeting());
     this.rejoinAt = now + this.rejoinWait;
     this.rejoinWait = Math.min(this.rejoinWait * 2, REJOIN_WAIT.longest);
     path.onOpened(now);
@@ -151,7 +163,7 @@ export class Seats {
    * Keeps a third path in place of the worse of the others once it has answered, or closes it if
    * they have recovered, it has not, or it leads to a relay that was answering all along.
    */
-  private settleThird(now: Micros, lost: boolean): void {
+  private settleThird(now: Micros): void {
     const [{ paths }, [edge, standby, third]] = [this, this.paths.all];
     if (!edge || !standby || !third) return;
     const flaws = (old: Path) =>
@@ -163,7 +175,7 @@ export class Seats {
       ].reduce((rank, flaw) => 2 * rank + Number(flaw), 0);
     const isTwin = (old: Path) =>
       old.place.relay === third.place.relay && old.welcomed !== undefined && !old.isMute(now);
-    const isNeeded = lost && ![edge, standby].some(isTwin);
+    const isNeeded = isLost(now, paths, this.hasChoice) && ![edge, standby].some(isTwin);
     if (isNeeded && third.welcomed !== undefined) {
       paths.replace(now, flaws(edge) <= flaws(standby) ? [edge, third] : [third, standby]);
     } else if (!isNeeded || now - third.dialled > paths.roundTrip + THIRD_SLACK) {
@@ -171,16 +183,16 @@ export class Seats {
     }
   }
 
-  private onDoorMessage(now: Micros, connection: Connection, message: Answer): void {
+  private onDoorMessage(now: Micros, attempt: Attempt, message: Answer): void {
     if (message.type === "seats") {
       this.take(now, message);
     } else if (message.type === "waiting") {
-      this.door.bePatient(now);
+      this.door.bePatient(now, attempt);
       this.guest.onWaiting();
     } else if (message.type === "refused") {
       this.onRefused(now, message);
     } else if (message.type === "leave") {
-      this.door.giveUp(now, connection);
+      this.door.giveUp(now, attempt);
     }
   }
 
@@ -194,7 +206,7 @@ export class Seats {
   /** Dials a place with its ticket. */
   sit(now: Micros, place: Place): Path {
     this.door.learn(place);
-    const connection: Connection = this.dial(place, (at, event) =>
+    const connection: Connection = this.net.dial(place, (at, event) =>
       this.guest.onPathEvent(at, path, event),
     );
     const path = new Path(now, place, connection);

@@ -37,7 +37,7 @@ export class Shift {
     else if (event.type !== "message") {
       const sign = decodeSign(event.bytes);
       if (sign) next.onSign(now, sign);
-    } else if (event.message.type === "welcome") next.onWelcome(now);
+    } else if (event.message.type === "welcome") next.onWelcome(now, event.message.relay);
     else if (event.message.type === "detour") next.detour = ms(event.message.ms);
     else if (!["take", "ticket"].includes(event.message.type)) this.drop();
   }
@@ -47,7 +47,7 @@ export class Shift {
     if (this.next && now - this.next.dialled > SHIFT_PATIENCE) this.drop();
     const [{ next, paths }, [edge, standby]] = [this, this.paths.all];
     if (!next || !edge || !standby) return;
-    const calm = !edge.leaving && !standby.active;
+    const calm = !edge.leaving && !standby.active && paths.all.length === 2;
     const ready = next.isReady(now) && !next.sign.alone && next.place.relay !== edge.place.relay;
     if (!calm || !ready || edge.isWorking(now)) return;
     this.next = undefined;
