@@ -50,6 +50,7 @@ stood when it was written, so its figures, and the names of files and tests, may
 - [Encoding: one OpenH264 for each track, steered from outside](video-encoding.md)
 - [The built-in scene: rays traced once, and a reel for small machines](built-in-scene.md)
 - [Two viewers, and what holds them together](browser-twin.md)
+- [A browser that has lost its link must not dial](browser-outages.md)
 - [The browser's three threads, and drawing without a GPU](browser-threads.md)
 
 ## Measuring

@@ -14,7 +14,7 @@ longest hold from 135 to 130 ms fails it, and so does leaving out the dimming of
 playout policy was retuned, the vectors said that the port was whole.
 
 Admission and failover are not in the vectors, because they are meant to differ in one respect: browsers slow a page's
-handshakes after some have failed, so the browser tries a new relay every 400 to 1,000 ms and not every 150.
+handshakes after some have failed, so the browser [asks a relay by HTTP before it dials](browser-outages.md).
 `web/test/client.test.ts` tries them in virtual time, and Chromium tries them against relays that are killed.
 
 **Judging pixels.** The camera burns the frame number and level into each tile. After every redraw the test reads the
@@ -31,6 +31,6 @@ them. The relay is told nothing, and finds the rate as it would any other: 8.0 a
 link of 25. That says nothing about the link, so the viewer now asks its edge for the estimate.
 
 **Where the twins differ on purpose.** Vectors hold the screen and the wire, but `viewer/` is kept level by reading, and
-fell behind twice. Two waits are longer in the browser. Its door tries a relay each 400 ms and never hurries, because
-browsers slow down a page whose handshakes fail. And a path is overdue after 4.5 round trips and a second, not 2.5 and
+fell behind twice. The browser's door has a scout, which hurries with requests where the native one hurries with
+handshakes. Both keep a spare handshake for a second. And a path is overdue after 4.5 round trips and a second, not 2.5 and
 200 ms: a WebSocket takes four, after WebTransport's head start, and would else be given up just before it opened.

@@ -70,7 +70,7 @@ With all of that, and the changes for [falling links](falling-links.md), three o
 
 | Seed | Cause | Now |
 |---|---|---|
-| 7048, 8789 | A link that came back delivered the packets that it had held, from a relay that was gone. The viewer took that for a recovery, and closed two handshakes 70 ms before they opened | It keeps them for a second, unused. The browser, which dials far less often, does not |
+| 7048, 8789 | A link that came back delivered the packets that it had held, from a relay that was gone. The viewer took that for a recovery, and closed two handshakes 70 ms before they opened | It keeps them for a second, unused |
 | 9723 | In a full relay's queue, viewers on fast links took nearly every turn until their keyframe was done. A thin link stood idle for a third of the time | A viewer moves up by the time that a keyframe takes on its link |
 
 Our first guess for the first two was that the first dial went to a dead relay. Dialling twice as often moved 7048 under the limit and left 8789 as it was.

@@ -13,7 +13,7 @@ import { Cluster, launch, openPage, Program, settled } from "./harness";
 const ROUND_TRIP_MS = process.env.ROUND_TRIP_MS ?? "40";
 const RUNS = Number(process.env.RUNS ?? 3);
 /** Each is seconds. With a `+`, the viewer's edge dies while the link is cut. */
-const CUTS = (process.env.CUTS ?? "0 1 3 3+ 10 10+ 40 40+").split(" ");
+const CUTS = (process.env.CUTS ?? "1 3 3+ 6 10 10+ 20 20+ 40 40+").split(" ");
 /** More settings for the page, such as `transport=websocket`. */
 const SETTINGS = process.env.SETTINGS ?? "";
 /** Small, so that the link's script and a browser without a GPU have time to spare. */
