@@ -148,6 +148,9 @@ impl Outlet {
         };
         let spared = cache.take().tracks().filter(is_spared).collect();
         let before = std::mem::replace(&mut self.spared, spared);
+        if before != spared {
+            self.trunk.retain(|unit| !spared.contains(unit.header.track));
+        }
         for track in cache.take().tracks().filter(|&track| before.contains(track)) {
             if !spared.contains(track) {
                 self.open(now, track, cache);

@@ -240,7 +240,8 @@ impl Trunk {
         self.queues[priority as usize].bytes
     }
 
-    fn is_empty(&self) -> bool {
+    /// Whether nothing waits.
+    pub fn is_empty(&self) -> bool {
         self.queues.iter().all(|queue| queue.runs.is_empty())
     }
 }

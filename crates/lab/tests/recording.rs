@@ -1,6 +1,6 @@
 //! Recordings in a whole simulated cluster, where they must share links with live video.
 
-use panorelay_core::quantity::Time;
+use panorelay_core::quantity::{Span, Time};
 use panorelay_lab::cast::Cast;
 use panorelay_lab::history::CameraLog;
 use panorelay_lab::judge::judge;
@@ -38,6 +38,17 @@ fn two_holders_may_be_wiped_ten_seconds_apart_while_viewers_want_all_the_egress(
     let events = "{ at_s = 20, fault = { kind = 'wipe', relay = 'recorder:0', for_s = 2 } },
         { at_s = 30, fault = { kind = 'wipe', relay = 'ingest:0' } }";
     assert_all_saved(&run(120, "viewers = 150", events, vec![]));
+}
+
+#[test]
+fn saving_resumes_within_two_seconds_of_each_loss_though_egress_is_short_for_the_rescues() {
+    let wipe = |at_s| {
+        format!("{{ at_s = {at_s}, fault = {{ kind = 'wipe', relay = 'ingest:0', for_s = 3 }} }}")
+    };
+    let camera = run(50, "viewers = 300", &[12, 22, 32].map(wipe).join(","), vec![]);
+    let longest = camera.saved.windows(2).map(|pair| pair[1].at - pair[0].at).max();
+    assert!(longest < Some(Span::ms(2000)), "{longest:?}");
+    assert_all_saved(&camera);
 }
 
 #[test]

@@ -37,6 +37,8 @@ const LONG_OUTAGE: Span = Span::ms(400);
 const INGEST_NOTICE: Span = Span::ms(600);
 /// At the end of a take, what is undelivered by now is abandoned, unless it is being recorded.
 const FINISH_WAIT: Span = Span::ms(3000);
+/// At the end of a call it stays this long, if need be, to send saved frames that are short of copies.
+const RESCUE_WAIT: Span = Span::ms(8000);
 
 /// What a camera is told when it starts.
 #[derive(Clone)]
@@ -87,8 +89,9 @@ pub enum Output {
 pub struct Camera {
     /// None unless the take is recorded.
     saver: Option<Saver>,
-    /// Whether unwatched tiles are making way for the recording.
+    /// Whether unwatched tiles are making way for new frames of the recording, and for saved ones.
     sparing: bool,
+    rescuing: bool,
     /// From which a new home gets the chains that it lacks.
     cache: Cache,
     search: Search,
@@ -113,6 +116,7 @@ impl Camera {
         Self {
             saver: config.record.then(|| Saver::new(now, call, token, take)),
             sparing: false,
+            rescuing: false,
             search: Search::new(now, &config),
             cache: Cache::new(config.take),
             homes: Vec::new(),
@@ -139,7 +143,8 @@ impl Camera {
     /// Ends the take, once all that was pushed has been delivered, and saved or given up.
     pub fn finish(&mut self, now: Time) {
         self.finish_by.get_or_insert(now + FINISH_WAIT);
-        self.saver.iter_mut().for_each(Saver::finish);
+        let stays_until = if self.last { now + RESCUE_WAIT } else { now };
+        self.saver.iter_mut().for_each(|saver| saver.finish(stays_until));
     }
 
     /// The same, before a later take: viewers are not told that the call is over.
@@ -169,6 +174,7 @@ impl Camera {
         let Some(index) = same.or(free).or([1, 0].into_iter().find(spent)).filter(spent) else {
             return net.close(conn);
         };
+        self.saver.iter_mut().for_each(|saver| saver.redial(now, place.relay, net));
         // A second path starts at the rate last measured on the first.
         let measured = self.homes.first().map(|home| home.outlet.trunk.rate());
         let mut home =

@@ -1,10 +1,10 @@
 //! What a camera does with its homes and its uplink for the sake of its recording.
 
-use super::Camera;
+use super::{Camera, REVIEW_EVERY};
 use crate::machine::{Machine, Net};
 use crate::outlet::Selection;
-use crate::quantity::{Span, Time};
-use crate::trunk::Priority;
+use crate::quantity::{Rate, Span, Time};
+use crate::trunk::{Priority, Trunk};
 use crate::unit::Level;
 
 /// How much of the uplink's time units that are sent again may queue for: a few reviews.
@@ -19,21 +19,22 @@ impl Camera {
     pub(super) fn tend_recording(&mut self, now: Time, net: &mut dyn Net) {
         let Some(saver) = &mut self.saver else { return };
         saver.wake(now, net);
-        let (objection, lag) = (saver.objection(now), saver.lag(now));
+        let objection = saver.objection(now);
         let home = self.homes.iter_mut().find(|home| Some(home.place.relay) == objection);
         if let Some(home) = home.filter(|_| self.search.has_choice()) {
             home.told_to_leave(now);
             self.search.pass_over(now, home.place.relay);
         }
-        self.make_room(now, lag);
+        self.make_room(now);
         self.catch_up(now);
     }
 
     /// On an uplink that could carry the recording but not every track, holds back tiles that are
     /// neither recorded nor watched. They were coming too late to be shown, and would otherwise
-    /// cost the whole recording.
-    fn make_room(&mut self, now: Time, lag: Span) {
-        let Some(ingest) = self.homes.first_mut() else { return };
+    /// cost the whole recording. They make way too for a rescue that would take long beside them.
+    fn make_room(&mut self, now: Time) {
+        let (Some(saver), Some(ingest)) = (&self.saver, self.homes.first_mut()) else { return };
+        let (lag, rescue_bytes) = (saver.lag(now), saver.rescue_bytes());
         let (trunk, take) = (&ingest.outlet.trunk, self.cache.take());
         let carries =
             |levels| trunk.rate() >= Selection { essentials: true, levels }.rate(take) * HEADROOM;
@@ -43,7 +44,11 @@ impl Camera {
                 lag > FAR_BEHIND && trunk.waiting(Priority::Live) > trunk.rate().bytes_in(BACKLOG)
             }
         };
+        let idle = (trunk.rate() - take.full_rate()).max(Rate::ZERO);
+        self.rescuing = rescue_bytes > if self.rescuing { 0 } else { idle.bytes_in(FAR_BEHIND) };
         let levels: &[Level] = match self.sparing {
+            _ if saver.is_rescue_late() => &Level::ALL,
+            _ if self.rescuing => &[Level::Low, Level::Middle],
             false => &[],
             true if lag < FAR_BEHIND * 4.0 && carries([true, false, true]) => &[Level::Middle],
             true => &[Level::Low, Level::Middle],
@@ -53,16 +58,27 @@ impl Camera {
 
     /// Sends again, behind all that is live, what the recording lacks.
     fn catch_up(&mut self, now: Time) {
-        let (Some(saver), Some(ingest)) = (&mut self.saver, self.homes.first_mut()) else { return };
+        let (Some(saver), [ingest, second @ ..]) = (&mut self.saver, &mut self.homes[..]) else {
+            return;
+        };
         let trunk = &mut ingest.outlet.trunk;
         let room = trunk.rate().bytes_in(BACKLOG);
         // While live units queue, the ingest may lack a unit only because it is still among them.
         let is_clear = trunk.waiting(Priority::Live) < room;
-        if let Some(round_trip) = trunk.round_trip().filter(|_| is_clear) {
+        let Some(round_trip) = trunk.round_trip().filter(|_| is_clear) else { return };
+        let mut fill = |home, trunk: &mut Trunk, room: usize| {
             let room = room.saturating_sub(trunk.waiting(Priority::Backlog));
-            for unit in saver.overdue(now, round_trip, room) {
+            for unit in saver.backlog(now, home, round_trip, room) {
                 trunk.push(now, unit, Priority::Backlog);
             }
+        };
+        fill(0, trunk, room);
+        // The two trunks share the uplink and know nothing of each other, so the second's backlog
+        // goes only in the ingest's lulls, and a review's worth at a time.
+        if let [second] = second
+            && trunk.is_empty()
+        {
+            fill(1, &mut second.outlet.trunk, trunk.rate().bytes_in(REVIEW_EVERY));
         }
     }
 }

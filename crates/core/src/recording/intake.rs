@@ -95,19 +95,20 @@ impl Intake {
         removed
     }
 
-    /// Forgets every frame below `floor`.
-    pub fn remove_below(&mut self, floor: Frame) {
-        while let Some(&frame) = self.frames.keys().next().filter(|&&frame| frame < floor) {
+    /// Forgets every frame below `floor`, but for those that are `wanted`.
+    pub fn remove_below(&mut self, floor: Frame, wanted: impl Fn(Frame) -> bool) {
+        let below = self.frames.range(..floor).map(|(&frame, _)| frame);
+        for frame in below.filter(|&frame| !wanted(frame)).collect::<Vec<_>>() {
             self.remove(frame);
         }
     }
 
-    /// The unfinished frames, oldest first.
-    pub fn unfinished(&self) -> impl Iterator<Item = Unfinished> + '_ {
+    /// The unfinished frames from `first` on, oldest first.
+    pub fn unfinished(&self, first: Frame) -> impl Iterator<Item = Unfinished> + '_ {
         let word = |slots: &[Option<Arc<Unit>>]| {
             slots.iter().rev().fold(0, |word, slot| word << 1 | u32::from(slot.is_some()))
         };
-        let frames = self.frames.iter();
+        let frames = self.frames.range(first..);
         frames.map(move |(&frame, slots)| Unfinished {
             frame,
             has: slots.chunks(32).map(word).collect(),

@@ -142,8 +142,36 @@ pub struct Holding {
     /// For the camera alone: the oldest unfinished frames, at most [`Self::MAX_UNFINISHED`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unfinished: Vec<Unfinished>,
+    /// For the camera alone: saved frames that it should send again, if it still has them.
+    #[serde(default, skip_serializing_if = "Wanted::is_empty")]
+    pub wanted: Wanted,
+    /// For the camera alone: not even all of this relay's egress would end its rescue in time.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub late: bool,
     /// Whether it has synced the take's tombstone.
     pub erased: bool,
+}
+
+/// The saved frames that one relay lacks, and that are short of copies elsewhere too.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Wanted {
+    /// Those that no live relay is known to hold.
+    pub lost: FrameSet,
+    /// Those that just one does.
+    pub single: FrameSet,
+}
+
+impl Wanted {
+    /// Whether it names no frame.
+    pub fn is_empty(&self) -> bool {
+        self.lost.is_empty() && self.single.is_empty()
+    }
+
+    pub(super) fn all(&self) -> FrameSet {
+        let mut all = self.lost.clone();
+        all.add(&self.single);
+        all
+    }
 }
 
 impl Holding {
@@ -160,7 +188,8 @@ impl Holding {
     /// About how much egress it takes to send, and to acknowledge the answer.
     pub(super) fn likely_bytes(&self) -> usize {
         let words = self.unfinished.iter().map(|frame| 2 + frame.has.len());
-        350 + 12 * (words.sum::<usize>() + self.held.run_count() + self.coming.run_count())
+        let sets = [&self.held, &self.coming, &self.wanted.lost, &self.wanted.single];
+        350 + 12 * words.chain(sets.map(FrameSet::run_count)).sum::<usize>()
     }
 }
 

@@ -104,6 +104,11 @@ impl FrameSet {
         self.without(&(0..first).into())
     }
 
+    /// Its frames below `end`.
+    pub fn before(&self, end: Frame) -> Self {
+        self.without(&self.since(end))
+    }
+
     /// The frames that are also in `other`.
     pub fn common(&self, other: &Self) -> Self {
         self.without(&self.without(other))

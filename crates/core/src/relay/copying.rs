@@ -4,7 +4,7 @@
 //! the shards lend it its rate beforehand, and each takes its part back for as long as its bases
 //! queue ([`super::pacer`]).
 
-use crate::quantity::{Rate, Time};
+use crate::quantity::{Rate, Span, Time};
 use crate::recording::Need;
 
 /// It may always have this share of what nobody wants.
@@ -18,9 +18,15 @@ const STEP_SHARE: f64 = 0.1;
 /// What it has sent is remembered by this much at each settling, so through a keyframe's burst.
 const FADE: f64 = 0.8;
 /// Headers of tiny units, notes and resends may make it send up to this many times what it counts.
-/// It is then given so much less, and that is forgotten by this much at each settling.
+/// It is then given so much less, and that is forgotten by this much at each settling: soon, or
+/// one burst of resends after an outage would cost a rescue seconds.
 const MAX_EXCESS: f64 = 2.5;
-const EXCESS_FADE: f64 = 0.97;
+const EXCESS_FADE: f64 = 0.8;
+/// A rescue of this length ends in time and stops no saving. What would make it longer is copied
+/// beforehand, within the second of these. One as long as the third would fail regardless.
+const RESCUABLE: Span = Span::ms(4000);
+const RESTORED_WITHIN: Span = Span::ms(2000);
+const HOPELESS: Span = Span::ms(40_000);
 
 /// What the recorder is given.
 #[derive(Debug)]
@@ -41,6 +47,8 @@ pub(super) struct Grant {
 #[derive(Debug)]
 pub(super) struct Copying {
     need: Need,
+    /// What third copies claim after a loss.
+    restoring: Rate,
     /// All that it has sent.
     sent_bytes: u64,
     /// The same at the last settling, and when that was.
@@ -57,6 +65,7 @@ impl Copying {
     pub fn new(now: Time) -> Self {
         Self {
             need: Need::default(),
+            restoring: Rate::ZERO,
             sent_bytes: 0,
             settled_bytes: 0,
             settled_at: now,
@@ -70,6 +79,15 @@ impl Copying {
         (self.need, self.sent_bytes) = (need, sent_bytes);
     }
 
+    /// Works out what third copies claim after a loss. Tiles pay for it, so it is only for what a
+    /// rescue with all the `room` could not copy after the next loss, and only if that can be put right.
+    pub fn weigh_exposure(&mut self, room: Rate) {
+        let (exposed, room) = (self.need.exposed_bytes, room.max(Rate::ZERO));
+        let excess = exposed.saturating_sub(room.bytes_in(RESCUABLE));
+        let is_hopeless = exposed > room.bytes_in(HOPELESS);
+        self.restoring = if is_hopeless { Rate::ZERO } else { Rate::of(excess, RESTORED_WITHIN) };
+    }
+
     /// What even the recorded tracks to a second home must leave it.
     pub fn pressing(&self, limit: Rate) -> Rate {
         self.need.pressing.min(self.reach(limit))
@@ -77,15 +95,15 @@ impl Copying {
 
     /// What all other tiles to other relays must leave it.
     pub fn urgent(&self, limit: Rate) -> Rate {
-        self.need.urgent.min(self.reach(limit))
+        (self.need.urgent + self.restoring).min(self.reach(limit))
     }
 
     /// Grants it some of the `room` that bases and trunks leave, of which viewers want `tiles`.
     pub fn settle(&mut self, now: Time, limit: Rate, room: Rate, tiles: Rate) -> Grant {
         self.measure(now);
         let (least, step) = (limit * LEAST_SHARE, limit * STEP_SHARE);
-        let claimed =
-            (self.need.urgent + self.need.steady).min(self.reach(limit)).min(room).max(Rate::ZERO);
+        let wanted = self.need.urgent + self.need.steady.max(self.restoring);
+        let claimed = wanted.min(self.reach(limit)).min(room).max(Rate::ZERO);
         let idle = (room - claimed - tiles).max(Rate::ZERO);
         let rate = (claimed + idle * IDLE_SHARE).clamp(least, self.reach(limit));
         self.given = (rate * self.excess.recip()).max(least).max(Rate(1));
@@ -117,7 +135,6 @@ impl Copying {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::quantity::Span;
 
     const LIMIT: Rate = Rate::mbps(100.0);
     const ROOM: Rate = Rate::mbps(60.0);
@@ -150,6 +167,18 @@ mod tests {
             sent_bytes += sent.bytes_in(Span::ms(100)) as u64;
         }
         assert!((0.99..1.01).contains(&(sent / ROOM)), "{sent:?}");
+    }
+
+    #[test]
+    fn third_copies_take_from_tiles_only_what_no_rescue_could_copy_and_they_can() {
+        let claim = |exposed_s: f64| {
+            let exposed_bytes = ROOM.bytes_in(Span::secs(exposed_s));
+            let mut copying = Copying::new(Time(0));
+            copying.update(Need { exposed_bytes, ..Need::default() }, 0);
+            copying.weigh_exposure(ROOM);
+            copying.urgent(Rate::mbps(10_000.0)) / ROOM
+        };
+        assert_eq!([3.0, 5.0, 3600.0].map(claim), [0.0, 0.5, 0.0]);
     }
 
     #[test]

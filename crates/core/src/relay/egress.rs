@@ -123,6 +123,8 @@ impl Accounts {
 
     /// Shares out `limit`, by what the shards and the recorder have last said.
     pub fn settle(&mut self, now: Time, limit: Rate) -> Summary {
+        let firm_trunks = self.trunks(Ceiling::Recording);
+        self.copying.weigh_exposure(limit * USABLE - self.sum(|shard| shard.bases) - firm_trunks);
         self.move_ceiling(now, limit);
         let any = |flag: fn(&Usage) -> bool| self.shards.iter().any(flag);
         self.alone = (self.alone || any(|shard| shard.unheard)) && !any(|shard| shard.hears);
@@ -135,7 +137,7 @@ impl Accounts {
         let for_viewers = after_trunks - copies.from_viewers;
 
         let claims = self.sum(|shard| shard.claims);
-        let firm = claims + self.trunks(Ceiling::Recording) + copies.steady;
+        let firm = claims + firm_trunks + copies.steady;
         let handover = self.worst_handover();
         Summary {
             committed: firm.max(claims + trunks),

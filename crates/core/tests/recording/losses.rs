@@ -93,3 +93,71 @@ fn a_long_rescue_stops_claiming_egress_and_a_new_loss_claims_it_again() {
     studio.run(3.0);
     assert!(is_hurrying(&studio, 0));
 }
+
+/// Both relays are wiped, the second too soon for anything to be copied from it.
+#[test]
+fn the_camera_sends_again_saved_frames_that_every_relay_has_lost() {
+    let mut studio = Studio::new(2);
+    studio.run(20.0);
+    studio.grant(Rate::mbps(0.01));
+    for relay in [1, 0] {
+        studio.wipe(relay);
+        studio.start(relay);
+        studio.run(3.0);
+    }
+    studio.grant(Rate::mbps(100.0));
+    studio.run(3.0);
+    studio.finish();
+    assert_eq!(studio.verify().present, (0..studio.frames).into());
+}
+
+#[test]
+fn with_the_cameras_help_a_rescue_on_thin_egress_never_stops_saving_for_two_seconds() {
+    let mut studio = Studio::new(2);
+    studio.helping = true;
+    studio.run(30.0);
+    let earlier = studio.saved();
+    studio.wipe(1);
+    studio.trunk = false;
+    studio.run(2.0);
+    studio.start(1);
+    studio.grant(THIN);
+    for _ in 0..4 {
+        let saved = studio.saved().len();
+        studio.run(2.0);
+        assert!(studio.saved().len() > saved);
+    }
+    assert_eq!(earlier.without(&studio.on_disk(1)), FrameSet::default());
+}
+
+#[test]
+fn a_third_holder_that_is_far_behind_first_gets_the_chains_that_it_would_need_as_a_home() {
+    let mut studio = Studio::new(3);
+    studio.kill(2);
+    studio.run(30.0);
+    studio.start(2);
+    studio.grant(THIN * 2.0);
+    studio.run(3.0);
+    let chains = FrameSet::from(studio.frames - 30..studio.frames - 15);
+    assert_eq!(chains.without(&studio.on_disk(2)), FrameSet::default());
+    assert!(studio.on_disk(2).len() < studio.frames as usize / 2);
+}
+
+#[test]
+fn both_holders_restore_third_copies_and_say_for_a_while_what_is_exposed() {
+    let exposed = |studio: &Studio| {
+        studio.relays[0].recorder.as_ref().unwrap().needed_egress().exposed_bytes / 4000
+    };
+    let mut studio = Studio::new(4);
+    studio.run(60.0);
+    studio.finish();
+    studio.grant(THIN);
+    studio.wipe(if studio.on_disk(2).is_empty() { 3 } else { 2 });
+    studio.run(3.0);
+    assert!((1300..1500).contains(&exposed(&studio)), "{}", exposed(&studio));
+    studio.run(15.0);
+    assert_eq!(exposed(&studio), 0);
+    // One holder alone could have copied 520 at most.
+    let copied = studio.on_disk(2).len() + studio.on_disk(3).len();
+    assert!(copied > 700, "{copied}");
+}

@@ -96,6 +96,8 @@ pub struct Studio {
     pub uplink: bool,
     /// Whether they reach the second home by the live path.
     pub trunk: bool,
+    /// Whether the uplink has room for what the second home lacks.
+    pub helping: bool,
     pub frames: Frame,
     pub key: Key,
     /// Events on the connections that relay 0 has dialled.
@@ -156,6 +158,7 @@ impl Studio {
             filming: true,
             uplink: true,
             trunk: true,
+            helping: false,
             redundancy: Redundancy::Three,
             frames: 0,
             received_by_first: 0,
@@ -189,7 +192,7 @@ impl Studio {
     /// The camera ends its take, and is given time to.
     pub fn finish(&mut self) {
         self.filming = false;
-        self.saver.as_mut().unwrap().finish();
+        self.saver.as_mut().unwrap().finish(self.now);
         self.run(1.0);
         assert!(self.saver.as_ref().unwrap().is_done());
     }
@@ -350,9 +353,10 @@ impl Studio {
             }
             self.frames += 1;
         }
-        sent.extend(
-            saver.overdue(self.now, STEP, 20_000).into_iter().map(|unit| (self.homes[0], unit)),
-        );
+        for (index, &home) in self.homes.iter().enumerate().take(if self.helping { 2 } else { 1 }) {
+            let backlog = saver.backlog(self.now, index, STEP, 20_000);
+            sent.extend(backlog.into_iter().map(|unit| (home, unit)));
+        }
         for (home, unit) in sent.into_iter().filter(|_| self.uplink) {
             if let Some(recorder) = &mut self.relays[home].recorder {
                 recorder.record(self.now, self.key.call.clone(), unit);

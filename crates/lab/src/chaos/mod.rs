@@ -64,8 +64,10 @@ impl Trial {
     pub fn run(&self, folder: Option<&Path>) -> io::Result<Verdict> {
         let history = sim::run(&self.cast, &self.options, |_| {});
         let stalls = stalls::counts(&self.cast, &history);
+        let limit = (self.cast.scenario.seed >= FIRST_CROWD_SEED).then_some(crowds::LONGEST_PAUSE);
+        let pauses = limit.map(|limit| ("paused", stalls::pauses(&self.cast, &history, limit)));
         let report = crate::judge::judge(&self.cast, history.run, &history.viewers, folder)?;
-        let counts = report.violations.counts().into_iter().chain(stalls);
+        let counts = report.violations.counts().into_iter().chain(stalls).chain(pauses);
         let wrong = counts.filter(|&(_, count)| count > 0);
         Ok(Verdict {
             wrong: wrong.map(|(name, count)| format!("{name} {count}")).collect(),

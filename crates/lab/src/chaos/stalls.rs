@@ -17,6 +17,17 @@ pub fn counts(cast: &Cast, history: &History) -> [(&'static str, u64); 2] {
     [("unanswered", unanswered.count() as u64), ("unsaved", unsaved.count() as u64)]
 }
 
+/// How often a camera had no frame saved for longer than `limit`, between its first and the end.
+pub fn pauses(cast: &Cast, history: &History, limit: Span) -> u64 {
+    let end = cast.scenario.end();
+    let of_camera = |log: &CameraLog| {
+        let saves = log.saved.iter().map(|saved| saved.at).filter(|&at| at < end);
+        let saves: Vec<_> = saves.chain([end]).collect();
+        saves.windows(2).filter(|pair| pair[1] - pair[0] > limit).count() as u64
+    };
+    history.run.cameras.iter().map(of_camera).sum()
+}
+
 fn is_unanswered(cast: &Cast, history: &History, log: &ViewerLog) -> bool {
     let viewer = cast.viewers[log.viewer()];
     let camera = &history.run.cameras[viewer.call];

@@ -45,6 +45,13 @@ fn trials_that_once_froze_a_viewer_pass() {
     }
 }
 
+/// The last two relays are wiped 13 s apart, and their egress cannot carry the take in between.
+#[test]
+fn a_trial_that_only_the_cameras_help_can_pass_loses_nothing() {
+    let verdict = Trial::new(FIRST_RARE_SEED + 10_209, None).run(None).unwrap();
+    assert_eq!(verdict.report.violations.saved_lost, 0);
+}
+
 #[test]
 fn a_crowd_that_comes_before_the_first_keyframe_is_not_all_let_in() {
     let Verdict { report, wrong } = Trial::new(FIRST_CROWD_SEED + 3220, None).run(None).unwrap();

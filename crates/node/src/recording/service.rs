@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicI64, AtomicUsize, Ordering::Relaxed};
 
 use crossbeam_channel::Sender;
 use panorelay_core::call::CallName;
@@ -41,6 +41,7 @@ struct Egress {
     urgent: SharedRate,
     pressing: SharedRate,
     steady: SharedRate,
+    exposed_bytes: AtomicUsize,
     /// 0 until it is known.
     granted: SharedRate,
     /// The sum of every shard's part.
@@ -49,13 +50,19 @@ struct Egress {
 
 impl Egress {
     fn need(&self) -> Need {
-        Need { urgent: self.urgent.get(), pressing: self.pressing.get(), steady: self.steady.get() }
+        Need {
+            urgent: self.urgent.get(),
+            pressing: self.pressing.get(),
+            steady: self.steady.get(),
+            exposed_bytes: self.exposed_bytes.load(Relaxed),
+        }
     }
 
     fn set_need(&self, need: Need) {
         self.urgent.set(need.urgent);
         self.pressing.set(need.pressing);
         self.steady.set(need.steady);
+        self.exposed_bytes.store(need.exposed_bytes, Relaxed);
     }
 }
 

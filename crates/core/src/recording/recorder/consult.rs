@@ -77,8 +77,8 @@ impl Recorder {
         }
     }
 
-    /// A take's partners, those first that are best given a copy: the camera's pair, earlier
-    /// holders, then witnesses. A relay that is only a witness itself has none.
+    /// A take's partners, those first that are best given a copy: the camera's pair, then
+    /// earlier holders and witnesses as the camera would choose among them. A relay that is only a witness itself has none.
     pub(super) fn partners_of(&mut self, key: &Key) -> Vec<RelayId> {
         let tape = self.tapes.get_mut(key);
         let Some(tape) = tape.filter(|tape| tape.has_something()) else { return Vec::new() };
@@ -107,6 +107,9 @@ impl Recorder {
                 partners.push(relay);
             }
         }
+        let rank = |relay| tape.candidates.iter().position(|&it| it == relay).unwrap_or(CANDIDATES);
+        partners
+            .sort_by_key(|&relay| (!manifest.pair.relays.contains(&relay)).then(|| rank(relay)));
         partners
     }
 

@@ -1,10 +1,15 @@
 //! Which copies go first, and how much egress they call for.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
 use super::Recorder;
+use super::rescue::Rescue;
 use super::tape::Tape;
 use crate::member::RelayId;
 use crate::quantity::{Rate, Span, Time};
 use crate::recording::{FrameSet, Key};
+use crate::unit::Frame;
 
 /// The window bounds how long a live frame's sync waits behind copies at the partner, and still
 /// moves 2 Gbit/s if a confirmation takes 130 ms. The next failure may come ten seconds after the
@@ -24,13 +29,15 @@ const HURRY_FOR: Span = Span::ms(15_000);
 const CATCH_UP: f64 = 4.0;
 const SPARE_CATCH_UP: f64 = 1.2;
 /// Saving new frames goes before a rescue only while that can still end this soon after the loss was
-/// noticed, which leaves half of the time until the next failure to spare.
-const RESCUED_WITHIN: Span = Span::ms(4000);
+/// noticed, which leaves two seconds to spare before the next failure.
+const RESCUED_WITHIN: Span = Span::ms(6500);
 /// And again if it could not end within [`HURRY_FOR`] anyway, even at this many times the present
 /// rate: a rescue of hours must not stop all saving.
 const HOPE: f64 = 1.5;
 /// Saving also goes first if it cannot take more than this share of the egress.
-const LIVE_SHARE: f64 = 0.1;
+const LIVE_SHARE: f64 = 0.25;
+/// Copying the newest frames of a running take more slowly than they come leaves holes without end.
+const MAX_HOLES: usize = 32;
 
 /// The egress that a recorder needs even if live tiles must make way. Mostly none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -41,6 +48,8 @@ pub struct Need {
     pub pressing: Rate,
     /// For third copies of running takes.
     pub steady: Rate,
+    /// After a loss, the most that the next one could leave it to rescue.
+    pub exposed_bytes: usize,
 }
 
 /// How hard one kind of errand is pressed.
@@ -57,17 +66,28 @@ pub(super) struct Errand {
     key: Key,
     to: RelayId,
     frames: FrameSet,
+    /// Those from this one on go first, the newest first. The rest go oldest first, as a frame is of
+    /// no use without those before it.
+    newest_from: Frame,
     frame_bytes: usize,
     /// The rate at which the take grows.
     growth: Rate,
     /// When its latest loss of a copy was noticed.
     lost_at: Time,
+    /// What its camera does of a rescue.
+    help: Rate,
 }
 
 impl Errand {
     pub fn new(tape: &Tape, to: RelayId, frames: FrameSet) -> Self {
-        let &Tape { ref manifest, frame_bytes, lost_at, .. } = tape;
-        Self { key: manifest.key(), to, frames, frame_bytes, growth: tape.growth(), lost_at }
+        let (&Tape { frame_bytes, .. }, &Rescue { lost_at, help, .. }) = (tape, &tape.rescue);
+        let (key, growth) = (tape.manifest.key(), tape.growth());
+        Self { key, to, frames, newest_from: Frame::MAX, frame_bytes, growth, lost_at, help }
+    }
+
+    /// Has the frames from `first` on go first, unless that has left too many holes already.
+    pub fn newest_first(self, first: Frame) -> Self {
+        if self.frames.run_count() > MAX_HOLES { self } else { Self { newest_from: first, ..self } }
     }
 
     /// The rate that would see it done `within` so long.
@@ -79,45 +99,68 @@ impl Errand {
 /// All that there is to copy at one tick.
 #[derive(Default)]
 pub(super) struct Errands {
-    /// What cameras are waiting for.
+    /// What cameras are waiting for: holes among the frames that the live path brings, and what has
+    /// come since that stopped.
+    pub holes: Vec<Errand>,
     pub live: Vec<Errand>,
     /// Second copies of saved frames.
     pub rescue: Vec<Errand>,
     /// Second copies of the frames after those, once the camera has gone. Some may have been saved.
     pub tails: Vec<Errand>,
-    /// Third copies.
-    pub spare: Vec<Errand>,
+    /// Third copies, by the partner that has the second.
+    pub thirds: BTreeMap<RelayId, Thirds>,
     /// What the relay sends second homes, for the takes of which it is the ingest.
     pub growth: Rate,
+}
+
+/// The copying of frames that just this relay and one partner hold.
+#[derive(Default)]
+pub(super) struct Thirds {
+    /// Their size, which is what the partner's loss would leave to be rescued.
+    pub exposed_bytes: usize,
+    /// This relay's own errands.
+    pub own: Vec<Errand>,
+    /// Those that the partner is behind with.
+    pub arrears: Vec<Errand>,
 }
 
 impl Errands {
     /// What lets saving catch up with the cameras.
     fn saving_rate(&self) -> Rate {
-        total(&self.live, |it| it.rate(LIVE.within).min(it.growth * CATCH_UP))
+        let rate = |it: &Errand| it.rate(LIVE.within).min(it.growth * CATCH_UP);
+        total(&self.holes, rate) + total(&self.live, rate)
     }
 
     /// What keeps up the third copies of running takes.
     fn steady_rate(&self) -> Rate {
-        let of_take = |take: &[Errand]| {
-            total(take, |it| it.rate(SPARE.within)).min(take[0].growth * SPARE_CATCH_UP)
-        };
-        self.spare.chunk_by(|a, b| a.key == b.key).map(of_take).sum()
+        let mut takes = BTreeMap::new();
+        for errand in self.thirds.values().flat_map(|thirds| &thirds.own) {
+            let rate: &mut Rate = takes.entry(&errand.key).or_default();
+            *rate = (*rate + errand.rate(SPARE.within)).min(errand.growth * SPARE_CATCH_UP);
+        }
+        takes.into_values().sum()
     }
 
-    /// What gives every frame its second copy, if each errand has so much `time`.
-    fn rescue_rate(&self, time: impl Fn(&Errand) -> Span) -> Rate {
-        let rate = |errand: &Errand| errand.rate(time(errand));
+    /// What soon gives every frame its second copy.
+    fn rescue_rate(&self) -> Rate {
+        let rate = |errand: &Errand| errand.rate(RESCUE.within);
         total(&self.rescue, rate) + total(&self.tails, rate)
     }
 
-    /// What ends the rescue in time. Nothing if that is hopeless for a recorder that may send `rate`.
+    /// What ends the rescue in time, beside the cameras' help. Nothing if, for a recorder that may send
+    /// `rate`, that is hopeless or would gain little from stopping new frames.
     fn timely_rate(&self, now: Time, rate: Rate) -> Rate {
-        let barely = self.rescue_rate(|it| (it.lost_at + HURRY_FOR - now).max(RESCUE.within));
-        if barely >= (rate + self.growth) * HOPE {
+        let ending = |errands, after: Span, least: Span| {
+            let rate = |it: &Errand| it.rate((it.lost_at + after - now).max(least));
+            total(errands, |it| (rate(it) - it.help).max(Rate::ZERO))
+        };
+        let barely = ending(&self.rescue, HURRY_FOR, RESCUE.within);
+        let saving = self.growth.max(total(&self.live, |errand| errand.growth));
+        if barely >= (rate + self.growth) * HOPE || saving <= rate * LIVE_SHARE {
             return Rate::ZERO;
         }
-        self.rescue_rate(|it| (it.lost_at + RESCUED_WITHIN - now).max(Span::ms(1)))
+        let timely = |errands| ending(errands, RESCUED_WITHIN, Span::ms(1));
+        timely(&self.rescue) + timely(&self.tails)
     }
 }
 
@@ -132,17 +175,41 @@ pub(super) struct Hurry {
     /// What the frames called for at the last tick.
     called_for: Rate,
     until: Time,
+    /// The most that it has been granted meanwhile.
+    best: Rate,
 }
 
 impl Hurry {
-    fn update(&mut self, now: Time, called_for: Rate) -> Rate {
+    fn update(&mut self, now: Time, called_for: Rate, granted: Rate) -> Rate {
         // Only a new loss makes more of them, and it starts the time afresh.
         if called_for > std::mem::replace(&mut self.called_for, called_for) {
             (self.rate, self.until) = (self.rate.max(called_for), now + HURRY_FOR);
         } else if called_for == Rate::ZERO || now >= self.until {
             self.rate = Rate::ZERO;
         }
+        self.best = if self.rate > Rate::ZERO { self.best.max(granted) } else { granted };
         self.rate
+    }
+}
+
+/// What the next loss would leave to be rescued, for [`HURRY_FOR`] after each.
+#[derive(Debug, Default)]
+pub(super) struct Exposure {
+    bytes: usize,
+    until: Time,
+}
+
+impl Exposure {
+    fn update(&mut self, now: Time, errands: &Errands) -> usize {
+        let can_copy = |it: &&Thirds| !it.own.is_empty() || !it.arrears.is_empty();
+        let bytes =
+            errands.thirds.values().filter(can_copy).map(|it| it.exposed_bytes).max().unwrap_or(0);
+        // New frames add a little at every tick, and only a loss adds much.
+        if bytes > self.bytes + self.bytes / 8 {
+            self.until = now + HURRY_FOR;
+        }
+        self.bytes = bytes;
+        if now < self.until { bytes } else { 0 }
     }
 }
 
@@ -150,23 +217,27 @@ impl Recorder {
     /// Orders as many copies as there is room for, and works out what egress they need.
     pub(super) fn copy(&mut self, now: Time, errands: Errands) {
         let rate = self.outbox.rate;
-        let hurried = self.hurry.update(now, errands.rescue_rate(|_| RESCUE.within));
-        let timely = errands.timely_rate(now, rate);
+        let hurried = self.hurry.update(now, errands.rescue_rate(), rate);
+        let timely = errands.timely_rate(now, self.hurry.best);
         self.need = Need {
             urgent: hurried + errands.saving_rate(),
             pressing: timely.min(hurried),
             steady: errands.steady_rate(),
+            exposed_bytes: self.exposure.update(now, &errands),
         };
 
         // A camera can send its frames again, so when egress is short it is the one to wait.
-        let Errands { live, rescue, tails, spare, .. } = errands;
-        let left_for_saving = (rate - timely).max(rate * LIVE_SHARE);
-        let is_short = total(&live, |errand| errand.growth) > left_for_saving;
+        let Errands { holes, live, rescue, tails, thirds, .. } = errands;
+        let is_short = total(&live, |errand| errand.growth) > rate - timely;
         let order = if is_short && self.need.pressing > Rate::ZERO {
             vec![(rescue, RESCUE), (tails, RESCUE), (live, SPARE)]
         } else {
-            vec![(live, LIVE), (rescue, RESCUE), (tails, RESCUE), (spare, SPARE)]
+            let mut thirds: Vec<_> = thirds.into_values().collect();
+            thirds.sort_by_key(|thirds| Reverse(thirds.exposed_bytes));
+            let thirds = thirds.into_iter().flat_map(|it| [(it.own, SPARE), (it.arrears, SPARE)]);
+            [(live, LIVE), (rescue, RESCUE), (tails, RESCUE)].into_iter().chain(thirds).collect()
         };
+        self.run_in_turn(now, holes, &LIVE);
         for (errands, pace) in order {
             self.run_in_turn(now, errands, &pace);
         }
@@ -182,10 +253,9 @@ impl Recorder {
         }
     }
 
-    /// Orders the oldest frame that is not under way, as the later ones are of no use without it.
-    /// False if there is none, or no room.
+    /// Orders the next frame that is not under way. False if there is none, or no room.
     fn run(&mut self, now: Time, errand: &Errand, pace: &Pace) -> bool {
-        let &Errand { ref key, to, ref frames, frame_bytes: bytes, .. } = errand;
+        let &Errand { ref key, to, ref frames, newest_from, frame_bytes: bytes, .. } = errand;
         if self.outbox.backlog() > pace.backlog {
             return false;
         }
@@ -194,7 +264,9 @@ impl Recorder {
         if !partner.has_room(pace.window_bytes.min(self.outbox.rate.bytes_in(UNCONFIRMED))) {
             return false;
         }
-        let next = frames.iter().find(|&frame| partner.launch(now, key, frame, bytes));
+        let newest = frames.iter().rev().take_while(|&frame| frame >= newest_from);
+        let next =
+            newest.chain(frames.iter()).find(|&frame| partner.launch(now, key, frame, bytes));
         self.requests.extend(next.and_then(|frame| self.outbox.order(conn, (key, frame), bytes)));
         next.is_some()
     }

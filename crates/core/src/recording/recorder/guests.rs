@@ -18,6 +18,9 @@ const MAX_GUESTS: usize = 4096;
 const MAX_TAKES: usize = 1 << 19;
 /// A guest that has shown no right by then is sent away.
 const GREET_WITHIN: Span = Span::ms(10_000);
+/// The share of the egress that its reports may take. Only on a relay of a few megabits does that
+/// slow them.
+const REPORT_SHARE: f64 = 0.03;
 /// However little egress there is for reports, a follower has its turn this often.
 const LONGEST_TURN: Span = Span::ms(1000);
 /// Twice what a reader keeps under way.
@@ -106,15 +109,16 @@ impl Recorder {
     /// Tells a take's followers whatever has changed since they were last told.
     pub(super) fn report(&mut self, now: Time, key: &Key, net: &mut dyn Net) {
         let Some(tape) = self.tapes.get_mut(key) else { return };
+        let (reports, is_late) = (self.capacity * REPORT_SHARE, self.need.pressing > self.capacity);
         let mut followers = std::mem::take(&mut tape.followers);
         for (&conn, told) in &mut followers {
             if std::mem::replace(&mut told.version, tape.version) != tape.version {
                 Note::Manifest { manifest: tape.manifest.clone() }.send(conn, net);
             }
-            let holding = tape.holding(self.me, conn);
+            let holding = tape.holding(self.me, conn, is_late);
             told.is_owed = told.holding.as_ref() != Some(&holding);
             if told.is_owed && now >= told.next_at {
-                let turn = self.reports.time_for(holding.likely_bytes() * self.guests.len());
+                let turn = reports.time_for(holding.likely_bytes() * self.guests.len());
                 (told.is_owed, told.next_at) = (false, now + turn.min(LONGEST_TURN));
                 told.holding = Some(holding.clone());
                 Note::Holding(holding).send(conn, net);

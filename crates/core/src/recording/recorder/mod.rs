@@ -8,6 +8,7 @@ mod guests;
 mod outbox;
 mod partners;
 mod repair;
+mod rescue;
 mod tape;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use self::commit::Commit;
 pub use self::errand::Need;
-use self::errand::{Errands, Hurry};
+use self::errand::{Errands, Exposure, Hurry};
 use self::guests::Guest;
 use self::outbox::Outbox;
 use self::partners::Partners;
@@ -41,8 +42,6 @@ const STALE_PER_TICK: usize = 256;
 
 /// The share of the relay's egress that it uses until it is told what it may use.
 const FIRST_SHARE: f64 = 0.02;
-/// The share that its reports may take. Only on a relay of a few megabits does that slow them.
-const REPORT_SHARE: f64 = 0.03;
 
 /// What a recorder tells its operator.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,10 +76,11 @@ pub struct Recorder {
     partners: Partners,
     commit: Commit,
     outbox: Outbox,
-    /// The egress for telling followers what it holds.
-    reports: Rate,
+    /// The whole relay's egress.
+    capacity: Rate,
     redundancy: Redundancy,
     hurry: Hurry,
+    exposure: Exposure,
     need: Need,
     requests: Vec<DiskRequest>,
     damaged_frames: u64,
@@ -103,9 +103,10 @@ impl Recorder {
             partners: Partners::default(),
             commit: Commit::default(),
             outbox: Outbox::new(member.capacity * FIRST_SHARE),
-            reports: member.capacity * REPORT_SHARE,
+            capacity: member.capacity,
             redundancy: Redundancy::default(),
             hurry: Hurry::default(),
+            exposure: Exposure::default(),
             need: Need::default(),
             requests: Vec::new(),
             damaged_frames: 0,
@@ -260,8 +261,8 @@ impl Recorder {
             }
             self.note(now, key);
             self.consult_partners(now, key, net);
-            self.report(now, key, net);
             self.plan(now, key, &mut errands);
+            self.report(now, key, net);
         }
         self.copy(now, errands);
         if self.commit.begin_sync() {

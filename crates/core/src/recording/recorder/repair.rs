@@ -8,8 +8,14 @@
 use super::Recorder;
 use super::errand::{Errand, Errands};
 use crate::member::RelayId;
-use crate::quantity::Time;
-use crate::recording::{FrameSet, Key};
+use crate::quantity::{Span, Time};
+use crate::recording::{FrameSet, Holding, Key, MAX_KEPT_BYTES, Wanted};
+use crate::unit::Frame;
+
+/// A new home has heard from most live partners after this long.
+const ANSWERS_WITHIN: Span = Span::ms(200);
+/// Frames this old that lack their third copy are copied by both holders, from opposite ends.
+const ARREARS_AFTER: Span = Span::ms(4000);
 
 /// How many relays a recorder sees to it that each frame is on.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -32,10 +38,11 @@ struct Census {
 impl Recorder {
     /// Adds all the copying that a take calls for.
     pub(super) fn plan(&mut self, now: Time, key: &Key, errands: &mut Errands) {
-        errands.live.extend(self.live_errand(now, key));
+        self.plan_live(now, key, errands);
         let partners = self.partners_of(key);
-        let census = self.census(now, key, &partners);
+        let (census, wanted) = (self.census(now, key, &partners), self.wanted(now, key, &partners));
         let Some(tape) = self.tapes.get_mut(key) else { return };
+        tape.wanted = wanted.unwrap_or_default();
         tape.age(now);
         tape.copying = false;
         if tape.manifest.pair.relays.first() == Some(&self.me) {
@@ -46,40 +53,75 @@ impl Recorder {
         let has_camera = tape.has_camera(now);
         let rescue = self.errand(key, saved, &partners);
         let tail = self.errand(key, later, &partners).filter(|_| !has_camera);
-        let mut spare = self.spare_errands(key, shared, &partners);
-
-        let tape = self.tapes.get_mut(key).expect("it was just counted");
-        tape.copying = rescue.is_some() || tail.is_some() || !spare.is_empty();
+        let mut copying = rescue.is_some() || tail.is_some();
         errands.rescue.extend(rescue);
         errands.tails.extend(tail);
-        errands.spare.append(&mut spare);
+        if self.redundancy == Redundancy::Three {
+            for shared in shared {
+                copying |= self.plan_third(key, shared, &partners, errands).is_some();
+            }
+        }
+        self.tapes.get_mut(key).expect("it was just counted").copying = copying;
     }
 
-    /// What the other relay of the camera's pair lacks, though the live path should have brought
+    /// Adds what the other relay of the camera's pair lacks, though the live path should have brought
     /// it: frames lost on the way, and the ancestors that a new holder needs.
-    fn live_errand(&self, now: Time, key: &Key) -> Option<Errand> {
+    fn plan_live(&self, now: Time, key: &Key, errands: &mut Errands) -> Option<()> {
         let tape = self.tapes.get(key)?;
         let from = tape.session.as_ref()?.from;
         let pair = &tape.manifest.pair.relays;
         let &to = pair.iter().find(|&&relay| relay != self.me && pair.contains(&self.me))?;
-        let frames = tape.ripe(now).since(from).without(&self.answer(key, to)?.has());
-        let is_due = !frames.is_empty() && self.partners.get(to)?.is_willing();
-        is_due.then(|| Errand::new(tape, to, frames))
+        let has = self.answer(key, to)?.has();
+        let frames = tape.ripe(now).since(from).without(&has);
+        self.partners.get(to).filter(|partner| partner.is_willing())?;
+        let errand = |frames: FrameSet| (!frames.is_empty()).then(|| Errand::new(tape, to, frames));
+        errands.holes.extend(errand(frames.before(has.end())));
+        errands.live.extend(errand(frames.since(has.end())));
+        Some(())
     }
 
-    /// The third copies that are this relay's to make, of frames `shared` with one partner each.
-    fn spare_errands(
+    /// What to ask of the take's camera, if this relay is one of its homes. A partner that has yet to
+    /// answer counts for nothing: asking in vain costs only uplink.
+    fn wanted(&self, now: Time, key: &Key, partners: &[RelayId]) -> Option<Wanted> {
+        let tape = self.tapes.get(key)?;
+        tape.session.as_ref().filter(|session| now - session.since >= ANSWERS_WITHIN)?;
+        let mut lost = tape.manifest.saved.without(&tape.held).without(&tape.coming);
+        let mut single = FrameSet::default();
+        for has in partners.iter().filter_map(|&relay| self.answer(key, relay)).map(Holding::has) {
+            single = single.without(&has);
+            single.add(&lost.common(&has));
+            lost = lost.without(&has);
+        }
+        Some(Wanted { lost, single })
+    }
+
+    /// Adds the third copies of `frames` that just this relay and `other` hold. None if it makes none.
+    fn plan_third(
         &self,
         key: &Key,
-        shared: Vec<(RelayId, FrameSet)>,
+        (other, frames): (RelayId, FrameSet),
         partners: &[RelayId],
-    ) -> Vec<Errand> {
-        let errand = |(other, frames)| {
-            let rest: Vec<_> = partners.iter().copied().filter(|&relay| relay != other).collect();
-            self.errand(key, frames, &rest)
-        };
-        let mine = shared.into_iter().filter(|&(other, _)| self.makes_third(key, other));
-        mine.filter_map(errand).collect()
+        errands: &mut Errands,
+    ) -> Option<()> {
+        let tape = self.tapes.get(key)?;
+        let thirds = errands.thirds.entry(other).or_default();
+        thirds.exposed_bytes += frames.len() * tape.frame_bytes;
+        let rest: Vec<_> = partners.iter().copied().filter(|&relay| relay != other).collect();
+        // The ingest has enough to send already.
+        let rank = |relay| (Some(&relay) == tape.manifest.pair.relays.first(), relay);
+        if rank(self.me) < rank(other) {
+            // The third holder is the camera's likely next home, and would then need these chains.
+            let chains = tape.session.as_ref().map_or(Frame::MAX, |session| session.from);
+            thirds.own.push(self.errand(key, frames, &rest)?.newest_first(chains));
+        } else {
+            // Those that the camera keeps can wait longest.
+            let kept = MAX_KEPT_BYTES / tape.frame_bytes.max(1);
+            let lately = (ARREARS_AFTER / tape.manifest.take.frame_span()) as usize;
+            let older = |age: usize| frames.before(tape.held.end().saturating_sub(age as Frame));
+            let late = [kept, lately].map(older).into_iter().find(|late| !late.is_empty())?;
+            thirds.arrears.push(self.errand(key, late, &rest)?.newest_first(0));
+        }
+        Some(())
     }
 
     /// None while a partner that may hold frames has yet to answer.
@@ -100,14 +142,6 @@ impl Recorder {
             census.single = census.single.without(&has);
         }
         Some(census)
-    }
-
-    /// Whether this relay, and not `other`, copies what just the two of them hold. The ingest has
-    /// enough to send already.
-    fn makes_third(&self, key: &Key, other: RelayId) -> bool {
-        let ingest = self.tapes.get(key).and_then(|tape| tape.manifest.pair.relays.first());
-        let rank = |relay| (Some(&relay) == ingest, relay);
-        self.redundancy == Redundancy::Three && rank(self.me) < rank(other)
     }
 
     /// Sends frames, if there are any, to the first of `relays` that will have them.

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use super::rescue::Rescue;
 use crate::machine::ConnId;
 use crate::member::RelayId;
 use crate::quantity::{Rate, Span, Time};
 use crate::recording::intake::Intake;
-use crate::recording::{FrameSet, Holding, Manifest, RecordedFrame};
+use crate::recording::{FrameSet, Holding, Manifest, RecordedFrame, Wanted};
 use crate::unit::{Frame, Unit};
 
 /// A manifest whose only news is more saved frames is written and passed on this rarely.
@@ -27,6 +28,8 @@ pub(super) struct Session {
     pub conn: ConnId,
     /// The oldest frame that the camera's unsaved frames need.
     pub from: Frame,
+    /// When it began.
+    pub since: Time,
     intake: Intake,
     heard: Time,
 }
@@ -69,15 +72,15 @@ pub(super) struct Tape {
     pub has_tail: bool,
     fresh: VecDeque<(Time, Frame)>,
     pub session: Option<Session>,
+    /// What it asks of the camera.
+    pub wanted: Wanted,
     pub followers: BTreeMap<ConnId, Follower>,
     pub consultations: BTreeMap<RelayId, Consultation>,
     /// The relays that rank first for the call. Empty until needed.
     pub candidates: Vec<RelayId>,
     /// How many frames no partner is known to hold.
     pub lacking_copy: usize,
-    /// How many of those are saved ones, and when they last became more.
-    saved_lacking_copy: usize,
-    pub lost_at: Time,
+    pub rescue: Rescue,
     /// Whether it has frames that are short of copies, and a partner to send them to.
     pub copying: bool,
 }
@@ -98,12 +101,12 @@ impl Tape {
             has_tail: false,
             fresh: VecDeque::new(),
             session: None,
+            wanted: Wanted::default(),
             followers: BTreeMap::new(),
             consultations: BTreeMap::new(),
             candidates: Vec::new(),
             lacking_copy: 0,
-            saved_lacking_copy: 0,
-            lost_at: now,
+            rescue: Rescue::default(),
             copying: false,
         }
     }
@@ -127,12 +130,13 @@ impl Tape {
 
     /// Serves the take's camera, in place of any earlier connection of it.
     pub fn attend(&mut self, now: Time, conn: ConnId, from: Frame) {
-        let intake = self.session.take().map(|session| session.intake);
-        let mut intake = intake.unwrap_or_else(|| Intake::new(&self.manifest.take));
-        intake.remove_below(from);
+        let new = || (Intake::new(&self.manifest.take), now);
+        let (mut intake, since) = self.session.take().map_or_else(new, |it| (it.intake, it.since));
+        let wanted = self.wanted.all();
+        intake.remove_below(from, |frame| wanted.contains(frame));
         self.has_tail = true;
         self.session =
-            (!self.manifest.deleted).then_some(Session { conn, from, intake, heard: now });
+            (!self.manifest.deleted).then_some(Session { conn, from, since, intake, heard: now });
     }
 
     /// Whether the camera is there to keep the frames that are not saved, and to say which are.
@@ -191,10 +195,8 @@ impl Tape {
     pub fn on_census(&mut self, now: Time, single: &FrameSet) -> (FrameSet, FrameSet) {
         let later = single.since(self.manifest.saved.end());
         let saved = single.without(&later);
-        if saved.len() > self.saved_lacking_copy {
-            self.lost_at = now;
-        }
-        (self.lacking_copy, self.saved_lacking_copy) = (single.len(), saved.len());
+        self.lacking_copy = single.len();
+        self.rescue.update(now, &saved, self.frame_bytes, self.growth());
         (saved, later)
     }
 
@@ -253,16 +255,18 @@ impl Tape {
         }
     }
 
-    /// What to tell one follower.
-    pub fn holding(&self, me: RelayId, conn: ConnId) -> Holding {
+    /// What to tell one follower, while the relay's rescues are late or not.
+    pub fn holding(&self, me: RelayId, conn: ConnId, is_late: bool) -> Holding {
         let session = self.session.as_ref().filter(|session| session.conn == conn);
-        let unfinished = session.into_iter().flat_map(|session| session.intake.unfinished());
+        let unfinished = session.into_iter().flat_map(|it| it.intake.unfinished(it.from));
         Holding {
             relay: me,
             key: self.manifest.key(),
             held: self.held.since(session.map_or(0, |session| session.from)),
             coming: self.coming.clone(),
             unfinished: unfinished.take(Holding::MAX_UNFINISHED).collect(),
+            wanted: session.map(|_| self.wanted.clone()).unwrap_or_default(),
+            late: is_late && session.is_some(),
             erased: self.erased,
         }
     }

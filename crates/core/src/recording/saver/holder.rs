@@ -45,8 +45,15 @@ impl Holder {
         self.holding.as_ref().map(|holding| holding.held.clone()).unwrap_or_default()
     }
 
+    /// Its latest word, unless it would take no frames.
+    pub fn willing(&self) -> Option<&Holding> {
+        self.holding.as_ref().filter(|_| !self.refusing)
+    }
+
     pub fn on_holding(&mut self, now: Time, holding: Holding) {
-        if !holding.held.without(&self.held()).is_empty() {
+        let wants = |holding: &Holding| holding.wanted.all().len();
+        let is_rescued = self.holding.as_ref().is_some_and(|old| wants(&holding) < wants(old));
+        if is_rescued || !holding.held.without(&self.held()).is_empty() {
             self.moved = now;
         }
         self.holding = Some(holding);
@@ -71,6 +78,12 @@ impl Holder {
             Note::Hello(greeting.clone()).send(conn, net);
         }
         self.conn
+    }
+
+    pub fn redial(&mut self, now: Time, greeting: &Greeting, net: &mut dyn Net) {
+        self.hang_up(net);
+        (self.heard, self.moved) = (now - REDIAL, now);
+        self.reach(now, greeting, net);
     }
 
     pub fn hang_up(&mut self, net: &mut dyn Net) {

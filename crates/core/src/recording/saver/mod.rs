@@ -1,5 +1,7 @@
-//! The camera's side of recording: it keeps each frame until two relays have synced it.
+//! The camera's side of recording: it keeps each frame until two relays have synced it, and then for
+//! as long as it has room, in case they lose it.
 
+mod backlog;
 mod holder;
 mod spool;
 
@@ -7,8 +9,8 @@ use std::sync::Arc;
 
 use self::holder::Holder;
 use self::spool::Spool;
-pub use self::spool::{MAX_UNSAVED, MAX_UNSAVED_BYTES};
-use super::{FrameSet, Greeting, Holding, Manifest, Note, Pair};
+pub use self::spool::{MAX_KEPT_BYTES, MAX_UNSAVED};
+use super::{Greeting, Manifest, Note, Pair};
 use crate::access::{Right, Ticket};
 use crate::call::CallName;
 use crate::camera::Output;
@@ -19,9 +21,6 @@ use crate::take::Take;
 use crate::unit::{Frame, Unit};
 use crate::wire::Message;
 
-/// A unit that the ingest still lacks this much more than a round trip after it was sent is not
-/// on its way. It allows for the trunk's own resending and for the recorder's tick.
-const RESEND_AFTER: Span = Span::ms(250);
 /// How often holders hear how far saving has come.
 const TELL_EVERY: Span = Span::ms(250);
 /// Changing a home costs viewers a moment of sharpness, and may not help. So after each change
@@ -41,7 +40,8 @@ pub struct Saver {
     /// The ingest first.
     holders: Vec<Holder>,
     told: Time,
-    finished: bool,
+    /// Once the take has ended, until when it will stay for a rescue.
+    stays_until: Option<Time>,
     /// Whether nothing more of this take can ever be saved.
     abandoned: bool,
     /// When it last asked for another home, and how long it must then wait.
@@ -61,7 +61,7 @@ impl Saver {
             manifest: Manifest::new(call, take),
             holders: Vec::new(),
             told: now,
-            finished: false,
+            stays_until: None,
             abandoned: false,
             objected_at: now - LONGEST_PAUSE,
             pause: Span::ZERO,
@@ -96,6 +96,12 @@ impl Saver {
         }
     }
 
+    /// The camera has had to dial a home anew, so the connection to its recorder is likely dead too.
+    pub fn redial(&mut self, now: Time, home: RelayId, net: &mut dyn Net) {
+        let holder = self.holders.iter_mut().find(|holder| holder.relay == home);
+        holder.into_iter().for_each(|holder| holder.redial(now, &self.greeting, net));
+    }
+
     /// Takes in a unit that the camera is sending live. Each track's come in order.
     pub fn push(&mut self, now: Time, unit: &Arc<Unit>) {
         if !self.abandoned {
@@ -104,29 +110,11 @@ impl Saver {
         }
     }
 
-    /// Units that the ingest should have had by now, oldest first, up to about `room_bytes`.
-    /// The camera sends them behind everything live.
-    pub fn overdue(&mut self, now: Time, round_trip: Span, room_bytes: usize) -> Vec<Arc<Unit>> {
-        let ingest = self.holders.first().filter(|ingest| !ingest.refusing);
-        let Some(Holding { unfinished, .. }) = ingest.and_then(|it| it.holding.as_ref()) else {
-            return Vec::new();
-        };
-        // Past the last unfinished frame that was listed, there may be more that were not.
-        let horizon = unfinished.get(Holding::MAX_UNFINISHED - 1).map(|last| last.frame);
-        let end = horizon.unwrap_or(Frame::MAX).saturating_add(1).min(self.spool.end());
-        let mut lacking = FrameSet::from(self.spool.oldest_kept()..end);
-        // What either holder has, it gives the other.
-        for holding in self.holders.iter().filter_map(|holder| holder.holding.as_ref()) {
-            lacking = lacking.without(&holding.has());
-        }
-        self.spool.resend(now, (&lacking, unfinished), now - round_trip - RESEND_AFTER, room_bytes)
-    }
-
     /// A home that should make way for another relay, because saving is stuck on it: its disk is
     /// full, failing or out of the camera's reach.
     pub fn objection(&mut self, now: Time) -> Option<RelayId> {
         let [ingest, second] = &mut self.holders[..] else { return None };
-        let from = self.spool.oldest_kept();
+        let from = self.spool.oldest_needed();
         let (at_ingest, at_second) = (ingest.held().since(from), second.held().since(from));
         let stuck = [ingest.is_stuck(now, &at_second), second.is_stuck(now, &at_ingest)];
         let (since, pause) = (now - self.objected_at, self.pause);
@@ -146,9 +134,9 @@ impl Saver {
         self.spool.lag(now)
     }
 
-    /// No more units will come.
-    pub fn finish(&mut self) {
-        self.finished = true;
+    /// No more units will come. It sees the rest saved, and until `stays_until` any rescue too.
+    pub fn finish(&mut self, stays_until: Time) {
+        self.stays_until.get_or_insert(stays_until);
     }
 
     /// Gives up whatever is unsaved, and hangs up.
@@ -188,7 +176,7 @@ impl Saver {
 
     fn enforce_limit(&mut self, now: Time) {
         if let Some(cut) = self.spool.overflow(now) {
-            self.give_up(if self.finished { Frame::MAX } else { cut });
+            self.give_up(if self.stays_until.is_some() { Frame::MAX } else { cut });
         }
     }
 
@@ -199,10 +187,11 @@ impl Saver {
     fn tell(&mut self, now: Time, net: &mut dyn Net) {
         self.told = now;
         self.manifest.settled = self.spool.oldest_unsaved().unwrap_or(self.spool.end());
-        if self.finished && self.spool.oldest_unsaved().is_none() {
+        let may_go = self.stays_until.is_some_and(|until| now >= until || self.rescue_bytes() == 0);
+        if may_go && self.spool.oldest_unsaved().is_none() {
             self.manifest.close(self.spool.end());
         }
-        let from = self.spool.oldest_kept();
+        let from = self.spool.oldest_needed();
         for holder in &mut self.holders {
             if let Some(conn) = holder.reach(now, &self.greeting, net) {
                 Note::Save { manifest: self.manifest.clone(), from }.send(conn, net);

@@ -1,4 +1,5 @@
-//! The frames that a camera keeps: those that are unsaved, and those that their chains need.
+//! The frames that a camera keeps: those that are unsaved, those that their chains need, and as many
+//! saved ones as there is then room for.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,8 +12,10 @@ use crate::unit::{Frame, Unit};
 
 /// The longest that a camera keeps an unsaved frame.
 pub const MAX_UNSAVED: Span = Span::ms(60_000);
-/// The most that it keeps: a little more than that long at 60 Mbit/s.
-pub const MAX_UNSAVED_BYTES: usize = 512 << 20;
+/// The most that it keeps, saved or not: a little more than that long at 60 Mbit/s.
+pub const MAX_KEPT_BYTES: usize = 512 << 20;
+/// What a unit takes besides its bytes, so that tiny ones are bounded too.
+const UNIT_OVERHEAD_BYTES: usize = 128;
 
 #[derive(Debug)]
 struct Kept {
@@ -21,8 +24,14 @@ struct Kept {
     /// For each unit, the keyframe that starts its chain; and the oldest of those.
     roots: Vec<Frame>,
     needs_from: Frame,
-    /// For each unit, when it was last given to the ingest.
+    /// For each unit, when it was last given to a home.
     sent: Vec<Time>,
+}
+
+impl Kept {
+    fn bytes(&self) -> usize {
+        self.whole.bytes() + self.whole.units.len() * UNIT_OVERHEAD_BYTES
+    }
 }
 
 #[derive(Debug)]
@@ -30,6 +39,8 @@ pub(super) struct Spool {
     intake: Intake,
     kept: BTreeMap<Frame, Kept>,
     bytes: usize,
+    /// No frame that is unsaved or yet to come needs one below this.
+    floor: Frame,
     /// Every whole frame so far, and those of them that are neither saved nor given up.
     captured: FrameSet,
     unsaved: FrameSet,
@@ -38,7 +49,7 @@ pub(super) struct Spool {
 impl Spool {
     pub fn new(take: &Take) -> Self {
         let (kept, captured, unsaved) = Default::default();
-        Self { intake: Intake::new(take), kept, bytes: 0, captured, unsaved }
+        Self { intake: Intake::new(take), kept, bytes: 0, floor: 0, captured, unsaved }
     }
 
     /// One more than the newest frame.
@@ -46,8 +57,14 @@ impl Spool {
         self.captured.end()
     }
 
-    pub fn oldest_kept(&self) -> Frame {
-        self.kept.keys().next().copied().unwrap_or(self.end())
+    /// The oldest frame that saving has a use for.
+    pub fn oldest_needed(&self) -> Frame {
+        self.oldest_from(self.floor)
+    }
+
+    /// Those of `frames` that it has.
+    pub fn among(&self, frames: &FrameSet) -> FrameSet {
+        frames.common(&self.captured).since(self.oldest_from(0))
     }
 
     pub fn oldest_unsaved(&self) -> Option<Frame> {
@@ -73,11 +90,15 @@ impl Spool {
         let roots: Vec<_> = whole.units.iter().enumerate().map(root).collect();
         let needs_from = roots.iter().copied().min().unwrap_or_default();
         let (frame, sent) = (whole.frame, vec![now; roots.len()]);
-        self.intake.remove_below(frame);
-        self.bytes += whole.bytes();
-        self.kept.insert(frame, Kept { whole, captured: now, roots, needs_from, sent });
+        self.intake.remove_below(frame, |_| false);
+        let kept = Kept { whole, captured: now, roots, needs_from, sent };
+        self.bytes += kept.bytes();
+        self.kept.insert(frame, kept);
         self.captured.insert(frame);
         self.unsaved.insert(frame);
+        while self.bytes > MAX_KEPT_BYTES && self.oldest_from(0) < self.oldest_needed() {
+            self.drop_below(self.oldest_from(0) + 1);
+        }
     }
 
     /// The promise itself. Given the frames that two relays have both synced, returns those that
@@ -91,7 +112,7 @@ impl Spool {
         self.unsaved = self.unsaved.without(&saved);
         // Frames to come need no more than the newest does.
         let waiting = self.kept.range(self.oldest_unsaved().unwrap_or(self.end().max(1) - 1)..);
-        self.drop_below(waiting.map(|(_, kept)| kept.needs_from).min().unwrap_or_default());
+        self.floor = waiting.map(|(_, kept)| kept.needs_from).min().unwrap_or(0).max(self.floor);
         saved
     }
 
@@ -99,7 +120,7 @@ impl Spool {
     /// spend a thin uplink on frames about to be dropped, and leave no chain whole.
     pub fn overflow(&self, now: Time) -> Option<Frame> {
         let oldest = self.oldest_unsaved()?;
-        let over = self.lag(now) > MAX_UNSAVED || self.bytes > MAX_UNSAVED_BYTES;
+        let over = self.lag(now) > MAX_UNSAVED || self.bytes > MAX_KEPT_BYTES;
         over.then(|| oldest + (self.end() - oldest).div_ceil(2))
     }
 
@@ -113,25 +134,25 @@ impl Spool {
     }
 
     /// The units of `frames` that are not among `unfinished` and were last sent before `sent_before`,
-    /// oldest first, up to about `room_bytes`. They count as sent now.
+    /// in that order, until they have used up `room_bytes`. They count as sent now.
     pub fn resend(
         &mut self,
         now: Time,
-        (frames, unfinished): (&FrameSet, &[Unfinished]),
+        (frames, unfinished): (impl Iterator<Item = Frame>, &[Unfinished]),
         sent_before: Time,
-        mut room_bytes: usize,
+        room_bytes: &mut usize,
     ) -> Vec<Arc<Unit>> {
         let mut units = Vec::new();
-        for frame in frames.iter() {
+        for frame in frames {
             let Some(kept) = self.kept.get_mut(&frame) else { continue };
             let begun = unfinished.iter().find(|begun| begun.frame == frame);
             for (place, (unit, sent)) in kept.whole.units.iter().zip(&mut kept.sent).enumerate() {
-                if room_bytes == 0 {
+                if *room_bytes == 0 {
                     return units;
                 }
                 if *sent <= sent_before && !begun.is_some_and(|begun| begun.has(place)) {
                     *sent = now;
-                    room_bytes = room_bytes.saturating_sub(unit.header.size as usize);
+                    *room_bytes = room_bytes.saturating_sub(unit.header.size as usize);
                     units.push(Arc::clone(unit));
                 }
             }
@@ -139,9 +160,44 @@ impl Spool {
         units
     }
 
+    fn oldest_from(&self, first: Frame) -> Frame {
+        self.kept.range(first..).next().map_or(self.end(), |(&frame, _)| frame)
+    }
+
     fn drop_below(&mut self, floor: Frame) {
         while let Some(oldest) = self.kept.first_entry().filter(|kept| *kept.key() < floor) {
-            self.bytes -= oldest.remove().whole.bytes();
+            self.bytes -= oldest.remove().bytes();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::recording::is_recorded;
+    use crate::sample;
+    use crate::unit::Header;
+
+    /// Adds a frame of just under a hundredth of the limit, which needs no other.
+    fn push(spool: &mut Spool, take: &Take, frame: Frame) {
+        let tracks: Vec<_> = take.tracks().filter(|&track| is_recorded(track)).collect();
+        let size = (MAX_KEPT_BYTES / 100 / tracks.len() - UNIT_OVERHEAD_BYTES) as u32;
+        for track in tracks {
+            let header = Header { size, parent: None, ..sample::unit(track, frame).header };
+            spool.push(Time(0), &Arc::new(Unit::hollow(header)));
+        }
+    }
+
+    #[test]
+    fn saved_frames_are_kept_until_unsaved_ones_need_their_room() {
+        let take = sample::cache(0).take().clone();
+        let (mut spool, all) = (Spool::new(&take), FrameSet::from(0..1000));
+        (0..80).for_each(|frame| push(&mut spool, &take, frame));
+        spool.settle(&all);
+        assert_eq!(spool.among(&all), (0..80).into());
+        (80..170).for_each(|frame| push(&mut spool, &take, frame));
+        assert_eq!((spool.among(&all), spool.overflow(Time(0))), ((70..170).into(), None));
+        (170..190).for_each(|frame| push(&mut spool, &take, frame));
+        assert!(spool.overflow(Time(0)).is_some());
     }
 }
