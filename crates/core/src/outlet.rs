@@ -7,14 +7,17 @@ use crate::cache::Cache;
 use crate::quantity::{Rate, Span, Time};
 use crate::take::Take;
 use crate::trunk::{Priority, Trunk};
-use crate::unit::{Frame, Level, Track, Unit};
+use crate::unit::{Frame, Header, Level, Track, Unit};
 use crate::wire::{Arrivals, Holds};
 
-/// How many of a track's newest units may still be waiting for a parent that is on its way.
+/// How many of a tile's newest units may still be waiting for a parent that is on its way.
 const RECENT_UNITS: usize = 4;
 /// When an ingest dies, those who watch a track have been sent its chain up to about this far back.
 /// The new one gets the rest of that chain last: it may take most of a second on a camera's uplink.
 const VIEWERS_LAG: Span = Span::ms(250);
+
+/// No viewer can still show a frame that is this much older than the newest.
+const OLD_CHAIN: Span = Span::ms(1000);
 
 /// A set of tracks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -84,7 +87,7 @@ pub struct Outlet {
     /// The trunk.
     pub trunk: Trunk,
     /// What the far end last said it holds.
-    pub holds: Holds,
+    holds: Holds,
     selection: Selection,
     /// The tracks that viewers beyond it are being sent.
     watched: Tracks,
@@ -158,9 +161,17 @@ impl Outlet {
         }
     }
 
+    /// Takes in what the far end holds, and sends no more of the base up to there.
+    pub fn on_holds(&mut self, holds: Holds) {
+        self.holds = holds;
+        self.trunk.retain(|unit| !is_spent(&self.holds, &unit.header));
+    }
+
     /// Takes in the far end's feedback.
     pub fn on_arrivals(&mut self, now: Time, arrivals: &Arrivals) {
-        self.trunk.on_arrivals(now, arrivals, |unit| self.selection.includes(unit.header.track));
+        self.trunk.on_arrivals(now, arrivals, |Unit { header, .. }| {
+            self.selection.includes(header.track) && !is_spent(&self.holds, header)
+        });
     }
 
     /// Starts afresh from the newest frame, after an outage. What was missed is too old to show.
@@ -195,10 +206,8 @@ impl Outlet {
     }
 
     fn lacking_for<'c>(&self, last: &Unit, cache: &'c Cache) -> Vec<&'c Arc<Unit>> {
-        let held = self.holds.frames.get(last.header.track.index()).copied().flatten();
-        let held = held.filter(|_| self.holds.take == cache.take().id);
         let chain = cache.chain(last.header.id());
-        let mut lacking: Vec<_> = chain.take_while(|it| Some(it.header.frame) > held).collect();
+        let mut lacking: Vec<_> = chain.take_while(|it| is_news(&self.holds, &it.header)).collect();
         lacking.reverse();
         lacking
     }
@@ -211,8 +220,12 @@ impl Outlet {
     /// Queues a unit, if its track flows.
     pub fn offer(&mut self, now: Time, unit: &Arc<Unit>) {
         let track = unit.header.track;
-        if !self.selection.includes(track) || self.spared.contains(track) {
+        let flows = self.selection.includes(track) && !self.spared.contains(track);
+        if !flows || is_spent(&self.holds, &unit.header) {
             return;
+        }
+        if track == Track::BASE && unit.header.parent.is_none() {
+            self.trunk.retain(|old| !is_superseded(&old.header, &unit.header));
         }
         let priority = match (track.is_essential(), self.watched.contains(track)) {
             (true, _) => Priority::Essential,
@@ -223,11 +236,29 @@ impl Outlet {
     }
 }
 
+/// Whether a unit is newer than the last of its track that the far end can decode.
+fn is_news(holds: &Holds, header: &Header) -> bool {
+    let held = holds.frames.get(header.track.index()).copied().flatten();
+    holds.take != header.take || Some(header.frame) > held
+}
+
+/// Whether it is of the base, and has reached the far end by the other home or been overtaken there.
+fn is_spent(holds: &Holds, header: &Header) -> bool {
+    header.track == Track::BASE && !is_news(holds, header)
+}
+
+/// Whether a unit is part of a chain so old that the far end would rather have the new `keyframe`.
+fn is_superseded(old: &Header, keyframe: &Header) -> bool {
+    old.track == keyframe.track && keyframe.captured - old.captured > OLD_CHAIN
+}
+
 /// What a cache holds.
 pub fn holds(cache: &Cache) -> Holds {
     let is_whole = |id| cache.chain(id).last().is_some_and(|unit| unit.header.parent.is_none());
-    let newest = |track| {
-        let recent = cache.units(track).rev().take(RECENT_UNITS).map(|unit| unit.header.id());
+    let newest = |track: Track| {
+        // To say that none of the base is held would bring its whole chain again, ahead of all else.
+        let most = if track.is_essential() { cache.reach() as usize } else { RECENT_UNITS };
+        let recent = cache.units(track).rev().take(most).map(|unit| unit.header.id());
         recent.into_iter().find(|&id| is_whole(id)).map(|id| id.frame)
     };
     let frames = (0..cache.take().track_count() as u16).map(Track).map(newest).collect();
@@ -249,6 +280,16 @@ mod tests {
         assert_eq!(outlet.trunk.waiting(Priority::Essential), chain.iter().sum::<u32>() as usize);
         assert!(outlet.trunk.waiting(Priority::Watched) > 0);
         assert_eq!(outlet.trunk.waiting(Priority::Live), 0);
+    }
+
+    #[test]
+    fn the_base_that_the_far_end_has_had_from_the_other_home_is_not_sent() {
+        let mut outlet = Outlet::new(Time(0), Rate::mbps(100.0));
+        outlet.select(Time(0), Selection::BASE, &sample::cache(39));
+        outlet.on_holds(holds(&sample::cache(38)));
+        outlet.offer(Time(0), &Arc::new(sample::unit(Track::BASE, 0)));
+        let newest = sample::unit(Track::BASE, 39).header.size as usize;
+        assert_eq!(outlet.trunk.waiting(Priority::Essential), newest);
     }
 
     #[test]

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use crate::hop::{Assembler, BadUnit, Receiver, Run, Sender};
 use crate::machine::{ConnId, Net};
 use crate::quantity::{Rate, Span, Time};
-use crate::unit::{Track, Unit};
+use crate::unit::{Frame, Header, Track, Unit};
 use crate::wire::{Arrivals, Datagram, Fragment, Media};
 
 /// A live unit that has waited this long is of no use to any viewer, even as part of a chain.
@@ -23,6 +23,8 @@ const BLIND_FOR: Span = Span::ms(100);
 const FASTEST_GROWTH: f64 = 1.5;
 const PROVEN_AFTER: Span = Span::ms(200);
 const PROOF_FADE: f64 = 0.7;
+/// A unit that is late by more frames than this is part of an old chain, and was not merely repaired.
+const OVERTAKEN_BY: Frame = 32;
 /// An inlet reports this soon after a packet, or after this many.
 const REPORT_AFTER: Span = Span::ms(10);
 const REPORT_PACKETS: usize = Arrivals::MAX_PACKETS / 3;
@@ -79,6 +81,17 @@ impl Queue {
         self.runs.push_front(run);
     }
 
+    /// Queues a unit ahead of those that may depend on it. They came first if part of it was lost
+    /// on its way here.
+    fn push_in_order(&mut self, run: Run<Parcel>) {
+        let Header { track, frame, .. } = run.unit.unit.header;
+        let later = frame.saturating_add(1)..=frame.saturating_add(OVERTAKEN_BY);
+        let is_later = |it: &Header| it.track == track && later.contains(&it.frame);
+        let place = self.runs.iter().position(|it| is_later(&it.unit.unit.header));
+        self.bytes += run.len as usize;
+        self.runs.insert(place.unwrap_or(self.runs.len()), run);
+    }
+
     fn pop(&mut self, most: usize) -> Option<Run<Parcel>> {
         let first = self.runs.front_mut()?;
         let len = first.len.min(most.try_into().unwrap_or(u32::MAX));
@@ -121,7 +134,11 @@ impl Trunk {
     /// Queues a unit.
     pub fn push(&mut self, now: Time, unit: Arc<Unit>, priority: Priority) {
         let (queue, len) = (&mut self.queues[priority as usize], unit.header.size);
-        queue.push_back(Run { unit: Parcel { unit, priority, pushed: now }, offset: 0, len });
+        let run = Run { unit: Parcel { unit, priority, pushed: now }, offset: 0, len };
+        match priority {
+            Priority::Essential => queue.push_in_order(run),
+            _ => queue.push_back(run),
+        }
         while queue.bytes > MAX_WAITING_BYTES {
             queue.pop(usize::MAX);
         }
@@ -314,6 +331,16 @@ mod tests {
             sent += trunk.wake(Time(ms * 1000), ConnId(0), &mut wire);
         }
         (trunk, wire, sent)
+    }
+
+    #[test]
+    fn a_late_unit_of_the_base_goes_before_newer_ones_but_an_old_chain_does_not() {
+        let mut trunk = Trunk::new(Time(0), RATE);
+        for frame in [85, 88, 84, 4] {
+            trunk.push(Time(0), Arc::new(sample::unit(Track::BASE, frame)), Priority::Essential);
+        }
+        let queued = trunk.queues[0].runs.iter().map(|run| run.unit.unit.header.frame);
+        assert_eq!(queued.collect::<Vec<_>>(), [84, 85, 88, 4]);
     }
 
     #[test]

@@ -243,7 +243,7 @@ impl Camera {
                 self.watched = tracks.into_iter().collect();
                 self.homes.iter_mut().for_each(|home| home.outlet.watch(self.watched));
             }
-            Event::Message(Message::Holds(holds)) => self.homes[index].outlet.holds = holds,
+            Event::Message(Message::Holds(holds)) => self.homes[index].outlet.on_holds(holds),
             Event::Message(Message::Alone { alone }) => self.homes[index].alone = alone,
             Event::Message(Message::Leave) => {
                 self.homes[index].told_to_leave(now);

@@ -40,7 +40,7 @@ pub(super) struct Link {
     pub pull: Pull,
     /// The last watched tracks, likewise.
     pub watched: Tracks,
-    /// What the far end has said it holds, until the outlet is told.
+    /// What the far end has said it holds, until there is an outlet to tell.
     pub holds: Option<Holds>,
     /// The far end's, once it has said.
     pub region: Option<String>,
@@ -122,10 +122,17 @@ impl Link {
         if let Some(outlet) = &mut self.outlet {
             outlet.watch(self.watched);
             outlet.trunk.assume(homes.take.base_rate * LEAST_RATE..=Rate::UNLIMITED);
-            self.holds.take().into_iter().for_each(|holds| outlet.holds = holds);
+            self.holds.take().into_iter().for_each(|holds| outlet.on_holds(holds));
             outlet.select(cx.now, selection, cache);
         }
         self.tell_detour(conn, cx);
+    }
+
+    pub fn on_holds(&mut self, holds: Holds) {
+        match &mut self.outlet {
+            Some(outlet) => outlet.on_holds(holds),
+            None => self.holds = Some(holds),
+        }
     }
 
     fn tell_detour(&mut self, conn: ConnId, cx: &mut Context<'_>) {

@@ -62,10 +62,14 @@ impl Links {
         self.open.remove(&conn).map(|link| self.by_relay.remove(&(link.relay, conn)));
     }
 
-    /// Finds the links on which media flows, after a change in what is pulled.
-    pub fn note_flows(&mut self) {
+    /// Finds the links on which media flows, after a change in what is pulled. The first are served
+    /// first, so a home whose base is the spare copy starts from the other end.
+    pub fn note_flows(&mut self, is_spare: bool) {
         self.flowing.clear();
         self.flowing.extend(self.open.iter().filter(|(_, it)| it.flows()).map(|(&conn, _)| conn));
+        if is_spare {
+            self.flowing.reverse();
+        }
     }
 
     pub fn each_flowing(&mut self, mut act: impl FnMut(ConnId, &mut Link)) {

@@ -3,13 +3,15 @@
 use std::sync::Arc;
 
 use super::Anchor;
+use crate::cache::Cache;
 use crate::machine::ConnId;
+use crate::outlet::holds;
 use crate::quantity::{Rate, Span};
 use crate::recording::is_recorded;
 use crate::relay::context::Context;
 use crate::relay::mail::Letter;
-use crate::unit::Unit;
-use crate::wire::{Media, Refusal, misbehaved};
+use crate::unit::{Header, Track, Unit};
+use crate::wire::{Media, Message, Refusal, Want, misbehaved};
 
 /// New units are passed on in batches this far apart: waking a shard costs more than a unit does.
 const BATCH: Span = Span::ms(2);
@@ -19,6 +21,9 @@ const BASE_EXCESS: f64 = 4.0;
 const SOUND_ALLOWANCE: Rate = Rate::mbps(0.5);
 /// How much of that it may send at once.
 pub(super) const BASE_BURST: Span = Span::ms(4000);
+/// Once a unit with this much of the base's rate has come, the homes are told. One that is short of
+/// egress may still have its own copy queued.
+const LARGE_SPAN: Span = Span::ms(200);
 /// The most units kept for a recorder that does not collect them.
 const MAX_RECORDED: usize = 1 << 14;
 
@@ -89,7 +94,17 @@ impl Anchor {
         for &shard in self.audiences.keys() {
             cx.shard.post(shard, Letter::Units(self.call.clone(), units.clone()));
         }
-        self.links.each_flowing(|_, link| {
+        let is_large = |cache: &Cache, Header { track, size, .. }| {
+            track == Track::BASE && size as usize > cache.take().base_rate.bytes_in(LARGE_SPAN)
+        };
+        let cache = self.cache.as_ref();
+        let held = cache.filter(|it| units.iter().any(|unit| is_large(it, unit.header))).map(holds);
+        self.links.each_flowing(|conn, link| {
+            if let Some(held) =
+                held.as_ref().filter(|_| link.dialled && link.pull.want > Want::Nothing)
+            {
+                cx.net.send(conn, Message::Holds(held.clone()));
+            }
             if let Some(outlet) = &mut link.outlet {
                 units.iter().for_each(|unit| outlet.offer(cx.now, unit));
             }

@@ -253,7 +253,7 @@ impl Anchor {
             Message::Watched { tracks } if !link.dialled => {
                 link.watched = tracks.into_iter().collect();
             }
-            Message::Holds(holds) if !link.dialled => link.holds = Some(holds),
+            Message::Holds(holds) if !link.dialled => link.on_holds(holds),
             Message::Seat { ask, newcomer, wish } => self.on_seat((conn, ask), newcomer, wish, cx),
             Message::Seated { ask, places } => self.on_seated(ask, places, cx),
             Message::Shift(shift) => self.on_shift(shift, cx),

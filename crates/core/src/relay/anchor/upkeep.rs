@@ -83,7 +83,7 @@ impl Anchor {
                 link.ask_for(conn, want, cache, cx);
             }
         }
-        self.links.note_flows();
+        self.links.note_flows(homes.ingest != cx.shard.id());
     }
 
     /// The relays to have dialled: the homes, and as many of the call's best members as it takes

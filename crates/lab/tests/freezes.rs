@@ -1,4 +1,4 @@
-//! Viewers far away that change relay just as their links fall, in a whole simulated cluster.
+//! What comes closest to freezing a viewer, in a whole simulated cluster.
 
 use panorelay_lab::cast::Cast;
 use panorelay_lab::judge::judge;
@@ -43,4 +43,18 @@ fn a_standby_that_takes_up_an_offer_becomes_the_edge() {
         camera = { top_mbps = 6, grid = [4, 2] }
         audience = [{ head = { model = 'still' }, link = { mbps = 3, rtt_ms = 250, loss = 0.005 } }]",
     );
+}
+
+/// This seed draws a keyframe of twice the usual size.
+#[test]
+fn the_frames_that_sharpen_a_huge_keyframe_freeze_nobody() {
+    let still = include_str!("../../../scenarios/audit-still.toml");
+    assert_no_violation(&format!("seed = 1003\n{}", still.replace("fps = 30", "fps = 15")));
+}
+
+/// On these seeds the ingest dies just after a keyframe.
+#[test]
+fn homes_on_thin_egress_share_the_sending_of_a_keyframe() {
+    let thin = include_str!("../../../scenarios/thin.toml");
+    [30, 77, 83].iter().for_each(|seed| assert_no_violation(&format!("seed = {seed}\n{thin}")));
 }
