@@ -252,17 +252,26 @@ fn is_superseded(old: &Header, keyframe: &Header) -> bool {
     old.track == keyframe.track && keyframe.captured - old.captured > OLD_CHAIN
 }
 
-/// What a cache holds.
+/// What a cache holds. Tracks after the last of which it has anything are left out.
 pub fn holds(cache: &Cache) -> Holds {
-    let is_whole = |id| cache.chain(id).last().is_some_and(|unit| unit.header.parent.is_none());
-    let newest = |track: Track| {
-        // To say that none of the base is held would bring its whole chain again, ahead of all else.
-        let most = if track.is_essential() { cache.reach() as usize } else { RECENT_UNITS };
-        let recent = cache.units(track).rev().take(most).map(|unit| unit.header.id());
-        recent.into_iter().find(|&id| is_whole(id)).map(|id| id.frame)
-    };
-    let frames = (0..cache.take().track_count() as u16).map(Track).map(newest).collect();
+    let mut frames: Vec<_> =
+        (0..cache.take().track_count() as u16).map(|track| held(cache, Track(track))).collect();
+    frames.truncate(frames.iter().rposition(Option::is_some).map_or(0, |last| last + 1));
     Holds { take: cache.take().id, frames }
+}
+
+/// The same of the base alone.
+pub fn holds_of_base(cache: &Cache) -> Holds {
+    Holds { take: cache.take().id, frames: vec![held(cache, Track::BASE)] }
+}
+
+/// The newest frame of a track that a cache has with its whole chain.
+fn held(cache: &Cache, track: Track) -> Option<Frame> {
+    let is_whole = |id| cache.chain(id).last().is_some_and(|unit| unit.header.parent.is_none());
+    // To say that none of the base is held would bring its whole chain again, ahead of all else.
+    let most = if track.is_essential() { cache.reach() as usize } else { RECENT_UNITS };
+    let mut recent = cache.units(track).rev().take(most).map(|unit| unit.header.id());
+    recent.find(|&id| is_whole(id)).map(|id| id.frame)
 }
 
 #[cfg(test)]
@@ -290,6 +299,13 @@ mod tests {
         outlet.offer(Time(0), &Arc::new(sample::unit(Track::BASE, 0)));
         let newest = sample::unit(Track::BASE, 39).header.size as usize;
         assert_eq!(outlet.trunk.waiting(Priority::Essential), newest);
+    }
+
+    #[test]
+    fn a_relay_without_tiles_does_not_list_them() {
+        let mut cache = Cache::new(sample::take());
+        cache.insert(Arc::new(sample::unit(Track::BASE, 0)));
+        assert_eq!(holds(&cache).frames, [Some(0)]);
     }
 
     #[test]

@@ -40,6 +40,9 @@ const BURST_OVERHEAD_BYTES: usize = 90;
 const BEHIND_AFTER: Span = Span::ms(50);
 /// It counts as that for this long, or it would be behind again as soon as it had been helped.
 const BEHIND_FOR: Span = Span::ms(250);
+/// What goes round the pacer holds up the bases for no longer than this. A network card has dropped
+/// the rest, as when a stream sends all again that it had queued during an outage.
+const LONGEST_DEBT: Span = Span::ms(100);
 /// No budget stops a shard altogether.
 const SLOWEST: Rate = Rate::mbps(0.01);
 /// Viewers spend less than their caps, so caps may add up to this many times the budget.
@@ -178,7 +181,9 @@ impl Pacer {
     /// Given all that the socket has ever sent, counts what went round the pacer: messages,
     /// answers to reports, handshakes.
     pub fn reconcile(&mut self, now: Time, sent_bytes: u64) {
+        let deepest = self.queue(now).max(LONGEST_DEBT);
         self.count(now, sent_bytes.saturating_sub(self.counted_bytes) as usize);
+        self.queue = self.queue.min(deepest);
         // A burst may be counted a moment before it leaves. Any more is an error of the estimate.
         self.counted_bytes =
             self.counted_bytes.min(sent_bytes + self.rate.bytes_in(BASE_DEPTH) as u64);
@@ -244,6 +249,13 @@ mod tests {
             }
         }
         assert!((0.98..1.03).contains(&(Rate::of(sent, Span::ms(1000)) / BUDGET)));
+    }
+
+    #[test]
+    fn one_flood_round_the_pacer_does_not_stop_the_bases_for_long() {
+        let mut pacer = Pacer::new(Time(0), BUDGET);
+        pacer.reconcile(Time(0), BUDGET.bytes_in(Span::ms(700)) as u64);
+        assert!(!pacer.has_room(Time(50_000)) && pacer.has_room(Time(0) + LONGEST_DEBT));
     }
 
     #[test]

@@ -38,9 +38,10 @@ fn a_full_cluster_outlives_one_failure_after_another() {
 }
 
 /// Two viewers come out of a tunnel to find their relays gone, and one has a thin link to a full relay.
+/// The last two have relays of a few megabits.
 #[test]
 fn trials_that_once_froze_a_viewer_pass() {
-    for seed in [7048, 8789, 9723] {
+    for seed in [7048, 8789, 9723, 6_002_271, 20_000_088] {
         assert_eq!(Trial::new(seed, None).run(None).unwrap().wrong, [""; 0], "seed {seed}");
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::Anchor;
 use crate::cache::Cache;
 use crate::machine::ConnId;
-use crate::outlet::holds;
+use crate::outlet::holds_of_base;
 use crate::quantity::{Rate, Span};
 use crate::recording::is_recorded;
 use crate::relay::context::Context;
@@ -98,7 +98,9 @@ impl Anchor {
             track == Track::BASE && size as usize > cache.take().base_rate.bytes_in(LARGE_SPAN)
         };
         let cache = self.cache.as_ref();
-        let held = cache.filter(|it| units.iter().any(|unit| is_large(it, unit.header))).map(holds);
+        let held = cache
+            .filter(|it| units.iter().any(|unit| is_large(it, unit.header)))
+            .map(holds_of_base);
         self.links.each_flowing(|conn, link| {
             if let Some(held) =
                 held.as_ref().filter(|_| link.dialled && link.pull.want > Want::Nothing)

@@ -170,7 +170,9 @@ impl Anchor {
         let is_second = self.homes.as_ref().is_some_and(|it| it.second == Some(cx.shard.id()));
         let has_tiles =
             self.links.open.values().any(|link| link.dialled && link.pull.want > Want::Base);
-        if let Some(holds) = self.cache.as_ref().filter(|_| is_second && has_tiles).map(holds) {
+        // While the camera's link is out they would pile up, and then all go at once.
+        let is_news = is_second && has_tiles && cx.now - self.advanced <= WATCHED_EVERY;
+        if let Some(holds) = self.cache.as_ref().filter(|_| is_news).map(holds) {
             self.sources.keys().for_each(|&conn| cx.net.send(conn, Message::Holds(holds.clone())));
         }
     }
