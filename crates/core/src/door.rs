@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use crate::machine::{ConnId, Net};
-use crate::quantity::{Span, Time};
+use crate::quantity::{Rate, Span, Time};
 
 /// The next address is tried after this long without a handshake, so that little time is lost
 /// when a link comes back.
@@ -12,8 +12,13 @@ const EAGER_WAIT: Span = Span::ms(150);
 /// thin link with handshakes just as it comes back.
 const HURRIED_WAIT: Span = Span::ms(50);
 const HURRIED_TRIES: usize = 4;
-/// After those it makes two in each [`EAGER_WAIT`], since the first after an outage may go to a dead relay.
-const ANXIOUS_WAIT: Span = Span::ms(75);
+/// After those it makes about two in each [`EAGER_WAIT`], since the first after an outage may go to
+/// a dead relay. They are out of step with QUIC's own repeats, so that those fill the gaps.
+const ANXIOUS_WAIT: Span = Span::ms(65);
+/// A try costs this much each way, as QUIC repeats its handshake. However thin the link, tries are
+/// no further apart than this.
+const TRY_BYTES: usize = 3 * 1200;
+const THRIFTY_WAIT: Span = Span::ms(500);
 /// After this many tries, which take half a minute, the wait is longer. One whose picture has
 /// stopped keeps it up for ten minutes: it may be in a tunnel, where its tries cost no relay anything.
 const EAGER_TRIES: usize = 200;
@@ -40,8 +45,11 @@ pub(crate) struct Door {
     /// The tries since it began knocking, and since it was made.
     turn: usize,
     dials: usize,
-    /// Whether it knocks for a viewer whose picture has stopped.
+    /// How many of the former have shaken hands.
+    opened: usize,
+    /// Whether a picture waits for it, and how often the link then allows.
     hurried: bool,
+    least_wait: Span,
     attempts: Vec<Attempt>,
     next_at: Time,
 }
@@ -51,8 +59,6 @@ struct Attempt {
     conn: ConnId,
     address: SocketAddr,
     dialled: Time,
-    /// Whether it has shaken hands, and has not been used.
-    is_spare: bool,
 }
 
 impl Door {
@@ -63,7 +69,9 @@ impl Door {
             learned: Vec::new(),
             turn: 0,
             dials: 0,
+            opened: 0,
             hurried: false,
+            least_wait: Span::ZERO,
             attempts: Vec::new(),
             next_at: now,
         }
@@ -85,13 +93,13 @@ impl Door {
     /// Starts knocking at `at`, unless it is knocking already.
     pub fn knock(&mut self, at: Time) {
         if self.next_at == Time::NEVER {
-            (self.next_at, self.turn) = (at, 0);
+            (self.next_at, self.turn, self.opened) = (at, 0, 0);
         }
     }
 
-    /// The same, for a viewer whose picture has stopped.
-    pub fn hurry(&mut self, at: Time) {
-        self.hurried = true;
+    /// The same when a picture waits for it, on a link that can `spare` so much for tries.
+    pub fn hurry(&mut self, at: Time, spare: Rate) {
+        (self.hurried, self.least_wait) = (true, spare.time_for(TRY_BYTES).min(THRIFTY_WAIT));
         self.knock(at);
     }
 
@@ -109,14 +117,16 @@ impl Door {
         self.next_at = Time::NEVER;
     }
 
-    /// An attempt has shaken hands, and may or may not be needed.
-    pub fn set_aside(&mut self, conn: ConnId) {
-        self.attempts.iter_mut().for_each(|attempt| attempt.is_spare |= attempt.conn == conn);
+    /// Lets go of an attempt that has shaken hands, and closes any others to the same address.
+    pub fn take(&mut self, conn: ConnId, net: &mut dyn Net) {
+        let address = self.address(conn);
+        let same = self.attempts.extract_if(.., |attempt| Some(attempt.address) == address);
+        same.filter(|attempt| attempt.conn != conn).for_each(|attempt| net.close(attempt.conn));
     }
 
-    /// An attempt that was set aside.
-    pub fn spare(&self) -> Option<ConnId> {
-        Some(self.attempts.iter().find(|attempt| attempt.is_spare)?.conn)
+    /// Whether it was given only one address.
+    pub fn knows_one(&self) -> bool {
+        self.entries.len() == 1
     }
 
     /// Whether a connection is one of its attempts.
@@ -136,12 +146,13 @@ impl Door {
         self.shut(net);
         self.next_at = now + (now - attempt.dialled) + ANSWER_WAIT;
         self.attempts.push(attempt);
+        self.opened += 1;
     }
 
     /// A relay knows of no camera. It may only be cut off, so others are asked, ever less often.
     pub fn be_patient(&mut self, now: Time) {
         let Some(attempt) = self.attempts.first() else { return };
-        let patience = PATIENCE_STEP * self.turn.saturating_sub(1).min(MAX_PATIENCE_STEPS) as f64;
+        let patience = PATIENCE_STEP * self.opened.saturating_sub(1).min(MAX_PATIENCE_STEPS) as f64;
         self.next_at = (attempt.dialled + patience).min(now + PATIENCE_STEP);
     }
 
@@ -159,27 +170,23 @@ impl Door {
         }
         self.next_at = now + self.wait();
         // What was learned is mostly where the party is being answered no longer, so it is tried less.
-        let mut addresses = self.entries.iter().chain(&self.learned).chain(&self.entries);
-        let count = 2 * self.entries.len() + self.learned.len();
+        let given = self.entries.len() * (self.entries.len() + 1);
+        let mut addresses = self.entries.iter().cycle().take(given).chain(&self.learned);
+        let count = given + self.learned.len();
 
         if self.attempts.len() >= MAX_ATTEMPTS {
             net.close(self.attempts.remove(0).conn);
         }
         if let Some(&address) = addresses.nth(self.dials % count.max(1)) {
-            self.attempts.push(Attempt {
-                conn: net.dial(address),
-                address,
-                dialled: now,
-                is_spare: false,
-            });
+            self.attempts.push(Attempt { conn: net.dial(address), address, dialled: now });
             (self.turn, self.dials) = (self.turn + 1, self.dials + 1);
         }
     }
 
     fn wait(&self) -> Span {
         match self.turn {
-            ..HURRIED_TRIES if self.hurried => HURRIED_WAIT,
-            ..ANXIOUS_TRIES if self.hurried => ANXIOUS_WAIT,
+            ..HURRIED_TRIES if self.hurried => HURRIED_WAIT.max(self.least_wait),
+            ..ANXIOUS_TRIES if self.hurried => ANXIOUS_WAIT.max(self.least_wait),
             ..EAGER_TRIES => EAGER_WAIT,
             _ => WEARY_WAIT,
         }
@@ -194,12 +201,36 @@ impl Door {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::sample::Wire;
 
     #[test]
     fn a_viewer_in_a_long_tunnel_keeps_knocking_often_and_a_stranger_tires() {
         let mut door = Door { turn: 1000, ..Door::new(Time(0), Vec::new()) };
         assert_eq!(door.wait(), WEARY_WAIT);
-        door.hurry(Time(0));
-        assert_eq!(door.wait() * 2.0, EAGER_WAIT);
+        door.hurry(Time(0), Rate::UNLIMITED);
+        assert_eq!(door.wait(), ANXIOUS_WAIT);
+    }
+
+    #[test]
+    fn a_viewer_knocks_no_more_often_than_its_link_can_spare() {
+        let mut door = Door::new(Time(0), Vec::new());
+        let mut wait = |mbps| {
+            door.hurry(Time(0), Rate::mbps(mbps));
+            door.wait()
+        };
+        assert_eq!(
+            [wait(1.0), wait(0.144), wait(0.01)],
+            [HURRIED_WAIT, Span::ms(200), THRIFTY_WAIT]
+        );
+    }
+
+    #[test]
+    fn tries_that_were_lost_in_an_outage_make_nobody_patient_with_a_relay_that_is_cut_off() {
+        let (mut door, wire) = (Door::new(Time(0), vec![([10, 0, 0, 1], 1).into()]), &mut Wire(0));
+        (0..50).for_each(|second| door.wake(Time(second * 1_000_000), wire));
+        let now = Time(49_100_000);
+        door.opened(now, door.attempts.last().unwrap().conn, wire);
+        door.be_patient(now);
+        assert!(door.deadline() <= now);
     }
 }

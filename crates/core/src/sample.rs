@@ -52,7 +52,7 @@ pub struct Wire(pub usize);
 
 impl Net for Wire {
     fn dial(&mut self, _: SocketAddr) -> ConnId {
-        unreachable!()
+        ConnId(0)
     }
     fn close(&mut self, _: ConnId) {}
     fn send(&mut self, _: ConnId, _: Message) {}

@@ -131,6 +131,12 @@ impl Trunk {
         }
     }
 
+    /// Has it send no tiles until its first feedback. On a link far thinner than it guesses, they would
+    /// hold up any repair of the base.
+    pub fn feel_its_way(&mut self) {
+        self.blind_bytes = self.sender.rate().bytes_in(BLIND_FOR);
+    }
+
     /// Queues a unit.
     pub fn push(&mut self, now: Time, unit: Arc<Unit>, priority: Priority) {
         let (queue, len) = (&mut self.queues[priority as usize], unit.header.size);

@@ -179,6 +179,9 @@ impl Camera {
         let measured = self.homes.first().map(|home| home.outlet.trunk.rate());
         let mut home =
             Home::new(now, conn, place, measured.unwrap_or(self.cache.take().full_rate()));
+        if measured.is_none() {
+            home.outlet.trunk.feel_its_way();
+        }
         home.outlet.watch(self.watched);
         home.alone = alone;
         match self.homes.get_mut(index) {

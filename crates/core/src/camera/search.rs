@@ -8,11 +8,14 @@ use crate::access::Ticket;
 use crate::door::Door;
 use crate::machine::{ConnId, Event, Net};
 use crate::member::{Place, RelayId};
-use crate::quantity::{Span, Time};
+use crate::quantity::{Rate, Span, Time};
 use crate::wire::{Hello, Message};
 
 /// A candidate that has not answered by now is still waited for, but the next is tried as well.
 const HOPE_FOR: Span = Span::ms(250);
+/// Before a take has begun, one that has not shaken hands gets only this long. All are about equally
+/// far, so the better still answer first, and the dead cost a far camera no round trip.
+const FIRST_HOPE_FOR: Span = Span::ms(40);
 /// After this long it is given up.
 const GIVE_UP_AFTER: Span = Span::ms(1500);
 /// A relay is tried again no sooner than this, and after those that have not been tried lately.
@@ -37,13 +40,14 @@ struct Trial {
     place: Place,
     since: Time,
     insist: bool,
+    is_open: bool,
     /// Whether its relay has said that it is cut off from the others.
     alone: bool,
 }
 
 impl Trial {
     fn new(now: Time, conn: ConnId, place: Place) -> Self {
-        Self { conn, place, since: now, insist: false, alone: false }
+        Self { conn, place, since: now, insist: false, is_open: false, alone: false }
     }
 }
 
@@ -56,10 +60,13 @@ pub(super) struct Found {
 
 impl Search {
     pub fn new(now: Time, config: &Config) -> Self {
+        // If the camera has restarted, its viewers are waiting.
+        let mut door = Door::new(now, config.entries.clone());
+        door.hurry(now, Rate::UNLIMITED);
         Self {
             ticket: None,
             hello: Hello::new(&config.call, &config.token),
-            door: Door::new(now, config.entries.clone()),
+            door,
             candidates: Vec::new(),
             trials: Vec::new(),
             tried: BTreeMap::new(),
@@ -80,7 +87,7 @@ impl Search {
         if let Some(place) = places.iter().take(2).find(|place| Some(place.address) == address) {
             self.door.pass(conn, net);
             self.tried.insert(place.relay, now);
-            self.trials.push(Trial::new(now, conn, place.clone()));
+            self.trials.push(Trial { is_open: true, ..Trial::new(now, conn, place.clone()) });
         }
         self.candidates = places;
         self.door.shut(net);
@@ -103,7 +110,10 @@ impl Search {
         let is_over = |trial: &mut Trial| sound >= 2 || now - trial.since > GIVE_UP_AFTER;
         self.trials.extract_if(.., is_over).for_each(|trial| net.close(trial.conn));
         let is_cut_off = !homes.iter().any(|home| home.is_there(now));
-        let hopes = self.trials.iter().filter(|trial| now - trial.since < HOPE_FOR).count();
+        let is_hope = |trial: &&Trial| {
+            now - trial.since < if running || trial.is_open { HOPE_FOR } else { FIRST_HOPE_FOR }
+        };
+        let hopes = self.trials.iter().filter(is_hope).count();
         for _ in sound + hopes..2 {
             let Some(place) = self.next(now, homes, is_cut_off) else { break };
             let insist = self.tried.insert(place.relay, now).is_some() || running;
@@ -128,6 +138,7 @@ impl Search {
         let trial = self.trials.iter().position(|trial| trial.conn == conn);
         match (event, trial) {
             (Event::Opened, Some(index)) => {
+                self.trials[index].is_open = true;
                 let Trial { place: Place { relay, .. }, insist, .. } = self.trials[index];
                 net.send(conn, self.greeting(insist));
                 let is_twin = |it: &mut Trial| it.place.relay == relay && it.conn != conn;

@@ -43,7 +43,9 @@ impl Rescue {
 
     /// Whether the picture has moved on to what we sent.
     pub fn is_over(&self, due: Option<Due>) -> bool {
-        due.is_none_or(|due| due.frame > self.wanted)
+        // An outage that ends first delivers what it held, which moves the picture on a little.
+        let sent = self.repeating.map_or(Frame::MAX, |(id, _)| id.frame);
+        due.is_none_or(|due| due.frame > self.wanted && (!self.is_dire || due.frame > sent))
     }
 
     /// Notes a burst that is being sent.
@@ -60,7 +62,8 @@ impl Rescue {
     /// last packets come next, since word of their fate is furthest off.
     pub fn repeat(&mut self, room: usize, sender: &Sender<UnitId>, ledger: &mut Ledger) {
         let Some((id, below)) = &mut self.repeating else { return };
-        let mut owed: usize = ledger.debts(id.track).map(|run| run.len as usize).sum();
+        let sooner = ledger.debts(id.track).filter(|run| run.unit.frame <= id.frame);
+        let mut owed: usize = sooner.map(|run| run.len as usize).sum();
         for &run in sender.unconfirmed().rev().filter(|run| run.unit == *id) {
             if owed < room && run.offset < *below {
                 (*below, owed) = (run.offset, owed + run.len as usize);
@@ -74,7 +77,9 @@ impl Rescue {
 mod tests {
     use super::*;
     use crate::hop::Run;
-    use crate::sample;
+    use crate::machine::ConnId;
+    use crate::quantity::{Rate, Time};
+    use crate::sample::{self, Wire};
     use crate::unit::Track;
 
     #[test]
@@ -88,5 +93,21 @@ mod tests {
         }
         rescue.on_burst(&burst);
         assert_eq!(rescue.repeating.map(|(id, _)| id.frame), Some(32));
+    }
+
+    #[test]
+    fn a_keyframe_is_repeated_though_the_next_frame_has_been_begun() {
+        let key = sample::unit(Track::BASE, 32);
+        let (mut rescue, mut burst) = (Rescue::begin(3, Span::ms(900)).unwrap(), Burst::default());
+        burst.push(Run { unit: key.header.id(), offset: 0, len: key.header.size }, &key);
+        rescue.on_burst(&burst);
+        let (mut sender, mut ledger) = (Sender::new(Time(0), Rate::mbps(1.0)), Ledger::new(1));
+        sender.send(Time(0), burst.fragments(), ConnId(0), &mut Wire(0));
+        ledger.owe(Run { unit: UnitId { track: Track::BASE, frame: 36 }, offset: 100, len: 9000 });
+
+        rescue.repeat(2500, &sender, &mut ledger);
+        assert_eq!(ledger.take_debt(Track::BASE).map(|run| run.unit.frame), Some(32));
+        let due = |frame| Some(Due { take: key.header.take, frame, at: Time(0) });
+        assert_eq!([rescue.is_over(due(5)), rescue.is_over(due(33))], [false, true]);
     }
 }

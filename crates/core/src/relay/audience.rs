@@ -20,6 +20,9 @@ const STALE_AFTER: Span = Span::ms(600);
 /// A frame that is this late has not merely met jitter, or followed a keyframe.
 const STARVED_AFTER: Span = Span::ms(100);
 
+/// A new audience has heard from its anchor within this time, if the call is on this relay.
+const ANCHOR_WAIT: Span = Span::ms(30);
+
 /// What viewers have been told about the camera.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Notice {
@@ -87,7 +90,8 @@ impl Audience {
     /// while this one is the ingest: the camera leaves first, if it finds a better.
     pub fn is_alone(&self, cx: &Context<'_>) -> bool {
         let is_ingest = || self.homes.as_ref().is_some_and(|homes| homes.ingest == cx.shard.id());
-        (self.is_cut_off || cx.shard.summary.alone) && !(is_ingest() && self.is_live())
+        let is_new = self.homes.is_none() && cx.now - self.advanced < ANCHOR_WAIT;
+        (self.is_cut_off || cx.shard.summary.alone) && !(is_ingest() && self.is_live()) && !is_new
     }
 
     /// Whether the camera has turned away from a relay `since` some time, as it does from a dead one.

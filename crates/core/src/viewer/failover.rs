@@ -58,6 +58,7 @@ impl Viewer {
             self.paths[0].reprieve(now);
         } else if edge.troubled.is_some_and(|since| standby.sign.answers < since)
             || edge.is_late(now, INQUIRE_AFTER + self.frame_span())
+            || (!edge.has_camera && edge.is_unanswered(now, self.seats.round_trip()))
         {
             self.paths[1].poll(now);
         }
@@ -69,6 +70,9 @@ impl Viewer {
 
     /// Asks the standby for media beside a doubted edge, or only offers to take it.
     fn ask_standby(&mut self, now: Time) {
+        if self.awaits_scout(now) {
+            return;
+        }
         let [edge, standby, ..] = &mut self.paths[..] else { return };
         if standby.is_mute(now) {
             // The fault is most likely in the viewer's own link. When that comes back, two relays

@@ -2,11 +2,12 @@
 //!
 //! `seats` gets it admitted and keeps it supplied with two relays. `failover` decides which of the
 //! two to ask for media. Each is a `path`, and both feed one [`Screen`]. `shift` moves it to
-//! a lighter relay, and `rejoin` finds another when both have failed.
+//! a lighter relay. When both have failed, `rejoin` knocks afresh and `scouts` picks among those found.
 
 mod failover;
 mod path;
 mod rejoin;
+mod scouts;
 mod seats;
 mod shift;
 
@@ -89,12 +90,14 @@ pub enum Output {
 pub struct Viewer {
     screen: Screen,
     seats: Seats,
-    /// The edge, then the standby, and for a moment a third if both seem to have failed.
+    /// The edge, then the standby, and for a moment scouts if both seem to have failed.
     paths: Vec<Path>,
     shifting: Option<Shifting>,
     /// Counts the times that it has turned to a relay.
     starts: u32,
     meter: Meter,
+    /// When anything last came, on any connection.
+    heard: Time,
     shown_at: Option<Time>,
     /// What it last said about the camera's absence, so that it does not repeat itself.
     notice: Option<Output>,
@@ -115,6 +118,7 @@ impl Viewer {
             shifting: None,
             starts: 0,
             meter: Meter::default(),
+            heard: now,
             shown_at: None,
             notice: None,
             turns_ms: Vec::new(),
@@ -276,6 +280,7 @@ impl Viewer {
 
 impl Machine for Viewer {
     fn handle(&mut self, now: Time, conn: ConnId, event: Event<'_>, net: &mut dyn Net) {
+        self.heard = now;
         if let Some(index) = self.paths.iter().position(|path| path.conn == conn) {
             self.on_path_event(now, index, event, net);
         } else if self.shifting.as_ref().is_some_and(|it| it.path.conn == conn) {
@@ -296,6 +301,7 @@ impl Machine for Viewer {
             self.notice.take_if(|notice| *notice == Output::Waiting);
             self.outputs.push(Output::Picture(picture));
         }
+        self.note_outage(now);
         self.shift(now, net);
         self.choose_edge(now, net);
         self.keep_seats(now, net);

@@ -1,25 +1,27 @@
-//! How a viewer enters the cluster afresh when neither of its relays is of any use.
+//! When a viewer knocks at the cluster afresh, because neither of its relays is of any use.
 //!
-//! The new connection is a third path, beside the two that may yet recover. It replaces one of them
-//! only once it has answered.
+//! Most often the fault is in its own link. Handshakes that are under way when that comes back are in
+//! the picture's way, so it knocks no more often than the link can spare.
 
-use super::path::Path;
-use super::{Output, Viewer};
-use crate::machine::{ConnId, Net};
+use super::Viewer;
+use super::path::{ANSWER_SLACK, Path};
+use crate::machine::Net;
 use crate::member::RelayId;
-use crate::quantity::{Span, Time};
+use crate::quantity::{Rate, Span, Time};
 
-/// Without a standby to turn to, it does so when the edge is this much later than a round trip.
-const UNAIDED_AFTER: Span = Span::ms(60);
+/// During an outage, handshakes get this share of the link, which carries at least so many bases.
+const TRIES_SHARE: f64 = 0.25;
+const LEAST_LINK: f64 = 4.0;
+/// They get less while the outage is too brief for one relay to have failed after the other, and
+/// if there is no other relay to find.
+const BRIEF_OUTAGE: Span = Span::ms(3000);
+const SMALL_SHARE: f64 = 0.05;
 /// Two paths that fell silent further apart than this and a round trip did so for different reasons.
 const APART: Span = Span::ms(250);
 /// If entering afresh brings no picture, it waits this long before the next time, and then twice as
 /// long each time, up to the second.
 const FIRST_WAIT: Span = Span::ms(50);
 const LONGEST_WAIT: Span = Span::ms(5000);
-
-/// Stands for a relay that has yet to say which it is.
-const UNKNOWN: RelayId = RelayId(u32::MAX);
 
 /// What says when to enter afresh.
 pub(super) struct Rejoining {
@@ -41,66 +43,58 @@ impl Rejoining {
         self.wait = FIRST_WAIT;
     }
 
-    fn back_off(&mut self, now: Time) {
-        self.allowed_at = now + self.wait;
-        self.wait = (self.wait * 2.0).min(LONGEST_WAIT);
+    /// It has reached a relay.
+    pub fn back_off(&mut self, now: Time) {
+        if now >= self.allowed_at {
+            self.allowed_at = now + self.wait;
+            self.wait = (self.wait * 2.0).min(LONGEST_WAIT);
+        }
     }
 }
 
 impl Viewer {
-    /// Tries the door while it is lost and has no third path yet.
+    /// Takes its own link to be out if nothing at all has come in the time that every relay had to answer.
+    pub(super) fn note_outage(&mut self, now: Time) {
+        let round_trip = self.seats.round_trip();
+        let is_silent = |path: &Path| path.is_unanswered(now, round_trip);
+        if now - self.heard > round_trip + ANSWER_SLACK
+            && self.paths.iter().any(is_silent)
+            && self.paths.iter().all(|path| is_silent(path) || path.welcomed.is_none())
+        {
+            self.paths.iter_mut().for_each(|path| path.is_cut = true);
+        }
+    }
+
+    /// Tries the door while it is lost and has no scouts.
     pub(super) fn knock_if_lost(&mut self, now: Time, net: &mut dyn Net) {
-        self.seats.rejoining.has_choice |= self.paths.len() > 1;
-        self.settle_third(now, net);
-        if !self.is_lost(now) || self.paths.len() > 2 {
+        if let [edge, standby, ..] = &self.paths[..] {
+            self.seats.rejoining.has_choice |=
+                ![edge.relay, RelayId::UNKNOWN].contains(&standby.relay);
+        }
+        if self.has_enough_paths(now) {
+            self.seats.door.shut(net);
+        } else if !self.is_lost(now) {
             self.seats.door.rest(now, net);
-        } else if let Some(conn) = self.seats.door.spare() {
-            self.rejoin(now, conn, net);
-        } else if self.seats.ticket.is_some() {
-            self.seats.door.hurry(self.seats.rejoining.allowed_at.max(now));
+        } else if self.seats.ticket.is_some() && !self.has_scouts() {
+            let spare = self.rate_for_tries(now);
+            self.seats.door.hurry(self.seats.rejoining.allowed_at.max(now), spare);
         }
     }
 
-    /// Takes a new connection, made because the others had failed, and asks for media at once.
-    pub(super) fn rejoin(&mut self, now: Time, conn: ConnId, net: &mut dyn Net) {
-        self.seats.door.pass(conn, net);
-        self.seats.rejoining.back_off(now);
-        net.send(conn, self.seats.greeting());
-
-        let index = self.paths.len();
-        self.paths.push(Path::new(now, conn, UNKNOWN));
-        self.paths[index].on_opened(now);
-        self.turn_to(now, index);
-    }
-
-    /// Keeps a third path in place of the worse of the others once it has answered, or closes it if
-    /// they have recovered, it has not, or it leads to a relay that was answering all along.
-    fn settle_third(&mut self, now: Time, net: &mut dyn Net) {
-        let Some(third) = self.paths.get(2) else { return };
-        let is_twin = self.paths[..2]
-            .iter()
-            .any(|old| old.relay == third.relay && old.welcomed.is_some() && !old.is_mute(now));
-        if !self.is_lost(now) || is_twin || third.is_overdue(now, self.seats.round_trip() * 0.5) {
-            net.close(self.paths.remove(2).conn);
-        } else if third.welcomed.is_some() {
-            let relay = third.relay;
-            // The best reason for giving a path up comes first.
-            let faults = |old: &Path| {
-                (old.relay == relay, old.welcomed.is_none(), old.is_stranded(now), !old.is_active())
-            };
-            let worse = usize::from(faults(&self.paths[0]) <= faults(&self.paths[1]));
-            net.close(self.paths.remove(worse).conn);
-            if worse == 0 {
-                self.paths.swap(0, 1);
-                self.promote(now);
-            }
-            self.outputs.push(Output::Standby(self.paths[1].relay));
-        }
+    /// How much of the link may go to handshakes.
+    fn rate_for_tries(&self, now: Time) -> Rate {
+        let is_out = !self.paths.is_empty() && self.paths.iter().all(|path| path.is_cut);
+        let Some(take) = self.screen.take().filter(|_| is_out) else { return Rate::UNLIMITED };
+        let is_recent = |path: &&Path| path.welcomed.is_some() && path.owing(now) < BRIEF_OUTAGE;
+        let is_brief = self.paths.iter().filter(is_recent).count() >= 2;
+        let is_only = self.seats.door.knows_one() && !self.seats.rejoining.has_choice;
+        let link = self.meter.rate().max(take.base_rate * LEAST_LINK);
+        link * if is_brief || is_only { SMALL_SHARE } else { TRIES_SHARE }
     }
 
     /// Whether neither relay is of any use. Two that fall silent together get longer, since the
     /// fault is most likely in the viewer's own link.
-    fn is_lost(&self, now: Time) -> bool {
+    pub(super) fn is_lost(&self, now: Time) -> bool {
         let round_trip = self.seats.round_trip();
         match &self.paths[..] {
             [edge, standby, ..] => {
@@ -109,9 +103,9 @@ impl Viewer {
                     || (edge.is_silent(now) && standby.is_silent(now))
             }
             [edge] => {
-                is_useless(now, edge, round_trip)
+                edge.is_useless(now, round_trip)
                     || edge.is_silent(now)
-                    || (self.seats.rejoining.has_choice && is_unanswered(now, edge, round_trip))
+                    || (self.seats.rejoining.has_choice && edge.is_unanswered(now, round_trip))
             }
             [] => true,
         }
@@ -120,18 +114,9 @@ impl Viewer {
 
 /// Whether one path is in trouble, and the other cannot stand in for it.
 fn is_unaided(now: Time, one: &Path, other: &Path, round_trip: Span) -> bool {
-    let [one_is_useless, other_is_useless] = [one, other].map(|it| is_useless(now, it, round_trip));
+    let [one_is_useless, other_is_useless] = [one, other].map(|it| it.is_useless(now, round_trip));
     let died_first = other.owing(now) > one.owing(now) + round_trip + APART;
     let shares_fate = other.relay == one.relay && !one_is_useless;
-    (one_is_useless || is_unanswered(now, one, round_trip))
+    (one_is_useless || one.is_unanswered(now, round_trip))
         && (other_is_useless || died_first || shares_fate)
-}
-
-/// Whether its relay has nothing to send, or has not even shaken hands.
-fn is_useless(now: Time, path: &Path, round_trip: Span) -> bool {
-    path.is_stranded(now) || path.is_overdue(now, round_trip)
-}
-
-fn is_unanswered(now: Time, path: &Path, round_trip: Span) -> bool {
-    path.owing(now) > round_trip + UNAIDED_AFTER
 }

@@ -10,7 +10,7 @@ use crate::door::Door;
 use crate::extreme::RecentMin;
 use crate::machine::{ConnId, Event, Net};
 use crate::member::{Place, RelayId};
-use crate::quantity::{Span, Time};
+use crate::quantity::{Rate, Span, Time};
 use crate::wire::{Hello, Message, Refusal, Wish};
 
 /// The edge is doing well if its base has advanced this recently, beyond a frame.
@@ -100,10 +100,7 @@ impl Viewer {
     ) {
         let seats = &mut self.seats;
         match event {
-            Event::Opened if seats.ticket.is_some() => {
-                seats.door.set_aside(conn);
-                self.knock_if_lost(now, net);
-            }
+            Event::Opened if seats.ticket.is_some() => self.add_scout(now, conn, net),
             Event::Opened => {
                 seats.door.opened(now, conn, net);
                 net.send(conn, seats.greeting());
@@ -166,7 +163,7 @@ impl Viewer {
         net.close(path.conn);
         self.seats.avoid(now, path.relay);
         if self.paths.is_empty() {
-            self.seats.door.hurry(now);
+            self.seats.door.hurry(now, Rate::UNLIMITED);
         } else if index == 0 {
             self.promote(now);
         }
@@ -177,6 +174,7 @@ impl Viewer {
         if let Some(index) = self.paths.iter().rposition(|path| now - path.heard > DEAD_AFTER) {
             self.lose(now, index, net);
         }
+        self.tend_scouts(now, net);
         self.knock_if_lost(now, net);
         self.seats.door.wake(now, net);
         if self.needs_standby(now) {

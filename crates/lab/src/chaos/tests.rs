@@ -53,6 +53,15 @@ fn a_trial_that_only_the_cameras_help_can_pass_loses_nothing() {
     assert_eq!(verdict.report.violations.saved_lost, 0);
 }
 
+/// In each, a relay fails while a far viewer's or its camera's link is out, or the camera restarts.
+#[test]
+fn nobody_freezes_on_coming_back_to_a_cluster_that_has_changed() {
+    for seed in [10_001_895, 10_002_730, 10_004_336, 9_002_103, 9_005_739, FIRST_LOSS_SEED + 10_624]
+    {
+        assert_eq!(Trial::new(seed, None).run(None).unwrap().wrong, [""; 0], "seed {seed}");
+    }
+}
+
 #[test]
 fn a_crowd_that_comes_before_the_first_keyframe_is_not_all_let_in() {
     let Verdict { report, wrong } = Trial::new(FIRST_CROWD_SEED + 3220, None).run(None).unwrap();

@@ -99,6 +99,9 @@ impl Anchor {
         let missing = wanted.iter().any(|&home| self.links.is_missing(cx.now, home));
         let width = if self.is_home(cx) {
             DIRECTORY_WIDTH.max(self.desk.widened(cx.now))
+        } else if has_audience && self.homes.is_none() {
+            // Its viewers wait, and the best two may be the ones that they have just lost.
+            DIRECTORY_WIDTH + 1
         } else if stalled || missing || self.desk.is_kept_waiting(cx.now) {
             DIRECTORY_WIDTH
         } else if wanted.is_empty() {

@@ -31,6 +31,8 @@ const RESTART_AFTER: Span = Span::ms(300);
 const FETCH_WAIT: Span = Span::ms(100);
 /// A handshake and a greeting take two round trips. One that has lost a packet gets this much more.
 const WELCOME_SLACK: Span = Span::ms(200);
+/// An answer is overdue when it is this much later than a round trip.
+pub(super) const ANSWER_SLACK: Span = Span::ms(60);
 /// With a report unanswered for the first of these a path is mute, and for the second, gone.
 const MUTE_AFTER: Span = Span::ms(400);
 const GONE_AFTER: Span = Span::ms(800);
@@ -53,6 +55,8 @@ pub(super) struct Path {
     pub has_camera: bool,
     /// Since when its relay has been draining or alone.
     pub troubled: Option<Time>,
+    /// Whether it has yet to answer since the viewer's own link was out.
+    pub is_cut: bool,
     /// When it last answered after having been mute.
     pub recovered: Time,
     /// When its relay last said that it is waiting for the base itself.
@@ -81,6 +85,7 @@ pub(super) struct Path {
     stirred: Time,
     /// When the first report since the last answer left.
     owing_since: Option<Time>,
+
     start: Option<Unanswered>,
     /// The base's bytes lately, fading with time, and when the last came.
     base_bytes: f64,
@@ -129,6 +134,7 @@ impl Path {
             detour: Span::ZERO,
             stirred: now,
             owing_since: None,
+            is_cut: false,
             start: None,
             base_bytes: 0.0,
             base_at: now,
@@ -151,9 +157,10 @@ impl Path {
         self.is_active() && self.start.is_none()
     }
 
-    /// Whether a unit of the base has come to its end since then.
+    /// Whether any of the base has come since it last started, or in answer to an offer.
     pub fn has_delivered(&self) -> bool {
-        self.has_started() && self.vouched > self.restarted
+        self.base_at > self.restarted
+            && self.active_since.is_some_and(|at| at - self.base_at < WORKING_FOR)
     }
 
     /// Whether it could take over: it answers, has the base, and is not about to go.
@@ -183,14 +190,24 @@ impl Path {
         self.welcomed.is_none() && now - self.dialled > round_trip * 2.5 + WELCOME_SLACK
     }
 
+    /// Whether its relay has nothing to send, or has not even shaken hands.
+    pub fn is_useless(&self, now: Time, round_trip: Span) -> bool {
+        self.is_stranded(now) || self.is_overdue(now, round_trip)
+    }
+
     /// For how long its reports have gone unanswered.
     pub fn owing(&self, now: Time) -> Span {
         self.owing_since.map_or(Span::ZERO, |since| now - since)
     }
 
-    /// Whether that is longer than any round trip.
+    /// Whether that is longer than any round trip, or has an outage to explain it.
     pub fn is_mute(&self, now: Time) -> bool {
-        self.owing(now) > MUTE_AFTER
+        self.is_cut || self.owing(now) > MUTE_AFTER
+    }
+
+    /// Whether an answer is overdue on a path of `round_trip`.
+    pub fn is_unanswered(&self, now: Time, round_trip: Span) -> bool {
+        self.owing(now) > round_trip + ANSWER_SLACK
     }
 
     /// Whether it is so long that its relay must be dead or out of reach.
@@ -300,7 +317,7 @@ impl Path {
         self.on_camera(now, !sign.dry);
         self.round_trip.push(now, (now - sign.answers).clamp(Span::ZERO, MUTE_AFTER));
         self.working = sign.queued.then_some(now).or(self.working);
-        (self.sign, self.heard, self.owing_since) = (sign, now, None);
+        (self.sign, self.heard, self.owing_since, self.is_cut) = (sign, now, None, false);
         if !self.is_active()
             && let Some(Reporting { last, next }) = &mut self.reports
         {
@@ -332,7 +349,7 @@ impl Path {
             }
             // What comes before a start is answered may have lain in the link all through an outage.
             if self.start.is_none() {
-                (self.heard, self.owing_since) = (now, None);
+                (self.heard, self.owing_since, self.is_cut) = (now, None, false);
             }
         }
         // Media on a standby means that it has missed being told to stop.
@@ -342,9 +359,13 @@ impl Path {
 
     /// Sends a report if one is due. `rate` is the link's, as seen on any path.
     pub fn report(&mut self, now: Time, screen: &Screen, rate: Rate, net: &mut dyn Net) {
-        if now < self.deadline() {
-            return;
+        if now >= self.deadline() {
+            self.report_now(now, screen, rate, net);
         }
+    }
+
+    /// The same, due or not.
+    pub fn report_now(&mut self, now: Time, screen: &Screen, rate: Rate, net: &mut dyn Net) {
         let active = self.is_active();
         let every = if active { EDGE_EVERY } else { STANDBY_RETRY };
         self.reports = Some(Reporting { last: now, next: now + every });
