@@ -41,6 +41,9 @@ pub(super) struct Grant {
     pub lent: Rate,
     /// What it is sending as third copies of running takes.
     pub steady: Rate,
+    /// What it has just sent beyond the part that never makes way. If the rest was recalled
+    /// meanwhile, that is notes and acknowledgements, which cannot be held back.
+    pub unbidden: Rate,
 }
 
 /// What the recorder needs, and what it has been sending.
@@ -100,7 +103,7 @@ impl Copying {
 
     /// Grants it some of the `room` that bases and trunks leave, of which viewers want `tiles`.
     pub fn settle(&mut self, now: Time, limit: Rate, room: Rate, tiles: Rate) -> Grant {
-        self.measure(now);
+        let sent = self.measure(now);
         let (least, step) = (limit * LEAST_SHARE, limit * STEP_SHARE);
         let wanted = self.need.urgent + self.need.steady.max(self.restoring);
         let claimed = wanted.min(self.reach(limit)).min(room).max(Rate::ZERO);
@@ -114,16 +117,18 @@ impl Copying {
             // Should it ever send more than it may, the bases do not make way for that.
             lent: self.rate.max(rate - step).min(room.max(step)),
             steady: self.need.steady.min(self.rate),
+            unbidden: (sent - least).clamp(Rate::ZERO, step),
         }
     }
 
-    /// Takes in what it has sent since the last settling.
-    fn measure(&mut self, now: Time) {
+    /// Takes in what it has sent since the last settling, and returns its rate.
+    fn measure(&mut self, now: Time) -> Rate {
         let bytes = self.sent_bytes.saturating_sub(self.settled_bytes);
         let sent = Rate::of(bytes as usize, now - self.settled_at);
         (self.settled_bytes, self.settled_at) = (self.sent_bytes, now);
         self.rate = sent.max(self.rate * FADE);
         self.excess = (sent / self.given).max(self.excess * EXCESS_FADE).clamp(1.0, MAX_EXCESS);
+        sent
     }
 
     /// The most that it can be sending by the next settling.

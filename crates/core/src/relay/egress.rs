@@ -67,6 +67,8 @@ pub(super) struct Usage {
     pub handovers: BTreeMap<RelayId, Rate>,
     /// Whether its bases are queueing in its pacer.
     pub behind: bool,
+    /// Whether they have been for the whole of the last tick.
+    pub swamped: bool,
     /// Whether any of its calls hears another relay, and whether any has long tried in vain.
     pub hears: bool,
     pub unheard: bool,
@@ -139,6 +141,7 @@ impl Accounts {
         let claims = self.sum(|shard| shard.claims);
         let firm = claims + firm_trunks + copies.steady;
         let handover = self.worst_handover();
+        let pace = limit * PACED - if self.is_swamped() { copies.unbidden } else { Rate::ZERO };
         Summary {
             committed: firm.max(claims + trunks),
             firm,
@@ -149,15 +152,15 @@ impl Accounts {
             alone: self.alone,
             work: self.shards.iter().map(|shard| shard.work).collect(),
             ceiling: self.ceiling,
-            budgets: budget::divide(
-                &self.shards,
-                self.ceiling,
-                for_viewers,
-                limit * PACED,
-                &copies,
-            ),
+            budgets: budget::divide(&self.shards, self.ceiling, for_viewers, pace, &copies),
             copies: copies.rate,
         }
+    }
+
+    /// Whether the recorder has had to make way for bases throughout the last tick.
+    fn is_swamped(&self) -> bool {
+        let busy = || self.shards.iter().filter(|shard| shard.viewers > 0);
+        busy().next().is_some() && busy().all(|shard| shard.swamped)
     }
 
     /// The edge whose death would hand this relay the most, and the claims of those viewers.
@@ -262,6 +265,16 @@ mod tests {
         let shards = vec![behind(70, 0.0), Usage { handovers, ..behind(70, 1.0) }];
         let summary = accounts(shards).settle(Time(0), Rate::mbps(250.0));
         assert!(summary.budgets[1].pace / summary.budgets[0].pace < 1.05);
+    }
+
+    #[test]
+    fn bases_leave_room_for_what_a_recorder_cannot_help_sending() {
+        let (limit, acknowledgements) = (Rate::mbps(100.0), Rate::mbps(8.0));
+        let mut accounts = accounts(vec![Usage { swamped: true, ..usage(80, 15.0, 0.0) }]);
+        let sent_bytes = acknowledgements.bytes_in(Span::ms(100)) as u64;
+        accounts.copying.update(Default::default(), sent_bytes);
+        let pace = accounts.settle(Time(100_000), limit).budgets[0].pace;
+        assert!((0.99..1.001).contains(&((pace + acknowledgements) / limit)), "{pace:?}");
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 use rustc_hash::FxHashMap;
 
+use super::TICK;
 use super::audience::Audience;
 use super::budget::water_level;
 use super::context::Context;
@@ -219,6 +220,7 @@ impl Hall {
         let budget = cx.shard.pacer.set_budget(cx.now, egress).min(self.throttle.step(&usage));
         cx.shard.gap = self.throttle.step_gap();
         usage.behind = cx.shard.pacer.is_behind(cx.now);
+        usage.swamped = cx.shard.pacer.is_swamped(cx.now, cx.now - TICK);
         usage.strained = self.throttle.is_strained(&usage);
         self.cap = water_level(demands.into_iter().map(|demand| (demand, 1)), budget);
         self.is_short = usage.demand > budget;

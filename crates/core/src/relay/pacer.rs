@@ -139,6 +139,11 @@ impl Pacer {
         now < self.behind_until
     }
 
+    /// Whether bases have filled its queue, and so recalled the recorder's part, ever `since` then.
+    pub fn is_swamped(&self, now: Time, since: Time) -> bool {
+        self.eased_at <= since && self.queue(now) > COPIES_DEPTH
+    }
+
     /// Has a viewer wait, behind those whose turn is earlier.
     pub fn enqueue(&mut self, conn: ConnId, turn: Time) {
         self.waiting.push(Reverse((turn, conn)));
