@@ -71,7 +71,7 @@ impl Viewer {
             self.seats.rejoining.has_choice |=
                 ![edge.relay, RelayId::UNKNOWN].contains(&standby.relay);
         }
-        if self.has_enough_paths(now) {
+        if self.is_whole(now) {
             self.seats.door.shut(net);
         } else if !self.is_lost(now) {
             self.seats.door.rest(now, net);

@@ -12,8 +12,7 @@ use crate::quantity::{Span, Time};
 
 /// Where scouts begin among the paths, after the edge and the standby.
 const SCOUTS: usize = 2;
-/// Enough to find a good relay beside two that have failed. While media comes, one is enough, and
-/// the greetings of more would be in its way.
+/// Enough to find a good relay beside two that have failed.
 const MAX_SCOUTS: usize = 3;
 /// A scout that has been of no use for this long is closed.
 const SCOUT_LIFE: Span = Span::ms(1000);
@@ -26,8 +25,7 @@ impl Viewer {
     /// Greets a relay that has shaken hands. If the edge or the standby is missing, it takes that place.
     pub(super) fn add_scout(&mut self, now: Time, conn: ConnId, net: &mut dyn Net) {
         self.seats.door.take(conn, net);
-        let most = if self.is_served(now) { 1 } else { MAX_SCOUTS };
-        if self.paths.len() >= SCOUTS + most {
+        if self.paths.len() == SCOUTS + MAX_SCOUTS {
             return net.close(conn);
         }
         self.seats.door.rest(now, net);
@@ -52,11 +50,6 @@ impl Viewer {
     /// Whether a scout has been asked for media, and no old path is sending any.
     pub(super) fn awaits_scout(&self, now: Time) -> bool {
         self.paths.iter().skip(SCOUTS).any(Path::is_active) && !self.is_served(now)
-    }
-
-    /// Whether no more scouts are of use, even if their handshakes have begun.
-    pub(super) fn has_enough_paths(&self, now: Time) -> bool {
-        self.is_whole(now) || (self.is_served(now) && self.has_scouts())
     }
 
     fn dismiss_scouts(&mut self, now: Time, net: &mut dyn Net) {
@@ -127,8 +120,8 @@ impl Viewer {
     }
 
     /// Whether there are an edge and a standby, and both are worth keeping.
-    fn is_whole(&self, now: Time) -> bool {
-        self.paths.len() >= SCOUTS
+    pub(super) fn is_whole(&self, now: Time) -> bool {
+        self.paths.get(1).is_some_and(|standby| standby.relay != RelayId::UNKNOWN)
             && self.is_fit(now, 0)
             && self.is_fit(now, 1)
             && !self.is_lost(now)
