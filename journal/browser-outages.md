@@ -30,6 +30,7 @@ Those have a penalty of their own, of 1 to 5 s, and the door gave attempts up af
 
 | Cut, s | Dialling each second | Asking first |
 |---|---|---|
+| 3, both relays killed | 268, 279, 299 | 422, 522, 550 |
 | 10 | 443, 658, 1,006 | 353, 360, 535 |
 | 10+ | 314, 426, 541 | 445, 513, 552 |
 | 20 | 268, 392, 1,093 | 308, 402, 528 |
@@ -40,8 +41,10 @@ Those have a penalty of their own, of 1 to 5 s, and the door gave attempts up af
 | 10, at 150 ms | 547, 737, 928 | 970, 1,223, 1,325 |
 | 40, at 150 ms | 905, 1,335, 1,338 | 1,207, 1,748, 2,224 |
 
-All 27 on the right came back on WebTransport. Cuts of 2 to 4.5 s, which the old connections survive, are alike in both: 52 to 546 ms
+All 30 on the right came back on WebTransport. Cuts of 2 to 4.5 s, which the old connections survive, are alike in both: 52 to 546 ms
 before and 52 to 310 after, in 30 runs each, the slow ones all near 3 s.
+
+Those runs were made before the native viewer's scouts were ported; `docs/browser.md` has the ones after, which are alike.
 
 **The price** is the request's two round trips, three with TLS, and WebTransport's one more than a plain WebSocket's. From far away that
 is half a second, every time, in exchange for keeping datagrams and losing the waits of many seconds. Long outages still have a tail.

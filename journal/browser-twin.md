@@ -31,6 +31,7 @@ them. The relay is told nothing, and finds the rate as it would any other: 8.0 a
 link of 25. That says nothing about the link, so the viewer now asks its edge for the estimate.
 
 **Where the twins differ on purpose.** Vectors hold the screen and the wire, but `viewer/` is kept level by reading, and
-fell behind twice. The browser's door has a scout, which hurries with requests where the native one hurries with
-handshakes. Both keep a spare handshake for a second. And a path is overdue after 4.5 round trips and a second, not 2.5 and
+fell behind twice. The browser's door searches (`search.ts`): it hurries with requests where the native one hurries
+with handshakes. So it has no limit on their share of the link, and gives up no handshake in its first second, even one that is
+no longer needed. Scouts, and telling an outage from a death, are the same in both. A path is overdue after 4.5 round trips and a second, not 2.5 and
 200 ms: a WebSocket takes four, after WebTransport's head start, and would else be given up just before it opened.

@@ -165,3 +165,21 @@ test("a viewer that waits for a camera learns of relays that are new since it ca
   world.run(4000);
   expect(world.client.status(world.now)).toBe("live");
 });
+
+test("a relay that is found in an outage replaces no old one unless it has the base", () => {
+  const world = watching();
+  world.dead.add(0).add(1);
+  world.stranded.add(2);
+  world.run(4000);
+  expect([world.dialled.includes(2), world.relays.slice(0, 2).toSorted()]).toEqual([true, [0, 1]]);
+  world.stranded.clear();
+  world.run(5000);
+  expect([world.client.status(world.now), world.relays[0]]).toEqual(["live", 2]);
+});
+
+test("a standby is only offered a start once the viewer's own link is seen to be out", () => {
+  const world = watching();
+  world.isCut = true;
+  world.run(400);
+  expect(world.client.paths.all[1]?.offering).toBe(true);
+});

@@ -19,14 +19,15 @@ const GIVE_UP_MS = 6000;
 /** TCP tries again after the first of these, and then ever half as often until the second. */
 const TCP_RETRY = { first: ms(1000), last: ms(64_000) };
 
+const LIVE = 1;
 const ALONE = 8;
 const STARVED = 16;
 
-/** The answer of a relay with a live base to a report that was sent at this time. */
+/** The answer of a relay to a report that was sent at this time. */
 function sign(sent: Micros, flags: number): Uint8Array {
   const out = [4];
   put(out, zigzag(sent));
-  return Uint8Array.of(...out, 1 | flags);
+  return Uint8Array.of(...out, flags);
 }
 
 /** A packet with one frame of the base: a keyframe of one byte. */
@@ -51,8 +52,12 @@ export class World {
   readonly dead = new Set<number>();
   /** Those that hear no other relay. */
   readonly alone = new Set<number>();
+  /** Those that have no base either. */
+  readonly stranded = new Set<number>();
   /** Whether the camera's frames reach the relays. */
   isFilming = true;
+  /** Whether the viewer's own link is out. */
+  isCut = false;
   /** Answers to newcomers, before they are given seats. */
   readonly refusals: Answer[] = [];
   /** The relay that the page names, those that relays list, and whether these can be asked. */
@@ -65,7 +70,6 @@ export class World {
   readonly shownAt: Micros[] = [];
   readonly client: Client;
   private readonly peers: Peer[] = [];
-  private isCut = false;
   private pending: { at: Micros; act(): void }[] = [];
 
   constructor() {
@@ -108,7 +112,9 @@ export class World {
       for (const { act } of due) act();
       const bytes = basePacket(Math.floor(this.now / FRAME));
       const fed = this.peers.filter((peer) => peer.active && this.now % FRAME < ms(1));
-      for (const peer of this.isFilming ? fed : []) peer.tell({ type: "datagram", bytes });
+      for (const peer of this.isFilming ? fed : []) {
+        if (!this.stranded.has(peer.relay)) peer.tell({ type: "datagram", bytes });
+      }
       if (this.client.deadline() <= this.now) this.client.wake(this.now);
     }
   }
@@ -153,7 +159,9 @@ export class World {
       sendDatagram: ([, flags = 0]) => {
         const bytes = sign(
           this.now,
-          (this.alone.has(relay) ? ALONE : 0) | (this.isFilming ? 0 : STARVED),
+          (this.stranded.has(relay) ? ALONE : LIVE) |
+            (this.alone.has(relay) ? ALONE : 0) |
+            (this.isFilming ? 0 : STARVED),
         );
         later(() => {
           peer.active = (flags & 1) === 1;

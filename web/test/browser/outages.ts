@@ -12,8 +12,8 @@ import { Cluster, launch, openPage, Program, settled } from "./harness";
 
 const ROUND_TRIP_MS = process.env.ROUND_TRIP_MS ?? "40";
 const RUNS = Number(process.env.RUNS ?? 3);
-/** Each is seconds. With a `+`, the viewer's edge dies while the link is cut. */
-const CUTS = (process.env.CUTS ?? "1 3 3+ 6 10 10+ 20 20+ 40 40+").split(" ");
+/** Each is seconds. With a `+`, the viewer's edge dies meanwhile, and with two its standby too. */
+const CUTS = (process.env.CUTS ?? "1 3 3+ 3++ 6 10 10+ 20 20+ 40 40+").split(" ");
 /** More settings for the page, such as `transport=websocket`. */
 const SETTINGS = process.env.SETTINGS ?? "";
 /** Small, so that the link's script and a browser without a GPU have time to spare. */
@@ -58,8 +58,10 @@ async function trial(cut: string): Promise<string[]> {
     await page.evaluate(noteFrames);
     await sleep(2000 + 1000 * Math.random());
     const edge = await settled(page);
+    const standby = await page.evaluate(() => Number(viewer.link.standby?.id));
     link.stdin.write("cut\n");
     if (cut.endsWith("+")) kill(edge);
+    if (cut.endsWith("++")) kill(standby);
     await sleep(Number.parseFloat(cut) * 1000 * (1 + Math.random() / 10));
     link.stdin.write("mend\n");
     const backMs = await longestGapMs(page);

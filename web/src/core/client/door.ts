@@ -3,7 +3,7 @@
 import type { Connection, Net, NetEvent } from "../net";
 import { type Micros, ms, NEVER } from "../unit";
 import type { Place } from "../wire/message";
-import { Scout } from "./scout";
+import { Search } from "./search";
 
 /** The search goes on after this long without a handshake: sooner, if the relay was only a guess. */
 const HANDSHAKE_WAIT = { answered: ms(1000), guessed: ms(400) };
@@ -21,27 +21,25 @@ export interface Attempt {
   readonly place: Place;
   readonly connection: Connection;
   readonly dialled: Micros;
-  /** When it shook hands. */
-  opened: Micros | undefined;
 }
 
 /** Dials one relay after another, without giving up on those before, until one answers. */
 export class Door {
-  private readonly scout: Scout;
+  private readonly search: Search;
   /** Oldest first. */
   private readonly attempts = new Set<Attempt>();
   /** When the next search begins. Never, while one is under way. */
   private searchAt = NEVER;
   /** Whether it knocks for a viewer whose picture has stopped. */
   private isHurried = false;
-  /** The tries since it began knocking. */
-  private turn = 0;
+  /** How many relays have shaken hands since it began knocking. */
+  private opened = 0;
 
   constructor(
     private readonly net: Net,
     private readonly handler: (now: Micros, attempt: Attempt, event: NetEvent) => void,
   ) {
-    this.scout = new Scout(net, (now, place, isGuess) => {
+    this.search = new Search(net, (now, place, isGuess) => {
       this.searchAt = now + HANDSHAKE_WAIT[isGuess ? "guessed" : "answered"];
       this.dial(now, place);
     });
@@ -49,22 +47,17 @@ export class Door {
 
   /** When {@link wake} is next needed. */
   get deadline(): Micros {
-    return Math.min(this.searchAt, this.scout.deadline);
-  }
-
-  /** An attempt that has shaken hands, and has not been used. */
-  get spare(): Attempt | undefined {
-    return [...this.attempts].find(({ opened }) => opened !== undefined);
+    return Math.min(this.searchAt, this.search.deadline);
   }
 
   /** Adds a place to those that it tries. */
   learn(place: Place): void {
-    this.scout.learn(place);
+    this.search.learn(place);
   }
 
   /** Starts knocking at `at`, unless it is knocking already. */
   knock(at: Micros, isHurried = false): void {
-    if (this.deadline === NEVER) [this.searchAt, this.isHurried, this.turn] = [at, isHurried, 0];
+    if (this.deadline === NEVER) [this.searchAt, this.isHurried, this.opened] = [at, isHurried, 0];
   }
 
   /** Stops knocking, and closes its attempts. */
@@ -74,28 +67,29 @@ export class Door {
 
   /**
    * Stops knocking, but keeps its latest attempts for a moment. When a link comes back it first
-   * delivers what it held, perhaps from a relay that has died since.
+   * delivers what it held, perhaps from a relay that has died since. And a browser counts a
+   * handshake that is given up as one that has failed.
    */
   rest(now: Micros): void {
     for (const attempt of this.attempts) if (now - attempt.dialled > SPARE_FOR) this.drop(attempt);
     this.searchFrom(NEVER);
   }
 
-  /** Lets go of an attempt that has been answered, and closes the others. */
-  pass(attempt: Attempt): void {
+  /** Lets go of an attempt that has shaken hands. */
+  take(attempt: Attempt): void {
     this.attempts.delete(attempt);
-    this.shut();
   }
 
   /** An attempt has shaken hands, and is given time to answer. */
   awaitAnswer(now: Micros, attempt: Attempt): void {
     for (const other of this.attempts) if (other !== attempt) this.drop(other);
     this.searchFrom(now + (now - attempt.dialled) + ANSWER_WAIT);
+    this.opened++;
   }
 
   /** A relay knows of no camera. It may only be cut off, so others are asked, ever less often. */
   bePatient(now: Micros, { dialled }: Attempt): void {
-    const patience = PATIENCE_STEP * Math.min(this.turn - 1, MAX_PATIENCE_STEPS);
+    const patience = PATIENCE_STEP * Math.min(this.opened - 1, MAX_PATIENCE_STEPS);
     this.searchFrom(Math.min(dialled + patience, now + PATIENCE_STEP));
   }
 
@@ -110,13 +104,13 @@ export class Door {
   wake(now: Micros): void {
     if (now >= this.searchAt) {
       this.searchAt = NEVER;
-      this.scout.start(now, this.isHurried);
+      this.search.start(now, this.isHurried);
     }
-    this.scout.wake(now);
+    this.search.wake(now);
   }
 
   private searchFrom(at: Micros): void {
-    this.scout.stop();
+    this.search.stop();
     this.searchAt = at;
   }
 
@@ -124,15 +118,11 @@ export class Door {
     const [oldest] = this.attempts;
     if (oldest && this.attempts.size >= MAX_ATTEMPTS) this.drop(oldest);
     const connection = this.net.dial(place, (at, event) => {
-      if (event.type === "opened") {
-        attempt.opened = at;
-        this.scout.onOpened();
-      }
+      if (event.type === "opened") this.search.onOpened();
       this.handler(at, attempt, event);
     });
-    const attempt: Attempt = { place, connection, dialled: now, opened: undefined };
+    const attempt: Attempt = { place, connection, dialled: now };
     this.attempts.add(attempt);
-    this.turn++;
   }
 
   private drop(attempt: Attempt): void {

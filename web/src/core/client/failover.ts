@@ -50,12 +50,19 @@ const EDGE_WELL = ms(300);
 /** How long the least round trip is remembered, and what is assumed until it has been measured. */
 const ROUND_TRIP = { memory: ms(30_000), first: ms(150) };
 
+/** Where scouts begin among the paths, after the edge and the standby. */
+export const SCOUTS = 2;
+
 /** A viewer's two paths, and their health. */
 export class Paths {
-  /** The edge, then the standby, and for a moment a third if both seem to have failed. */
+  /** The edge, then the standby, and for a moment scouts if both seem to have failed. */
   readonly all: Path[] = [];
   readonly meter = new Meter();
   take: Take | undefined;
+  /** When anything last came, on any connection. */
+  heard: Micros = 0;
+  /** Whether it has ever had a standby, and so knows that there are other relays to find. */
+  hasChoice = false;
   /** When the last picture was shown. */
   shownAt: Micros | undefined;
   /** When the screen last gained a frame that it can decode. */
@@ -63,6 +70,10 @@ export class Paths {
   /** Counts the times that the viewer has turned to a relay. */
   private starts = 0;
   private readonly roundTrips = new RecentMin(ROUND_TRIP.memory);
+
+  get scouts(): Path[] {
+    return this.all.slice(SCOUTS);
+  }
 
   /** The least lately, to any relay. */
   get roundTrip(): Micros {
@@ -109,7 +120,7 @@ export class Paths {
     if (!edge || !standby) return;
     if (shouldLeave(now, edge, standby) || leads(now, standby, edge)) {
       edge.deactivate(now);
-      this.replace(now, [standby, edge, ...this.all.slice(2)]);
+      this.replace(now, [standby, edge, ...this.scouts]);
     } else if (this.doubts(now, edge, standby, isOverdue)) {
       this.askStandby(now, edge, standby);
     } else if (standby.asked && edge.started && standby.leadOver(edge) <= 0) {
@@ -117,7 +128,8 @@ export class Paths {
       edge.reprieve(now);
     } else if (
       (edge.troubled !== NEVER && standby.sign.answers < edge.troubled) ||
-      edge.isLate(now, INQUIRE_AFTER + this.frameSpan)
+      edge.isLate(now, INQUIRE_AFTER + this.frameSpan) ||
+      (!edge.hasCamera && edge.isUnanswered(now, this.roundTrip))
     ) {
       standby.poll(now);
     }
@@ -129,6 +141,16 @@ export class Paths {
     return edge.hasCamera && now - edge.vouched < EDGE_WELL + this.frameSpan;
   }
 
+  /** Whether the edge or the standby has answered a request for media, and has the base. */
+  isServed(now: Micros): boolean {
+    return this.all.slice(0, SCOUTS).some((path) => path.started && path.isReady(now));
+  }
+
+  /** Whether a scout has been asked for media, and no old path is sending any. */
+  awaitsScout(now: Micros): boolean {
+    return this.scouts.some((scout) => scout.active) && !this.isServed(now);
+  }
+
   /** Makes sure that a path is being asked for media. */
   turnTo(now: Micros, path: Path | undefined): void {
     if (!path || (path.active && !path.needsRestart(now))) return;
@@ -136,6 +158,7 @@ export class Paths {
   }
 
   private askStandby(now: Micros, edge: Path, standby: Path): void {
+    if (this.awaitsScout(now)) return;
     // If both are mute, the fault is most likely in the viewer's own link. When that comes back,
     // two relays sending at once would overflow it.
     if (standby.isMute(now)) {

@@ -2,17 +2,15 @@
 
 import { type Micros, ms } from "../unit";
 import type { Paths } from "./failover";
-import type { Path } from "./path";
+import { ANSWER_SLACK, type Path } from "./path";
 
-/** Without a standby to turn to, it does so when the edge is this much later than a round trip. */
-const UNAIDED_AFTER = ms(60);
 /** Two paths that fell silent further apart than this and a round trip did so for different reasons. */
 const APART = ms(250);
 
 /** Whether the standby is missing or of no use, and the edge can be asked for another. */
 export function needsStandby(now: Micros, paths: Paths): boolean {
   const [edge, standby] = paths.all;
-  if (edge?.welcomed === undefined || paths.all.length > 2) return false;
+  if (edge?.welcomed === undefined || paths.scouts.length > 0) return false;
   if (!standby || standby.place.relay === edge.place.relay) return true;
   // One that is draining is kept until the edge has taken over from it.
   if (standby.leaving && edge.started && !standby.active) return true;
@@ -24,14 +22,22 @@ export function needsStandby(now: Micros, paths: Paths): boolean {
   );
 }
 
+/** Takes its own link to be out if nothing at all has come in the time that every relay had to answer. */
+export function noteOutage(now: Micros, { all, heard, roundTrip }: Paths): void {
+  const isSilent = (path: Path) => path.isUnanswered(now, roundTrip);
+  if (now - heard <= roundTrip + ANSWER_SLACK || !all.some(isSilent)) return;
+  if (!all.every((path) => isSilent(path) || path.welcomed === undefined)) return;
+  for (const path of all) path.isCut = true;
+}
+
 /**
  * Whether neither relay is of any use. Two that fall silent together get longer, since the fault is
- * most likely in the viewer's own link. `hasChoice` says that there are other relays to find.
+ * most likely in the viewer's own link.
  */
-export function isLost(now: Micros, { all, roundTrip }: Paths, hasChoice: boolean): boolean {
+export function isLost(now: Micros, { all, roundTrip, hasChoice }: Paths): boolean {
   const [edge, standby] = all;
-  const isUseless = (path: Path) => path.isStranded(now) || path.isOverdue(now, roundTrip);
-  const isUnanswered = (path: Path) => path.owing(now) > roundTrip + UNAIDED_AFTER;
+  const isUseless = (path: Path) => path.isUseless(now, roundTrip);
+  const isUnanswered = (path: Path) => path.isUnanswered(now, roundTrip);
   if (!edge) return true;
   if (!standby) return isUseless(edge) || edge.isSilent(now) || (hasChoice && isUnanswered(edge));
   const isUnaided = (one: Path, other: Path) =>

@@ -2,7 +2,8 @@
  * A viewer's dealings with a cluster: an edge, a standby, and the screen that they feed.
  *
  * `seats` gets it admitted and keeps it supplied with two relays. `failover` decides which of the
- * two to ask for media. Each is a `path`. It is the twin of `crates/core/src/viewer`.
+ * two to ask for media. Each is a `path`. When both have failed, the `door` finds others, and
+ * `scouts` picks among them. It is the twin of `crates/core/src/viewer`.
  */
 
 import type { Status } from "../../status";
@@ -13,6 +14,7 @@ import { type Micros, ms, NEVER, type Take, type Unit } from "../unit";
 import { decodeMedia, decodeSign, type Sign } from "../wire/media";
 import type { Answer, Refusal } from "../wire/message";
 import { Paths } from "./failover";
+import { noteOutage } from "./health";
 import type { Path } from "./path";
 import { type Credentials, type Guest, Seats } from "./seats";
 import { Shift } from "./shift";
@@ -93,6 +95,7 @@ export class Client implements Guest {
       if (this.notice !== "ended") this.notice = undefined;
       this.outputs.picture(picture);
     }
+    noteOutage(now, paths);
     this.shift.wake(now);
     paths.restocked = screen.restocked();
     paths.chooseEdge(now, (screen.due()?.at ?? NEVER) < now);
@@ -113,6 +116,7 @@ export class Client implements Guest {
   }
 
   onPathEvent(now: Micros, path: Path, event: NetEvent): void {
+    this.paths.heard = now;
     if (path === this.shift.next) this.shift.onEvent(now, path, event);
     else if (event.type === "opened") path.onOpened(now);
     else if (event.type === "closed") this.seats.lose(now, path);

@@ -38,6 +38,8 @@ const RESTART_AFTER = ms(300);
  * because a WebSocket takes four, and is tried only after WebTransport has had a head start.
  */
 const WELCOME = { roundTrips: 4.5, slack: ms(1000) };
+/** An answer is overdue when it is this much later than a round trip. */
+export const ANSWER_SLACK = ms(60);
 /** With a report unanswered for the first of these a path is mute, and for the second, gone. */
 const MUTE_AFTER = ms(400);
 const GONE_AFTER = ms(800);
@@ -65,6 +67,8 @@ export class Path {
   hasCamera = true;
   /** Since when its relay has been draining or alone. */
   troubled = NEVER;
+  /** Whether it has yet to answer since the viewer's own link was out. */
+  isCut = false;
   /** When it last answered after having been mute. */
   recovered = -NEVER;
   /** When its relay last said that it is waiting for the base itself. */
@@ -127,9 +131,11 @@ export class Path {
     return this.active && !this.start;
   }
 
-  /** Whether a unit of the base has come to its end since it started. */
+  /** Whether any of the base has come since it last started, or in answer to an offer. */
   get hasDelivered(): boolean {
-    return this.started && this.vouched > this.restarted;
+    return (
+      this.base.at > this.restarted && (this.activeSince ?? NEVER) - this.base.at < WORKING_FOR
+    );
   }
 
   /** Whether its relay may start sending if it sees fit, though it is not asked to. */
@@ -168,14 +174,24 @@ export class Path {
     return this.welcomed === undefined && now - this.dialled > patience;
   }
 
+  /** Whether its relay has nothing to send, or has not even shaken hands. */
+  isUseless(now: Micros, roundTrip: Micros): boolean {
+    return this.isStranded(now) || this.isOverdue(now, roundTrip);
+  }
+
   /** For how long its reports have gone unanswered. */
   owing(now: Micros): Micros {
     return Math.max(now - this.owingSince, 0);
   }
 
-  /** Whether that is longer than any round trip. */
+  /** Whether that is longer than any round trip, or has an outage to explain it. */
   isMute(now: Micros): boolean {
-    return this.owing(now) > MUTE_AFTER;
+    return this.isCut || this.owing(now) > MUTE_AFTER;
+  }
+
+  /** Whether an answer is overdue on a path of `roundTrip`. */
+  isUnanswered(now: Micros, roundTrip: Micros): boolean {
+    return this.owing(now) > roundTrip + ANSWER_SLACK;
   }
 
   /** Whether it is so long that its relay must be dead or out of reach. */
@@ -317,6 +333,7 @@ export class Path {
   private hear(now: Micros): void {
     this.heard = now;
     this.owingSince = NEVER;
+    this.isCut = false;
   }
 
   private onBase(now: Micros, { header, offset, bytes }: Fragment): void {

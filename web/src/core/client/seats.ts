@@ -7,6 +7,7 @@ import { type Attempt, Door } from "./door";
 import type { Paths } from "./failover";
 import { isLost, needsStandby } from "./health";
 import { Path } from "./path";
+import { hasRoomForScout, tendScouts } from "./scouts";
 
 /** A new standby is asked for within this long, at random, so that a failure starts no rush. */
 const MOVE_SPREAD = ms(400);
@@ -14,8 +15,6 @@ const MOVE_SPREAD = ms(400);
 const MOVE_RETRY = ms(700);
 /** A relay that has not shaken hands is dialled afresh after this long. */
 const REDIAL_AFTER = ms(1500);
-/** A third path, which has shaken hands, gets a round trip and this long to welcome the viewer. */
-const THIRD_SLACK = ms(250);
 /** A relay that has failed is avoided for this long, which is longer than a home takes to notice. */
 const AVOID_FOR = ms(2500);
 const MAX_AVOIDED = 4;
@@ -44,8 +43,6 @@ export class Seats {
   ticket: string | undefined;
   /** When to ask for a new standby, while it needs one. */
   private moveAt = NEVER;
-  /** Whether it has ever had a standby, and so knows that there are other relays to find. */
-  private hasChoice = false;
   /** When it may next enter afresh, and how long it will wait after that. */
   private rejoinAt: Micros = 0;
   private rejoinWait = REJOIN_WAIT.first;
@@ -58,6 +55,7 @@ export class Seats {
     private readonly guest: Guest,
   ) {
     this.door = new Door(net, (now, attempt, event) => {
+      paths.heard = now;
       const path = paths.all.find((passed) => passed.connection === attempt.connection);
       if (path) guest.onPathEvent(now, path, event);
       else if (event.type === "opened") this.onDoorOpened(now, attempt);
@@ -75,6 +73,7 @@ export class Seats {
   keep(now: Micros): void {
     const dead = this.paths.all.findLast((path) => now - path.heard > DEAD_AFTER);
     if (dead) this.lose(now, dead);
+    tendScouts(now, this.paths);
     this.knockIfLost(now);
     this.door.wake(now);
     const [edge, standby] = this.paths.all;
@@ -125,62 +124,40 @@ export class Seats {
     if (refusal && this.paths.all.length === 0) this.onRefused(now, refusal);
   }
 
-  /** Tries the door while it is lost and has no third path yet. */
+  /** Tries the door while it is lost and has no scouts. */
   private knockIfLost(now: Micros): void {
-    const { door, paths, ticket } = this;
-    this.hasChoice ||= paths.all.length > 1;
-    this.settleThird(now);
-    if (!isLost(now, paths, this.hasChoice) || paths.all.length > 2) door.rest(now);
-    else if (ticket && door.spare) this.rejoin(now, door.spare);
-    else door.knock(Math.max(now, this.rejoinAt), !!ticket);
+    const { door, paths } = this;
+    const [edge, standby] = paths.all;
+    paths.hasChoice ||= !!standby && standby.place.relay !== edge?.place.relay;
+    if (!isLost(now, paths) || paths.scouts.length > 0) door.rest(now);
+    else door.knock(Math.max(now, this.rejoinAt), !!this.ticket);
   }
 
   private onDoorOpened(now: Micros, attempt: Attempt): void {
     if (this.ticket) {
-      this.knockIfLost(now);
+      this.addScout(now, attempt);
     } else {
       this.door.awaitAnswer(now, attempt);
       attempt.connection.send(this.greeting());
     }
   }
 
-  /**
-   * Takes a new connection, made because the others had failed, and asks for media at once. They
-   * may be about to recover, so they stay until it has answered.
-   */
-  private rejoin(now: Micros, attempt: Attempt): void {
-    const path = new Path(now, attempt.place, attempt.connection);
-    this.door.pass(attempt);
-    path.connection.send(this.greeting());
-    this.rejoinAt = now + this.rejoinWait;
-    this.rejoinWait = Math.min(this.rejoinWait * 2, REJOIN_WAIT.longest);
-    path.onOpened(now);
-    this.paths.all.push(path);
-    this.paths.turnTo(now, path);
-  }
-
-  /**
-   * Keeps a third path in place of the worse of the others once it has answered, or closes it if
-   * they have recovered, it has not, or it leads to a relay that was answering all along.
-   */
-  private settleThird(now: Micros): void {
-    const [{ paths }, [edge, standby, third]] = [this, this.paths.all];
-    if (!edge || !standby || !third) return;
-    const flaws = (old: Path) =>
-      [
-        old.place.relay === third.place.relay,
-        old.welcomed === undefined,
-        old.isStranded(now),
-        !old.active,
-      ].reduce((rank, flaw) => 2 * rank + Number(flaw), 0);
-    const isTwin = (old: Path) =>
-      old.place.relay === third.place.relay && old.welcomed !== undefined && !old.isMute(now);
-    const isNeeded = isLost(now, paths, this.hasChoice) && ![edge, standby].some(isTwin);
-    if (isNeeded && third.welcomed !== undefined) {
-      paths.replace(now, flaws(edge) <= flaws(standby) ? [edge, third] : [third, standby]);
-    } else if (!isNeeded || now - third.dialled > paths.roundTrip + THIRD_SLACK) {
-      paths.remove(now, third);
+  /** Greets a relay that has shaken hands. If the edge or the standby is missing, it takes that place. */
+  private addScout(now: Micros, attempt: Attempt): void {
+    const scout = new Path(now, attempt.place, attempt.connection);
+    this.door.take(attempt);
+    if (!hasRoomForScout(now, this.paths)) {
+      scout.connection.close();
+      return;
     }
+    this.door.rest(now);
+    if (now >= this.rejoinAt) {
+      this.rejoinAt = now + this.rejoinWait;
+      this.rejoinWait = Math.min(this.rejoinWait * 2, REJOIN_WAIT.longest);
+    }
+    scout.connection.send(this.greeting());
+    scout.onOpened(now);
+    this.paths.all.push(scout);
   }
 
   private onDoorMessage(now: Micros, attempt: Attempt, message: Answer): void {

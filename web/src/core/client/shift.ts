@@ -47,7 +47,7 @@ export class Shift {
     if (this.next && now - this.next.dialled > SHIFT_PATIENCE) this.drop();
     const [{ next, paths }, [edge, standby]] = [this, this.paths.all];
     if (!next || !edge || !standby) return;
-    const calm = !edge.leaving && !standby.active && paths.all.length === 2;
+    const calm = !edge.leaving && !standby.active && paths.scouts.length === 0;
     const ready = next.isReady(now) && !next.sign.alone && next.place.relay !== edge.place.relay;
     if (!calm || !ready || edge.isWorking(now)) return;
     this.next = undefined;

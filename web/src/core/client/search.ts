@@ -23,7 +23,7 @@ const GUESS_WAIT = { first: ms(400), growth: 3, longest: ms(60_000) };
 const MAX_ENTRIES = 8;
 
 /** Asks one host after another, without giving up on those before, until one answers. */
-export class Scout {
+export class Search {
   /** When {@link wake} is next needed. Never, unless it is searching. */
   deadline = NEVER;
   /** The latest learned last. */
