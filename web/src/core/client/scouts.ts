@@ -11,17 +11,12 @@ import { type Paths, SCOUTS } from "./failover";
 import { isLost } from "./health";
 import type { Path } from "./path";
 
-/** Enough to find a good relay beside two that have failed. While media comes, one is enough. */
-const MAX_SCOUTS = 3;
+/** Enough to find a good relay beside two that have failed. */
+export const MAX_SCOUTS = 3;
 /** A scout has shaken hands, so it gets only a round trip and this long to be welcomed. */
 const WELCOME_SLACK = ms(250);
 /** One that has been of no use for this long is closed. */
 const SCOUT_LIFE = ms(1000);
-
-/** Whether one more scout may be of use. */
-export function hasRoomForScout(now: Micros, paths: Paths): boolean {
-  return paths.all.length < SCOUTS + (paths.isServed(now) ? 1 : MAX_SCOUTS);
-}
 
 /** Closes the scouts that are of no use, seats one that is, or asks them. */
 export function tendScouts(now: Micros, paths: Paths): void {

@@ -7,7 +7,7 @@ import { type Attempt, Door } from "./door";
 import type { Paths } from "./failover";
 import { isLost, needsStandby } from "./health";
 import { Path } from "./path";
-import { hasRoomForScout, tendScouts } from "./scouts";
+import { MAX_SCOUTS, tendScouts } from "./scouts";
 
 /** A new standby is asked for within this long, at random, so that a failure starts no rush. */
 const MOVE_SPREAD = ms(400);
@@ -146,7 +146,7 @@ export class Seats {
   private addScout(now: Micros, attempt: Attempt): void {
     const scout = new Path(now, attempt.place, attempt.connection);
     this.door.take(attempt);
-    if (!hasRoomForScout(now, this.paths)) {
+    if (this.paths.scouts.length >= MAX_SCOUTS) {
       scout.connection.close();
       return;
     }
