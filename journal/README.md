@@ -66,5 +66,6 @@ stood when it was written, so its figures, and the names of files and tests, may
 
 - [Random trials, and what they found](random-trials.md)
 - [Finding rare freezes by their near misses](near-misses.md)
+- [Coming back to a cluster that has changed](coming-back.md)
 - [Fuzzing](fuzzing.md)
 - [A checker written apart from the judge](outside-check.md)
