@@ -22,9 +22,9 @@ const FADE: f64 = 0.8;
 /// one burst of resends after an outage would cost a rescue seconds.
 const MAX_EXCESS: f64 = 2.5;
 const EXCESS_FADE: f64 = 0.8;
-/// A rescue of this length ends in time and stops no saving. What would make it longer is copied
+/// A rescue of this length ends before the next failure. What would make it longer is copied
 /// beforehand, within the second of these. One as long as the third would fail regardless.
-const RESCUABLE: Span = Span::ms(4000);
+const RESCUABLE: Span = Span::ms(7000);
 const RESTORED_WITHIN: Span = Span::ms(2000);
 const HOPELESS: Span = Span::ms(40_000);
 
@@ -183,7 +183,7 @@ mod tests {
             copying.weigh_exposure(ROOM);
             copying.urgent(Rate::mbps(10_000.0)) / ROOM
         };
-        assert_eq!([3.0, 5.0, 3600.0].map(claim), [0.0, 0.5, 0.0]);
+        assert_eq!([6.0, 8.0, 3600.0].map(claim), [0.0, 0.5, 0.0]);
     }
 
     #[test]
