@@ -37,6 +37,7 @@ stood when it was written, so its figures, and the names of files and tests, may
 - [Recording: who counts, who copies, and who knows what should exist](recording-two-copies.md)
 - [Recording against live video: whose bytes go first](recording-bandwidth.md)
 - [Saved frames were lost: a third copy, and who yields to a rescue](recording-losses.md)
+- [The camera as a copy: its uplink helps with a rescue](recording-camera.md)
 
 ## The relay as a process
 

@@ -23,6 +23,8 @@ every base and above every tile, and the guesses about bursts are gone. In the s
 
 ## Who waits: a rescue, or new frames
 
+The camera has since [been made to help](recording-camera.md), which changed these rules and closed the loss below.
+
 With room for only one, saved frames with a single copy go first. But the old rule did so always, for 15 s. Now a rescue has a deadline.
 
 | The rescue | Goes |

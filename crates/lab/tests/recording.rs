@@ -52,6 +52,14 @@ fn saving_resumes_within_two_seconds_of_each_loss_though_egress_is_short_for_the
 }
 
 #[test]
+fn a_far_camera_finds_a_new_holder_without_waiting_for_the_dead_one() {
+    let kill = "{ at_s = 20, fault = { kind = 'kill', relay = 'ingest:0' } }";
+    let camera = run(1000, "viewers = 2\ncamera.uplink = { rtt_ms = 140 }", kill, vec![]);
+    let (found, _) = camera.homes.last().unwrap();
+    assert!(*found < moment(21.0), "{found}");
+}
+
+#[test]
 fn an_uplink_that_carries_the_recording_but_not_every_track_saves_every_frame() {
     assert_all_saved(&run(1000, "viewers = 2\ncamera.uplink = { mbps = 18 }", "", vec![]));
 }

@@ -38,6 +38,7 @@ pub(super) struct Search {
 struct Trial {
     conn: ConnId,
     place: Place,
+    /// When it was dialled, or else opened.
     since: Time,
     insist: bool,
     is_open: bool,
@@ -110,12 +111,16 @@ impl Search {
         let is_over = |trial: &mut Trial| sound >= 2 || now - trial.since > GIVE_UP_AFTER;
         self.trials.extract_if(.., is_over).for_each(|trial| net.close(trial.conn));
         let is_cut_off = !homes.iter().any(|home| home.is_there(now));
+        // A home that has fallen silent alone is most likely dead, so another is tried beside it.
+        let is_doubtful =
+            |place: &Place| !is_cut_off && homes.iter().any(|home| home.place.relay == place.relay);
         let is_hope = |trial: &&Trial| {
-            now - trial.since < if running || trial.is_open { HOPE_FOR } else { FIRST_HOPE_FOR }
+            let patience = if running || trial.is_open { HOPE_FOR } else { FIRST_HOPE_FOR };
+            now - trial.since < patience && (trial.is_open || !is_doubtful(&trial.place))
         };
-        let hopes = self.trials.iter().filter(is_hope).count();
-        for _ in sound + hopes..2 {
-            let Some(place) = self.next(now, homes, is_cut_off) else { break };
+        while sound + self.trials.iter().filter(is_hope).count() < 2
+            && let Some(place) = self.next(now, homes, is_cut_off)
+        {
             let insist = self.tried.insert(place.relay, now).is_some() || running;
             self.trials.push(Trial { insist, ..Trial::new(now, net.dial(place.address), place) });
         }
@@ -138,7 +143,7 @@ impl Search {
         let trial = self.trials.iter().position(|trial| trial.conn == conn);
         match (event, trial) {
             (Event::Opened, Some(index)) => {
-                self.trials[index].is_open = true;
+                (self.trials[index].is_open, self.trials[index].since) = (true, now);
                 let Trial { place: Place { relay, .. }, insist, .. } = self.trials[index];
                 net.send(conn, self.greeting(insist));
                 let is_twin = |it: &mut Trial| it.place.relay == relay && it.conn != conn;
