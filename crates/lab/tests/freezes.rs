@@ -45,11 +45,15 @@ fn a_standby_that_takes_up_an_offer_becomes_the_edge() {
     );
 }
 
-/// This seed draws a keyframe of twice the usual size.
+/// The first seed draws a keyframe of twice the usual size. On the others an edge dies under one, and
+/// a packet of the frame after it is lost.
 #[test]
 fn the_frames_that_sharpen_a_huge_keyframe_freeze_nobody() {
     let still = include_str!("../../../scenarios/audit-still.toml");
-    assert_no_violation(&format!("seed = 1003\n{}", still.replace("fps = 30", "fps = 15")));
+    let still = still.replace("fps = 30", "fps = 15");
+    [1003, 1027, 1040]
+        .iter()
+        .for_each(|seed| assert_no_violation(&format!("seed = {seed}\n{still}")));
 }
 
 /// On these seeds the ingest dies just after a keyframe.

@@ -10,6 +10,8 @@ const MAX_SLACK: Span = Span::ms(1000);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Horizon {
+    /// The next frame that the viewer would show, however late.
+    pub wanted: Frame,
     pub first: Frame,
     pub newest: Frame,
     /// How long before `first` is due a burst sent now begins to arrive.
@@ -23,14 +25,15 @@ impl Horizon {
     pub fn new(cache: &Cache, newest: Frame, due: Option<Due>, arrival: Time) -> Self {
         let frame_span = cache.take().frame_span();
         let Some(due) = due else {
-            return Self { first: newest, newest, slack: Span::ZERO, frame_span };
+            return Self { wanted: newest, first: newest, newest, slack: Span::ZERO, frame_span };
         };
         let late = arrival - due.at;
         let missed = (late / frame_span + 1.0).clamp(0.0, 1e9) as Frame;
         let oldest = newest.saturating_sub(cache.reach());
         let first = due.frame.saturating_add(missed).clamp(oldest, newest);
         let slack = frame_span * (f64::from(first) - f64::from(due.frame)) - late;
-        Self { first, newest, slack: slack.clamp(-frame_span, MAX_SLACK), frame_span }
+        let slack = slack.clamp(-frame_span, MAX_SLACK);
+        Self { wanted: due.frame, first, newest, slack, frame_span }
     }
 
     /// The same as `slack`, for any frame.

@@ -1,5 +1,7 @@
 //! Which bytes go into the next burst: the earliest deadline first, weighted by worth.
 
+use std::sync::Arc;
+
 use smallvec::SmallVec;
 
 use super::Strategy;
@@ -11,7 +13,7 @@ use super::plan::{Purpose, Want};
 use crate::cache::{Cache, Step};
 use crate::hop::Run;
 use crate::quantity::{Rate, Span};
-use crate::unit::{Frame, Track, UnitId};
+use crate::unit::{Frame, Track, Unit, UnitId};
 
 /// The base and the sound go as if they were due this much earlier than they are.
 const ESSENTIAL_HEAD_START: Span = Span::ms(235);
@@ -24,6 +26,10 @@ const AFTER_PATIENCE: Span = Span::ms(300);
 const CHANGE_PATIENCE: Span = Span::ms(270);
 /// A fallback is not renewed when its next keyframe is less than this far beyond the newest frame.
 const FALLBACK_WAIT: Span = Span::ms(310);
+/// Before a unit of the base that takes the link this long, late frames still go if they take under
+/// the second. One lost packet would make its wait a freeze.
+const LONG_UNIT: Span = Span::ms(150);
+const SHORT_UNIT: Span = Span::ms(25);
 
 type Claims = SmallVec<[Claim; 32]>;
 
@@ -49,7 +55,7 @@ pub(super) struct Scheduler<'a, 'c> {
     pub burst: &'a mut Burst<'c>,
 }
 
-impl Scheduler<'_, '_> {
+impl<'c> Scheduler<'_, 'c> {
     /// Fills `room` bytes, or `essential_room` if only the base and the sound need it.
     /// Returns whether more was wanted.
     pub fn fill(&mut self, wants: &[Want], room: usize, essential_room: usize) -> bool {
@@ -178,6 +184,13 @@ impl Scheduler<'_, '_> {
 
     /// Sends the next run that a claim needs, and returns its length.
     fn serve(&mut self, claim: &mut Claim, room: usize) -> usize {
+        if let Some(unit) = self.stepping_stone(claim) {
+            // Whole, whatever the room: it is too late for the rest of it to be owed.
+            let run = Run { unit: unit.header.id(), offset: 0, len: unit.header.size };
+            self.ledger.mark(run.unit);
+            self.burst.push(run, unit);
+            return run.len as usize;
+        }
         let run =
             if claim.indebted { self.ledger.take_debt(claim.track) } else { self.advance(claim) };
         let Some((run, unit)) = run.and_then(|run| Some((run, self.cache.get(run.unit)?))) else {
@@ -189,6 +202,25 @@ impl Scheduler<'_, '_> {
         }
         self.burst.push(Run { len, ..run }, unit);
         len as usize
+    }
+
+    /// A small frame of the base that is too late for its time, but comes just before a unit so
+    /// large that the viewer would otherwise have nothing to show meanwhile.
+    fn stepping_stone(&self, claim: &Claim) -> Option<&'c Arc<Unit>> {
+        let Horizon { wanted, first, .. } = self.horizon;
+        if claim.track != Track::BASE || claim.indebted || wanted >= first {
+            return None;
+        }
+        let oldest =
+            |frame| self.ledger.unsent(UnitId { track: Track::BASE, frame }, self.cache).last();
+        let next = oldest(first + claim.frames.trailing_zeros())?;
+        let stone = oldest(next.id.frame.checked_sub(1)?)?;
+        let time = |step: Step| self.rate.time_for(step.size as usize);
+        let is_decodable = self.ledger.has(UnitId { frame: stone.parent?, ..stone.id });
+        let is_worthwhile = time(next) > LONG_UNIT && time(stone) < SHORT_UNIT;
+        self.cache
+            .get(stone.id)
+            .filter(|_| is_decodable && is_worthwhile && stone.id.frame >= wanted)
     }
 
     /// Starts the oldest unit that the claim's next frame lacks. If the cache cannot complete
