@@ -133,6 +133,17 @@ fn a_running_take_loses_nothing_when_each_first_holder_is_wiped_in_turn() {
 }
 
 #[test]
+fn a_running_camera_makes_good_the_loss_of_every_disk() {
+    let mut studio = Studio::new(2, &[]);
+    (0..3).for_each(|_| studio.saves_more());
+    (0..2).for_each(|relay| studio.cluster.wipe(relay).unwrap());
+    (0..2).for_each(|relay| studio.cluster.restart(relay).unwrap());
+    studio.gets_two_copies();
+    let frames = studio.finish();
+    studio.fetches(frames);
+}
+
+#[test]
 fn any_two_of_a_takes_three_holders_may_be_wiped_at_once() {
     let mut studio = Studio::new(3, &[]);
     studio.saves_more();

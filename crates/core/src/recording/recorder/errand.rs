@@ -31,8 +31,8 @@ const SPARE_CATCH_UP: f64 = 1.2;
 /// Saving new frames goes before a rescue only while that can still end this soon after the loss was
 /// noticed, which leaves two seconds to spare before the next failure.
 const RESCUED_WITHIN: Span = Span::ms(6500);
-/// And again if it could not end within [`HURRY_FOR`] anyway, even at this many times the present
-/// rate: a rescue of hours must not stop all saving.
+/// And again if it could not end within [`HURRY_FOR`] anyway, even at this many times the best
+/// rate so far: a rescue of hours must not stop all saving.
 const HOPE: f64 = 1.5;
 /// Saving also goes first if it cannot take more than this share of the egress.
 const LIVE_SHARE: f64 = 0.25;

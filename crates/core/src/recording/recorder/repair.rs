@@ -2,8 +2,8 @@
 //!
 //! Nobody coordinates this. A frame that lacks its second copy is by definition on one live relay,
 //! and that relay sends it to another. Of the two that hold a frame, a fixed rule picks the one
-//! that makes the third. That copy is what lets a take of any length outlive two failures: hours
-//! of it cannot be copied in the ten seconds between them.
+//! that makes the third, and the other helps if it falls behind. That copy is what lets a take of any
+//! length outlive two failures: hours of it cannot be copied in the ten seconds between them.
 
 use super::Recorder;
 use super::errand::{Errand, Errands};
