@@ -56,6 +56,11 @@ impl Echoes {
         self.shield_until.is_some_and(|until| now < until)
     }
 
+    /// The run whose copy is next, due or not.
+    pub fn next(&self) -> Option<Run<UnitId>> {
+        self.waiting.front().map(|&(_, run)| run)
+    }
+
     /// The next run whose copy is due.
     pub fn pop_due(&mut self, now: Time) -> Option<Run<UnitId>> {
         self.waiting.pop_front_if(|(at, _)| *at <= now).map(|(_, run)| run)

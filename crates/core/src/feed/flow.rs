@@ -101,8 +101,9 @@ impl Flow {
     pub fn note_losses(&mut self, now: Time, sender: &mut Sender<UnitId>) {
         let is_base = |id: &UnitId| id.track == Track::BASE;
         // A copy that left with the repair would share its fate.
-        let is_repaired = self.ledger.debts(Track::BASE).next().is_none();
-        while let Some(run) = is_repaired.then(|| self.echoes.pop_due(now)).flatten() {
+        while self.echoes.next().is_some_and(|run| !self.ledger.owes(run))
+            && let Some(run) = self.echoes.pop_due(now)
+        {
             self.owe(run);
         }
         for run in sender.give_up(now, is_base) {
@@ -171,6 +172,20 @@ impl Feed {
 mod tests {
     use super::*;
     use crate::sample;
+
+    #[test]
+    fn a_second_copy_waits_for_its_repair_but_not_for_the_rest_of_a_large_unit() {
+        let mut flow = Flow::new(Time(0), &sample::take(), [90; 2]);
+        let run = |frame| Run { unit: UnitId { track: Track::BASE, frame }, offset: 0, len: 900 };
+        let (mut sender, later) = (Sender::new(Time(0), Rate::mbps(3.0)), Time(50_000));
+        flow.echoes.on_loss(Time(0), run(4), Some(Span::ms(140)), false);
+        [run(8), run(4)].into_iter().for_each(|run| flow.owe(run));
+        let mut pay = || {
+            flow.note_losses(later, &mut sender);
+            flow.ledger.take_debt(Track::BASE).map(|run| run.unit.frame)
+        };
+        assert_eq!([pay(), pay(), pay(), pay()], [Some(4), Some(4), Some(8), None]);
+    }
 
     #[test]
     fn the_trickle_waits_for_a_whole_packet_and_for_a_link_that_can_carry_it() {

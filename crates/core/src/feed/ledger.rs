@@ -107,6 +107,13 @@ impl Ledger {
         self.debts.iter().filter(move |run| run.unit.track == track)
     }
 
+    /// Whether any of a run is owed.
+    pub fn owes(&self, Run { unit, offset, len }: Run<UnitId>) -> bool {
+        self.debts
+            .iter()
+            .any(|it| it.unit == unit && it.offset < offset + len && offset < it.offset + it.len)
+    }
+
     /// The part of a unit's chain that has not been sent, newest first.
     pub fn unsent(&self, id: UnitId, cache: &Cache) -> impl Iterator<Item = Step> {
         cache.steps(id).take_while(|step| !self.has(step.id))
