@@ -73,3 +73,6 @@ The longest pause in each of 160 trials from 6000000000, with three failures eac
 
 What remains is bytes: far cameras, and uplinks of little over twice the top rate whose tiles are all watched. Holding back unwatched tiles
 at a lag of 1.4 s, and not 3 s, changed nothing that we could measure (12 trials over 2 s against 15, but one over 4 s), and was taken out.
+
+Those trials now fail on a pause of 4 s, and 2 of 600 new ones do. In 6000700187 the watched tiles fill the uplink, and six frames that an ingest took with it wait
+behind them. In 6000700210 a rescue of 14 s of recording rightly goes first. No frame was lost in those 600, nor in 1,200 new trials from 4000000000 and 800 from 5000000000.
