@@ -53,7 +53,7 @@ impl Viewer {
             self.promote(now);
         } else if self.doubts(now, edge, standby) {
             self.ask_standby(now);
-        } else if was_false_alarm(edge, standby) {
+        } else if was_false_alarm(now, edge, standby) {
             self.paths[1].deactivate(now);
             self.paths[0].reprieve(now);
         } else if edge.troubled.is_some_and(|since| standby.sign.answers < since)
@@ -183,8 +183,10 @@ fn is_steady(now: Time, edge: &Path, standby: &Path) -> bool {
 }
 
 /// Whether the standby is being asked though the edge has kept up with it.
-fn was_false_alarm(edge: &Path, standby: &Path) -> bool {
-    standby.is_asked() && edge.has_started() && edge.newest >= standby.newest
+fn was_false_alarm(now: Time, edge: &Path, standby: &Path) -> bool {
+    let is_idle = !edge.is_working(now) && Some(edge.vouched) < standby.active_since;
+    let is_overtaken = is_idle && standby.is_working(now);
+    standby.is_asked() && edge.has_started() && edge.newest >= standby.newest && !is_overtaken
 }
 
 /// Whether the base that is coming on one path is well ahead of that on another.

@@ -41,7 +41,10 @@ impl Viewer {
     pub(super) fn tend_scouts(&mut self, now: Time, net: &mut dyn Net) {
         self.dismiss_scouts(now, net);
         self.seat_scout(now, net);
-        if self.has_scouts() && self.is_lost(now) {
+        // What a link held through an outage may have come, but that is no answer.
+        if self.has_scouts()
+            && (self.is_lost(now) || self.paths[..SCOUTS].iter().all(|old| old.is_cut))
+        {
             self.turn_to(now, SCOUTS);
             self.paths[SCOUTS + 1..].iter_mut().for_each(|scout| scout.poll(now));
         }
@@ -87,12 +90,20 @@ impl Viewer {
         net.close(path.conn);
     }
 
-    /// Has a scout that has the base take the place of an old path that has failed.
+    /// Has a scout that has the base take the place of an old path that has failed. The one that was
+    /// asked is given its round trip first.
     fn seat_scout(&mut self, now: Time, net: &mut dyn Net) {
         let scouts = self.paths.iter().enumerate().skip(SCOUTS);
-        let good = scouts.filter(|(_, scout)| scout.welcomed.is_some() && scout.is_ready(now));
-        let Some((index, scout)) = good.min_by_key(|(_, scout)| !scout.is_active()) else { return };
+        let mut good = scouts.filter(|(_, scout)| scout.welcomed.is_some() && scout.is_ready(now));
+        let Some((index, scout)) = good.next() else { return };
         let takes_over = scout.is_active() || self.is_lost(now);
+        let first = &self.paths[SCOUTS];
+        if index != SCOUTS
+            && first.is_active()
+            && !first.is_unanswered(now, self.seats.round_trip())
+        {
+            return;
+        }
         // The best reason for giving a path up comes first.
         let faults = |index: usize| {
             let (old, is_fit) = (&self.paths[index], self.is_fit(now, index));

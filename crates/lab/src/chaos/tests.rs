@@ -56,8 +56,15 @@ fn a_trial_that_only_the_cameras_help_can_pass_loses_nothing() {
 /// In each, a relay fails while a far viewer's or its camera's link is out, or the camera restarts.
 #[test]
 fn nobody_freezes_on_coming_back_to_a_cluster_that_has_changed() {
-    for seed in [10_001_895, 10_002_730, 10_004_336, 9_002_103, 9_005_739, FIRST_LOSS_SEED + 10_624]
-    {
+    for seed in [
+        10_001_895,
+        10_002_730,
+        10_004_336,
+        9_002_103,
+        9_005_739,
+        30_008_835,
+        FIRST_LOSS_SEED + 10_624,
+    ] {
         assert_eq!(Trial::new(seed, None).run(None).unwrap().wrong, [""; 0], "seed {seed}");
     }
 }
