@@ -108,13 +108,14 @@ impl Flow {
         }
         for run in sender.give_up(now, is_base) {
             self.owe(run);
-            let rescue = Rescue::after_fall(run.unit.frame, sender.round_trip());
-            self.rescue = rescue.or(self.rescue.take());
+            self.rescue =
+                Rescue::after_fall(self.rescue.take(), run.unit.frame, sender.round_trip());
         }
         while let Some(run) = sender.pop_lost() {
             self.echoes.on_loss(now, run, sender.round_trip(), sender.is_overflowing());
             self.owe(run);
         }
+        self.rescue.iter().for_each(|rescue| rescue.forgive(&mut self.ledger));
     }
 
     fn owe(&mut self, run: Run<UnitId>) {

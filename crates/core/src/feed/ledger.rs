@@ -103,6 +103,22 @@ impl Ledger {
         }
     }
 
+    /// Takes a run out of the debts.
+    pub fn cancel(&mut self, paid: Run<UnitId>) {
+        let end = |run: &Run<UnitId>| run.offset + run.len;
+        let overlaps = |debt: &Run<UnitId>| {
+            debt.unit == paid.unit && debt.offset.max(paid.offset) < end(debt).min(end(&paid))
+        };
+        while let Some(index) = self.debts.iter().position(overlaps) {
+            let debt = self.debts[index];
+            let before = Run { len: paid.offset.saturating_sub(debt.offset), ..debt };
+            let after =
+                Run { offset: end(&paid), len: end(&debt).saturating_sub(end(&paid)), ..debt };
+            self.debts
+                .splice(index..=index, [before, after].into_iter().filter(|rest| rest.len > 0));
+        }
+    }
+
     pub fn debts(&self, track: Track) -> impl Iterator<Item = &Run<UnitId>> {
         self.debts.iter().filter(move |run| run.unit.track == track)
     }

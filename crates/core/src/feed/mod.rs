@@ -139,6 +139,9 @@ impl Feed {
             self.sender.restart(now, self.sender.rate());
             return;
         }
+        if let Some(rescue) = self.flow.as_mut().and_then(|flow| flow.rescue.as_mut()) {
+            self.sender.confirmed_by(&report.arrivals).for_each(|&run| rescue.on_arrived(run));
+        }
         self.sender.on_arrivals(now, &report.arrivals);
         self.deadline = if self.is_pausing(now) { self.deadline } else { now };
     }

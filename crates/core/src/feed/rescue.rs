@@ -7,9 +7,9 @@
 use super::burst::Burst;
 use super::echo::LONG_ROUND_TRIP;
 use super::ledger::Ledger;
-use crate::hop::Sender;
+use crate::hop::{Run, Sender};
 use crate::quantity::Span;
-use crate::unit::{Frame, UnitId};
+use crate::unit::{Frame, Track, UnitId};
 use crate::wire::Due;
 
 /// A viewer needs rescue if a frame that had to be sent again would be this late.
@@ -17,6 +17,9 @@ const LATE: Span = Span::ms(120);
 /// Tiles make way only from this on. They cost a round trip and then their chains, and most viewers
 /// over 100 ms away are between the two whenever their edge dies.
 const DIRE: Span = Span::ms(200);
+
+/// Enough runs for the largest keyframe, twice.
+const MAX_ARRIVED: usize = 256;
 
 #[derive(Debug)]
 pub(super) struct Rescue {
@@ -27,18 +30,42 @@ pub(super) struct Rescue {
     /// The first unit that was sent to its end, or a later keyframe, and the offset down to which
     /// it has been repeated.
     repeating: Option<(UnitId, u32)>,
+    /// What has arrived of the base meanwhile.
+    arrived: Vec<Run<UnitId>>,
 }
 
 impl Rescue {
     /// One for a viewer that lacks the `wanted` frame, and would get it so `late` at the second try.
     pub fn begin(wanted: Frame, late: Span) -> Option<Self> {
-        (late > LATE).then_some(Self { is_dire: late > DIRE, wanted, repeating: None })
+        (late > LATE).then_some(Self {
+            is_dire: late > DIRE,
+            wanted,
+            repeating: None,
+            arrived: Vec::new(),
+        })
     }
 
     /// One for a viewer whose link has fallen and likely lost the `wanted` frame, if it is far away.
-    pub fn after_fall(wanted: Frame, round_trip: Option<Span>) -> Option<Self> {
-        let is_far = round_trip > Some(LONG_ROUND_TRIP);
-        is_far.then_some(Self { is_dire: false, wanted, repeating: None })
+    /// It carries on from any that is under way.
+    pub fn after_fall(old: Option<Self>, wanted: Frame, round_trip: Option<Span>) -> Option<Self> {
+        if round_trip <= Some(LONG_ROUND_TRIP) {
+            return old;
+        }
+        let (is_dire, arrived) = old.map(|old| (old.is_dire, old.arrived)).unwrap_or_default();
+        Some(Self { is_dire, wanted, repeating: None, arrived })
+    }
+
+    /// Notes a run that has arrived.
+    pub fn on_arrived(&mut self, run: Run<UnitId>) {
+        if run.unit.track == Track::BASE && self.arrived.len() < MAX_ARRIVED {
+            self.arrived.push(run);
+        }
+    }
+
+    /// Cancels the debts for what was lost once and has arrived as another copy. After an overflow
+    /// they are most of all debts, and would hold up the few that matter.
+    pub fn forgive(&self, ledger: &mut Ledger) {
+        self.arrived.iter().for_each(|&run| ledger.cancel(run));
     }
 
     /// Whether the picture has moved on to what we sent.
@@ -76,16 +103,14 @@ impl Rescue {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::hop::Run;
     use crate::machine::ConnId;
     use crate::quantity::{Rate, Time};
     use crate::sample::{self, Wire};
-    use crate::unit::Track;
 
     #[test]
     fn after_a_fall_on_a_long_path_a_keyframe_is_repeated_rather_than_the_frame_before() {
-        assert!(Rescue::after_fall(30, Some(Span::ms(60))).is_none());
-        let mut rescue = Rescue::after_fall(30, Some(Span::ms(140))).unwrap();
+        assert!(Rescue::after_fall(None, 30, Some(Span::ms(60))).is_none());
+        let mut rescue = Rescue::after_fall(None, 30, Some(Span::ms(140))).unwrap();
         let (units, mut burst) =
             ([30, 32, 33].map(|it| sample::unit(Track::BASE, it)), Burst::default());
         for unit in &units {
@@ -109,5 +134,15 @@ mod tests {
         assert_eq!(ledger.take_debt(Track::BASE).map(|run| run.unit.frame), Some(32));
         let due = |frame| Some(Due { take: key.header.take, frame, at: Time(0) });
         assert_eq!([rescue.is_over(due(5)), rescue.is_over(due(33))], [false, true]);
+    }
+
+    #[test]
+    fn what_has_arrived_once_is_not_owed_for_the_copy_that_was_lost() {
+        let run = |offset, len| Run { unit: UnitId { track: Track::BASE, frame: 32 }, offset, len };
+        let (mut rescue, mut ledger) = (Rescue::begin(3, Span::ms(900)).unwrap(), Ledger::new(1));
+        [run(0, 1400), run(2800, 1400)].into_iter().for_each(|run| rescue.on_arrived(run));
+        [run(1000, 4000), run(100, 500)].into_iter().for_each(|run| ledger.owe(run));
+        rescue.forgive(&mut ledger);
+        assert!(ledger.debts(Track::BASE).eq(&[run(1400, 1400), run(4200, 800)]));
     }
 }

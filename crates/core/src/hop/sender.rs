@@ -389,6 +389,17 @@ impl<T: Clone> Sender<T> {
         Some(self.train.last?.arrived - self.buffer.least_delay()?)
     }
 
+    /// The runs that some feedback confirms, if it has yet to be taken in.
+    pub fn confirmed_by(&self, arrivals: &Arrivals) -> impl Iterator<Item = &Run<T>> {
+        let oldest = self.next_number - self.in_flight.len() as u64;
+        let fates = self.in_flight.iter().zip(oldest..).flat_map(move |(packet, number)| {
+            let time =
+                number.checked_sub(arrivals.first).and_then(|it| arrivals.times.get(it as usize));
+            std::iter::repeat_n(time.is_some_and(Option::is_some), packet.runs.into())
+        });
+        self.runs.iter().zip(fates).filter_map(|(run, has_arrived)| has_arrived.then_some(run))
+    }
+
     /// The runs whose fate is unknown.
     pub fn unconfirmed(&self) -> impl DoubleEndedIterator<Item = &Run<T>> {
         self.runs.iter().filter(|run| run.len > 0)

@@ -41,10 +41,7 @@ impl Viewer {
     pub(super) fn tend_scouts(&mut self, now: Time, net: &mut dyn Net) {
         self.dismiss_scouts(now, net);
         self.seat_scout(now, net);
-        // What a link held through an outage may have come, but that is no answer.
-        if self.has_scouts()
-            && (self.is_lost(now) || self.paths[..SCOUTS].iter().all(|old| old.is_cut))
-        {
+        if self.has_scouts() && self.is_lost(now) {
             self.turn_to(now, SCOUTS);
             self.paths[SCOUTS + 1..].iter_mut().for_each(|scout| scout.poll(now));
         }
