@@ -24,6 +24,7 @@ stood when it was written, so its figures, and the names of files and tests, may
 - [Sharp again within a second](sharp-again.md)
 - [A large keyframe of the base is halved, and no more](base-keyframes.md)
 - [From one failed trial in 200 to three in 10,000](last-freezes.md)
+- [Slack for the 500 ms](freeze-slack.md)
 - [Membership: etcd advises, and the relay decides](membership.md)
 
 ## Room for everyone
