@@ -13,11 +13,6 @@ use crate::quantity::Rate;
 )]
 pub struct RelayId(pub u32);
 
-impl RelayId {
-    /// Stands for a relay that has yet to say which it is.
-    pub(crate) const UNKNOWN: Self = Self(u32::MAX);
-}
-
 impl fmt::Display for RelayId {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(out)

@@ -90,7 +90,7 @@ impl Viewer {
     /// Makes the first path the edge.
     pub(super) fn promote(&mut self, now: Time) {
         self.turn_to(now, 0);
-        self.outputs.push(Output::Moved(self.paths[0].relay));
+        self.outputs.extend(self.paths[0].known_relay().map(Output::Moved));
     }
 
     /// Makes sure that a path is being asked for media.
@@ -104,7 +104,8 @@ impl Viewer {
     /// Whether the edge seems to have failed, so that the standby is worth asking.
     fn doubts(&self, now: Time, edge: &Path, standby: &Path) -> bool {
         let Some(welcomed) = edge.welcomed else {
-            return standby.welcomed.is_some_and(|at| now - at > WELCOME_GAP);
+            let is_overdue = edge.is_unanswered(now, self.seats.round_trip());
+            return standby.welcomed.is_some_and(|at| is_overdue || now - at > WELCOME_GAP);
         };
         if !edge.has_camera || edge.is_stranded(now) {
             return standby.has_camera || standby.is_mute(now);

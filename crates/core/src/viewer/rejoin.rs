@@ -6,7 +6,7 @@
 use super::Viewer;
 use super::path::{ANSWER_SLACK, Path};
 use crate::machine::Net;
-use crate::member::RelayId;
+
 use crate::quantity::{Rate, Span, Time};
 
 /// During an outage, handshakes get this share of the link, which carries at least so many bases.
@@ -69,7 +69,7 @@ impl Viewer {
     pub(super) fn knock_if_lost(&mut self, now: Time, net: &mut dyn Net) {
         if let [edge, standby, ..] = &self.paths[..] {
             self.seats.rejoining.has_choice |=
-                ![edge.relay, RelayId::UNKNOWN].contains(&standby.relay);
+                standby.known_relay().is_some_and(|it| it != edge.relay);
         }
         if self.is_whole(now) {
             self.seats.door.shut(net);

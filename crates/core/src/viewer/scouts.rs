@@ -7,7 +7,7 @@
 use super::path::Path;
 use super::{Output, Viewer};
 use crate::machine::{ConnId, Net};
-use crate::member::RelayId;
+
 use crate::quantity::{Span, Time};
 
 /// Where scouts begin among the paths, after the edge and the standby.
@@ -31,9 +31,7 @@ impl Viewer {
         self.seats.door.rest(now, net);
         self.seats.rejoining.back_off(now);
         net.send(conn, self.seats.greeting());
-        let mut scout = Path::new(now, conn, RelayId::UNKNOWN);
-        scout.on_opened(now);
-        self.paths.push(scout);
+        self.paths.push(Path::found(now, conn));
         self.review_at = now;
     }
 
@@ -119,7 +117,7 @@ impl Viewer {
         if takes_over || worse == 0 {
             self.promote(now);
         }
-        self.outputs.push(Output::Standby(self.paths[1].relay));
+        self.outputs.extend(self.paths[1].known_relay().map(Output::Standby));
     }
 
     /// Whether the edge or the standby has answered a request for media, and has the base.
@@ -129,7 +127,7 @@ impl Viewer {
 
     /// Whether there are an edge and a standby, and both are worth keeping.
     pub(super) fn is_whole(&self, now: Time) -> bool {
-        self.paths.get(1).is_some_and(|standby| standby.relay != RelayId::UNKNOWN)
+        self.paths.get(1).and_then(Path::known_relay).is_some()
             && self.is_fit(now, 0)
             && self.is_fit(now, 1)
             && !self.is_lost(now)

@@ -41,6 +41,8 @@ const GONE_AFTER: Span = Span::ms(800);
 const SILENT_AFTER: Span = Span::ms(1000);
 /// How long the least round trip is remembered.
 const ROUND_TRIP_MEMORY: Span = Span::ms(10_000);
+/// Stands for a relay that has yet to say which it is.
+const UNKNOWN: RelayId = RelayId(u32::MAX);
 /// When something that has never happened last did. It leaves room to reckon with.
 const LONG_AGO: Time = Time(i64::MIN / 2);
 
@@ -141,6 +143,18 @@ impl Path {
             receiver: Receiver::default(),
             reports: None,
         }
+    }
+
+    /// One that has shaken hands with whichever relay was at an address.
+    pub fn found(now: Time, conn: ConnId) -> Self {
+        let mut path = Self::new(now, conn, UNKNOWN);
+        path.on_opened(now);
+        path
+    }
+
+    /// Its relay, unless that was found and has yet to say which it is.
+    pub fn known_relay(&self) -> Option<RelayId> {
+        (self.relay != UNKNOWN).then_some(self.relay)
     }
 
     pub fn is_active(&self) -> bool {
