@@ -154,9 +154,10 @@ impl Ledger {
     pub fn write_off(&mut self, first: Frame, cache: &Cache) {
         let sent = &mut self.sent;
         self.debts.retain(|&Run { unit: id, .. }| {
-            let mut chain = cache.steps(UnitId { frame: first, ..id }).peekable();
-            let needed =
-                id.frame >= first || chain.peek().is_none() || chain.any(|step| step.id == id);
+            // A chain with a hole, which the camera has yet to fill, may lead to any earlier frame.
+            let mut chain = cache.steps(UnitId { frame: first, ..id });
+            let needed = id.frame >= first
+                || chain.find(|step| step.parent < Some(id.frame)).is_none_or(|step| step.id == id);
             let keep = needed && cache.get(id).is_some();
             if !keep {
                 sent[id.track.index()].remove(id.frame);

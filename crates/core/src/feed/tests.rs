@@ -305,3 +305,19 @@ fn a_feed_that_has_nothing_more_for_an_unheard_newcomer_falls_silent() {
     let sent = [0, 50, 100, 150, 200, 250, 300].map(&mut wake);
     assert!(sent[0] > 0 && sent[6] == 0, "{sent:?}");
 }
+
+#[test]
+fn a_loss_is_not_written_off_because_the_relay_itself_lacks_a_later_frame() {
+    let (mut cache, mut ledger) = (Cache::new(sample::take()), Ledger::new(1));
+    for frame in (0..=23).filter(|&frame| frame != 22) {
+        cache.insert(Arc::new(sample::unit(Track::BASE, frame)));
+    }
+    let lost = |frame| Run { unit: UnitId { track: Track::BASE, frame }, offset: 0, len: 100 };
+    [12, 13].into_iter().for_each(|frame| ledger.owe(lost(frame)));
+    ledger.write_off(23, &cache);
+    assert_eq!(ledger.debts(Track::BASE).count(), 2);
+
+    cache.insert(Arc::new(sample::unit(Track::BASE, 22)));
+    ledger.write_off(23, &cache);
+    assert!(ledger.debts(Track::BASE).eq(&[lost(12)]));
+}
