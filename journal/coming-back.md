@@ -11,10 +11,11 @@ about 50 of these outages, where an ordinary one holds about 0.2. Figures are si
 | | Trials | With a gap over 380 ms | Over 500 ms |
 |---|---|---|---|
 | Cameras, on the seeds that were debugged | 1,500 | 5, then 0 | 4, then 0 |
-| Viewers, on the seeds that were debugged first | 1,000 | 118, then 97 | 24, then 9 |
-| Viewers, on new seeds | 2,500, with 127,000 outages | 324, then 227 | 62, then 43 |
+| Viewers, on seeds that were debugged | 2,500 | 324, then 206 | 62, then 36 |
+| Viewers, on new seeds | 2,500, with 125,000 outages | 319, then 221 | 67, then 25 |
 
-The gain on new seeds is a third, and half of that on the seeds that we had looked at. That is the usual price of looking.
+"Before" is e8fe256, and "then" d6ca7fc or just before it, with other work on thin links between them. Half way, the first 1,000 seeds showed 24 and then 9, and
+new ones only 62 and then 43: that was the price of looking.
 
 ## Causes
 
@@ -25,11 +26,20 @@ The gain on new seeds is a third, and half of that on the seeds that we had look
 | A new connection was closed when the old edge answered, but went on sending for a round trip, since a close waits for the stream | It is told to stop first |
 | The one new connection led to a relay that was cut off, or to the edge again, and the others had been closed | Every relay that shakes hands is greeted, as a *scout*. One is asked. A good one also replaces a dead standby, two round trips sooner than asking the edge would |
 | A keyframe was not repeated if the next frame had been begun, which is always so from a still camera | Only debts up to the keyframe count against its repeat |
+| After an overflow, the relay resent every lost *copy* of the keyframe, though the first had arrived, and so held up the one packet that mattered | What has arrived once is owed no more |
+| The standby was told to stop in the middle of its first frame, since a cut-off edge was "as far" | Not while the edge has been idle since it was asked |
 | A relay that had just been reached said that it was alone and had nothing, a millisecond before it had the call | It waits for its anchor first |
 | A relay new to the call asked the two best for it, and those were the two that had failed | It asks four |
 | A restarted camera tried dead candidates 250 ms apart | Before its first frame it tries the next after 40 ms |
 | Its first tiles flooded a thin uplink, and held up the repair of the first keyframe | None go before the first feedback |
 | A newcomer came out of an outage at a relay that was cut off, and believed its "no camera" for 15 s, since lost dials counted as relays asked | Only those that answered count |
+
+## A freeze of two seconds, with no fault at all
+
+New seeds for cameras then showed one gap of 2.4 s. A viewer had lost eight packets of a chain, and at that moment the relay itself lacked a later
+frame, which the camera had yet to resend. The relay writes off losses that the next frame does not need. It followed that frame's chain to the hole,
+did not find the lost units, and forgot them, while their descendants stayed marked as sent. Nothing could be decoded until the next keyframe. A chain
+with a hole now needs everything before it. The same could blur a tile. With 1% loss on every link, 4,000 trials then had no gap over 380 ms.
 
 ## What did not help
 
@@ -39,13 +49,14 @@ The gain on new seeds is a third, and half of that on the seeds that we had look
 | Believing that rate only up to five times the base, in place of nine | 31, then 30 of 1,200 |
 | Holding a scout back for 35 ms, so that the old edge can answer first | 31 with, 34 without. Telling it to stop does the same for nothing |
 | Not taking up an offer if the edge has become a home again | 28, then 32. An edge that was killed and restarted looks the same as one that was paused |
+| Asking a scout whenever neither old relay has answered, even while packets are coming | 43, then 54 of 2,500: more double sending |
 | One scout only, while the edge is sending | 37 with, 43 without, of 2,500. But its worst gaps were over a second, when that scout was the edge again |
 
 Differences of five or so are noise: any change moves every packet.
 
 ## What is left
 
-About one far outage in 3,000 that ends near a relay's failure still takes over 500 ms to heal, and under 900. Nearly all are one of these:
+About one in 5,000 of those far outages still takes over 500 ms to heal, and at most 704 on the new seeds. Nearly all are one of these:
 
 - Both relays failed during the one outage, or the second just as it ended, and a packet of the new handshake was lost.
 - The link came back at half the rate that it had, and at three to five times the base, so the keyframe overflowed it.

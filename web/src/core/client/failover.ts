@@ -123,7 +123,7 @@ export class Paths {
       this.replace(now, [standby, edge, ...this.scouts]);
     } else if (this.doubts(now, edge, standby, isOverdue)) {
       this.askStandby(now, edge, standby);
-    } else if (standby.asked && edge.started && standby.leadOver(edge) <= 0) {
+    } else if (wasFalseAlarm(now, edge, standby)) {
       standby.deactivate(now);
       edge.reprieve(now);
     } else if (
@@ -177,7 +177,10 @@ export class Paths {
   }
 
   private doubts(now: Micros, edge: Path, standby: Path, isOverdue: boolean): boolean {
-    if (edge.welcomed === undefined) return now - (standby.welcomed ?? NEVER) > WELCOME_GAP;
+    if (edge.welcomed === undefined) {
+      if (standby.welcomed === undefined) return false;
+      return edge.isUnanswered(now, this.roundTrip) || now - standby.welcomed > WELCOME_GAP;
+    }
     if (!edge.hasCamera || edge.isStranded(now)) return standby.hasCamera || standby.isMute(now);
     const started =
       Math.max(edge.activeSince ?? now, edge.welcomed) + (edge.hasDelivered ? 0 : START_GRACE);
@@ -238,4 +241,11 @@ function shouldLeave(now: Micros, edge: Path, standby: Path): boolean {
 /** Whether the base that is coming on one path is well ahead of that on another. */
 function leads(now: Micros, one: Path, other: Path): boolean {
   return one.started && now - one.vouched < STALL && one.leadOver(other) >= LEAD_FRAMES;
+}
+
+/** Whether the standby is being asked though the edge has kept up with it. */
+function wasFalseAlarm(now: Micros, edge: Path, standby: Path): boolean {
+  const isIdle = !edge.isWorking(now) && edge.vouched < (standby.activeSince ?? edge.vouched);
+  const isOvertaken = isIdle && standby.isWorking(now);
+  return standby.asked && edge.started && standby.leadOver(edge) <= 0 && !isOvertaken;
 }

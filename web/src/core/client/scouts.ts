@@ -45,9 +45,11 @@ function dismiss(now: Micros, paths: Paths): void {
 /** Has a scout that has the base take the place of an old path that has failed. */
 function seat(now: Micros, paths: Paths): void {
   const [edge, standby] = paths.all;
-  const good = paths.scouts.filter((it) => it.welcomed !== undefined && it.isReady(now));
-  const scout = good.find((it) => it.active) ?? good[0];
+  const [first] = paths.scouts;
+  const scout = paths.scouts.find((it) => it.welcomed !== undefined && it.isReady(now));
   if (!edge || !standby || !scout) return;
+  // The one that was asked is given its round trip first.
+  if (scout !== first && first?.active && !first.isUnanswered(now, paths.roundTrip)) return;
   const takesOver = scout.active || isLost(now, paths);
   // The best reason for giving a path up comes first.
   const faults = (old: Path) =>
