@@ -121,10 +121,18 @@ impl Copying {
         }
     }
 
+    /// Whether it has sent more than `rate` since the last settling.
+    pub fn has_exceeded(&self, now: Time, rate: Rate) -> bool {
+        self.sent(now) > rate
+    }
+
+    fn sent(&self, now: Time) -> Rate {
+        Rate::of(self.sent_bytes.saturating_sub(self.settled_bytes) as usize, now - self.settled_at)
+    }
+
     /// Takes in what it has sent since the last settling, and returns its rate.
     fn measure(&mut self, now: Time) -> Rate {
-        let bytes = self.sent_bytes.saturating_sub(self.settled_bytes);
-        let sent = Rate::of(bytes as usize, now - self.settled_at);
+        let sent = self.sent(now);
         (self.settled_bytes, self.settled_at) = (self.sent_bytes, now);
         self.rate = sent.max(self.rate * FADE);
         self.excess = (sent / self.given).max(self.excess * EXCESS_FADE).clamp(1.0, MAX_EXCESS);

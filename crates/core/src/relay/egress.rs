@@ -17,6 +17,9 @@ use crate::wire::Want;
 const USABLE: f64 = 0.9;
 /// The share of the limit that bursts may fill. The rest is for shards that were idle.
 const PACED: f64 = 0.97;
+/// Beyond this share of the limit the network card drops packets. The recorder's are sent again
+/// whatever its grant, which would keep the card full, so it is given no room for a tick.
+const OVERFLOWING: f64 = 1.1;
 /// When egress is short, tiles to other relays get at most this share of what the bases leave.
 const TRUNK_SHARE: f64 = 0.5;
 /// About how much of their demand viewers spend.
@@ -65,6 +68,8 @@ pub(super) struct Usage {
     pub trunks: [Rate; Ceiling::ALL.len()],
     /// The claims of its standbys, by the edge that they are on.
     pub handovers: BTreeMap<RelayId, Rate>,
+    /// All that it did send in the last tick.
+    pub sent: Rate,
     /// Whether its bases are queueing in its pacer.
     pub behind: bool,
     /// Whether they have been for the whole of the last tick.
@@ -135,7 +140,10 @@ impl Accounts {
         let (trunks, all_trunks) = (self.trunks(self.ceiling), self.trunks(Ceiling::Top));
         let after_trunks = limit * USABLE - trunks;
         let wanted_tiles = (demand - bases) + (all_trunks - trunks);
-        let copies = self.copying.settle(now, limit, after_trunks - bases, wanted_tiles);
+        let spare = limit * OVERFLOWING - self.sum(|shard| shard.sent);
+        let room =
+            if self.copying.has_exceeded(now, spare) { Rate::ZERO } else { after_trunks - bases };
+        let copies = self.copying.settle(now, limit, room, wanted_tiles);
         let for_viewers = after_trunks - copies.from_viewers;
 
         let claims = self.sum(|shard| shard.claims);
@@ -275,6 +283,18 @@ mod tests {
         accounts.copying.update(Default::default(), sent_bytes);
         let pace = accounts.settle(Time(100_000), limit).budgets[0].pace;
         assert!((0.99..1.001).contains(&((pace + acknowledgements) / limit)), "{pace:?}");
+    }
+
+    #[test]
+    fn copies_stop_for_a_tick_when_the_relay_has_sent_well_over_its_limit() {
+        let granted = |shards_mbps| {
+            let shard = Usage { sent: Rate::mbps(shards_mbps), ..usage(20, 15.0, 0.0) };
+            let mut accounts = accounts(vec![shard]);
+            let need = crate::recording::Need { urgent: Rate::UNLIMITED, ..Default::default() };
+            accounts.copying.update(need, Rate::mbps(60.0).bytes_in(Span::ms(100)) as u64);
+            accounts.settle(Time(100_000), Rate::mbps(100.0)).copies
+        };
+        assert!(granted(35.0) > Rate::mbps(50.0) && granted(60.0) < Rate::mbps(5.0));
     }
 
     #[test]

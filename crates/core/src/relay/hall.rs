@@ -220,6 +220,7 @@ impl Hall {
         let budget = cx.shard.pacer.set_budget(cx.now, egress).min(self.throttle.step(&usage));
         cx.shard.gap = self.throttle.step_gap();
         usage.behind = cx.shard.pacer.is_behind(cx.now);
+        usage.sent = cx.shard.pacer.sent;
         usage.swamped = cx.shard.pacer.is_swamped(cx.now, cx.now - TICK);
         usage.strained = self.throttle.is_strained(&usage);
         self.cap = water_level(demands.into_iter().map(|demand| (demand, 1)), budget);

@@ -82,6 +82,9 @@ pub(super) struct Pacer {
     budgeted_at: Time,
     /// What the socket should have sent by now, going by all that has been counted.
     counted_bytes: u64,
+    /// The same when the budget was last set, and the rate that this came to since the time before.
+    budgeted_bytes: u64,
+    pub sent: Rate,
     overbooking: f64,
 }
 
@@ -101,6 +104,8 @@ impl Pacer {
             spent_bytes: 0,
             budgeted_at: now,
             counted_bytes: 0,
+            budgeted_bytes: 0,
+            sent: Rate::ZERO,
             overbooking: 1.0,
         }
     }
@@ -109,6 +114,8 @@ impl Pacer {
     pub fn set_budget(&mut self, now: Time, budget: Rate) -> Rate {
         let bytes = std::mem::take(&mut self.spent_bytes);
         let since = std::mem::replace(&mut self.budgeted_at, now);
+        let before = std::mem::replace(&mut self.budgeted_bytes, self.counted_bytes);
+        self.sent = Rate::of(self.counted_bytes.saturating_sub(before) as usize, now - since);
         let spent = Rate::of(bytes, now - since) / budget.max(Rate(1));
         self.overbooking = (self.overbooking + GAIN * (AIM - spent)).clamp(1.0, MAX_OVERBOOKING);
         budget * self.overbooking
