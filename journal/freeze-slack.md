@@ -73,6 +73,10 @@ Trial 20000088 was new. While its camera was out, the second home queued a list 
 When the link came back 130 kB of them went at once, and the pacer made the bases pay for that for 700 ms. The lists now stop with the camera and omit
 trailing nulls, and such a debt is at most 100 ms.
 
+Trial 9723, which `make test` holds, then froze again. The recorder's dropped pieces are resent outside its grant, and kept the card full for
+0.9 s. A relay that has sent a tenth over its limit now gives copies no room for a tick. The card then drops for 0.3 s, and the longest gap
+is 293 ms. That is one trial: the resends are still not paced.
+
 ## Two homes did the same work
 
 Every relay pulls the base from both homes. On thin egress each sent every keyframe to all of them, in the same order. `scenarios/thin.toml` provokes
