@@ -40,6 +40,10 @@ impl Viewer {
         self.dismiss_scouts(now, net);
         self.seat_scout(now, net);
         if self.has_scouts() && self.is_lost(now) {
+            if !self.paths[SCOUTS].is_active() {
+                // The last to shake hands is the least likely to have failed since.
+                self.paths[SCOUTS..].rotate_right(1);
+            }
             self.turn_to(now, SCOUTS);
             self.paths[SCOUTS + 1..].iter_mut().for_each(|scout| scout.poll(now));
         }
@@ -91,7 +95,8 @@ impl Viewer {
         let scouts = self.paths.iter().enumerate().skip(SCOUTS);
         let mut good = scouts.filter(|(_, scout)| scout.welcomed.is_some() && scout.is_ready(now));
         let Some((index, scout)) = good.next() else { return };
-        let takes_over = scout.is_active() || self.is_lost(now);
+        let are_mute = self.paths[..SCOUTS].iter().all(|old| old.is_mute(now));
+        let takes_over = scout.is_active() || are_mute || self.is_lost(now);
         let first = &self.paths[SCOUTS];
         if index != SCOUTS
             && first.is_active()

@@ -63,6 +63,7 @@ fn nobody_freezes_on_coming_back_to_a_cluster_that_has_changed() {
         9_002_103,
         9_005_739,
         30_008_835,
+        9166,
         FIRST_LOSS_SEED + 10_624,
     ] {
         assert_eq!(Trial::new(seed, None).run(None).unwrap().wrong, [""; 0], "seed {seed}");

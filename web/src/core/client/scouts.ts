@@ -50,7 +50,7 @@ function seat(now: Micros, paths: Paths): void {
   if (!edge || !standby || !scout) return;
   // The one that was asked is given its round trip first.
   if (scout !== first && first?.active && !first.isUnanswered(now, paths.roundTrip)) return;
-  const takesOver = scout.active || isLost(now, paths);
+  const takesOver = scout.active || (edge.isMute(now) && standby.isMute(now)) || isLost(now, paths);
   // The best reason for giving a path up comes first.
   const faults = (old: Path) =>
     [
