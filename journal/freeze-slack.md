@@ -95,7 +95,8 @@ and viewers stay on each. Last, a new keyframe replaces an old chain that is sti
 On 200 new seeds of `thin.toml` itself, runs with a freeze went from 7 to 1 (seed 1010, 598 ms). They also admitted 548 viewers where they had
 admitted 603, with other changes in between, and we did not find out why. In those that we read, the ingest dies under a keyframe, and the one home left takes
 over 300 ms to send it to five relays. On 400 more seeds, 4 froze. Serving the oldest frame first across all trunks made that 2, but one of those had no
-fault: the trunks left the home's own viewer nothing for 0.8 s. It was not kept. The cause is that a home of 10 Mbit/s feeds four relays at all.
+fault: the trunks left the home's own viewer nothing for 0.8 s. It was not kept. The cause is that a home of 10 Mbit/s feeds four relays at all, and a second try at
+limiting that in admission left it at 4.
 
 ## A check that was wrong
 
