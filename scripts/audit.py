@@ -303,10 +303,22 @@ def check_recording(history, camera):
             elif not both_failed(history, saved, reading["at"]):
                 found.breach("saved_lost", f"{who}, frame {frame}", saved["at"])
             found.counts["saved"] += 1
-    saves = [saved["at"] for saved in camera["saved"]]
-    found.longest["saving"] = max((end - start for start, end in zip(saves, saves[1:])), default=0)
-    found.counts["captured"] += sum(len(take["captured"]) for take in camera["takes"])
+    time_saving(camera, reading["at"], found)
     return found
+
+
+def time_saving(camera, read_at, found):
+    """The longest pause in saving, and the longest wait of a frame. One that never ends lasts until the reading."""
+    captured = {(take["take"], frame): at for take in camera["takes"] for frame, at in enumerate(take["captured"])}
+    spans = [(saved, range(saved["frames"]["start"], saved["frames"]["end"])) for saved in camera["saved"]]
+    saved_at = {(saved["take"], frame): saved["at"] for saved, frames in spans for frame in frames}
+    end = max([read_at, *captured.values()])
+    moments = sorted(saved_at.values()) or [min(captured.values(), default=end)]
+    if len(saved_at) < len(captured):
+        moments.append(end)
+    found.longest["saving"] = max((until - since for since, until in zip(moments, moments[1:])), default=0)
+    found.longest["unsaved"] = max((saved_at.get(key, end) - at for key, at in captured.items()), default=0)
+    found.counts["captured"] += len(captured)
 
 
 def outshone_shares(history, found):
@@ -341,7 +353,8 @@ def audit(history):
     print("{admitted} viewers admitted, {refused} refused; {pictures} pictures of {units} units".format_map(counts))
     print("{saved} of {captured} recorded frames saved, {read} read back".format_map(counts))
     print("{third copy} had a third copy within a second".format_map(counts))
-    print(f"saving paused for at most {found.longest['saving'] // 1000} ms")
+    pause_ms, wait_ms = (found.longest[name] // 1000 for name in ("saving", "unsaved"))
+    print(f"saving paused for at most {pause_ms} ms, and a frame waited at most {wait_ms} ms")
     at_faults = [f"{fault['kind']} {found.longest[fault['at']] // 1000}" for fault in history.run["faults"]]
     print(f"longest gap {found.longest['any'] // 1000} ms; at each fault:", ", ".join(at_faults))
     print(f"{counts['moves']} moves apart from faults; longest gap at one {found.longest['move'] // 1000} ms")

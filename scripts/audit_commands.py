@@ -113,6 +113,13 @@ class Cluster:
     def wipe(self, number):
         shutil.rmtree(self.folder / str(number))
 
+    def replace(self, *numbers):
+        """Kills relays at once, and starts them again with empty disks."""
+        self.kill(*numbers)
+        for number in numbers:
+            self.wipe(number)
+        self.start(*numbers)
+
     def restore_disk(self, number):
         self.wipe(number)
         shutil.copytree(self.folder / f"old{number}", self.folder / str(number))
@@ -265,6 +272,40 @@ def a_deleted_take_returns_on_an_old_disk(cluster):
     expect(not cluster.takes(), "the old disk never learned of the deletion")
 
 
+def every_disk_is_wiped_twice_under_a_running_camera(cluster):
+    camera = cluster.client(f"{CAMERA} 20")
+    time.sleep(5)
+    cluster.fetch("at first")
+    cluster.saved = set(cluster.bodies)
+    for _ in range(2):
+        cluster.replace(*cluster.all)
+        cluster.fetch("while only the camera has it", must_succeed=False)
+        time.sleep(5)
+    expect(cluster.hear(camera) == 0, "the camera failed")
+    cluster.fetch("after the call")
+    cluster.expect_two_copies()
+
+
+def every_disk_is_wiped_just_before_the_call_ends(cluster):
+    camera = cluster.client(f"{CAMERA} 8")
+    time.sleep(7)
+    cluster.replace(*cluster.all)
+    expect(cluster.hear(camera) == 0, "the camera failed")
+    cluster.fetch("after the call")
+
+
+def a_take_is_deleted_in_mid_call_and_a_holder_wiped(cluster):
+    camera = cluster.client(f"{CAMERA} 14")
+    time.sleep(4)
+    ingest = cluster.holders()[0]
+    expect(cluster.client("recording delete hall").wait() == 0, "the delete failed")
+    cluster.replace(ingest)
+    camera.communicate()
+    expect(not cluster.takes(), "it is listed again")
+    kept = [key for log in cluster.folder.glob("*/*.log") for key, _ in frames_in(log.read_bytes())]
+    expect(not kept, f"{len(kept)} frames are on the disks")
+
+
 def both_first_holders_are_wiped_with_the_camera_a_second_after_a_save(cluster):
     camera = cluster.client(f"{CAMERA} 60")
     time.sleep(5)
@@ -273,11 +314,7 @@ def both_first_holders_are_wiped_with_the_camera_a_second_after_a_save(cluster):
     expect(len(cluster.saved) > 60, "next to nothing was saved")
     time.sleep(THIRD_COPY_S)
     camera.kill()
-    pair = manifest["pair"]["relays"]
-    cluster.kill(*pair)
-    for number in pair:
-        cluster.wipe(number)
-    cluster.start(*pair)
+    cluster.replace(*manifest["pair"]["relays"])
     # Frames of the last second may be lost, so only a partial fetch need succeed.
     cluster.fetch("from the third copy", flags="--partial")
 
@@ -290,10 +327,7 @@ def a_take_is_handed_on_as_two_disks_after_two_are_wiped(cluster):
         held = cluster.takes()[-1]["held"]
         holders = [int(number) for number in held if held[number]]
         victims = (holders * 2)[turn : turn + 2]
-        cluster.kill(*victims)
-        for number in victims:
-            cluster.wipe(number)
-        cluster.start(*victims)
+        cluster.replace(*victims)
         cluster.fetch(f"after wiping {victims}")
         time.sleep(REPAIR_S)
 
@@ -311,6 +345,9 @@ CASES = [
     both_copies_rot_in_different_places,
     the_only_copy_in_reach_is_corrupted,
     a_deleted_take_returns_on_an_old_disk,
+    every_disk_is_wiped_twice_under_a_running_camera,
+    every_disk_is_wiped_just_before_the_call_ends,
+    a_take_is_deleted_in_mid_call_and_a_holder_wiped,
 ]
 
 
