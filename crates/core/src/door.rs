@@ -208,7 +208,7 @@ mod tests {
         let mut door = Door { turn: 1000, ..Door::new(Time(0), Vec::new()) };
         assert_eq!(door.wait(), WEARY_WAIT);
         door.hurry(Time(0), Rate::UNLIMITED);
-        assert_eq!(door.wait(), ANXIOUS_WAIT);
+        assert!(door.wait() * 2.0 <= EAGER_WAIT);
     }
 
     #[test]

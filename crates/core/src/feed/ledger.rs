@@ -78,6 +78,14 @@ impl Ledger {
         }
     }
 
+    /// Cancels the debts in the chain of a frame that has been shown. Another relay has paid them.
+    pub fn credit_shown(&mut self, frame: Frame, cache: &Cache) {
+        let chain = || cache.steps(UnitId { track: Track::BASE, frame });
+        self.debts.retain(|debt| {
+            debt.unit.track != Track::BASE || chain().all(|step| step.id != debt.unit)
+        });
+    }
+
     /// Notes a unit of the base that another relay began: only its gaps are owed.
     pub fn credit_part(&mut self, Partial { frame, gaps }: &Partial, cache: &Cache) {
         let unit = UnitId { track: Track::BASE, frame: *frame };

@@ -311,6 +311,11 @@ impl Feed {
         let is_base_only = has_waited || flow.is_hurt(now) || self.is_out_of_step(now, due);
         let room = if is_base_only { 0 } else { room };
         let essential_room = link_room.max(flow.trickle(now, base_rate, self.sender.rate()));
+        if let Some(shown) =
+            due.filter(|due| due.has_shown).and_then(|due| due.frame.checked_sub(1))
+        {
+            flow.ledger.credit_shown(shown, cache);
+        }
         flow.ledger.write_off(horizon.first, cache);
         let id = UnitId { track: Track::BASE, frame: horizon.newest };
         if due.is_none() && !flow.ledger.has(id) {

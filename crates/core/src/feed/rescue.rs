@@ -132,7 +132,7 @@ mod tests {
 
         rescue.repeat(2500, &sender, &mut ledger);
         assert_eq!(ledger.take_debt(Track::BASE).map(|run| run.unit.frame), Some(32));
-        let due = |frame| Some(Due { take: key.header.take, frame, at: Time(0) });
+        let due = |frame| Some(Due { take: key.header.take, frame, at: Time(0), has_shown: true });
         assert_eq!([rescue.is_over(due(5)), rescue.is_over(due(33))], [false, true]);
     }
 

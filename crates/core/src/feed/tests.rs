@@ -92,7 +92,7 @@ impl Bench {
                 arrivals: Arrivals { sent, first: 0, times },
                 active: true,
                 view: View { at: sent, gaze: Gaze::default(), fov_deg: [90; 2], ..View::default() },
-                due: Some(Due { take: TakeId(1), frame: DUE, at: sent + due_in }),
+                due: Some(Due { take: TakeId(1), frame: DUE, at: sent + due_in, has_shown: false }),
                 start: Some(Start {
                     count: 1,
                     rate: Rate::mbps(self.mbps),
@@ -234,7 +234,7 @@ fn far_report(sent: Time, mbps: f64, due_at: Time) -> Report {
         arrivals: Arrivals { sent, ..Arrivals::default() },
         active: true,
         view: View { at: sent, fov_deg: [90; 2], ..View::default() },
-        due: Some(Due { take: TakeId(1), frame: DUE, at: due_at }),
+        due: Some(Due { take: TakeId(1), frame: DUE, at: due_at, has_shown: false }),
         start: Some(Start { count: 1, rate, round_trip, holds, partial: None }),
     }
 }
@@ -320,4 +320,13 @@ fn a_loss_is_not_written_off_because_the_relay_itself_lacks_a_later_frame() {
     cache.insert(Arc::new(sample::unit(Track::BASE, 22)));
     ledger.write_off(23, &cache);
     assert!(ledger.debts(Track::BASE).eq(&[lost(12)]));
+}
+
+#[test]
+fn nothing_is_owed_of_a_chain_that_the_viewer_has_shown() {
+    let mut ledger = Ledger::new(1);
+    let lost = |frame| Run { unit: UnitId { track: Track::BASE, frame }, offset: 0, len: 100 };
+    [32, 36, 40].into_iter().for_each(|frame| ledger.owe(lost(frame)));
+    ledger.credit_shown(38, &sample::cache(NEWEST));
+    assert!(ledger.debts(Track::BASE).eq(&[lost(40)]));
 }

@@ -161,7 +161,12 @@ impl Showing {
         let Stamp { frame: newest, captured } = self.newest?;
         let frame = self.shown.as_ref().map_or(newest, |(_, picture)| picture.frame + 1);
         let later = self.take.frame_span() * (f64::from(frame) - f64::from(newest));
-        Some(Due { take: self.take.id, frame, at: self.due_at(captured) + later })
+        Some(Due {
+            take: self.take.id,
+            frame,
+            at: self.due_at(captured) + later,
+            has_shown: self.shown.is_some(),
+        })
     }
 
     pub fn prefetch(&self, head: &Head) {

@@ -96,6 +96,8 @@ pub struct Due {
     pub frame: Frame,
     /// When that frame's units must have arrived, on the viewer's clock.
     pub at: Time,
+    /// Whether it has shown the frame before, and so holds that frame's chain of the base.
+    pub has_shown: bool,
 }
 
 /// What lets a relay carry on where another stopped.
@@ -132,7 +134,9 @@ impl Start {
 impl Report {
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
         let partial = self.start.as_ref().and_then(|start| start.partial.as_ref());
-        let flags = [self.active, self.due.is_some(), self.start.is_some(), partial.is_some()];
+        let has_shown = self.due.is_some_and(|due| due.has_shown);
+        let flags =
+            [self.active, self.due.is_some(), self.start.is_some(), partial.is_some(), has_shown];
         out.push(flags.iter().rev().fold(0, |bits, &flag| bits << 1 | u8::from(flag)));
         self.arrivals.encode(out);
         let (sent, view) = (self.arrivals.sent, &self.view);
@@ -175,16 +179,18 @@ impl Report {
             fov_deg: [reader.byte()?, reader.byte()?],
             decoders: reader.byte()?,
         };
-        let due = (flags & 2 != 0).then(|| Due::decode(arrivals.sent, reader)).transpose()?;
+        let due = (flags & 2 != 0)
+            .then(|| Due::decode(arrivals.sent, flags & 16 != 0, reader))
+            .transpose()?;
         let start = (flags & 4 != 0).then(|| Start::decode(flags & 8 != 0, reader)).transpose()?;
         Ok(Self { arrivals, active: flags & 1 != 0, view, due, start })
     }
 }
 
 impl Due {
-    fn decode(sent: Time, reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+    fn decode(sent: Time, has_shown: bool, reader: &mut Reader<'_>) -> Result<Self, Malformed> {
         let (take, frame) = (TakeId(reader.unsigned()?), reader.unsigned()?);
-        Ok(Self { take, frame, at: sent + Span(reader.signed()?) })
+        Ok(Self { take, frame, at: sent + Span(reader.signed()?), has_shown })
     }
 }
 

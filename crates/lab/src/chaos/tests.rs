@@ -63,6 +63,8 @@ fn nobody_freezes_on_coming_back_to_a_cluster_that_has_changed() {
         9_002_103,
         9_005_739,
         30_008_835,
+        40_004_754,
+        FIRST_RARE_SEED + 1728,
         9166,
         FIRST_LOSS_SEED + 10_624,
     ] {

@@ -41,6 +41,8 @@ export interface View {
 
 /** The first frame that the viewer may still show, and when its units must have arrived. */
 export interface Due {
+  /** Whether the frame before has been shown. */
+  readonly hasShown: boolean;
   readonly take: number;
   readonly frame: number;
   readonly at: Micros;
@@ -82,7 +84,8 @@ export interface Report {
 /** A report's datagram. */
 export function encodeReport({ arrivals, active, view, due, start }: Report): Uint8Array {
   const partial = start?.partial;
-  const out = [REPORT, (active ? 1 : 0) | (due ? 2 : 0) | (start ? 4 : 0) | (partial ? 8 : 0)];
+  const flags = [active, due, start, partial, due?.hasShown];
+  const out = [REPORT, flags.reduce((bits: number, flag, bit) => bits | (flag ? 1 << bit : 0), 0)];
   encodeArrivals(out, arrivals);
   put(out, zigzag(view.at - arrivals.sent));
   for (const angleDeg of [view.gaze.yawDeg, view.gaze.pitchDeg, ...view.velocityDegS]) {
