@@ -83,6 +83,11 @@ impl Candidate {
         self.viewers > 0 || self.id() == outlook.homes.ingest
     }
 
+    /// Whether it has the call's base already.
+    pub fn carries(&self, outlook: Outlook<'_>) -> bool {
+        self.viewers > 0 || self.stands_by || outlook.homes.include(self.id())
+    }
+
     /// The share of its egress that is asked for.
     pub fn usage(&self, take: &Take) -> f64 {
         self.load.demand / self.load.member.capacity + self.seat(take) * self.promised.len() as f64

@@ -24,6 +24,8 @@ const ENOUGH_CHOICES: usize = 100;
 pub(super) const CROWDED: f64 = 0.5;
 /// While they are too few to pay for another pull, it keeps them up to this share.
 const SHORT: f64 = 0.9;
+/// A call's base goes to no more relays than take this share of one home's egress.
+const FEEDING_SHARE: f64 = 0.4;
 /// An idle relay is drawn as if it had this share of the mean load.
 const LIGHTNESS_LIMIT: f64 = 0.3;
 
@@ -139,7 +141,7 @@ impl Roster {
     /// those. A far one only if no near one has room.
     fn edge(&self, outlook: Outlook<'_>, party: &Party, random: &mut Rng) -> Option<RelayId> {
         let take = &outlook.homes.take;
-        let allowed = self.allowed(&party.wish, None);
+        let allowed = self.allowed(outlook, &party.wish, None);
         let allowed = allowed.filter(|relay| !party.newcomer || relay.has_room(outlook));
         let remoteness = |it: &&Candidate| (!it.is_in(&party.region), !it.is_edge(outlook));
         let region = allowed.clone().min_by_key(remoteness)?.region();
@@ -189,12 +191,11 @@ impl Roster {
             let strain = it.strain_as_standby(outlook.claim);
             (it.is_shunned(), strain > 1, !it.is_in(&party.region), strain)
         };
-        let allowed = self.allowed(&party.wish, edge);
+        let allowed = self.allowed(outlook, &party.wish, edge);
         let best @ (_, are_full, ..) = allowed.clone().map(class).min()?;
-        let carries =
-            |it: &&Candidate| it.viewers > 0 || it.stands_by || outlook.homes.include(it.id());
+
         let (mut pool, mut others): (Vec<_>, Vec<_>) =
-            allowed.filter(|it| class(it) == best).partition(|it| are_full || carries(it));
+            allowed.filter(|it| class(it) == best).partition(|it| are_full || it.carries(outlook));
         let lacking = self.spread(&party.region).saturating_sub(pool.len());
         if lacking > 0 {
             others.sort_by(by_usage(take));
@@ -212,13 +213,25 @@ impl Roster {
         self.within(region).filter(|relay| relay.is_edge(outlook)).count() < self.spread(region)
     }
 
-    /// The relays other than `edge`, less those to avoid if that leaves any.
-    fn allowed(
-        &self,
-        wish: &Wish,
+    /// Whether a home could send the base to one more relay, if the other home failed under a keyframe.
+    pub(super) fn can_feed_another(&self, outlook: Outlook<'_>) -> bool {
+        let Some(ingest) = self.relays.get(&outlook.homes.ingest) else { return true };
+        let most = ingest.load.member.capacity * FEEDING_SHARE / outlook.claim;
+        self.relays.len() as f64 <= most
+            || self.relays.values().filter(|it| it.carries(outlook)).count() as f64 <= most
+    }
+
+    /// The relays other than `edge`, less those to avoid and those that could not be fed, if that leaves any.
+    fn allowed<'a>(
+        &'a self,
+        outlook: Outlook<'a>,
+        wish: &'a Wish,
         edge: Option<RelayId>,
-    ) -> impl Iterator<Item = &Candidate> + Clone {
-        let is_liked = |relay: &Candidate| !wish.avoid.contains(&relay.id());
+    ) -> impl Iterator<Item = &'a Candidate> + Clone {
+        let can_grow = self.can_feed_another(outlook);
+        let is_liked = move |relay: &Candidate| {
+            !wish.avoid.contains(&relay.id()) && (can_grow || relay.carries(outlook))
+        };
         let others = self.relays.values().filter(move |relay| Some(relay.id()) != edge);
         let has_choice = others.clone().any(is_liked);
         others.filter(move |relay| !has_choice || is_liked(relay))

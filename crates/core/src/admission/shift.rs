@@ -72,11 +72,14 @@ impl Roster {
     /// The relay in a region that has the least `load`, of those that are fit.
     fn lightest(
         &mut self,
+        outlook: Outlook<'_>,
         region: &str,
         is_fit: impl Fn(&Candidate) -> bool,
         load: impl Fn(&Candidate) -> f64,
     ) -> Option<&mut Candidate> {
+        let can_grow = self.can_feed_another(outlook);
         let fit = self.relays.values_mut().filter(|it| it.is_in(region) && is_fit(it));
+        let fit = fit.filter(|it| can_grow || it.carries(outlook));
         fit.min_by(|a, b| load(a).total_cmp(&load(b)))
     }
 
@@ -86,7 +89,12 @@ impl Roster {
         let (viewers, region) = (full.seated(), full.region().to_owned());
         let mut shifts = Vec::new();
         for _ in 0..viewers.div_ceil(RELIEF_ROUNDS).min(MAX_SHIFTS) {
-            let to = self.lightest(&region, |it| it.can_relieve(claim), |it| it.fullness(claim));
+            let to = self.lightest(
+                outlook,
+                &region,
+                |it| it.can_relieve(claim),
+                |it| it.fullness(claim),
+            );
             let Some(to) = to else { break };
             shifts.push((from, Shift { place: to.promise(now, outlook.call), beside: None }));
         }
@@ -110,7 +118,10 @@ impl Roster {
         let (mut exposure, step) = (exposed.exposure(claim), claim / exposed.load.member.capacity);
         let is_third = |relay: &Candidate| ![from, beside].contains(&relay.id());
         for _ in 0..viewers.div_ceil(STANDBY_ROUNDS).min(MAX_SHIFTS) {
-            let Some(to) = self.lightest(&region, is_third, |it| it.exposure(claim)) else { break };
+            let Some(to) = self.lightest(outlook, &region, is_third, |it| it.exposure(claim))
+            else {
+                break;
+            };
             exposure -= step;
             if to.exposure(claim) + step + SAFER_BY > exposure {
                 break;
