@@ -60,5 +60,7 @@ fn the_frames_that_sharpen_a_huge_keyframe_freeze_nobody() {
 #[test]
 fn homes_on_thin_egress_share_the_sending_of_a_keyframe() {
     let thin = include_str!("../../../scenarios/thin.toml");
-    [30, 77, 83].iter().for_each(|seed| assert_no_violation(&format!("seed = {seed}\n{thin}")));
+    [30, 77, 83, 2029, 2323]
+        .iter()
+        .for_each(|seed| assert_no_violation(&format!("seed = {seed}\n{thin}")));
 }

@@ -49,8 +49,13 @@ fn trials_that_once_froze_a_viewer_pass() {
 /// The last two relays are wiped 13 s apart, and their egress cannot carry the take in between.
 #[test]
 fn a_trial_that_only_the_cameras_help_can_pass_loses_nothing() {
-    let verdict = Trial::new(FIRST_RARE_SEED + 10_209, None).run(None).unwrap();
-    assert_eq!(verdict.report.violations.saved_lost, 0);
+    assert_eq!(Trial::new(FIRST_RARE_SEED + 10_209, None).run(None).unwrap().wrong, [""; 0]);
+}
+
+/// A camera stops helping with a rescue just before its end, and the last other relay then fails.
+#[test]
+fn the_end_of_a_rescue_does_not_wait_behind_a_backlog() {
+    assert_eq!(Trial::new(FIRST_LOSS_SEED + 900_243, None).run(None).unwrap().wrong, [""; 0]);
 }
 
 /// In each, a relay fails while a far viewer's or its camera's link is out, or the camera restarts.

@@ -158,7 +158,7 @@ export class Showing {
     if (!this.newest) return null;
     const frame = this.shown ? this.shown.picture.frame + 1 : this.newest.frame;
     const at = this.dueAt(this.newest) + this.frames(frame - this.newest.frame);
-    return { take: this.take.id, frame, at };
+    return { take: this.take.id, frame, at, hasShown: this.shown !== undefined };
   }
 
   partial(): Remainder | null {

@@ -34,6 +34,9 @@ const RESCUED_WITHIN: Span = Span::ms(6500);
 /// And again if it could not end within [`HURRY_FOR`] anyway, even at this many times the best
 /// rate so far: a rescue of hours must not stop all saving.
 const HOPE: f64 = 1.5;
+/// Holes that can be filled within this time go first, and then a rescue that can be ended within it.
+/// Otherwise a camera's backlog can keep a few frames, and so whole chains, waiting for seconds.
+const BRIEF: Span = Span::ms(1000);
 /// Saving also goes first if it cannot take more than this share of the egress.
 const LIVE_SHARE: f64 = 0.25;
 /// Copying the newest frames of a running take more slowly than they come leaves holes without end.
@@ -229,15 +232,21 @@ impl Recorder {
         // A camera can send its frames again, so when egress is short it is the one to wait.
         let Errands { holes, live, rescue, tails, thirds, .. } = errands;
         let is_short = total(&live, |errand| errand.growth) > rate - timely;
-        let order = if is_short && self.need.pressing > Rate::ZERO {
-            vec![(rescue, RESCUE), (tails, RESCUE), (live, SPARE)]
+        let is_brief = |errands: &[Errand]| total(errands, |errand| errand.rate(BRIEF)) < rate;
+        let is_pressing = is_short && self.need.pressing > Rate::ZERO;
+        // After a long gap the holes are the camera's whole backlog, and must wait like the rest of it.
+        let (first, holes) =
+            if is_brief(&holes) { (holes, Vec::new()) } else { (Vec::new(), holes) };
+        let order = if is_pressing || (!rescue.is_empty() && is_brief(&rescue)) {
+            vec![(rescue, RESCUE), (tails, RESCUE), (holes, LIVE), (live, SPARE)]
         } else {
             let mut thirds: Vec<_> = thirds.into_values().collect();
             thirds.sort_by_key(|thirds| Reverse(thirds.exposed_bytes));
             let thirds = thirds.into_iter().flat_map(|it| [(it.own, SPARE), (it.arrears, SPARE)]);
-            [(live, LIVE), (rescue, RESCUE), (tails, RESCUE)].into_iter().chain(thirds).collect()
+            let seconds = [(holes, LIVE), (live, LIVE), (rescue, RESCUE), (tails, RESCUE)];
+            seconds.into_iter().chain(thirds).collect()
         };
-        self.run_in_turn(now, holes, &LIVE);
+        self.run_in_turn(now, first, &LIVE);
         for (errands, pace) in order {
             self.run_in_turn(now, errands, &pace);
         }
