@@ -238,7 +238,7 @@ impl Recorder {
         let (first, holes) =
             if is_brief(&holes) { (holes, Vec::new()) } else { (Vec::new(), holes) };
         let order = if is_pressing || (!rescue.is_empty() && is_brief(&rescue)) {
-            vec![(rescue, RESCUE), (tails, RESCUE), (holes, LIVE), (live, SPARE)]
+            vec![(rescue, RESCUE), (tails, RESCUE), (holes, SPARE), (live, SPARE)]
         } else {
             let mut thirds: Vec<_> = thirds.into_values().collect();
             thirds.sort_by_key(|thirds| Reverse(thirds.exposed_bytes));
