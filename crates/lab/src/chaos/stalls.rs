@@ -1,11 +1,9 @@
 //! A system that does nothing breaks no promise. These checks see that it went on working.
 
-use panorelay_core::quantity::{Rate, Span, Time};
-use panorelay_core::recording::is_recorded;
-use panorelay_core::unit::Track;
+use panorelay_core::quantity::{Span, Time};
 
 use crate::cast::{Cast, Party};
-use crate::history::{CameraLog, Made, ViewerLog};
+use crate::history::{CameraLog, ViewerLog};
 use crate::sim::History;
 
 /// Several times what joining or finding a new pair of holders should take.
@@ -49,25 +47,13 @@ fn is_unsaved(cast: &Cast, history: &History, log: &CameraLog) -> bool {
     };
     // The live tracks come first, and take over 1.55 times the top rate on each hop.
     let all_mbps: f64 = cast.scenario.calls.iter().map(|calls| calls.camera.top_mbps).sum();
-    let uplink = cast.uplink(log.call).rate.at(end).0;
-    let has_room = uplink.as_mbps() >= 2.0 * spec.camera.top_mbps
-        && uplink >= recorded_rate(cast, log)
+    let has_room = cast.uplink(log.call).rate.at(end).0.as_mbps() >= 2.0 * spec.camera.top_mbps
         && cluster.egress_mbps >= 8.0 * all_mbps;
     spec.record
         && has_room
         && is_filming(cast, log, from, end)
         && (0..cluster.relays).filter(is_well).count() >= 2
         && log.saved.last().is_none_or(|saved| saved.at < from)
-}
-
-/// The mean rate at which the camera made the recorded tracks alone. With frequent keyframes of a
-/// still picture, that is several times their nominal rate.
-fn recorded_rate(cast: &Cast, log: &CameraLog) -> Rate {
-    let frames = || log.takes.iter().flat_map(|take| &take.units);
-    let units = frames().flat_map(|units| (0..).map(Track).zip(units));
-    let recorded = units.filter(|&(track, _)| is_recorded(track));
-    let filmed = cast.spec(log.call).camera.frame_span() * frames().count() as f64;
-    Rate::of(recorded.map(|(_, &Made(_, size, _))| size as usize).sum(), filmed)
 }
 
 /// Whether one take ran, on a working uplink, all through a period.

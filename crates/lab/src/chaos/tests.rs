@@ -106,11 +106,6 @@ fn skipping_the_sync_is_caught_and_loses_frames() {
 }
 
 #[test]
-fn a_camera_that_makes_more_than_its_uplink_carries_need_not_save() {
-    assert_eq!(Trial::new(101_322, None).run(None).unwrap().wrong, [""; 0]);
-}
-
-#[test]
 fn a_cluster_that_answers_nobody_is_caught() {
     let text = "name = 'x'\nduration_s = 9\n[[calls]]\nviewers = 3\nrecord = true";
     let cast = Cast::new(Scenario::parse(text).unwrap(), None).unwrap();
