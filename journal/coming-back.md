@@ -41,6 +41,11 @@ frame, which the camera had yet to resend. The relay writes off losses that the 
 did not find the lost units, and forgot them, while their descendants stayed marked as sent. Nothing could be decoded until the next keyframe. A chain
 with a hole now needs everything before it. The same could blur a tile. With 1% loss on every link, 4,000 trials then had no gap over 380 ms.
 
+## Repairing what the viewer had
+
+In new trial 40004754 a link came back from 200 ms out at a fifth of its rate. The standby completed the keyframe, but the edge had lost most of its own copy
+and repaired that for 650 ms more, ahead of the next frame. A report now says whether the frame before the one due has been shown, and the edge then owes nothing of that chain.
+
 ## What did not help
 
 | Tried | Trials over 500 ms |
@@ -60,7 +65,7 @@ About one in 5,000 of those far outages still takes over 500 ms to heal, and at 
 
 - Both relays failed during the one outage, or the second just as it ended, and a packet of the new handshake was lost.
 - The link came back at half the rate that it had, and at three to five times the base, so the keyframe overflowed it.
-- The keyframe alone takes over 300 ms, as a whole one from a still camera can (trial 5000001728: 41 kB on 1.07 Mbit/s, and 510 ms).
+- The keyframe alone takes over 300 ms, as a whole one from a still camera can (trial 5000001728: 41 kB on 1.07 Mbit/s, and 488 ms).
 
 Two designs would go further, and neither is built. A keyframe sent in a rateless code would make every packet that gets through useful, from
 whichever relay, so that floods and double sending would cost nothing. It needs a decoder in the browser. And a handshake of no round trips needs

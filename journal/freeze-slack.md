@@ -96,13 +96,14 @@ On 200 new seeds of `thin.toml` itself, runs with a freeze went from 7 to 1 (see
 admitted 603, with other changes in between, and we did not find out why. In those that we read, the ingest dies under a keyframe, and the one home left takes
 over 300 ms to send it to five relays. On 400 more seeds, 4 froze. Serving the oldest frame first across all trunks made that 2, but one of those had no
 fault: the trunks left the home's own viewer nothing for 0.8 s. It was not kept. The cause is that a home of 10 Mbit/s feeds four relays at all, and a second try at
-limiting that in admission left it at 4.
+limiting that in admission left it at 4. It was the *standbys* that went everywhere, moved for safety. With the same limit on those moves
+(`Roster::can_feed_another`), none of the 400 had a gap over 380 ms. It binds only where a home's egress is a few dozen bases or less.
 
-## A check that was wrong
+## A check that we loosened, and restored
 
-Trial 101322 "stopped saving". The check took an uplink of twice the nominal rate for room, but that camera's base and top level alone are 1.04 times its
-uplink. It now also requires that those, as the camera made them over the whole trial, fit the uplink. That excused 15 of the 1,038 recordings with such an
-uplink in 1,500 trials, and asks the same as before of all others.
+Trial 101322 saves nothing. Its camera's base and top level alone are 1.04 times its uplink, where the check for stalls goes by nominal rates. We excused such
+cameras, 15 of 1,038 recordings in 1,500 trials. The check from outside called that looser, and rightly: 4% too little uplink should not save *none* of 531 frames.
+The old check is back, and the trial fails.
 
 ## Not done
 

@@ -45,6 +45,9 @@ and one process each, on the same kind of machine, with no finding:
 | `member` | 50 million | 1,800 | `hostile_relays` | 56,000 | 13,384 |
 | `quic_frames` | 127 million | 202 | `scenario`, which is new | 2.1 million | 3,023 |
 
+At commit ec05d95, after recorders had begun to ask cameras for frames, `message` (60 million runs), `hostile_clients` (45,000) and `hostile_relays` (51,000)
+had ten minutes more each, with no finding.
+
 `recording` writes real files: on a busy disk it managed 174,000 runs, so its figure is with `TMPDIR=/dev/shm`.
 The targets had a workspace and a lock file of their own, and nothing compiled them. Now they are in the main
 workspace, so `make lint` does, with the stable compiler.

@@ -76,3 +76,13 @@ at a lag of 1.4 s, and not 3 s, changed nothing that we could measure (12 trials
 
 Those trials now fail on a pause of 4 s, and 2 of 600 new ones do. In 6000700187 the watched tiles fill the uplink, and six frames that an ingest took with it wait
 behind them. In 6000700210 a rescue of 14 s of recording rightly goes first. No frame was lost in those 600, nor in 1,200 new trials from 4000000000 and 800 from 5000000000.
+
+## A rescue that starved
+
+Trial 4000900243, a new seed, lost 128 saved frames that the design before this one had kept. Two relays: one came back empty, and the other failed 4.5 s later.
+"Holes go first" was meant for a few frames. But the returning relay got live frames at once, so the camera's whole backlog counted as holes. Those may fill the outbox to
+200 ms, and a rescue adds to it only below 100 ms. So one take's rescue was first in the order and never sent a frame. Its camera had hidden that by resending
+from the other end, until it restarted twelve frames short.
+
+Holes now go first only if they take under a second. More wait behind a rescue that is pressing or nearly done, and then leave it room in the outbox.
+Two fixes of the order alone changed nothing; only printing the outbox's depth beside the order showed why.
