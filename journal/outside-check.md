@@ -392,3 +392,43 @@ The judge's rules, the link model, the existing scenarios and the draws of the t
 | The door's wait is compared with its own constant, not with 75 ms | Looser in form, as any value now passes. The wait itself fell to 65 ms, and fixed trials hold the freezes |
 | The browser's dead entry dies just after it has answered | As strict: the first relay dialled is still dead, with the same limits. The old story was handed the places that a page gets from that answer |
 | The browser heals within 10 s of an outage of 45 s | New, so nothing is weaker than it was. But **the limit was set after 2 s had failed**: it records what the viewer does, with a round trip of 150 ms and its page's relay dead, and is no target met |
+
+## The ninth round
+
+**Commit 6f848d5**, after three fixes: a relay owes nothing of a chain that was shown, a call spreads over no more relays than one home can
+feed, and a rescue that is nearly done goes before a backlog. Real processes on a 32-core Xeon VM, two runs at a time on 12 cores each, with `thin`
+beside them. New seeds and held-out traces. The list was fixed beforehand, and each ran once.
+
+| Run, seed | Admitted, never | Frames made, saved, read back | Third copy in 1 s | Longest pause in saving | Longest gap | Breaches |
+|---|---|---|---|---|---|---|
+| `audit`, 88466569 | 354, 0 | 3,840, all, all | 86% | 1.0 s | 176 ms | none |
+| `failover`, 65113969 | 510, 0 | 14,250, all, all | 89% | 1.0 s | 169 ms | none |
+| `audit-still`, 56643399 | 40, 0 | | | | 168 ms | none |
+| `moves`, 50921547 | 400, 0 | | | | 219 ms | none |
+| `ingests`, 15648562 | 330, 0 | | | | 172 ms | none |
+| `audit-full`, 69096543 | 213, 539 | 780, all, all | 19% | 0.8 s | 201 ms | none |
+| `audit-full-8k`, 31378303 | 581, 628 | 2,339, all, all | 40% | 1.3 s | 201 ms | none |
+| `audit-returns`, 60246961 | 663, 492 | 3,600, all, all | 17% | **6.2 s** | 171 ms | none |
+| `audit-wipes`, 21022920 | 197, 0 | 36,000, all, all | 67% | 1.8 s | 168 ms | none |
+| `thin`, 65077029 | **0**, 7 | 1,080, **367**, all | 39% | 8.4 s | void | none |
+
+The judge found no broken promise either, and `audit_commands.py` passed 37 of 37. `audit_calls.py` and the doctored histories were not run again.
+
+1. **`thin` admitted nobody, so it is void for viewers,** and the limit on a call's spread was not seen at work on the scenario that it was made for.
+   No refusal came while the measure says there was room. In `sim`, seeds 910001 to 910020 admit 51 viewers, for 55 on ec05d95, and one admits none on either.
+2. **Saving still pauses for over 2 s** in `audit-returns` and `thin`, as in the eighth round. *Open.*
+3. **Sharp again within 1 s is still missed at p99:** at five of six faults in `audit` (up to 1.2 s), two of four in `ingests` (up to 1.2 s), and in `moves`
+   (2.1 to 2.9 s). It was met at all six in `failover`. *Open.*
+4. **Guards that fail:** `saving` in `audit-returns` (71%), `audit-full-8k` (96%) and `thin`; `sharp`, `fair` and `quality` in `audit` and `audit-wipes`;
+   `sharp` and `fair` in `audit-still`; `sharp` in `moves`; `join` in `audit-full` (1,170 ms) and `moves` (1,070).
+
+### Changes to tests and instruments since ec05d95
+
+Nothing was loosened. The judge's rules, the link model, the scenarios and the draws of the trials are unchanged.
+
+| Change | Verdict |
+|---|---|
+| `unsaved` no longer excuses a camera that exceeds its uplink, and the test of that excuse is gone | Stricter: it is as it was before the eighth round. Trial 101322 fails it again |
+| Trial 5000010209 must pass whole; three more fixed trials; a test of the ledger | Stricter |
+| The door's wait must be at most 75 ms | Stricter: any value passed |
+| Two more seeds of `thin` | Stricter: both freeze a viewer on ec05d95. The test does not ask that anyone is admitted, though its five seeds admit two to five |
