@@ -97,7 +97,7 @@ admitted 603, with other changes in between, and we did not find out why. In tho
 over 300 ms to send it to five relays. On 400 more seeds, 4 froze. Serving the oldest frame first across all trunks made that 2, but one of those had no
 fault: the trunks left the home's own viewer nothing for 0.8 s. It was not kept. The cause is that a home of 10 Mbit/s feeds four relays at all, and a second try at
 limiting that in admission left it at 4. It was the *standbys* that went everywhere, moved for safety. With the same limit on those moves
-(`Roster::can_feed_another`), none of the 400 had a gap over 380 ms. It binds only where a home's egress is a few dozen bases or less.
+(`Roster::can_feed_another`), none of the 400 had a gap over 380 ms. It binds where a home's egress is under 2.5 viewers' claims for each relay that carries the call.
 
 ## A check that we loosened, and restored
 
