@@ -7,12 +7,12 @@ use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use arbitrary::Arbitrary;
-use panorelay_core::quantity::Time;
-use panorelay_core::relay::Shard;
-use panorelay_core::wire::{Hello, Message};
 use panorelay_fuzz::{Splice, member, shard};
 use panorelay_node::tls::{Identity, Trust};
 use panorelay_node::transport::{Burst, Config, Host, NATIVE_PROTOCOL, Packet, Tunnel};
+use panorelay_proto::quantity::Time;
+use panorelay_proto::wire::{Hello, Message};
+use panorelay_relay::Shard;
 use quinn_proto::crypto::rustls::QuicClientConfig;
 use quinn_proto::{ClientConfig, Connection, DatagramEvent, Dir, Endpoint, Side, StreamId};
 

@@ -4,9 +4,9 @@
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD as BASE64;
 use jsonwebtoken::{Algorithm, EncodingKey, crypto};
-use panorelay_core::access::{Authority, Right, Ticket, ViewerId};
 use panorelay_fuzz::Splice;
 use panorelay_node::keys::Keys;
+use panorelay_proto::access::{Authority, Right, Ticket, ViewerId};
 
 const KEY: &str = "0123456789abcdef0123456789abcdef";
 const HEADER: &str = r#"{"alg":"HS256","typ":"JWT"}"#;

@@ -1,7 +1,7 @@
 //! Media, reports and arrivals. What can be read can be written and read again.
 #![no_main]
 
-use panorelay_core::wire::Datagram;
+use panorelay_proto::wire::Datagram;
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let mut again = Vec::new();

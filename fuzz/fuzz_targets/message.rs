@@ -1,7 +1,7 @@
 //! The messages of a stream. The two hostile targets alter real ones of every kind.
 #![no_main]
 
-use panorelay_core::wire::Message;
+use panorelay_proto::wire::Message;
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let with_length = [&(bytes.len() as u32).to_be_bytes(), bytes].concat();

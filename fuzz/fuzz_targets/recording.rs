@@ -12,11 +12,11 @@ use std::fs::File;
 use std::sync::Arc;
 
 use arbitrary::Arbitrary;
-use panorelay_core::quantity::Time;
-use panorelay_core::recording::{Manifest, RecordedFrame};
-use panorelay_core::unit::{Track, Unit, UnitId, checksum};
 use panorelay_fuzz::{Splice, take};
 use panorelay_node::recording::read_fetched;
+use panorelay_proto::quantity::Time;
+use panorelay_proto::recording::{Manifest, RecordedFrame};
+use panorelay_proto::unit::{Track, Unit, UnitId, checksum};
 use record::{HEAD_BYTES, Record};
 
 #[derive(Arbitrary, Debug)]

@@ -3,10 +3,10 @@
 mod tamper;
 mod world;
 
-use panorelay_core::quantity::Rate;
-use panorelay_core::sphere::{Layout, Projection};
-use panorelay_core::take::Take;
-use panorelay_core::unit::TakeId;
+use panorelay_proto::quantity::Rate;
+use panorelay_proto::sphere::{Layout, Projection};
+use panorelay_proto::take::Take;
+use panorelay_proto::unit::TakeId;
 pub use tamper::{Plot, Splice};
 pub use world::{Hostile, member, play, shard};
 

@@ -4,7 +4,7 @@
 //! one absurd number does harm.
 
 use arbitrary::Arbitrary;
-use panorelay_core::wire::Message;
+use panorelay_proto::wire::Message;
 use serde_json::Value;
 
 /// All that is altered in one run.

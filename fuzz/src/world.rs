@@ -4,22 +4,24 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use panorelay_core::access::Open;
-use panorelay_core::camera::{self, Camera};
-use panorelay_core::machine::{ConnId, Event, Machine, Net};
-use panorelay_core::member::{Member, RelayId};
-use panorelay_core::quantity::{Rate, Span, Time};
-use panorelay_core::recording::{MemoryDisk, Operator, Recorder, Request, Task};
-use panorelay_core::relay::{self, Shard};
-use panorelay_core::sphere::Gaze;
-use panorelay_core::unit::{Frame, Unit, UnitId};
-use panorelay_core::viewer::{self, Viewer};
-use panorelay_core::wire::{Datagram, Message};
+use panorelay_client::camera::Camera;
+use panorelay_client::viewer::Viewer;
+use panorelay_client::{camera, viewer};
+use panorelay_proto::access::Open;
+use panorelay_proto::machine::{ConnId, Event, Machine, Net};
+use panorelay_proto::member::{Member, RelayId};
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::sphere::Gaze;
+use panorelay_proto::unit::{Frame, Unit, UnitId};
+use panorelay_proto::wire::{Datagram, Message};
+use panorelay_recorder::{AdminClient, MemoryDisk, Recorder, Request, Task};
+use panorelay_relay as relay;
+use panorelay_relay::Shard;
 
 use crate::take;
 use crate::tamper::{Plot, decode, encode};
 
-const STEP: Span = Span::ms(20);
+const STEP: TimeDelta = TimeDelta::ms(20);
 const STEPS_PER_FRAME: u32 = 5;
 const STEPS: u32 = 120;
 /// When the recording is read back.
@@ -119,7 +121,7 @@ struct World {
     relays: [Relay; 2],
     camera: Camera,
     viewer: Viewer,
-    operator: Option<Operator>,
+    operator: Option<AdminClient>,
     pictures: usize,
 }
 
@@ -145,7 +147,7 @@ pub fn play(hostile: Hostile, plot: Plot) -> usize {
         if step == READ_STEP {
             let (entries, token) = (vec![member(0).place(0).address], String::new());
             let request = Request { entries, token, call: None, take: None, task: Task::Verify };
-            world.operator = Some(Operator::new(world.now, request));
+            world.operator = Some(AdminClient::new(world.now, request));
         }
         world.viewer.look(world.now, Gaze::new(step as f32 * 3.0 - 180.0, 0.0));
         for _ in 0..world.wires.under_way.len() {

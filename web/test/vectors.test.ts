@@ -1,4 +1,4 @@
-/** Holds this viewer to the Rust one. `crates/core/tests/vectors.rs` makes the vectors. */
+/** Holds this viewer to the Rust one. `crates/client/tests/vectors.rs` makes the vectors. */
 
 import { readFileSync } from "node:fs";
 import { expect, test } from "vitest";

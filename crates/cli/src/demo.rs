@@ -14,9 +14,9 @@ use axum::http::header::ACCESS_CONTROL_ALLOW_ORIGIN;
 use axum::middleware::map_request;
 use axum::routing::post;
 use console::style;
-use panorelay_core::access::Right;
 use panorelay_node::local::{LocalCluster, Plan, Process};
 use panorelay_node::origin::require_local;
+use panorelay_proto::access::Right;
 
 use crate::failure::Outcome;
 use crate::signals::{ASK_EVERY, Stop};

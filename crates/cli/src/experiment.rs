@@ -4,13 +4,13 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressStyle};
-use panorelay_core::feed::Strategy;
-use panorelay_core::unit::{Frame, MAX_CHAIN_FRAMES};
 use panorelay_lab::cast::Cast;
 use panorelay_lab::history::{Run, ViewerLog};
 use panorelay_lab::judge::judge;
 use panorelay_lab::scenario::Scenario;
 use panorelay_lab::source::Structure;
+use panorelay_proto::unit::{Frame, MAX_CHAIN_FRAMES};
+use panorelay_relay::feed::Strategy;
 
 use crate::failure::{Outcome, bad_input};
 

@@ -3,8 +3,8 @@
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 
-use panorelay_core::quantity::{Rate, Span};
 use panorelay_node::tls::{Fingerprint, Trust};
+use panorelay_proto::quantity::{Rate, TimeDelta};
 
 use crate::failure::bad_input;
 
@@ -76,8 +76,8 @@ pub fn mbps(text: &str) -> Result<Rate, &'static str> {
 }
 
 /// Parses seconds.
-pub fn seconds(text: &str) -> Result<Span, &'static str> {
-    positive(text).map(Span::secs)
+pub fn seconds(text: &str) -> Result<TimeDelta, &'static str> {
+    positive(text).map(TimeDelta::secs)
 }
 
 /// Parses gigabytes, as bytes.

@@ -2,8 +2,8 @@
 
 use std::time::Instant;
 
-use panorelay_core::quantity::Rate;
 use panorelay_lab::sim;
+use panorelay_proto::quantity::Rate;
 
 use crate::experiment::{Experiment, progress_bar};
 use crate::failure::Outcome;

@@ -4,9 +4,9 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use panorelay_core::access::Right;
-use panorelay_core::call::CallName;
 use panorelay_node::keys::{EVERY_CALL, Keys};
+use panorelay_proto::access::Right;
+use panorelay_proto::call::CallName;
 
 use crate::failure::{Outcome, bad_input};
 use crate::options;

@@ -5,9 +5,9 @@ use std::{env, io, thread};
 
 use anyhow::ensure;
 use console::style;
-use panorelay_core::access::Right;
-use panorelay_core::quantity::Rate;
 use panorelay_node::local::{LocalCluster, Plan};
+use panorelay_proto::access::Right;
+use panorelay_proto::quantity::Rate;
 
 use crate::failure::Outcome;
 use crate::options;

@@ -12,9 +12,9 @@ use std::net::UdpSocket;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
-use panorelay_core::quantity::{Rate, Span, Time};
 use panorelay_lab::histogram::Histogram;
 use panorelay_lab::link::{Curve, Link};
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 
 const ECHO: &str = "10.99.0.2:9000";
 const BACK: &str = "10.99.0.1:9000";
@@ -105,7 +105,7 @@ fn try_kernel() -> io::Result<Trial> {
 
 fn compare() -> io::Result<()> {
     let (sent, kernel, rates) = try_kernel()?;
-    let (rtt, jitter, buffer) = (Span::ZERO, Span::ZERO, Span::ms(BUFFER_MS.into()));
+    let (rtt, jitter, buffer) = (TimeDelta::ZERO, TimeDelta::ZERO, TimeDelta::ms(BUFFER_MS.into()));
     let rate = Curve::Steps(rates.into());
     let mut lane =
         Link { rate, rtt, jitter, loss: 0.0, loss_burst: 1.0, buffer, seed: 1 }.forward();

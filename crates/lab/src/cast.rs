@@ -9,7 +9,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use fastrand::Rng;
-use panorelay_core::quantity::{Span, Time};
+use panorelay_proto::quantity::{Time, TimeDelta};
 
 use crate::head::Head;
 use crate::link::Link;
@@ -175,7 +175,7 @@ fn draw_stays(spec: &Calls, seats: usize, end: Time, rng: &mut Rng) -> Vec<(Time
         let cohort = pick(shares, (seat as f64 + phase) / seats as f64);
         let mut join = moment(spec.start_s + spec.join_over_s * rng.f64());
         while join < end {
-            let leave = spec.stay_s.map_or(end, |s| end.min(join + Span::secs(s.draw(rng))));
+            let leave = spec.stay_s.map_or(end, |s| end.min(join + TimeDelta::secs(s.draw(rng))));
             stays.push((join, leave, cohort));
             join = leave;
         }

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use fastrand::Rng;
-use panorelay_core::prefetch::prefetch;
-use panorelay_core::quantity::{Span, Time};
-use panorelay_core::sphere::{Gaze, wrap_deg};
+use panorelay_proto::prefetch::prefetch;
+use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::sphere::{Gaze, wrap_deg};
 use smallvec::SmallVec;
 
 use crate::scenario::{self, Model, Range, Storm};
@@ -19,7 +19,7 @@ const SNAP_MS: Range = Range::exactly(240.0);
 /// Slow enough that a wandering head is mostly under 100 degrees a second, and so is judged.
 const WANDER_MS: Range = Range::exactly(2500.0);
 /// After a storm, a recorded head takes this long to return to its own pitch.
-const SETTLE: Span = Span::ms(2000);
+const SETTLE: TimeDelta = TimeDelta::ms(2000);
 
 /// One head, for the whole of a viewer's stay.
 #[derive(Clone, Debug)]
@@ -32,9 +32,9 @@ pub struct Head {
 #[derive(Clone, Debug)]
 enum Move {
     /// Turns by so much, and then rests.
-    Turn { from: Gaze, by_deg: [f32; 2], takes: Span },
+    Turn { from: Gaze, by_deg: [f32; 2], takes: TimeDelta },
     /// Plays a trace to and fro. The offset in pitch fades.
-    Play { trace: Arc<Trace<2>>, from: Span, offset_deg: [f32; 2] },
+    Play { trace: Arc<Trace<2>>, from: TimeDelta, offset_deg: [f32; 2] },
 }
 
 impl Head {
@@ -49,19 +49,20 @@ impl Head {
     ) -> Self {
         let mut head = Self { moves: SmallVec::new(), storms: Vec::new() };
         let start = Gaze::new(ANY_YAW_DEG.draw(rng) as f32, PITCH_DEG.draw(rng) as f32);
-        head.moves.push((join, Move::Turn { from: start, by_deg: [0.0; 2], takes: Span(1) }));
-        let trace = rng.choice(traces).map(|trace| (trace, Span(rng.i64(0..2 * trace.end().0))));
+        head.moves.push((join, Move::Turn { from: start, by_deg: [0.0; 2], takes: TimeDelta(1) }));
+        let trace =
+            rng.choice(traces).map(|trace| (trace, TimeDelta(rng.i64(0..2 * trace.end().0))));
         let carry_on = |head: &mut Self, at: Time, rng: &mut Rng| match trace {
             Some((trace, from)) => head.play(trace, from + (at - join), at),
             None => head.make_up(spec, [at, leave], rng),
         };
         carry_on(&mut head, join, rng);
         for &(at, storm) in storms {
-            let takes = Span::secs(spec.turn_ms.unwrap_or(SNAP_MS).draw(rng) / 1e3);
-            let arrives = at + Span::secs(storm.within_ms * rng.f64() / 1e3);
+            let takes = TimeDelta::secs(spec.turn_ms.unwrap_or(SNAP_MS).draw(rng) / 1e3);
+            let arrives = at + TimeDelta::secs(storm.within_ms * rng.f64() / 1e3);
             if (join..leave).contains(&(arrives - takes)) {
                 head.join_storm([arrives - takes, arrives], storm);
-                carry_on(&mut head, arrives + Span::secs(storm.hold_s), rng);
+                carry_on(&mut head, arrives + TimeDelta::secs(storm.hold_s), rng);
             }
         }
         head
@@ -98,13 +99,13 @@ impl Head {
     }
 
     /// The move that is under way, and how long it has been.
-    fn move_at(&self, at: Time) -> (&Move, Span) {
+    fn move_at(&self, at: Time) -> (&Move, TimeDelta) {
         let index = self.moves.partition_point(|&(start, _)| start <= at).saturating_sub(1);
         let (start, current) = &self.moves[index];
-        (current, (at - *start).max(Span::ZERO))
+        (current, (at - *start).max(TimeDelta::ZERO))
     }
 
-    fn play(&mut self, trace: &Arc<Trace<2>>, from: Span, at: Time) {
+    fn play(&mut self, trace: &Arc<Trace<2>>, from: TimeDelta, at: Time) {
         let (gaze, [yaw, pitch]) = (self.gaze(at), to_and_fro(trace, from));
         let pitch = if self.storms.is_empty() { 0.0 } else { gaze.pitch_deg - pitch };
         let offset_deg = [gaze.yaw_deg - yaw, pitch];
@@ -118,11 +119,11 @@ impl Head {
             Model::Still => return,
         };
         while at < until {
-            at += Span::secs(rests * spec.every_s.draw(rng) * (0.5 + rng.f64()));
+            at += TimeDelta::secs(rests * spec.every_s.draw(rng) * (0.5 + rng.f64()));
             let from = self.gaze(at);
             let yaw = spec.turn_deg.draw(rng) as f32 * if rng.bool() { 1.0 } else { -1.0 };
             let by_deg = [yaw, PITCH_DEG.draw(rng) as f32 - from.pitch_deg];
-            let takes = Span::secs(spec.turn_ms.unwrap_or(turn_ms).draw(rng) / 1e3);
+            let takes = TimeDelta::secs(spec.turn_ms.unwrap_or(turn_ms).draw(rng) / 1e3);
             self.moves.push((at, Move::Turn { from, by_deg, takes }));
             at += takes;
         }
@@ -144,12 +145,12 @@ fn minimum_jerk(share: f64) -> f32 {
 }
 
 /// The moment of a trace that is reached by playing it to and fro for so long.
-fn fold(trace: &Trace<2>, played: Span) -> Time {
+fn fold(trace: &Trace<2>, played: TimeDelta) -> Time {
     let end = trace.end().0;
     Time(end - (played.0 % (2 * end) - end).abs())
 }
 
-fn to_and_fro(trace: &Trace<2>, played: Span) -> [f32; 2] {
+fn to_and_fro(trace: &Trace<2>, played: TimeDelta) -> [f32; 2] {
     let at = fold(trace, played);
     let row = trace.row_at(at).min(trace.rows.len() - 2);
     let share = ((at - trace.times[row]) / (trace.times[row + 1] - trace.times[row])) as f32;
@@ -181,8 +182,8 @@ mod tests {
     #[test]
     fn a_trace_crosses_the_seam_and_plays_back() {
         let trace = Trace::parse("t,yaw,pitch\n0,170,0\n1000,-170,10").unwrap();
-        assert_eq!(to_and_fro(&trace, Span::ms(750)), [185.0, 7.5]);
-        assert_eq!(to_and_fro(&trace, Span::ms(1750)), [175.0, 2.5]);
+        assert_eq!(to_and_fro(&trace, TimeDelta::ms(750)), [185.0, 7.5]);
+        assert_eq!(to_and_fro(&trace, TimeDelta::ms(1750)), [175.0, 2.5]);
     }
 
     #[test]

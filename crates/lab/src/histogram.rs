@@ -1,6 +1,6 @@
 //! Many spans of time, kept to three digits.
 
-use panorelay_core::quantity::Span;
+use panorelay_proto::quantity::TimeDelta;
 use serde::{Deserialize, Serialize};
 
 /// Counts spans, each rounded up to three decimal digits.
@@ -11,12 +11,12 @@ pub struct Histogram(Vec<u64>);
 
 impl Histogram {
     /// Counts one span. A negative one counts as zero.
-    pub fn record(&mut self, span: Span) {
+    pub fn record(&mut self, span: TimeDelta) {
         self.record_many(span, 1);
     }
 
     /// Counts a span several times.
-    pub fn record_many(&mut self, span: Span, times: u64) {
+    pub fn record_many(&mut self, span: TimeDelta, times: u64) {
         let (mut digits, mut decades) = (span.0.max(0) as usize, 0);
         while digits > 1000 {
             (digits, decades) = (digits.div_ceil(10), decades + 1);
@@ -38,26 +38,26 @@ impl Histogram {
     }
 
     /// How many were no longer than `limit`.
-    pub fn count_within(&self, limit: Span) -> u64 {
+    pub fn count_within(&self, limit: TimeDelta) -> u64 {
         self.spans().take_while(|&(span, _)| span <= limit).map(|(_, count)| count).sum()
     }
 
     /// The least span that so many percent are no longer than; zero if it is empty.
-    pub fn percentile(&self, percent: u64) -> Span {
+    pub fn percentile(&self, percent: u64) -> TimeDelta {
         let (rank, mut seen) = ((self.count() * percent).div_ceil(100), 0);
         let reached = self.spans().find(|&(_, count)| {
             seen += count;
             seen >= rank
         });
-        reached.map_or(Span::ZERO, |(span, _)| span)
+        reached.map_or(TimeDelta::ZERO, |(span, _)| span)
     }
 
     /// Each span that was seen, shortest first, with how often.
-    pub fn spans(&self) -> impl Iterator<Item = (Span, u64)> {
+    pub fn spans(&self) -> impl Iterator<Item = (TimeDelta, u64)> {
         self.0.iter().enumerate().filter(|&(_, &count)| count > 0).map(|(bucket, &count)| {
             let decades = bucket.saturating_sub(101) / 900;
             let scale = 10_i64.saturating_pow(decades as u32);
-            (Span(scale.saturating_mul((bucket - 900 * decades) as i64)), count)
+            (TimeDelta(scale.saturating_mul((bucket - 900 * decades) as i64)), count)
         })
     }
 }
@@ -71,16 +71,19 @@ mod tests {
         let cases = [(-5, 0), (1000, 1000), (1001, 1010), (150_000, 150_000), (150_001, 151_000)];
         for (us, kept) in cases {
             let mut histogram = Histogram::default();
-            histogram.record(Span(us));
-            assert_eq!(histogram.percentile(50), Span(kept));
+            histogram.record(TimeDelta(us));
+            assert_eq!(histogram.percentile(50), TimeDelta(kept));
         }
     }
 
     #[test]
     fn a_percentile_is_the_nearest_rank() {
         let mut histogram = Histogram::default();
-        (1..=200).for_each(|ms| histogram.record(Span::ms(ms)));
-        assert_eq!([50, 99].map(|p| histogram.percentile(p)), [Span::ms(100), Span::ms(198)]);
-        assert_eq!(histogram.count_within(Span::ms(150)), 150);
+        (1..=200).for_each(|ms| histogram.record(TimeDelta::ms(ms)));
+        assert_eq!(
+            [50, 99].map(|p| histogram.percentile(p)),
+            [TimeDelta::ms(100), TimeDelta::ms(198)]
+        );
+        assert_eq!(histogram.count_within(TimeDelta::ms(150)), 150);
     }
 }

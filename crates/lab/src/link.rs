@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use fastrand::Rng;
-use panorelay_core::quantity::{Rate, Span, Time};
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 
 use crate::scenario::{self, Range};
 use crate::trace::Trace;
@@ -17,7 +17,7 @@ pub const HEADER_BYTES: usize = 28;
 /// A larger packet, headers included, is dropped.
 pub const MTU_BYTES: usize = 1500;
 /// A packet that would wait this long for the link to come back is as good as lost.
-const HORIZON: Span = Span::ms(120_000);
+const HORIZON: TimeDelta = TimeDelta::ms(120_000);
 
 /// One viewer's link or one camera's uplink, as drawn.
 #[derive(Clone, Debug)]
@@ -25,15 +25,15 @@ pub struct Link {
     /// The rate in the direction of the media.
     pub rate: Curve,
     /// The round trip when nothing is queued, without jitter.
-    pub rtt: Span,
+    pub rtt: TimeDelta,
     /// Each way, a packet takes up to so much longer.
-    pub jitter: Span,
+    pub jitter: TimeDelta,
     /// The share of packets lost each way.
     pub loss: f64,
     /// The mean run of lost packets.
     pub loss_burst: f64,
     /// A packet that finds this much queue, at the present rate, is dropped.
-    pub buffer: Span,
+    pub buffer: TimeDelta,
     /// Decides jitter and loss.
     pub seed: u64,
 }
@@ -47,20 +47,24 @@ impl Link {
         [join, leave]: [Time; 2],
         rng: &mut Rng,
     ) -> Self {
-        let mut span = |ms: Range| Span::secs(ms.draw(rng) / 1e3);
+        let mut span = |ms: Range| TimeDelta::secs(ms.draw(rng) / 1e3);
         let (rtt, jitter, buffer) = (span(spec.rtt_ms), span(spec.jitter_ms), span(spec.buffer_ms));
         let (loss, loss_burst) = (spec.loss.draw(rng), spec.loss_burst.draw(rng));
         let seed = rng.u64(..);
         let rate = if let Some(trace) = rng.choice(traces) {
             let clamp = |mbps: Range| [Rate::mbps(mbps.low), Rate::mbps(mbps.high)];
             let clamp = spec.mbps.map_or([Rate::ZERO, Rate::UNLIMITED], clamp);
-            Curve::Trace { trace: trace.clone(), shift: Span(rng.i64(0..trace.end().0)), clamp }
+            Curve::Trace {
+                trace: trace.clone(),
+                shift: TimeDelta(rng.i64(0..trace.end().0)),
+                clamp,
+            }
         } else {
             let mbps = spec.mbps.unwrap_or(Range::exactly(default_mbps));
             let (mut steps, mut at) = (Vec::new(), join);
             while steps.is_empty() || at < leave {
                 steps.push((at, Rate::mbps(mbps.draw(rng))));
-                at = spec.swing_s.map_or(leave, |swing_s| at + Span::secs(swing_s.draw(rng)));
+                at = spec.swing_s.map_or(leave, |swing_s| at + TimeDelta::secs(swing_s.draw(rng)));
             }
             Curve::Steps(steps.into())
         };
@@ -95,7 +99,7 @@ impl Link {
         let begins = if self.loss < 1.0 { recovers * self.loss / (1.0 - self.loss) } else { 1.0 };
         Lane {
             queue,
-            delay: Span(self.rtt.0 / 2),
+            delay: TimeDelta(self.rtt.0 / 2),
             jitter: self.jitter,
             loss_after: [begins, 1.0 - recovers],
             losing: false,
@@ -115,7 +119,7 @@ pub enum Curve {
         /// In kilobits a second.
         trace: Arc<Trace<1>>,
         /// How far into it the run starts.
-        shift: Span,
+        shift: TimeDelta,
         /// The least and the most.
         clamp: [Rate; 2],
     },
@@ -162,7 +166,7 @@ impl Curve {
 #[derive(Clone, Debug)]
 struct Queue {
     rate: Curve,
-    buffer: Span,
+    buffer: TimeDelta,
     /// The present rate, and until when it holds.
     present: (Rate, Time),
     /// When the last packet taken in will have left.
@@ -172,7 +176,7 @@ struct Queue {
 impl Queue {
     fn idle() -> Self {
         let (rate, present) = (Curve::steady(Rate::ZERO), (Rate::ZERO, Time(i64::MIN)));
-        Self { rate, buffer: Span::ZERO, present, empty_us: 0.0 }
+        Self { rate, buffer: TimeDelta::ZERO, present, empty_us: 0.0 }
     }
 
     /// When the packet leaves, unless it is dropped.
@@ -218,8 +222,8 @@ impl Queue {
 #[derive(Clone, Debug)]
 pub struct Lane {
     queue: Option<Queue>,
-    delay: Span,
-    jitter: Span,
+    delay: TimeDelta,
+    jitter: TimeDelta,
     /// The chance of losing a packet after one that came through, and after one that was lost.
     loss_after: [f64; 2],
     losing: bool,
@@ -257,9 +261,9 @@ impl Lane {
     }
 
     /// How long a packet sent `now` would wait in the queue.
-    pub fn wait(&self, now: Time) -> Span {
+    pub fn wait(&self, now: Time) -> TimeDelta {
         let empty = self.queue.as_ref().map_or(now, |queue| Time(queue.empty_us as i64));
-        (empty - now).max(Span::ZERO)
+        (empty - now).max(TimeDelta::ZERO)
     }
 }
 
@@ -309,7 +313,7 @@ mod tests {
 
     fn link(steps: &[(i64, f64)]) -> Link {
         let steps = steps.iter().map(|&(ms, mbps)| (Time(ms * 1000), Rate::mbps(mbps))).collect();
-        let (rtt, jitter, buffer) = (Span::ms(20), Span::ZERO, Span::ms(100));
+        let (rtt, jitter, buffer) = (TimeDelta::ms(20), TimeDelta::ZERO, TimeDelta::ms(100));
         Link { rate: Curve::Steps(steps), rtt, jitter, loss: 0.0, loss_burst: 1.0, buffer, seed: 1 }
     }
 
@@ -335,7 +339,8 @@ mod tests {
 
     #[test]
     fn loss_has_its_share_and_its_runs_and_jitter_keeps_order() {
-        let lossy = Link { loss: 0.03, loss_burst: 4.0, jitter: Span::ms(5), ..link(&[(0, 1.0)]) };
+        let lossy =
+            Link { loss: 0.03, loss_burst: 4.0, jitter: TimeDelta::ms(5), ..link(&[(0, 1.0)]) };
         let mut lane = lossy.backward();
         let fates: Vec<_> = (0..400_000).map(|ms| lane.send(Time(ms * 1000), 100)).collect();
         let lost = fates.iter().filter(|fate| fate.is_err()).count() as f64;
@@ -349,7 +354,7 @@ mod tests {
         let trace = Arc::new(Trace::parse("t_ms,kbps\n0,1000\n100,9000").unwrap());
         let clamp = [Rate::mbps(2.0), Rate::mbps(25.0)];
         let steps =
-            Curve::Trace { trace, shift: Span::ms(50), clamp }.steps([Time(0), Time(200_000)]);
+            Curve::Trace { trace, shift: TimeDelta::ms(50), clamp }.steps([Time(0), Time(200_000)]);
         let expected = [(0, 2.0), (50_000, 9.0), (150_000, 2.0)];
         assert_eq!(steps, expected.map(|(us, mbps)| (Time(us), Rate::mbps(mbps))));
     }

@@ -2,11 +2,13 @@
 
 use bytes::Bytes;
 use fastrand::Rng;
-use panorelay_core::quantity::{Rate, Time};
-use panorelay_core::spacing::{Spacing, is_keyframe, keyframe_budget, sharpening_budget};
-use panorelay_core::sphere::Layout;
-use panorelay_core::take::Take;
-use panorelay_core::unit::{Frame, Header, Level, MAX_UNIT_BYTES, TakeId, Track, Unit, UnitId};
+use panorelay_proto::keyframes::{
+    KeyframeIntervals, is_keyframe, keyframe_budget, sharpening_budget,
+};
+use panorelay_proto::quantity::{Rate, Time};
+use panorelay_proto::sphere::Layout;
+use panorelay_proto::take::Take;
+use panorelay_proto::unit::{Frame, Header, Level, MAX_UNIT_BYTES, TakeId, Track, Unit, UnitId};
 use serde::{Deserialize, Serialize};
 
 /// Each level's nominal rate as a share of the top level's, lowest first.
@@ -175,7 +177,7 @@ pub struct Source {
     take: Take,
     layers: bool,
     payload: Payload,
-    spacing: Spacing,
+    spacing: KeyframeIntervals,
     encoders: Vec<Encoder>,
     next_frame: Frame,
     rng: Rng,
@@ -212,7 +214,7 @@ impl Source {
             Encoder { track, plain_bytes, keyframe_ratio, phase, keyframe: None, refinement }
         };
         let encoders = take.tracks().map(encoder).collect();
-        let spacing = Spacing::new(&take, structure.spacings);
+        let spacing = KeyframeIntervals::new(&take, structure.spacings);
         Self { take, spacing, layers: structure.layers, payload, encoders, next_frame: 0, rng }
     }
 
@@ -286,8 +288,8 @@ fn log_normal(rng: &mut Rng) -> f64 {
 
 #[cfg(test)]
 mod tests {
-    use panorelay_core::sphere::Projection;
-    use panorelay_core::unit::checksum;
+    use panorelay_proto::sphere::Projection;
+    use panorelay_proto::unit::checksum;
 
     use super::*;
 

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use panorelay_core::quantity::Time;
+use panorelay_proto::quantity::Time;
 
 use crate::scenario::BadInput;
 

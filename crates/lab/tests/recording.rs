@@ -1,11 +1,11 @@
 //! Recordings in a whole simulated cluster, where they must share links with live video.
 
-use panorelay_core::quantity::{Span, Time};
 use panorelay_lab::cast::Cast;
 use panorelay_lab::history::CameraLog;
 use panorelay_lab::judge::judge;
 use panorelay_lab::scenario::{Scenario, moment};
 use panorelay_lab::sim::{self, Mishap, Options};
+use panorelay_proto::quantity::{Time, TimeDelta};
 
 /// Runs one recorded call of 12 Mbit/s, in which no promise may be broken.
 fn run(egress_mbps: u32, call: &str, events: &str, mishaps: Vec<(Time, Mishap)>) -> CameraLog {
@@ -47,7 +47,7 @@ fn saving_resumes_within_two_seconds_of_each_loss_though_egress_is_short_for_the
     };
     let camera = run(50, "viewers = 300", &[12, 22, 32].map(wipe).join(","), vec![]);
     let longest = camera.saved.windows(2).map(|pair| pair[1].at - pair[0].at).max();
-    assert!(longest < Some(Span::ms(2000)), "{longest:?}");
+    assert!(longest < Some(TimeDelta::ms(2000)), "{longest:?}");
     assert_all_saved(&camera);
 }
 

@@ -8,13 +8,14 @@
 use std::net::SocketAddr;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::{Duration, Instant};
 
-use panorelay_core::member::{Member, RelayId, Web};
-use panorelay_core::quantity::Rate;
 use panorelay_node::etcd::{Config, Listed, Membership};
 use panorelay_node::local::Process;
+use panorelay_proto::member::{Member, RelayId, Web};
+use panorelay_proto::quantity::Rate;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;

@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
-use panorelay_core::quantity::{Span, Time};
+use panorelay_proto::quantity::{Time, TimeDelta};
 
 static START: LazyLock<Instant> = LazyLock::new(Instant::now);
 
@@ -13,7 +13,7 @@ pub fn now() -> Time {
 }
 
 /// The same span for the standard library; zero if it is negative.
-pub fn duration(span: Span) -> Duration {
+pub fn duration(span: TimeDelta) -> Duration {
     Duration::from_micros(span.0.max(0) as u64)
 }
 

@@ -10,8 +10,8 @@ use std::{fmt, fs};
 
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
-use panorelay_core::access::{Authority, Right, Secret};
-use panorelay_core::call::CallName;
+use panorelay_proto::access::{Authority, Right, Secret};
+use panorelay_proto::call::CallName;
 use serde::{Deserialize, Serialize};
 
 /// What a token names in place of a call, to be good for all of them.

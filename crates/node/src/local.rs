@@ -10,9 +10,9 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
-use panorelay_core::access::Right;
-use panorelay_core::member::Member;
-use panorelay_core::quantity::Rate;
+use panorelay_proto::access::Right;
+use panorelay_proto::member::Member;
+use panorelay_proto::quantity::Rate;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::http::Client;

@@ -1,12 +1,13 @@
 //! How hard a network thread works, and how long packets wait for it.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
-use panorelay_core::quantity::Span;
+use panorelay_proto::quantity::TimeDelta;
 
 /// Waits are counted in steps of this, up to a quarter of a second.
-const STEP: Span = Span(250);
+const STEP: TimeDelta = TimeDelta(250);
 const STEPS: usize = 1000;
 
 /// Totals that one thread writes and any may read.
@@ -24,8 +25,8 @@ impl Default for Meter {
 
 impl Meter {
     /// How long the thread has had work to do, whether or not it had a core to do it on.
-    pub fn busy(&self) -> Span {
-        Span(self.busy_us.load(Relaxed) as i64)
+    pub fn busy(&self) -> TimeDelta {
+        TimeDelta(self.busy_us.load(Relaxed) as i64)
     }
 
     /// How many packets waited in the kernel for up to so many microseconds, and for longer than
@@ -44,11 +45,11 @@ impl Meter {
         self.sent_bytes.store(total_bytes, Relaxed);
     }
 
-    pub(crate) fn worked(&self, span: Span) {
+    pub(crate) fn worked(&self, span: TimeDelta) {
         add(&self.busy_us, span.0 as u64);
     }
 
-    pub(crate) fn waited(&self, span: Span) {
+    pub(crate) fn waited(&self, span: TimeDelta) {
         add(&self.waits[((span.0 / STEP.0) as usize).min(STEPS - 1)], 1);
     }
 }

@@ -8,8 +8,8 @@ use std::sync::atomic::{AtomicBool, Ordering, fence};
 use std::thread::JoinHandle;
 
 use crossbeam_channel::{Receiver, Sender};
-use panorelay_core::machine::{Machine, Net};
-use panorelay_core::quantity::{Span, Time};
+use panorelay_proto::machine::{Machine, Net};
+use panorelay_proto::quantity::{Time, TimeDelta};
 use rustix::event::{PollFd, PollFlags, poll};
 
 use crate::clock;
@@ -25,13 +25,13 @@ const MAX_COMMANDS: usize = 1 << 16;
 const MAX_BATCHES: usize = 256;
 /// In one turn the machine is woken for at most this long, so that a thread that is behind with its
 /// sending still hears promptly, and acts on fresh reports.
-const WAKING_TIME: Span = Span::ms(3);
+const WAKING_TIME: TimeDelta = TimeDelta::ms(3);
 /// But it gets as long as reading took, less this, so that a flood cannot starve it.
-const FAIR_READING: Span = Span::ms(6);
+const FAIR_READING: TimeDelta = TimeDelta::ms(6);
 /// A packet counts as having arrived when the kernel got it, but at most this long ago.
-const MAX_BACKDATING: Span = Span::ms(5);
+const MAX_BACKDATING: TimeDelta = TimeDelta::ms(5);
 /// The longest sleep, so that an observer can keep time without a deadline of its own.
-const MAX_SLEEP: Span = Span::ms(100);
+const MAX_SLEEP: TimeDelta = TimeDelta::ms(100);
 
 type Command<M> = Box<dyn FnOnce(Time, &mut Host<M>, Sink<'_>) + Send>;
 
@@ -119,18 +119,22 @@ pub struct Runner<M> {
     commands: Receiver<Command<M>>,
     rung: UnixDatagram,
     /// The least time from one turn to the next.
-    tick: Span,
+    tick: TimeDelta,
     now: Time,
 }
 
 impl<M: Machine + Send + 'static> Runner<M> {
     /// For a camera or a viewer that will dial `relay`, or others of its address family.
     pub fn client(relay: SocketAddr, trust: Trust, machine: M) -> io::Result<Self> {
-        Self::new(Socket::towards(relay)?, Host::new(&Config::client(trust), machine), Span::ZERO)
+        Self::new(
+            Socket::towards(relay)?,
+            Host::new(&Config::client(trust), machine),
+            TimeDelta::ZERO,
+        )
     }
 
     /// Turns are at least `tick` apart, so that one wake-up serves many packets.
-    pub fn new(socket: Socket, host: Host<M>, tick: Span) -> io::Result<Self> {
+    pub fn new(socket: Socket, host: Host<M>, tick: TimeDelta) -> io::Result<Self> {
         let (ring, rung) = UnixDatagram::pair()?;
         ring.set_nonblocking(true)?;
         rung.set_nonblocking(true)?;
@@ -191,7 +195,7 @@ impl<M: Machine + Send + 'static> Runner<M> {
     }
 
     /// Does what is due by now, or as much of it as fits `allowance`.
-    fn wake(&mut self, allowance: Span) {
+    fn wake(&mut self, allowance: TimeDelta) {
         let due = self.now;
         while self.host.deadline() <= due && self.now - due < allowance {
             self.now = clock::now();

@@ -6,9 +6,8 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::SystemTime;
 
-use panorelay_core::quantity::Span;
+use panorelay_proto::quantity::TimeDelta;
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
-
 use smallvec::SmallVec;
 
 use crate::transport::{Burst, Packet};
@@ -102,7 +101,11 @@ impl Socket {
 
     /// Passes on the packets of one system call, each with how long it waited in the kernel.
     /// Says whether more may be waiting.
-    pub fn receive(&self, inbox: &mut Inbox, take: impl FnOnce(&[(Packet<'_>, Span)])) -> bool {
+    pub fn receive(
+        &self,
+        inbox: &mut Inbox,
+        take: impl FnOnce(&[(Packet<'_>, TimeDelta)]),
+    ) -> bool {
         let mut rooms = inbox.0.chunks_mut(JOINED_BYTES);
         let mut buffers: [_; BATCH_SIZE] =
             std::array::from_fn(|_| IoSliceMut::new(rooms.next().unwrap_or_default()));
@@ -115,7 +118,7 @@ impl Socket {
         let mut batch = Batch::new();
         for (meta, buffer) in metas.iter().zip(&buffers).take(count) {
             let waited = wall.saturating_sub(meta.timestamp.unwrap_or(wall));
-            let waited = Span(waited.as_micros() as i64);
+            let waited = TimeDelta(waited.as_micros() as i64);
             for bytes in buffer[..meta.len].chunks(meta.stride.max(1)) {
                 batch.push((Packet { from: meta.addr, local_ip: meta.dst_ip, bytes }, waited));
             }

@@ -8,11 +8,11 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::SystemTime;
 
-use panorelay_core::call::CallName;
-use panorelay_core::quantity::{Rate, Span};
-use panorelay_core::sphere::{Layout, Projection};
-use panorelay_core::unit::{Frame, MAX_CHAIN_FRAMES, TakeId};
 use panorelay_lab::source::Motion;
+use panorelay_proto::call::CallName;
+use panorelay_proto::quantity::{Rate, TimeDelta};
+use panorelay_proto::sphere::{Layout, Projection};
+use panorelay_proto::unit::{Frame, MAX_CHAIN_FRAMES, TakeId};
 
 use crate::failure::{Outcome, bad_input};
 use crate::options::{self, Cluster};
@@ -33,7 +33,7 @@ pub struct Args {
     record: bool,
     /// Stop after so long [default: at Ctrl-C]
     #[arg(long, value_name = "SECONDS", value_parser = options::seconds)]
-    duration_s: Option<Span>,
+    duration_s: Option<TimeDelta>,
     /// How the sphere is flattened: erp (equirectangular) or eac (a cube's faces, 3 by 2)
     #[arg(long, default_value = "erp", value_parser = options::word::<Projection>)]
     projection: Projection,
@@ -65,7 +65,7 @@ pub struct Args {
     ffmpeg_options: String,
     /// Give up when the input has given no picture for so long
     #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = options::seconds)]
-    patience_s: Span,
+    patience_s: TimeDelta,
     /// Burn the frame's number and the level into every tile, for tests
     #[arg(long)]
     stamp: bool,

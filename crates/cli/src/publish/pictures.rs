@@ -5,8 +5,8 @@ use std::path::Path;
 
 use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
+use panorelay_media::{Error, Format, Input, Pace, Reel, Scene, Source, Step, Studio};
 use panorelay_node::clock;
-use panorelay_video::{Error, Format, Input, Pace, Reel, Scene, Source, Step, Studio};
 
 use super::publisher::Publisher;
 use super::{Args, DEFAULT_FPS, new_take_id};
@@ -82,7 +82,7 @@ pub fn reel(args: &Args, path: &Path) -> anyhow::Result<()> {
     }
     let reel = Reel::load(path, &format).map_or_else(|| shoot(path, &format), Ok)?;
     let take = reel.take(new_take_id());
-    let (id, mut pace) = (take.id, Pace::new(clock::now, take.frame_span()));
+    let (id, mut pace) = (take.id, Pace::new(clock::now, take.frame_interval()));
     let mut publisher = Publisher::start(args, take)?;
     let mut frame = 0;
     while publisher.wait_until(clock::now())? {

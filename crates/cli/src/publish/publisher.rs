@@ -5,12 +5,13 @@ use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
-use panorelay_core::camera::{self, Camera, Output};
-use panorelay_core::quantity::{Span, Time};
-use panorelay_core::take::Take;
-use panorelay_core::unit::{Level, Track, Unit};
+use panorelay_client::camera;
+use panorelay_client::camera::{Camera, Output};
 use panorelay_node::clock;
 use panorelay_node::runner::{Runner, Running};
+use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::take::Take;
+use panorelay_proto::unit::{Level, Track, Unit};
 
 use super::Args;
 use crate::signals::{ASK_EVERY, Stop};
@@ -18,12 +19,12 @@ use crate::signals::{ASK_EVERY, Stop};
 /// Over half an hour of acknowledgements, should the source stall.
 const MAX_OUTPUTS: usize = 1 << 16;
 /// How long a relay has to answer at the start, and the last frames to be delivered at the end.
-const PATIENCE: Span = Span::secs(10.0);
+const PATIENCE: TimeDelta = TimeDelta::secs(10.0);
 /// Short, because between two takes the viewers are waiting too.
 const END_POLL: Duration = Duration::from_millis(10);
 /// More unsaved frames than a healthy path has under way.
 const CATCHING_UP_FRAMES: u64 = 60;
-const PROGRESS_EVERY: Span = Span::secs(5.0);
+const PROGRESS_EVERY: TimeDelta = TimeDelta::secs(5.0);
 
 /// Publishes one take after another, whatever makes their units.
 pub struct Publisher {

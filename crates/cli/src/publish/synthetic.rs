@@ -1,8 +1,8 @@
 //! Publishing the synthetic source: units of realistic sizes, with no pictures in them.
 
-use panorelay_core::quantity::{Rate, Span};
 use panorelay_lab::source::{Footage, Motion, Payload, Source, Structure};
 use panorelay_node::clock;
+use panorelay_proto::quantity::{Rate, TimeDelta};
 
 use super::publisher::Publisher;
 use super::{Args, DEFAULT_FPS, new_take_id};
@@ -17,7 +17,7 @@ pub fn publish(args: &Args, motion: Motion) -> anyhow::Result<()> {
     let mut publisher = Publisher::start(args, source.take().clone())?;
     let started = clock::now();
     loop {
-        let captured = started + Span::secs(f64::from(source.next_frame()) / fps);
+        let captured = started + TimeDelta::secs(f64::from(source.next_frame()) / fps);
         if !publisher.wait_until(captured)? {
             return publisher.finish();
         }

@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use panorelay_core::recording::{Finding, Task};
+use panorelay_recorder::{Finding, Task};
 
 use super::{Target, read, relays};
 use crate::failure::Outcome;

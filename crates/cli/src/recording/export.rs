@@ -5,10 +5,10 @@ use std::io::{BufReader, Seek};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use panorelay_core::recording::Account;
-use panorelay_core::take::Take;
+use panorelay_media::{Export, Exported};
 use panorelay_node::recording::{Record, read_fetched};
-use panorelay_video::{Export, Exported};
+use panorelay_proto::take::Take;
+use panorelay_recorder::Account;
 
 use super::{Target, fetch, read};
 use crate::failure::{Outcome, bad_input};

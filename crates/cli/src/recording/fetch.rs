@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Context;
-use panorelay_core::recording::Task;
 use panorelay_node::recording::FetchedWriter;
+use panorelay_recorder::Task;
 use tempfile::NamedTempFile;
 
 use super::Target;

@@ -2,8 +2,8 @@
 
 use std::process::ExitCode;
 
-use panorelay_core::call::CallName;
-use panorelay_core::recording::{Account, Copies, Finding, Survey, Task};
+use panorelay_proto::call::CallName;
+use panorelay_recorder::{Account, Copies, Finding, Survey, Task};
 use serde_json::json;
 
 use super::{read, relays};

@@ -7,10 +7,10 @@ mod list;
 mod read;
 mod verify;
 
-use panorelay_core::call::CallName;
-use panorelay_core::recording::{Request, Task};
-use panorelay_core::unit::TakeId;
 use panorelay_node::recording::{Findings, operate};
+use panorelay_proto::call::CallName;
+use panorelay_proto::unit::TakeId;
+use panorelay_recorder::{Request, Task};
 
 use crate::failure::Outcome;
 use crate::options::Cluster;

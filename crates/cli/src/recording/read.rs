@@ -2,8 +2,8 @@
 
 use anyhow::{bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
-use panorelay_core::recording::{Account, Finding, Survey, Task};
 use panorelay_node::recording::Record;
+use panorelay_recorder::{Account, Finding, Survey, Task};
 
 use super::{Target, relays};
 

@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use panorelay_core::recording::Task;
+use panorelay_recorder::Task;
 
 use super::{Target, read};
 use crate::failure::Outcome;

@@ -3,9 +3,9 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use panorelay_core::member::{Member, RelayId};
 use panorelay_node::etcd::{self, Membership, Tls, Uri};
 use panorelay_node::relay::{Relay, read_members};
+use panorelay_proto::member::{Member, RelayId};
 use tokio::sync::oneshot;
 
 use crate::failure::bad_input;

@@ -10,14 +10,14 @@ use std::process::ExitCode;
 use std::{io, thread};
 
 use anyhow::ensure;
-use panorelay_core::feed::Strategy;
-use panorelay_core::member::{Member, RelayId};
-use panorelay_core::quantity::{Rate, Span};
-use panorelay_core::recording::Redundancy;
 use panorelay_node::http::Page;
 use panorelay_node::recording::{Store, StoreConfig};
 use panorelay_node::relay::{Relay, Settings};
 use panorelay_node::{clock, local, socket};
+use panorelay_proto::member::{Member, RelayId};
+use panorelay_proto::quantity::{Rate, TimeDelta};
+use panorelay_recorder::Redundancy;
+use panorelay_relay::feed::Strategy;
 
 use crate::failure::{Outcome, bad_input};
 use crate::signals::{ASK_EVERY, Stop};
@@ -80,7 +80,7 @@ pub struct Args {
     web: Option<PathBuf>,
     /// How long to wait for cameras and viewers to leave after SIGTERM
     #[arg(long, value_name = "SECONDS", default_value = "20", value_parser = options::seconds)]
-    drain_s: Span,
+    drain_s: TimeDelta,
     /// Feed viewers as a benchmark's baseline does: keyframe or sphere
     #[arg(long, hide = true, default_value = "chain", value_parser = options::word::<Strategy>)]
     strategy: Strategy,
@@ -180,7 +180,7 @@ pub fn run(args: Args) -> Outcome {
     Ok(ExitCode::SUCCESS)
 }
 
-fn drain(relay: &Relay, patience: Span) {
+fn drain(relay: &Relay, patience: TimeDelta) {
     tracing::info!("draining; a second signal ends the relay at once");
     relay.control().drain();
     let deadline = clock::now() + patience;

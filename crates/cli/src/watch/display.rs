@@ -3,15 +3,15 @@
 use std::io::{self, Write};
 
 use console::{Term, style};
-use panorelay_core::call::CallName;
-use panorelay_core::quantity::{Span, Time};
-use panorelay_core::sphere::Layout;
-use panorelay_core::unit::Level;
+use panorelay_proto::call::CallName;
+use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::sphere::Layout;
+use panorelay_proto::unit::Level;
 
 use super::sight::{Sight, State, Summary};
 
-const MAP_EVERY: Span = Span::ms(100);
-const LINE_EVERY: Span = Span::secs(1.0);
+const MAP_EVERY: TimeDelta = TimeDelta::ms(100);
+const LINE_EVERY: TimeDelta = TimeDelta::secs(1.0);
 /// The map is about this many characters across, and so many down.
 const MAP_SIZE: [usize; 2] = [64, 12];
 

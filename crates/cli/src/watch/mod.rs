@@ -8,13 +8,14 @@ use std::sync::mpsc;
 
 use anyhow::ensure;
 use display::Display;
-use panorelay_core::call::CallName;
-use panorelay_core::quantity::{Span, Time};
-use panorelay_core::viewer::{self, Viewer};
+use panorelay_client::viewer;
+use panorelay_client::viewer::Viewer;
 use panorelay_lab::head::Head;
 use panorelay_lab::scenario::{self, Model};
 use panorelay_node::clock;
 use panorelay_node::runner::Runner;
+use panorelay_proto::call::CallName;
+use panorelay_proto::quantity::{Time, TimeDelta};
 use sight::{Sight, State};
 
 use crate::failure::Outcome;
@@ -22,11 +23,11 @@ use crate::options::{self, Cluster};
 use crate::signals::Stop;
 
 /// The head is sampled as often as a headset would.
-const LOOK_EVERY: Span = Span::secs(1.0 / 60.0);
+const LOOK_EVERY: TimeDelta = TimeDelta::secs(1.0 / 60.0);
 /// A made-up head is drawn in advance, and repeats after this long.
-const HEAD_LIFE: Span = Span::secs(3600.0);
+const HEAD_LIFE: TimeDelta = TimeDelta::secs(3600.0);
 /// How long a relay has to answer at the start.
-const PATIENCE: Span = Span::secs(10.0);
+const PATIENCE: TimeDelta = TimeDelta::secs(10.0);
 /// Seconds of units and pictures, should the terminal stall.
 const MAX_OUTPUTS: usize = 1 << 14;
 
@@ -44,7 +45,7 @@ pub struct Args {
     fov_deg: [u8; 2],
     /// Stop after so long [default: when the call ends]
     #[arg(long, value_name = "SECONDS", value_parser = options::seconds)]
-    duration_s: Option<Span>,
+    duration_s: Option<TimeDelta>,
     /// Print a line of JSON each second, and one at the end
     #[arg(long)]
     json: bool,

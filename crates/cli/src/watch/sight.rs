@@ -4,15 +4,15 @@ use std::collections::VecDeque;
 use std::fmt;
 
 use anyhow::bail;
-use panorelay_core::member::RelayId;
-use panorelay_core::quantity::{Rate, Span, Time};
-use panorelay_core::sphere::{Gaze, Layout};
-use panorelay_core::unit::{Frame, Level};
-use panorelay_core::viewer::Output;
+use panorelay_client::viewer::Output;
+use panorelay_proto::member::RelayId;
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::sphere::{Gaze, Layout};
+use panorelay_proto::unit::{Frame, Level};
 use serde::Serialize;
 
 /// Rates are taken over this long.
-const WINDOW: Span = Span::secs(1.0);
+const WINDOW: TimeDelta = TimeDelta::secs(1.0);
 
 /// Where a viewer stands with its call.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize)]
@@ -141,7 +141,7 @@ impl Sight {
     }
 
     fn note_gap(&mut self, now: Time) {
-        let gap = self.last_shown.map_or(Span::ZERO, |last| now - last);
+        let gap = self.last_shown.map_or(TimeDelta::ZERO, |last| now - last);
         self.summary.longest_gap_ms = self.summary.longest_gap_ms.max(gap.as_ms());
     }
 }

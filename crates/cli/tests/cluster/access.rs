@@ -145,7 +145,7 @@ fn a_key_is_replaced_without_a_restart_and_a_broken_file_changes_nothing() {
 fn a_relay_with_another_key_is_not_served() {
     let stage = keyed(1);
     let stranger = Keys::parse(&Keys::generate()).unwrap();
-    let token = panorelay_core::access::Authority::peer_token(&stranger);
+    let token = panorelay_proto::access::Authority::peer_token(&stranger);
     assert!(stage.ask(0, "/status/relay", &token).is_err());
     for token in [token, by_hand(&stage.key(), "*", "peer")] {
         let link =

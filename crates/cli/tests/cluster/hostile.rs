@@ -3,10 +3,10 @@
 use std::io::Write;
 use std::net::{TcpStream, UdpSocket};
 
-use panorelay_core::machine::{ConnId, Event, Machine, Net};
-use panorelay_core::quantity::Time;
-use panorelay_core::wire::{Datagram, MAX_MESSAGE_BYTES, Media, Message, Reason, Refusal};
 use panorelay_node::clock;
+use panorelay_proto::machine::{ConnId, Event, Machine, Net};
+use panorelay_proto::quantity::Time;
+use panorelay_proto::wire::{Datagram, MAX_MESSAGE_BYTES, Media, Message, Reason, Refusal};
 
 use crate::stage::{Puppet, Stage, edge, eventually};
 

@@ -3,10 +3,10 @@
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 
-use panorelay_core::member::{Member, Place};
-use panorelay_core::wire::{Datagram, Hello, Message, Report, Start};
 use panorelay_node::clock;
 use panorelay_node::http::Entry;
+use panorelay_proto::member::{Endpoint, Member};
+use panorelay_proto::wire::{Datagram, Hello, Message, Report, Start};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, Socket, Type};
 use tungstenite::WebSocket;
@@ -16,7 +16,7 @@ use crate::stage::{CALL, PATIENCE, Process, Stage, eventually};
 pub struct Fallback(WebSocket<TcpStream>);
 
 impl Fallback {
-    pub fn open(place: &Place) -> Self {
+    pub fn open(place: &Endpoint) -> Self {
         let http = format!("{}:{}", place.address.ip(), place.web.as_ref().unwrap().http_port);
         let url = format!("ws://{http}/ws?shard={}", place.address);
         let stream = TcpStream::connect(http).unwrap();

@@ -5,11 +5,11 @@ use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 
-use panorelay_core::member::Member;
-use panorelay_core::quantity::Span;
 use panorelay_node::local;
 use panorelay_node::relay::Health;
 use panorelay_node::tls::Trust;
+use panorelay_proto::member::Member;
+use panorelay_proto::quantity::TimeDelta;
 use serde_json::{Value, json};
 use tempfile::NamedTempFile;
 
@@ -54,7 +54,7 @@ fn metrics_count_viewers_turns_and_are_all_that_the_dashboard_and_alerts_name() 
     let stage = Stage::new(1);
     let mut viewer = stage.puppet();
     viewer.watches_a_while();
-    [120, 400].into_iter().for_each(|ms| viewer.host.machine_mut().turned(Span::ms(ms)));
+    [120, 400].into_iter().for_each(|ms| viewer.host.machine_mut().turned(TimeDelta::ms(ms)));
     let mut metrics = String::new();
     eventually("the turns are counted", || {
         viewer.look();

@@ -6,9 +6,9 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::{Command, Output};
 
-use panorelay_core::recording::FrameSet;
 use panorelay_node::local::{LocalCluster, Plan};
 use panorelay_node::recording::{Record, read_fetched};
+use panorelay_proto::recording::FrameSet;
 use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;

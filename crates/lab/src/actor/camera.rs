@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use panorelay_core::camera::{Camera, Config, Output};
-use panorelay_core::machine::{ConnId, Event, Machine, Net};
-use panorelay_core::member::Member;
-use panorelay_core::quantity::{Span, Time};
-use panorelay_core::unit::TakeId;
+use panorelay_client::camera::{Camera, Config, Output};
+use panorelay_proto::machine::{ConnId, Event, Machine, Net};
+use panorelay_proto::member::Member;
+use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::unit::TakeId;
 
 use super::{Clock, call_name, entries};
 use crate::cast::{Cast, stream};
@@ -67,7 +67,7 @@ impl CameraActor {
             log: CameraLog::new(cast, call),
             camera: Camera::new(clock.local(start), config),
             // Cameras that start together are still not in step.
-            first_frame: clock.local(start) + source.take().frame_span() * rng.f64(),
+            first_frame: clock.local(start) + source.take().frame_interval() * rng.f64(),
             source,
             clock,
             start,
@@ -88,7 +88,8 @@ impl CameraActor {
 
     /// When the next frame is due, on its own clock.
     fn next_frame(&self) -> Time {
-        self.first_frame + Span::secs(f64::from(self.source.next_frame()) / self.source.take().fps)
+        self.first_frame
+            + TimeDelta::secs(f64::from(self.source.next_frame()) / self.source.take().fps)
     }
 
     /// When it next captures a frame or finishes.

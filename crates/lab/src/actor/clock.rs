@@ -1,15 +1,15 @@
 //! A party's own idea of the time.
 
 use fastrand::Rng;
-use panorelay_core::quantity::{Span, Time};
+use panorelay_proto::quantity::{Time, TimeDelta};
 
 /// Clocks start up to an hour apart.
-const MAX_OFFSET: Span = Span::ms(3_600_000);
+const MAX_OFFSET: TimeDelta = TimeDelta::ms(3_600_000);
 
 /// A monotonic clock that started at some other moment, and runs a little fast or slow.
 #[derive(Clone, Copy, Debug)]
 pub struct Clock {
-    offset: Span,
+    offset: TimeDelta,
     drift: f64,
 }
 
@@ -24,12 +24,12 @@ impl Clock {
 
     /// What it reads at a true moment.
     pub fn local(self, now: Time) -> Time {
-        now + self.offset + Span(now.0) * self.drift
+        now + self.offset + TimeDelta(now.0) * self.drift
     }
 
     /// A true moment by which it reads `local`, at most a few microseconds after the first.
     pub fn truth(self, local: Time) -> Time {
-        let elapsed = Span((local - self.offset).0);
+        let elapsed = TimeDelta((local - self.offset).0);
         Time(elapsed.0 + 2) - elapsed * (self.drift / (1.0 + self.drift))
     }
 }
@@ -43,7 +43,7 @@ mod tests {
         let rng = &mut Rng::with_seed(1);
         for _ in 0..10_000 {
             let clock = Clock::draw(0.01, rng);
-            let deadline = clock.local(Time(0)) + Span(rng.i64(0..2_000_000_000));
+            let deadline = clock.local(Time(0)) + TimeDelta(rng.i64(0..2_000_000_000));
             let late = clock.local(clock.truth(deadline)) - deadline;
             assert!((0..5).contains(&late.0), "{clock:?} {deadline:?} {late:?}");
         }

@@ -1,6 +1,6 @@
 //! The cast at work: core's cameras and viewers, with the heads, sources and logs around them.
 //!
-//! The simulator and the load driver run these same [`Machine`](panorelay_core::machine::Machine)s.
+//! The simulator and the load driver run these same [`Machine`](panorelay_proto::machine::Machine)s.
 //! They are given the run's true time, and show the machine inside a [`Clock`] of its own.
 
 mod camera;
@@ -11,9 +11,9 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use fastrand::Rng;
-use panorelay_core::call::CallName;
-use panorelay_core::member::Member;
-use panorelay_core::recording::{Request, Task};
+use panorelay_proto::call::CallName;
+use panorelay_proto::member::Member;
+use panorelay_recorder::{Request, Task};
 
 pub use self::camera::CameraActor;
 pub use self::clock::Clock;

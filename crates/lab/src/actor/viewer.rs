@@ -1,10 +1,10 @@
 //! A viewer of the cast: it joins, looks where its head points, logs what it sees, and leaves.
 
-use panorelay_core::machine::{ConnId, Event, Machine, Net};
-use panorelay_core::member::Member;
-use panorelay_core::quantity::{Span, Time};
-use panorelay_core::unit::Level;
-use panorelay_core::viewer::{Config, Output, Viewer};
+use panorelay_client::viewer::{Config, Output, Viewer};
+use panorelay_proto::machine::{ConnId, Event, Machine, Net};
+use panorelay_proto::member::Member;
+use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::unit::Level;
 
 use super::{Clock, call_name, entries};
 use crate::cast::{Cast, stream};
@@ -20,7 +20,7 @@ pub struct ViewerActor {
     viewer: Viewer,
     clock: Clock,
     head: Head,
-    look_every: Span,
+    look_every: TimeDelta,
     next_look: Time,
     join: Time,
     leave: Time,
@@ -49,7 +49,7 @@ impl ViewerActor {
             stale: None,
             clock,
             head: cast.head(viewer),
-            look_every: Span::secs(1.0 / cast.cohort(viewer).gaze_hz),
+            look_every: TimeDelta::secs(1.0 / cast.cohort(viewer).gaze_hz),
             next_look: join,
             join,
             leave,

@@ -5,8 +5,8 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use panorelay_core::prefetch::prefetch_room;
-use panorelay_core::quantity::{Span, Time};
+use panorelay_proto::prefetch::prefetch_room;
+use panorelay_proto::quantity::{Time, TimeDelta};
 
 use super::wheel::Wheel;
 
@@ -23,7 +23,7 @@ struct Pigeonhole {
     /// When its next turn is. An entry of the wheel is stale unless it has this time.
     booked: Time,
     /// How long a packet may wait for a turn, which is what bounds `parcels`.
-    leeway: Span,
+    leeway: TimeDelta,
     parcels: Vec<Parcel>,
 }
 
@@ -36,7 +36,7 @@ pub(super) struct Agenda {
 
 impl Agenda {
     /// For parties whose packets may wait so long. All have a turn at the start.
-    pub fn new(leeways: impl Iterator<Item = Span>) -> Self {
+    pub fn new(leeways: impl Iterator<Item = TimeDelta>) -> Self {
         let hole = |leeway| Pigeonhole { booked: Time(0), leeway, parcels: Vec::new() };
         let holes: Vec<_> = leeways.map(hole).collect();
         let ready = (0..holes.len()).map(|tag| (Time(0), tag)).collect();

@@ -24,10 +24,10 @@ use std::ops::ControlFlow;
 use std::path::PathBuf;
 use std::time::SystemTime;
 
-use panorelay_core::feed::Strategy;
-use panorelay_core::quantity::{Span, Time};
 use panorelay_node::clock;
 use panorelay_node::tls::Trust;
+use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_relay::feed::Strategy;
 use serde::{Deserialize, Serialize};
 
 use self::script::Script;
@@ -42,9 +42,9 @@ use crate::history::{CameraLog, Run, Struck, ViewerLog};
 use crate::source::Structure;
 
 /// From agreeing on the start to the start: long enough for word to cross any ocean.
-const NOTICE: Span = Span::ms(500);
+const NOTICE: TimeDelta = TimeDelta::ms(500);
 /// How often progress is told and the relays' use is read.
-const WATCH_EVERY: Span = Span::ms(100);
+const WATCH_EVERY: TimeDelta = TimeDelta::ms(100);
 
 /// How to run a cast.
 pub struct Options {
@@ -106,7 +106,7 @@ pub struct History {
     /// By second of the run, the packets that were late enough to count toward making it void.
     pub overdue: BTreeMap<i64, u64>,
     /// The most by which any other driver's clock can have differed from the leader's.
-    pub clock_error: Span,
+    pub clock_error: TimeDelta,
     /// A line for each relay that ended though no fault had struck it, or kept its sync log back.
     pub mishaps: Vec<String>,
 }
@@ -119,7 +119,7 @@ struct Part {
     lateness: Histogram,
     overdue: BTreeMap<i64, u64>,
     load: f64,
-    clock_error: Span,
+    clock_error: TimeDelta,
 }
 
 impl Part {
@@ -181,7 +181,7 @@ pub fn run(
 
 fn choose_start(asked: Option<SystemTime>) -> Time {
     let wait = |at: SystemTime| at.duration_since(SystemTime::now()).unwrap_or_default();
-    clock::now() + asked.map_or(NOTICE, |at| Span::secs(wait(at).as_secs_f64()))
+    clock::now() + asked.map_or(NOTICE, |at| TimeDelta::secs(wait(at).as_secs_f64()))
 }
 
 /// Plays the script to its end.

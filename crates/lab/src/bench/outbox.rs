@@ -10,8 +10,8 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use panorelay_core::quantity::{Span, Time};
 use panorelay_node::socket::Socket;
+use panorelay_proto::quantity::{Time, TimeDelta};
 use rustix::io::Errno;
 use rustix::net::{MMsgHdr, SendAncillaryBuffer, SendFlags, SocketAddrAny, sendmmsg};
 
@@ -23,7 +23,7 @@ use crate::judge::VOID_LATENESS;
 /// Packets for one system call. More would save little, and blur the moment that each left.
 const BATCH_PACKETS: usize = 64;
 /// An outbox that is this far behind has lost its thread, which never rests for so long.
-const NEGLECT: Span = Span(1500);
+const NEGLECT: TimeDelta = TimeDelta(1500);
 
 /// Packets, end to end.
 #[derive(Default)]
@@ -176,7 +176,7 @@ mod tests {
         outbox.stand_in(|| Time(1200));
         outbox.stand_in(|| Time(7000));
         let Part { lateness, overdue, .. } = outbox.hand_in();
-        assert_eq!((lateness.count(), lateness.percentile(100)), (1, Span::ms(6)));
+        assert_eq!((lateness.count(), lateness.percentile(100)), (1, TimeDelta::ms(6)));
         assert_eq!(overdue, [(0, 1)].into());
         let mut packet = [0];
         assert_eq!((relay.recv(&mut packet).unwrap(), packet), (1, [1]));

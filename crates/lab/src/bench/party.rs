@@ -9,10 +9,10 @@
 
 use std::net::SocketAddr;
 
-use panorelay_core::machine::{ConnId, Event, Machine, Net};
-use panorelay_core::prefetch::prefetch;
-use panorelay_core::quantity::{Span, Time};
 use panorelay_node::transport::{Burst, Config, Host, Packet};
+use panorelay_proto::machine::{ConnId, Event, Machine, Net};
+use panorelay_proto::prefetch::prefetch;
+use panorelay_proto::quantity::{Time, TimeDelta};
 
 use super::agenda::Parcel;
 use super::outbox::Bucket;
@@ -21,9 +21,9 @@ use crate::history::Meter;
 use crate::link::{Lane, Link, Shaper};
 
 /// A turn comes this long before it must, so that a crowd of turns makes no packet late.
-const MARGIN: Span = Span::ms(6);
+const MARGIN: TimeDelta = TimeDelta::ms(6);
 /// A machine that is still due after a wake gets its next this much later, so that time passes.
-const LEAST_STEP: Span = Span(50);
+const LEAST_STEP: TimeDelta = TimeDelta(50);
 
 /// Either kind of party.
 #[expect(clippy::large_enum_variant, reason = "a viewer lies in its party, to be fetched with it")]
@@ -78,9 +78,9 @@ pub(super) struct Party {
     inbound: Shaper<(SocketAddr, Vec<u8>)>,
     outbound: Lane,
     /// The least that a packet takes either way.
-    delay: Span,
+    delay: TimeDelta,
     /// How long work may wait for more.
-    patience: Span,
+    patience: TimeDelta,
     /// The moment that it has reached.
     now: Time,
     /// When the last packet entered `inbound`.
@@ -97,13 +97,13 @@ impl Party {
             Actor::Camera(_) => (link.backward(), link.forward(), Some(Meter::default())),
             Actor::Viewer(_) => (link.forward(), link.backward(), None),
         };
-        let delay = Span(link.rtt.0 / 2);
+        let delay = TimeDelta(link.rtt.0 / 2);
         Self {
             host: Host::tagged(quic, tag, actor),
             inbound: Shaper::new(inbound),
             outbound,
             delay,
-            patience: (delay - MARGIN).max(Span::ZERO),
+            patience: (delay - MARGIN).max(TimeDelta::ZERO),
             now: Time(0),
             offered: Time(0),
             sent,
@@ -116,7 +116,7 @@ impl Party {
     }
 
     /// How long after a relay sent it a packet needs a turn, at the soonest.
-    pub fn leeway(&self) -> Span {
+    pub fn leeway(&self) -> TimeDelta {
         self.delay + self.patience
     }
 

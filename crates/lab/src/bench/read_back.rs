@@ -4,13 +4,13 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::SystemTime;
 
-use panorelay_core::member::Member;
-use panorelay_core::quantity::{Span, Time};
-use panorelay_core::recording::is_recorded;
-use panorelay_core::unit::{Track, UnitId};
 use panorelay_node::http::Client;
 use panorelay_node::recording::{Synced, Testimony, operate};
 use panorelay_node::tls::Trust;
+use panorelay_proto::member::Member;
+use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::recording::is_recorded;
+use panorelay_proto::unit::{Track, UnitId};
 use rayon::prelude::*;
 
 use super::Relays;
@@ -69,8 +69,8 @@ pub(super) fn enter_sync_log(
     for camera in cameras {
         let name = call_name(camera.call);
         for Synced { at, key, frames } in log.iter().filter(|synced| synced.key.call == name) {
-            let at =
-                Time(0) + Span(at.duration_since(start).unwrap_or_default().as_micros() as i64);
+            let at = Time(0)
+                + TimeDelta(at.duration_since(start).unwrap_or_default().as_micros() as i64);
             let tracks = camera.take(key.take).and_then(|take| take.units.first());
             let tracks = (0..tracks.map_or(0, Vec::len) as u16).map(Track);
             for track in tracks.filter(|&track| is_recorded(track)) {

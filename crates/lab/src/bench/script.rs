@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 
-use panorelay_core::quantity::{Span, Time};
+use panorelay_proto::quantity::{Time, TimeDelta};
 
 use super::site::Site;
 use super::stage::Stage;
@@ -56,7 +56,7 @@ impl Script {
                     let at = stage.now();
                     site.strike(kind, relay)?;
                     if let Some(secs) = for_s {
-                        self.add(at + Span::secs(secs), Cue::Recover(self.faults.len()));
+                        self.add(at + TimeDelta::secs(secs), Cue::Recover(self.faults.len()));
                     }
                     self.faults.push(Struck { at, kind, relay, until: None });
                 }

@@ -5,12 +5,12 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::SystemTime;
 
-use panorelay_core::member::{Member, RelayId};
-use panorelay_core::quantity::{Rate, Span};
 use panorelay_node::http::Client;
 use panorelay_node::local::{LocalCluster, Plan};
 use panorelay_node::recording::read_sync_log;
 use panorelay_node::relay::RelayStatus;
+use panorelay_proto::member::{Member, RelayId};
+use panorelay_proto::quantity::{Rate, TimeDelta};
 use rayon::prelude::*;
 
 use super::Relays;
@@ -121,7 +121,7 @@ impl Site {
         let before = std::mem::replace(&mut account.waits_us, waits_us);
         for (wait_us, count) in account.waits_us.iter().filter(|_| self.measuring) {
             let more = count.saturating_sub(before.get(wait_us).copied().unwrap_or(0));
-            self.waits.record_many(Span((*wait_us).into()), more);
+            self.waits.record_many(TimeDelta((*wait_us).into()), more);
         }
     }
 

@@ -3,8 +3,8 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use panorelay_core::quantity::{Span, Time};
 use panorelay_node::clock;
+use panorelay_proto::quantity::{Time, TimeDelta};
 
 use super::party::Actor;
 use crate::cast::Cast;
@@ -12,7 +12,7 @@ use crate::scenario::Target;
 
 pub(super) struct Stage {
     /// This process's clock at the run's `Time(0)`.
-    origin: Span,
+    origin: TimeDelta,
     abandoned: AtomicBool,
     whereabouts: Mutex<Whereabouts>,
 }

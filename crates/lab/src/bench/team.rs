@@ -8,8 +8,8 @@ use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::time::Duration;
 
-use panorelay_core::quantity::{Span, Time};
 use panorelay_node::clock;
+use panorelay_proto::quantity::{Time, TimeDelta};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -60,9 +60,9 @@ pub(super) struct Team {
 
 #[derive(Clone, Copy, Default)]
 struct Offset {
-    ahead: Span,
+    ahead: TimeDelta,
     /// Half the round trip: the most that it can be wrong by, if all the delay is one way.
-    doubt: Span,
+    doubt: TimeDelta,
 }
 
 impl Team {
@@ -115,7 +115,7 @@ impl Team {
             // Its turn comes when those before it have been heard, however long their logs.
             leader.set_read_timeout(None)?;
             let after = ask_the_time(leader)?;
-            let drift = Span((after.ahead - self.offset.ahead).0.abs());
+            let drift = TimeDelta((after.ahead - self.offset.ahead).0.abs());
             part.clock_error = drift + after.doubt.max(self.offset.doubt);
             send(leader, &part)?;
             return Ok(None);
@@ -147,7 +147,7 @@ fn persist(
 }
 
 fn ask_the_time(leader: &mut TcpStream) -> io::Result<Offset> {
-    let mut best = Offset { ahead: Span::ZERO, doubt: Time::NEVER - Time(0) };
+    let mut best = Offset { ahead: TimeDelta::ZERO, doubt: Time::NEVER - Time(0) };
     for _ in 0..CLOCK_SAMPLES {
         let asked = clock::now();
         send(leader, &())?;

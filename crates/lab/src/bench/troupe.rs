@@ -4,12 +4,12 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::SystemTime;
 
-use panorelay_core::member::Member;
-use panorelay_core::unit::TakeId;
-use panorelay_core::{camera, viewer};
+use panorelay_client::{camera, viewer};
 use panorelay_node::socket::Socket;
 use panorelay_node::tls::Trust;
 use panorelay_node::transport::Config;
+use panorelay_proto::member::Member;
+use panorelay_proto::unit::TakeId;
 
 use super::outbox::Outbox;
 use super::party::{Actor, Party};

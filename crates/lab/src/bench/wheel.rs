@@ -2,11 +2,11 @@
 
 use std::collections::VecDeque;
 
-use panorelay_core::quantity::{Span, Time};
+use panorelay_proto::quantity::{Time, TimeDelta};
 
 /// Well under the millisecond that any link's jitter is given in, and long enough that one
 /// wake-up and one system call serve many packets.
-pub(super) const TICK: Span = Span(250);
+pub(super) const TICK: TimeDelta = TimeDelta(250);
 
 /// One bucket for each tick to come. It is as long as the furthest thing filed.
 #[derive(Default)]

@@ -3,10 +3,10 @@
 use std::iter::Cycle;
 use std::slice::Iter;
 
-use panorelay_core::prefetch::prefetch;
-use panorelay_core::quantity::{Span, Time};
 use panorelay_node::socket::Inbox;
 use panorelay_node::transport::{Packet, tag_of};
+use panorelay_proto::prefetch::prefetch;
+use panorelay_proto::quantity::{Time, TimeDelta};
 
 use super::Part;
 use super::agenda::{Agenda, Parcel};
@@ -17,11 +17,11 @@ use super::wheel::TICK;
 use crate::link::MTU_BYTES;
 
 /// After the end, for viewers' goodbyes to cross their links.
-const PARTING: Span = Span::ms(300);
+const PARTING: TimeDelta = TimeDelta::ms(300);
 /// After the end, the longest that cameras may take to deliver what they hold.
-const LAST_WORDS: Span = Span::secs(5.0);
+const LAST_WORDS: TimeDelta = TimeDelta::secs(5.0);
 /// A party with nothing to do still gets a turn this often, which keeps the wheel short.
-const LONGEST_REST: Span = Span::ms(250);
+const LONGEST_REST: TimeDelta = TimeDelta::ms(250);
 /// When cores are short the driver goes first. A relay that is kept waiting sheds tiles, and the
 /// figures show it; a driver that is kept waiting leaves no figures at all.
 const NICENESS: i32 = -5;
@@ -29,7 +29,7 @@ const NICENESS: i32 = -5;
 /// the run sleeps this much longer, and its packets count as late by as much. One with a camera
 /// never does, because a relay learns an uplink's rate from the spacing of its packets.
 const BUSY_SHARE: f64 = 0.3;
-const BUSY_REST: Span = Span(500);
+const BUSY_REST: TimeDelta = TimeDelta(500);
 
 pub(super) struct Worker<'a> {
     stage: &'a Stage,
@@ -78,7 +78,7 @@ impl<'a> Worker<'a> {
             stage.sleep_until(Time(0).min(stage.now() + LONGEST_REST));
         }
         let has_camera = self.parties.iter().any(|party| matches!(party.actor(), Actor::Camera(_)));
-        let mut busy = Span::ZERO;
+        let mut busy = TimeDelta::ZERO;
         while !stage.is_abandoned() && !self.is_finished(end) {
             let started = stage.now();
             self.outbox.flush(|| stage.now());
@@ -92,7 +92,7 @@ impl<'a> Worker<'a> {
                 // Packets bear the kernel's time of arrival, so none needs to wake the thread.
                 let is_busy = !has_camera && busy > (started - Time(0)) * BUSY_SHARE;
                 stage.sleep_until(
-                    self.outbox.deadline() + if is_busy { BUSY_REST } else { Span::ZERO },
+                    self.outbox.deadline() + if is_busy { BUSY_REST } else { TimeDelta::ZERO },
                 );
             }
         }

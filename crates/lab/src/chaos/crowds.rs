@@ -3,7 +3,7 @@
 //! Calls are recorded, so bases and copies compete for what a failure leaves. Every relay comes
 //! back, and finds the others still carrying its viewers.
 
-use panorelay_core::quantity::Span;
+use panorelay_proto::quantity::TimeDelta;
 
 use super::draw::{APART_S, Dice, RECOVERY_S, TAIL_S};
 use crate::cast::{Cast, stream};
@@ -12,7 +12,7 @@ use crate::sim::Options;
 
 /// Two relays are always up and the uplink is wide, so saving never stands still for longer than this.
 /// It takes over two seconds where the new holder's chains must cross what the bases leave.
-pub const LONGEST_PAUSE: Span = Span::ms(4000);
+pub const LONGEST_PAUSE: TimeDelta = TimeDelta::ms(4000);
 /// A relay's egress, as a multiple of the top rate. The least can copy all that a third failure needs.
 const EGRESS: [f64; 2] = [4.0, 6.0];
 /// The share of the egress of all relays but one that the bases of all who come would take.

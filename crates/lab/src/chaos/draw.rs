@@ -4,8 +4,8 @@
 //! the base with room to spare. Everything else is drawn widely.
 
 use fastrand::Rng;
-use panorelay_core::quantity::{Span, Time};
-use panorelay_core::sphere::Projection;
+use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::sphere::Projection;
 
 use crate::cast::{Cast, Party, stream};
 use crate::scenario::{
@@ -42,8 +42,8 @@ impl Dice {
         ((low + (high - low) * self.0.f64()) * 1e3).round() / 1e3
     }
 
-    pub fn span(&mut self, low_s: f64, high_s: f64) -> Span {
-        Span::secs(self.between(low_s, high_s))
+    pub fn span(&mut self, low_s: f64, high_s: f64) -> TimeDelta {
+        TimeDelta::secs(self.between(low_s, high_s))
     }
 
     fn range(&mut self, low: f64, high: f64) -> Range {
@@ -198,7 +198,7 @@ impl Dice {
             let longest_s = self.pick([0.6, 4.0, 4.0, 13.0]);
             let for_s = (!for_good).then(|| self.between(0.05, longest_s));
             if self.chance(0.25) {
-                let (cut, span) = (self.cut(), for_s.map(Span::secs));
+                let (cut, span) = (self.cut(), for_s.map(TimeDelta::secs));
                 options.mishaps.push((moment(at_s), Mishap::Partition { relay, cut, span }));
             } else {
                 use FaultKind::{Drain, Isolate, Kill, Pause, Wipe};

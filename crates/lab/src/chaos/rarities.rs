@@ -1,7 +1,7 @@
 //! An ordinary random scenario with what those never have: regions, a tour that is evened out,
 //! whole keyframes, or an outage that ends every connection.
 
-use panorelay_core::quantity::Span;
+use panorelay_proto::quantity::TimeDelta;
 
 use super::draw::{Dice, TAIL_S};
 use crate::cast::{Cast, Party, stream};
@@ -15,7 +15,7 @@ const REDIAL_FROM_MS: f64 = 75.0;
 /// A connection ends after 30 s of silence. Some outages are over just before that.
 const LONG_OUTAGE_S: [f64; 2] = [28.0, 34.0];
 /// One who dials afresh has a standby within this time. A relay's failure before that is a second one.
-const REDIAL: Span = Span::ms(1000);
+const REDIAL: TimeDelta = TimeDelta::ms(1000);
 
 /// What a trial must have. It may have regions or whole keyframes besides.
 #[derive(Clone, Copy, PartialEq)]

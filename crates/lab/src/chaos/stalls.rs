@@ -1,13 +1,13 @@
 //! A system that does nothing breaks no promise. These checks see that it went on working.
 
-use panorelay_core::quantity::{Span, Time};
+use panorelay_proto::quantity::{Time, TimeDelta};
 
 use crate::cast::{Cast, Party};
 use crate::history::{CameraLog, ViewerLog};
 use crate::sim::History;
 
 /// Several times what joining or finding a new pair of holders should take.
-const PATIENCE: Span = Span::ms(5000);
+const PATIENCE: TimeDelta = TimeDelta::ms(5000);
 
 /// How many viewers were neither let in nor turned away, and how many recordings had stopped
 /// being saved by the end, each with its name.
@@ -18,7 +18,7 @@ pub fn counts(cast: &Cast, history: &History) -> [(&'static str, u64); 2] {
 }
 
 /// How often a camera had no frame saved for longer than `limit`, between its first and the end.
-pub fn pauses(cast: &Cast, history: &History, limit: Span) -> u64 {
+pub fn pauses(cast: &Cast, history: &History, limit: TimeDelta) -> u64 {
     let end = cast.scenario.end();
     let of_camera = |log: &CameraLog| {
         let saves = log.saved.iter().map(|saved| saved.at).filter(|&at| at < end);
@@ -59,7 +59,7 @@ fn is_unsaved(cast: &Cast, history: &History, log: &CameraLog) -> bool {
 /// Whether one take ran, on a working uplink, all through a period.
 fn is_filming(cast: &Cast, log: &CameraLog, from: Time, until: Time) -> bool {
     let (outage, frame) =
-        (cast.outage(Party::Camera(log.call)), cast.spec(log.call).camera.frame_span());
+        (cast.outage(Party::Camera(log.call)), cast.spec(log.call).camera.frame_interval());
     let covers = |captured: &[Time]| {
         captured.first().is_some_and(|&first| first <= from)
             && captured.last().is_some_and(|&last| until <= last + frame * 2.0)

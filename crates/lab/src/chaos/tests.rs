@@ -1,6 +1,6 @@
 //! The promises under random faults, and proof that these trials would notice a broken one.
 
-use panorelay_core::quantity::{Span, Time};
+use panorelay_proto::quantity::{Time, TimeDelta};
 
 use super::*;
 use crate::cast::Party;
@@ -133,9 +133,9 @@ fn a_camera_that_restarts_knows_the_relays_that_came_while_it_was_down() {
     let text = "name = 'x'\nduration_s = 14\nevents = [{ at_s = 8, fault = { kind = 'kill', relay = 0 } }]\n\
         cluster = { relays = 2 }\n[[calls]]\nviewers = 1\ncamera = { top_mbps = 8 }";
     let cast = Cast::new(Scenario::parse(text).unwrap(), None).unwrap();
-    let restart = Mishap::CameraRestart { call: 0, span: Span::secs(8.0) };
+    let restart = Mishap::CameraRestart { call: 0, span: TimeDelta::secs(8.0) };
     let mishaps = vec![(moment(2.0), restart), (moment(3.0), Mishap::Arrive { relay: 1 })];
-    let options = Options { mishaps, lease: Some(Span::secs(3.0)), ..Options::default() };
+    let options = Options { mishaps, lease: Some(TimeDelta::secs(3.0)), ..Options::default() };
     assert_eq!(Trial { cast, options }.run(None).unwrap().wrong, [""; 0]);
 }
 

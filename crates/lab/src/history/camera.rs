@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 
-use panorelay_core::quantity::{Rate, Span, Time};
-use panorelay_core::recording::Finding;
-use panorelay_core::unit::{self, Frame, Header, TakeId, Track, Unit, UnitId};
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::unit;
+use panorelay_proto::unit::{Frame, Header, TakeId, Track, Unit, UnitId};
+use panorelay_recorder::Finding;
 use serde::{Deserialize, Serialize};
 
 use super::Meter;
@@ -20,7 +21,7 @@ pub struct CameraLog {
     /// How many viewers it has at a time.
     pub seats: usize,
     /// The uplink's round trip when nothing is queued.
-    pub rtt: Span,
+    pub rtt: TimeDelta,
     /// The uplink's true rate, from each moment on.
     pub uplink: Vec<(Time, Rate)>,
     /// All that the camera made.

@@ -1,9 +1,10 @@
 //! A viewer's history as it is being made, packed so that 200,000 of them fit in memory.
 
-use panorelay_core::prefetch::prefetch;
-use panorelay_core::quantity::{Rate, Span, Time};
-use panorelay_core::sphere::Tile;
-use panorelay_core::unit::{self, Frame, Level, TakeId, Track, Unit};
+use panorelay_proto::prefetch::prefetch;
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::sphere::Tile;
+use panorelay_proto::unit;
+use panorelay_proto::unit::{Frame, Level, TakeId, Track, Unit};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -18,9 +19,9 @@ const MAX_ENTRY_BYTES: usize = 640;
 /// About what a viewer logs in one round trip.
 const PREFETCHED_BYTES: usize = 192;
 /// A shorter wait is a burst passing, not a queue, and is not worth the memory.
-const NOTABLE_WAIT: Span = Span::ms(30);
+const NOTABLE_WAIT: TimeDelta = TimeDelta::ms(30);
 /// Estimates are only plotted and compared roughly.
-const ESTIMATE_EVERY: Span = Span::ms(50);
+const ESTIMATE_EVERY: TimeDelta = TimeDelta::ms(50);
 
 /// Records one viewer. Each unit takes about 13 bytes. For each method, `now` never goes back.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -112,7 +113,7 @@ impl ViewerLog {
     }
 
     /// Optional: a packet for it entered its link, where it waited so long or was dropped.
-    pub fn shaped(&mut self, now: Time, fate: Result<Span, Dropped>) {
+    pub fn shaped(&mut self, now: Time, fate: Result<TimeDelta, Dropped>) {
         if fate.is_ok_and(|wait| wait < NOTABLE_WAIT) {
             return;
         }
@@ -149,7 +150,7 @@ impl ViewerLog {
         self.written += postcard::to_slice(&(since, entry), room).expect("entries fit").len();
     }
 
-    fn entries(&self) -> impl Iterator<Item = (Span, Entry)> {
+    fn entries(&self) -> impl Iterator<Item = (TimeDelta, Entry)> {
         let chunks = self.chunks.iter().map(Vec::as_slice).chain([&self.open[..self.written]]);
         chunks.flat_map(|mut rest| {
             std::iter::from_fn(move || {

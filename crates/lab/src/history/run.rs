@@ -1,6 +1,6 @@
 //! What is true of a run as a whole.
 
-use panorelay_core::quantity::{Rate, Span, Time};
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use serde::{Deserialize, Serialize};
 
 use super::{CameraLog, ViewerLog};
@@ -72,7 +72,7 @@ pub struct Crowd {
 
 impl Crowd {
     /// The crowd is counted this often.
-    pub const SPAN: Span = Span::ms(100);
+    pub const SPAN: TimeDelta = TimeDelta::ms(100);
 }
 
 impl Run {
@@ -113,7 +113,7 @@ pub struct Meter(pub Vec<u64>);
 
 impl Meter {
     /// A tenth of the shortest window over which a rate is judged.
-    pub const SLOT: Span = Span::ms(10);
+    pub const SLOT: TimeDelta = TimeDelta::ms(10);
 
     /// So many bytes passed.
     pub fn add(&mut self, now: Time, bytes: usize) {
@@ -129,7 +129,7 @@ impl Meter {
     }
 
     /// The mean rate over `span`, from a moment.
-    pub fn rate(&self, from: Time, span: Span) -> Rate {
+    pub fn rate(&self, from: Time, span: TimeDelta) -> Rate {
         let bytes: u64 = self.0.iter().take(Self::slot(from + span)).skip(Self::slot(from)).sum();
         Rate::of(bytes as usize, span)
     }

@@ -1,7 +1,7 @@
 //! One viewer's history, laid out for the judge and for readers in other languages.
 
-use panorelay_core::quantity::{Rate, Span, Time};
-use panorelay_core::unit::{Frame, TakeId, Track};
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::unit::{Frame, TakeId, Track};
 use serde::{Deserialize, Serialize};
 
 /// All that is true of one viewer, and all that it saw. Every list is in order of time.
@@ -18,7 +18,7 @@ pub struct ViewerHistory {
     /// When it left by the script, or the run ended.
     pub leave: Time,
     /// Its link's round trip when nothing is queued.
-    pub rtt: Span,
+    pub rtt: TimeDelta,
     /// Its true yaw and pitch in hundredths of a degree, each [`Self::GAZE_STEP`] from `join`.
     pub gaze: Vec<[i16; 2]>,
     /// When each of its turns in a storm began and ended.
@@ -41,7 +41,7 @@ pub struct ViewerHistory {
 
 impl ViewerHistory {
     /// The gaze is kept, and judged, this finely.
-    pub const GAZE_STEP: Span = Span::ms(5);
+    pub const GAZE_STEP: TimeDelta = TimeDelta::ms(5);
 }
 
 /// Something that befell a viewer.
@@ -96,7 +96,7 @@ pub struct Strain {
     /// When the while began.
     pub at: Time,
     /// The longest that a packet waited in the queue.
-    pub wait: Span,
+    pub wait: TimeDelta,
     /// Packets that found the buffer full.
     pub overflowed: u32,
     /// Packets lost on the way.
@@ -105,5 +105,5 @@ pub struct Strain {
 
 impl Strain {
     /// How long a while is.
-    pub const SPAN: Span = Span::ms(50);
+    pub const SPAN: TimeDelta = TimeDelta::ms(50);
 }

@@ -3,9 +3,9 @@
 //! This is a diagnosis, and no figure depends on it. It takes the moment that made the turn late
 //! and the largest tile of the focus that fell short then, and names the first cause that fits.
 
-use panorelay_core::quantity::{Rate, Span, Time};
-use panorelay_core::sphere::Tile;
-use panorelay_core::unit::{Level, Track};
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::sphere::Tile;
+use panorelay_proto::unit::{Level, Track};
 
 use super::pictures::Picture;
 use super::setting::{CROWDED_PERCENT, Stage};
@@ -15,11 +15,11 @@ use crate::history::Strain;
 use crate::report::{Cause, IN_TIME};
 
 /// What is on the screen was sent in about this long before.
-const RECENT: Span = Span::ms(400);
+const RECENT: TimeDelta = TimeDelta::ms(400);
 /// A viewer is still joining for this long after its first picture.
-const JOINING: Span = Span::ms(1000);
+const JOINING: TimeDelta = TimeDelta::ms(1000);
 /// A wait this long takes most of the time that a unit has to arrive.
-const LONG_WAIT: Span = Span::ms(100);
+const LONG_WAIT: TimeDelta = TimeDelta::ms(100);
 /// An estimate under this share of the true rate is to blame for what was not sent.
 const LOW_ESTIMATE: f64 = 0.75;
 /// A link whose units took this share of it had no room for more, headers considered.
@@ -29,7 +29,7 @@ const FULL: f64 = 0.75;
 pub fn diagnose(stage: &Stage, stay: &Stay, turn: &Turn) -> Cause {
     let Some(moment) = deciding_moment(stay, turn) else { return Cause::Prediction };
     let (at, setting) = (moment.at, stay.setting);
-    let recent = stay.between(at - RECENT, at + Span(1));
+    let recent = stay.between(at - RECENT, at + TimeDelta(1));
     let link = recent.iter().map(|moment| moment.link).min().unwrap_or(moment.link);
     let strains = stay.history.strains.iter();
     let mut strains = strains.filter(|s| s.at + Strain::SPAN > at - RECENT && s.at <= at);

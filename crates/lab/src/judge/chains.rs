@@ -1,7 +1,7 @@
 //! When each unit that a party holds could first be decoded.
 
-use panorelay_core::quantity::Time;
-use panorelay_core::unit::{Frame, TakeId, Track, UnitId};
+use panorelay_proto::quantity::Time;
+use panorelay_proto::unit::{Frame, TakeId, Track, UnitId};
 use rustc_hash::FxHashMap;
 
 use crate::history::{CameraLog, Kept};

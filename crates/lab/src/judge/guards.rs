@@ -1,6 +1,6 @@
 //! Holds each cohort's tally against the guards' limits.
 
-use panorelay_core::quantity::{Span, Time};
+use panorelay_proto::quantity::{Time, TimeDelta};
 
 use super::recording;
 use super::tally::{CohortTally, Merge, Share, Tally};
@@ -11,8 +11,8 @@ use crate::report::{Guard, Guards, Limit, Measure};
 use crate::scenario::Cohort;
 
 /// A storm is judged for so long, against the mean of so long before.
-const STORM_LASTS: Span = Span::ms(2000);
-const BEFORE_STORM: Span = Span::ms(5000);
+const STORM_LASTS: TimeDelta = TimeDelta::ms(2000);
+const BEFORE_STORM: TimeDelta = TimeDelta::ms(5000);
 
 /// The guards of one cohort, which watches the calls of `group`.
 pub fn of_cohort(
@@ -71,8 +71,8 @@ fn storm_peaks(run: &Run, tally: &Tally, group: usize) -> [Option<f64>; 2] {
         let started = crate::scenario::moment(run.scenario.calls[group].start_s);
         let egress = tally.storm_egress.get(&storm.call);
         let peaks = [
-            peak(&camera.sent, started, at, Span::ms(1000)),
-            egress.and_then(|egress| peak(egress, started, at, Span::ms(100))),
+            peak(&camera.sent, started, at, TimeDelta::ms(1000)),
+            egress.and_then(|egress| peak(egress, started, at, TimeDelta::ms(100))),
         ];
         for (worst, peak) in worst.iter_mut().zip(peaks) {
             *worst = worst.iter().copied().chain(peak).reduce(f64::max);
@@ -82,7 +82,7 @@ fn storm_peaks(run: &Run, tally: &Tally, group: usize) -> [Option<f64>; 2] {
 }
 
 /// The highest rate in any `window` of a storm, over the mean before it.
-fn peak(meter: &Meter, started: Time, storm: Time, window: Span) -> Option<f64> {
+fn peak(meter: &Meter, started: Time, storm: Time, window: TimeDelta) -> Option<f64> {
     let from = started.max(storm - BEFORE_STORM);
     let mean = meter.rate(from, storm - from);
     let starts = (storm.0..=(storm + STORM_LASTS - window).0).step_by(Meter::SLOT.0 as usize);

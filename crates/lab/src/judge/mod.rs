@@ -24,7 +24,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 
-use panorelay_core::quantity::Time;
+use panorelay_proto::quantity::Time;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 

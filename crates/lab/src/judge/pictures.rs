@@ -1,7 +1,7 @@
 //! What a viewer's screen showed, and whether each frame of it was whole, single, new and sound.
 
-use panorelay_core::quantity::{Span, Time};
-use panorelay_core::unit::{Frame, TakeId, Track};
+use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::unit::{Frame, TakeId, Track};
 
 use super::chains::Chains;
 use crate::history::{Shown, ViewerHistory};
@@ -10,7 +10,7 @@ use crate::scenario::Camera;
 
 /// A gap is frozen if it lasts this many frames, and also one frame and [`FROZEN_EXTRA`].
 const FROZEN_FRAMES: f64 = 3.0;
-const FROZEN_EXTRA: Span = Span::ms(150);
+const FROZEN_EXTRA: TimeDelta = TimeDelta::ms(150);
 
 /// How sharp a tile is: 0 for the base, then 1, 2 and 3 for the low, middle and top levels.
 pub type Grade = u8;
@@ -62,7 +62,8 @@ pub fn review(
             pictures.push(Picture { at, until: at, frozen: false, take, frame, grades });
         }
     }
-    let frozen = (camera.frame_span() * FROZEN_FRAMES).max(camera.frame_span() + FROZEN_EXTRA);
+    let frozen =
+        (camera.frame_interval() * FROZEN_FRAMES).max(camera.frame_interval() + FROZEN_EXTRA);
     pictures.retain(|picture| picture.at < history.leave);
     let mut until = history.leave;
     for picture in pictures.iter_mut().rev() {

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use panorelay_core::quantity::{Span, Time};
-use panorelay_core::unit::{Frame, Level, TakeId, Track};
+use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::unit::{Frame, Level, TakeId, Track};
 
 use super::chains::{Chains, is_genuine};
 use super::setting::{call_used, follows};
@@ -12,9 +12,9 @@ use crate::history::{CameraLog, Kept, Run, Saved, Struck};
 use crate::scenario::FaultKind;
 
 /// A frame should be saved within this long of its capture.
-const SAVED_WITHIN: Span = Span::ms(1000);
+const SAVED_WITHIN: TimeDelta = TimeDelta::ms(1000);
 /// Failures this far apart count as one: there was time to make a new second copy.
-const REPAIRED_AFTER: Span = Span::ms(10_000);
+const REPAIRED_AFTER: TimeDelta = TimeDelta::ms(10_000);
 
 type FrameId = (TakeId, Frame);
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use panorelay_core::quantity::{Rate, Span, Time};
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 
 use super::pictures::Grade;
 use super::sight::Sights;
@@ -10,7 +10,7 @@ use crate::history::{CameraLog, Crowd, Note, Run, Struck, ViewerHistory};
 use crate::scenario::{Camera, Cohort};
 
 /// Guards rest for so long after a fault.
-pub const AFTER_FAULT: Span = Span::ms(2000);
+pub const AFTER_FAULT: TimeDelta = TimeDelta::ms(2000);
 /// The usual focus must fit this share of the link, in percent, for a level to be owed.
 pub const OWED_PERCENT: i64 = 70;
 /// A focus that touches more tiles than usual must fit this share.
@@ -89,13 +89,14 @@ impl<'a> Stage<'a> {
         let (run, scenario) = (self.run, &self.run.scenario);
         let crowd = run.crowd.get((at.0 / Crowd::SPAN.0) as usize).copied().unwrap_or_default();
         let relays = relays_up(run, at);
-        let running = scenario.calls.iter().filter(|calls| Span::secs(calls.start_s).0 <= at.0);
+        let running =
+            scenario.calls.iter().filter(|calls| TimeDelta::secs(calls.start_s).0 <= at.0);
         let copies = running.map(|calls| {
             let levels = calls.camera.level_rates().map(|rate| rate.0);
             (calls.camera.base_rate().0 + levels.iter().sum::<i64>())
                 * (calls.count * relays) as i64
         });
-        let second = Span::ms(1000);
+        let second = TimeDelta::ms(1000);
         let seen = run.between_relays.as_ref().map(|meter| meter.rate(at - second, second));
         let between = Rate(copies.sum()).min(seen.unwrap_or(Rate::UNLIMITED));
         crowd.bases + between >= egress(run, relays.saturating_sub(1)) * REFUSAL_SHARE

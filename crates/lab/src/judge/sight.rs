@@ -7,7 +7,7 @@
 use std::f32::consts::{FRAC_PI_2, PI};
 use std::sync::OnceLock;
 
-use panorelay_core::sphere::{Layout, Projection};
+use panorelay_proto::sphere::{Layout, Projection};
 
 /// The focus reaches this far from the gaze: a cone of 60 degrees.
 const FOCUS_RADIUS_DEG: f32 = 30.0;
@@ -218,7 +218,7 @@ fn atan2(y: f32, x: f32) -> f32 {
 
 #[cfg(test)]
 mod tests {
-    use panorelay_core::sphere::Gaze;
+    use panorelay_proto::sphere::Gaze;
 
     use super::*;
 

@@ -1,6 +1,6 @@
 //! One viewer's stay, cut into moments in which neither the gaze nor the picture changes.
 
-use panorelay_core::quantity::{Rate, Span, Time};
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 
 use super::chains::Chains;
 use super::pictures::{self, Grade, Picture};
@@ -9,21 +9,21 @@ use super::sight::{self, Direction, Sight};
 use crate::history::{CameraLog, Kept, Made, Note, ViewerHistory};
 use crate::report::Violations;
 
-const STEP: Span = ViewerHistory::GAZE_STEP;
+const STEP: TimeDelta = ViewerHistory::GAZE_STEP;
 /// A head is fast if it covered [`FAST_DEG`] in this long: 100 degrees a second.
-const SPEED_OVER: Span = Span::ms(50);
+const SPEED_OVER: TimeDelta = TimeDelta::ms(50);
 const FAST_DEG: f32 = 5.0;
 /// This much of the focus must show a level for the focus to have it.
 const SHARP_SHARE: f32 = 0.95;
 /// What is owed follows the link's lowest rate from so long before to so long after.
-const OWED_BEFORE: Span = Span::ms(1000);
-const OWED_AFTER: Span = Span::ms(500);
+const OWED_BEFORE: TimeDelta = TimeDelta::ms(1000);
+const OWED_AFTER: TimeDelta = TimeDelta::ms(500);
 
 /// A stretch of at most one step of the gaze.
 #[derive(Debug)]
 pub struct Moment<'a> {
     pub at: Time,
-    pub span: Span,
+    pub span: TimeDelta,
     /// Whether the head is at 100 degrees a second or more.
     pub fast: bool,
     pub sight: &'a Sight,
@@ -98,7 +98,7 @@ impl<'a> Stay<'a> {
                 *step += link[*step + 1..].iter().take_while(|(from, _)| *from <= at).count();
             }
             let lowest = link[steps[0]..=steps[2]].iter().map(|step| step.1).min();
-            let next_step = at + Span(STEP.0 - (at - join).0 % STEP.0);
+            let next_step = at + TimeDelta(STEP.0 - (at - join).0 % STEP.0);
             let until = next_step.min(self.pictures.get(shown).map_or(leave, |next| next.at));
             let sight = self.setting.sights.at(self.gaze(at));
             let picture = shown.checked_sub(1);
@@ -147,7 +147,7 @@ impl<'a> Stay<'a> {
     }
 
     /// Whether, in the `span` up to a moment, the gaze was ever so far from where it is then.
-    pub fn came_from(&self, degrees: f32, span: Span, at: Time) -> bool {
+    pub fn came_from(&self, degrees: f32, span: TimeDelta, at: Time) -> bool {
         let (now, limit) = (self.direction(at), degrees.to_radians().cos());
         let before = &self.directions[self.step(at - span)..self.step(at)];
         before.iter().any(|&then| sight::cosine(then, now) <= limit)

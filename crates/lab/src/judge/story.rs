@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Write};
 
-use panorelay_core::quantity::{Rate, Span, Time};
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 
 use super::cause;
 use super::pictures::Picture;
@@ -13,9 +13,9 @@ use crate::history::{Meter, Received, Strain, ViewerHistory};
 use crate::report::{RECEIVED_OVER, Sample, SampleFrame};
 
 /// A turn's story starts so long before its clock, and ends so long after it is sharp or given up.
-const BEFORE: Span = Span::ms(600);
-const AFTER: Span = Span::ms(100);
-const LONGEST: Span = Span::ms(1200);
+const BEFORE: TimeDelta = TimeDelta::ms(600);
+const AFTER: TimeDelta = TimeDelta::ms(100);
+const LONGEST: TimeDelta = TimeDelta::ms(1200);
 /// The base, then each level.
 const GRADES: [char; 4] = ['b', 'l', 'm', 'T'];
 

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use panorelay_core::quantity::Span;
+use panorelay_proto::quantity::TimeDelta;
 use serde::{Deserialize, Serialize};
 
 use super::turns::Turn;
@@ -45,7 +45,7 @@ merged! {
         violations: Violations,
         /// The first few viewers to whom a promise was broken.
         wronged: BTreeSet<usize>,
-        longest_gap: Most<Span>,
+        longest_gap: Most<TimeDelta>,
         /// One for each fault of the run.
         faults: Vec<FaultTally>,
         /// What the viewers of each call with a storm received.
@@ -104,7 +104,7 @@ merged! {
 merged! {
     /// The viewers that one fault touched.
     FaultTally {
-        longest_gap: Most<Span>,
+        longest_gap: Most<TimeDelta>,
         sharp_again: Histogram,
     }
 }

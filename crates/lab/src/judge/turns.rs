@@ -1,6 +1,6 @@
 //! Turns, and how long each took to become sharp.
 
-use panorelay_core::quantity::{Rate, Span, Time};
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 
 use super::pictures::Grade;
 use super::sight;
@@ -10,17 +10,17 @@ use crate::report::{IN_TIME, NEVER_SHARP, Trend};
 const TURN_DEG: f32 = 30.0;
 /// A large turn covers so much in so long.
 const LARGE_DEG: f32 = 60.0;
-const LARGE_WITHIN: Span = Span::ms(500);
+const LARGE_WITHIN: TimeDelta = TimeDelta::ms(500);
 /// Sharpness must last this long.
-const LASTS: Span = Span::ms(300);
+const LASTS: TimeDelta = TimeDelta::ms(300);
 /// It must begin within this long.
-const PATIENCE: Span = Span::ms(2000);
+const PATIENCE: TimeDelta = TimeDelta::ms(2000);
 /// The head's speed is taken over 50 ms, so its clock may start that long after a storm's turn.
-const STORM_SLACK: Span = Span::ms(60);
+const STORM_SLACK: TimeDelta = TimeDelta::ms(60);
 /// A turn's link fell or rose if it changed by this factor, from so long before to so long after.
 const TREND_FACTOR: f64 = 1.25;
-const TREND_BEFORE: Span = Span::ms(2000);
-const TREND_AFTER: Span = Span::ms(500);
+const TREND_BEFORE: TimeDelta = TimeDelta::ms(2000);
+const TREND_AFTER: TimeDelta = TimeDelta::ms(500);
 
 /// One turn of one head.
 #[derive(Clone, Copy, Debug)]
@@ -32,7 +32,7 @@ pub struct Turn {
     pub storm: bool,
     pub trend: Trend,
     /// Turn-to-sharp.
-    pub took: Span,
+    pub took: TimeDelta,
 }
 
 impl Turn {
@@ -71,13 +71,13 @@ pub fn find(stay: &Stay, warm: Time) -> Vec<Turn> {
 
 /// When sharpness first begins that then lasts, if that is no later than `by`.
 pub fn sharp_from(moments: &[Moment], by: Time, owed: impl Fn(&Moment) -> Grade) -> Option<Time> {
-    let (mut began, mut lasted) = (None, Span::ZERO);
+    let (mut began, mut lasted) = (None, TimeDelta::ZERO);
     for moment in moments.iter().filter(|moment| !moment.fast) {
         if began.is_none() && moment.at > by {
             break;
         }
         if moment.grade < owed(moment) {
-            (began, lasted) = (None, Span::ZERO);
+            (began, lasted) = (None, TimeDelta::ZERO);
             continue;
         }
         began.get_or_insert(moment.at);

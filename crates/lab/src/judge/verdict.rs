@@ -1,6 +1,6 @@
 //! Turns the tally of all viewers, and the rest of the run, into the report.
 
-use panorelay_core::quantity::Span;
+use panorelay_proto::quantity::TimeDelta;
 use rayon::prelude::*;
 
 use super::tally::{Merge, Tally, TurnTally};
@@ -10,7 +10,7 @@ use crate::history::Run;
 use crate::report::{self, Figures, Guards, Report, Sample, Turns, Viewers};
 
 /// A driver that ran later than this at p99 measured itself.
-pub(crate) const VOID_LATENESS: Span = Span::ms(5);
+pub(crate) const VOID_LATENESS: TimeDelta = TimeDelta::ms(5);
 
 /// The report of a run.
 pub fn reach(run: &Run, tally: &Tally, sample: Option<Sample>) -> Report {
@@ -132,7 +132,7 @@ fn share(part: u64, whole: u64) -> f64 {
     part as f64 / whole.max(1) as f64
 }
 
-fn whole_ms(span: Span) -> u64 {
+fn whole_ms(span: TimeDelta) -> u64 {
     (span.0.max(0) as u64).div_ceil(1000)
 }
 

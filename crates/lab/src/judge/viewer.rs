@@ -1,6 +1,6 @@
 //! Judges one viewer into a tally: its turns, its part in each guard, and its freezes.
 
-use panorelay_core::quantity::{Rate, Span, Time};
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 
 use super::cause;
 use super::pictures::Picture;
@@ -12,11 +12,11 @@ use crate::history::{CameraLog, Note, ViewerHistory};
 use crate::report::{Example, NEVER_SHARP};
 
 /// A longer gap breaks the promise of a whole sphere.
-const LONGEST_GAP: Span = Span::ms(500);
+const LONGEST_GAP: TimeDelta = TimeDelta::ms(500);
 /// A first picture is due this long after asking, and three round trips.
-pub const JOIN_LIMIT: Span = Span::ms(1000);
+pub const JOIN_LIMIT: TimeDelta = TimeDelta::ms(1000);
 /// A frame may be this old when it is displayed.
-pub const AGE_LIMIT: Span = Span::ms(300);
+pub const AGE_LIMIT: TimeDelta = TimeDelta::ms(300);
 /// The largest call that counts as small.
 const SMALL_CALL: usize = 40;
 /// Fairness is judged among viewers with so many turns.
@@ -25,10 +25,10 @@ const FAIR_TURNS: usize = 10;
 const VIEWPORT_SHARE: f32 = 0.9;
 /// A head is still if it has stayed within so much of where it is for so long.
 const STILL_DEG: f32 = 5.0;
-const STILL_FOR: Span = Span::ms(500);
+const STILL_FOR: TimeDelta = TimeDelta::ms(500);
 /// A fault's harm shows within this long, and recovery is awaited for this long.
-const HARM_WITHIN: Span = Span::ms(1000);
-const RECOVERY_WITHIN: Span = Span::ms(5000);
+const HARM_WITHIN: TimeDelta = TimeDelta::ms(1000);
+const RECOVERY_WITHIN: TimeDelta = TimeDelta::ms(5000);
 
 /// Adds a viewer to a tally. Only a `stored` one is named as an example.
 pub fn judge(stage: &Stage, history: &ViewerHistory, stored: bool, tally: &mut Tally) {
@@ -92,9 +92,9 @@ impl Hearing<'_> {
             let gap = picture.until - picture.at;
             let frames = match stay.pictures.get(index + 1) {
                 Some(next) if next.take == picture.take => i64::from(next.frame - picture.frame),
-                _ => (gap / stay.setting.camera.frame_span()) as i64,
+                _ => (gap / stay.setting.camera.frame_interval()) as i64,
             };
-            let due = (1..frames).map(|skipped| picture.at + Span(gap.0 * skipped / frames));
+            let due = (1..frames).map(|skipped| picture.at + TimeDelta(gap.0 * skipped / frames));
             cohort.frames_shown.count(due.filter(|&at| self.is_guarded(at)).count() as u64, false);
             if !self.is_guarded(picture.at) {
                 continue;
@@ -208,9 +208,10 @@ impl Hearing<'_> {
         let is_thin = |&Moment { at, link, .. }: &Moment| {
             link < enough || silences.iter().any(|&[from, to]| from <= at && at < to)
         };
-        let lasts = |moments: &[Moment]| Span(moments.iter().map(|moment| moment.span.0).sum());
+        let lasts =
+            |moments: &[Moment]| TimeDelta(moments.iter().map(|moment| moment.span.0).sum());
         // A camera too slow for the limit has its own pace, and half a frame of slack.
-        let longest = LONGEST_GAP.max(self.stay.setting.camera.frame_span() * 1.5);
+        let longest = LONGEST_GAP.max(self.stay.setting.camera.frame_interval() * 1.5);
         self.stay.between(from, until).split(is_thin).any(|stretch| lasts(stretch) > longest)
     }
 
@@ -242,7 +243,8 @@ impl Hearing<'_> {
             stay.chains.firsts.iter().filter(|(at, _)| (self.warm..history.leave).contains(at));
         tally.bytes += counted.map(|&(_, size)| u64::from(size)).sum::<u64>();
         tally.reports += history.reports;
-        let watched = stay.admitted.map_or(Span::ZERO, |from| history.leave - from.max(self.warm));
+        let watched =
+            stay.admitted.map_or(TimeDelta::ZERO, |from| history.leave - from.max(self.warm));
         tally.watched_us += watched.0.max(0) as u64;
         if self.stage.run.scenario.storms().any(|(_, storm)| storm.call == history.call) {
             let meter = tally.storm_egress.entry(history.call).or_default();

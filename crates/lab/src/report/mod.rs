@@ -11,7 +11,7 @@ mod turns;
 use std::io;
 use std::path::Path;
 
-use panorelay_core::quantity::{Rate, Span, Time};
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use serde::{Deserialize, Serialize};
 
 pub use self::guards::{Guard, Guards, Limit, Measure};
@@ -243,7 +243,7 @@ pub struct Cost {
 }
 
 /// A sample's received rate is taken over this long, so that one keyframe makes no spike.
-pub const RECEIVED_OVER: Span = Span::ms(250);
+pub const RECEIVED_OVER: TimeDelta = TimeDelta::ms(250);
 
 /// One viewer over time.
 #[derive(Clone, Debug, PartialEq)]
@@ -261,7 +261,7 @@ pub struct Sample {
     /// What it displayed.
     pub frames: Vec<SampleFrame>,
     /// When each turn's clock started, and its turn-to-sharp.
-    pub turns: Vec<(Time, Span)>,
+    pub turns: Vec<(Time, TimeDelta)>,
 }
 
 /// One displayed frame. A grade is 0 for the base, and 1 to 3 for the levels.

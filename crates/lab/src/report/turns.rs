@@ -1,12 +1,12 @@
 //! The report's figures of turn-to-sharp, and its causes of lateness.
 
-use panorelay_core::quantity::Span;
+use panorelay_proto::quantity::TimeDelta;
 use serde::{Deserialize, Serialize};
 
 /// A turn that takes longer to become sharp is late.
-pub const IN_TIME: Span = Span::ms(150);
+pub const IN_TIME: TimeDelta = TimeDelta::ms(150);
 /// What a wait that was given up counts as.
-pub const NEVER_SHARP: Span = Span::ms(9999);
+pub const NEVER_SHARP: TimeDelta = TimeDelta::ms(9999);
 
 /// Turn-to-sharp for each kind of turn.
 #[derive(Clone, Debug, PartialEq, Serialize)]

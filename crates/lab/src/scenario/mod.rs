@@ -7,8 +7,8 @@ mod values;
 
 use std::path::Path;
 
-use panorelay_core::quantity::{Rate, Span, Time};
-use panorelay_core::sphere::{Layout, Projection};
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::sphere::{Layout, Projection};
 use serde::{Deserialize, Serialize};
 
 pub use self::values::{Range, Target};
@@ -203,8 +203,8 @@ impl Camera {
     }
 
     /// The time from one frame to the next.
-    pub fn frame_span(&self) -> Span {
-        Span::secs(1.0 / self.fps)
+    pub fn frame_interval(&self) -> TimeDelta {
+        TimeDelta::secs(1.0 / self.fps)
     }
 
     /// The base's nominal rate.

@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use panorelay_core::machine::Machine;
-use panorelay_core::quantity::{Rate, Span, Time};
+use panorelay_proto::machine::Machine;
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 
 use super::host::Host;
 use super::packet::{Address, Packet};
@@ -14,7 +14,7 @@ use crate::link::{Dropped, HEADER_BYTES, Lane, MTU_BYTES, Shaper};
 /// A machine that keeps a record of what its link does.
 pub trait Witness: Machine {
     /// A packet for it entered its link, where it waited so long or was dropped.
-    fn inbound(&mut self, _now: Time, _fate: Result<Span, Dropped>) {}
+    fn inbound(&mut self, _now: Time, _fate: Result<TimeDelta, Dropped>) {}
     /// A relay takes its link to carry so much.
     fn estimated(&mut self, _now: Time, _rate: Rate) {}
     /// It offered its link a packet.
@@ -22,7 +22,7 @@ pub trait Witness: Machine {
 }
 
 impl Witness for ViewerActor {
-    fn inbound(&mut self, now: Time, fate: Result<Span, Dropped>) {
+    fn inbound(&mut self, now: Time, fate: Result<TimeDelta, Dropped>) {
         self.log.shaped(now, fate);
     }
 
@@ -81,7 +81,7 @@ impl<M: Witness> Client<M> {
             let fate = self.inbound.push(at, bytes, packet);
             self.host.machine.inbound(at, fate.map(|_| wait));
         });
-        while let Some((at, packet)) = self.inbound.pop(until - Span(1)) {
+        while let Some((at, packet)) = self.inbound.pop(until - TimeDelta(1)) {
             self.host.receive(Packet { at, ..packet });
         }
         self.host.run_until(until);

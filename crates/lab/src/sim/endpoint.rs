@@ -2,24 +2,24 @@
 
 use std::net::SocketAddr;
 
-use panorelay_core::machine::{ConnId, Event, Machine, Net};
-use panorelay_core::quantity::{Span, Time};
-use panorelay_core::wire::{Datagram, Fragment, Media, Message};
+use panorelay_proto::machine::{ConnId, Event, Machine, Net};
+use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::wire::{Datagram, Fragment, Media, Message};
 use rustc_hash::FxHashMap;
 
 use super::packet::{ACCEPTED, Address, Body, HEADER_BYTES, MAX_PAYLOAD_BYTES, Packet, Segment};
 use super::stream::Stream;
 
 /// A connection ends when nothing has been heard on it for this long.
-const IDLE_TIMEOUT: Span = Span::ms(30_000);
+const IDLE_TIMEOUT: TimeDelta = TimeDelta::ms(30_000);
 /// Or for this long, if it has yet to open.
-const HANDSHAKE_TIMEOUT: Span = Span::ms(10_000);
+const HANDSHAKE_TIMEOUT: TimeDelta = TimeDelta::ms(10_000);
 /// A side that has sent nothing for this long sends a ping.
-const KEEP_ALIVE: Span = Span::ms(2500);
+const KEEP_ALIVE: TimeDelta = TimeDelta::ms(2500);
 /// How often connections are checked against those two.
-const SWEEP: Span = Span::ms(250);
+const SWEEP: TimeDelta = TimeDelta::ms(250);
 /// How long a closed connection goes on trying to deliver its messages.
-const LINGER: Span = Span::ms(1000);
+const LINGER: TimeDelta = TimeDelta::ms(1000);
 /// An acknowledgement, a ping or a close, after the headers.
 const CONTROL_BYTES: usize = 8;
 

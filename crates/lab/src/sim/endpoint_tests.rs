@@ -1,13 +1,13 @@
 //! The stand-in for QUIC must cost what QUIC costs, and be as silent as it is.
 
-use panorelay_core::machine::{ConnId, Event, Machine, Net};
-use panorelay_core::quantity::{Span, Time};
-use panorelay_core::wire::Message;
+use panorelay_proto::machine::{ConnId, Event, Machine, Net};
+use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::wire::Message;
 
 use super::host::Host;
 use super::packet::{Address, Packet};
 
-const ONE_WAY: Span = Span::ms(20);
+const ONE_WAY: TimeDelta = TimeDelta::ms(20);
 
 /// Notes each event with the millisecond at which it came.
 #[derive(Default)]
@@ -46,7 +46,7 @@ impl Pair {
 
     fn run(&mut self, ms: i64, mut lost: impl FnMut() -> bool) {
         for _ in 0..ms {
-            self.now += Span::ms(1);
+            self.now += TimeDelta::ms(1);
             for packet in self.flying.extract_if(.., |packet| packet.at < self.now) {
                 self.hosts[packet.to.host as usize].receive(packet);
             }

@@ -1,13 +1,13 @@
 //! One machine on its socket, in virtual time.
 
-use panorelay_core::machine::{Machine, Net};
-use panorelay_core::quantity::{Span, Time};
+use panorelay_proto::machine::{Machine, Net};
+use panorelay_proto::quantity::{Time, TimeDelta};
 
 use super::endpoint::Endpoint;
 use super::packet::{Address, Packet};
 
 /// No machine is woken more often than this, as no real timer is finer.
-const TICK: Span = Span(100);
+const TICK: TimeDelta = TimeDelta(100);
 
 /// A machine, its connections and its timer.
 pub struct Host<M> {

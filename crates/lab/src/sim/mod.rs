@@ -19,8 +19,8 @@ mod script;
 mod stream;
 mod world;
 
-use panorelay_core::feed::Strategy;
-use panorelay_core::quantity::{Rate, Span, Time};
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_relay::feed::Strategy;
 
 pub use self::relay::{Cut, Peers};
 pub use self::script::Mishap;
@@ -33,7 +33,7 @@ use crate::source::Structure;
 
 /// The delay from one relay to another, and so how long relays can run without hearing from each
 /// other. No link's round trip is shorter.
-const STEP: Span = Span::ms(2);
+const STEP: TimeDelta = TimeDelta::ms(2);
 
 /// One thing done wrong on purpose, to show that the judge would notice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,7 +59,7 @@ pub struct Options {
     pub max_drift: f64,
     /// A relay that has failed leaves the member list after this long, as under etcd. Without
     /// it the list is static.
-    pub lease: Option<Span>,
+    pub lease: Option<TimeDelta>,
     /// What happens besides the scenario's events.
     pub mishaps: Vec<(Time, Mishap)>,
     /// What is broken on purpose.

@@ -3,9 +3,9 @@
 use std::fmt;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
-use panorelay_core::machine::ConnId;
-use panorelay_core::quantity::{Rate, Time};
-use panorelay_core::wire::{Media, Message};
+use panorelay_proto::machine::ConnId;
+use panorelay_proto::quantity::{Rate, Time};
+use panorelay_proto::wire::{Media, Message};
 use smallvec::SmallVec;
 
 /// QUIC's short header (1 + 8 + 2), its seal (16) and a frame's own header (3).

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::{Mutex, MutexGuard};
 
-use panorelay_core::quantity::Time;
+use panorelay_proto::quantity::Time;
 
 use super::STEP;
 use super::packet::{Address, Packet};

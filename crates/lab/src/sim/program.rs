@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use panorelay_core::call::CallName;
-use panorelay_core::machine::{ConnId, Event, Machine, Net};
-use panorelay_core::member::Member;
-use panorelay_core::quantity::{Rate, Time};
-use panorelay_core::relay::{Mail, Shard};
-use panorelay_core::unit::Unit;
+use panorelay_proto::call::CallName;
+use panorelay_proto::machine::{ConnId, Event, Machine, Net};
+use panorelay_proto::member::Member;
+use panorelay_proto::quantity::{Rate, Time};
+use panorelay_proto::unit::Unit;
+use panorelay_relay::{Shard, ShardEnvelope};
 
 use super::recorder::{Drive, Recording};
 use crate::actor::Clock;
@@ -15,7 +15,7 @@ use crate::actor::Clock;
 /// What reaches a thread other than by its socket.
 pub enum Input {
     /// From another shard.
-    Mail(Mail),
+    ShardEnvelope(ShardEnvelope),
     /// The member list has changed.
     Members(Arc<[Member]>),
     /// The relay is to hand over its work.
@@ -49,7 +49,7 @@ impl Program {
     pub fn input(&mut self, now: Time, input: Input, net: &mut dyn Net) {
         let now = self.clock.local(now);
         match (&mut self.role, input) {
-            (Role::Shard(shard), Input::Mail(mail)) => shard.deliver(now, mail, net),
+            (Role::Shard(shard), Input::ShardEnvelope(mail)) => shard.deliver(now, mail, net),
             (Role::Shard(shard), Input::Members(members)) => shard.set_members(now, members),
             (Role::Shard(shard), Input::Drain) => shard.drain(now, net),
             (Role::Recorder(it), Input::Members(members)) => it.recorder.set_members(members),
@@ -64,7 +64,7 @@ impl Program {
     /// Adds what it has for the relay's other threads, each with its receiver's port.
     pub fn outputs(&mut self, recorder_port: usize, outputs: &mut Vec<(usize, Input)>) {
         if let Role::Shard(shard) = &mut self.role {
-            outputs.extend(shard.outbox().map(|(port, mail)| (port, Input::Mail(mail))));
+            outputs.extend(shard.outbox().map(|(port, mail)| (port, Input::ShardEnvelope(mail))));
             let record = |(call, unit)| (recorder_port, Input::Record(call, unit));
             outputs.extend(shard.recorded().map(record));
         }

@@ -1,8 +1,8 @@
 //! After the run: every recording is read back through the cluster, as an operator would.
 
-use panorelay_core::machine::{ConnId, Event, Machine, Net};
-use panorelay_core::quantity::{Span, Time};
-use panorelay_core::recording::Operator;
+use panorelay_proto::machine::{ConnId, Event, Machine, Net};
+use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_recorder::AdminClient;
 
 use super::client::{Client, Witness};
 use super::script::Script;
@@ -12,14 +12,14 @@ use crate::history::{CameraLog, Kept, ReadBack};
 use crate::link::Link;
 
 /// The longest that cameras may take, after the end, to have their last frames saved.
-const LAST_WORDS: Span = Span::ms(5000);
+const LAST_WORDS: TimeDelta = TimeDelta::ms(5000);
 /// What a read has not brought by then counts as lost.
-const LONGEST_READ: Span = Span::ms(3_600_000);
+const LONGEST_READ: TimeDelta = TimeDelta::ms(3_600_000);
 
 /// An operator that notes what it reads.
 pub struct Reader {
     call: usize,
-    operator: Operator,
+    operator: AdminClient,
     read: ReadBack,
 }
 
@@ -76,7 +76,7 @@ impl World<'_> {
         logs
     }
 
-    fn go_on(&mut self, script: &mut Script, longest: Span, done: impl Fn(&Self) -> bool) {
+    fn go_on(&mut self, script: &mut Script, longest: TimeDelta, done: impl Fn(&Self) -> bool) {
         let stop = self.now + longest;
         while self.now < stop && !done(self) {
             script.play(self);
@@ -88,9 +88,9 @@ impl World<'_> {
     fn reader(&self, call: usize) -> Client<Reader> {
         let request = read_request(call, &self.members(), String::new());
         let read = ReadBack { at: self.now, units: Vec::new() };
-        let reader = Reader { call, operator: Operator::new(self.now, request), read };
+        let reader = Reader { call, operator: AdminClient::new(self.now, request), read };
         let link =
-            Link { rtt: self.window, jitter: Span::ZERO, loss: 0.0, ..self.cast.uplink(call) };
+            Link { rtt: self.window, jitter: TimeDelta::ZERO, loss: 0.0, ..self.cast.uplink(call) };
         let host = self.relays.len() + self.cast.calls.len() + self.viewers.len() + call;
         Client::new(host, reader, [link.backward(), link.backward()], Time(0)..Time(0))
     }

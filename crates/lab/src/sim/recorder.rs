@@ -3,15 +3,16 @@
 use std::collections::VecDeque;
 
 use fastrand::Rng;
-use panorelay_core::call::CallName;
-use panorelay_core::machine::{ConnId, Event, Machine, Net};
-use panorelay_core::quantity::{Rate, Span, Time};
-use panorelay_core::recording::{DiskEvent, DiskRequest, MemoryDisk, RecordedFrame, Recorder};
+use panorelay_proto::call::CallName;
+use panorelay_proto::machine::{ConnId, Event, Machine, Net};
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::recording::RecordedFrame;
+use panorelay_recorder::{DiskEvent, DiskRequest, MemoryDisk, Recorder};
 
 /// An ordinary NVMe drive, for writing and for reading.
 const RATE: Rate = Rate::mbps(8000.0);
 /// A sync takes from a millisecond to this long, evenly drawn.
-const SLOWEST_SYNC: Span = Span::ms(20);
+const SLOWEST_SYNC: TimeDelta = TimeDelta::ms(20);
 
 /// What outlives a relay's process. Every death of the process is taken for a loss of power.
 #[derive(Debug, Default)]
@@ -46,10 +47,10 @@ impl Recording {
     pub fn queue_requests(&mut self, now: Time) {
         for request in self.recorder.disk_requests() {
             let (queue, takes) = match &request {
-                DiskRequest::Read(..) => (0, Span(250)),
-                DiskRequest::Note(_) => (1, Span::ZERO),
+                DiskRequest::Read(..) => (0, TimeDelta(250)),
+                DiskRequest::WriteManifest(_) => (1, TimeDelta::ZERO),
                 DiskRequest::Write(_, frame) => (1, RATE.time_for(frame.bytes())),
-                DiskRequest::Sync => (1, Span(self.rng.i64(1000..=SLOWEST_SYNC.0))),
+                DiskRequest::Sync => (1, TimeDelta(self.rng.i64(1000..=SLOWEST_SYNC.0))),
             };
             let free = self.queues[queue].back().map_or(now, |&(done, _)| done.max(now));
             self.queues[queue].push_back((free + takes, request));

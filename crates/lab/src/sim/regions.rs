@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use panorelay_core::member::Member;
-use panorelay_core::quantity::Span;
+use panorelay_proto::member::Member;
+use panorelay_proto::quantity::TimeDelta;
 
 use super::packet::Address;
 use crate::scenario::Cluster;
@@ -12,13 +12,16 @@ use crate::scenario::Cluster;
 #[derive(Clone, Copy)]
 pub struct Regions {
     count: u32,
-    one_way: Span,
+    one_way: TimeDelta,
 }
 
 impl Regions {
     /// Those of a scenario's cluster.
     pub fn of(cluster: &Cluster) -> Self {
-        Self { count: cluster.regions as u32, one_way: Span::secs(cluster.region_rtt_ms / 2000.0) }
+        Self {
+            count: cluster.regions as u32,
+            one_way: TimeDelta::secs(cluster.region_rtt_ms / 2000.0),
+        }
     }
 
     /// The name of a host's region.
@@ -27,8 +30,8 @@ impl Regions {
     }
 
     /// What a packet's journey takes, beyond the links at its ends.
-    pub fn delay(self, from: Address, to: Address) -> Span {
-        if from.host % self.count == to.host % self.count { Span::ZERO } else { self.one_way }
+    pub fn delay(self, from: Address, to: Address) -> TimeDelta {
+        if from.host % self.count == to.host % self.count { TimeDelta::ZERO } else { self.one_way }
     }
 
     /// The members at which a host knocks: those near it, as a name server would tell it.

@@ -4,12 +4,12 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use fastrand::Rng;
-use panorelay_core::access::Open;
-use panorelay_core::feed::Strategy;
-use panorelay_core::member::{Member, RelayId};
-use panorelay_core::quantity::{Rate, Span, Time};
-use panorelay_core::recording::{MemoryDisk, Recorder};
-use panorelay_core::relay::{Config, Shard};
+use panorelay_proto::access::Open;
+use panorelay_proto::member::{Member, RelayId};
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_recorder::{MemoryDisk, Recorder};
+use panorelay_relay::feed::Strategy;
+use panorelay_relay::{Config, Shard};
 use rayon::prelude::*;
 
 use super::host::Host;
@@ -26,7 +26,7 @@ use crate::link::HEADER_BYTES;
 use crate::scenario::Scenario;
 
 /// What is sent beyond the egress limit queues for up to this long, and is then dropped.
-const EGRESS_BUFFER: Span = Span::ms(50);
+const EGRESS_BUFFER: TimeDelta = TimeDelta::ms(50);
 /// How many packets the kernel keeps for a thread that is not reading: about 8 MiB of them.
 const SOCKET_BUFFER_PACKETS: usize = 4000;
 
@@ -72,7 +72,7 @@ struct Conditions {
     state: State,
     cut: Cut,
     /// The queue before the network card.
-    wait: Span,
+    wait: TimeDelta,
     recorder_port: usize,
 }
 
@@ -128,7 +128,7 @@ impl Thread {
             self.sent_bytes += bytes;
             self.relayed_bytes += if to_relay { bytes } else { 0 };
             self.last_departure = self.last_departure.max(packet.at + wait);
-            let at = self.last_departure + if to_relay { STEP } else { Span::ZERO };
+            let at = self.last_departure + if to_relay { STEP } else { TimeDelta::ZERO };
             Some(Packet { at, ..packet })
         }));
     }

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use panorelay_core::quantity::{Span, Time};
-use panorelay_core::unit::TakeId;
+use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::unit::TakeId;
 
 use super::relay::{Cut, Peers};
 use super::world::{World, camera};
@@ -20,7 +20,7 @@ pub enum Mishap {
         /// Which packets.
         cut: Cut,
         /// For how long; for good if none.
-        span: Option<Span>,
+        span: Option<TimeDelta>,
     },
     /// A relay that was not there before starts, and joins the member list.
     Arrive {
@@ -39,7 +39,7 @@ pub enum Mishap {
         /// Its call.
         call: usize,
         /// How much later.
-        span: Span,
+        span: TimeDelta,
     },
 }
 
@@ -90,7 +90,7 @@ impl Script {
                 tracing::debug!("{} {action:?}", world.now);
                 match action {
                     Action::Fault(Fault { kind, relay, for_s }) => {
-                        self.strike(kind, relay, for_s.map(Span::secs), world);
+                        self.strike(kind, relay, for_s.map(TimeDelta::secs), world);
                     }
                     Action::Mishap(mishap) => self.befall(mishap, world),
                     Action::Recover(kind, relay) => recover(kind, relay, world),
@@ -105,7 +105,7 @@ impl Script {
         &mut self,
         kind: FaultKind,
         target: Target,
-        span: Option<Span>,
+        span: Option<TimeDelta>,
         world: &mut World<'_>,
     ) -> usize {
         let home = |call: usize, rank| world.cameras[call].host.machine.homes().get(rank).copied();

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use panorelay_core::quantity::{Span, Time};
-use panorelay_core::wire::Message;
+use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::wire::Message;
 
 use super::packet::{HEADER_BYTES, MAX_PAYLOAD_BYTES, Segment};
 use crate::link;
@@ -11,9 +11,9 @@ use crate::link;
 /// QUIC pads the packets of a handshake to this.
 const HANDSHAKE_BYTES: usize = 1200;
 /// The round trip that is assumed until one has been measured.
-const INITIAL_ROUND_TRIP: Span = Span::ms(50);
+const INITIAL_ROUND_TRIP: TimeDelta = TimeDelta::ms(50);
 /// How long a QUIC peer may hold back an acknowledgement, which a sender must allow for.
-const MAX_ACK_DELAY: Span = Span::ms(25);
+const MAX_ACK_DELAY: TimeDelta = TimeDelta::ms(25);
 /// The most segments in flight. For rare messages, it stands in for a congestion window.
 const WINDOW: usize = 512;
 /// QUIC's first congestion window, and its least.
@@ -65,7 +65,7 @@ impl BulkWindow {
 pub struct Stream {
     outgoing: VecDeque<Unconfirmed>,
     written: u64,
-    round_trip: Option<Span>,
+    round_trip: Option<TimeDelta>,
     /// Timeouts since the last acknowledgement. Each doubles the next.
     timeouts: u32,
     /// When the latest segment that arrived at the first try was sent.
@@ -148,10 +148,10 @@ impl Stream {
     }
 
     /// QUIC's probe timeout.
-    fn patience(&self) -> Span {
+    fn patience(&self) -> TimeDelta {
         let first =
             self.round_trip.map_or(INITIAL_ROUND_TRIP * 3.0, |trip| trip * 1.5 + MAX_ACK_DELAY);
-        Span(first.0 << self.timeouts.min(10))
+        TimeDelta(first.0 << self.timeouts.min(10))
     }
 
     /// Takes in an acknowledgement.

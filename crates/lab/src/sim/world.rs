@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use panorelay_core::member::Member;
-use panorelay_core::quantity::{Span, Time};
-use panorelay_core::unit::TakeId;
+use panorelay_proto::member::Member;
+use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::unit::TakeId;
 use rayon::prelude::*;
 
 use super::client::Client;
@@ -20,7 +20,7 @@ use crate::link::Link;
 use crate::source::Payload;
 
 /// Longer windows than this gain nothing, and keep more packets in memory.
-const MAX_WINDOW: Span = Span::ms(40);
+const MAX_WINDOW: TimeDelta = TimeDelta::ms(40);
 
 /// The relays, cameras and viewers of one run.
 pub struct World<'a> {
@@ -35,7 +35,7 @@ pub struct World<'a> {
     pub(super) faults: Vec<Struck>,
     post: Post,
     /// The shortest round trip of any camera or viewer.
-    pub(super) window: Span,
+    pub(super) window: TimeDelta,
 }
 
 impl<'a> World<'a> {
@@ -52,7 +52,7 @@ impl<'a> World<'a> {
             (0..cast.calls.len()).into_par_iter().map(camera).unzip();
         let (viewers, links): (Vec<_>, Vec<_>) =
             (0..cast.viewers.len()).into_par_iter().map(viewer).unzip();
-        let window = uplinks.into_iter().chain(links).fold(MAX_WINDOW, Span::min);
+        let window = uplinks.into_iter().chain(links).fold(MAX_WINDOW, TimeDelta::min);
         // Each call may be read back.
         let clients = 2 * cameras.len() + viewers.len();
         let post = Post::new(cluster, clients);
@@ -78,7 +78,7 @@ impl<'a> World<'a> {
     /// of them. What they send from then on needs another half to arrive, so the relays can then
     /// run a whole one, in steps of the delay between two relays.
     pub fn advance(&mut self, stop: Time) {
-        let (post, one_way) = (&self.post, Span(self.window.0 / 2));
+        let (post, one_way) = (&self.post, TimeDelta(self.window.0 / 2));
         let (now, horizon) = (self.now, self.now + one_way);
         rayon::join(
             || self.cameras.par_iter_mut().for_each(|camera| camera.run(now, horizon, post)),
@@ -115,7 +115,7 @@ fn camera_client(
     options: &Options,
     members: &Arc<[Member]>,
     call: usize,
-) -> (Client<CameraActor>, Span) {
+) -> (Client<CameraActor>, TimeDelta) {
     let actor = camera(cast, options, members, call, TakeId(1), cast.calls[call].start);
     let link = at_least_a_step(cast.uplink(call));
     let (host, lanes) = (cast.scenario.cluster.relays + call, [link.backward(), link.forward()]);
@@ -128,7 +128,7 @@ fn viewer_client(
     options: &Options,
     members: &Arc<[Member]>,
     viewer: usize,
-) -> (Client<ViewerActor>, Span) {
+) -> (Client<ViewerActor>, TimeDelta) {
     let cluster = &cast.scenario.cluster;
     let host = cluster.relays + cast.calls.len() + viewer;
     let near = Regions::of(cluster).near(host, members);

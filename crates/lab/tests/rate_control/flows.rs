@@ -3,12 +3,12 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use panorelay_core::hop::{Receiver, Sender};
-use panorelay_core::machine::{ConnId, Net};
-use panorelay_core::quantity::{Rate, Span, Time};
-use panorelay_core::unit::{Header, TakeId, Track};
-use panorelay_core::wire::{Arrivals, Datagram, Fragment, Media, Message};
+use panorelay_cc::{Receiver, Sender};
 use panorelay_lab::link::Lane;
+use panorelay_proto::machine::{ConnId, Net};
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::unit::{Header, TakeId, Track};
+use panorelay_proto::wire::{Datagram, Fragment, Media, Message, TransportFeedback};
 
 /// What QUIC adds to a datagram.
 const QUIC_BYTES: usize = 30;
@@ -26,7 +26,7 @@ pub struct Hop {
     sender: Sender<()>,
     receiver: Receiver,
     media: VecDeque<(Time, Media<'static>)>,
-    feedback: VecDeque<(Time, Arrivals)>,
+    feedback: VecDeque<(Time, TransportFeedback)>,
     report_at: Time,
     send_at: Time,
     /// How fast the receiver's clock gains on the sender's.
@@ -50,13 +50,13 @@ impl Hop {
 impl Flow for Hop {
     fn step(&mut self, now: Time, forward: &mut Lane, backward: &mut Lane) -> usize {
         let (mut received, drift) = (0, self.drift);
-        let theirs = |time: Time| time + Span(time.0) * drift;
+        let theirs = |time: Time| time + TimeDelta(time.0) * drift;
         while let Some((at, media)) = self.media.pop_front_if(|(at, _)| *at <= now) {
             self.receiver.on_media(theirs(at), &media);
             received += media.encoded_len() + QUIC_BYTES;
         }
         if now >= self.report_at {
-            self.report_at = now + Span(16_667);
+            self.report_at = now + TimeDelta(16_667);
             let arrivals = self.receiver.arrivals(theirs(now));
             self.feedback.extend(backward.send(now, 100).map(|at| (at, arrivals)));
         }
@@ -121,7 +121,7 @@ pub struct Cubic {
     reno_window: f64,
     /// The last reduction, and the window before it.
     reduced: Option<(Time, f64)>,
-    round_trip: Span,
+    round_trip: TimeDelta,
 }
 
 impl Cubic {
@@ -129,7 +129,7 @@ impl Cubic {
     const KEEP: f64 = 0.7;
 
     pub fn new() -> Self {
-        let (flying, round_trip) = (VecDeque::new(), Span::ms(40));
+        let (flying, round_trip) = (VecDeque::new(), TimeDelta::ms(40));
         Self { flying, window: 10.0, reno_window: 10.0, reduced: None, round_trip }
     }
 

@@ -7,10 +7,10 @@ mod flows;
 use std::ops::Range;
 
 use flows::{Cubic, Flow, Hop};
-use panorelay_core::quantity::{Rate, Span, Time};
 use panorelay_lab::link::{Curve, Link};
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 
-const ROUND_TRIP: Span = Span::ms(40);
+const ROUND_TRIP: TimeDelta = TimeDelta::ms(40);
 
 /// A link whose rate steps to each of these megabits at each of these seconds.
 fn link(steps: &[(i64, f64)]) -> Link {
@@ -18,10 +18,10 @@ fn link(steps: &[(i64, f64)]) -> Link {
     Link {
         rate: Curve::Steps(steps.collect()),
         rtt: ROUND_TRIP,
-        jitter: Span::ms(3),
+        jitter: TimeDelta::ms(3),
         loss: 0.0,
         loss_burst: 1.0,
-        buffer: Span::ms(200),
+        buffer: TimeDelta::ms(200),
         seed: 1,
     }
 }
@@ -112,21 +112,21 @@ fn a_clock_that_gains_is_not_taken_for_a_queue() {
 
 #[test]
 fn a_deep_buffer_is_kept_short() {
-    let link = Link { buffer: Span::ms(2000), ..link(&[(0, 10.0)]) };
+    let link = Link { buffer: TimeDelta::ms(2000), ..link(&[(0, 10.0)]) };
     assert!(compare("p95 queue in ms, of 2,000", &link, Trace::queue_p95_ms) < 30.0);
     assert!(compare("Mbit/s of 10 meanwhile", &link, |it| it.mbps(5000..30_000)) > 9.3);
 }
 
 #[test]
 fn a_shallow_buffer_is_not_overrun() {
-    let link = Link { buffer: Span::ms(8), ..link(&[(0, 20.0)]) };
+    let link = Link { buffer: TimeDelta::ms(8), ..link(&[(0, 20.0)]) };
     assert!(compare("Mbit/s of 20, 8 ms buffer", &link, |it| it.mbps(5000..30_000)) > 15.0);
 }
 
 #[test]
 fn a_download_neither_starves_a_hop_nor_is_starved() {
     for (mbps, buffer_ms) in [(5.0, 200), (20.0, 200), (20.0, 50), (20.0, 1000)] {
-        let link = Link { buffer: Span::ms(buffer_ms), ..link(&[(0, mbps)]) };
+        let link = Link { buffer: TimeDelta::ms(buffer_ms), ..link(&[(0, mbps)]) };
         let [hop, download] =
             share(&link, [(&mut Hop::new(4.0), 0..70_000), (&mut Cubic::new(), 5000..60_000)]);
         let [ours, theirs] = [&hop, &download].map(|trace| trace.mbps(10_000..60_000) / mbps);

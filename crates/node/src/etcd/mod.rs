@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use client::{EtcdError, Tls};
-use panorelay_core::member::{Member, RelayId};
+use panorelay_proto::member::{Member, RelayId};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 pub use tonic::transport::Uri;
 

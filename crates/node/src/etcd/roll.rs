@@ -6,8 +6,8 @@
 
 use std::collections::BTreeMap;
 
-use panorelay_core::member::{Member, RelayId};
-use panorelay_core::quantity::Rate;
+use panorelay_proto::member::{Member, RelayId};
+use panorelay_proto::quantity::Rate;
 
 /// How often in a lease's life [`Roll::tick`] is called.
 pub(super) const TICKS_PER_LEASE: u32 = 20;

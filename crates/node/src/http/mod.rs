@@ -20,7 +20,7 @@ use axum::routing::get;
 use axum::{Extension, Json, Router, middleware};
 pub use client::Client;
 pub use page::Page;
-use panorelay_core::member::Place;
+use panorelay_proto::member::Endpoint;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 
@@ -40,7 +40,7 @@ const MAX_WEBSOCKETS: usize = 4096;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Entry {
     /// Where to join a call, on different relays. The one that was asked is first.
-    pub places: Vec<Place>,
+    pub places: Vec<Endpoint>,
 }
 
 pub(crate) fn spawn(

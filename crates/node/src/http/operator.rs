@@ -11,7 +11,7 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
-use panorelay_core::access::Right;
+use panorelay_proto::access::Right;
 
 use crate::recording::{Testimony, read_sync_log};
 use crate::relay::Control;

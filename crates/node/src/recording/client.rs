@@ -3,8 +3,8 @@
 use std::io;
 
 use crossbeam_channel::Receiver;
-use panorelay_core::quantity::Span;
-use panorelay_core::recording::{Finding, Operator, OperatorError, Request};
+use panorelay_proto::quantity::TimeDelta;
+use panorelay_recorder::{AdminClient, AdminError, Finding, Request};
 
 use crate::clock;
 use crate::runner::{Runner, Running};
@@ -17,18 +17,18 @@ const MAX_WAITING: usize = 32;
 
 /// The findings of one request. Dropping it abandons the request.
 pub struct Findings {
-    findings: Receiver<Result<Finding, OperatorError>>,
-    operator: Running<Operator>,
+    findings: Receiver<Result<Finding, AdminError>>,
+    operator: Running<AdminClient>,
     ended: bool,
 }
 
 /// Starts a request. Its findings may be taken as slowly as the caller likes.
 pub fn operate(request: Request, trust: Trust) -> io::Result<Findings> {
     let &entry = request.entries.first().ok_or(io::Error::other("no relay to ask"))?;
-    let host = Host::new(&Config::client(trust).bulk(), Operator::new(clock::now(), request));
+    let host = Host::new(&Config::client(trust).bulk(), AdminClient::new(clock::now(), request));
     let (sender, findings) = crossbeam_channel::bounded(MAX_WAITING);
     let mut sender = Some(sender);
-    let runner = Runner::new(Socket::towards(entry)?, host, Span::ZERO)?;
+    let runner = Runner::new(Socket::towards(entry)?, host, TimeDelta::ZERO)?;
     let operator = runner.spawn("operator", move |now, operator, net| {
         while let Some(waiting) = sender.as_ref().filter(|sender| !sender.is_full())
             && let Some(finding) = operator.poll(now, net)

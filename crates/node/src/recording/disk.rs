@@ -5,9 +5,10 @@ use std::thread::{Builder, JoinHandle};
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
-use panorelay_core::quantity::Rate;
-use panorelay_core::recording::{DiskEvent, DiskRequest, Key};
-use panorelay_core::unit::Frame;
+use panorelay_proto::quantity::Rate;
+use panorelay_proto::recording::Key;
+use panorelay_proto::unit::Frame;
+use panorelay_recorder::{DiskEvent, DiskRequest};
 
 use super::store::{Index, Store};
 use crate::clock;
@@ -79,7 +80,7 @@ fn write(
     loaded.send(()).ok();
     for request in requests {
         match request {
-            DiskRequest::Note(manifest) => store.note(manifest),
+            DiskRequest::WriteManifest(manifest) => store.note(manifest),
             DiskRequest::Write(key, whole) => {
                 let frame = whole.frame;
                 if let Err(error) = store.write(&key, whole) {

@@ -6,8 +6,8 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use panorelay_core::recording::{Key, Manifest};
-use panorelay_core::unit::{Frame, TakeId};
+use panorelay_proto::recording::{Key, Manifest};
+use panorelay_proto::unit::{Frame, TakeId};
 
 use super::record::{HEAD_BYTES, Head, MAGIC, Record};
 

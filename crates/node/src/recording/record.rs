@@ -5,8 +5,8 @@
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
-use panorelay_core::recording::{Manifest, RecordedFrame};
-use panorelay_core::unit::{Frame, Unit, checksum};
+use panorelay_proto::recording::{Manifest, RecordedFrame};
+use panorelay_proto::unit::{Frame, Unit, checksum};
 
 /// Starts every record, so that a reader can find its way again after damage.
 pub(super) const MAGIC: [u8; 4] = *b"Pan1";

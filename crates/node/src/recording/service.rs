@@ -2,14 +2,15 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicI64, AtomicUsize};
 
 use crossbeam_channel::Sender;
-use panorelay_core::call::CallName;
-use panorelay_core::quantity::{Rate, Span, Time};
-use panorelay_core::recording::{DiskEvent, Need, Recorder};
-use panorelay_core::relay::Shard;
-use panorelay_core::unit::Unit;
+use panorelay_proto::call::CallName;
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::unit::Unit;
+use panorelay_recorder::{DiskEvent, Need, Recorder};
+use panorelay_relay::Shard;
 
 use super::disk::Disk;
 use super::store::Store;
@@ -20,9 +21,9 @@ use crate::transport::{Config, Host};
 /// Units waiting for the recorder: a second of 60 calls. More are dropped, and sent again later.
 const MAX_TAPPED: usize = 1 << 16;
 /// Turns are this far apart, so that a copy at full speed is taken in many packets at a time.
-const TURN: Span = Span(500);
+const TURN: TimeDelta = TimeDelta(500);
 /// How often a disk that stays full is mentioned in the log.
-const COMPLAIN_EVERY: Span = Span::ms(60_000);
+const COMPLAIN_EVERY: TimeDelta = TimeDelta::ms(60_000);
 
 /// How shards reach the recorder. It never waits and wakes nobody: the recorder looks whenever it
 /// has a turn, which is often while a camera is saving.

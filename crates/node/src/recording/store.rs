@@ -7,8 +7,9 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use panorelay_core::recording::{DiskEvent, FrameSet, Key, Manifest, RecordedFrame};
-use panorelay_core::unit::Frame;
+use panorelay_proto::recording::{FrameSet, Key, Manifest, RecordedFrame};
+use panorelay_proto::unit::Frame;
+use panorelay_recorder::DiskEvent;
 
 use super::log::{self, Offsets};
 use super::record::Record;

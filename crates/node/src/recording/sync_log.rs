@@ -5,8 +5,8 @@ use std::io::{self, Write};
 use std::path::Path;
 use std::time::SystemTime;
 
-use panorelay_core::member::RelayId;
-use panorelay_core::recording::{FrameSet, Key};
+use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::{FrameSet, Key};
 use serde::{Deserialize, Serialize};
 
 /// One line of a sync log. A frame is stored whole, so it stands for all its recorded units.

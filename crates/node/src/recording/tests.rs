@@ -3,11 +3,12 @@
 use std::fs;
 use std::sync::Arc;
 
-use panorelay_core::quantity::{Rate, Time};
-use panorelay_core::recording::{DiskEvent, FrameSet, Key, Manifest, RecordedFrame};
-use panorelay_core::sphere::{Layout, Projection};
-use panorelay_core::take::Take;
-use panorelay_core::unit::{Frame, TakeId, Track, Unit, UnitId};
+use panorelay_proto::quantity::{Rate, Time};
+use panorelay_proto::recording::{FrameSet, Key, Manifest, RecordedFrame};
+use panorelay_proto::sphere::{Layout, Projection};
+use panorelay_proto::take::Take;
+use panorelay_proto::unit::{Frame, TakeId, Track, Unit, UnitId};
+use panorelay_recorder::DiskEvent;
 use tempfile::TempDir;
 
 use super::{FetchedWriter, Record, Store, StoreConfig, log, read_fetched};

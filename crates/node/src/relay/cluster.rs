@@ -6,9 +6,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use panorelay_core::call::CallName;
-use panorelay_core::member::{Member, RelayId};
-use panorelay_core::unit::TakeId;
+use panorelay_proto::call::CallName;
+use panorelay_proto::member::{Member, RelayId};
+use panorelay_proto::unit::TakeId;
 use serde::{Deserialize, Serialize};
 
 use super::{Control, RelayStatus, authority};

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
-use panorelay_core::member::Member;
+use panorelay_proto::member::Member;
 
 use super::Control;
 use crate::etcd::Listed;

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use panorelay_core::relay::Counters;
-use panorelay_core::wire::{Reason, VERSION};
+use panorelay_proto::wire::{Reason, VERSION};
+use panorelay_relay::Counters;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;

@@ -13,11 +13,11 @@ use std::sync::Arc;
 
 pub use cluster::{CallLine, ClusterStatus, Health, LoneCopy, RelayLine};
 pub use members::{MembersError, parse_member, read_members, write_members};
-use panorelay_core::access::{Authority, Open};
-use panorelay_core::feed::Strategy;
-use panorelay_core::member::{Member, Web};
-use panorelay_core::recording::{Recorder, Redundancy};
-use panorelay_core::relay::Shard;
+use panorelay_proto::access::{Authority, Open};
+use panorelay_proto::member::{Member, Web};
+use panorelay_recorder::{Recorder, Redundancy};
+use panorelay_relay::Shard;
+use panorelay_relay::feed::Strategy;
 use prometheus_client::metrics::histogram::Histogram;
 pub use status::{RelayStatus, ShardStatus};
 use tokio::runtime::Runtime;

@@ -3,11 +3,12 @@
 use std::io;
 use std::sync::Arc;
 
-use panorelay_core::access::Authority;
-use panorelay_core::feed::Strategy;
-use panorelay_core::member::Member;
-use panorelay_core::quantity::{Span, Time};
-use panorelay_core::relay::{self, Mail, Shard};
+use panorelay_proto::access::Authority;
+use panorelay_proto::member::Member;
+use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_relay as relay;
+use panorelay_relay::feed::Strategy;
+use panorelay_relay::{Shard, ShardEnvelope};
 use prometheus_client::metrics::histogram::Histogram;
 
 use crate::clock;
@@ -17,9 +18,9 @@ use crate::socket::Socket;
 use crate::transport::{Config, Host};
 
 /// Waking a thread costs as much as sealing a burst, so a shard wakes at most this often.
-const TICK: Span = Span::ms(2);
+const TICK: TimeDelta = TimeDelta::ms(2);
 /// Long enough to span several frames, whose arrival makes the work uneven.
-const LOAD_WINDOW: Span = Span::ms(200);
+const LOAD_WINDOW: TimeDelta = TimeDelta::ms(200);
 
 /// Where every shard leaves what is not for the network.
 #[derive(Clone)]
@@ -62,16 +63,23 @@ struct Chores {
     index: usize,
     shards: Vec<Handle<Shard>>,
     /// One turn's mail for each shard, which travels as one command.
-    bags: Vec<Vec<Mail>>,
+    bags: Vec<Vec<ShardEnvelope>>,
     window_start: Time,
-    busy_before: Span,
+    busy_before: TimeDelta,
     outputs: Outputs,
 }
 
 impl Chores {
     fn new(index: usize, shards: Vec<Handle<Shard>>, outputs: Outputs) -> Self {
         let bags = shards.iter().map(|_| Vec::new()).collect();
-        Self { index, shards, bags, window_start: clock::now(), busy_before: Span::ZERO, outputs }
+        Self {
+            index,
+            shards,
+            bags,
+            window_start: clock::now(),
+            busy_before: TimeDelta::ZERO,
+            outputs,
+        }
     }
 
     fn post_mail(&mut self, shard: &mut Shard) {

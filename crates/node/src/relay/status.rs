@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use panorelay_core::member::Member;
-use panorelay_core::quantity::Rate;
-use panorelay_core::recording::RecorderStatus;
-use panorelay_core::relay::{CallStatus, Status};
+use panorelay_proto::member::Member;
+use panorelay_proto::quantity::Rate;
+use panorelay_recorder::RecorderStatus;
+use panorelay_relay::{CallStatus, Status};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 

@@ -1,9 +1,9 @@
 //! One QUIC connection, and how it looks to a machine.
 
 use bytes::Bytes;
-use panorelay_core::machine::{ConnId, Event};
-use panorelay_core::quantity::{Span, Time};
-use panorelay_core::wire::{Malformed, Message};
+use panorelay_proto::machine::{ConnId, Event};
+use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::wire::{Malformed, Message};
 use quinn_proto::{
     ConnectionError, ConnectionEvent, ConnectionHandle, Dir, Side, StreamEvent, StreamId,
 };
@@ -16,9 +16,9 @@ use super::webtransport::{self, Session};
 use crate::clock;
 
 /// How long a connection may take to open.
-const OPENING_TIME: Span = Span::secs(5.0);
+const OPENING_TIME: TimeDelta = TimeDelta::secs(5.0);
 /// How long a closed connection tries to deliver its last messages.
-const LINGER: Span = Span::secs(1.0);
+const LINGER: TimeDelta = TimeDelta::secs(1.0);
 /// What fits any path, for when the peer has yet to say.
 const SAFE_DATAGRAM_BYTES: usize = 1100;
 /// HTTP/3's code for no error, which native peers use too.

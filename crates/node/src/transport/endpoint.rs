@@ -5,9 +5,9 @@ use std::collections::BinaryHeap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use panorelay_core::machine::ConnId;
-use panorelay_core::prefetch::prefetch;
-use panorelay_core::quantity::Time;
+use panorelay_proto::machine::ConnId;
+use panorelay_proto::prefetch::prefetch;
+use panorelay_proto::quantity::Time;
 use quinn_proto::{
     ClientConfig, ConnectError, ConnectionHandle, EndpointConfig, Incoming, Transmit,
 };

@@ -3,7 +3,7 @@
 use std::hash::{BuildHasher, RandomState};
 use std::net::IpAddr;
 
-use panorelay_core::quantity::{Span, Time};
+use panorelay_proto::quantity::{Time, TimeDelta};
 
 /// With this many handshakes unfinished, a client must first prove its address by a Retry.
 const MAX_UNPROVEN_HANDSHAKES: usize = 256;
@@ -12,11 +12,11 @@ const MAX_HANDSHAKES: usize = 4096;
 /// Far more than one core can serve.
 const MAX_CONNECTIONS: usize = 30_000;
 /// A handshake takes about 0.2 ms, so one in this long takes under a third of the core.
-const HANDSHAKE_SPACING: Span = Span(700);
+const HANDSHAKE_SPACING: TimeDelta = TimeDelta(700);
 /// One source gets half of that.
-const SOURCE_SPACING: Span = Span(1400);
+const SOURCE_SPACING: TimeDelta = TimeDelta(1400);
 /// How far ahead of those rates a rush may get.
-const RUSH: Span = Span::ms(250);
+const RUSH: TimeDelta = TimeDelta::ms(250);
 /// Sources are told apart by a keyed hash, so that the table has a fixed size.
 const SOURCE_BUCKETS: usize = 1024;
 

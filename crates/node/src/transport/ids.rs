@@ -2,7 +2,8 @@
 //! hosts can share a socket and a packet finds its connection without a search.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
+use std::sync::atomic::AtomicU16;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use quinn_proto::{ConnectionId, ConnectionIdGenerator};

@@ -2,8 +2,8 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use panorelay_core::quantity::Time;
-use panorelay_core::wire::Datagram;
+use panorelay_proto::quantity::Time;
+use panorelay_proto::wire::Datagram;
 
 use super::lane::{Handover, Lane, short_packet_start};
 use super::{Burst, MAX_PACKET_BYTES, Sink};

@@ -1,7 +1,7 @@
 //! A connection's one stream of messages.
 
 use bytes::{Buf, BytesMut};
-use panorelay_core::wire::{Malformed, Message};
+use panorelay_proto::wire::{Malformed, Message};
 use quinn_proto::{ReadError, Side, StreamId};
 
 use super::config::{MAX_GREETING_BYTES, Terms};

@@ -2,8 +2,8 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use panorelay_core::machine::{ConnId, Event};
-use panorelay_core::wire::{Datagram, Malformed, Message};
+use panorelay_proto::machine::{ConnId, Event};
+use panorelay_proto::wire::{Datagram, Malformed, Message};
 use tokio::sync::mpsc;
 
 const MESSAGE: u8 = 0;

@@ -4,9 +4,9 @@ use std::cell::Cell;
 use std::net::SocketAddr;
 
 use bytes::BytesMut;
-use panorelay_core::machine::{ConnId, Event, Machine, Net};
-use panorelay_core::quantity::Time;
-use panorelay_core::wire::{Datagram, Malformed, Message};
+use panorelay_proto::machine::{ConnId, Event, Machine, Net};
+use panorelay_proto::quantity::Time;
+use panorelay_proto::wire::{Datagram, Malformed, Message};
 use quinn_proto::{DatagramEvent, Transmit};
 
 use super::connection::Phase;

@@ -1,7 +1,7 @@
 //! Just enough HTTP/3 for one WebTransport session, after which a browser is like any other peer.
 
 use bytes::Buf;
-use panorelay_core::wire::Malformed;
+use panorelay_proto::wire::Malformed;
 use quinn_proto::{Connection, Dir, Side, StreamId};
 use web_transport_proto::{ConnectError, ConnectRequest, ConnectResponse, Frame, Settings, VarInt};
 

@@ -3,10 +3,10 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use panorelay_core::quantity::{Span, Time};
-use panorelay_core::wire::Message;
 use panorelay_node::tls::{Identity, Trust};
 use panorelay_node::transport::{Config, Host, Packet};
+use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::wire::Message;
 
 use crate::world::{Probe, SERVER, World, datagram};
 use crate::{CLIENT, SECOND, message_of};
@@ -46,10 +46,10 @@ fn a_packet_counts_once_and_only_as_it_was_sent() {
         world.inject(&altered);
         world.inject(&packet[..bit / 8]);
     }
-    world.run(Span::ms(50));
+    world.run(TimeDelta::ms(50));
     assert_eq!(world.probe(SERVER).datagrams, 0);
     (0..3).for_each(|_| world.inject(&packet));
-    world.run(Span::ms(50));
+    world.run(TimeDelta::ms(50));
     assert_eq!((world.probe(SERVER).datagrams, world.probe(SERVER).closed.len()), (1, 0));
 }
 
@@ -72,7 +72,7 @@ fn media_cannot_be_aimed_at_an_address_that_does_not_answer() {
     world.parties[CLIENT].address = "127.6.6.6:6".parse().unwrap();
     world.act(CLIENT, |net| net.send_datagram(up, datagram(60)));
     world.parties[CLIENT].address = home;
-    world.run(Span::ms(21));
+    world.run(TimeDelta::ms(21));
     let packets = intercept(&mut world);
     world.burst(SERVER, down, 100);
     assert_eq!(packets.borrow().len(), 0);

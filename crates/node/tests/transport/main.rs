@@ -5,18 +5,18 @@ mod stock;
 mod trust;
 mod world;
 
-use panorelay_core::machine::ConnId;
-use panorelay_core::quantity::Span;
-use panorelay_core::unit::{TakeId, Track, Unit, UnitId};
-use panorelay_core::wire::{
-    Datagram, Fragment, MAX_MESSAGE_BYTES, Media, Message, Reason, Refusal,
-};
 use panorelay_node::tls::{Identity, Trust};
 use panorelay_node::transport::MAX_PACKET_BYTES;
+use panorelay_proto::machine::ConnId;
+use panorelay_proto::quantity::TimeDelta;
+use panorelay_proto::unit::{TakeId, Track, Unit, UnitId};
+use panorelay_proto::wire::{
+    Datagram, Fragment, MAX_MESSAGE_BYTES, Media, Message, Reason, Refusal,
+};
 use world::{SERVER, World, datagram};
 
 const CLIENT: usize = 1;
-const SECOND: Span = Span::secs(1.0);
+const SECOND: TimeDelta = TimeDelta::secs(1.0);
 
 fn message_of(bytes: usize) -> Message {
     Message::Refused(Refusal::new(Reason::Full, "x".repeat(bytes)))
@@ -26,9 +26,9 @@ fn message_of(bytes: usize) -> Message {
 fn stream(world: &mut World, up: ConnId, down: ConnId, rounds: usize) {
     for _ in 0..rounds {
         world.burst(SERVER, down, 16);
-        world.run(Span::ms(5));
+        world.run(TimeDelta::ms(5));
         world.act(CLIENT, |net| net.send_datagram(up, datagram(60)));
-        world.run(Span::ms(12));
+        world.run(TimeDelta::ms(12));
     }
 }
 
@@ -87,7 +87,7 @@ fn datagrams_are_never_held_back_however_many_are_lost() {
         let before = world.parties[SERVER].packets;
         world.burst(SERVER, down, 400);
         assert!(world.parties[SERVER].packets >= before + 400);
-        world.run(Span::ms(20));
+        world.run(TimeDelta::ms(20));
     }
 }
 
@@ -97,11 +97,11 @@ fn a_peer_that_falls_silent_holds_nothing_up_when_it_returns() {
     world.loses = Box::new(|_, _| true);
     for _ in 0..300 {
         world.burst(SERVER, down, 300);
-        world.run(Span::ms(20));
+        world.run(TimeDelta::ms(20));
     }
     world.loses = Box::new(|_, _| false);
     world.burst(SERVER, down, 300);
-    world.run(Span::ms(21));
+    world.run(TimeDelta::ms(21));
     assert_eq!(world.probe(CLIENT).datagrams, 300);
 }
 
@@ -109,7 +109,7 @@ fn a_peer_that_falls_silent_holds_nothing_up_when_it_returns() {
 fn packets_are_large_one_round_trip_after_opening() {
     let mut world = World::new(Identity::self_signed(), "127.0.0.1:1");
     world.dial(Trust::loopback());
-    world.run(Span::ms(105));
+    world.run(TimeDelta::ms(105));
     let down = world.probe(SERVER).opened[0];
     assert!(world.act(SERVER, |net| net.max_datagram(down)) > 1400);
 }
@@ -119,7 +119,7 @@ fn a_path_that_swallows_large_packets_loses_no_datagram() {
     let mut world = World::new(Identity::self_signed(), "127.0.0.1:1");
     world.loses = Box::new(|_, packet| packet.len() > 1280);
     let (_, up) = world.dial(Trust::loopback());
-    world.run(Span::ms(65));
+    world.run(TimeDelta::ms(65));
     let down = world.probe(SERVER).opened[0];
     stream(&mut world, up, down, 900);
     world.run(SECOND);

@@ -4,12 +4,12 @@ use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
 
-use panorelay_core::machine::{ConnId, Event, Machine, Net};
-use panorelay_core::quantity::{Span, Time};
 use panorelay_node::runner::{Runner, Running};
 use panorelay_node::socket::Socket;
 use panorelay_node::tls::{Identity, Trust};
 use panorelay_node::transport::{Config, Host, NATIVE_PROTOCOL};
+use panorelay_proto::machine::{ConnId, Event, Machine, Net};
+use panorelay_proto::quantity::{Time, TimeDelta};
 use quinn::crypto::rustls::QuicClientConfig;
 use quinn::{ClientConfig, Connection, Endpoint};
 use web_transport_proto::ConnectRequest;
@@ -66,7 +66,10 @@ fn serve() -> (SocketAddr, Running<Echo>) {
         &Config::server(Identity::self_signed(), Trust::loopback()).for_local_pages(),
         Echo,
     );
-    (address, Runner::new(socket, host, Span::ZERO).unwrap().spawn("echo", |_, _, _| {}).unwrap())
+    (
+        address,
+        Runner::new(socket, host, TimeDelta::ZERO).unwrap().spawn("echo", |_, _, _| {}).unwrap(),
+    )
 }
 
 /// Or it could leave a gap, and have the relay hold all that follows.

@@ -1,7 +1,7 @@
 //! Whom a client believes.
 
-use panorelay_core::quantity::Span;
 use panorelay_node::tls::{Identity, Trust, self_signed_pem};
+use panorelay_proto::quantity::TimeDelta;
 
 use crate::world::{ONE_WAY, World};
 
@@ -12,7 +12,7 @@ const NEAR: &str = "127.0.0.1:1";
 fn believes(trust: Trust, identity: &Identity, address: &str) -> bool {
     let mut world = World::new(identity.clone(), address);
     let (client, conn) = world.dial(trust);
-    world.run(Span::ms(500));
+    world.run(TimeDelta::ms(500));
     assert_ne!(
         world.probe(client).opened.contains(&conn),
         world.probe(client).closed.contains(&conn)

@@ -3,14 +3,14 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use panorelay_core::machine::{ConnId, Event, Machine, Net};
-use panorelay_core::quantity::{Span, Time};
-use panorelay_core::wire::{Datagram, Media, Message};
 use panorelay_node::tls::{Identity, Trust};
 use panorelay_node::transport::{Burst, Config, Host, Packet, Sink, tag_of};
+use panorelay_proto::machine::{ConnId, Event, Machine, Net};
+use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::wire::{Datagram, Media, Message};
 
 pub const SERVER: usize = 0;
-pub const ONE_WAY: Span = Span::ms(20);
+pub const ONE_WAY: TimeDelta = TimeDelta::ms(20);
 
 /// Remembers what happens to it.
 #[derive(Default)]
@@ -69,7 +69,7 @@ impl World {
     pub fn connected() -> (Self, ConnId, ConnId) {
         let mut world = Self::new(Identity::self_signed(), "127.0.0.1:1");
         let (_, up) = world.dial(Trust::loopback());
-        world.run(Span::ms(500));
+        world.run(TimeDelta::ms(500));
         let down = world.probe(SERVER).opened[0];
         (world, up, down)
     }
@@ -115,10 +115,10 @@ impl World {
         self.flying.push_back((self.now + ONE_WAY, from, self.parties[to].address, bytes.to_vec()));
     }
 
-    pub fn run(&mut self, span: Span) {
+    pub fn run(&mut self, span: TimeDelta) {
         let end = self.now + span;
         while self.now < end {
-            self.now += Span::ms(1);
+            self.now += TimeDelta::ms(1);
             while let Some((_, from, to, bytes)) =
                 self.flying.pop_front_if(|next| next.0 <= self.now)
             {

@@ -10,9 +10,9 @@ const STORM: &str = "[[events]]\nat_s = 10\nstorm = { call = 0 }";
 #[test]
 fn old_frames_fail_age() {
     let mut world = World::new();
-    world.viewer.shown.iter_mut().for_each(|shown| shown.at += Span::ms(120));
+    world.viewer.shown.iter_mut().for_each(|shown| shown.at += TimeDelta::ms(120));
     world.expect(&[], &[]);
-    world.viewer.shown.iter_mut().for_each(|shown| shown.at += Span::ms(1));
+    world.viewer.shown.iter_mut().for_each(|shown| shown.at += TimeDelta::ms(1));
     world.expect(&[], &["p99_ms"]);
 }
 
@@ -138,7 +138,9 @@ fn a_burst_to_the_viewers_fails_storm() {
 #[test]
 fn slow_acknowledgements_fail_saving() {
     let mut world = World::new();
-    world.run.cameras[0].saved[100..109].iter_mut().for_each(|saved| saved.at += Span::ms(801));
+    world.run.cameras[0].saved[100..109]
+        .iter_mut()
+        .for_each(|saved| saved.at += TimeDelta::ms(801));
     world.expect(&[], &[]);
     world.run.cameras[0].saved.remove(500);
     world.expect(&[], &["saved_within_1s"]);

@@ -10,9 +10,9 @@ mod turns;
 
 use std::ops::Range;
 
-use panorelay_core::quantity::{Rate, Span, Time};
-use panorelay_core::sphere::Tile;
-use panorelay_core::unit::{Frame, Header, Level, TakeId, Track};
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::sphere::Tile;
+use panorelay_proto::unit::{Frame, Header, Level, TakeId, Track};
 
 use super::setting::Stage;
 use super::tally::Tally;
@@ -70,7 +70,7 @@ impl World {
         let cast = Cast::new(Scenario::parse(&format!("{SCENARIO}{more}")).unwrap(), None).unwrap();
         let viewer = ViewerHistory {
             leave: ms(END_MS),
-            rtt: Span::ms(20),
+            rtt: TimeDelta::ms(20),
             gaze: vec![[0, 0]; END_MS as usize / 5 + 1],
             link: vec![(ms(0), Rate::mbps(25.0))],
             notes: vec![(ms(0), Note::Relay(2)), (ms(40), Note::Admitted)],
@@ -86,7 +86,7 @@ impl World {
 
     fn deliver(&mut self, frame: Frame) {
         let (camera, captured) = (&mut self.run.cameras[0], header(Track::BASE, frame).captured);
-        let at = captured + Span::ms(100);
+        let at = captured + TimeDelta::ms(100);
         for track in [Track::BASE].into_iter().chain(Level::ALL.into_iter().flat_map(tiles_at)) {
             let Header { take, parent, size, checksum, .. } = header(track, frame);
             camera.made(captured, &header(track, frame));
@@ -98,7 +98,7 @@ impl World {
             camera.synced.extend([(at, 0, unit), (at, 1, unit)]);
             camera.read_back.as_mut().unwrap().units.push(unit);
         }
-        let at = captured + Span::ms(200);
+        let at = captured + TimeDelta::ms(200);
         camera.saved.push(Saved { at, take: TAKE, frames: frame..frame + 1, holders: [0, 1] });
         let units = tracks().map(|track| (track, frame)).collect();
         self.viewer.shown.push(Shown { at, take: TAKE, frame, units });
@@ -191,9 +191,9 @@ fn a_flawless_history_is_found_flawless() {
 #[test]
 fn a_late_driver_voids_the_run() {
     let mut world = World::new();
-    world.run.lateness.record_many(Span::ms(5), 99);
-    world.run.lateness.record(Span::ms(6));
+    world.run.lateness.record_many(TimeDelta::ms(5), 99);
+    world.run.lateness.record(TimeDelta::ms(6));
     assert!(!world.report().void);
-    world.run.lateness.record(Span::ms(6));
+    world.run.lateness.record(TimeDelta::ms(6));
     assert_eq!(world.report().exit_code(), 3);
 }

@@ -115,7 +115,7 @@ fn a_viewer_dropped_or_refused_after_admission_is_evicted() {
 fn saving_before_the_second_sync_is_early() {
     let mut world = World::new();
     let late = world.run.cameras[0].synced.iter_mut().rfind(|(_, _, unit)| unit.2 == 59).unwrap();
-    late.0 += Span::ms(101);
+    late.0 += TimeDelta::ms(101);
     world.expect(&[("saved_early", 1)], &[]);
 }
 

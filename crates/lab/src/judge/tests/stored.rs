@@ -1,6 +1,6 @@
 //! From the drivers' logs to the disk and back.
 
-use panorelay_core::unit::Unit;
+use panorelay_proto::unit::Unit;
 
 use super::*;
 use crate::history::ViewerLog;

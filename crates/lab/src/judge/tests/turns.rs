@@ -136,7 +136,7 @@ fn each_cause_of_lateness_is_told_from_the_others() {
     fn strain(world: &mut World, wait_ms: i64, lost: u32) {
         world.viewer.strains.push(Strain {
             at: ms(5000),
-            wait: Span::ms(wait_ms),
+            wait: TimeDelta::ms(wait_ms),
             overflowed: 0,
             lost,
         });

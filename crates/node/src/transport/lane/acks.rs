@@ -3,12 +3,12 @@
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
-use panorelay_core::quantity::{Span, Time};
+use panorelay_proto::quantity::{Time, TimeDelta};
 
 use super::frames::Ack;
 
 /// How long the acknowledgement of a datagram waits for a packet to ride in: over a frame's time.
-pub const DATAGRAM_ACK_DELAY: Span = Span::ms(45);
+pub const DATAGRAM_ACK_DELAY: TimeDelta = TimeDelta::ms(45);
 /// What the handshake promises instead of QUIC's usual 25: that, and a shard's tick or two.
 pub const MAX_ACK_DELAY_MS: u8 = 50;
 /// An acknowledgement is due at once after this many packets, so that each is named twice.
@@ -16,7 +16,7 @@ const ACK_EVERY_PACKETS: u32 = u128::BITS / 2;
 /// The most runs in one of our acknowledgements.
 const MAX_RUNS: usize = 8;
 /// Delays are stated in units of this.
-const DELAY_UNIT: Span = Span(8);
+const DELAY_UNIT: TimeDelta = TimeDelta(8);
 /// Twice what the largest stream window needs. Any more count as lost.
 const MAX_CARRIED: usize = 8192;
 
@@ -56,7 +56,7 @@ impl Received {
     }
 
     /// Owes an acknowledgement of the packet just inserted, within `delay`.
-    pub fn owe_ack(&mut self, now: Time, delay: Span) {
+    pub fn owe_ack(&mut self, now: Time, delay: TimeDelta) {
         self.ack_due = self.ack_due.min(now + delay);
     }
 

@@ -2,7 +2,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use panorelay_core::wire::Malformed;
+use panorelay_proto::wire::Malformed;
 
 pub const PING: u8 = 0x01;
 const ACK: u8 = 0x02;

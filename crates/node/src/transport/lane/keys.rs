@@ -1,7 +1,7 @@
 //! Sealing and opening packets with short headers, and changing keys: RFC 9001, sections 5 and 6.
 
-use panorelay_core::prefetch::prefetch;
-use panorelay_core::wire::Malformed;
+use panorelay_proto::prefetch::prefetch;
+use panorelay_proto::wire::Malformed;
 
 use super::cipher::{HeaderKey, NUMBER_BYTES, PacketKey, Secret, TAG_BYTES};
 use crate::transport::ids::ID_BYTES;

@@ -23,8 +23,8 @@ use cipher::{NUMBER_BYTES, TAG_BYTES};
 pub(super) use frames::short_packet_start;
 use frames::{Frame, Frames};
 use keys::{KEY_PHASE, Keys, SHORT_HEADER};
-use panorelay_core::quantity::{Span, Time};
-use panorelay_core::wire::{Datagram, Malformed};
+use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::wire::{Datagram, Malformed};
 use quinn_proto::ConnectionId;
 pub(super) use session::{Handover, Lending, SecretLog};
 use session::{INNER_MARK, Trailer};
@@ -113,7 +113,7 @@ impl Lane {
                     out.datagrams.push(bytes);
                 }
                 (frame, whole) => {
-                    self.received.owe_ack(now, Span::ZERO);
+                    self.received.owe_ack(now, TimeDelta::ZERO);
                     let answers = |(_, token): &mut _| frame == Frame::PathResponse(*token);
                     self.proven = self.challenge.take_if(answers).map_or(self.proven, |it| it.0);
                     out.inner.extend_from_slice(&out.payload[whole]);

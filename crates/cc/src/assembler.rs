@@ -1,0 +1,178 @@
+//! Puts fragments back together. They may come in any order, twice, and from several senders.
+
+use std::collections::hash_map::Entry;
+use std::ops::Range;
+
+use panorelay_proto::prefetch::prefetch;
+use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::unit::{Header, TakeId, Unit, UnitId, checksum};
+use panorelay_proto::wire::Fragment;
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+/// A sender may leave a unit half sent and finish it for as long as a chain can need it.
+const TIMEOUT: TimeDelta = TimeDelta::ms(12_000);
+/// The most unfinished units, and their total size. Beyond either, the older half is dropped.
+const MAX_UNITS: usize = 4096;
+const MAX_BYTES: usize = 32 << 20;
+/// The most separate pieces of one unit: half the packets of a large one.
+const MAX_PIECES: usize = 1024;
+/// A viewer seldom has more unfinished units than this.
+const PREFETCHED_UNITS: usize = 8;
+
+/// Fragments that cannot all be true.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadUnit {
+    /// The bytes do not match the checksum.
+    #[error("a unit has a bad checksum")]
+    Checksum,
+    /// Two fragments of one unit have different headers, or there are absurdly many.
+    #[error("the fragments of a unit do not fit together")]
+    Fragments,
+}
+
+#[derive(Debug)]
+struct Unfinished {
+    header: Header,
+    touched: Time,
+    /// Sorted, and with gaps between them.
+    pieces: SmallVec<[Range<u32>; 2]>,
+    bytes: Vec<u8>,
+}
+
+/// The units that have partly arrived.
+#[derive(Debug, Default)]
+pub struct Assembler {
+    unfinished: FxHashMap<(TakeId, UnitId), Unfinished>,
+    bytes: usize,
+    swept: Time,
+}
+
+impl Assembler {
+    /// Adds a fragment, and returns its unit if that is now whole and has a good checksum.
+    pub fn push(&mut self, now: Time, fragment: &Fragment<'_>) -> Result<Option<Unit>, BadUnit> {
+        self.sweep(now);
+        let header = fragment.header;
+        let mut entry = match self.unfinished.entry((header.take, header.id())) {
+            Entry::Occupied(entry) => entry,
+            Entry::Vacant(_) if fragment.len == header.size => {
+                return checked(header, fragment.bytes.to_vec()).map(Some);
+            }
+            Entry::Vacant(entry) => {
+                self.bytes += header.size as usize;
+                let size = if fragment.bytes.is_empty() { 0 } else { header.size as usize };
+                let (pieces, bytes) = (SmallVec::new(), Vec::with_capacity(size));
+                entry.insert_entry(Unfinished { header, touched: now, pieces, bytes })
+            }
+        };
+        let added = entry.get_mut().add(now, fragment);
+        if added == Ok(false) {
+            return Ok(None);
+        }
+        let part = entry.remove();
+        self.bytes -= part.header.size as usize;
+        added.and_then(|_| checked(header, part.bytes)).map(Some)
+    }
+
+    /// The runs that a unit lacks, if some of it has come.
+    pub fn gaps(&self, take: TakeId, id: UnitId) -> Option<Vec<Range<u32>>> {
+        let Unfinished { header, pieces, .. } = self.unfinished.get(&(take, id))?;
+        let starts = [0].into_iter().chain(pieces.iter().map(|piece| piece.end));
+        let ends = pieces.iter().map(|piece| piece.start).chain([header.size]);
+        Some(
+            starts.zip(ends).map(|(start, end)| start..end).filter(|gap| !gap.is_empty()).collect(),
+        )
+    }
+
+    /// Asks the processor for the unfinished units, but not for their bytes.
+    pub fn prefetch(&self) {
+        self.unfinished.values().take(PREFETCHED_UNITS).for_each(prefetch);
+    }
+
+    fn sweep(&mut self, now: Time) {
+        let keep_after = if self.unfinished.len() >= MAX_UNITS || self.bytes >= MAX_BYTES {
+            let mut times: Vec<_> = self.unfinished.values().map(|part| part.touched).collect();
+            *times.select_nth_unstable(self.unfinished.len() / 2).1
+        } else if now - self.swept > TIMEOUT * 0.25 {
+            now - TIMEOUT
+        } else {
+            return;
+        };
+        self.swept = now;
+        self.unfinished.retain(|_, part| part.touched > keep_after);
+        self.bytes = self.unfinished.values().map(|part| part.header.size as usize).sum();
+    }
+}
+
+impl Unfinished {
+    /// Returns whether the unit is whole.
+    fn add(&mut self, now: Time, fragment: &Fragment<'_>) -> Result<bool, BadUnit> {
+        if fragment.header != self.header || self.pieces.len() > MAX_PIECES {
+            return Err(BadUnit::Fragments);
+        }
+        self.touched = now;
+        let (start, end) = (fragment.offset, fragment.offset + fragment.len);
+        if self.bytes.len() == start as usize {
+            self.bytes.extend_from_slice(fragment.bytes);
+            // The next fragment will most likely be as long, and its place is cold.
+            let room = self.bytes.spare_capacity_mut();
+            prefetch(&room[..room.len().min(fragment.bytes.len())]);
+        } else if !fragment.bytes.is_empty() {
+            self.bytes.resize(self.bytes.len().max(end as usize), 0);
+            self.bytes[start as usize..end as usize].copy_from_slice(fragment.bytes);
+        }
+        let first = self.pieces.partition_point(|piece| piece.end < start);
+        let after = self.pieces.partition_point(|piece| piece.start <= end);
+        let touching = self.pieces.drain(first..after);
+        let merged = touching.fold(start..end, |a, b| a.start.min(b.start)..a.end.max(b.end));
+        let whole = merged == (0..self.header.size);
+        self.pieces.insert(first, merged);
+        Ok(whole)
+    }
+}
+
+/// Only the simulator makes fragments without bytes: none can be decoded from the wire.
+fn checked(header: Header, bytes: Vec<u8>) -> Result<Unit, BadUnit> {
+    if !bytes.is_empty() && checksum(&bytes) != header.checksum {
+        return Err(BadUnit::Checksum);
+    }
+    Ok(Unit { header, bytes: bytes.into() })
+}
+
+#[cfg(test)]
+mod tests {
+    use panorelay_proto::unit::Track;
+
+    use super::*;
+
+    fn unit(frame: u32) -> Unit {
+        let id = UnitId { track: Track::BASE, frame };
+        Unit::seal(TakeId(1), id, None, Time(0), (0..=255).collect::<Vec<u8>>().into())
+    }
+
+    #[test]
+    fn overlapping_fragments_in_any_order_make_the_unit() {
+        let (unit, mut assembler) = (unit(0), Assembler::default());
+        let results = [(200, 56), (0, 50), (0, 50), (100, 120), (40, 60)]
+            .map(|(offset, len)| assembler.push(Time(0), &Fragment::of(&unit, offset, len)));
+        assert_eq!(results, [Ok(None), Ok(None), Ok(None), Ok(None), Ok(Some(unit))]);
+    }
+
+    #[test]
+    fn altered_bytes_and_changing_headers_are_refused() {
+        let (mut unit, mut assembler) = (unit(0), Assembler::default());
+        assert_eq!(assembler.push(Time(0), &Fragment::of(&unit, 0, 9)), Ok(None));
+        unit.header.checksum ^= 1;
+        assert_eq!(assembler.push(Time(0), &Fragment::of(&unit, 9, 9)), Err(BadUnit::Fragments));
+        assert_eq!(assembler.push(Time(0), &Fragment::of(&unit, 0, 256)), Err(BadUnit::Checksum));
+    }
+
+    #[test]
+    fn units_that_are_never_finished_take_bounded_memory() {
+        let mut assembler = Assembler::default();
+        for frame in 0..3 * MAX_UNITS as u32 {
+            assembler.push(Time(frame.into()), &Fragment::of(&unit(frame), 0, 1)).unwrap();
+            assert!(assembler.unfinished.len() <= MAX_UNITS);
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! The link's rate, from how far apart it spaces packets that queued behind one another.
+//!
+//! Every burst is a probe, so a rise is seen without sending more and a fall without waiting for
+//! a loss. Random loss says nothing here, and is not taken for congestion.
+
+use panorelay_proto::quantity::{Rate, TimeDelta};
+
+/// The rate is the mean over about this much busy time, which averages jitter down to about 2%.
+const MEMORY: TimeDelta = TimeDelta::ms(250);
+/// No estimate leaves these bounds, whatever a peer claims.
+const SLOWEST: Rate = Rate::mbps(0.02);
+const FASTEST: Rate = Rate::mbps(4000.0);
+/// A rate that was given, not measured, counts as this much busy time.
+const FIRST_WEIGHT: TimeDelta = TimeDelta::ms(5);
+/// The link has changed when packets have strayed this far from the estimate, beyond this share
+/// of their expected time. Jitter adds up to a few milliseconds and no more.
+const CHANGE_US: f64 = 9500.0;
+const TOLERANCE: f64 = 0.12;
+const JITTER_US: f64 = 2000.0;
+
+/// One late packet, above all an empty one, is no evidence of a change.
+const MIN_EVIDENCE_BYTES: f64 = 2000.0;
+/// After this much busy time the rate owes nothing to the one that was given, and little to jitter.
+const MEASURED_AFTER: TimeDelta = TimeDelta::ms(100);
+
+/// Bytes, and how long the link was busy with them.
+#[derive(Clone, Copy, Debug, Default)]
+struct Work {
+    bytes: f64,
+    busy_us: f64,
+}
+
+/// Adds up evidence that the link is slower than believed, or faster (a CUSUM test).
+#[derive(Debug, Default)]
+struct Cusum {
+    /// The time that the rate does not explain, beyond a tolerance.
+    excess_us: f64,
+    /// The samples since that was last within jitter.
+    since: Work,
+}
+
+impl Cusum {
+    /// Returns the samples that show a change, once jitter cannot account for them.
+    fn weigh(&mut self, sample: Work, excess_us: f64) -> Option<Work> {
+        if self.excess_us < JITTER_US {
+            // The samples so far may be from before the change.
+            self.since = Work::default();
+        }
+        self.excess_us += excess_us;
+        self.since.bytes += sample.bytes;
+        self.since.busy_us += sample.busy_us;
+        if self.excess_us <= 0.0 {
+            *self = Self::default();
+        }
+        (self.excess_us > CHANGE_US && self.since.bytes >= MIN_EVIDENCE_BYTES).then_some(self.since)
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct BandwidthEstimator {
+    rate: Rate,
+    work: Work,
+    /// The busy time sampled since the rate was given.
+    sampled: TimeDelta,
+    slower: Cusum,
+    faster: Cusum,
+}
+
+impl BandwidthEstimator {
+    pub fn new(rate: Rate) -> Self {
+        let rate = rate.clamp(SLOWEST, FASTEST);
+        let busy_us = FIRST_WEIGHT.0 as f64;
+        let work = Work { bytes: rate.as_mbps() * busy_us / 8.0, busy_us };
+        Self {
+            rate,
+            work,
+            sampled: TimeDelta::ZERO,
+            slower: Cusum::default(),
+            faster: Cusum::default(),
+        }
+    }
+
+    pub fn rate(&self) -> Rate {
+        self.rate
+    }
+
+    /// Whether the rate is the link's own by now, and no longer the one that was given.
+    pub fn is_measured(&self) -> bool {
+        self.sampled >= MEASURED_AFTER
+    }
+
+    /// Counts a packet that arrived `gap` after the one it queued behind.
+    pub fn sample(&mut self, bytes: usize, gap: TimeDelta) {
+        let sample = Work { bytes: bytes as f64, busy_us: gap.0 as f64 };
+        self.sampled += gap;
+        let expected_us = sample.bytes * 8e6 / self.rate.0 as f64;
+        let (surprise_us, tolerance_us) = (sample.busy_us - expected_us, expected_us * TOLERANCE);
+        let slower = self.slower.weigh(sample, surprise_us - tolerance_us);
+        let faster = self.faster.weigh(sample, -surprise_us - tolerance_us);
+        if let Some(since) = slower.or(faster) {
+            // Packets that arrive in one batch would otherwise show an endless rate.
+            let busy_us = since.busy_us.max(since.bytes * 8e6 / self.rate.0 as f64 / 3.0);
+            // Jitter can squeeze a first few packets to half their time, with none to outweigh them.
+            let is_hasty = faster.is_some() && !self.is_measured();
+            let busy_us = busy_us.max(since.busy_us + if is_hasty { JITTER_US } else { 0.0 });
+            (self.slower, self.faster) = Default::default();
+            self.work = Work { busy_us, ..since };
+        } else {
+            let keep = (MEMORY.0 as f64 / self.work.busy_us).min(1.0);
+            self.work.bytes = self.work.bytes * keep + sample.bytes;
+            self.work.busy_us = self.work.busy_us * keep + sample.busy_us;
+        }
+        self.rate = Rate::mbps(self.work.bytes * 8.0 / self.work.busy_us).clamp(SLOWEST, FASTEST);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_squeezed_packets_do_not_triple_a_rate_twice() {
+        let mut estimate = BandwidthEstimator::new(Rate::mbps(0.9));
+        (0..2).for_each(|_| estimate.sample(1230, TimeDelta::ms(1)));
+        assert!(!estimate.is_measured() && estimate.rate() < Rate::mbps(5.0), "{estimate:?}");
+    }
+}

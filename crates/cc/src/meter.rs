@@ -1,0 +1,97 @@
+//! What a viewer sees of its own link, whichever relays are sending on it.
+//!
+//! A relay that takes over has no measure of its own for a round trip, or longer if its first
+//! packets meet a full buffer. The viewer has meanwhile seen the last relay's packets slow down.
+
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+
+use super::PACKET_OVERHEAD_BYTES;
+use super::estimate::BandwidthEstimator;
+
+/// The flow is a mean over about this long.
+const FLOW_MEMORY: TimeDelta = TimeDelta::ms(70);
+/// No path's full packets are smaller.
+const LEAST_FULL_BYTES: usize = 1000;
+/// A longer gap is an outage rather than a rate.
+const LONGEST_GAP: TimeDelta = TimeDelta::ms(150);
+
+/// Measures the media that comes on all of a viewer's connections.
+#[derive(Debug)]
+pub struct Meter {
+    estimate: BandwidthEstimator,
+    last_arrival: Time,
+    /// The bytes that have come lately, fading with time.
+    recent_bytes: f64,
+    /// The largest packet lately, as paths differ, and whether the last was as large.
+    full_bytes: usize,
+    was_full: bool,
+}
+
+impl Default for Meter {
+    fn default() -> Self {
+        let (last_arrival, recent_bytes, full_bytes, was_full) = Default::default();
+        Self {
+            estimate: BandwidthEstimator::new(Rate::ZERO),
+            last_arrival,
+            recent_bytes,
+            full_bytes,
+            was_full,
+        }
+    }
+}
+
+impl Meter {
+    /// Notes the arrival of a datagram of so many bytes.
+    pub fn on_packet(&mut self, now: Time, bytes: usize) {
+        let (bytes, gap) = (bytes + PACKET_OVERHEAD_BYTES, now - self.last_arrival);
+        self.recent_bytes = self.recent_bytes * self.fading(now) + bytes as f64;
+        self.last_arrival = now;
+        // Only a burst's last packet is short, so the gap after a full one is the link's doing.
+        if self.was_full && gap < LONGEST_GAP {
+            self.estimate.sample(bytes, gap);
+        }
+        self.full_bytes = self.full_bytes.saturating_sub(1).max(bytes);
+        self.was_full = bytes >= self.full_bytes.max(LEAST_FULL_BYTES);
+    }
+
+    /// The rate that the link can carry; 0 if unknown.
+    pub fn rate(&self) -> Rate {
+        if self.estimate.is_measured() { self.estimate.rate() } else { Rate::ZERO }
+    }
+
+    /// The rate at which media is flowing now, silence counted.
+    pub fn flow(&self, now: Time) -> Rate {
+        Rate::of((self.recent_bytes * self.fading(now)) as usize, FLOW_MEMORY)
+    }
+
+    fn fading(&self, now: Time) -> f64 {
+        (-((now - self.last_arrival) / FLOW_MEMORY)).exp()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Has `count` bursts of three packets come at this rate, with a pause after each.
+    fn bursts(meter: &mut Meter, now: &mut Time, count: usize, mbps: f64) {
+        for _ in 0..count {
+            for bytes in [1400, 1400, 700] {
+                *now += Rate::mbps(mbps).time_for(bytes + PACKET_OVERHEAD_BYTES);
+                meter.on_packet(*now, bytes);
+            }
+            *now += TimeDelta::ms(20);
+        }
+    }
+
+    #[test]
+    fn pauses_do_not_count_and_a_fall_shows_within_one_burst() {
+        let (mut meter, mut now) = (Meter::default(), Time(0));
+        bursts(&mut meter, &mut now, 1, 2.5);
+        assert_eq!(meter.rate(), Rate::ZERO);
+        bursts(&mut meter, &mut now, 30, 2.5);
+        assert!((meter.rate().as_mbps() - 2.5).abs() < 0.1, "{:?}", meter.rate());
+        bursts(&mut meter, &mut now, 1, 0.3);
+        assert!((meter.rate().as_mbps() - 0.3).abs() < 0.02, "{:?}", meter.rate());
+    }
+}

@@ -1,0 +1,338 @@
+//! Which of a take's units go down one trunk, and how urgently.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use panorelay_proto::cache::Cache;
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::take::Take;
+use panorelay_proto::unit::{Frame, Header, Level, Track, Unit};
+use panorelay_proto::wire::{Holds, TransportFeedback};
+
+use crate::trunk::{Priority, TrunkSender};
+
+/// How many of a tile's newest units may still be waiting for a parent that is on its way.
+const RECENT_UNITS: usize = 4;
+/// When an ingest dies, those who watch a track have been sent its chain up to about this far back.
+/// The new one gets the rest of that chain last: it may take most of a second on a camera's uplink.
+const VIEWERS_LAG: TimeDelta = TimeDelta::ms(250);
+
+/// No viewer can still show a frame that is this much older than the newest.
+const OLD_CHAIN: TimeDelta = TimeDelta::ms(1000);
+
+/// A set of tracks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Tracks([u64; 13]);
+
+impl Tracks {
+    /// Whether a track is in it.
+    pub fn contains(&self, track: Track) -> bool {
+        self.0.get(track.index() / 64).is_some_and(|word| word >> (track.0 % 64) & 1 == 1)
+    }
+
+    /// Adds all of another.
+    pub fn merge(&mut self, other: &Self) {
+        self.0.iter_mut().zip(other.0).for_each(|(word, more)| *word |= more);
+    }
+
+    /// Its tracks, in ascending order.
+    pub fn to_vec(self) -> Vec<Track> {
+        (0..64 * self.0.len() as u16).map(Track).filter(|&track| self.contains(track)).collect()
+    }
+}
+
+/// Tracks that no take can have are left out.
+impl FromIterator<Track> for Tracks {
+    fn from_iter<I: IntoIterator<Item = Track>>(tracks: I) -> Self {
+        let mut set = Self::default();
+        for track in tracks {
+            if let Some(word) = set.0.get_mut(track.index() / 64) {
+                *word |= 1 << (track.0 % 64);
+            }
+        }
+        set
+    }
+}
+
+/// Which parts of a take flow.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Selection {
+    /// The base and the sound.
+    pub essentials: bool,
+    /// Each level of every tile, lowest first.
+    pub levels: [bool; 3],
+}
+
+impl Selection {
+    /// The base and the sound alone.
+    pub const BASE: Self = Self { essentials: true, levels: [false; 3] };
+    /// Every track.
+    pub const ALL: Self = Self { essentials: true, levels: [true; 3] };
+
+    /// Whether a track flows.
+    pub fn includes(self, track: Track) -> bool {
+        track.tile().map_or(self.essentials, |(_, level)| self.levels[level.index()])
+    }
+
+    /// Its nominal rate.
+    pub fn rate(self, take: &Take) -> Rate {
+        let base = if self.essentials { take.base_rate } else { Rate::ZERO };
+        let levels = Level::ALL.into_iter().filter(|level| self.levels[level.index()]);
+        levels.fold(base, |sum, level| sum + take.level_rates[level.index()])
+    }
+}
+
+/// A trunk, and what its far end wants.
+#[derive(Debug)]
+pub struct TrunkFilter {
+    /// The trunk.
+    pub trunk: TrunkSender,
+    /// What the far end last said it holds.
+    holds: Holds,
+    selection: Selection,
+    /// The tracks that viewers beyond it are being sent.
+    watched: Tracks,
+    /// Tracks that are selected and yet held back, to leave room for a recording.
+    spared: Tracks,
+}
+
+impl TrunkFilter {
+    /// An outlet through which nothing flows yet, on a link of about `rate`.
+    pub fn new(now: Time, rate: Rate) -> Self {
+        let (watched, holds, selection, spared) = Default::default();
+        Self { trunk: TrunkSender::new(now, rate), watched, holds, selection, spared }
+    }
+
+    /// What flows.
+    pub fn selection(&self) -> Selection {
+        self.selection
+    }
+
+    /// Has these tracks go before the other tiles.
+    pub fn watch(&mut self, watched: Tracks) {
+        if std::mem::replace(&mut self.watched, watched) != watched {
+            self.trunk.hasten(|track| watched.contains(track));
+        }
+    }
+
+    /// Changes what flows. A track that is new to it starts with what the far end needs to decode
+    /// the units to come, so that it need not wait for a keyframe.
+    pub fn select(&mut self, now: Time, selection: Selection, cache: &Cache) {
+        let before = std::mem::replace(&mut self.selection, selection);
+        if before == selection {
+            return;
+        }
+        self.trunk.retain(|unit| selection.includes(unit.header.track));
+        let is_new = |&track: &Track| selection.includes(track) && !before.includes(track);
+        let lag = (VIEWERS_LAG / cache.take().frame_interval()) as Frame;
+        let seen = cache.newest().and_then(|newest| newest.checked_sub(lag));
+        let mut ancestors = Vec::new();
+        for track in cache.take().tracks().filter(is_new) {
+            let mut chain = self.lacking(track, cache);
+            if self.watched.contains(track) && !track.is_essential() {
+                ancestors.extend(chain.extract_if(.., |unit| Some(unit.header.frame) < seen));
+            }
+            chain.into_iter().for_each(|unit| self.offer(now, unit));
+            if track.is_essential() {
+                self.open_older(now, track, cache);
+            }
+        }
+        // The newer an ancestor, the likelier that a slow viewer still lacks it.
+        ancestors.sort_by_key(|unit| Reverse(unit.header.frame));
+        for unit in ancestors {
+            self.trunk.push(now, unit.clone(), Priority::Ancestors);
+        }
+    }
+
+    /// Holds back the tiles of these levels that nobody is watching, and no others.
+    pub fn spare(&mut self, now: Time, levels: &[Level], cache: &Cache) {
+        let is_spared = |&track: &Track| {
+            !self.watched.contains(track)
+                && track.tile().is_some_and(|(_, it)| levels.contains(&it))
+        };
+        let spared = cache.take().tracks().filter(is_spared).collect();
+        let before = std::mem::replace(&mut self.spared, spared);
+        if before != spared {
+            self.trunk.retain(|unit| !spared.contains(unit.header.track));
+        }
+        for track in cache.take().tracks().filter(|&track| before.contains(track)) {
+            if !spared.contains(track) {
+                self.open(now, track, cache);
+            }
+        }
+    }
+
+    /// Takes in what the far end holds, and sends no more of the base up to there.
+    pub fn on_holds(&mut self, holds: Holds) {
+        self.holds = holds;
+        self.trunk.retain(|unit| !is_spent(&self.holds, &unit.header));
+    }
+
+    /// Takes in the far end's feedback.
+    pub fn on_arrivals(&mut self, now: Time, arrivals: &TransportFeedback) {
+        self.trunk.on_arrivals(now, arrivals, |Unit { header, .. }| {
+            self.selection.includes(header.track) && !is_spent(&self.holds, header)
+        });
+    }
+
+    /// Starts afresh from the newest frame, after an outage. What was missed is too old to show.
+    pub fn resume(&mut self, now: Time, cache: &Cache) {
+        self.trunk.restart(now);
+        cache.take().tracks().for_each(|track| self.open(now, track, cache));
+    }
+
+    /// Queues what the far end lacks of the chain to a track's newest unit.
+    fn open(&mut self, now: Time, track: Track, cache: &Cache) {
+        self.lacking(track, cache).into_iter().for_each(|unit| self.offer(now, unit));
+    }
+
+    /// Queues the base's or the sound's other frames that viewers may still be showing. They only
+    /// soften a takeover, and must not hold up the sender's own viewers.
+    fn open_older(&mut self, now: Time, track: Track, cache: &Cache) {
+        let mut sent: Vec<_> =
+            self.lacking(track, cache).iter().map(|it| it.header.frame).collect();
+        for last in cache.units(track).rev().take(cache.reach() as usize) {
+            for unit in self.lacking_for(last, cache) {
+                if !sent.contains(&unit.header.frame) {
+                    sent.push(unit.header.frame);
+                    self.trunk.push(now, unit.clone(), Priority::Watched);
+                }
+            }
+        }
+    }
+
+    /// What the far end lacks of the chain to a track's newest unit, oldest first.
+    fn lacking<'c>(&self, track: Track, cache: &'c Cache) -> Vec<&'c Arc<Unit>> {
+        cache.units(track).next_back().map_or_else(Vec::new, |last| self.lacking_for(last, cache))
+    }
+
+    fn lacking_for<'c>(&self, last: &Unit, cache: &'c Cache) -> Vec<&'c Arc<Unit>> {
+        let chain = cache.chain(last.header.id());
+        let mut lacking: Vec<_> = chain.take_while(|it| is_news(&self.holds, &it.header)).collect();
+        lacking.reverse();
+        lacking
+    }
+
+    /// Lets nothing more flow, as when the take has changed.
+    pub fn shut(&mut self) {
+        self.selection = Selection::default();
+    }
+
+    /// Queues a unit, if its track flows.
+    pub fn offer(&mut self, now: Time, unit: &Arc<Unit>) {
+        let track = unit.header.track;
+        let flows = self.selection.includes(track) && !self.spared.contains(track);
+        if !flows || is_spent(&self.holds, &unit.header) {
+            return;
+        }
+        if track == Track::BASE && unit.header.parent.is_none() {
+            self.trunk.retain(|old| !is_superseded(&old.header, &unit.header));
+        }
+        let priority = match (track.is_essential(), self.watched.contains(track)) {
+            (true, _) => Priority::Essential,
+            (false, true) => Priority::Watched,
+            (false, false) => Priority::Live,
+        };
+        self.trunk.push(now, unit.clone(), priority);
+    }
+}
+
+/// Whether a unit is newer than the last of its track that the far end can decode.
+fn is_news(holds: &Holds, header: &Header) -> bool {
+    let held = holds.frames.get(header.track.index()).copied().flatten();
+    holds.take != header.take || Some(header.frame) > held
+}
+
+/// Whether it is of the base, and has reached the far end by the other home or been overtaken there.
+fn is_spent(holds: &Holds, header: &Header) -> bool {
+    header.track == Track::BASE && !is_news(holds, header)
+}
+
+/// Whether a unit is part of a chain so old that the far end would rather have the new `keyframe`.
+fn is_superseded(old: &Header, keyframe: &Header) -> bool {
+    old.track == keyframe.track && keyframe.captured - old.captured > OLD_CHAIN
+}
+
+/// What a cache holds. Tracks after the last of which it has anything are left out.
+pub fn holds(cache: &Cache) -> Holds {
+    let mut frames: Vec<_> =
+        (0..cache.take().track_count() as u16).map(|track| held(cache, Track(track))).collect();
+    frames.truncate(frames.iter().rposition(Option::is_some).map_or(0, |last| last + 1));
+    Holds { take: cache.take().id, frames }
+}
+
+/// The same of the base alone.
+pub fn holds_of_base(cache: &Cache) -> Holds {
+    Holds { take: cache.take().id, frames: vec![held(cache, Track::BASE)] }
+}
+
+/// The newest frame of a track that a cache has with its whole chain.
+fn held(cache: &Cache, track: Track) -> Option<Frame> {
+    let is_whole = |id| cache.chain(id).last().is_some_and(|unit| unit.header.parent.is_none());
+    // To say that none of the base is held would bring its whole chain again, ahead of all else.
+    let most = if track.is_essential() { cache.reach() as usize } else { RECENT_UNITS };
+    let mut recent = cache.units(track).rev().take(most).map(|unit| unit.header.id());
+    recent.find(|&id| is_whole(id)).map(|id| id.frame)
+}
+
+#[cfg(test)]
+mod tests {
+    use panorelay_proto::sample;
+
+    use super::*;
+
+    #[test]
+    fn only_the_chain_to_the_newest_base_is_urgent_and_tiles_go_when_they_are_no_longer_wanted() {
+        let cache = sample::cache(39);
+        let mut outlet = TrunkFilter::new(Time(0), Rate::mbps(100.0));
+        outlet.select(Time(0), Selection::ALL, &cache);
+        outlet.select(Time(0), Selection::BASE, &cache);
+        let chain = [32, 36, 38, 39].map(|frame| sample::unit(Track::BASE, frame).header.size);
+        assert_eq!(outlet.trunk.waiting(Priority::Essential), chain.iter().sum::<u32>() as usize);
+        assert!(outlet.trunk.waiting(Priority::Watched) > 0);
+        assert_eq!(outlet.trunk.waiting(Priority::Live), 0);
+    }
+
+    #[test]
+    fn the_base_that_the_far_end_has_had_from_the_other_home_is_not_sent() {
+        let mut outlet = TrunkFilter::new(Time(0), Rate::mbps(100.0));
+        outlet.select(Time(0), Selection::BASE, &sample::cache(39));
+        outlet.on_holds(holds(&sample::cache(38)));
+        outlet.offer(Time(0), &Arc::new(sample::unit(Track::BASE, 0)));
+        let newest = sample::unit(Track::BASE, 39).header.size as usize;
+        assert_eq!(outlet.trunk.waiting(Priority::Essential), newest);
+    }
+
+    #[test]
+    fn a_relay_without_tiles_does_not_list_them() {
+        let mut cache = Cache::new(sample::take());
+        cache.insert(Arc::new(sample::unit(Track::BASE, 0)));
+        assert_eq!(holds(&cache).frames, [Some(0)]);
+    }
+
+    #[test]
+    fn new_units_of_a_watched_track_do_not_wait_for_the_part_of_its_chain_that_viewers_have() {
+        let (cache, track) = (sample::cache(53), Track(50));
+        let mut outlet = TrunkFilter::new(Time(0), Rate::mbps(100.0));
+        outlet.watch([track].into_iter().collect());
+        outlet.select(Time(0), Selection { essentials: false, ..Selection::ALL }, &cache);
+        let bytes = |frames: &[Frame]| -> usize {
+            frames.iter().map(|&frame| sample::unit(track, frame).header.size as usize).sum()
+        };
+        let waiting = [Priority::Watched, Priority::Ancestors].map(|it| outlet.trunk.waiting(it));
+        assert_eq!(waiting, [bytes(&[48, 52, 53]), bytes(&[32, 36, 40, 44])]);
+    }
+
+    #[test]
+    fn a_track_that_comes_to_be_watched_takes_its_waiting_chain_with_it() {
+        let (cache, track) = (sample::cache(39), Track(50));
+        let mut outlet = TrunkFilter::new(Time(0), Rate::mbps(100.0));
+        outlet.select(Time(0), Selection { essentials: false, ..Selection::ALL }, &cache);
+        let live = outlet.trunk.waiting(Priority::Live);
+        outlet.watch([track].into_iter().collect());
+        let chain = [32, 36, 38, 39].map(|frame| sample::unit(track, frame).header.size as usize);
+        let chain: usize = chain.iter().sum();
+        let waiting = [Priority::Watched, Priority::Live].map(|it| outlet.trunk.waiting(it));
+        assert_eq!(waiting, [chain, live - chain]);
+    }
+}

@@ -1,0 +1,378 @@
+//! The hop from a camera to a relay, or between relays: every unit given, the most urgent first.
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use panorelay_proto::machine::{ConnId, Net};
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::unit::{Frame, Header, Track, Unit};
+use panorelay_proto::wire::{Datagram, Fragment, Media, TransportFeedback};
+
+use crate::{Assembler, BadUnit, Receiver, Run, Sender};
+
+/// A live unit that has waited this long is of no use to any viewer, even as part of a chain.
+const LIVE_TIMEOUT: TimeDelta = TimeDelta::ms(1500);
+/// The most that waits at each priority. Beyond it the oldest is dropped.
+const MAX_WAITING_BYTES: usize = 64 << 20;
+/// A trunk that its sender's limits held back tries again after this long.
+const HELD_BACK_FOR: TimeDelta = TimeDelta::ms(2);
+/// Until its first feedback a trunk's rate is a guess, and it sends tiles for only this long.
+const BLIND_FOR: TimeDelta = TimeDelta::ms(100);
+/// A relay that wakes from a pause reads all its packets at once, which looks like an endless rate.
+/// So the rate grows by at most this factor in this time, over a recent peak that fades by this much.
+const FASTEST_GROWTH: f64 = 1.5;
+const PROVEN_AFTER: TimeDelta = TimeDelta::ms(200);
+const PROOF_FADE: f64 = 0.7;
+/// A unit that is late by more frames than this is part of an old chain, and was not merely repaired.
+const OVERTAKEN_BY: Frame = 32;
+/// An inlet reports this soon after a packet, or after this many.
+const REPORT_AFTER: TimeDelta = TimeDelta::ms(10);
+const REPORT_PACKETS: usize = TransportFeedback::MAX_PACKETS / 3;
+
+/// Where one burst stops, however much room the link has.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Its length, after which not even the most urgent units go.
+    pub bytes: usize,
+    /// Its length after which no others go.
+    pub bytes_with_tiles: usize,
+}
+
+impl Limits {
+    const NONE: Self = Self { bytes: usize::MAX, bytes_with_tiles: usize::MAX };
+}
+
+/// What goes first when the link is too thin for everything.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Priority {
+    /// The base and the sound.
+    Essential,
+    /// Tiles that someone is looking at.
+    Watched,
+    /// The older part of their chains, which those who are looking have already.
+    Ancestors,
+    /// The other live tiles.
+    Live,
+    /// Old units for a recording. They wait for as long as it takes.
+    Backlog,
+}
+
+#[derive(Clone, Debug)]
+struct QueuedUnit {
+    unit: Arc<Unit>,
+    priority: Priority,
+    pushed: Time,
+}
+
+#[derive(Debug, Default)]
+struct Queue {
+    runs: VecDeque<Run<QueuedUnit>>,
+    bytes: usize,
+}
+
+impl Queue {
+    fn push_back(&mut self, run: Run<QueuedUnit>) {
+        self.bytes += run.len as usize;
+        self.runs.push_back(run);
+    }
+
+    fn push_front(&mut self, run: Run<QueuedUnit>) {
+        self.bytes += run.len as usize;
+        self.runs.push_front(run);
+    }
+
+    /// Queues a unit ahead of those that may depend on it. They came first if part of it was lost
+    /// on its way here.
+    fn push_in_order(&mut self, run: Run<QueuedUnit>) {
+        let Header { track, frame, .. } = run.unit.unit.header;
+        let later = frame.saturating_add(1)..=frame.saturating_add(OVERTAKEN_BY);
+        let is_later = |it: &Header| it.track == track && later.contains(&it.frame);
+        let place = self.runs.iter().position(|it| is_later(&it.unit.unit.header));
+        self.bytes += run.len as usize;
+        self.runs.insert(place.unwrap_or(self.runs.len()), run);
+    }
+
+    fn pop(&mut self, most: usize) -> Option<Run<QueuedUnit>> {
+        let first = self.runs.front_mut()?;
+        let len = first.len.min(most.try_into().unwrap_or(u32::MAX));
+        self.bytes -= len as usize;
+        if len == first.len {
+            return self.runs.pop_front();
+        }
+        let part = Run { unit: first.unit.clone(), offset: first.offset, len };
+        (first.offset, first.len) = (first.offset + len, first.len - len);
+        Some(part)
+    }
+}
+
+/// The sending end. What is lost is sent again, ahead of what is newer.
+#[derive(Debug)]
+pub struct TrunkSender {
+    sender: Sender<QueuedUnit>,
+    queues: [Queue; 5],
+    send_at: Time,
+    /// What has been sent since anything was last known of the link.
+    blind_bytes: usize,
+    /// The most that the link has lately been believed to carry, and when that was last revised.
+    proven_rate: Rate,
+    proven_at: Time,
+}
+
+impl TrunkSender {
+    /// A trunk that starts at `rate`: the rate last measured on a similar path, or a fair guess.
+    pub fn new(now: Time, rate: Rate) -> Self {
+        Self {
+            sender: Sender::new(now, rate),
+            queues: Default::default(),
+            send_at: Time::NEVER,
+            blind_bytes: 0,
+            proven_rate: rate,
+            proven_at: now,
+        }
+    }
+
+    /// Has it send no tiles until its first feedback. On a link far thinner than it guesses, they would
+    /// hold up any repair of the base.
+    pub fn feel_its_way(&mut self) {
+        self.blind_bytes = self.sender.rate().bytes_in(BLIND_FOR);
+    }
+
+    /// Queues a unit.
+    pub fn push(&mut self, now: Time, unit: Arc<Unit>, priority: Priority) {
+        let (queue, len) = (&mut self.queues[priority as usize], unit.header.size);
+        let run = Run { unit: QueuedUnit { unit, priority, pushed: now }, offset: 0, len };
+        match priority {
+            Priority::Essential => queue.push_in_order(run),
+            _ => queue.push_back(run),
+        }
+        while queue.bytes > MAX_WAITING_BYTES {
+            queue.pop(usize::MAX);
+        }
+        self.send_at = self.send_at.min(now);
+    }
+
+    /// Moves what waits of these tracks ahead of the other live tiles. Their newer units would
+    /// otherwise overtake it, and be of no use until it came.
+    pub fn hasten(&mut self, is_watched: impl Fn(Track) -> bool) {
+        let [_, watched, _, live, _] = &mut self.queues;
+        for mut run in std::mem::take(live).runs {
+            let is_watched = is_watched(run.unit.unit.header.track);
+            run.unit.priority = if is_watched { Priority::Watched } else { Priority::Live };
+            let queue = if is_watched { &mut *watched } else { &mut *live };
+            queue.push_back(run);
+        }
+    }
+
+    /// Keeps its belief within `rates`. A trunk that carries little cannot measure a link that another
+    /// keeps full: it sees only the gaps that the other leaves it.
+    pub fn assume(&mut self, rates: RangeInclusive<Rate>) {
+        self.proven_rate = self.proven_rate.max(*rates.start());
+        self.sender.assume(rates);
+    }
+
+    /// Forgets what is in flight, and what waits but for the backlog.
+    pub fn restart(&mut self, now: Time) {
+        self.sender.restart(now, self.sender.rate());
+        self.queues[..Priority::Backlog as usize].fill_with(Queue::default);
+    }
+
+    /// Forgets the live units that wait and are no longer `wanted`.
+    pub fn retain(&mut self, wanted: impl Fn(&Unit) -> bool) {
+        for queue in &mut self.queues[..Priority::Backlog as usize] {
+            queue.runs.retain(|run| wanted(&run.unit.unit));
+            queue.bytes = queue.runs.iter().map(|run| run.len as usize).sum();
+        }
+    }
+
+    /// Takes in the inlet's feedback. What was lost goes again, if it is backlog or still `wanted`.
+    pub fn on_arrivals(
+        &mut self,
+        now: Time,
+        arrivals: &TransportFeedback,
+        wanted: impl Fn(&Unit) -> bool,
+    ) {
+        self.sender.on_arrivals(now, arrivals);
+        self.sender.assume(Rate::ZERO..=self.proven_rate * FASTEST_GROWTH);
+        if now - self.proven_at >= PROVEN_AFTER {
+            self.proven_rate = self.sender.rate().max(self.proven_rate * PROOF_FADE);
+            self.proven_at = now;
+        }
+        let lost = std::iter::from_fn(|| self.sender.pop_lost());
+        for run in lost.filter(|it| it.unit.priority == Priority::Backlog || wanted(&it.unit.unit))
+        {
+            self.queues[run.unit.priority as usize].push_front(run);
+        }
+        if !self.is_empty() {
+            self.send_at = now;
+        }
+    }
+
+    /// Sends what the link has room for. Returns how many bytes of units that was.
+    pub fn wake(&mut self, now: Time, conn: ConnId, net: &mut dyn Net) -> usize {
+        self.wake_within(now, Limits::NONE, conn, net)
+    }
+
+    /// The same, for a sender whose egress is shared.
+    pub fn wake_within(
+        &mut self,
+        now: Time,
+        limits: Limits,
+        conn: ConnId,
+        net: &mut dyn Net,
+    ) -> usize {
+        let blind_room = self.sender.rate().bytes_in(BLIND_FOR).saturating_sub(self.blind_bytes);
+        let is_blind = self.sender.rtt().is_none();
+        let tiles = limits.bytes_with_tiles.min(if is_blind { blind_room } else { usize::MAX });
+        let (link_room, mut sent, mut burst) = (self.sender.room(now), 0, Vec::new());
+        let limits = std::iter::once(limits.bytes).chain(std::iter::repeat(tiles));
+        for (queue, limit) in self.queues.iter_mut().zip(limits) {
+            let limit = limit.min(link_room);
+            while queue.runs.front().is_some_and(|run| run.unit.is_stale(now)) {
+                queue.pop(usize::MAX);
+            }
+            while let Some(run) = (sent < limit).then(|| queue.pop(limit - sent)).flatten() {
+                sent += run.len as usize;
+                burst.push(run);
+            }
+        }
+        let fragments = burst
+            .iter()
+            .map(|run| (run.unit.clone(), Fragment::of(&run.unit.unit, run.offset, run.len)));
+        self.sender.send(now, fragments, conn, net);
+        self.sender.probe(now, conn, net);
+        self.blind_bytes = if is_blind { self.blind_bytes + sent } else { 0 };
+        self.send_at = if self.is_empty() { Time::NEVER } else { self.sender.refill_at(now) };
+        if sent < link_room {
+            self.send_at = self.send_at.max(now + HELD_BACK_FOR);
+        }
+        sent
+    }
+
+    /// When [`Self::wake`] is next needed.
+    pub fn deadline(&self) -> Time {
+        self.send_at.min(self.sender.probe_at())
+    }
+
+    /// The link's rate.
+    pub fn rate(&self) -> Rate {
+        self.sender.rate()
+    }
+
+    /// The least recent round trip, once one has been measured.
+    pub fn rtt(&self) -> Option<TimeDelta> {
+        self.sender.rtt()
+    }
+
+    /// How many bytes wait at a priority.
+    pub fn waiting(&self, priority: Priority) -> usize {
+        self.queues[priority as usize].bytes
+    }
+
+    /// Whether nothing waits.
+    pub fn is_empty(&self) -> bool {
+        self.queues.iter().all(|queue| queue.runs.is_empty())
+    }
+}
+
+impl QueuedUnit {
+    fn is_stale(&self, now: Time) -> bool {
+        self.priority != Priority::Backlog && now - self.pushed > LIVE_TIMEOUT
+    }
+}
+
+/// The receiving end of a [`TrunkSender`].
+#[derive(Debug, Default)]
+pub struct TrunkReceiver {
+    receiver: Receiver,
+    assembler: Assembler,
+    report_at: Option<Time>,
+}
+
+impl TrunkReceiver {
+    /// Takes in a packet, and returns the units that it completes. A unit may come twice.
+    pub fn on_media(
+        &mut self,
+        now: Time,
+        media: &Media<'_>,
+        conn: ConnId,
+        net: &mut dyn Net,
+    ) -> Result<Vec<Unit>, BadUnit> {
+        self.receiver.on_media(now, media);
+        self.report_at.get_or_insert(now + REPORT_AFTER);
+        if self.receiver.untold() >= REPORT_PACKETS {
+            self.report(now, conn, net);
+        }
+        let units = media.fragments.iter().map(|fragment| self.assembler.push(now, fragment));
+        units.filter_map(Result::transpose).collect()
+    }
+
+    /// Sends feedback if it is due.
+    pub fn wake(&mut self, now: Time, conn: ConnId, net: &mut dyn Net) {
+        if now >= self.deadline() {
+            self.report(now, conn, net);
+        }
+    }
+
+    /// When [`Self::wake`] is next needed.
+    pub fn deadline(&self) -> Time {
+        self.report_at.unwrap_or(Time::NEVER)
+    }
+
+    fn report(&mut self, now: Time, conn: ConnId, net: &mut dyn Net) {
+        self.report_at = None;
+        net.send_datagram(conn, Datagram::Feedback(self.receiver.arrivals(now)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use panorelay_proto::sample;
+    use panorelay_proto::sample::Wire;
+    use panorelay_proto::unit::Track;
+
+    use super::*;
+
+    const RATE: Rate = Rate::mbps(100.0);
+
+    /// A trunk that has had more than enough to send for 300 ms, and no answer.
+    fn unanswered() -> (TrunkSender, Wire, usize) {
+        let (mut trunk, mut wire, mut sent) = (TrunkSender::new(Time(0), RATE), Wire(0), 0);
+        (0..2000).for_each(|frame| {
+            trunk.push(Time(0), Arc::new(sample::unit(Track(5), frame)), Priority::Live)
+        });
+        for ms in 0..300 {
+            sent += trunk.wake(Time(ms * 1000), ConnId(0), &mut wire);
+        }
+        (trunk, wire, sent)
+    }
+
+    #[test]
+    fn a_late_unit_of_the_base_goes_before_newer_ones_but_an_old_chain_does_not() {
+        let mut trunk = TrunkSender::new(Time(0), RATE);
+        for frame in [85, 88, 84, 4] {
+            trunk.push(Time(0), Arc::new(sample::unit(Track::BASE, frame)), Priority::Essential);
+        }
+        let queued = trunk.queues[0].runs.iter().map(|run| run.unit.unit.header.frame);
+        assert_eq!(queued.collect::<Vec<_>>(), [84, 85, 88, 4]);
+    }
+
+    #[test]
+    fn few_tiles_go_before_the_first_feedback() {
+        assert_eq!(unanswered().2, RATE.bytes_in(BLIND_FOR));
+    }
+
+    #[test]
+    fn packets_that_were_all_read_at_once_do_not_make_the_link_seem_endless() {
+        let ((mut trunk, wire, _), now) = (unanswered(), Time(300_000));
+        for first in (0..wire.0 - 100).step_by(100) {
+            let arrivals = TransportFeedback {
+                sent: now,
+                first: first as u64,
+                times: [Some(now); 100].into_iter().collect(),
+            };
+            trunk.on_arrivals(now, &arrivals, |_| true);
+        }
+        assert!(trunk.rate() <= RATE * FASTEST_GROWTH * FASTEST_GROWTH, "{:?}", trunk.rate());
+    }
+}

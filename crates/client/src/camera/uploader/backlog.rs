@@ -1,0 +1,86 @@
+//! What a camera sends again: frames that are not saved yet, and saved ones that are short of copies.
+//!
+//! Its uplink is a way into a relay that costs no relay any egress.
+
+use std::sync::Arc;
+
+use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::recording::{FrameSet, ReplicaStatus};
+use panorelay_proto::unit::{Frame, Unit};
+
+use super::Uploader;
+use super::holder::Replica;
+
+/// A unit that a home still lacks this much more than a round trip after it was sent is not on its
+/// way. It allows for the trunk's own resending and for the recorder's tick. Twice this allows for
+/// the other home's copy, if that has the frame.
+const RESEND_AFTER: TimeDelta = TimeDelta::ms(250);
+/// A saved frame that is still wanted this long after it was sent is sent again. A relay that is
+/// short of egress may take a second to say that it has come.
+const RESCUE_AGAIN_AFTER: TimeDelta = TimeDelta::ms(1500);
+
+impl Uploader {
+    /// Units to send again to the ingest (0) or the second home (1), up to about `room_bytes`. The
+    /// camera sends them behind everything live.
+    pub fn backlog(
+        &mut self,
+        now: Time,
+        home: usize,
+        rtt: TimeDelta,
+        mut room_bytes: usize,
+    ) -> Vec<Arc<Unit>> {
+        let Some(holding) = self.holders.get(home).and_then(Replica::willing) else {
+            return Vec::new();
+        };
+        let wanted = [&holding.wanted.lost, &holding.wanted.single];
+        let [lost, single] = wanted.map(|frames| self.spool.among(frames));
+        let other = self.holders.get(home ^ 1).and_then(|other| other.holding.as_ref());
+        let (overdue, elsewhere) = (self.overdue(holding), other.map(ReplicaStatus::has));
+        let copied = overdue.common(&elsewhere.unwrap_or_default());
+        let first_unsaved = self.manifest.saved.end();
+        let (again, late) = (now - RESCUE_AGAIN_AFTER, now - rtt - RESEND_AFTER);
+
+        let mut units = Vec::new();
+        let mut send = |frames: &mut dyn Iterator<Item = Frame>, sent_before| {
+            let frames = (frames, &holding.unfinished[..]);
+            units.extend(self.spool.resend(now, frames, sent_before, &mut room_bytes));
+        };
+        // First what no relay has.
+        send(&mut lost.iter(), again);
+        if home == 0 {
+            send(&mut overdue.without(&copied).iter(), late);
+        }
+        // A relay is copying the rest too, oldest first, so saved frames go from the other end.
+        send(&mut single.iter().rev(), again);
+        send(&mut copied.before(first_unsaved).iter().rev(), late - RESEND_AFTER);
+        send(&mut copied.since(first_unsaved).iter(), late - RESEND_AFTER);
+        units
+    }
+
+    /// About how much it keeps of saved frames that a home wants.
+    pub fn rescue_bytes(&self) -> usize {
+        let mut wanted = FrameSet::default();
+        for holding in self.holders.iter().filter_map(Replica::willing) {
+            wanted.add(&holding.wanted.all());
+        }
+        self.spool.among(&wanted).len() * self.manifest.frame_bytes()
+    }
+
+    /// Whether a rescue needs the whole uplink, so that new frames must wait here.
+    pub fn is_rescue_late(&self) -> bool {
+        let is_late = self.holders.iter().filter_map(Replica::willing).any(|holding| holding.late);
+        is_late && self.rescue_bytes() > 0
+    }
+
+    /// The frames that saving needs and a home lacks, unless they must wait.
+    fn overdue(&self, holding: &ReplicaStatus) -> FrameSet {
+        if self.is_rescue_late() {
+            return FrameSet::default();
+        }
+        // Past the last unfinished frame that was listed, there may be more that were not.
+        let horizon =
+            holding.unfinished.get(ReplicaStatus::MAX_UNFINISHED - 1).map(|last| last.frame);
+        let end = horizon.unwrap_or(Frame::MAX).saturating_add(1).min(self.spool.end());
+        FrameSet::from(self.spool.oldest_needed()..end).without(&holding.has())
+    }
+}

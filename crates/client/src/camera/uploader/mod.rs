@@ -1,0 +1,266 @@
+//! The camera's side of recording: it keeps each frame until two relays have synced it, and then for
+//! as long as it has room, in case they lose it.
+
+mod backlog;
+mod holder;
+mod spool;
+
+use std::sync::Arc;
+
+use panorelay_proto::access::{Right, Ticket};
+use panorelay_proto::call::CallName;
+use panorelay_proto::machine::{ConnId, Event, Machine, Net};
+use panorelay_proto::member::{Endpoint, RelayId};
+use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::recording::{Manifest, Pair, RecorderHello, RecorderMessage};
+use panorelay_proto::take::Take;
+use panorelay_proto::unit::{Frame, Unit};
+use panorelay_proto::wire::Message;
+
+use self::holder::Replica;
+pub use self::spool::MAX_UNSAVED;
+use self::spool::Spool;
+use crate::camera::Output;
+
+/// How often holders hear how far saving has come.
+const TELL_EVERY: TimeDelta = TimeDelta::ms(250);
+/// Changing a home costs viewers a moment of sharpness, and may not help. So after each change
+/// that the recording asks for, it waits twice as long before the next, from the first of these
+/// to the second. The wait starts afresh after saving has gone well for the second.
+const FIRST_PAUSE: TimeDelta = TimeDelta::ms(1000);
+const LONGEST_PAUSE: TimeDelta = TimeDelta::ms(300_000);
+/// More reasons for not saving would tell nobody anything new.
+const MAX_TROUBLES: usize = 8;
+
+/// Saves one take. The camera gives it every unit, and its homes whenever they change.
+#[derive(Debug)]
+pub struct Uploader {
+    greeting: RecorderHello,
+    manifest: Manifest,
+    spool: Spool,
+    /// The ingest first.
+    holders: Vec<Replica>,
+    told: Time,
+    /// Once the take has ended, until when it will stay for a rescue.
+    stays_until: Option<Time>,
+    /// Whether nothing more of this take can ever be saved.
+    abandoned: bool,
+    /// When it last asked for another home, and how long it must then wait.
+    objected_at: Time,
+    pause: TimeDelta,
+    /// The reasons for not saving that have been reported since a frame was last saved.
+    troubles: Vec<String>,
+    outputs: Vec<Output>,
+}
+
+impl Uploader {
+    /// A uploader without holders.
+    pub fn new(now: Time, call: CallName, token: String, take: Take) -> Self {
+        Self {
+            greeting: RecorderHello::new(token, Right::Publish, Some(call.clone())),
+            spool: Spool::new(&take),
+            manifest: Manifest::new(call, take),
+            holders: Vec::new(),
+            told: now,
+            stays_until: None,
+            abandoned: false,
+            objected_at: now - LONGEST_PAUSE,
+            pause: TimeDelta::ZERO,
+            troubles: Vec::new(),
+            outputs: Vec::new(),
+        }
+    }
+
+    /// The camera's latest ticket.
+    pub fn set_ticket(&mut self, ticket: Ticket) {
+        self.greeting.ticket = Some(ticket);
+    }
+
+    /// Saves to these homes from now on, the ingest first. What any other relay has said no
+    /// longer counts: it may have died since.
+    pub fn set_homes<'a>(
+        &mut self,
+        now: Time,
+        homes: impl IntoIterator<Item = &'a Endpoint>,
+        net: &mut dyn Net,
+    ) {
+        let mut former = std::mem::take(&mut self.holders);
+        for place in homes.into_iter().take(2) {
+            let stays = former.extract_if(.., |holder| holder.relay == place.relay).next();
+            self.holders.push(stays.unwrap_or_else(|| Replica::new(now, place)));
+        }
+        former.iter_mut().for_each(|holder| holder.hang_up(net));
+        let relays: Vec<_> = self.holders.iter().map(|holder| holder.relay).collect();
+        if relays != self.manifest.pair.relays && !self.is_done() {
+            self.manifest.pair = Pair { turn: self.manifest.pair.turn + 1, relays };
+            self.tell(now, net);
+        }
+    }
+
+    /// The camera has had to dial a home anew, so the connection to its recorder is likely dead too.
+    pub fn redial(&mut self, now: Time, home: RelayId, net: &mut dyn Net) {
+        let holder = self.holders.iter_mut().find(|holder| holder.relay == home);
+        holder.into_iter().for_each(|holder| holder.redial(now, &self.greeting, net));
+    }
+
+    /// Takes in a unit that the camera is sending live. Each track's come in order.
+    pub fn push(&mut self, now: Time, unit: &Arc<Unit>) {
+        if !self.abandoned {
+            self.spool.push(now, unit);
+            self.enforce_limit(now);
+        }
+    }
+
+    /// A home that should make way for another relay, because saving is stuck on it: its disk is
+    /// full, failing or out of the camera's reach.
+    pub fn objection(&mut self, now: Time) -> Option<RelayId> {
+        let [ingest, second] = &mut self.holders[..] else { return None };
+        let from = self.spool.oldest_needed();
+        let (at_ingest, at_second) = (ingest.held().since(from), second.held().since(from));
+        let stuck = [ingest.is_stuck(now, &at_second), second.is_stuck(now, &at_ingest)];
+        let (since, pause) = (now - self.objected_at, self.pause);
+        let culprit = match stuck {
+            _ if since < pause || self.spool.oldest_unsaved().is_none() => return None,
+            [false, false] => return None,
+            [_, true] => second,
+            [true, false] => ingest,
+        };
+        let pause = if since >= LONGEST_PAUSE + pause { FIRST_PAUSE } else { pause * 2.0 };
+        (self.objected_at, self.pause) = (now, pause.clamp(FIRST_PAUSE, LONGEST_PAUSE));
+        Some(culprit.relay)
+    }
+
+    /// The age of the oldest unsaved frame.
+    pub fn lag(&self, now: Time) -> TimeDelta {
+        self.spool.lag(now)
+    }
+
+    /// No more units will come. It sees the rest saved, and until `stays_until` any rescue too.
+    pub fn finish(&mut self, stays_until: Time) {
+        self.stays_until.get_or_insert(stays_until);
+    }
+
+    /// Gives up whatever is unsaved, and hangs up.
+    pub fn stop(&mut self, net: &mut dyn Net) {
+        self.give_up(Frame::MAX);
+        self.holders.drain(..).for_each(|mut holder| holder.hang_up(net));
+    }
+
+    /// Whether the take has ended, each frame is saved or given up, and the holders were told.
+    pub fn is_done(&self) -> bool {
+        self.abandoned || self.manifest.is_closed()
+    }
+
+    /// Whether a connection is the uploader's.
+    pub fn owns(&self, conn: ConnId) -> bool {
+        self.holders.iter().any(|holder| holder.conn == Some(conn))
+    }
+
+    /// What has happened since this was last called.
+    pub fn outputs(&mut self) -> impl Iterator<Item = Output> + '_ {
+        self.outputs.drain(..)
+    }
+
+    fn count_saved(&mut self) {
+        let [one, other] = &self.holders[..] else { return };
+        if one.relay == other.relay {
+            return;
+        }
+        let holders = [one.relay, other.relay];
+        let saved = self.spool.settle(&one.held().common(&other.held()));
+        if !saved.is_empty() {
+            self.manifest.saved.add(&saved);
+            self.outputs.extend(saved.iter().map(|frame| Output::Saved { frame, holders }));
+            self.troubles.clear();
+        }
+    }
+
+    fn enforce_limit(&mut self, now: Time) {
+        if let Some(cut) = self.spool.overflow(now) {
+            self.give_up(if self.stays_until.is_some() { Frame::MAX } else { cut });
+        }
+    }
+
+    fn give_up(&mut self, cut: Frame) {
+        self.outputs.extend(self.spool.give_up(cut).runs().map(Output::GaveUp));
+    }
+
+    fn tell(&mut self, now: Time, net: &mut dyn Net) {
+        self.told = now;
+        self.manifest.settled = self.spool.oldest_unsaved().unwrap_or(self.spool.end());
+        let may_go = self.stays_until.is_some_and(|until| now >= until || self.rescue_bytes() == 0);
+        if may_go && self.spool.oldest_unsaved().is_none() {
+            self.manifest.close(self.spool.end());
+        }
+        let from = self.spool.oldest_needed();
+        for holder in &mut self.holders {
+            if let Some(conn) = holder.reach(now, &self.greeting, net) {
+                RecorderMessage::Save { manifest: self.manifest.clone(), from }.send(conn, net);
+            }
+        }
+    }
+
+    fn complain(&mut self, relay: RelayId, why: String) {
+        if !self.troubles.contains(&why) && self.troubles.len() < MAX_TROUBLES {
+            self.troubles.push(why.clone());
+            self.outputs.push(Output::NotSaving { relay, why });
+        }
+    }
+
+    fn abandon(&mut self, relay: RelayId, why: &str) {
+        self.abandoned = true;
+        self.spool.give_up(Frame::MAX);
+        self.complain(relay, why.into());
+    }
+}
+
+impl Machine for Uploader {
+    fn handle(&mut self, now: Time, conn: ConnId, event: Event<'_>, _: &mut dyn Net) {
+        let Some(holder) = self.holders.iter_mut().find(|holder| holder.conn == Some(conn)) else {
+            return;
+        };
+        holder.heard = now;
+        let relay = holder.relay;
+        let note = match event {
+            Event::Closed => {
+                (holder.conn, holder.holding) = (None, None);
+                return;
+            }
+            Event::Message(Message::Refused(refusal)) => {
+                return self.complain(relay, refusal.detail);
+            }
+            Event::Message(Message::Recording(note)) => *note,
+            _ => return,
+        };
+        match note {
+            RecorderMessage::Holding(holding)
+                if holding.held.end() > self.spool.end() && !self.abandoned =>
+            {
+                self.abandon(relay, "another take of this number has been recorded");
+            }
+            RecorderMessage::Holding(holding) if holding.relay == relay => {
+                holder.on_holding(now, holding);
+                self.count_saved();
+            }
+            RecorderMessage::Alive { refusal } => {
+                holder.refusing = refusal.is_some();
+                refusal.into_iter().for_each(|why| self.complain(relay, why));
+            }
+            RecorderMessage::Manifest { manifest } if manifest.deleted => {
+                self.abandon(relay, "the recording has been deleted");
+            }
+            _ => {}
+        }
+    }
+
+    fn wake(&mut self, now: Time, net: &mut dyn Net) {
+        if now >= self.deadline() {
+            self.enforce_limit(now);
+            self.tell(now, net);
+        }
+    }
+
+    fn deadline(&self) -> Time {
+        if self.is_done() { Time::NEVER } else { self.told + TELL_EVERY }
+    }
+}

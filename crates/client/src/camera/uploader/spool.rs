@@ -1,0 +1,201 @@
+//! The frames that a camera keeps: those that are unsaved, those that their chains need, and as many
+//! saved ones as there is then room for.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::recording::{FrameSet, Intake, MAX_KEPT_BYTES, RecordedFrame, Unfinished};
+use panorelay_proto::take::Take;
+use panorelay_proto::unit::{Frame, Unit};
+
+/// The longest that a camera keeps an unsaved frame.
+pub const MAX_UNSAVED: TimeDelta = TimeDelta::ms(60_000);
+/// What a unit takes besides its bytes, so that tiny ones are bounded too.
+const UNIT_OVERHEAD_BYTES: usize = 128;
+
+#[derive(Debug)]
+struct Kept {
+    whole: RecordedFrame,
+    captured: Time,
+    /// For each unit, the keyframe that starts its chain; and the oldest of those.
+    roots: Vec<Frame>,
+    needs_from: Frame,
+    /// For each unit, when it was last given to a home.
+    sent: Vec<Time>,
+}
+
+impl Kept {
+    fn bytes(&self) -> usize {
+        self.whole.bytes() + self.whole.units.len() * UNIT_OVERHEAD_BYTES
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Spool {
+    intake: Intake,
+    kept: BTreeMap<Frame, Kept>,
+    bytes: usize,
+    /// No frame that is unsaved or yet to come needs one below this.
+    floor: Frame,
+    /// Every whole frame so far, and those of them that are neither saved nor given up.
+    captured: FrameSet,
+    unsaved: FrameSet,
+}
+
+impl Spool {
+    pub fn new(take: &Take) -> Self {
+        let (kept, captured, unsaved) = Default::default();
+        Self { intake: Intake::new(take), kept, bytes: 0, floor: 0, captured, unsaved }
+    }
+
+    /// One more than the newest frame.
+    pub fn end(&self) -> Frame {
+        self.captured.end()
+    }
+
+    /// The oldest frame that saving has a use for.
+    pub fn oldest_needed(&self) -> Frame {
+        self.oldest_from(self.floor)
+    }
+
+    /// Those of `frames` that it has.
+    pub fn among(&self, frames: &FrameSet) -> FrameSet {
+        frames.common(&self.captured).since(self.oldest_from(0))
+    }
+
+    pub fn oldest_unsaved(&self) -> Option<Frame> {
+        self.unsaved.first()
+    }
+
+    /// The age of the oldest unsaved frame.
+    pub fn lag(&self, now: Time) -> TimeDelta {
+        self.oldest_unsaved().map_or(TimeDelta::ZERO, |oldest| now - self.kept[&oldest].captured)
+    }
+
+    /// Takes in a unit that is being sent now. Each track's come in order.
+    pub fn push(&mut self, now: Time, unit: &Arc<Unit>) {
+        let is_new = unit.header.frame >= self.end();
+        let Some(whole) = is_new.then(|| self.intake.insert(Arc::clone(unit))).flatten() else {
+            return;
+        };
+        // A chain that leads out of what is kept is taken to need the take from its start.
+        let root = |(place, unit): (usize, &Arc<Unit>)| match unit.header.parent {
+            None => whole.frame,
+            Some(parent) => self.kept.get(&parent).map_or(0, |kept| kept.roots[place]),
+        };
+        let roots: Vec<_> = whole.units.iter().enumerate().map(root).collect();
+        let needs_from = roots.iter().copied().min().unwrap_or_default();
+        let (frame, sent) = (whole.frame, vec![now; roots.len()]);
+        self.intake.remove_below(frame, |_| false);
+        let kept = Kept { whole, captured: now, roots, needs_from, sent };
+        self.bytes += kept.bytes();
+        self.kept.insert(frame, kept);
+        self.captured.insert(frame);
+        self.unsaved.insert(frame);
+        while self.bytes > MAX_KEPT_BYTES && self.oldest_from(0) < self.oldest_needed() {
+            self.drop_below(self.oldest_from(0) + 1);
+        }
+    }
+
+    /// The promise itself. Given the frames that two relays have both synced, returns those that
+    /// are saved by it: they, and every frame back to the oldest keyframe of their chains.
+    pub fn settle(&mut self, synced_twice: &FrameSet) -> FrameSet {
+        let lacking = self.captured.without(synced_twice);
+        let has_chains = |&frame: &Frame| {
+            lacking.next_from(self.kept[&frame].needs_from).is_none_or(|lacks| lacks > frame)
+        };
+        let saved = self.unsaved.common(synced_twice).iter().filter(has_chains).collect();
+        self.unsaved = self.unsaved.without(&saved);
+        // Frames to come need no more than the newest does.
+        let waiting = self.kept.range(self.oldest_unsaved().unwrap_or(self.end().max(1) - 1)..);
+        self.floor = waiting.map(|(_, kept)| kept.needs_from).min().unwrap_or(0).max(self.floor);
+        saved
+    }
+
+    /// Where to cut, if it is over its limit: after the older half. Giving up frame by frame would
+    /// spend a thin uplink on frames about to be dropped, and leave no chain whole.
+    pub fn overflow(&self, now: Time) -> Option<Frame> {
+        let oldest = self.oldest_unsaved()?;
+        let over = self.lag(now) > MAX_UNSAVED || self.bytes > MAX_KEPT_BYTES;
+        over.then(|| oldest + (self.end() - oldest).div_ceil(2))
+    }
+
+    /// Drops the frames below `cut`. Returns the unsaved frames that can now never be saved.
+    pub fn give_up(&mut self, cut: Frame) -> FrameSet {
+        let doomed =
+            self.unsaved.iter().filter(|frame| self.kept[frame].needs_from < cut).collect();
+        self.unsaved = self.unsaved.without(&doomed);
+        self.drop_below(cut);
+        doomed
+    }
+
+    /// The units of `frames` that are not among `unfinished` and were last sent before `sent_before`,
+    /// in that order, until they have used up `room_bytes`. They count as sent now.
+    pub fn resend(
+        &mut self,
+        now: Time,
+        (frames, unfinished): (impl Iterator<Item = Frame>, &[Unfinished]),
+        sent_before: Time,
+        room_bytes: &mut usize,
+    ) -> Vec<Arc<Unit>> {
+        let mut units = Vec::new();
+        for frame in frames {
+            let Some(kept) = self.kept.get_mut(&frame) else { continue };
+            let begun = unfinished.iter().find(|begun| begun.frame == frame);
+            for (place, (unit, sent)) in kept.whole.units.iter().zip(&mut kept.sent).enumerate() {
+                if *room_bytes == 0 {
+                    return units;
+                }
+                if *sent <= sent_before && !begun.is_some_and(|begun| begun.has(place)) {
+                    *sent = now;
+                    *room_bytes = room_bytes.saturating_sub(unit.header.size as usize);
+                    units.push(Arc::clone(unit));
+                }
+            }
+        }
+        units
+    }
+
+    fn oldest_from(&self, first: Frame) -> Frame {
+        self.kept.range(first..).next().map_or(self.end(), |(&frame, _)| frame)
+    }
+
+    fn drop_below(&mut self, floor: Frame) {
+        while let Some(oldest) = self.kept.first_entry().filter(|kept| *kept.key() < floor) {
+            self.bytes -= oldest.remove().bytes();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use panorelay_proto::recording::is_recorded;
+    use panorelay_proto::sample;
+    use panorelay_proto::unit::Header;
+
+    use super::*;
+
+    /// Adds a frame of just under a hundredth of the limit, which needs no other.
+    fn push(spool: &mut Spool, take: &Take, frame: Frame) {
+        let tracks: Vec<_> = take.tracks().filter(|&track| is_recorded(track)).collect();
+        let size = (MAX_KEPT_BYTES / 100 / tracks.len() - UNIT_OVERHEAD_BYTES) as u32;
+        for track in tracks {
+            let header = Header { size, parent: None, ..sample::unit(track, frame).header };
+            spool.push(Time(0), &Arc::new(Unit::hollow(header)));
+        }
+    }
+
+    #[test]
+    fn saved_frames_are_kept_until_unsaved_ones_need_their_room() {
+        let take = sample::cache(0).take().clone();
+        let (mut spool, all) = (Spool::new(&take), FrameSet::from(0..1000));
+        (0..80).for_each(|frame| push(&mut spool, &take, frame));
+        spool.settle(&all);
+        assert_eq!(spool.among(&all), (0..80).into());
+        (80..170).for_each(|frame| push(&mut spool, &take, frame));
+        assert_eq!((spool.among(&all), spool.overflow(Time(0))), ((70..170).into(), None));
+        (170..190).for_each(|frame| push(&mut spool, &take, frame));
+        assert!(spool.overflow(Time(0)).is_some());
+    }
+}

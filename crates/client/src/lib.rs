@@ -1,0 +1,6 @@
+//! The viewer and the camera, as state machines without I/O.
+
+pub mod camera;
+mod dialer;
+pub mod playout;
+pub mod viewer;

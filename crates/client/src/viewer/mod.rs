@@ -1,0 +1,333 @@
+//! A viewer: an edge, a standby, and the playout that they feed.
+//!
+//! `seats` gets it admitted and keeps it supplied with two relays. `failover` decides which of the
+//! two to ask for media. Each is a `path`, and both feed one [`Playout`]. `shift` moves it to
+//! a lighter relay. When both have failed, `rejoin` dials afresh and `scouts` picks among those found.
+
+mod failover;
+mod path;
+mod rejoin;
+mod scouts;
+mod seats;
+mod shift;
+
+use std::net::SocketAddr;
+
+use panorelay_cc::Meter;
+use panorelay_proto::call::CallName;
+use panorelay_proto::machine::{ConnId, Event, Machine, Net};
+use panorelay_proto::member::RelayId;
+use panorelay_proto::prefetch::{prefetch, prefetch_room};
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::sphere::Gaze;
+use panorelay_proto::take::Take;
+use panorelay_proto::unit::Unit;
+use panorelay_proto::wire::{Datagram, Media, Message, Refusal};
+
+use self::path::Path;
+use self::seats::Seats;
+use self::shift::Shifting;
+use crate::playout::{Picture, Playout, Settings};
+
+/// How often it looks at the health of its paths, if nothing else wakes it.
+const REVIEW_EVERY: TimeDelta = TimeDelta::ms(25);
+/// Turn-to-sharp times are sent this often.
+const TURNS_EVERY: TimeDelta = TimeDelta::ms(5000);
+/// One packet seldom finishes more units than this.
+const USUAL_OUTPUTS: usize = 6;
+
+/// What a viewer is told when it starts.
+#[derive(Clone)]
+pub struct Config {
+    /// Addresses of any relays of the cluster. With several, it starts even if some are dead.
+    pub entries: Vec<SocketAddr>,
+    /// The call.
+    pub call: CallName,
+    /// What gives it the right to watch.
+    pub token: String,
+    /// The width and height of its viewport.
+    pub fov_deg: [u8; 2],
+    /// The most tiles that it can decode at once; 0 for no limit.
+    pub decoders: u8,
+    /// Whether it keeps a standby. Only tests of the judge go without.
+    pub standby: bool,
+    /// Should differ from viewer to viewer, so that they do not all retry at once.
+    pub seed: u64,
+}
+
+impl Config {
+    /// A viewer with a view of 90 degrees each way and a standby.
+    pub fn new(entries: Vec<SocketAddr>, call: CallName, token: String, seed: u64) -> Self {
+        Self { entries, call, token, fov_deg: [90, 90], decoders: 0, standby: true, seed }
+    }
+}
+
+/// What a viewer tells the program around it.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Output {
+    /// It has been admitted, and seated on this relay.
+    Admitted(RelayId),
+    /// Its media now comes from this relay.
+    Moved(RelayId),
+    /// This relay is now its standby.
+    Standby(RelayId),
+    /// It was not admitted. If the refusal has a time to retry, it tries again then.
+    Refused(Refusal),
+    /// It had been admitted, and a relay has now refused it.
+    Dropped(Refusal),
+    /// The call has no camera at the moment.
+    Waiting,
+    /// The camera has finished. A later take would still be shown.
+    Ended,
+    /// A take begins.
+    Take(Take),
+    /// A unit arrived whole, with a good checksum.
+    Unit(Unit),
+    /// A frame is shown now.
+    Picture(Picture),
+}
+
+/// One watcher of one call.
+pub struct Viewer {
+    playout: Playout,
+    seats: Seats,
+    /// The edge, then the standby, and for a moment scouts if both seem to have failed.
+    paths: Vec<Path>,
+    shifting: Option<Shifting>,
+    /// Counts the times that it has turned to a relay.
+    starts: u32,
+    meter: Meter,
+    /// When anything last came, on any connection.
+    heard: Time,
+    shown_at: Option<Time>,
+    /// What it last said about the camera's absence, so that it does not repeat itself.
+    notice: Option<Output>,
+    turns_ms: Vec<u16>,
+    turns_sent: Time,
+    review_at: Time,
+    outputs: Vec<Output>,
+}
+
+impl Viewer {
+    /// A viewer that dials when first woken.
+    pub fn new(now: Time, config: Config) -> Self {
+        let Config { fov_deg, decoders, .. } = config;
+        Self {
+            playout: Playout::new(Settings { fov_deg, decoders, ..Settings::default() }),
+            seats: Seats::new(now, config),
+            paths: Vec::new(),
+            shifting: None,
+            starts: 0,
+            meter: Meter::default(),
+            heard: now,
+            shown_at: None,
+            notice: None,
+            turns_ms: Vec::new(),
+            turns_sent: now,
+            review_at: now,
+            outputs: Vec::new(),
+        }
+    }
+
+    /// Takes a sample of the head. Its report leaves at the next wake, which is due at once.
+    pub fn look(&mut self, now: Time, gaze: Gaze) {
+        self.playout.look(now, gaze);
+        self.paths.iter_mut().for_each(|path| path.on_look(now));
+    }
+
+    /// Notes how long a turn took to become sharp, for the relay's metrics.
+    pub fn turned(&mut self, sharp_after: TimeDelta) {
+        if self.turns_ms.len() < Message::MAX_TURNS {
+            self.turns_ms.push(sharp_after.as_ms().min(9999.0) as u16);
+        }
+    }
+
+    /// Closes its connections, for good.
+    pub fn leave(&mut self, net: &mut dyn Net) {
+        self.paths.drain(..).for_each(|path| net.close(path.conn));
+        self.give_up_shift(net);
+        self.seats.dialer.shut(net);
+        self.review_at = Time::NEVER;
+    }
+
+    /// The link's rate, as it sees it.
+    pub fn rate(&self) -> Rate {
+        self.meter.rate()
+    }
+
+    /// What has happened since this was last called.
+    pub fn outputs(&mut self) -> impl Iterator<Item = Output> + '_ {
+        self.outputs.drain(..)
+    }
+
+    fn has_left(&self) -> bool {
+        self.review_at == Time::NEVER
+    }
+
+    fn frame_interval(&self) -> TimeDelta {
+        self.playout.take().map_or(TimeDelta::ZERO, Take::frame_interval)
+    }
+
+    fn on_path_event(&mut self, now: Time, index: usize, event: Event<'_>, net: &mut dyn Net) {
+        match event {
+            Event::Opened => self.paths[index].on_opened(now),
+            Event::Closed => self.lose(now, index, net),
+            Event::Message(message) => self.on_message(now, index, message, net),
+            Event::Datagram(Datagram::Media(media)) => self.on_media(now, index, &media, net),
+            Event::Datagram(Datagram::Heartbeat(heartbeat)) => {
+                self.seats.on_rtt(now, now - heartbeat.answers);
+                self.paths[index].on_heartbeat(now, heartbeat);
+            }
+            Event::Datagram(_) => {}
+        }
+    }
+
+    fn on_message(&mut self, now: Time, index: usize, message: Message, net: &mut dyn Net) {
+        let path = &mut self.paths[index];
+        match message {
+            Message::Welcome { relay } => self.on_welcome(now, index, relay),
+            Message::Take(take) => {
+                path.on_camera(now, true);
+                self.begin(take);
+            }
+            Message::Waiting | Message::Ended => {
+                path.on_camera(now, false);
+                if message == Message::Ended {
+                    self.notify(Output::Ended);
+                } else if self.paths.iter().all(|path| !path.has_camera) {
+                    self.notify(Output::Waiting);
+                }
+            }
+            Message::Leave => path.on_leave(now),
+            Message::Detour { ms } => path.on_detour(ms),
+            Message::Shift(shift) => self.begin_shift(now, index, &shift, net),
+            Message::Ticket { ticket } => self.seats.ticket = Some(ticket),
+            // Its ticket was no longer good, and it has been admitted afresh.
+            Message::Seats { places, ticket, .. } if path.welcomed.is_none() && index == 0 => {
+                self.take_seats(now, &places, ticket, net);
+            }
+            Message::Seats { places, ticket, .. } => {
+                self.seats.ticket = Some(ticket);
+                self.on_spare_seat(now, places, net);
+            }
+            Message::Refused(refusal) => {
+                self.lose(now, index, net);
+                if self.paths.is_empty() {
+                    self.on_refused(now, refusal, net);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// A relay has said which it is, and that may be another than was expected there.
+    fn on_welcome(&mut self, now: Time, index: usize, relay: RelayId) {
+        let path = &mut self.paths[index];
+        path.on_welcome(now);
+        let is_news = std::mem::replace(&mut path.relay, relay) != relay;
+        match index {
+            0 if is_news => self.outputs.push(Output::Moved(relay)),
+            1 if is_news => self.outputs.push(Output::Standby(relay)),
+            _ => {}
+        }
+    }
+
+    fn on_media(&mut self, now: Time, index: usize, media: &Media<'_>, net: &mut dyn Net) {
+        // Media may overtake the message that declares its take. Unacknowledged, it comes again.
+        let take = self.playout.take().map(|take| take.id);
+        if media.fragments.iter().any(|fragment| Some(fragment.header.take) > take) {
+            return;
+        }
+        self.meter.on_packet(now, media.encoded_len());
+        self.paths[index].on_media(now, media);
+        if let [edge, standby, ..] = &mut self.paths[..]
+            && !edge.has_started()
+            && !standby.is_asked()
+        {
+            // The new edge's answer is queued behind this, or has overflowed.
+            edge.heard = now;
+        }
+        for fragment in &media.fragments {
+            match self.playout.on_fragment(now, fragment) {
+                Ok(unit) => self.outputs.extend(unit.map(Output::Unit)),
+                Err(_) => return self.lose(now, index, net),
+            }
+        }
+    }
+
+    fn begin(&mut self, take: Take) {
+        if take.is_valid() && self.playout.take().is_none_or(|current| current.id < take.id) {
+            self.notice = None;
+            self.outputs.push(Output::Take(take.clone()));
+            self.playout.begin(take);
+        }
+    }
+
+    fn notify(&mut self, notice: Output) {
+        if self.notice != Some(Output::Ended) && self.notice.as_ref() != Some(&notice) {
+            self.notice = Some(notice.clone());
+            self.outputs.push(notice);
+        }
+    }
+
+    fn send_turns(&mut self, now: Time, net: &mut dyn Net) {
+        let due = !self.turns_ms.is_empty() && now - self.turns_sent >= TURNS_EVERY;
+        if let Some(edge) = self.paths.first().filter(|_| due) {
+            self.turns_sent = now;
+            net.send(edge.conn, Message::Turns { sharp_ms: std::mem::take(&mut self.turns_ms) });
+        }
+    }
+}
+
+impl Machine for Viewer {
+    fn handle(&mut self, now: Time, conn: ConnId, event: Event<'_>, net: &mut dyn Net) {
+        self.heard = now;
+        if let Some(index) = self.paths.iter().position(|path| path.conn == conn) {
+            self.on_path_event(now, index, event, net);
+        } else if self.shifting.as_ref().is_some_and(|it| it.path.conn == conn) {
+            self.on_shift_event(now, event, net);
+        } else if self.seats.dialer.owns(conn) {
+            self.on_dialer_event(now, conn, event, net);
+        }
+    }
+
+    fn wake(&mut self, now: Time, net: &mut dyn Net) {
+        if self.has_left() {
+            return;
+        }
+        self.review_at = now + REVIEW_EVERY;
+        if let Some(picture) = self.playout.poll(now) {
+            self.shown_at = Some(now);
+            self.seats.rejoining.on_picture();
+            self.notice.take_if(|notice| *notice == Output::Waiting);
+            self.outputs.push(Output::Picture(picture));
+        }
+        self.note_outage(now);
+        self.shift(now, net);
+        self.choose_edge(now, net);
+        self.keep_seats(now, net);
+        self.send_turns(now, net);
+        self.paths.first().into_iter().for_each(|edge| self.playout.set_detour(edge.detour));
+        let paths = self.paths.iter_mut().chain(self.shifting.as_mut().map(|it| &mut it.path));
+        paths.for_each(|path| path.report(now, &self.playout, self.meter.rate(), net));
+    }
+
+    fn deadline(&self) -> Time {
+        if self.has_left() {
+            return Time::NEVER;
+        }
+        let own = self.review_at.min(self.playout.deadline()).min(self.seats.dialer.deadline());
+        let paths = self.paths.iter().chain(self.shifting.as_ref().map(|it| &it.path));
+        paths.map(Path::deadline).fold(own, Time::min)
+    }
+
+    fn prefetch(&self) {
+        prefetch(&self.paths[..]);
+        prefetch_room(&self.outputs, USUAL_OUTPUTS);
+        self.playout.prefetch();
+        self.paths.first().into_iter().for_each(Path::prefetch);
+    }
+}
+
+#[cfg(test)]
+mod tests;

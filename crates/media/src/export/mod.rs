@@ -1,0 +1,168 @@
+//! A recording as one equirectangular MP4: H.264 and AAC, marked as spherical.
+//!
+//! No ordinary player joins tiles, so they are decoded, stitched and encoded again by ffmpeg.
+
+mod spherical;
+mod stitcher;
+
+use std::fs::File;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+
+use panorelay_proto::sphere::Projection;
+use panorelay_proto::take::Take;
+use panorelay_proto::unit::{Frame, Track, Unit};
+use tempfile::TempDir;
+
+use self::stitcher::{Stitcher, whole_size};
+use crate::ffmpeg::Ffmpeg;
+use crate::{Error, Picture, Size, sound};
+
+/// x264's settings: a second encoding that adds no visible loss, at about real time for 4K.
+const QUALITY: [&str; 6] = ["-c:v", "libx264", "-preset", "veryfast", "-crf", "17"];
+const BT709: [&str; 6] =
+    ["-colorspace", "bt709", "-color_primaries", "bt709", "-color_trc", "bt709"];
+/// A longer gap in a take is cut short, so that an hour's outage is not an hour of one picture.
+const MAX_GAP_S: f64 = 10.0;
+
+/// What an export wrote.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Exported {
+    /// The picture's size.
+    pub size: Size,
+    /// Frames a second.
+    pub fps: f64,
+    /// How many frames.
+    pub frames: u64,
+    /// How many frames the recording lacks between those that it has. The one before stands in.
+    pub missing: u64,
+    /// Whether it has sound.
+    pub sound: bool,
+}
+
+/// The take being written.
+struct Part {
+    fps: f64,
+    stitcher: Stitcher,
+    sound: sound::Decoder,
+    /// The last frame shown, and the time in the file at which the take's frame 0 would be.
+    shown: Option<(Frame, f64)>,
+}
+
+/// An MP4 being written. Nothing appears under its name until it is whole.
+pub struct Export {
+    path: PathBuf,
+    ffmpeg: Ffmpeg,
+    sound: File,
+    scratch: TempDir,
+    picture: Picture,
+    part: Option<Part>,
+    /// How much of the file's time is accounted for, in seconds.
+    length_s: f64,
+    written: Exported,
+}
+
+impl Export {
+    /// Whether ffmpeg is there. Worth knowing before a long recording is fetched.
+    pub fn check() -> Result<(), Error> {
+        Ffmpeg::spawn(Ffmpeg::command().arg("-version").stdout(Stdio::null()))?.wait()
+    }
+
+    /// Starts a file with the largest size and the highest frame rate among `takes`.
+    pub fn create(path: &Path, takes: &[Take]) -> Result<Self, Error> {
+        let mut width = 0;
+        for take in takes {
+            let faces = if take.layout.projection == Projection::Eac { 3 } else { 4 };
+            width = width.max((whole_size(take)?.width * 4 / faces).next_multiple_of(8));
+        }
+        let fps = takes.iter().map(|take| take.fps).reduce(f64::max).ok_or(Error::NothingSaved)?;
+        let (size, sound) =
+            (Size { width, height: width / 2 }, takes.iter().any(|take| take.sound));
+        let beside = path.parent().unwrap_or(Path::new("."));
+        let scratch = tempfile::Builder::new().prefix(".panorelay-export").tempdir_in(beside)?;
+        let mut command = Ffmpeg::command();
+        command.args(["-f", "rawvideo", "-pix_fmt", "yuv420p", "-s", &size.to_string()]);
+        command.args(["-framerate", &fps.to_string(), "-i", "pipe:0"]).args(QUALITY).args(BT709);
+        Ok(Self {
+            path: path.into(),
+            ffmpeg: Ffmpeg::spawn(
+                command.arg(scratch.path().join("picture.mp4")).stdin(Stdio::piped()),
+            )?,
+            sound: File::create(scratch.path().join("sound.raw"))?,
+            scratch,
+            picture: Picture::new(size),
+            part: None,
+            length_s: 0.0,
+            written: Exported { size, fps, frames: 0, missing: 0, sound },
+        })
+    }
+
+    /// Begins the next take, straight after the last.
+    pub fn begin(&mut self, take: &Take) -> Result<(), Error> {
+        let stitcher = Stitcher::new(take, self.written.size)?;
+        self.part =
+            Some(Part { fps: take.fps, stitcher, sound: sound::Decoder::new(), shown: None });
+        Ok(())
+    }
+
+    /// Adds whatever units the recording has of one frame of that take. Frames must come in order.
+    pub fn push<'a>(&mut self, units: impl IntoIterator<Item = &'a Unit>) -> Result<(), Error> {
+        let units: Vec<_> = units.into_iter().collect();
+        let (Some(part), Some(first)) = (&mut self.part, units.first()) else { return Ok(()) };
+        let (frame, fps) = (first.header.frame, part.fps);
+        let mut picture = Picture::new(self.written.size);
+        if !part.stitcher.stitch(&units, &mut picture)? {
+            return Ok(());
+        }
+        let into_take_s = f64::from(frame) / fps;
+        let origin_s = match part.shown {
+            None => self.length_s - into_take_s,
+            Some((last, origin_s)) => {
+                self.written.missing += u64::from(frame.saturating_sub(last + 1));
+                origin_s.min(self.length_s + MAX_GAP_S - into_take_s)
+            }
+        };
+        part.shown = Some((frame, origin_s));
+        if let Some(unit) = units.iter().find(|unit| unit.header.track == Track::SOUND) {
+            part.sound.write(&unit.bytes, origin_s, &self.sound)?;
+        }
+        self.show_until(origin_s + into_take_s)?;
+        self.picture = picture;
+        self.show_until(origin_s + into_take_s + 1.0 / fps)
+    }
+
+    /// Repeats the present picture up to a time in the file.
+    fn show_until(&mut self, time_s: f64) -> Result<(), Error> {
+        self.length_s = time_s;
+        while (self.written.frames as f64 + 0.5) / self.written.fps < time_s {
+            if let Err(error) = self.ffmpeg.stdin().expect("piped").write_all(self.picture.bytes())
+            {
+                return self.ffmpeg.wait().and(Err(error.into()));
+            }
+            self.written.frames += 1;
+        }
+        Ok(())
+    }
+
+    /// Joins picture and sound, and gives the file its name.
+    pub fn finish(mut self) -> Result<Exported, Error> {
+        if self.written.frames == 0 {
+            return Err(Error::NothingSaved);
+        }
+        self.ffmpeg.wait()?;
+        let scratch = self.scratch.path();
+        let mut whole = scratch.join("picture.mp4");
+        if self.written.sound {
+            self.sound.set_len(sound::raw_offset(self.length_s))?;
+            let mut command = Ffmpeg::command();
+            command.arg("-i").arg(&whole).args(["-f", "f32le", "-ar", "48000", "-ac", "2", "-i"]);
+            command.arg(scratch.join("sound.raw")).args(["-c:v", "copy", "-c:a", "aac"]);
+            whole = scratch.join("whole.mp4");
+            Ffmpeg::spawn(command.arg(&whole))?.wait()?;
+        }
+        spherical::mark(&mut File::options().read(true).write(true).open(&whole)?)?;
+        std::fs::rename(whole, self.path)?;
+        Ok(self.written)
+    }
+}

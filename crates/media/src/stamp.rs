@@ -1,0 +1,39 @@
+//! A frame number and a level, burned into a tile so that tests can read them from a screen.
+//!
+//! The middle half of the tile, each way, is four rows of four squares: bit 0 at the top left,
+//! white for 1. Bits 0 to 11 are the frame modulo 4096. Bits 12 and 13 are 0 in the base, and 1 to
+//! 3 from the low level to the top. Bit 14 is always white and bit 15 always black.
+
+use panorelay_proto::unit::{Frame, Level};
+
+use crate::Picture;
+
+const SHADES: [u8; 2] = [16, 235];
+const NO_COLOUR: u8 = 128;
+
+/// Stamps a tile at a level, or its cell of the base.
+pub(crate) fn burn(picture: &mut Picture, frame: Frame, level: Option<Level>) {
+    let bits = (frame % 4096) | level.map_or(0, |level| level as u32 + 1) << 12 | 1 << 14;
+    let size = picture.size();
+    for (plane, samples) in picture.planes_mut().into_iter().enumerate() {
+        let size = size.of_plane(plane);
+        let span = |square: usize, of: usize| (square + 2) * of / 8..(square + 3) * of / 8;
+        for bit in 0..16 {
+            let shade = if plane == 0 { SHADES[(bits >> bit) as usize & 1] } else { NO_COLOUR };
+            for row in span(bit / 4, size.height) {
+                samples[row * size.width..][span(bit % 4, size.width)].fill(shade);
+            }
+        }
+    }
+}
+
+/// The frame, modulo 4096, and the level that a tile is stamped with; no level for the base.
+pub fn read(picture: &Picture) -> (Frame, Option<Level>) {
+    let size = picture.size();
+    let centre = |square: usize, of: usize| (2 * square + 5) * of / 16;
+    let bits = (0..14).fold(0, |bits, bit| {
+        let pixel = centre(bit / 4, size.height) * size.width + centre(bit % 4, size.width);
+        bits | u32::from(picture.planes()[0][pixel] > 128) << bit
+    });
+    (bits % 4096, (bits >> 12).checked_sub(1).map(|level| Level::ALL[level as usize]))
+}

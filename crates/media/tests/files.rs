@@ -1,0 +1,155 @@
+//! From a file, through units, to an MP4: judged by ffmpeg against the file.
+
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+
+use panorelay_media::{Advance, Encoder, Export, Exported, Format, Input, Picture, Size, Source};
+use panorelay_proto::quantity::Time;
+use panorelay_proto::sphere::{Layout, Projection};
+use panorelay_proto::take::Take;
+use panorelay_proto::unit::{TakeId, Unit};
+
+const SIZE: Size = Size { width: 768, height: 384 };
+const ERP: Layout = Layout { projection: Projection::Erp, columns: 4, rows: 2 };
+const CUBE: Layout = Layout { projection: Projection::Eac, columns: 6, rows: 4 };
+
+fn ffmpeg(before: &str, file: &Path, after: &str) -> Vec<u8> {
+    let mut command = Command::new("ffmpeg");
+    command.args(["-v", "error", "-xerror"]).args(before.split_whitespace());
+    let output = command.arg(file).args(after.split_whitespace()).output().unwrap();
+    assert_eq!((output.status.success(), &*String::from_utf8_lossy(&output.stderr)), (true, ""));
+    output.stdout
+}
+
+/// Two seconds of a pattern that turns, with a tone on the left from 1.0 s to 1.2 s.
+fn footage(dir: &Path, fps: &str) -> String {
+    let path = dir.join("input.mkv");
+    let picture = format!("-f lavfi -i testsrc2=s={SIZE}:r={fps}:d=2,gblur=sigma=2,scroll=h=0.01");
+    let sound = "-f lavfi -i aevalsrc='between(t,1,1.2)*sin(2000*t)/2|0':s=44100:d=2";
+    ffmpeg(&format!("{picture} {sound} -crf 10 -c:a flac"), &path, "");
+    path.to_str().unwrap().into()
+}
+
+fn encode(name: &str, layout: Layout, width: usize) -> (Take, Vec<Vec<Unit>>) {
+    let mut input = Input::open(name, &[], None, Duration::from_secs(120)).unwrap();
+    let format = Format { layout, width, fps: input.fps(), top_rate: None };
+    let mut encoder = Encoder::new(TakeId(1), &format, &mut input, false).unwrap();
+    let mut frames = Vec::new();
+    loop {
+        match input.advance().unwrap() {
+            Advance::Frame => frames.push(encoder.encode(&input, Time(0), 16).unwrap()),
+            Advance::Stalled => {}
+            Advance::Ended => return (encoder.take().clone(), frames),
+        }
+    }
+}
+
+fn export(path: &Path, takes: &[(Take, Vec<Vec<Unit>>)]) -> Exported {
+    let declared: Vec<_> = takes.iter().map(|(take, _)| take.clone()).collect();
+    let mut export = Export::create(path, &declared).unwrap();
+    for (take, frames) in takes {
+        export.begin(take).unwrap();
+        frames.iter().for_each(|units| export.push(units).unwrap());
+    }
+    export.finish().unwrap()
+}
+
+fn pictures(file: &Path) -> Vec<Picture> {
+    let bytes = ffmpeg("-i", file, "-f rawvideo -pix_fmt yuv420p -");
+    let picture = |bytes| {
+        let mut picture = Picture::new(SIZE);
+        picture.bytes_mut().copy_from_slice(bytes);
+        picture
+    };
+    bytes.chunks(SIZE.area() * 3 / 2).map(picture).collect()
+}
+
+/// Which frame of the input each exported frame shows.
+fn matches(input: &str, exported: &Path) -> Vec<usize> {
+    let originals = pictures(input.as_ref());
+    let best = |picture: Picture| {
+        let scores = originals.iter().map(|original| picture.psnr(original)).enumerate();
+        let (frame, psnr) = scores.max_by(|a, b| a.1.total_cmp(&b.1)).unwrap();
+        assert!(psnr > 28.0, "frame {frame} has only {psnr} dB");
+        frame
+    };
+    pictures(exported).into_iter().map(best).collect()
+}
+
+/// In milliseconds, when each tone starts on the left. The right must be quiet.
+fn tones(file: &Path) -> Vec<usize> {
+    let bytes = ffmpeg("-i", file, "-f f32le -ar 48000 -");
+    let samples: Vec<_> =
+        bytes.as_chunks().0.iter().map(|it| f32::from_le_bytes(*it).abs()).collect();
+    assert!(samples.iter().skip(1).step_by(2).all(|&right| right < 0.15));
+    let loud = (0..samples.len() / 2).filter(|at| samples[2 * at] > 0.3).map(|at| at / 48);
+    loud.collect::<Vec<_>>().chunk_by(|a, b| b - a < 50).map(|tone| tone[0]).collect()
+}
+
+#[test]
+fn an_export_shows_every_frame_of_the_input_with_its_sound_in_step() {
+    for (layout, fps, count) in [(ERP, "30000/1001", 60), (CUBE, "25", 50), (ERP, "60", 120)] {
+        let dir = tempfile::tempdir().unwrap();
+        let (input, mp4) = (footage(dir.path(), fps), dir.path().join("out.mp4"));
+        let exported = export(&mp4, &[encode(&input, layout, SIZE.width)]);
+        assert_eq!((exported.size, exported.missing), (SIZE, 0));
+        assert_eq!(matches(&input, &mp4), (0..count).collect::<Vec<_>>());
+        assert!(matches!(tones(&mp4)[..], [995..=1015]), "{:?}", tones(&mp4));
+        assert_eq!(dir.path().read_dir().unwrap().count(), 2, "nothing is left behind");
+    }
+}
+
+#[test]
+fn a_gap_holds_the_last_picture_and_a_smaller_take_follows_at_the_same_size() {
+    let dir = tempfile::tempdir().unwrap();
+    let (input, mp4) = (footage(dir.path(), "25"), dir.path().join("out.mp4"));
+    let (take, mut frames) = encode(&input, ERP, SIZE.width);
+    // Frames 11 to 20 were never saved: only the ancestors of later ones are there.
+    for frame in (11..21).rev() {
+        let (lost, later) = frames[frame..].split_first_mut().unwrap();
+        let child_of = |unit: &Unit, it: &Unit| {
+            (it.header.track, it.header.parent) == (unit.header.track, Some(frame as u32))
+        };
+        lost.retain(|unit| later.iter().flatten().any(|it| child_of(unit, it)));
+    }
+    let exported = export(&mp4, &[(take, frames), encode(&input, ERP, 576)]);
+    assert_eq!((exported.frames, exported.missing), (100, 10));
+    let expected: Vec<_> = (0..11).chain([10; 10]).chain(21..50).chain(0..50).collect();
+    assert_eq!(matches(&input, &mp4), expected);
+    assert!(matches!(tones(&mp4)[..], [995..=1015, 2995..=3015]), "{:?}", tones(&mp4));
+}
+
+#[test]
+fn a_file_that_is_named_like_a_stream_is_not_taken_for_one() {
+    // Only a relative name can begin like a scheme, and a test's own folder is its crate's.
+    let dir = tempfile::Builder::new().prefix("rtsp-").tempdir_in(".").unwrap();
+    let name = footage(dir.path().file_name().unwrap().as_ref(), "30");
+    assert!(!Input::open(&name, &[], None, Duration::from_secs(120)).unwrap().is_live());
+}
+
+#[test]
+fn a_picture_with_an_odd_number_of_bytes_is_read() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("odd.mkv");
+    ffmpeg("-f lavfi -i testsrc=s=769x385:r=10:d=1 -c:v ffv1", &path, "");
+    assert_eq!(encode(path.to_str().unwrap(), ERP, SIZE.width).1.len(), 10);
+}
+
+#[test]
+fn an_input_that_fails_part_way_is_not_named_since_its_address_may_hold_a_password() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("password.avi");
+    ffmpeg("-f lavfi -i testsrc=s=768x384:r=10:d=3 -c:v mjpeg", &path, "");
+    let file = std::fs::File::options().write(true).open(&path).unwrap();
+    file.set_len(file.metadata().unwrap().len() / 2).unwrap();
+    let (name, strict) = (path.to_str().unwrap(), ["-xerror".into()]);
+    let mut input = Input::open(name, &strict, None, Duration::from_secs(120)).unwrap();
+    let error = loop {
+        match input.advance() {
+            Ok(advance) => assert_ne!(advance, Advance::Ended),
+            Err(error) => break error.to_string(),
+        }
+    };
+    assert!(error.starts_with("ffmpeg failed") && !error.contains("password"), "{error}");
+}

@@ -1,0 +1,25 @@
+//! What every party agrees on: units, identifiers, the sphere, tokens and the wire formats.
+//!
+//! This crate and the four on top of it (`cc`, `client`, `recorder` and `relay`) do no I/O: time and
+//! messages go in, messages and deadlines come out. So the same code runs in a relay process, in a
+//! browser and in the simulator. `ARCHITECTURE.md` follows one unit through them.
+
+pub mod access;
+pub mod cache;
+pub mod call;
+pub mod keyframes;
+pub mod load;
+pub mod machine;
+pub mod member;
+pub mod placement;
+pub mod prefetch;
+pub mod quantity;
+pub mod recording;
+#[doc(hidden)]
+pub mod sample;
+pub mod sphere;
+pub mod take;
+pub mod unit;
+pub mod visibility;
+pub mod windowed_min;
+pub mod wire;

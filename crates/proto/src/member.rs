@@ -1,0 +1,126 @@
+//! The relays of a cluster, and how to reach them.
+
+use std::fmt;
+use std::net::{IpAddr, SocketAddr};
+
+use serde::{Deserialize, Serialize};
+
+use crate::quantity::Rate;
+
+/// A relay's number. It outlives restarts, because recordings name their holders by it.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct RelayId(pub u32);
+
+impl fmt::Display for RelayId {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(out)
+    }
+}
+
+/// One relay, as the member list describes it. Being listed does not mean being alive.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// Its number.
+    pub id: RelayId,
+    /// Where cameras, viewers and other relays reach it.
+    pub host: IpAddr,
+    /// The UDP port of each of its shards.
+    pub ports: Vec<u16>,
+    /// The UDP port of its recorder.
+    #[serde(default)]
+    pub recorder_port: u16,
+    /// Its egress limit, traffic to other relays included.
+    pub capacity: Rate,
+    /// Relays that may fail together share a zone.
+    #[serde(default)]
+    pub zone: String,
+    /// Relays that are near each other share a region. Cameras and viewers are kept in the one at
+    /// which they knock.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub region: String,
+    /// Whether it is sending its cameras and viewers away.
+    #[serde(default)]
+    pub draining: bool,
+    /// What a browser needs besides.
+    #[serde(default)]
+    pub web: Option<Web>,
+}
+
+impl Member {
+    /// The most shards in one relay.
+    pub const MAX_SHARDS: usize = 256;
+
+    /// A relay in no particular place, which serves no browsers. Its recorder follows its shards.
+    pub fn new(id: RelayId, host: IpAddr, ports: Vec<u16>, capacity: Rate) -> Self {
+        let recorder_port = ports.last().map_or(0, |last| last.wrapping_add(1));
+        let (zone, region) = Default::default();
+        Self { id, host, ports, recorder_port, capacity, zone, region, draining: false, web: None }
+    }
+
+    /// Whether its record can be used. One that comes from a file or the network may be anything.
+    pub fn is_valid(&self) -> bool {
+        (1..=Self::MAX_SHARDS).contains(&self.ports.len())
+            && (Rate::ZERO..=Rate::UNLIMITED).contains(&self.capacity)
+    }
+
+    /// Whether it is listed only in case it still serves someone: it has left etcd.
+    pub fn is_gone(&self) -> bool {
+        self.draining && self.capacity == Rate::ZERO
+    }
+
+    /// Where its recorder listens.
+    pub fn recorder(&self) -> SocketAddr {
+        SocketAddr::new(self.host, self.recorder_port)
+    }
+
+    /// One of its shards, counting round. It must have one.
+    pub fn place(&self, shard: usize) -> Endpoint {
+        let address = SocketAddr::new(self.host, self.ports[shard % self.ports.len()]);
+        Endpoint {
+            relay: self.id,
+            address,
+            recorder_port: self.recorder_port,
+            web: self.web.clone(),
+        }
+    }
+}
+
+/// What a browser needs to reach a relay.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Web {
+    /// The name on its certificate, to dial in place of its address.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub name: Option<String>,
+    /// The SHA-256 of its certificate in hexadecimal, if no authority has signed that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub certificate_hash: Option<String>,
+    /// The certificate's key in hexadecimal, likewise. Browsers pin by this, and others by the hash.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub public_key: Option<String>,
+    /// The TCP port of its page and its WebSocket fallback.
+    pub http_port: u16,
+}
+
+/// One shard of one relay: somewhere to connect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Endpoint {
+    /// The relay.
+    pub relay: RelayId,
+    /// The shard's UDP address.
+    pub address: SocketAddr,
+    /// The UDP port of the relay's recorder.
+    #[serde(default)]
+    pub recorder_port: u16,
+    /// What a browser needs besides.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub web: Option<Web>,
+}
+
+impl Endpoint {
+    /// Where the relay's recorder listens.
+    pub fn recorder(&self) -> SocketAddr {
+        SocketAddr::new(self.address.ip(), self.recorder_port)
+    }
+}

@@ -1,0 +1,138 @@
+//! What is known about one recorded take, apart from its frames.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use super::FrameSet;
+use crate::call::CallName;
+use crate::member::RelayId;
+use crate::take::Take;
+use crate::unit::{Frame, TakeId};
+
+/// More relays than will hold parts of one take in its life. It bounds a manifest's size.
+const MAX_HOLDERS: usize = 256;
+
+/// Names one recorded take.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Key {
+    /// Its call.
+    pub call: CallName,
+    /// Its number.
+    pub take: TakeId,
+}
+
+impl fmt::Display for Key {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{} take {}", self.call, self.take.0)
+    }
+}
+
+/// The relays that a camera is saving to. Of two pairs, the one with the higher turn is newer.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Pair {
+    /// Counts the camera's changes of pair.
+    pub turn: u32,
+    /// At most two.
+    pub relays: Vec<RelayId>,
+}
+
+/// Which frames of a take should exist, and who may have them.
+///
+/// Every field only grows, so copies [`merge`](Self::merge) in any order and a stale one does no
+/// harm. Relays that hold no frame keep it too, so that a take whose holders are all down is
+/// reported as unreachable and not as absent.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The call.
+    pub call: CallName,
+    /// What the camera declared.
+    pub take: Take,
+    /// The frames that the camera has counted as saved.
+    pub saved: FrameSet,
+    /// Every frame below this is in `saved` or never will be.
+    pub settled: Frame,
+    /// How many frames the take had when it ended.
+    pub ended: Option<Frame>,
+    /// Where frames from `settled` on were going.
+    pub pair: Pair,
+    /// Every relay that has ever held a frame.
+    pub holders: BTreeSet<RelayId>,
+    /// The tombstone: whoever learns of it erases the frames and keeps the manifest.
+    pub deleted: bool,
+}
+
+impl Manifest {
+    /// The manifest of a take that has just begun.
+    pub fn new(call: CallName, take: Take) -> Self {
+        Self {
+            call,
+            take,
+            saved: FrameSet::default(),
+            settled: 0,
+            ended: None,
+            pair: Pair::default(),
+            holders: BTreeSet::new(),
+            deleted: false,
+        }
+    }
+
+    /// The take's name.
+    pub fn key(&self) -> Key {
+        Key { call: self.call.clone(), take: self.take.id }
+    }
+
+    /// Whether it is within every limit. Checked wherever one arrives from the network or a disk.
+    pub fn is_valid(&self) -> bool {
+        self.take.is_valid() && self.pair.relays.len() <= 2 && self.holders.len() <= MAX_HOLDERS
+    }
+
+    /// Whether `saved` is final. A camera that comes back after its take was ended for it opens
+    /// the take again, by settling frames beyond the end.
+    pub fn is_closed(&self) -> bool {
+        self.ended == Some(self.settled)
+    }
+
+    /// Ends the take. Frames below `frames` that are not saved by now never will be.
+    pub fn close(&mut self, frames: Frame) {
+        self.settled = self.settled.max(frames);
+        self.ended = Some(self.settled);
+    }
+
+    /// Adds what another copy knows.
+    pub fn merge(&mut self, other: &Self) {
+        let mut saved = self.saved.clone();
+        saved.add(&other.saved);
+        if saved.run_count() <= FrameSet::MAX_RUNS {
+            self.saved = saved;
+        }
+        self.settled = self.settled.max(other.settled);
+        self.ended = self.ended.max(other.ended);
+        if other.pair > self.pair {
+            self.pair = other.pair.clone();
+        }
+        other.holders.iter().for_each(|&holder| self.add_holder(holder));
+        self.deleted |= other.deleted;
+    }
+
+    /// The nominal size of one recorded frame.
+    pub fn frame_bytes(&self) -> usize {
+        let Take { base_rate, level_rates: [.., top_rate], .. } = self.take;
+        (base_rate + top_rate).bytes_in(self.take.frame_interval())
+    }
+
+    /// Adds a relay to those that may hold frames of the take.
+    pub fn add_holder(&mut self, relay: RelayId) {
+        self.holders.insert(relay);
+        if self.holders.len() > MAX_HOLDERS {
+            self.holders.pop_last();
+        }
+    }
+
+    /// Whether it has news over `old` that cannot wait: anything but more frames saved.
+    pub fn is_urgent_after(&self, old: &Self) -> bool {
+        (self.ended, &self.pair, &self.holders, self.deleted)
+            != (old.ended, &old.pair, &old.holders, old.deleted)
+    }
+}

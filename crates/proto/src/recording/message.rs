@@ -1,0 +1,209 @@
+//! What is said to and by a recorder. `docs/recording.md` shows the conversations.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use super::{FrameSet, Key, Manifest, Unfinished};
+use crate::access::{Right, Ticket};
+use crate::call::CallName;
+use crate::machine::{ConnId, Net};
+use crate::member::{Member, RelayId};
+use crate::unit::Frame;
+use crate::wire::{Message, VERSION};
+
+/// One message about recordings.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "note", rename_all = "snake_case")]
+pub enum RecorderMessage {
+    /// The first message to a recorder. Each later request is checked against it.
+    Hello(RecorderHello),
+    /// A shard's answer to `Hello`.
+    Elsewhere {
+        /// Where its relay's recorder listens.
+        address: SocketAddr,
+    },
+
+    /// From a camera: keep this take, and tell me what you hold of it.
+    Save {
+        /// How far saving has come, and who the other holder is.
+        manifest: Manifest,
+        /// The oldest frame that an unsaved or future frame needs.
+        from: Frame,
+    },
+    /// Between recorders: merge this. The one that was dialled answers with `ReplicaStatus`, and goes on
+    /// telling of changes to both.
+    Manifest {
+        /// The sender's copy.
+        manifest: Manifest,
+    },
+    /// From an operator: erase this take for good. Answered by `ReplicaStatus`, until that says so.
+    Delete {
+        /// The take, as far as it is known.
+        manifest: Manifest,
+    },
+    /// From an operator: what is there? Answered by `Found` for each take, then by `Surveyed`.
+    Survey {
+        /// Of this call, or of all that the token may read.
+        call: Option<CallName>,
+        /// Whether to name the cluster's other relays.
+        members: bool,
+    },
+    /// From an operator. Answered by `Frame` or `Missing`, not always in the order asked.
+    Read {
+        /// The take.
+        key: Key,
+        /// The frame.
+        frame: Frame,
+    },
+
+    /// The [`Message::Piece`]s that follow make up one frame of this take.
+    Frame {
+        /// The take.
+        key: Key,
+    },
+    /// A frame that was asked for cannot be read, or one that was offered was not taken.
+    Missing {
+        /// The take.
+        key: Key,
+        /// The frame.
+        frame: Frame,
+    },
+    /// What a recorder has of a take.
+    Holding(ReplicaStatus),
+    /// Several times a second, from a recorder to cameras, to readers that it keeps waiting, and to
+    /// other recorders: those that it has dialled, and those that dialled it if it can hear them.
+    Alive {
+        /// Why it takes no frames at present, if it takes none.
+        refusal: Option<String>,
+    },
+    /// One take that a recorder knows of.
+    Found {
+        /// Its copy of the manifest.
+        manifest: Manifest,
+        /// The frames on its disk.
+        held: FrameSet,
+        /// Whether it is sure that they reach the end of what was saved to it.
+        has_tail: bool,
+    },
+    /// The end of a survey.
+    Surveyed {
+        /// Who answers.
+        relay: RelayId,
+        /// The member list, if it was asked for.
+        members: Vec<Member>,
+        /// Whether it has heard from another relay since it started. If not, its disk may be old.
+        in_touch: bool,
+    },
+}
+
+/// Who is calling.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecorderHello {
+    /// [`VERSION`].
+    pub version: u32,
+    /// What gives the rights. Empty will do for a cluster without keys.
+    #[serde(default)]
+    pub token: String,
+    /// The right that it comes with, which is checked at once. Later requests may need others.
+    pub right: Right,
+    /// In which call. None for what concerns no one call.
+    #[serde(default)]
+    pub call: Option<CallName>,
+    /// A camera's ticket, which stands in for a token that has expired in mid-call.
+    #[serde(default)]
+    pub ticket: Option<Ticket>,
+}
+
+impl RecorderHello {
+    /// A first message in this version of the protocol.
+    pub fn new(token: String, right: Right, call: Option<CallName>) -> Self {
+        Self { version: VERSION, token, right, call, ticket: None }
+    }
+}
+
+impl std::fmt::Debug for RecorderHello {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(out, "Greeting(version {})", self.version)
+    }
+}
+
+/// What one relay has of one take. Each replaces the last.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    /// The relay.
+    pub relay: RelayId,
+    /// The take.
+    pub key: Key,
+    /// The frames that it has synced. Nothing else counts as a copy. The camera is told only of
+    /// those that it still keeps.
+    pub held: FrameSet,
+    /// Frames on their way to its disk, which need not be sent again.
+    pub coming: FrameSet,
+    /// For the camera alone: the oldest unfinished frames, at most [`Self::MAX_UNFINISHED`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unfinished: Vec<Unfinished>,
+    /// For the camera alone: saved frames that it should send again, if it still has them.
+    #[serde(default, skip_serializing_if = "Wanted::is_empty")]
+    pub wanted: Wanted,
+    /// For the camera alone: not even all of this relay's egress would end its rescue in time.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub late: bool,
+    /// Whether it has synced the take's tombstone.
+    pub erased: bool,
+}
+
+/// The saved frames that one relay lacks, and that are short of copies elsewhere too.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Wanted {
+    /// Those that no live relay is known to hold.
+    pub lost: FrameSet,
+    /// Those that just one does.
+    pub single: FrameSet,
+}
+
+impl Wanted {
+    /// Whether it names no frame.
+    pub fn is_empty(&self) -> bool {
+        self.lost.is_empty() && self.single.is_empty()
+    }
+
+    /// Every frame that it names.
+    pub fn all(&self) -> FrameSet {
+        let mut all = self.lost.clone();
+        all.add(&self.single);
+        all
+    }
+}
+
+impl ReplicaStatus {
+    /// More frames than a camera can send again in one round trip.
+    pub const MAX_UNFINISHED: usize = 32;
+
+    /// The frames that nobody need send it.
+    pub fn has(&self) -> FrameSet {
+        let mut has = self.held.clone();
+        has.add(&self.coming);
+        has
+    }
+
+    /// About how much egress it takes to send, and to acknowledge the answer.
+    pub fn likely_bytes(&self) -> usize {
+        let words = self.unfinished.iter().map(|frame| 2 + frame.has.len());
+        let sets = [&self.held, &self.coming, &self.wanted.lost, &self.wanted.single];
+        350 + 12 * words.chain(sets.map(FrameSet::run_count)).sum::<usize>()
+    }
+}
+
+impl RecorderMessage {
+    /// Sends the message on a connection.
+    pub fn send(self, conn: ConnId, net: &mut dyn Net) {
+        net.send(conn, self.into());
+    }
+}
+
+impl From<RecorderMessage> for Message {
+    fn from(note: RecorderMessage) -> Self {
+        Self::Recording(Box::new(note))
+    }
+}

@@ -1,0 +1,14 @@
+//! What cameras, recorders and their clients say about recordings.
+
+mod intake;
+mod manifest;
+mod message;
+mod set;
+
+pub use intake::{Intake, RecordedFrame, Unfinished, is_recorded};
+pub use manifest::{Key, Manifest, Pair};
+pub use message::{RecorderHello, RecorderMessage, ReplicaStatus, Wanted};
+pub use set::FrameSet;
+
+/// The most that a camera keeps of its recording, saved or not: about 70 s at 60 Mbit/s.
+pub const MAX_KEPT_BYTES: usize = 512 << 20;

@@ -1,0 +1,76 @@
+//! What a camera declares when a take begins.
+
+use serde::{Deserialize, Serialize};
+
+use crate::quantity::{Rate, TimeDelta};
+use crate::sphere::Layout;
+use crate::unit::{Level, TakeId, Track};
+
+/// The facts that stay fixed for a whole take.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Take {
+    /// Its number.
+    pub id: TakeId,
+    /// How the sphere is tiled.
+    pub layout: Layout,
+    /// Frames a second.
+    pub fps: f64,
+    /// The base's nominal rate.
+    pub base_rate: Rate,
+    /// The whole sphere's nominal rate at each level, lowest first.
+    pub level_rates: [Rate; 3],
+    /// How to decode it. The synthetic source has no pictures.
+    pub pictures: Option<Pictures>,
+    /// Whether each frame has a unit on [`Track::SOUND`].
+    pub sound: bool,
+}
+
+/// What a decoder needs to know. Relays pass it on unread.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pictures {
+    /// A WebCodecs codec string. Units are Annex B, with parameter sets in every keyframe.
+    pub codec: String,
+    /// The base's width and height in pixels.
+    pub base_px: [u16; 2],
+    /// One tile's width and height in pixels at each level, lowest first.
+    pub tile_px: [[u16; 2]; 3],
+}
+
+impl Take {
+    /// Whether a relay can carry it. Checked wherever one arrives from the network.
+    pub fn is_valid(&self) -> bool {
+        let sane = |rate: &Rate| (Rate(1)..=Rate::mbps(2000.0)).contains(rate);
+        self.layout.is_valid()
+            && self.id.0 < 1 << 53
+            && (0.1..=480.0).contains(&self.fps)
+            && sane(&self.base_rate)
+            && self.level_rates.iter().all(sane)
+            && self.pictures.as_ref().is_none_or(|pictures| pictures.codec.len() <= 64)
+    }
+
+    /// The time from one frame to the next.
+    pub fn frame_interval(&self) -> TimeDelta {
+        TimeDelta::secs(1.0 / self.fps)
+    }
+
+    /// One more than the highest track number.
+    pub fn track_count(&self) -> usize {
+        2 + 3 * self.layout.tile_count()
+    }
+
+    /// Every track on which each frame has a unit.
+    pub fn tracks(&self) -> impl Iterator<Item = Track> + use<> {
+        let sound = self.sound;
+        (0..self.track_count() as u16).map(Track).filter(move |&t| sound || t != Track::SOUND)
+    }
+
+    /// One tile's nominal rate at a level.
+    pub fn tile_rate(&self, level: Level) -> Rate {
+        self.level_rates[level.index()] * (1.0 / self.layout.tile_count() as f64)
+    }
+
+    /// The nominal rate of all tracks together.
+    pub fn full_rate(&self) -> Rate {
+        self.level_rates.iter().fold(self.base_rate, |sum, &rate| sum + rate)
+    }
+}

@@ -1,0 +1,150 @@
+//! The unit: one immutable frame of one track, which names the frame it is predicted from.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::quantity::Time;
+use crate::sphere::Tile;
+
+/// A frame's number within its take, from 0. The camera alone numbers frames.
+pub type Frame = u32;
+
+/// The largest unit that any party accepts.
+pub const MAX_UNIT_BYTES: u32 = 4 << 20;
+
+/// The farthest that a unit may lie from its keyframe. It bounds every cache and every chain.
+pub const MAX_CHAIN_FRAMES: Frame = 128;
+
+/// One unbroken run of a camera in a call. A later take has a larger number, below 2^53.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct TakeId(pub u64);
+
+/// The quality of a tile. Every level is sharper than the base.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Level {
+    /// The cheapest.
+    Low,
+    /// Between the two.
+    Middle,
+    /// The camera's full resolution.
+    Top,
+}
+
+impl Level {
+    /// Every level, lowest first.
+    pub const ALL: [Self; 3] = [Self::Low, Self::Middle, Self::Top];
+
+    /// For tables with an entry for each level.
+    #[inline]
+    pub fn index(self) -> usize {
+        self as usize
+    }
+}
+
+/// The base, the sound, or one tile at one level.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Track(pub u16);
+
+impl Track {
+    /// The whole sphere, soft.
+    pub const BASE: Self = Self(0);
+    /// The sound that goes with each frame. Every unit of it is a keyframe.
+    pub const SOUND: Self = Self(1);
+
+    /// One tile at one level.
+    #[inline]
+    pub fn of(tile: Tile, level: Level) -> Self {
+        Self(2 + u16::from(tile.0) * 3 + level as u16)
+    }
+
+    /// The tile and level, unless this is the base or the sound.
+    #[inline]
+    pub fn tile(self) -> Option<(Tile, Level)> {
+        let index = self.0.checked_sub(2)?;
+        Some((Tile((index / 3) as u8), Level::ALL[usize::from(index % 3)]))
+    }
+
+    /// Whether this is the base or the sound, which are never sacrificed.
+    #[inline]
+    pub fn is_essential(self) -> bool {
+        self <= Self::SOUND
+    }
+
+    /// For tables with an entry for each track.
+    #[inline]
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+}
+
+/// Names a unit within its take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct UnitId {
+    /// Its track.
+    pub track: Track,
+    /// Its frame.
+    pub frame: Frame,
+}
+
+/// All of a unit but its bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    /// Its take.
+    pub take: TakeId,
+    /// Its track.
+    pub track: Track,
+    /// Its frame.
+    pub frame: Frame,
+    /// The earlier frame of the same track that it is predicted from; none for a keyframe.
+    pub parent: Option<Frame>,
+    /// When the frame was captured, on the camera's clock. Never negative.
+    pub captured: Time,
+    /// How many bytes it has: from 1 to [`MAX_UNIT_BYTES`].
+    pub size: u32,
+    /// The CRC-32C of its bytes.
+    pub checksum: u32,
+}
+
+impl Header {
+    /// Its name within the take.
+    #[inline]
+    pub fn id(&self) -> UnitId {
+        UnitId { track: self.track, frame: self.frame }
+    }
+}
+
+/// One frame of one track. Any copy is as good as any other.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Unit {
+    /// What it is.
+    pub header: Header,
+    /// The codec's bytes. The simulator's units are *hollow*: they have a size and no bytes.
+    pub bytes: Bytes,
+}
+
+impl Unit {
+    /// Gives `bytes` a header, with their size and checksum.
+    pub fn seal(
+        take: TakeId,
+        UnitId { track, frame }: UnitId,
+        parent: Option<Frame>,
+        captured: Time,
+        bytes: Bytes,
+    ) -> Self {
+        let (size, checksum) = (bytes.len() as u32, checksum(&bytes));
+        Self { header: Header { take, track, frame, parent, captured, size, checksum }, bytes }
+    }
+
+    /// A unit of the simulator's, which carries sizes in place of bytes.
+    pub fn hollow(header: Header) -> Self {
+        Self { header, bytes: Bytes::new() }
+    }
+}
+
+/// The checksum of a unit's bytes.
+pub fn checksum(bytes: &[u8]) -> u32 {
+    crc_fast::crc32_iscsi(bytes)
+}

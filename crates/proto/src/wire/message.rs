@@ -1,0 +1,362 @@
+//! The messages of a connection's one reliable stream: JSON, each after its length.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Malformed, Piece};
+use crate::access::Ticket;
+use crate::call::{CallName, Homes};
+use crate::load::Load;
+use crate::member::{Endpoint, RelayId};
+use crate::quantity::Rate;
+use crate::recording::RecorderMessage;
+use crate::take::Take;
+use crate::unit::{Frame, TakeId, Track};
+
+/// The protocol's version. The first message of every connection states it.
+pub const VERSION: u32 = 1;
+
+/// The longest message that any party reads.
+pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
+
+/// Starts a [`Message::Piece`], and no JSON.
+const PIECE: u8 = 0;
+
+/// Anything rare that must arrive.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum Message {
+    /// A viewer's first message. Without a ticket it asks to be admitted, and is answered by
+    /// `Seats`, `Waiting` or `Refused`. With one it is answered by `Welcome`, and may send reports.
+    Join {
+        /// Who asks.
+        #[serde(flatten)]
+        hello: Hello,
+        /// From `Seats` or `Ticket`.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        ticket: Option<Ticket>,
+    },
+    /// A camera's first message. It is answered by `Candidates`, then by `Welcome` if this is the
+    /// shard where the call would live, and by `Leave` if it is not or the relay is busy.
+    Publish {
+        /// Who asks.
+        #[serde(flatten)]
+        hello: Hello,
+        /// Whether even a busy relay should take the call.
+        #[serde(default)]
+        insist: bool,
+        /// From `Ticket`. It stands in for a token that has expired in mid-call.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        ticket: Option<Ticket>,
+    },
+    /// A relay's first message to another. The connection then serves one call.
+    Link {
+        /// Who asks.
+        #[serde(flatten)]
+        hello: Hello,
+        /// Which relay it is.
+        relay: RelayId,
+    },
+    /// What [`Self::decode`] makes of a first message of another version, whatever its shape.
+    OtherVersion {
+        /// The version that it stated.
+        version: u32,
+    },
+
+    /// To a viewer or a camera: this relay will serve it.
+    Welcome {
+        /// Which relay this is.
+        relay: RelayId,
+    },
+    /// To anyone: no. The connection then closes.
+    Refused(Refusal),
+    /// To a viewer or a camera: find another relay. One that was welcomed is served until it has.
+    Leave,
+    /// To a viewer or a camera: a fresh ticket, to replace the last.
+    Ticket {
+        /// It.
+        ticket: Ticket,
+    },
+
+    /// To a viewer: where to connect. The first place is its edge, the second its standby. The
+    /// answer to `Move` has at most as many as were asked for.
+    Seats {
+        /// Up to two places, on different relays.
+        places: Vec<Endpoint>,
+        /// What admits it there.
+        ticket: Ticket,
+        /// The call's take, if it has one.
+        take: Option<Take>,
+    },
+    /// To a viewer: the take that media on this connection belongs to from now on.
+    Take(Take),
+    /// To a viewer: the call has no camera at the moment. It should stay connected.
+    Waiting,
+    /// To a viewer: the camera has finished. If it stays connected, it gets any later take.
+    Ended,
+    /// From the ingest to a busy relay, and from there to one viewer: it should put another in that
+    /// relay's place once that answers. It may also stay.
+    Shift(Shift),
+    /// From a home to a relay of another region, and from there to its viewers: how long media
+    /// takes to cross. They shorten their playout delay by it.
+    Detour {
+        /// One way, in milliseconds.
+        ms: u16,
+    },
+    /// From a viewer with a ticket: it wants more places. Answered by `Seats`.
+    Move(Constraints),
+    /// From a viewer, to its standby: which relay is its edge, so that room is kept for it.
+    Standby {
+        /// The edge.
+        beside: RelayId,
+    },
+    /// From a viewer: how long its latest turns took to become sharp, for the relay's metrics.
+    Turns {
+        /// Each turn's time in milliseconds; 9,999 if it never became sharp.
+        sharp_ms: Vec<u16>,
+    },
+    /// From a viewer: it would like to know how fast its link is. Answered by `Estimate`.
+    Gauge,
+    /// To a viewer that has asked.
+    Estimate {
+        /// The relay's estimate of its link; 0 if it has sent nothing on it.
+        rate: Rate,
+    },
+
+    /// To a camera: where its call should live, best first. Sent again when that changes.
+    Candidates {
+        /// Some may be dead.
+        places: Vec<Endpoint>,
+    },
+    /// From a home to the camera: whether it is cut off from all other relays. If it is, the camera
+    /// should look for a better home.
+    Alone {
+        /// Whether it is.
+        alone: bool,
+    },
+    /// From a camera to its homes, and from relay to relay: where the call lives.
+    Homes(Box<Homes>),
+    /// From relay to relay, and from the ingest to the camera: the tracks that viewers are being
+    /// sent, which go first when a link is short.
+    Watched {
+        /// In ascending order.
+        tracks: Vec<Track>,
+    },
+
+    /// From a relay that is about to pull, and from the second home to the camera: what it
+    /// holds already, and need not be sent when a track starts.
+    Holds(Holds),
+
+    /// From relay to relay, twice a second or more: how busy the sender is.
+    Load(Load),
+    /// From a relay whose trunks have gone unanswered: is it heard at all? Answered by `Pong`.
+    Ping,
+    /// From relay to relay: it is.
+    Pong,
+    /// From the relay that dialled: what to send it from now on.
+    Pull {
+        /// Of which take.
+        take: TakeId,
+        /// Which tracks.
+        want: Want,
+    },
+    /// To a home: a viewer needs seats. Answered by `Seated`.
+    Seat {
+        /// Matches the answer to the question.
+        ask: u64,
+        /// Whether the viewer has yet to be admitted.
+        newcomer: bool,
+        /// What it needs.
+        wish: Constraints,
+    },
+    /// From a home: seats for a viewer. None, for a newcomer, means that the cluster is full.
+    Seated {
+        /// From the question.
+        ask: u64,
+        /// The seats.
+        places: Vec<Endpoint>,
+    },
+
+    /// To or from a recorder. A shard only says where its relay's recorder is.
+    Recording(Box<RecorderMessage>),
+    /// To or from a recorder: part of a unit of a recording. Alone among messages, it is not JSON.
+    #[serde(skip)]
+    Piece(Piece),
+}
+
+/// What every first message carries.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    /// [`VERSION`].
+    pub version: u32,
+    /// The call's name, not yet checked.
+    pub call: String,
+    /// What gives the right. Empty will do for a cluster without keys.
+    #[serde(default)]
+    pub token: String,
+}
+
+impl Hello {
+    /// A greeting in this version.
+    pub fn new(call: &CallName, token: &str) -> Self {
+        Self { version: VERSION, call: call.to_string(), token: token.to_owned() }
+    }
+}
+
+impl std::fmt::Debug for Hello {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(out, "Hello({:?}, version {})", self.call, self.version)
+    }
+}
+
+/// How far a relay can decode each track.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holds {
+    /// Of which take.
+    pub take: TakeId,
+    /// By track, the newest frame that it holds with its whole chain.
+    pub frames: Vec<Option<Frame>>,
+}
+
+/// One viewer's move to a lighter relay.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Shift {
+    /// Where to.
+    pub place: Endpoint,
+    /// If it is a standby that should move: the edge that its viewer must be on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub beside: Option<RelayId>,
+}
+
+/// The seats that a viewer needs.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Constraints {
+    /// The edge that it is keeping: it needs only a standby. If none, it needs both.
+    #[serde(default)]
+    pub edge: Option<RelayId>,
+    /// Relays that have failed it lately, to be used only for want of others: at most [`Self::MAX_AVOIDED`].
+    #[serde(default)]
+    pub avoid: Vec<RelayId>,
+}
+
+impl Constraints {
+    /// The most relays that a viewer may rule out.
+    pub const MAX_AVOIDED: usize = 4;
+}
+
+/// Which tracks one relay pulls from another. Each includes the one before.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Want {
+    /// None.
+    #[default]
+    Nothing,
+    /// The base and the sound.
+    Base,
+    /// Those, and the top level.
+    Recorded,
+    /// Every track.
+    All,
+}
+
+/// Why a relay says no.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{detail}")]
+pub struct Refusal {
+    /// For programs.
+    pub reason: Reason,
+    /// For people.
+    pub detail: String,
+    /// When to try again; none if that would not help.
+    #[serde(default)]
+    pub retry_ms: Option<u32>,
+}
+
+impl Refusal {
+    /// A refusal that trying again would not change.
+    pub fn new(reason: Reason, detail: impl ToString) -> Self {
+        Self { reason, detail: detail.to_string(), retry_ms: None }
+    }
+}
+
+/// The kinds of [`Refusal`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reason {
+    /// The peer speaks another version of the protocol.
+    Version,
+    /// The call's name is not one.
+    BadCall,
+    /// The token or the ticket does not give the right.
+    Denied,
+    /// One more viewer would put the others' base at risk.
+    Full,
+    /// The call has a camera with a later take.
+    Superseded,
+    /// The peer broke the protocol, or sent too much.
+    Misbehaved,
+}
+
+impl Message {
+    /// The most turns that one [`Self::Turns`] holds.
+    pub const MAX_TURNS: usize = 64;
+
+    /// Appends its length, as four bytes in network order, and its JSON.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        if let Self::Piece(piece) = self {
+            let len = 1 + piece.encoded_len() as u32;
+            out.extend(len.to_be_bytes().into_iter().chain([PIECE]));
+            return piece.encode(out);
+        }
+        let json = serde_json::to_vec(self).expect("messages have only string keys");
+        out.extend_from_slice(&(json.len() as u32).to_be_bytes());
+        out.extend_from_slice(&json);
+    }
+
+    /// Reads the message that starts `bytes`, with how many it took. None until all have come.
+    pub fn decode(bytes: &[u8]) -> Result<Option<(Self, usize)>, Malformed> {
+        let Some((len, rest)) = bytes.split_first_chunk() else { return Ok(None) };
+        let len = u32::from_be_bytes(*len) as usize;
+        if len > MAX_MESSAGE_BYTES {
+            return Err(Malformed("length of message"));
+        }
+        let Some(json) = rest.get(..len) else { return Ok(None) };
+        if let [PIECE, piece @ ..] = json {
+            return Ok(Some((Self::Piece(Piece::decode(piece)?), 4 + len)));
+        }
+        let message = serde_json::from_slice(json).ok().or_else(|| Self::other_version(json));
+        Ok(Some((message.ok_or(Malformed("message"))?, 4 + len)))
+    }
+
+    fn other_version(json: &[u8]) -> Option<Self> {
+        #[derive(Deserialize)]
+        struct Versioned {
+            version: u32,
+        }
+        let Versioned { version } = serde_json::from_slice(json).ok()?;
+        (version != VERSION).then_some(Self::OtherVersion { version })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read(json: &str) -> Result<Message, Malformed> {
+        let bytes = [&(json.len() as u32).to_be_bytes(), json.as_bytes()].concat();
+        Message::decode(&bytes).map(|message| message.expect("all of it has come").0)
+    }
+
+    #[test]
+    fn a_join_is_flat_json_and_needs_no_ticket() {
+        let hello = Hello::new(&"hall".parse().unwrap(), "t");
+        let json = r#"{"type":"join","version":1,"call":"hall","token":"t"}"#;
+        assert_eq!(read(json), Ok(Message::Join { hello, ticket: None }));
+    }
+
+    #[test]
+    fn another_version_is_recognised_whatever_its_shape() {
+        let json = r#"{"type":"greet","version":7,"rooms":[1]}"#;
+        assert_eq!(read(json), Ok(Message::OtherVersion { version: 7 }));
+        assert_eq!(read(r#"{"type":"greet","version":1}"#), Err(Malformed("message")));
+    }
+}

@@ -1,0 +1,226 @@
+//! What flows against the media: arrival times, and a viewer's state.
+
+use std::ops::Range;
+
+use smallvec::SmallVec;
+
+use super::Malformed;
+use super::bytes::{Reader, put, unzigzag, zigzag};
+use crate::quantity::{Rate, Time, TimeDelta};
+use crate::sphere::Gaze;
+use crate::unit::{Frame, TakeId, Track, UnitId};
+
+/// When each of a run of media packets arrived. Runs overlap, so that one may be lost.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct TransportFeedback {
+    /// When this was sent, on the receiver's clock.
+    pub sent: Time,
+    /// The number of the first packet described.
+    pub first: u64,
+    /// For each packet from there, when it arrived, if it has. The last has.
+    pub times: SmallVec<[Option<Time>; 12]>,
+}
+
+impl TransportFeedback {
+    /// The most packets in one run. It leaves room in a datagram for the rest of a report.
+    pub const MAX_PACKETS: usize = 320;
+    /// Arrival times are rounded down to this.
+    pub const TICK: TimeDelta = TimeDelta(32);
+
+    pub(super) fn encode(&self, out: &mut Vec<u8>) {
+        put(out, zigzag(self.sent.0));
+        put(out, self.first);
+        put(out, self.times.len() as u64);
+        let mut before = self.sent.0.div_euclid(Self::TICK.0);
+        for time in &self.times {
+            let tick = time.map(|time| time.0.div_euclid(Self::TICK.0));
+            put(out, tick.map_or(0, |tick| 1 + zigzag(tick - before)));
+            before = tick.unwrap_or(before);
+        }
+    }
+
+    pub(super) fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        let (sent, first) = (Time(reader.signed()?), reader.unsigned()?);
+        let count: usize = reader.unsigned()?;
+        if count > Self::MAX_PACKETS {
+            return Err(Malformed("count of arrivals"));
+        }
+        let mut tick = sent.0.div_euclid(Self::TICK.0);
+        let mut times = SmallVec::with_capacity(count);
+        for _ in 0..count {
+            let step = reader.unsigned::<u32>()?.checked_sub(1).map(|step| unzigzag(step.into()));
+            tick += step.unwrap_or(0);
+            times.push(step.map(|_| Time(tick * Self::TICK.0)));
+        }
+        Ok(Self { sent, first, times })
+    }
+}
+
+/// A viewer's whole state. Each report replaces the last, and goes no further than its shard.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Report {
+    /// What came on this connection. Its `sent` orders reports.
+    pub arrivals: TransportFeedback,
+    /// Whether the viewer wants media here. If not, this relay is its standby.
+    pub active: bool,
+    /// What it is looking at.
+    pub view: View,
+    /// When it will show which frame. None until it has had a first unit of the base.
+    pub due: Option<Due>,
+    /// Present from when the viewer turns to this relay until a heartbeat has answered it. In a report that
+    /// is not active it is an offer, which the relay takes up if it thinks that the edge has died.
+    pub start: Option<Start>,
+}
+
+/// A head and a playout.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct View {
+    /// When the gaze was sampled, on the viewer's clock.
+    pub at: Time,
+    /// Where the head pointed then.
+    pub gaze: Gaze,
+    /// How fast its yaw and pitch were changing, in degrees a second.
+    pub velocity_deg_s: [f32; 2],
+    /// The width and height of the viewport.
+    pub fov_deg: [u8; 2],
+    /// The most tiles that it can decode at once; 0 for no limit.
+    pub decoders: u8,
+}
+
+/// Ties frames to the viewer's clock: later frames follow at the take's frame rate.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Due {
+    /// The take being shown.
+    pub take: TakeId,
+    /// The first frame that the viewer may still show.
+    pub frame: Frame,
+    /// When that frame's units must have arrived, on the viewer's clock.
+    pub at: Time,
+    /// Whether it has shown the frame before, and so holds that frame's chain of the base.
+    pub has_shown: bool,
+}
+
+/// What lets a relay carry on where another stopped.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Start {
+    /// Counts the times that the viewer has turned to a relay. A new count is a new start.
+    pub count: u32,
+    /// The link's rate as last seen; 0 if unknown.
+    pub rate: Rate,
+    /// The least recent round trip to this relay; 0 if unknown.
+    pub rtt: TimeDelta,
+    /// Units of the take in [`Report::due`] that the viewer holds, each with its whole chain.
+    pub holds: Vec<UnitId>,
+    /// A keyframe of the base that has partly come. On a thin link there is no time to repeat it.
+    pub partial: Option<Partial>,
+}
+
+/// A unit of the base, and the runs of its bytes that the viewer lacks.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Partial {
+    /// Its frame.
+    pub frame: Frame,
+    /// From 1 to [`Start::MAX_GAPS`] of them.
+    pub gaps: Vec<Range<u32>>,
+}
+
+impl Start {
+    /// The most units that `holds` may name.
+    pub const MAX_HOLDS: usize = 64;
+    /// The most gaps that `partial` may name.
+    pub const MAX_GAPS: usize = 8;
+}
+
+impl Report {
+    pub(super) fn encode(&self, out: &mut Vec<u8>) {
+        let partial = self.start.as_ref().and_then(|start| start.partial.as_ref());
+        let has_shown = self.due.is_some_and(|due| due.has_shown);
+        let flags =
+            [self.active, self.due.is_some(), self.start.is_some(), partial.is_some(), has_shown];
+        out.push(flags.iter().rev().fold(0, |bits, &flag| bits << 1 | u8::from(flag)));
+        self.arrivals.encode(out);
+        let (sent, view) = (self.arrivals.sent, &self.view);
+        put(out, zigzag((view.at - sent).0));
+        let [yaw_deg_s, pitch_deg_s] = view.velocity_deg_s;
+        for degrees in [view.gaze.yaw_deg, view.gaze.pitch_deg, yaw_deg_s, pitch_deg_s] {
+            put(out, zigzag(((degrees * 100.0).round() as i32).into()));
+        }
+        out.extend_from_slice(&[view.fov_deg[0], view.fov_deg[1], view.decoders]);
+        if let Some(due) = self.due {
+            put(out, due.take.0);
+            put(out, due.frame.into());
+            put(out, zigzag((due.at - sent).0));
+        }
+        if let Some(start) = &self.start {
+            put(out, start.count.into());
+            put(out, start.rate.0 as u64);
+            put(out, start.rtt.0 as u64);
+            put(out, start.holds.len() as u64);
+            for id in &start.holds {
+                put(out, id.track.0.into());
+                put(out, id.frame.into());
+            }
+        }
+        if let Some(Partial { frame, gaps }) = partial {
+            let ends = gaps.iter().flat_map(|gap| [gap.start, gap.end]);
+            [*frame, gaps.len() as u32].into_iter().chain(ends).for_each(|n| put(out, n.into()));
+        }
+    }
+
+    pub(super) fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        let flags = reader.byte()?;
+        let arrivals = TransportFeedback::decode(reader)?;
+        let at = arrivals.sent + TimeDelta(reader.signed()?);
+        let mut degrees = || reader.signed().map(|hundredths| hundredths as f32 / 100.0);
+        let view = View {
+            at,
+            gaze: Gaze::new(degrees()?, degrees()?),
+            velocity_deg_s: [degrees()?, degrees()?],
+            fov_deg: [reader.byte()?, reader.byte()?],
+            decoders: reader.byte()?,
+        };
+        let due = (flags & 2 != 0)
+            .then(|| Due::decode(arrivals.sent, flags & 16 != 0, reader))
+            .transpose()?;
+        let start = (flags & 4 != 0).then(|| Start::decode(flags & 8 != 0, reader)).transpose()?;
+        Ok(Self { arrivals, active: flags & 1 != 0, view, due, start })
+    }
+}
+
+impl Due {
+    fn decode(sent: Time, has_shown: bool, reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        let (take, frame) = (TakeId(reader.unsigned()?), reader.unsigned()?);
+        Ok(Self { take, frame, at: sent + TimeDelta(reader.signed()?), has_shown })
+    }
+}
+
+impl Start {
+    fn decode(has_partial: bool, reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        let (count, rate) = (reader.unsigned()?, Rate(reader.unsigned()?));
+        let rtt = TimeDelta(reader.unsigned::<u32>()?.into());
+        let held: usize = reader.unsigned()?;
+        if held > Self::MAX_HOLDS {
+            return Err(Malformed("count of units held"));
+        }
+        let id = |_| Ok(UnitId { track: Track(reader.unsigned()?), frame: reader.unsigned()? });
+        let holds = (0..held).map(id).collect::<Result<_, _>>()?;
+        Ok(Self {
+            count,
+            rate,
+            rtt,
+            holds,
+            partial: has_partial.then(|| Partial::decode(reader)).transpose()?,
+        })
+    }
+}
+
+impl Partial {
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        let (frame, count): (Frame, usize) = (reader.unsigned()?, reader.unsigned()?);
+        if !(1..=Start::MAX_GAPS).contains(&count) {
+            return Err(Malformed("count of gaps"));
+        }
+        let gap = |_| Ok(reader.unsigned()?..reader.unsigned()?);
+        Ok(Self { frame, gaps: (0..count).map(gap).collect::<Result<_, _>>()? })
+    }
+}

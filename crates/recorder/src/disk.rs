@@ -1,0 +1,112 @@
+//! What a recorder asks of its disk, and what the disk answers.
+
+use std::collections::BTreeMap;
+
+use panorelay_proto::recording::{FrameSet, Key, Manifest, RecordedFrame};
+use panorelay_proto::unit::Frame;
+
+/// Work for the disk. Writes, notes and syncs are done in order; a read may overtake them.
+#[derive(Clone, Debug)]
+pub enum DiskRequest {
+    /// Keeps this manifest. If it is a tombstone, erases the take's frames.
+    WriteManifest(Box<Manifest>),
+    /// Keeps a frame of a take that has been noted. Answered only by [`DiskEvent::Refused`].
+    Write(Key, RecordedFrame),
+    /// Makes every earlier note and write survive a loss of power. Answered by
+    /// [`DiskEvent::Synced`]. Only one is under way at a time.
+    Sync,
+    /// Answered by [`DiskEvent::Read`] or [`DiskEvent::Damaged`].
+    Read(Key, Frame),
+}
+
+/// What the disk has to say.
+#[derive(Clone, Debug)]
+pub enum DiskEvent {
+    /// The first event: every take found on the disk, with the frames that are safely there.
+    Loaded(Vec<(Manifest, FrameSet)>),
+    /// A frame was not written, for this reason. It comes before the next [`Self::Synced`].
+    Refused(Key, Frame, String),
+    /// On an error, nothing since the sync before may be counted on.
+    Synced(Result<(), String>),
+    /// A frame, with good checksums.
+    Read(Key, RecordedFrame),
+    /// A frame is not there after all, as found by a read or by the disk's own checks.
+    Damaged(Key, Frame),
+}
+
+/// A disk in memory, for simulations. It answers at once; delays are the caller's to add.
+#[derive(Clone, Debug, Default)]
+pub struct MemoryDisk {
+    manifests: BTreeMap<Key, Manifest>,
+    frames: BTreeMap<Key, BTreeMap<Frame, RecordedFrame>>,
+    unsynced: Vec<DiskRequest>,
+    /// While set, it refuses frames.
+    pub full: bool,
+}
+
+impl MemoryDisk {
+    /// Starts after a loss of power: what was not synced is gone. Returns the first event.
+    pub fn boot(&mut self) -> DiskEvent {
+        self.unsynced.clear();
+        let held = |key| self.frames.get(key).into_iter().flat_map(BTreeMap::keys).copied();
+        let takes =
+            self.manifests.iter().map(|(key, manifest)| (manifest.clone(), held(key).collect()));
+        DiskEvent::Loaded(takes.collect())
+    }
+
+    /// The frames that the next sync will make safe.
+    pub fn unsynced(&self) -> impl Iterator<Item = (&Key, &RecordedFrame)> {
+        self.unsynced.iter().filter_map(|request| match request {
+            DiskRequest::Write(key, frame) => Some((key, frame)),
+            _ => None,
+        })
+    }
+
+    /// The frames of a take that are safe.
+    pub fn synced(&self, key: &Key) -> impl Iterator<Item = &RecordedFrame> + use<'_> {
+        self.frames.get(key).into_iter().flat_map(BTreeMap::values)
+    }
+
+    /// Loses one frame without a word, as a bad sector does.
+    pub fn damage(&mut self, key: &Key, frame: Frame) {
+        self.frames.get_mut(key).map(|frames| frames.remove(&frame));
+    }
+
+    /// Does one request.
+    pub fn serve(&mut self, request: DiskRequest) -> Option<DiskEvent> {
+        match request {
+            DiskRequest::Write(key, frame) if self.full => {
+                Some(DiskEvent::Refused(key, frame.frame, "the disk is full".into()))
+            }
+            DiskRequest::WriteManifest(_) | DiskRequest::Write(..) => {
+                self.unsynced.push(request);
+                None
+            }
+            DiskRequest::Sync => {
+                std::mem::take(&mut self.unsynced).into_iter().for_each(|write| self.keep(write));
+                Some(DiskEvent::Synced(Ok(())))
+            }
+            DiskRequest::Read(key, frame) => {
+                Some(match self.frames.get(&key).and_then(|frames| frames.get(&frame)) {
+                    Some(found) => DiskEvent::Read(key, found.clone()),
+                    None => DiskEvent::Damaged(key, frame),
+                })
+            }
+        }
+    }
+
+    fn keep(&mut self, request: DiskRequest) {
+        match request {
+            DiskRequest::WriteManifest(manifest) => {
+                if manifest.deleted {
+                    self.frames.remove(&manifest.key());
+                }
+                self.manifests.insert(manifest.key(), *manifest);
+            }
+            DiskRequest::Write(key, frame) => {
+                self.frames.entry(key).or_default().insert(frame.frame, frame);
+            }
+            DiskRequest::Sync | DiskRequest::Read(..) => {}
+        }
+    }
+}

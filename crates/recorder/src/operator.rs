@@ -1,0 +1,382 @@
+//! The client that lists, reads and deletes recordings, through any relay.
+//!
+//! It learns the member list from the relay that it enters by, and asks every member what it
+//! holds. No relay keeps an index of others' disks, so there is none to be stale or lost.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::net::SocketAddr;
+
+use panorelay_proto::access::Right;
+use panorelay_proto::call::CallName;
+use panorelay_proto::machine::{ConnId, Event, Machine, Net};
+use panorelay_proto::member::{Member, RelayId};
+use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::recording::{Key, Manifest, RecordedFrame, RecorderHello, RecorderMessage};
+use panorelay_proto::unit::TakeId;
+use panorelay_proto::wire::{Message, Refusal};
+
+use crate::intake::Arrival;
+use crate::reading::Reading;
+use crate::survey::Found;
+use crate::{Account, Copies, Survey};
+
+/// A relay that owes an answer and says nothing for this long is taken to be down.
+const TIMEOUT: TimeDelta = TimeDelta::ms(3000);
+/// How often it looks for silence, and dials again a relay that was not ready.
+const TICK: TimeDelta = TimeDelta::ms(200);
+
+/// What to do, after the survey.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Task {
+    /// Nothing more.
+    List,
+    /// Read one copy of each frame.
+    Fetch,
+    /// Read every copy of each frame. A relay that finds its copy damaged has it replaced.
+    Verify,
+    /// Erase the takes for good.
+    Delete,
+}
+
+/// What an operator asks for.
+#[derive(Clone)]
+pub struct Request {
+    /// Addresses of any relays. One that answers is enough.
+    pub entries: Vec<SocketAddr>,
+    /// What gives the right.
+    pub token: String,
+    /// Only this call's takes.
+    pub call: Option<CallName>,
+    /// Only this take.
+    pub take: Option<TakeId>,
+    /// What to do with them.
+    pub task: Task,
+}
+
+/// What comes of a request, in this order: the survey, then each take in turn.
+#[derive(Clone, Debug)]
+pub enum Finding {
+    /// What the relays say.
+    Surveyed(Survey),
+    /// The frames that follow are of this take.
+    Take(Manifest),
+    /// The next frame that any relay could supply, with good checksums.
+    Frame {
+        /// It.
+        frame: RecordedFrame,
+        /// Whether all its chains are whole. If not, later frames may still need some of it.
+        decodable: bool,
+    },
+    /// A take has been read.
+    Read(Account),
+    /// A take's tombstone is on the disk of every relay that answered.
+    Deleted {
+        /// The take.
+        key: Key,
+        /// Holders that did not answer. They learn of it from the others.
+        pending: Vec<RelayId>,
+    },
+}
+
+/// Why a request came to nothing.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AdminError {
+    /// None of the entries answered.
+    #[error("no relay answered")]
+    NoAnswer,
+    /// A relay said no.
+    #[error("refused: {0}")]
+    Refused(Refusal),
+    /// Too few relays synced a tombstone for it to outlast a failure.
+    #[error("fewer than two relays confirmed the deletion of {0}: run it again when more are up")]
+    DeletionUnsafe(Key),
+}
+
+/// One relay that is being talked to.
+#[derive(Debug)]
+struct Connection {
+    address: SocketAddr,
+    conn: Option<ConnId>,
+    /// When it last spoke, or began to owe an answer.
+    heard: Time,
+    /// Known once it has answered the survey; until then, its findings wait here.
+    relay: Option<RelayId>,
+    found: Vec<Found>,
+    arrival: Option<Arrival>,
+}
+
+#[derive(Debug)]
+enum Stage {
+    Entering,
+    Surveying,
+    Reading(Box<Reading>),
+    Deleting(Key, BTreeSet<RelayId>),
+    Done,
+}
+
+/// Carries out one [`Request`]. It dials when first woken.
+pub struct AdminClient {
+    request: Request,
+    stage: Stage,
+    lines: Vec<Connection>,
+    survey: Survey,
+    /// The takes not yet begun.
+    queue: VecDeque<Copies>,
+    findings: VecDeque<Result<Finding, AdminError>>,
+    next_tick: Time,
+}
+
+impl Connection {
+    fn new(now: Time, address: SocketAddr) -> Self {
+        Self { address, conn: None, heard: now, relay: None, found: Vec::new(), arrival: None }
+    }
+}
+
+impl AdminClient {
+    /// An operator that has done nothing yet.
+    pub fn new(now: Time, request: Request) -> Self {
+        Self {
+            lines: request.entries.iter().map(|&entry| Connection::new(now, entry)).collect(),
+            request,
+            stage: Stage::Entering,
+            survey: Survey::default(),
+            queue: VecDeque::new(),
+            findings: VecDeque::new(),
+            next_tick: now,
+        }
+    }
+
+    /// Whether nothing more will come.
+    pub fn is_done(&self) -> bool {
+        matches!(self.stage, Stage::Done) && self.findings.is_empty()
+    }
+
+    /// The next finding; an error is the last. It asks for frames only as fast as they are taken.
+    pub fn poll(&mut self, now: Time, net: &mut dyn Net) -> Option<Result<Finding, AdminError>> {
+        if self.findings.is_empty() {
+            self.advance(now, net);
+        }
+        self.findings.pop_front()
+    }
+
+    fn on_note(&mut self, now: Time, at: usize, note: RecorderMessage, net: &mut dyn Net) {
+        let line = &mut self.lines[at];
+        match (note, &mut self.stage, line.relay) {
+            (RecorderMessage::Elsewhere { address }, Stage::Entering, None) => {
+                line.conn.into_iter().for_each(|conn| net.close(conn));
+                *line = Connection::new(now, address);
+                self.next_tick = now;
+            }
+            (RecorderMessage::Found { manifest, held, has_tail }, _, None)
+                if manifest.is_valid() =>
+            {
+                line.found.push(Found { manifest, held, has_tail });
+            }
+            (RecorderMessage::Surveyed { relay, members, in_touch }, _, None) => {
+                line.relay = Some(relay);
+                let wanted = self.request.take;
+                line.found.retain(|it| wanted.is_none_or(|id| id == it.manifest.take.id));
+                line.found.drain(..).for_each(|found| self.survey.add(relay, found));
+                self.survey.answered.insert(relay);
+                self.survey.vouched |= in_touch;
+                self.survey.silent.remove(&relay);
+                if matches!(self.stage, Stage::Entering) {
+                    self.ask_all(now, at, &members, net);
+                }
+            }
+            (RecorderMessage::Frame { key }, Stage::Reading(reading), _) if key == reading.key => {
+                line.arrival = Some(Arrival::new(&reading.copies.manifest.take));
+            }
+            (RecorderMessage::Missing { key, frame }, Stage::Reading(reading), Some(relay))
+                if key == reading.key =>
+            {
+                reading.on_answer(relay, frame, None);
+            }
+            (RecorderMessage::Holding(holding), Stage::Deleting(key, erased), Some(relay))
+                if holding.erased && holding.key == *key =>
+            {
+                erased.insert(relay);
+            }
+            _ => {}
+        }
+    }
+
+    /// The entry at `entered` has answered: goes on to all the other members.
+    fn ask_all(&mut self, now: Time, entered: usize, members: &[Member], net: &mut dyn Net) {
+        let entry = self.lines.swap_remove(entered);
+        self.lines.drain(..).filter_map(|line| line.conn).for_each(|conn| net.close(conn));
+        for member in members.iter().filter(|member| Some(member.id) != entry.relay) {
+            self.survey.silent.insert(member.id);
+            self.lines.push(Connection::new(now, member.recorder()));
+        }
+        self.lines.push(entry);
+        (self.stage, self.next_tick) = (Stage::Surveying, now);
+    }
+
+    /// Gives up on the lines that `dead` picks.
+    fn drop_lines(&mut self, net: &mut dyn Net, dead: impl Fn(&Stage, &Connection) -> bool) {
+        for line in self.lines.extract_if(.., |line| dead(&self.stage, line)) {
+            line.conn.into_iter().for_each(|conn| net.close(conn));
+            if let Some(relay) = line.relay {
+                self.survey.answered.remove(&relay);
+                self.survey.silent.insert(relay);
+            }
+        }
+    }
+
+    /// Does whatever the answers so far allow.
+    fn advance(&mut self, now: Time, net: &mut dyn Net) {
+        loop {
+            match &mut self.stage {
+                Stage::Entering if self.lines.is_empty() => {
+                    return self.finish(Err(AdminError::NoAnswer), net);
+                }
+                Stage::Surveying if self.lines.iter().all(|line| line.relay.is_some()) => {
+                    self.findings.push_back(Ok(Finding::Surveyed(self.survey.clone())));
+                    self.queue = match self.request.task {
+                        Task::List => VecDeque::new(),
+                        Task::Fetch | Task::Verify => self.survey.kept().cloned().collect(),
+                        Task::Delete => self.survey.takes.values().cloned().collect(),
+                    };
+                }
+                Stage::Reading(reading) => {
+                    if !Self::read(reading, &self.lines, &mut self.findings, net) {
+                        return;
+                    }
+                    let present = std::mem::take(&mut reading.present);
+                    let account = self.survey.account(&reading.copies, present, &reading.twice);
+                    self.findings.push_back(Ok(Finding::Read(account)));
+                }
+                Stage::Deleting(key, erased) if self.survey.answered.is_subset(erased) => {
+                    let key = key.clone();
+                    if erased.len() < 2 && !self.survey.silent.is_empty() {
+                        return self.finish(Err(AdminError::DeletionUnsafe(key)), net);
+                    }
+                    let holders = &self.survey.takes[&key].manifest.holders;
+                    let pending = holders.difference(erased).copied().collect();
+                    self.findings.push_back(Ok(Finding::Deleted { key, pending }));
+                }
+                _ => return,
+            }
+            self.begin_next_take(now, net);
+        }
+    }
+
+    /// Hands on the frames that are ready, and asks for more. Returns whether the take is done.
+    fn read(
+        reading: &mut Reading,
+        lines: &[Connection],
+        findings: &mut VecDeque<Result<Finding, AdminError>>,
+        net: &mut dyn Net,
+    ) -> bool {
+        let conn_of = |relay| lines.iter().find(|line| line.relay == Some(relay))?.conn;
+        loop {
+            for (conn, frame) in reading.asks(conn_of) {
+                RecorderMessage::Read { key: reading.key.clone(), frame }.send(conn, net);
+            }
+            if !reading.is_first_known() || !findings.is_empty() {
+                return reading.is_done();
+            }
+            findings.extend(reading.pop().map(Ok));
+        }
+    }
+
+    fn begin_next_take(&mut self, now: Time, net: &mut dyn Net) {
+        let Some(copies) = self.queue.pop_front() else { return self.finish(Ok(()), net) };
+        self.lines.iter_mut().for_each(|line| line.heard = now);
+        if self.request.task == Task::Delete {
+            for conn in self.lines.iter().filter_map(|line| line.conn) {
+                RecorderMessage::Delete { manifest: copies.manifest.clone() }.send(conn, net);
+            }
+            self.stage = Stage::Deleting(copies.manifest.key(), BTreeSet::new());
+        } else {
+            self.findings.push_back(Ok(Finding::Take(copies.manifest.clone())));
+            let every_copy = self.request.task == Task::Verify;
+            self.stage = Stage::Reading(Box::new(Reading::new(copies, every_copy)));
+        }
+    }
+
+    fn finish(&mut self, outcome: Result<(), AdminError>, net: &mut dyn Net) {
+        self.drop_lines(net, |_, _| true);
+        self.stage = Stage::Done;
+        self.findings.extend(outcome.err().map(Err));
+    }
+}
+
+impl Stage {
+    /// Whether an answer is awaited on this line.
+    fn awaits(&self, line: &Connection) -> bool {
+        match (self, line.relay) {
+            (Self::Reading(reading), Some(relay)) => reading.awaits(relay),
+            (Self::Deleting(_, erased), Some(relay)) => !erased.contains(&relay),
+            (_, relay) => relay.is_none(),
+        }
+    }
+}
+
+impl Machine for AdminClient {
+    fn handle(&mut self, now: Time, conn: ConnId, event: Event<'_>, net: &mut dyn Net) {
+        let Some(at) = self.lines.iter().position(|line| line.conn == Some(conn)) else { return };
+        let line = &mut self.lines[at];
+        match event {
+            // A relay that is still reading its disk hangs up, and is dialled again.
+            Event::Closed if line.relay.is_none() => {
+                *line = Connection::new(line.heard, line.address)
+            }
+            Event::Closed => self.drop_lines(net, |_, line| line.conn == Some(conn)),
+            Event::Message(Message::Refused(refusal)) => {
+                return self.finish(Err(AdminError::Refused(refusal)), net);
+            }
+            Event::Message(Message::Recording(note)) => {
+                // A relay that cannot sync a tombstone must not hold the deletion up by talking.
+                if !matches!(self.stage, Stage::Deleting(..)) {
+                    line.heard = now;
+                }
+                self.on_note(now, at, *note, net);
+            }
+            Event::Message(Message::Piece(piece)) => {
+                line.heard = now;
+                let (Stage::Reading(reading), Some(relay)) = (&mut self.stage, line.relay) else {
+                    return;
+                };
+                match line.arrival.as_mut().map(|arrival| arrival.add(&piece)) {
+                    Some(Ok(Some(whole))) => reading.on_answer(relay, whole.frame, Some(whole)),
+                    Some(Err(_)) => self.drop_lines(net, |_, line| line.conn == Some(conn)),
+                    Some(Ok(None)) | None => return,
+                }
+            }
+            _ => return,
+        }
+        self.advance(now, net);
+    }
+
+    fn wake(&mut self, now: Time, net: &mut dyn Net) {
+        if now < self.deadline() {
+            return;
+        }
+        self.next_tick = now + TICK;
+        for line in &mut self.lines {
+            if !self.stage.awaits(line) {
+                line.heard = now;
+            } else if line.conn.is_none() {
+                let conn = net.dial(line.address);
+                line.conn = Some(conn);
+                let Request { token, call, .. } = &self.request;
+                RecorderMessage::Hello(RecorderHello::new(
+                    token.clone(),
+                    Right::Read,
+                    call.clone(),
+                ))
+                .send(conn, net);
+                let members = matches!(self.stage, Stage::Entering);
+                RecorderMessage::Survey { call: call.clone(), members }.send(conn, net);
+            }
+        }
+        self.drop_lines(net, |_, line| now - line.heard > TIMEOUT);
+        self.advance(now, net);
+    }
+
+    fn deadline(&self) -> Time {
+        if matches!(self.stage, Stage::Done) { Time::NEVER } else { self.next_tick }
+    }
+}

@@ -1,0 +1,151 @@
+//! Reading one take: asks its holders for a window of frames, and hands them on in order.
+
+use std::collections::BTreeMap;
+
+use panorelay_proto::machine::ConnId;
+use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::{FrameSet, Key, RecordedFrame};
+use panorelay_proto::unit::{Frame, MAX_CHAIN_FRAMES};
+
+use crate::{Copies, Finding};
+
+/// The most frames under way at once, and their most bytes: 64 frames at 60 Mbit/s.
+pub(super) const READ_WINDOW: usize = 64;
+const READ_WINDOW_BYTES: usize = 16 << 20;
+/// While a call runs, a manifest can be newer than a holder's answer. So many saved frames past
+/// those that anyone claimed are asked for all the same.
+const OVERTAKEN_FRAMES: Frame = 512;
+
+/// One frame that is under way.
+#[derive(Debug)]
+struct Wanted {
+    untried: Vec<RelayId>,
+    asked: Vec<RelayId>,
+    found: Option<RecordedFrame>,
+    copies: usize,
+}
+
+#[derive(Debug)]
+pub(super) struct Reading {
+    pub key: Key,
+    pub copies: Copies,
+    every_copy: bool,
+    to_read: FrameSet,
+    next: Frame,
+    window: BTreeMap<Frame, Wanted>,
+    /// For recent frames, which units have their whole chain.
+    decodable: BTreeMap<Frame, Vec<bool>>,
+    /// Frames handed on that can be decoded, and frames of which two equal copies were seen.
+    pub present: FrameSet,
+    pub twice: FrameSet,
+}
+
+impl Reading {
+    pub fn new(copies: Copies, every_copy: bool) -> Self {
+        let (mut to_read, twice) = copies.once_and_twice();
+        let overtaken = to_read.end()..to_read.end().saturating_add(OVERTAKEN_FRAMES);
+        to_read.add(&copies.manifest.saved.common(&overtaken.into()));
+        Self {
+            key: copies.manifest.key(),
+            copies,
+            every_copy,
+            to_read,
+            next: 0,
+            window: BTreeMap::new(),
+            decodable: BTreeMap::new(),
+            present: FrameSet::default(),
+            twice: if every_copy { FrameSet::default() } else { twice },
+        }
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.window.is_empty() && self.to_read.next_from(self.next).is_none()
+    }
+
+    /// Whether an answer from this relay is awaited.
+    pub fn awaits(&self, relay: RelayId) -> bool {
+        self.window.values().any(|wanted| wanted.asked.contains(&relay))
+    }
+
+    /// The reads to send now, to the relays that still have a connection.
+    pub fn asks(&mut self, conn_of: impl Fn(RelayId) -> Option<ConnId>) -> Vec<(ConnId, Frame)> {
+        let fit = READ_WINDOW_BYTES / self.copies.manifest.frame_bytes().max(1);
+        while self.window.len() < fit.clamp(2, READ_WINDOW)
+            && let Some(frame) = self.to_read.next_from(self.next)
+        {
+            self.next = frame + 1;
+            let untried = self.holders_of(frame);
+            self.window
+                .insert(frame, Wanted { untried, asked: Vec::new(), found: None, copies: 0 });
+        }
+        let mut asks = Vec::new();
+        for (&frame, wanted) in &mut self.window {
+            wanted.asked.retain(|&relay| conn_of(relay).is_some());
+            while (self.every_copy || (wanted.asked.is_empty() && wanted.found.is_none()))
+                && let Some(relay) = wanted.untried.pop()
+            {
+                if let Some(conn) = conn_of(relay) {
+                    wanted.asked.push(relay);
+                    asks.push((conn, frame));
+                }
+            }
+        }
+        asks
+    }
+
+    /// A relay's answer: the frame, or that it has none.
+    pub fn on_answer(&mut self, relay: RelayId, frame: Frame, answer: Option<RecordedFrame>) {
+        let Some(wanted) = self.window.get_mut(&frame) else { return };
+        if let Some(at) = wanted.asked.iter().position(|&asked| asked == relay) {
+            wanted.asked.remove(at);
+            if let Some(copy) = answer {
+                let first = wanted.found.get_or_insert_with(|| copy.clone());
+                wanted.copies += usize::from(*first == copy);
+            }
+        }
+    }
+
+    /// Whether, after [`Self::asks`], the oldest frame under way has been found or given up.
+    pub fn is_first_known(&self) -> bool {
+        self.window.first_key_value().is_some_and(|(_, wanted)| wanted.asked.is_empty())
+    }
+
+    /// Ends the wait for the oldest frame. Returns it, if it was found.
+    pub fn pop(&mut self) -> Option<Finding> {
+        let (number, Wanted { found, copies, .. }) = self.window.pop_first()?;
+        if copies >= 2 {
+            self.twice.insert(number);
+        }
+        found.map(|frame| Finding::Frame { decodable: self.follow_chains(&frame), frame })
+    }
+
+    /// Holders take turns, so that each carries a share of the read.
+    fn holders_of(&self, frame: Frame) -> Vec<RelayId> {
+        let held = &self.copies.held;
+        let claims = held.iter().filter(|(_, frames)| frames.contains(frame));
+        let mut holders: Vec<_> = claims.map(|(&relay, _)| relay).collect();
+        if holders.is_empty() {
+            holders.extend(&self.copies.manifest.holders);
+        }
+        let turn = frame as usize % holders.len().max(1);
+        holders.rotate_left(turn);
+        holders
+    }
+
+    fn follow_chains(&mut self, RecordedFrame { frame, units }: &RecordedFrame) -> bool {
+        let whole = units.iter().enumerate().map(|(place, unit)| {
+            let Some(parent) = unit.header.parent else { return true };
+            self.decodable.get(&parent).is_some_and(|units| units[place])
+        });
+        let whole: Vec<bool> = whole.collect();
+        let all = !whole.contains(&false);
+        if all {
+            self.present.insert(*frame);
+        }
+        self.decodable.insert(*frame, whole);
+        if self.decodable.len() > MAX_CHAIN_FRAMES as usize {
+            self.decodable.pop_first();
+        }
+        all
+    }
+}

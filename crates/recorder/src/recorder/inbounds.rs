@@ -1,0 +1,307 @@
+//! Serves those who dial a recorder: cameras, other recorders and operators.
+
+use std::collections::BTreeSet;
+
+use panorelay_proto::access::{Right, ViewerId};
+use panorelay_proto::call::CallName;
+use panorelay_proto::machine::{ConnId, Event, Net};
+use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::recording::{Key, Manifest, RecorderHello, RecorderMessage};
+use panorelay_proto::unit::Frame;
+use panorelay_proto::wire::{Message, Piece, Reason, Refusal, VERSION, misbehaved};
+
+use super::Recorder;
+use crate::intake::Arrival;
+
+/// Enough for every relay of the largest cluster and the cameras of a full relay.
+const MAX_INBOUNDS: usize = 4096;
+/// About a gigabyte of manifests. Beyond it a relay takes no new camera.
+const MAX_TAKES: usize = 1 << 19;
+/// An inbound connection that has shown no right by then is sent away.
+const GREET_WITHIN: TimeDelta = TimeDelta::ms(10_000);
+/// The share of the egress that its reports may take. Only on a relay of a few megabits does that
+/// slow them.
+const REPORT_SHARE: f64 = 0.03;
+/// However little egress there is for reports, a follower has its turn this often.
+const LONGEST_TURN: TimeDelta = TimeDelta::ms(1000);
+/// Twice what a reader keeps under way.
+const MAX_READS: usize = 2 * crate::reading::READ_WINDOW;
+
+/// One connection that somebody else opened.
+#[derive(Debug, Default)]
+pub(super) struct Inbound {
+    since: Time,
+    /// Whether it has said anything since the last heartbeat.
+    spoke: bool,
+    greeting: Option<RecorderHello>,
+    /// The latest right that it proved. It stays good, so that a token may expire in mid-read.
+    granted: Option<(Right, CallName)>,
+    follows: BTreeSet<Key>,
+    /// The frame that it is sending.
+    offer: Option<(Key, Arrival)>,
+}
+
+/// Stands for the call in checks of rights that are not about one call.
+fn any_call() -> CallName {
+    "cluster".parse().expect("it is a valid name")
+}
+
+fn other_version(version: u32) -> Refusal {
+    Refusal::new(Reason::Version, format!("this relay speaks version {VERSION}, not {version}"))
+}
+
+fn valid(manifest: &Manifest) -> Result<(), Refusal> {
+    if manifest.is_valid() { Ok(()) } else { Err(misbehaved("that manifest is not valid")) }
+}
+
+impl Recorder {
+    pub(super) fn on_inbound(&mut self, now: Time, conn: ConnId, event: Event, net: &mut dyn Net) {
+        if matches!(event, Event::Opened) && self.inbounds.len() >= MAX_INBOUNDS {
+            self.dismiss_a_stranger(net);
+        }
+        match event {
+            Event::Opened if self.loaded && self.inbounds.len() < MAX_INBOUNDS => {
+                self.inbounds.insert(conn, Inbound { since: now, ..Inbound::default() });
+            }
+            Event::Opened => net.close(conn),
+            Event::Closed => self.forget_inbound(conn),
+            Event::Message(message) if self.inbounds.contains_key(&conn) => {
+                self.inbound(conn).spoke = true;
+                if let Err(refusal) = self.serve(now, conn, message, net) {
+                    net.send(conn, Message::Refused(refusal));
+                    net.close(conn);
+                    self.forget_inbound(conn);
+                }
+            }
+            Event::Message(_) | Event::Datagram(_) => {}
+        }
+    }
+
+    /// The one that has waited longest goes, so a flood cannot keep out those who greet at once.
+    fn dismiss_a_stranger(&mut self, net: &mut dyn Net) {
+        if let Some((&conn, _)) =
+            self.inbounds.iter().find(|(_, inbound)| inbound.granted.is_none())
+        {
+            net.close(conn);
+            self.forget_inbound(conn);
+        }
+    }
+
+    /// Shows cameras, recorders and waiting readers that it is alive, and sends strangers away.
+    pub(super) fn tend_inbounds(&mut self, now: Time, net: &mut dyn Net) {
+        let mut strangers = Vec::new();
+        for (&conn, inbound) in &mut self.inbounds {
+            let listens = match inbound.granted {
+                // A relay that can speak and not hear must not pass for a copy.
+                Some((Right::Peer, _)) => std::mem::take(&mut inbound.spoke),
+                Some((Right::Publish, _)) => true,
+                _ => self.outbox.is_pacing(conn),
+            };
+            if listens {
+                RecorderMessage::Alive { refusal: self.commit.refusal() }.send(conn, net);
+            } else if inbound.granted.is_none() && now - inbound.since > GREET_WITHIN {
+                strangers.push(conn);
+            }
+        }
+        for conn in strangers {
+            net.close(conn);
+            self.forget_inbound(conn);
+        }
+    }
+
+    /// Tells a take's followers whatever has changed since they were last told.
+    pub(super) fn report(&mut self, now: Time, key: &Key, net: &mut dyn Net) {
+        let Some(tape) = self.tapes.get_mut(key) else { return };
+        let (reports, is_late) = (self.capacity * REPORT_SHARE, self.need.pressing > self.capacity);
+        let mut followers = std::mem::take(&mut tape.followers);
+        for (&conn, told) in &mut followers {
+            if std::mem::replace(&mut told.version, tape.version) != tape.version {
+                RecorderMessage::Manifest { manifest: tape.manifest.clone() }.send(conn, net);
+            }
+            let holding = tape.holding(self.me, conn, is_late);
+            told.is_owed = told.holding.as_ref() != Some(&holding);
+            if told.is_owed && now >= told.next_at {
+                let turn = reports.time_for(holding.likely_bytes() * self.inbounds.len());
+                (told.is_owed, told.next_at) = (false, now + turn.min(LONGEST_TURN));
+                told.holding = Some(holding.clone());
+                RecorderMessage::Holding(holding).send(conn, net);
+            }
+        }
+        tape.followers = followers;
+    }
+
+    fn forget_inbound(&mut self, conn: ConnId) {
+        self.outbox.forget(conn);
+        for key in self.inbounds.remove(&conn).into_iter().flat_map(|inbound| inbound.follows) {
+            if let Some(tape) = self.tapes.get_mut(&key) {
+                tape.followers.remove(&conn);
+                tape.session.take_if(|session| session.conn == conn);
+            }
+        }
+    }
+
+    fn inbound(&mut self, conn: ConnId) -> &mut Inbound {
+        self.inbounds.get_mut(&conn).expect("only guests are served")
+    }
+
+    fn serve(
+        &mut self,
+        now: Time,
+        conn: ConnId,
+        message: Message,
+        net: &mut dyn Net,
+    ) -> Result<(), Refusal> {
+        let note = match message {
+            Message::Recording(note) => *note,
+            Message::Piece(piece) => return self.on_offered(now, conn, &piece, net),
+            Message::OtherVersion { version } => return Err(other_version(version)),
+            _ => return Err(misbehaved("this port serves recordings only")),
+        };
+        match note {
+            RecorderMessage::Hello(greeting @ RecorderHello { version: VERSION, right, .. }) => {
+                let call = greeting.call.clone().unwrap_or_else(any_call);
+                self.inbound(conn).greeting = Some(greeting);
+                self.authorise(conn, right, &call)?;
+            }
+            RecorderMessage::Hello(greeting) => return Err(other_version(greeting.version)),
+            RecorderMessage::Save { manifest, from } => self.on_save(now, conn, manifest, from)?,
+            RecorderMessage::Manifest { manifest } => {
+                self.authorise(conn, Right::Peer, &any_call())?;
+                self.follow(now, conn, &manifest)?;
+                self.peers.in_touch = true;
+            }
+            RecorderMessage::Delete { manifest } => {
+                self.authorise(conn, Right::Administer, &manifest.call)?;
+                self.follow(now, conn, &Manifest { deleted: true, ..manifest })?;
+            }
+            RecorderMessage::Frame { key } => {
+                self.authorise(conn, Right::Peer, &any_call())?;
+                let tape = self.tapes.get(&key).ok_or(misbehaved("a frame before its manifest"))?;
+                self.inbound(conn).offer = Some((key, Arrival::new(&tape.manifest.take)));
+            }
+            RecorderMessage::Alive { .. } => {}
+            RecorderMessage::Survey { call, members } => {
+                self.on_survey(conn, call, members, net)?
+            }
+            RecorderMessage::Read { key, frame } => self.on_read(conn, key, frame, net)?,
+            _ => return Err(misbehaved("that is an answer, not a request")),
+        }
+        Ok(())
+    }
+
+    fn authorise(&mut self, conn: ConnId, right: Right, call: &CallName) -> Result<(), Refusal> {
+        let wanted = Some((right, call.clone()));
+        if self.inbound(conn).granted != wanted {
+            self.check(conn, right, call)?;
+            self.inbound(conn).granted = wanted;
+        }
+        Ok(())
+    }
+
+    /// A camera's ticket stands in for its token.
+    fn check(&self, conn: ConnId, right: Right, call: &CallName) -> Result<(), Refusal> {
+        let greeting = self.inbounds.get(&conn).and_then(|inbound| inbound.greeting.as_ref());
+        let RecorderHello { token, ticket, .. } = greeting.ok_or(misbehaved("say hello first"))?;
+        let keys = &*self.authority;
+        let bearer = || ticket.as_ref().and_then(|ticket| ticket.check(keys, call, token));
+        let stands_in = || right == Right::Publish && bearer() == Some(ViewerId::CAMERA);
+        match keys.check(token, call, right) {
+            Err(why) if !stands_in() => Err(Refusal::new(Reason::Denied, why)),
+            _ => Ok(()),
+        }
+    }
+
+    fn follow(&mut self, now: Time, conn: ConnId, manifest: &Manifest) -> Result<(), Refusal> {
+        valid(manifest)?;
+        self.inbound(conn).follows.insert(manifest.key());
+        self.learn(now, manifest).followers.entry(conn).or_default();
+        Ok(())
+    }
+
+    fn on_save(
+        &mut self,
+        now: Time,
+        conn: ConnId,
+        manifest: Manifest,
+        from: Frame,
+    ) -> Result<(), Refusal> {
+        self.authorise(conn, Right::Publish, &manifest.call)?;
+        let key = manifest.key();
+        if manifest.deleted || self.inbound(conn).follows.first().is_some_and(|first| *first != key)
+        {
+            return Err(misbehaved("a camera saves one take, and deletes none"));
+        }
+        if self.tapes.len() >= MAX_TAKES && !self.tapes.contains_key(&key) {
+            return Err(Refusal::new(Reason::Full, "the relay knows of too many takes"));
+        }
+        // Relays say for themselves whether they are holders.
+        self.follow(now, conn, &Manifest { holders: BTreeSet::new(), ..manifest })?;
+        self.tapes.get_mut(&key).expect("it is followed").attend(now, conn, from);
+        Ok(())
+    }
+
+    fn on_offered(
+        &mut self,
+        now: Time,
+        conn: ConnId,
+        piece: &Piece,
+        net: &mut dyn Net,
+    ) -> Result<(), Refusal> {
+        let offer = self.inbound(conn).offer.as_mut();
+        let (key, arrival) = offer.ok_or(misbehaved("a piece outside any frame"))?;
+        if let Some(whole) = arrival.add(piece).map_err(misbehaved)? {
+            let (key, frame) = (key.clone(), whole.frame);
+            if !self.write(now, &key, whole) {
+                RecorderMessage::Missing { key, frame }.send(conn, net);
+            }
+        }
+        Ok(())
+    }
+
+    fn on_survey(
+        &mut self,
+        conn: ConnId,
+        call: Option<CallName>,
+        members: bool,
+        net: &mut dyn Net,
+    ) -> Result<(), Refusal> {
+        self.authorise(conn, Right::Read, call.as_ref().unwrap_or(&any_call()))?;
+        let mut last: Option<(&CallName, bool)> = None;
+        for (key, tape) in &self.tapes {
+            let shown = match (&call, last) {
+                (Some(call), _) => *call == key.call,
+                (None, Some((checked, shown))) if *checked == key.call => shown,
+                (None, _) => self.check(conn, Right::Read, &key.call).is_ok(),
+            };
+            last = Some((&key.call, shown));
+            if shown {
+                let (manifest, held) = (tape.manifest.clone(), tape.held.clone());
+                RecorderMessage::Found { manifest, held, has_tail: tape.has_tail }.send(conn, net);
+            }
+        }
+        let members = if members { self.members.to_vec() } else { Vec::new() };
+        RecorderMessage::Surveyed { relay: self.me, members, in_touch: self.peers.in_touch }
+            .send(conn, net);
+        Ok(())
+    }
+
+    fn on_read(
+        &mut self,
+        conn: ConnId,
+        key: Key,
+        frame: Frame,
+        net: &mut dyn Net,
+    ) -> Result<(), Refusal> {
+        self.authorise(conn, Right::Read, &key.call)?;
+        if self.outbox.owed(conn) >= MAX_READS {
+            return Err(misbehaved("too many reads at once"));
+        }
+        match self.tapes.get(&key).filter(|tape| tape.held.contains(frame)) {
+            Some(tape) => {
+                self.requests.extend(self.outbox.order(conn, (&key, frame), tape.frame_bytes));
+            }
+            None => RecorderMessage::Missing { key, frame }.send(conn, net),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,300 @@
+//! A relay's recorder: it keeps frames on disk, says truthfully which, and sees to it that each
+//! has its other copies.
+
+mod commit;
+mod consult;
+mod inbounds;
+mod job;
+mod outbox;
+mod peers;
+mod repair;
+mod rescue;
+mod tape;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use panorelay_proto::access::Authority;
+use panorelay_proto::call::CallName;
+use panorelay_proto::machine::{ConnId, Event, Machine, Net};
+use panorelay_proto::member::{Member, RelayId};
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::recording::{Key, Manifest, RecordedFrame, RecorderMessage};
+use panorelay_proto::unit::{Frame, Unit};
+use serde::{Deserialize, Serialize};
+
+use self::commit::Commit;
+use self::inbounds::Inbound;
+pub use self::job::Need;
+use self::job::{Exposure, Hurry, ReplicationJobs};
+use self::outbox::Outbox;
+use self::peers::Peers;
+pub use self::repair::Redundancy;
+use self::tape::TakeState;
+use super::{DiskEvent, DiskRequest};
+
+/// How often a busy recorder syncs, reports and plans. Each sync then covers a frame or two of
+/// every take, and adds on average half of this to the time until a frame is saved.
+const TICK: TimeDelta = TimeDelta::ms(40);
+/// How often any recorder shows its inbound connections that it is alive.
+const HEARTBEAT: TimeDelta = TimeDelta::ms(250);
+/// How many takes are looked at anew in one tick, when a peer or the member list changes.
+const STALE_PER_TICK: usize = 256;
+
+/// The share of the relay's egress that it uses until it is told what it may use.
+const FIRST_SHARE: f64 = 0.02;
+
+/// What a recorder tells its operator.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecorderStatus {
+    /// Takes of which it holds frames.
+    pub takes: usize,
+    /// Takes with frames that no other relay is known to hold, and how many frames.
+    pub lacking_copy: Vec<(Key, usize)>,
+    /// Why it takes no frames at present, if it takes none.
+    pub refusal: Option<String>,
+    /// Bytes of frames synced since it started.
+    pub synced_bytes: u64,
+    /// Bytes of frames sent to other relays and to readers since it started.
+    pub sent_bytes: u64,
+    /// Frames found damaged since it started.
+    pub damaged_frames: u64,
+}
+
+/// One for each relay. It has a thread and a port of its own, so that neither disks nor bulk
+/// copying can delay a shard.
+pub struct Recorder {
+    me: RelayId,
+    authority: Arc<dyn Authority>,
+    members: Arc<[Member]>,
+    /// Until the disk has said what is on it, the recorder answers nobody.
+    loaded: bool,
+    tapes: BTreeMap<Key, TakeState>,
+    /// The takes that need attention at every tick, and those that need it once.
+    active: BTreeSet<Key>,
+    stale: BTreeSet<Key>,
+    inbounds: BTreeMap<ConnId, Inbound>,
+    peers: Peers,
+    commit: Commit,
+    outbox: Outbox,
+    /// The whole relay's egress.
+    capacity: Rate,
+    redundancy: Redundancy,
+    hurry: Hurry,
+    exposure: Exposure,
+    need: Need,
+    requests: Vec<DiskRequest>,
+    damaged_frames: u64,
+    ticked: Time,
+    heartbeat: Time,
+}
+
+impl Recorder {
+    /// A recorder that waits for [`DiskEvent::Loaded`].
+    pub fn new(now: Time, member: &Member, authority: Arc<dyn Authority>) -> Self {
+        Self {
+            me: member.id,
+            authority,
+            members: Arc::new([member.clone()]),
+            loaded: false,
+            tapes: BTreeMap::new(),
+            active: BTreeSet::new(),
+            stale: BTreeSet::new(),
+            inbounds: BTreeMap::new(),
+            peers: Peers::default(),
+            commit: Commit::default(),
+            outbox: Outbox::new(member.capacity * FIRST_SHARE),
+            capacity: member.capacity,
+            redundancy: Redundancy::default(),
+            hurry: Hurry::default(),
+            exposure: Exposure::default(),
+            need: Need::default(),
+            requests: Vec::new(),
+            damaged_frames: 0,
+            ticked: now,
+            heartbeat: now,
+        }
+    }
+
+    /// Replaces the member list.
+    pub fn set_members(&mut self, members: Arc<[Member]>) {
+        if members != self.members {
+            self.members = members;
+            for (key, tape) in &mut self.tapes {
+                tape.candidates.clear();
+                self.stale.insert(key.clone());
+            }
+        }
+    }
+
+    /// Sets how many copies it makes.
+    pub fn set_redundancy(&mut self, redundancy: Redundancy) {
+        self.redundancy = redundancy;
+    }
+
+    /// What it asks of the first shard.
+    pub fn needed_egress(&self) -> Need {
+        self.need
+    }
+
+    /// Tells it how much copies and reads may send, as the first shard has granted.
+    pub fn set_egress(&mut self, granted: Rate) {
+        self.outbox.rate = granted;
+    }
+
+    /// Tells it how much of that all shards together have recalled, for the moment.
+    pub fn set_recalled_egress(&mut self, recalled: Rate) {
+        self.outbox.recalled = recalled;
+    }
+
+    /// Takes in a unit that has reached this relay as a home of a recorded call.
+    pub fn record(&mut self, now: Time, call: CallName, unit: Arc<Unit>) {
+        let key = Key { call, take: unit.header.take };
+        if let Some(frame) = self.tapes.get_mut(&key).and_then(|tape| tape.gather(unit)) {
+            self.write(now, &key, frame);
+        }
+    }
+
+    /// The work that it has for its disk. Any call may add some.
+    pub fn disk_requests(&mut self) -> impl Iterator<Item = DiskRequest> + '_ {
+        self.requests.drain(..)
+    }
+
+    /// Takes in what the disk has to say.
+    pub fn on_disk(&mut self, now: Time, event: DiskEvent, net: &mut dyn Net) {
+        match event {
+            DiskEvent::Loaded(takes) => {
+                self.loaded = true;
+                self.peers.allow_for_restart(now);
+                for (manifest, held) in takes {
+                    self.stale.insert(manifest.key());
+                    self.tapes.insert(manifest.key(), TakeState::found(now, manifest, held));
+                }
+            }
+            DiskEvent::Refused(key, frame, why) => self.on_refused(now, &key, frame, why, net),
+            DiskEvent::Synced(outcome) => self.on_synced(now, outcome, net),
+            DiskEvent::Read(key, frame) => self.outbox.on_read(&key, &frame),
+            DiskEvent::Damaged(key, frame) => self.on_damaged(now, key, frame, net),
+        }
+    }
+
+    /// Tells those who were waiting for a frame that it cannot be read, and stops claiming it.
+    fn on_damaged(&mut self, now: Time, key: Key, frame: Frame, net: &mut dyn Net) {
+        for conn in self.outbox.on_unreadable(&key, frame) {
+            self.peers.landed(now, conn, &key, |flying| flying == frame);
+            if self.inbounds.contains_key(&conn) {
+                RecorderMessage::Missing { key: key.clone(), frame }.send(conn, net);
+            }
+        }
+        if let Some(tape) = self.tapes.get_mut(&key).filter(|tape| tape.held.contains(frame)) {
+            tape.held.remove(frame);
+            self.damaged_frames += 1;
+            self.active.insert(key);
+        }
+    }
+
+    /// What it is doing.
+    pub fn status(&self) -> RecorderStatus {
+        let lacking = self.tapes.iter().filter(|(_, tape)| tape.lacking_copy > 0);
+        RecorderStatus {
+            takes: self.tapes.values().filter(|tape| !tape.held.is_empty()).count(),
+            lacking_copy: lacking.map(|(key, tape)| (key.clone(), tape.lacking_copy)).collect(),
+            refusal: self.commit.refusal(),
+            synced_bytes: self.commit.synced_bytes,
+            sent_bytes: self.outbox.sent_bytes,
+            damaged_frames: self.damaged_frames,
+        }
+    }
+
+    /// Merges a valid manifest from anywhere, learning of the take if it is new.
+    fn learn(&mut self, now: Time, manifest: &Manifest) -> &mut TakeState {
+        self.active.insert(manifest.key());
+        let tape = self
+            .tapes
+            .entry(manifest.key())
+            .or_insert_with(|| TakeState::new(now, manifest.clone()));
+        tape.merge(now, manifest);
+        tape
+    }
+
+    /// Sends a frame to the disk, unless it is there already. False if it is not wanted.
+    fn write(&mut self, now: Time, key: &Key, frame: RecordedFrame) -> bool {
+        let Some(tape) = self.tapes.get_mut(key) else { return false };
+        if tape.has(frame.frame) {
+            return true;
+        }
+        if !tape.is_open() || !self.commit.admit(now, key, &frame) {
+            return false;
+        }
+        tape.begin_write(now, self.me, &frame);
+        self.active.insert(key.clone());
+        self.note(now, key);
+        self.requests.push(DiskRequest::Write(key.clone(), frame));
+        true
+    }
+
+    /// Sends a take's manifest to the disk, if it has changed enough.
+    fn note(&mut self, now: Time, key: &Key) {
+        if let Some(manifest) = self.tapes.get_mut(key).and_then(|tape| tape.manifest_to_note(now))
+        {
+            self.commit.add_note(key, manifest.deleted);
+            self.requests.push(DiskRequest::WriteManifest(Box::new(manifest)));
+        }
+    }
+
+    fn tick(&mut self, now: Time, net: &mut dyn Net) {
+        self.ticked = now;
+        if now >= self.heartbeat {
+            self.heartbeat = now + HEARTBEAT;
+            self.commit.expire_refusal(now);
+            self.tend_inbounds(now, net);
+            self.peers.call_out(net);
+        }
+        self.peers.excuse(now, |conn| self.outbox.is_pacing(conn));
+        self.peers.tend(now, &self.members, &*self.authority, net);
+        self.revisit_changed_peers();
+        self.active.extend((0..STALE_PER_TICK).map_while(|_| self.stale.pop_first()));
+
+        let keys: Vec<Key> = self.active.iter().cloned().collect();
+        let mut jobs = ReplicationJobs::default();
+        for key in &keys {
+            if let Some(tape) = self.tapes.get_mut(key) {
+                tape.compare_tails(self.me);
+                tape.close_if_abandoned(now, self.me);
+            }
+            self.note(now, key);
+            self.consult_peers(now, key, net);
+            self.plan(now, key, &mut jobs);
+            self.report(now, key, net);
+        }
+        self.copy(now, jobs);
+        if self.commit.begin_sync() {
+            self.requests.push(DiskRequest::Sync);
+        }
+        let tapes = &self.tapes;
+        self.active.retain(|key| tapes.get(key).is_some_and(|tape| tape.is_busy(self.me)));
+    }
+}
+
+impl Machine for Recorder {
+    fn handle(&mut self, now: Time, conn: ConnId, event: Event<'_>, net: &mut dyn Net) {
+        if self.peers.owns(conn) {
+            self.on_peer(now, conn, event, net);
+        } else {
+            self.on_inbound(now, conn, event, net);
+        }
+    }
+
+    fn wake(&mut self, now: Time, net: &mut dyn Net) {
+        if now >= self.ticked + TICK {
+            self.tick(now, net);
+        }
+        self.outbox.send(now, net);
+    }
+
+    fn deadline(&self) -> Time {
+        let idle = self.active.is_empty() && self.stale.is_empty() && self.commit.is_idle();
+        let tick = self.ticked + TICK;
+        self.outbox.deadline().min(if idle { self.heartbeat.max(tick) } else { tick })
+    }
+}

@@ -1,0 +1,200 @@
+//! Frames on their way from the disk to the network, paced within the egress granted to them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound;
+
+use panorelay_proto::machine::{ConnId, Net};
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::recording::{Key, RecordedFrame, RecorderMessage};
+use panorelay_proto::unit::Frame;
+use panorelay_proto::wire::{Message, Piece};
+
+use crate::DiskRequest;
+
+/// Sending may run this far ahead of its pace, so that it need not wake for every unit.
+const BURST: TimeDelta = TimeDelta::ms(4);
+/// A piece is a burst's worth, but fills at least one packet and is no burden to any buffer.
+const MIN_PIECE_BYTES: usize = 1200;
+const MAX_PIECE_BYTES: usize = 64 << 10;
+/// Packets' headers, as a share of what they carry; and a piece's own.
+const HEADER_SHARE: f64 = 0.045;
+const MESSAGE_OVERHEAD_BYTES: usize = 42;
+
+/// What one connection is owed.
+#[derive(Debug, Default)]
+struct Queue {
+    /// Frames that have not begun to leave, whether read yet or not.
+    frames: usize,
+    messages: VecDeque<Message>,
+}
+
+/// Connections take turns, piece by piece, so that a long copy starves no reader.
+#[derive(Debug)]
+pub(super) struct Outbox {
+    pub rate: Rate,
+    /// The part of that which it must do without for the moment.
+    pub recalled: Rate,
+    /// Frames being read: whom they are for, and their likely size.
+    reading: BTreeMap<(Key, Frame), (Vec<ConnId>, usize)>,
+    queues: BTreeMap<ConnId, Queue>,
+    /// The size of both.
+    bytes: usize,
+    served: ConnId,
+    /// How many bytes it was ahead of its pace, and when.
+    ahead_bytes: usize,
+    ahead_at: Time,
+    pub sent_bytes: u64,
+}
+
+fn payload(message: &Message) -> usize {
+    if let Message::Piece(piece) = message { piece.fragment().len as usize } else { 0 }
+}
+
+/// The messages that carry a frame, with at most `most` of its bytes in each.
+fn carry(key: &Key, frame: &RecordedFrame, most: usize) -> impl Iterator<Item = Message> {
+    let pieces = frame.units.iter().flat_map(move |unit| {
+        let offsets = (0..unit.header.size).step_by(most);
+        offsets.map(move |offset| Message::Piece(Piece::of(unit, offset, most as u32)))
+    });
+    std::iter::once(RecorderMessage::Frame { key: key.clone() }.into()).chain(pieces)
+}
+
+impl Outbox {
+    pub fn new(rate: Rate) -> Self {
+        let (reading, queues, ahead_at) = Default::default();
+        Self {
+            rate,
+            recalled: Rate::ZERO,
+            reading,
+            queues,
+            bytes: 0,
+            served: ConnId(0),
+            ahead_bytes: 0,
+            ahead_at,
+            sent_bytes: 0,
+        }
+    }
+
+    /// How long it will take to send what has been ordered.
+    pub fn backlog(&self) -> TimeDelta {
+        self.rate.time_for(self.bytes)
+    }
+
+    /// How many frames a connection has asked for that have not begun to leave.
+    pub fn owed(&self, conn: ConnId) -> usize {
+        self.queues.get(&conn).map_or(0, |queue| queue.frames)
+    }
+
+    /// Whether a connection is kept waiting only by the pace.
+    pub fn is_pacing(&self, conn: ConnId) -> bool {
+        self.queues.get(&conn).is_some_and(|queue| !queue.messages.is_empty())
+    }
+
+    /// Has a frame sent to a connection. Returns the read that this needs, unless one is under way.
+    pub fn order(
+        &mut self,
+        conn: ConnId,
+        (key, frame): (&Key, Frame),
+        likely_bytes: usize,
+    ) -> Option<DiskRequest> {
+        self.queues.entry(conn).or_default().frames += 1;
+        let (conns, bytes) = self.reading.entry((key.clone(), frame)).or_default();
+        conns.push(conn);
+        *bytes += likely_bytes;
+        self.bytes += likely_bytes;
+        (conns.len() == 1).then(|| DiskRequest::Read(key.clone(), frame))
+    }
+
+    pub fn on_read(&mut self, key: &Key, frame: &RecordedFrame) {
+        let most = self.rate.bytes_in(BURST).clamp(MIN_PIECE_BYTES, MAX_PIECE_BYTES);
+        for conn in self.end_read(key, frame.frame) {
+            if let Some(queue) = self.queues.get_mut(&conn) {
+                self.bytes += frame.bytes();
+                queue.messages.extend(carry(key, frame, most));
+            }
+        }
+    }
+
+    /// Returns the connections that were waiting for the frame.
+    pub fn on_unreadable(&mut self, key: &Key, frame: Frame) -> Vec<ConnId> {
+        let mut conns = self.end_read(key, frame);
+        conns.retain(|conn| self.queues.get_mut(conn).map(|queue| queue.frames -= 1).is_some());
+        conns
+    }
+
+    /// Drops all that is for a connection that has closed.
+    pub fn forget(&mut self, conn: ConnId) {
+        let dropped = self.queues.remove(&conn).unwrap_or_default().messages;
+        self.bytes -= dropped.iter().map(payload).sum::<usize>();
+    }
+
+    pub fn send(&mut self, now: Time, net: &mut dyn Net) {
+        let earned = (self.rate - self.recalled).max(Rate::ZERO).bytes_in(now - self.ahead_at);
+        (self.ahead_bytes, self.ahead_at) = (self.ahead_bytes.saturating_sub(earned), now);
+        while self.ahead_bytes <= self.rate.bytes_in(BURST)
+            && let Some(conn) = self.next_turn()
+            && let Some(queue) = self.queues.get_mut(&conn)
+            && let Some(message) = queue.messages.pop_front()
+        {
+            let bytes = payload(&message);
+            queue.frames -= usize::from(matches!(message, Message::Recording(_)));
+            self.bytes -= bytes;
+            self.sent_bytes += bytes as u64;
+            self.ahead_bytes +=
+                bytes + (bytes as f64 * HEADER_SHARE) as usize + MESSAGE_OVERHEAD_BYTES;
+            self.served = conn;
+            net.send(conn, message);
+        }
+        self.queues.retain(|_, queue| queue.frames > 0 || !queue.messages.is_empty());
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.next_turn().map_or(Time::NEVER, |_| {
+            self.ahead_at + self.rate.time_for(self.ahead_bytes) - BURST * 0.5
+        })
+    }
+
+    fn next_turn(&self) -> Option<ConnId> {
+        let later = self.queues.range((Bound::Excluded(self.served), Bound::Unbounded));
+        later
+            .chain(&self.queues)
+            .find(|(_, queue)| !queue.messages.is_empty())
+            .map(|(&conn, _)| conn)
+    }
+
+    fn end_read(&mut self, key: &Key, frame: Frame) -> Vec<ConnId> {
+        let (conns, bytes) = self.reading.remove(&(key.clone(), frame)).unwrap_or_default();
+        self.bytes -= bytes;
+        conns
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use panorelay_cc::Assembler;
+    use panorelay_proto::unit::{TakeId, Track, Unit, UnitId};
+
+    use super::*;
+
+    #[test]
+    fn a_keyframe_leaves_in_pieces_of_one_burst_that_make_it_again() {
+        let (id, bytes) = (UnitId { track: Track::BASE, frame: 0 }, vec![7; 100_001].into());
+        let unit = Unit::seal(TakeId(1), id, None, Time(0), bytes);
+        let key = Key { call: "hall".parse().unwrap(), take: TakeId(1) };
+        let mut outbox = Outbox::new(Rate::mbps(10.0));
+        outbox.order(ConnId(1), (&key, 0), 0);
+        outbox.on_read(&key, &RecordedFrame { frame: 0, units: [Arc::new(unit.clone())].into() });
+
+        let (mut assembler, mut whole) = (Assembler::default(), None);
+        for message in outbox.queues[&ConnId(1)].messages.iter().skip(1) {
+            let mut bytes = Vec::new();
+            message.encode(&mut bytes);
+            assert!(bytes.len() < 5100);
+            let Ok(Some((Message::Piece(piece), _))) = Message::decode(&bytes) else { panic!() };
+            whole = assembler.push(Time(0), &piece.fragment()).unwrap();
+        }
+        assert_eq!(whole, Some(unit));
+    }
+}

@@ -1,0 +1,275 @@
+//! One take, as one recorder keeps it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use panorelay_proto::machine::ConnId;
+use panorelay_proto::member::RelayId;
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::recording::{
+    FrameSet, Intake, Manifest, RecordedFrame, ReplicaStatus, Wanted,
+};
+use panorelay_proto::unit::{Frame, Unit};
+
+use super::rescue::Rescue;
+
+/// A manifest whose only news is more saved frames is written and passed on this rarely.
+const NOTE_EVERY: TimeDelta = TimeDelta::ms(2000);
+/// A frame that came this lately is most likely reaching the other holder by the live path.
+const FRESH: TimeDelta = TimeDelta::ms(250);
+/// About how many frames their mean size is taken over.
+const MEAN_OF: usize = 32;
+/// A camera that has said nothing for this long may have died, and its unsaved frames with it.
+const CAMERA_SILENCE: TimeDelta = TimeDelta::ms(1000);
+/// A take that has stood still for this long has lost its camera, which keeps nothing as old.
+const ABANDONED_AFTER: TimeDelta = TimeDelta::ms(120_000);
+
+/// The camera's connection, while it has one.
+#[derive(Debug)]
+pub(super) struct Session {
+    pub conn: ConnId,
+    /// The oldest frame that the camera's unsaved frames need.
+    pub from: Frame,
+    /// When it began.
+    pub since: Time,
+    intake: Intake,
+    heard: Time,
+}
+
+/// A conversation with a peer about one take. It is void once the connection is gone.
+#[derive(Debug)]
+pub(super) struct Consultation {
+    pub conn: ConnId,
+    /// The version of the manifest that the peer was last sent.
+    pub version: u64,
+    pub answer: Option<ReplicaStatus>,
+}
+
+/// What an inbound connection that follows the take was last sent.
+#[derive(Debug, Default)]
+pub(super) struct Follower {
+    pub version: u64,
+    pub holding: Option<ReplicaStatus>,
+    /// Whether it has news waiting, and when it may next be told any.
+    pub is_owed: bool,
+    pub next_at: Time,
+}
+
+#[derive(Debug)]
+pub(super) struct TakeState {
+    pub manifest: Manifest,
+    changed: Time,
+    /// The manifest as it was last sent to the disk, when, and how many have been.
+    noted: Option<(Manifest, Time)>,
+    pub version: u64,
+    /// When to try again, after the disk has failed to keep it.
+    retry_at: Time,
+    pub held: FrameSet,
+    pub coming: FrameSet,
+    pub erased: bool,
+    /// The mean size of its latest frames. Frequent keyframes can make it thrice the nominal.
+    pub frame_bytes: usize,
+    /// Whether it knows that it has the end of the take. A disk cannot tell that it is an old one,
+    /// so this takes the camera's word, or that of the other relay of the pair.
+    pub has_tail: bool,
+    fresh: VecDeque<(Time, Frame)>,
+    pub session: Option<Session>,
+    /// What it asks of the camera.
+    pub wanted: Wanted,
+    pub followers: BTreeMap<ConnId, Follower>,
+    pub consultations: BTreeMap<RelayId, Consultation>,
+    /// The relays that rank first for the call. Empty until needed.
+    pub candidates: Vec<RelayId>,
+    /// How many frames no peer is known to hold.
+    pub lacking_copy: usize,
+    pub rescue: Rescue,
+    /// Whether it has frames that are short of copies, and a peer to send them to.
+    pub copying: bool,
+}
+
+impl TakeState {
+    /// A take that is not on the disk yet.
+    pub fn new(now: Time, manifest: Manifest) -> Self {
+        Self {
+            frame_bytes: manifest.frame_bytes(),
+            manifest,
+            changed: now,
+            noted: None,
+            version: 1,
+            retry_at: now,
+            held: FrameSet::default(),
+            coming: FrameSet::default(),
+            erased: false,
+            has_tail: false,
+            fresh: VecDeque::new(),
+            session: None,
+            wanted: Wanted::default(),
+            followers: BTreeMap::new(),
+            consultations: BTreeMap::new(),
+            candidates: Vec::new(),
+            lacking_copy: 0,
+            rescue: Rescue::default(),
+            copying: false,
+        }
+    }
+
+    /// A take that was on the disk at the start.
+    pub fn found(now: Time, manifest: Manifest, held: FrameSet) -> Self {
+        let (erased, noted) = (manifest.deleted, Some((manifest.clone(), now)));
+        let held = if erased { FrameSet::default() } else { held };
+        Self { held, erased, noted, ..Self::new(now, manifest) }
+    }
+
+    pub fn merge(&mut self, now: Time, other: &Manifest) {
+        if other.settled > self.manifest.settled {
+            self.changed = now;
+        }
+        self.manifest.merge(other);
+        if self.manifest.deleted {
+            (self.held, self.coming, self.session) = Default::default();
+        }
+    }
+
+    /// Serves the take's camera, in place of any earlier connection of it.
+    pub fn attend(&mut self, now: Time, conn: ConnId, from: Frame) {
+        let new = || (Intake::new(&self.manifest.take), now);
+        let (mut intake, since) = self.session.take().map_or_else(new, |it| (it.intake, it.since));
+        let wanted = self.wanted.all();
+        intake.remove_below(from, |frame| wanted.contains(frame));
+        self.has_tail = true;
+        self.session =
+            (!self.manifest.deleted).then_some(Session { conn, from, since, intake, heard: now });
+    }
+
+    /// Whether the camera is there to keep the frames that are not saved, and to say which are.
+    pub fn has_camera(&self, now: Time) -> bool {
+        self.session.as_ref().is_some_and(|session| now - session.heard < CAMERA_SILENCE)
+    }
+
+    /// Takes in a unit from the live path. Returns the frame that it finishes.
+    pub fn gather(&mut self, unit: Arc<Unit>) -> Option<RecordedFrame> {
+        if self.has(unit.header.frame) {
+            return None;
+        }
+        self.session.as_mut()?.intake.insert(unit)
+    }
+
+    /// The rate at which it grows.
+    pub fn growth(&self) -> Rate {
+        let rate = Rate::of(self.frame_bytes, self.manifest.take.frame_interval());
+        if self.session.is_some() { rate } else { Rate::ZERO }
+    }
+
+    pub fn has(&self, frame: Frame) -> bool {
+        self.held.contains(frame) || self.coming.contains(frame)
+    }
+
+    /// Whether it has anything to look after: frames, their camera, or the tombstone.
+    pub fn has_something(&self) -> bool {
+        !self.held.is_empty() || self.session.is_some() || self.manifest.deleted
+    }
+
+    /// Whether it takes another frame.
+    pub fn is_open(&self) -> bool {
+        let runs = self.held.run_count() + self.coming.len();
+        !self.manifest.deleted && runs < FrameSet::MAX_RUNS
+    }
+
+    pub fn begin_write(&mut self, now: Time, me: RelayId, whole: &RecordedFrame) {
+        let frame = whole.frame;
+        self.frame_bytes = (self.frame_bytes * (MEAN_OF - 1) + whole.bytes()) / MEAN_OF;
+        self.manifest.add_holder(me);
+        self.coming.insert(frame);
+        if let Some(session) = &mut self.session {
+            session.intake.remove(frame);
+            while self.fresh.pop_front_if(|&mut (came, _)| now - came >= FRESH).is_some() {}
+            self.fresh.push_back((now, frame));
+        }
+    }
+
+    /// The frames held for long enough that a peer which lacks them will go on lacking them.
+    pub fn ripe(&self, now: Time) -> FrameSet {
+        let fresh = self.fresh.iter().filter(|&&(came, _)| now - came < FRESH);
+        self.held.without(&fresh.map(|&(_, frame)| frame).collect())
+    }
+
+    /// Takes in which frames no peer is known to hold, and returns the saved ones and the rest.
+    pub fn on_census(&mut self, now: Time, single: &FrameSet) -> (FrameSet, FrameSet) {
+        let later = single.since(self.manifest.saved.end());
+        let saved = single.without(&later);
+        self.lacking_copy = single.len();
+        self.rescue.update(now, &saved, self.frame_bytes, self.growth());
+        (saved, later)
+    }
+
+    /// The manifest, if it is time to write it.
+    pub fn manifest_to_note(&mut self, now: Time) -> Option<Manifest> {
+        let due = self.noted.as_ref().is_none_or(|(old, noted)| {
+            self.manifest.is_urgent_after(old)
+                || (now - *noted >= NOTE_EVERY && self.manifest != *old)
+        });
+        // A frame is never synced without its manifest, so it cannot wait while any is coming.
+        (due && (now >= self.retry_at || !self.coming.is_empty())).then(|| {
+            self.version += 1;
+            self.noted = Some((self.manifest.clone(), now));
+            self.manifest.clone()
+        })
+    }
+
+    /// The disk may have lost the latest manifest.
+    pub fn forget_note(&mut self, now: Time) {
+        (self.noted, self.retry_at) = (None, now + NOTE_EVERY);
+    }
+
+    /// Ends the take for a camera that never did. Only a relay of the last pair can: it has
+    /// every frame that was saved after the manifest's latest news.
+    pub fn close_if_abandoned(&mut self, now: Time, me: RelayId) {
+        if self.could_close(me) && self.session.is_none() && now - self.changed > ABANDONED_AFTER {
+            self.manifest.close(self.held.end());
+        }
+    }
+
+    /// Sees whether the rest of the pair has said that it has nothing later than this relay has.
+    pub fn compare_tails(&mut self, me: RelayId) {
+        let end = |relay| Some(self.consultations.get(relay)?.answer.as_ref()?.held.end());
+        let mut others = self.manifest.pair.relays.iter().filter(|&&relay| relay != me);
+        let is_level = others.all(|relay| end(relay).is_some_and(|end| end <= self.held.end()));
+        self.has_tail |= is_level && !self.held.is_empty();
+    }
+
+    fn could_close(&self, me: RelayId) -> bool {
+        let manifest = &self.manifest;
+        !manifest.is_closed() && self.has_tail && manifest.pair.relays.contains(&me)
+    }
+
+    /// Whether the next tick has something to do even if nothing happens.
+    pub fn is_busy(&self, me: RelayId) -> bool {
+        let unnoted = self.noted.as_ref().is_none_or(|(old, _)| self.manifest != *old);
+        let writing = unnoted || !self.coming.is_empty() || !self.fresh.is_empty();
+        let owing = self.followers.values().any(|follower| follower.is_owed);
+        writing || owing || self.session.is_some() || self.copying || self.could_close(me)
+    }
+
+    /// Forgets which frames were fresh, once none is.
+    pub fn age(&mut self, now: Time) {
+        if self.fresh.back().is_some_and(|&(came, _)| now - came >= FRESH) {
+            self.fresh.clear();
+        }
+    }
+
+    /// What to tell one follower, while the relay's rescues are late or not.
+    pub fn holding(&self, me: RelayId, conn: ConnId, is_late: bool) -> ReplicaStatus {
+        let session = self.session.as_ref().filter(|session| session.conn == conn);
+        let unfinished = session.into_iter().flat_map(|it| it.intake.unfinished(it.from));
+        ReplicaStatus {
+            relay: me,
+            key: self.manifest.key(),
+            held: self.held.since(session.map_or(0, |session| session.from)),
+            coming: self.coming.clone(),
+            unfinished: unfinished.take(ReplicaStatus::MAX_UNFINISHED).collect(),
+            wanted: session.map(|_| self.wanted.clone()).unwrap_or_default(),
+            late: is_late && session.is_some(),
+            erased: self.erased,
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! What the relays together know of recordings, and what follows from it for each frame.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::{FrameSet, Key, Manifest};
+use serde::Serialize;
+
+/// The answers of every relay that gave one.
+#[derive(Clone, Debug, Default)]
+pub struct Survey {
+    /// Every take, deleted ones included.
+    pub takes: BTreeMap<Key, Copies>,
+    /// The relays that answered.
+    pub answered: BTreeSet<RelayId>,
+    /// Members that did not.
+    pub silent: BTreeSet<RelayId>,
+    /// Whether some relay that answered has been in touch with another since it started.
+    pub vouched: bool,
+}
+
+/// One take, as one relay has it.
+#[derive(Debug)]
+pub(super) struct Found {
+    pub manifest: Manifest,
+    pub held: FrameSet,
+    /// Whether the relay is sure to have the end of what was saved to it.
+    pub has_tail: bool,
+}
+
+/// One take, across the cluster.
+#[derive(Clone, Debug)]
+pub struct Copies {
+    /// All copies of its manifest, merged.
+    pub manifest: Manifest,
+    /// What each relay holds, if anything.
+    pub held: BTreeMap<RelayId, FrameSet>,
+    /// The relays that are sure to have the end of what was saved to them.
+    with_tail: BTreeSet<RelayId>,
+}
+
+impl Copies {
+    /// The frames with at least one copy, and those with at least two.
+    pub fn once_and_twice(&self) -> (FrameSet, FrameSet) {
+        let (mut once, mut twice) = <(FrameSet, FrameSet)>::default();
+        for held in self.held.values() {
+            twice.add(&once.common(held));
+            once.add(held);
+        }
+        (once, twice)
+    }
+}
+
+/// What became of each frame of a take.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Account {
+    /// The take.
+    pub manifest: Manifest,
+    /// Frames that can be had.
+    pub present: FrameSet,
+    /// Those of them that were saved and now have only one copy within reach.
+    pub single: FrameSet,
+    /// Frames that cannot be had because they were never saved: the camera gave them up, or died.
+    pub never_saved: FrameSet,
+    /// Saved frames that cannot be had now, but may be on a relay that is not answering.
+    pub unreachable: FrameSet,
+    /// Saved frames that cannot be had although every holder answered.
+    pub lost: FrameSet,
+    /// Whether frames may have been saved of which no relay within reach has heard.
+    pub tail_unknown: bool,
+    /// Holders that are not answering.
+    pub silent: Vec<RelayId>,
+}
+
+impl Account {
+    /// Whether every frame that was saved is known to be present.
+    pub fn is_whole(&self) -> bool {
+        self.unreachable.is_empty() && self.lost.is_empty() && !self.tail_unknown
+    }
+}
+
+impl Survey {
+    /// How many silent relays could hide a take altogether, if the fourth that knew has lost its disk.
+    const ENOUGH_TO_HIDE_A_TAKE: usize = 3;
+
+    /// The takes that have not been deleted.
+    pub fn kept(&self) -> impl Iterator<Item = &Copies> {
+        self.takes.values().filter(|copies| !copies.manifest.deleted)
+    }
+
+    /// Whether a saved take could exist of which no relay that answered has heard.
+    pub fn may_hide_takes(&self) -> bool {
+        // A relay that came back alone cannot know whether its disk is an old one, nor can several
+        // that came back with nothing to tell each other.
+        let may_be_old = !self.vouched && (self.answered.len() < 2 || self.takes.is_empty());
+        self.silent.len() >= if may_be_old { 1 } else { Self::ENOUGH_TO_HIDE_A_TAKE }
+    }
+
+    /// A take's account if what the relays say they hold can indeed be read.
+    pub fn expected(&self, copies: &Copies) -> Account {
+        let (once, twice) = copies.once_and_twice();
+        self.account(copies, once, &twice)
+    }
+
+    pub(super) fn add(&mut self, relay: RelayId, Found { manifest, held, has_tail }: Found) {
+        let new = || Copies {
+            manifest: manifest.clone(),
+            held: BTreeMap::new(),
+            with_tail: BTreeSet::new(),
+        };
+        let copies = self.takes.entry(manifest.key()).or_insert_with(new);
+        copies.manifest.merge(&manifest);
+        copies.with_tail.extend(has_tail.then_some(relay));
+        if !held.is_empty() {
+            copies.held.insert(relay, held);
+        }
+    }
+
+    pub(super) fn account(&self, copies: &Copies, present: FrameSet, twice: &FrameSet) -> Account {
+        let manifest = copies.manifest.clone();
+        let is_silent = |relay: &RelayId| !self.answered.contains(relay);
+        let silent: Vec<_> = manifest.holders.iter().copied().filter(is_silent).collect();
+        let missing = manifest.saved.without(&present);
+        let (lost, unreachable) = match silent.is_empty() {
+            true => (missing, FrameSet::default()),
+            false => (FrameSet::default(), missing),
+        };
+        Account {
+            single: present.common(&manifest.saved).without(twice),
+            never_saved: FrameSet::from(0..manifest.settled)
+                .without(&manifest.saved)
+                .without(&present),
+            tail_unknown: !manifest.is_closed() && !self.knows_tail(copies),
+            manifest,
+            present,
+            unreachable,
+            lost,
+            silent,
+        }
+    }
+
+    /// Either relay of the last pair was given all that was saved after the manifest's latest news.
+    /// One that has restarted since may have lost it, but then the other has not.
+    fn knows_tail(&self, Copies { manifest, held, with_tail }: &Copies) -> bool {
+        let pair = &manifest.pair.relays;
+        let has_answered = |relay| self.answered.contains(relay);
+        let was_wiped = |relay| manifest.holders.contains(relay) && !held.contains_key(relay);
+        pair.iter().any(|relay| has_answered(relay) && with_tail.contains(relay))
+            || (pair.iter().all(has_answered) && !pair.iter().all(was_wiped))
+    }
+}

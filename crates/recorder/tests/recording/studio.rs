@@ -1,0 +1,369 @@
+//! Recorders, a camera's saver and an operator on a perfect network, with disks in memory.
+//!
+//! There are no shards: each unit goes straight to the recorders of the camera's homes.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use panorelay_client::camera::{Output, Uploader};
+use panorelay_proto::access::{Authority, Open};
+use panorelay_proto::call::CallName;
+use panorelay_proto::machine::{ConnId, Event, Machine, Net};
+use panorelay_proto::member::{Member, RelayId};
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::recording::*;
+use panorelay_proto::sphere::{Layout, Projection};
+use panorelay_proto::take::Take;
+use panorelay_proto::unit::{Frame, Header, TakeId, Track, Unit};
+use panorelay_proto::wire::{Datagram, Message};
+use panorelay_recorder::*;
+
+const STEP: TimeDelta = TimeDelta::ms(10);
+pub const FPS: usize = 25;
+/// Each track has a keyframe this often, and no two tracks at once.
+pub const KEYFRAME_EVERY: Frame = 16;
+/// Parties are numbered by their ports: the relays' recorders, then these.
+const CAMERA: usize = 60_000;
+const OPERATOR: usize = 60_001;
+
+/// Connections, and what is on its way along them.
+#[derive(Default)]
+struct Wires {
+    /// Who is acting.
+    party: usize,
+    /// Each open end's party. A connection's ends have an even number and the next.
+    ends: BTreeMap<ConnId, usize>,
+    dialled: u64,
+    flying: VecDeque<(ConnId, Event<'static>)>,
+}
+
+impl Net for Wires {
+    fn dial(&mut self, address: SocketAddr) -> ConnId {
+        self.dialled += 2;
+        let (near, far) = (ConnId(self.dialled), ConnId(self.dialled + 1));
+        self.ends.extend([(near, self.party), (far, address.port().into())]);
+        self.flying.push_back((far, Event::Opened));
+        near
+    }
+
+    fn close(&mut self, conn: ConnId) {
+        self.ends.remove(&conn);
+        self.flying.push_back((ConnId(conn.0 ^ 1), Event::Closed));
+    }
+
+    fn send(&mut self, conn: ConnId, message: Message) {
+        self.flying.push_back((ConnId(conn.0 ^ 1), Event::Message(message)));
+    }
+
+    fn send_datagram(&mut self, _: ConnId, _: Datagram<'_>) {
+        unreachable!("recordings travel as messages");
+    }
+
+    fn max_datagram(&self, _: ConnId) -> usize {
+        0
+    }
+}
+
+impl Wires {
+    fn of(&mut self, party: usize) -> &mut Self {
+        self.party = party;
+        self
+    }
+
+    /// A party's process ends. Nobody is told.
+    fn forget(&mut self, party: usize) {
+        self.ends.retain(|_, owner| *owner != party);
+    }
+}
+
+#[derive(Default)]
+pub struct Relay {
+    pub recorder: Option<Recorder>,
+    pub disk: MemoryDisk,
+    /// While set, requests wait for the disk.
+    pub disk_stuck: bool,
+    /// While set, it hears no other relay, though they hear it.
+    pub deaf: bool,
+}
+
+pub struct Studio {
+    pub now: Time,
+    pub relays: Vec<Relay>,
+    /// All that the saver has said.
+    pub outputs: Vec<Output>,
+    /// Whether the camera makes frames, and whether its units reach its homes.
+    pub filming: bool,
+    pub uplink: bool,
+    /// Whether they reach the second home by the live path.
+    pub trunk: bool,
+    /// Whether the uplink has room for what the second home lacks.
+    pub helping: bool,
+    pub frames: Frame,
+    pub key: Key,
+    /// Events on the connections that relay 0 has dialled.
+    pub received_by_first: usize,
+    members: Arc<[Member]>,
+    authority: Arc<dyn Authority>,
+    redundancy: Redundancy,
+    wires: Wires,
+    saver: Option<Uploader>,
+    homes: Vec<usize>,
+    operator: Option<AdminClient>,
+}
+
+fn take() -> Take {
+    Take {
+        id: TakeId(7),
+        layout: Layout { projection: Projection::Erp, columns: 2, rows: 1 },
+        fps: FPS as f64,
+        base_rate: Rate::mbps(0.2),
+        level_rates: [Rate::mbps(0.4); 3],
+        pictures: None,
+        sound: true,
+    }
+}
+
+/// What the camera makes. Every frame but a keyframe is predicted from the one before.
+pub fn unit(track: Track, frame: Frame) -> Arc<Unit> {
+    let key =
+        (frame + Frame::from(track.0)).is_multiple_of(KEYFRAME_EVERY) || track == Track::SOUND;
+    let parent = frame.checked_sub(1).filter(|_| !key);
+    let (take, captured, checksum) = (take().id, Time(0), frame ^ Frame::from(track.0));
+    Arc::new(Unit::hollow(Header { take, track, frame, parent, captured, size: 1000, checksum }))
+}
+
+impl Studio {
+    /// So many relays, and a camera that is filming and saves to the first two.
+    pub fn new(relays: usize) -> Self {
+        Self::guarded(relays, Arc::new(Open))
+    }
+
+    /// The same, with relays that make no third copies.
+    pub fn with_two_copies(relays: usize) -> Self {
+        let mut studio = Self { redundancy: Redundancy::Two, ..Self::new(relays) };
+        (0..relays).for_each(|relay| studio.start(relay));
+        studio
+    }
+
+    /// Like [`Self::new`], with keys. The camera's token is `publish`.
+    pub fn guarded(relays: usize, authority: Arc<dyn Authority>) -> Self {
+        let member = |id: usize| Member {
+            recorder_port: id as u16,
+            ..Member::new(RelayId(id as u32), [10, 0, 0, 1].into(), vec![0], Rate::mbps(1000.0))
+        };
+        let mut studio = Self {
+            now: Time(0),
+            relays: (0..relays).map(|_| Relay::default()).collect(),
+            outputs: Vec::new(),
+            filming: true,
+            uplink: true,
+            trunk: true,
+            helping: false,
+            redundancy: Redundancy::Three,
+            frames: 0,
+            received_by_first: 0,
+            key: Key { call: "hall".parse().unwrap(), take: take().id },
+            members: (0..relays).map(member).collect(),
+            authority,
+            wires: Wires::default(),
+            saver: None,
+            homes: Vec::new(),
+            operator: None,
+        };
+        (0..relays).for_each(|relay| studio.start(relay));
+        studio.begin_call("hall".parse().unwrap(), &[0, 1]);
+        studio
+    }
+
+    /// A new camera, in place of the last.
+    pub fn begin_call(&mut self, call: CallName, homes: &[usize]) {
+        self.kill_camera();
+        (self.key.call, self.frames, self.filming) = (call.clone(), 0, true);
+        self.saver = Some(Uploader::new(self.now, call, "publish".into(), take()));
+        self.set_homes(homes);
+    }
+
+    pub fn set_homes(&mut self, homes: &[usize]) {
+        self.homes = homes.into();
+        let places: Vec<_> = homes.iter().map(|&home| self.members[home].place(0)).collect();
+        self.saver.as_mut().unwrap().set_homes(self.now, &places, self.wires.of(CAMERA));
+    }
+
+    /// The camera ends its take, and is given time to.
+    pub fn finish(&mut self) {
+        self.filming = false;
+        self.saver.as_mut().unwrap().finish(self.now);
+        self.run(1.0);
+        assert!(self.saver.as_ref().unwrap().is_done());
+    }
+
+    pub fn kill_camera(&mut self) {
+        let ends = self.wires.ends.iter().filter(|(_, party)| **party == CAMERA);
+        let conns: Vec<_> = ends.map(|(&conn, _)| conn).collect();
+        conns.into_iter().for_each(|conn| self.wires.close(conn));
+        self.saver = None;
+    }
+
+    /// Opens so many connections to a relay's recorder, which say this and no more.
+    pub fn pester(&mut self, relay: usize, count: usize, notes: &[RecorderMessage]) {
+        for _ in 0..count {
+            let conn = self.wires.of(OPERATOR).dial(self.members[relay].recorder());
+            notes
+                .iter()
+                .for_each(|note| self.wires.send(conn, Message::Recording(note.clone().into())));
+        }
+    }
+
+    /// How many connections a relay's recorder has.
+    pub fn connections(&self, relay: usize) -> usize {
+        self.wires.ends.values().filter(|&&party| party == relay).count()
+    }
+
+    /// Tells every recorder what it may send.
+    pub fn grant(&mut self, rate: Rate) {
+        let recorders = self.relays.iter_mut().flat_map(|relay| &mut relay.recorder);
+        recorders.for_each(|recorder| recorder.set_egress(rate));
+    }
+
+    pub fn kill(&mut self, relay: usize) {
+        self.relays[relay].recorder = None;
+        self.wires.forget(relay);
+    }
+
+    pub fn wipe(&mut self, relay: usize) {
+        self.kill(relay);
+        self.relays[relay].disk = MemoryDisk::default();
+    }
+
+    /// Takes the last relay off the member list.
+    pub fn unlist_last(&mut self) {
+        self.members = self.members[..self.members.len() - 1].into();
+        let recorders = self.relays.iter_mut().flat_map(|relay| &mut relay.recorder);
+        recorders.for_each(|recorder| recorder.set_members(self.members.clone()));
+    }
+
+    pub fn start(&mut self, relay: usize) {
+        self.kill(relay);
+        let mut recorder = Recorder::new(self.now, &self.members[relay], self.authority.clone());
+        recorder.set_members(self.members.clone());
+        recorder.set_egress(Rate::mbps(100.0));
+        recorder.set_redundancy(self.redundancy);
+        recorder.on_disk(self.now, self.relays[relay].disk.boot(), self.wires.of(relay));
+        self.relays[relay].recorder = Some(recorder);
+    }
+
+    /// The frames that a relay's disk has synced.
+    pub fn on_disk(&self, relay: usize) -> FrameSet {
+        self.relays[relay].disk.synced(&self.key).map(|whole| whole.frame).collect()
+    }
+
+    /// The frames that the camera has counted as saved.
+    pub fn saved(&self) -> FrameSet {
+        let saved = |output: &Output| match output {
+            Output::Saved { frame, .. } => Some(*frame),
+            _ => None,
+        };
+        self.outputs.iter().filter_map(saved).collect()
+    }
+
+    /// Lets time pass.
+    pub fn run(&mut self, seconds: f64) {
+        let end = self.now + TimeDelta::secs(seconds);
+        while self.now < end {
+            self.step();
+        }
+    }
+
+    /// Carries out a request about the call, entering by the relays that are up.
+    pub fn operate(&mut self, task: Task, token: &str) -> Result<Vec<Finding>, AdminError> {
+        let up = self.members.iter().zip(&self.relays).filter(|(_, it)| it.recorder.is_some());
+        let entries = up.map(|(member, _)| member.recorder()).take(1).collect();
+        let (call, token) = (Some(self.key.call.clone()), token.into());
+        let request = Request { entries, token, call, take: None, task };
+        self.operator = Some(AdminClient::new(self.now, request));
+        let mut findings = Vec::new();
+        while let Some(operator) = self.operator.as_mut().filter(|operator| !operator.is_done()) {
+            findings
+                .extend(std::iter::from_fn(|| operator.poll(self.now, self.wires.of(OPERATOR))));
+            self.step();
+        }
+        findings.into_iter().collect()
+    }
+
+    /// Reads every copy of the take, and checks each frame against what the camera made.
+    pub fn verify(&mut self) -> Account {
+        let (mut account, mut last) = (None, None);
+        for finding in self.operate(Task::Verify, "").unwrap() {
+            match finding {
+                Finding::Frame { frame: RecordedFrame { frame, units }, .. } => {
+                    let tracks = take().tracks().filter(|&track| is_recorded(track));
+                    assert_eq!(*units, tracks.map(|track| unit(track, frame)).collect::<Vec<_>>());
+                    assert!(last.replace(frame) < Some(frame), "frames come in order");
+                }
+                Finding::Read(read) => account = Some(read),
+                _ => {}
+            }
+        }
+        account.expect("the take is known")
+    }
+
+    fn step(&mut self) {
+        self.now += STEP;
+        let now = self.now;
+        for (conn, event) in std::mem::take(&mut self.wires.flying) {
+            let Some(&party) = self.wires.ends.get(&conn) else { continue };
+            let is_from_relay = self.wires.ends.get(&ConnId(conn.0 ^ 1)) < Some(&CAMERA);
+            if is_from_relay && self.relays.get(party).is_some_and(|relay| relay.deaf) {
+                continue;
+            }
+            self.received_by_first += usize::from(party == 0 && conn.0 % 2 == 0);
+            let machine: Option<&mut dyn Machine> = match party {
+                CAMERA => self.saver.as_mut().map(|it| it as _),
+                OPERATOR => self.operator.as_mut().map(|it| it as _),
+                relay => self.relays[relay].recorder.as_mut().map(|it| it as _),
+            };
+            match machine {
+                Some(machine) => machine.handle(now, conn, event, self.wires.of(party)),
+                None => self.wires.forget(party),
+            }
+        }
+        self.film();
+        for (party, Relay { recorder, disk, disk_stuck, .. }) in self.relays.iter_mut().enumerate()
+        {
+            let Some(recorder) = recorder else { continue };
+            if recorder.deadline() <= now {
+                recorder.wake(now, self.wires.of(party));
+            }
+            let requests = if *disk_stuck { vec![] } else { recorder.disk_requests().collect() };
+            for event in requests.into_iter().filter_map(|request| disk.serve(request)) {
+                recorder.on_disk(now, event, self.wires.of(party));
+            }
+        }
+        self.operator.iter_mut().for_each(|operator| operator.wake(now, self.wires.of(OPERATOR)));
+    }
+
+    fn film(&mut self) {
+        let Some(saver) = &mut self.saver else { return };
+        let mut sent = Vec::new();
+        if self.filming && self.now.0 % take().frame_interval().0 == 0 {
+            for unit in take().tracks().map(|track| unit(track, self.frames)) {
+                saver.push(self.now, &unit);
+                let reached = self.homes.iter().take(if self.trunk { 2 } else { 1 });
+                sent.extend(reached.map(|&home| (home, unit.clone())));
+            }
+            self.frames += 1;
+        }
+        for (index, &home) in self.homes.iter().enumerate().take(if self.helping { 2 } else { 1 }) {
+            let backlog = saver.backlog(self.now, index, STEP, 20_000);
+            sent.extend(backlog.into_iter().map(|unit| (home, unit)));
+        }
+        for (home, unit) in sent.into_iter().filter(|_| self.uplink) {
+            if let Some(recorder) = &mut self.relays[home].recorder {
+                recorder.record(self.now, self.key.call.clone(), unit);
+            }
+        }
+        saver.wake(self.now, self.wires.of(CAMERA));
+        self.outputs.extend(saver.outputs());
+    }
+}

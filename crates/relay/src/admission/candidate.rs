@@ -1,0 +1,197 @@
+//! One relay as a home sees it: its last load, and the seats that this does not show yet.
+
+use std::cmp::Ordering;
+use std::collections::VecDeque;
+use std::ops::Deref;
+
+use fastrand::Rng;
+use panorelay_proto::call::CallName;
+use panorelay_proto::load::Load;
+use panorelay_proto::member::{Endpoint, RelayId};
+use panorelay_proto::placement::router_shard;
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::take::Take;
+use panorelay_proto::unit::Level;
+
+use super::{AdmissionContext, OVERFULL_SHARE, PROMISED_SHARE, TAKEOVER_SHARE};
+
+/// A call's viewers on one relay stay on one shard up to this many, and gain one for each more.
+const VIEWERS_PER_SHARD: u32 = 48;
+/// A seat that nobody has taken by now is forgotten.
+pub const SEAT_KEPT: TimeDelta = TimeDelta::ms(1500);
+/// A standby shows in its relay's load about this long after it was named.
+const STANDBY_LAG: TimeDelta = TimeDelta::ms(600);
+/// How long one viewer's failure to reach a relay is held against it.
+const SHUNNED_FOR: TimeDelta = TimeDelta::ms(10_000);
+/// About how much of the top level's rate one viewer draws.
+const VIEWER_SHARE: f64 = 0.2;
+
+#[derive(Debug)]
+pub(super) struct Candidate {
+    pub load: Load,
+    /// Its viewers of the call, with the promised seats counted in.
+    pub viewers: u32,
+    /// Whether it has been named as a standby, and so pulls the base already.
+    pub stands_by: bool,
+    /// When a viewer last asked not to be sent to it, if that was lately.
+    pub avoided: Option<Time>,
+    /// When it was so named, of the times that its load may not show yet.
+    named: VecDeque<Time>,
+    /// Seats given that its load does not show yet: when, and on which shard.
+    promised: VecDeque<(Time, usize)>,
+    /// Each shard's work, likewise.
+    work: Vec<u32>,
+}
+
+impl Candidate {
+    /// A relay with a new load, which keeps the promises made under the `earlier` one.
+    pub fn new(now: Time, load: Load, earlier: Option<Self>) -> Self {
+        let (mut promised, mut named, mut stands_by) = (VecDeque::new(), VecDeque::new(), false);
+        let avoided =
+            earlier.as_ref().and_then(|it| it.avoided).filter(|&at| now - at < SHUNNED_FOR);
+        if let Some(earlier) = earlier.filter(|old| old.work.len() == load.work.len()) {
+            let counts = load.viewers.iter().zip(&earlier.load.viewers);
+            let mut came: Vec<_> = counts.map(|(new, old)| new.saturating_sub(*old)).collect();
+            (promised, named, stands_by) = (earlier.promised, earlier.named, earlier.stands_by);
+            named.retain(|&at| now - at < STANDBY_LAG);
+            promised.retain(|&(given, shard)| {
+                let taken = came[shard] > 0;
+                came[shard] -= u32::from(taken);
+                !taken && now - given < SEAT_KEPT
+            });
+        }
+        let mut work = load.work.clone();
+        promised.iter().for_each(|&(_, shard)| work[shard] += 1);
+        let viewers = load.viewers.iter().sum::<u32>() + promised.len() as u32;
+        Self { load, viewers, stands_by, avoided, named, promised, work }
+    }
+
+    pub fn id(&self) -> RelayId {
+        self.load.member.id
+    }
+
+    pub fn region(&self) -> &str {
+        &self.load.member.region
+    }
+
+    /// Bytewise: the library's comparison of two empty names was most of the cost of a seat.
+    pub fn is_in(&self, region: &str) -> bool {
+        self.region().bytes().eq(region.bytes())
+    }
+
+    /// Whether it has every track of the call already.
+    pub fn is_edge(&self, outlook: AdmissionContext<'_>) -> bool {
+        self.viewers > 0 || self.id() == outlook.homes.ingest
+    }
+
+    /// Whether it has the call's base already.
+    pub fn carries(&self, outlook: AdmissionContext<'_>) -> bool {
+        self.viewers > 0 || self.stands_by || outlook.homes.include(self.id())
+    }
+
+    /// The share of its egress that is asked for.
+    pub fn usage(&self, take: &Take) -> f64 {
+        self.load.demand / self.load.member.capacity + self.seat(take) * self.promised.len() as f64
+    }
+
+    /// What one viewer adds to its usage.
+    pub fn seat(&self, take: &Take) -> f64 {
+        take.level_rates[Level::Top.index()] * VIEWER_SHARE / self.load.member.capacity
+    }
+
+    /// Its viewers of the call that have come.
+    pub fn seated(&self) -> u32 {
+        self.load.viewers.iter().sum()
+    }
+
+    fn committed(&self, claim: Rate) -> Rate {
+        self.load.committed + claim * self.promised.len() as f64
+    }
+
+    /// The share of its egress that cannot make way, with the seats that its load does not show yet.
+    pub fn fullness(&self, claim: Rate) -> f64 {
+        (self.load.firm + claim * self.promised.len() as f64) / self.load.member.capacity
+    }
+
+    fn can_take_over(&self, claim: Rate) -> bool {
+        self.committed(claim) + self.load.reserved < self.load.member.capacity * TAKEOVER_SHARE
+    }
+
+    /// Whether it carries more bases than any relay is ever given but by a failure.
+    pub fn is_overfull(&self) -> bool {
+        self.load.firm > self.load.member.capacity * OVERFULL_SHARE
+    }
+
+    /// Whether it can take a viewer from a relay that is overfull, and not become so itself.
+    pub fn can_relieve(&self, claim: Rate) -> bool {
+        !self.load.strained
+            && self.fullness(claim) + claim / self.load.member.capacity < PROMISED_SHARE
+    }
+
+    /// What its fullness would be after the worst failure of another relay.
+    pub fn exposure(&self, claim: Rate) -> f64 {
+        let handed = self.load.reserved + claim * self.named.len() as f64;
+        self.fullness(claim) + handed / self.load.member.capacity
+    }
+
+    /// Whether it seems to be in reach of relays but not of viewers: one has failed, and none is there.
+    pub fn is_shunned(&self) -> bool {
+        self.avoided.is_some() && self.seated() == 0
+    }
+
+    /// How ill it would take over one more viewer: 0 with ease, 1 at a pinch, and 2 not at all.
+    pub fn strain_as_standby(&self, claim: Rate) -> usize {
+        let exposure = self.exposure(claim);
+        [PROMISED_SHARE, TAKEOVER_SHARE].into_iter().filter(|&share| exposure >= share).count()
+    }
+
+    /// Gives a standby's seat, on the shards that the call would use if its edge's `viewers` came.
+    pub fn name_as_standby(
+        &mut self,
+        now: Time,
+        call: &CallName,
+        viewers: u32,
+        random: &mut Rng,
+    ) -> Endpoint {
+        self.stands_by = true;
+        self.named.push_back(now);
+        let shard = random.choice(self.shards(call, self.viewers.max(viewers)));
+        self.load.member.place(shard.unwrap_or(0))
+    }
+
+    pub fn has_room(
+        &self,
+        AdmissionContext { claim, threshold, .. }: AdmissionContext<'_>,
+    ) -> bool {
+        !self.load.strained
+            && self.committed(claim) < self.load.member.capacity * threshold
+            && self.committed(claim) + claim < self.load.member.capacity * TAKEOVER_SHARE
+            && self.can_take_over(claim)
+    }
+
+    /// The shards for so many of a call's viewers. Each must be sent every unit, so they are few.
+    fn shards(&self, call: &CallName, viewers: u32) -> Vec<usize> {
+        let (first, all) = (router_shard(call, &self.load.member), self.work.len());
+        let count = (1 + (viewers / VIEWERS_PER_SHARD) as usize).min(all);
+        (first..first + count).map(|shard| shard % all).collect()
+    }
+
+    /// Gives a seat on the least busy of the call's shards, or on another that is far less busy.
+    pub fn promise(&mut self, now: Time, call: &CallName) -> Endpoint {
+        let usual = self.shards(call, self.viewers);
+        let cost = |&shard: &usize| {
+            let is_new = !usual.contains(&shard) && self.load.viewers[shard] == 0;
+            self.work[shard] + u32::from(is_new) * VIEWERS_PER_SHARD
+        };
+        let shard = usual.iter().copied().chain(0..self.work.len()).min_by_key(cost).unwrap_or(0);
+        self.promised.push_back((now, shard));
+        self.viewers += 1;
+        self.work[shard] += 1;
+        self.load.member.place(shard)
+    }
+}
+
+/// Orders relays from the lightest to the busiest.
+pub(super) fn by_usage<C: Deref<Target = Candidate>>(take: &Take) -> impl Fn(&C, &C) -> Ordering {
+    |a, b| a.usage(take).total_cmp(&b.usage(take))
+}

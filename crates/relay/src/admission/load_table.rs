@@ -1,0 +1,261 @@
+//! The relays that one call may use, and the choice among them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use fastrand::Rng;
+use panorelay_proto::call::{CallName, Homes};
+use panorelay_proto::load::Load;
+use panorelay_proto::member::{Endpoint, RelayId};
+use panorelay_proto::quantity::{Rate, Time};
+use panorelay_proto::take::Take;
+use panorelay_proto::wire::Constraints;
+
+use super::candidate::{Candidate, by_usage};
+
+/// Pulling a call costs about so many viewers' worth.
+const PULL_VIEWERS: u32 = 8;
+/// A call gains an edge for each so many viewers.
+const VIEWERS_PER_EDGE: u32 = 64;
+/// A call spreads no wider unless its edges are crowded: one core of its ingest feeds them all.
+const MAX_SPREAD: u32 = 32;
+/// With so many relays to choose from in a region, more would gain little.
+const ENOUGH_CHOICES: usize = 100;
+/// Beyond this share of its egress, a relay passes a call's viewers on.
+pub(super) const CROWDED: f64 = 0.5;
+/// While they are too few to pay for another pull, it keeps them up to this share.
+const SHORT: f64 = 0.9;
+/// A call's base goes to no more relays than take this share of one home's egress.
+const FEEDING_SHARE: f64 = 0.4;
+/// An idle relay is drawn as if it had this share of the mean load.
+const LIGHTNESS_LIMIT: f64 = 0.3;
+
+/// What the choice of seats depends on, besides the loads.
+#[derive(Clone, Copy, Debug)]
+pub struct AdmissionContext<'a> {
+    /// The call.
+    pub call: &'a CallName,
+    /// Where it lives.
+    pub homes: &'a Homes,
+    /// From [`super::claim`].
+    pub claim: Rate,
+    /// From [`super::threshold`].
+    pub threshold: f64,
+}
+
+/// One viewer's need of seats.
+#[derive(Clone, Debug, Default)]
+pub struct Party {
+    /// Which seats.
+    pub wish: Constraints,
+    /// Whether it has yet to be admitted.
+    pub newcomer: bool,
+    /// That of the relay at which it asks, which is taken to be near it.
+    pub region: String,
+}
+
+/// The living relays that a home has heard from, and the seats it has given on each.
+#[derive(Debug, Default)]
+pub struct LoadTable {
+    pub(super) relays: BTreeMap<RelayId, Candidate>,
+}
+
+impl LoadTable {
+    /// Takes in a relay's valid load.
+    pub fn update(&mut self, now: Time, load: Load) {
+        let earlier = self.relays.remove(&load.member.id);
+        if !load.member.draining {
+            self.relays.insert(load.member.id, Candidate::new(now, load, earlier));
+        }
+    }
+
+    /// Whether to consider a relay that the home has not asked. Each adds to the cost of a seat.
+    pub fn has_use_for(&self, load: &Load) -> bool {
+        self.relays.contains_key(&load.member.id)
+            || load.viewers.iter().any(|&viewers| viewers > 0)
+            || self.within(&load.member.region).nth(ENOUGH_CHOICES - 1).is_none()
+    }
+
+    /// Forgets the relays that are no longer `alive`.
+    pub fn retain(&mut self, alive: impl Fn(RelayId) -> bool) {
+        self.relays.retain(|&id, _| alive(id));
+    }
+
+    /// How many relays it could seat viewers on.
+    pub fn choices(&self) -> usize {
+        self.relays.len()
+    }
+
+    /// The regions in which the call has viewers.
+    pub fn regions(&self) -> BTreeSet<&str> {
+        self.relays.values().filter(|relay| relay.viewers > 0).map(Candidate::region).collect()
+    }
+
+    /// How many edges the call should have in a region by now.
+    pub fn spread(&self, region: &str) -> usize {
+        let all: u32 = self.relays.values().map(|relay| relay.viewers).sum();
+        let near: u32 = self.within(region).map(|relay| relay.viewers).sum();
+        1 + (near / VIEWERS_PER_EDGE.max(all.div_ceil(MAX_SPREAD - 1))) as usize
+    }
+
+    /// Whether its relays in a region are so busy that it is worth asking others.
+    pub fn is_crowded(&self, take: &Take, region: &str) -> bool {
+        self.within(region).all(|relay| relay.usage(take) > CROWDED)
+    }
+
+    /// Seats for one viewer: an edge unless it has one, then a standby if there is another relay.
+    /// Only a newcomer gets none for lack of room.
+    pub fn seat(
+        &mut self,
+        now: Time,
+        outlook: AdmissionContext<'_>,
+        party: &Party,
+        random: &mut Rng,
+    ) -> Vec<Endpoint> {
+        for relay in &party.wish.avoid {
+            self.relays.entry(*relay).and_modify(|it| it.avoided = Some(now));
+        }
+        let mut places = Vec::new();
+        if party.newcomer && self.is_full(outlook) {
+            return places;
+        }
+        if party.wish.edge.is_none() {
+            let Some(edge) = self.edge(outlook, party, random) else { return places };
+            places.extend(self.relays.get_mut(&edge).map(|edge| edge.promise(now, outlook.call)));
+        }
+        let edge = party.wish.edge.or(places.first().map(|place| place.relay));
+        let per_edge = edge.and_then(|edge| self.relays.get(&edge)).map_or(0, |edge| edge.viewers);
+        let standby = self.standby(outlook, party, edge, random);
+        let standby = standby.and_then(|standby| self.relays.get_mut(&standby));
+        places.extend(standby.map(|it| it.name_as_standby(now, outlook.call, per_edge, random)));
+        places
+    }
+
+    /// Whether its relays together have promised all that they may, as when one has come back empty
+    /// and the others still carry its viewers.
+    fn is_full(&self, AdmissionContext { claim, threshold, .. }: AdmissionContext<'_>) -> bool {
+        let room = |it: &Candidate| it.load.member.capacity * (threshold - it.fullness(claim));
+        self.relays.values().map(room).sum::<Rate>() <= Rate::ZERO
+    }
+
+    /// The least used of the call's edges near the viewer, or a new edge if the call has outgrown
+    /// those. A far one only if no near one has room.
+    fn edge(
+        &self,
+        outlook: AdmissionContext<'_>,
+        party: &Party,
+        random: &mut Rng,
+    ) -> Option<RelayId> {
+        let take = &outlook.homes.take;
+        let allowed = self.allowed(outlook, &party.wish, None);
+        let allowed = allowed.filter(|relay| !party.newcomer || relay.has_room(outlook));
+        let remoteness = |it: &&Candidate| (!it.is_in(&party.region), !it.is_edge(outlook));
+        let region = allowed.clone().min_by_key(remoteness)?.region();
+        let (old, mut new): (Vec<_>, Vec<_>) =
+            allowed.filter(|it| it.is_in(region)).partition(|it| it.is_edge(outlook));
+        if let Some(old) = old.into_iter().min_by(by_usage(take)) {
+            if !self.is_outgrown(outlook, region) {
+                self.keep_relievers(outlook, old, &mut new);
+            }
+            if new.is_empty() {
+                return Some(old.id());
+            }
+        }
+        // Other calls see the same loads, and would all take the lightest at the same moment.
+        new.sort_by(by_usage(take));
+        draw(&new[..new.len().div_ceil(2)], take, random)
+    }
+
+    /// Keeps those of the `new` relays that are worth making an edge, only to relieve the `old` one.
+    fn keep_relievers(
+        &self,
+        outlook: AdmissionContext<'_>,
+        old: &Candidate,
+        new: &mut Vec<&Candidate>,
+    ) {
+        let Homes { take, ingest, second, record, .. } = outlook.homes;
+        let pull = take.full_rate() / old.load.member.capacity;
+        // The ingest must keep room for the pulls of the edges that will relieve it.
+        let usage = old.usage(take) + if old.id() == *ingest { 2.0 * pull } else { 0.0 };
+        new.retain(|new| usage > CROWDED && new.usage(take) < usage - pull);
+        // A recorded call's second home is sent most of it anyway.
+        let is_cheap = |it: &&Candidate| *record && *second == Some(it.id());
+        let edges = || self.within(old.region()).filter(|it| it.is_edge(outlook));
+        let is_small =
+            edges().map(|it| it.viewers).sum::<u32>() < PULL_VIEWERS * edges().count() as u32;
+        if new.iter().any(is_cheap) || (is_small && old.usage(take) < SHORT) {
+            new.retain(is_cheap);
+        }
+    }
+
+    /// One of the near relays that carry the call anyway, drawn at random so that a dead edge's
+    /// viewers scatter. Others are brought in when those are too few or too full.
+    fn standby(
+        &self,
+        outlook: AdmissionContext<'_>,
+        party: &Party,
+        edge: Option<RelayId>,
+        random: &mut Rng,
+    ) -> Option<RelayId> {
+        let take = &outlook.homes.take;
+        let class = |it: &Candidate| {
+            let strain = it.strain_as_standby(outlook.claim);
+            (it.is_shunned(), strain > 1, !it.is_in(&party.region), strain)
+        };
+        let allowed = self.allowed(outlook, &party.wish, edge);
+        let best @ (_, are_full, ..) = allowed.clone().map(class).min()?;
+
+        let (mut pool, mut others): (Vec<_>, Vec<_>) =
+            allowed.filter(|it| class(it) == best).partition(|it| are_full || it.carries(outlook));
+        let lacking = self.spread(&party.region).saturating_sub(pool.len());
+        if lacking > 0 {
+            others.sort_by(by_usage(take));
+            pool.extend(others.into_iter().take(lacking));
+        }
+        draw(&pool, take, random)
+    }
+
+    pub(super) fn within(&self, region: &str) -> impl Iterator<Item = &Candidate> {
+        self.relays.values().filter(move |relay| relay.is_in(region))
+    }
+
+    /// Whether the call should have another edge in a region.
+    fn is_outgrown(&self, outlook: AdmissionContext<'_>, region: &str) -> bool {
+        self.within(region).filter(|relay| relay.is_edge(outlook)).count() < self.spread(region)
+    }
+
+    /// Whether a home could send the base to one more relay, if the other home failed under a keyframe.
+    pub(super) fn can_feed_another(&self, outlook: AdmissionContext<'_>) -> bool {
+        let Some(ingest) = self.relays.get(&outlook.homes.ingest) else { return true };
+        let most = ingest.load.member.capacity * FEEDING_SHARE / outlook.claim;
+        self.relays.len() as f64 <= most
+            || self.relays.values().filter(|it| it.carries(outlook)).count() as f64 <= most
+    }
+
+    /// The relays other than `edge`, less those to avoid and those that could not be fed, if that leaves any.
+    fn allowed<'a>(
+        &'a self,
+        outlook: AdmissionContext<'a>,
+        wish: &'a Constraints,
+        edge: Option<RelayId>,
+    ) -> impl Iterator<Item = &'a Candidate> + Clone {
+        let can_grow = self.can_feed_another(outlook);
+        let is_liked = move |relay: &Candidate| {
+            !wish.avoid.contains(&relay.id()) && (can_grow || relay.carries(outlook))
+        };
+        let others = self.relays.values().filter(move |relay| Some(relay.id()) != edge);
+        let has_choice = others.clone().any(is_liked);
+        others.filter(move |relay| !has_choice || is_liked(relay))
+    }
+}
+
+/// One of some relays at random, and mostly a light one.
+fn draw(pool: &[&Candidate], take: &Take, random: &mut Rng) -> Option<RelayId> {
+    let mean = pool.iter().map(|relay| relay.usage(take)).sum::<f64>() / pool.len() as f64;
+    let weight = |relay: &Candidate| (relay.usage(take) + mean * LIGHTNESS_LIMIT + 1e-9).powi(-2);
+    let mut left = random.f64() * pool.iter().map(|relay| weight(relay)).sum::<f64>();
+    let drawn = pool.iter().find(|relay| {
+        left -= weight(relay);
+        left <= 0.0
+    });
+    drawn.or(pool.last()).map(|relay| relay.id())
+}

@@ -1,0 +1,205 @@
+//! Moves viewers that are seated already, as after a relay has died, come or come back.
+//!
+//! A round has three parts: viewers leave relays that are too full of bases, tours are evened out,
+//! and standbys leave relays that the next failure would make too full.
+
+use fastrand::Rng;
+use panorelay_proto::member::RelayId;
+use panorelay_proto::quantity::{Rate, Time};
+use panorelay_proto::wire::Shift;
+
+use super::candidate::{Candidate, by_usage};
+use super::load_table::CROWDED;
+use super::{AdmissionContext, LoadTable, OVERFULL_SHARE};
+
+/// Viewers move only to a relay with less than this share of their own relay's usage, and lighter
+/// by so many viewers besides. Swinging links alone make smaller differences than that.
+const LIGHTER_SHARE: f64 = 0.85;
+const LIGHTER_BY_VIEWERS: f64 = 16.0;
+/// A tour that has all the edges it should have takes one more for each so many, from relays with
+/// less than this share of its edges' mean usage. Otherwise a new relay would get nothing from it.
+const EDGES_PER_SPARE: usize = 6;
+const IDLE_SHARE: f64 = 0.5;
+/// But not while more than this share of its viewers are arriving: many relays look idle then.
+const ARRIVING_SHARE: f64 = 0.02;
+/// The most viewers that move in one round in a region. Each costs a handshake and its chains.
+const MAX_SHIFTS: u32 = 256;
+
+/// A relay that is too full sheds one in this many of a call's viewers in each round.
+const RELIEF_ROUNDS: u32 = 4;
+/// Standbys move twice as fast, and only to a relay that a failure would leave this much less full.
+const STANDBY_ROUNDS: u32 = 2;
+const SAFER_BY: f64 = 0.05;
+
+/// Moves, each with the relay that should ask a viewer to make it.
+type Migrations = Vec<(RelayId, Shift)>;
+
+/// A relay, as it will be once the viewers chosen so far have moved.
+struct RelayLoad {
+    relay: RelayId,
+    usage: f64,
+    /// What one move is taken to change that by. Each tour counts all that its edges carry as its
+    /// own viewers'. So it cannot overshoot, even if other tours are closing the same gap.
+    step: f64,
+    /// By how much it must be lighter than another.
+    margin: f64,
+    viewers: u32,
+}
+
+impl LoadTable {
+    /// One round of moves.
+    pub fn shifts(
+        &mut self,
+        now: Time,
+        outlook: AdmissionContext<'_>,
+        random: &mut Rng,
+    ) -> Migrations {
+        // Taken first: a seat that is promised counts as a viewer in its region.
+        let toured = self.regions().into_iter().filter(|region| self.spread(region) > 1);
+        let toured: Vec<_> = toured.map(str::to_owned).collect();
+        let mut shifts = Vec::new();
+        for from in self.ids_where(Candidate::is_overfull) {
+            shifts.extend(self.relieve(now, outlook, from));
+        }
+        for region in toured {
+            shifts.extend(self.even_out(now, outlook, &region));
+        }
+        for from in self.ids_where(|relay| relay.exposure(outlook.claim) > OVERFULL_SHARE) {
+            shifts.extend(self.spread_standbys(now, outlook, from, random));
+        }
+        shifts
+    }
+
+    fn ids_where(&self, test: impl Fn(&Candidate) -> bool) -> Vec<RelayId> {
+        self.relays.values().filter(|relay| test(relay)).map(Candidate::id).collect()
+    }
+
+    /// The relay in a region that has the least `load`, of those that are fit.
+    fn lightest(
+        &mut self,
+        outlook: AdmissionContext<'_>,
+        region: &str,
+        is_fit: impl Fn(&Candidate) -> bool,
+        load: impl Fn(&Candidate) -> f64,
+    ) -> Option<&mut Candidate> {
+        let can_grow = self.can_feed_another(outlook);
+        let fit = self.relays.values_mut().filter(|it| it.is_in(region) && is_fit(it));
+        let fit = fit.filter(|it| can_grow || it.carries(outlook));
+        fit.min_by(|a, b| load(a).total_cmp(&load(b)))
+    }
+
+    /// Moves a few viewers, of any call, off a relay that is too full of bases, as after a takeover.
+    fn relieve(&mut self, now: Time, outlook: AdmissionContext<'_>, from: RelayId) -> Migrations {
+        let (claim, full) = (outlook.claim, &self.relays[&from]);
+        let (viewers, region) = (full.seated(), full.region().to_owned());
+        let mut shifts = Vec::new();
+        for _ in 0..viewers.div_ceil(RELIEF_ROUNDS).min(MAX_SHIFTS) {
+            let to = self.lightest(
+                outlook,
+                &region,
+                |it| it.can_relieve(claim),
+                |it| it.fullness(claim),
+            );
+            let Some(to) = to else { break };
+            shifts.push((from, Shift { place: to.promise(now, outlook.call), beside: None }));
+        }
+        shifts
+    }
+
+    /// Moves standbys off a relay that one failure would leave too full. They gather there while a
+    /// third relay is away, and nothing else would ever part them.
+    fn spread_standbys(
+        &mut self,
+        now: Time,
+        outlook: AdmissionContext<'_>,
+        from: RelayId,
+        random: &mut Rng,
+    ) -> Migrations {
+        let (claim, exposed) = (outlook.claim, &self.relays[&from]);
+        let mut shifts = Vec::new();
+        let edge = exposed.load.reserved_for.and_then(|edge| self.relays.get(&edge));
+        let Some(edge) = edge else { return shifts };
+        let (beside, viewers, region) = (edge.id(), edge.seated(), exposed.region().to_owned());
+        let (mut exposure, step) = (exposed.exposure(claim), claim / exposed.load.member.capacity);
+        let is_third = |relay: &Candidate| ![from, beside].contains(&relay.id());
+        for _ in 0..viewers.div_ceil(STANDBY_ROUNDS).min(MAX_SHIFTS) {
+            let Some(to) = self.lightest(outlook, &region, is_third, |it| it.exposure(claim))
+            else {
+                break;
+            };
+            exposure -= step;
+            if to.exposure(claim) + step + SAFER_BY > exposure {
+                break;
+            }
+            let place = to.name_as_standby(now, outlook.call, viewers, random);
+            shifts.push((from, Shift { place, beside: Some(beside) }));
+        }
+        shifts
+    }
+
+    /// Moves a tour's viewers from its busiest edges in a region to its lightest.
+    fn even_out(&mut self, now: Time, outlook: AdmissionContext<'_>, region: &str) -> Migrations {
+        let mut shifts = Vec::new();
+        let mut pans = self.pans(outlook, region);
+        for _ in 0..MAX_SHIFTS {
+            pans.sort_by(|a, b| a.usage.total_cmp(&b.usage));
+            let from = pans.iter().rposition(|pan| pan.viewers > 0);
+            let to = pans.iter().position(|pan| self.relays[&pan.relay].has_room(outlook));
+            let Some(Ok([from, to])) = from.zip(to).map(|it| pans.get_disjoint_mut(it.into()))
+            else {
+                break;
+            };
+            if to.usage + to.margin + to.step > CROWDED.min(from.usage * LIGHTER_SHARE) {
+                break;
+            }
+            (from.usage, from.viewers) = (from.usage - from.step, from.viewers - 1);
+            to.usage += to.step;
+            let place = self.relays.get_mut(&to.relay).map(|it| it.promise(now, outlook.call));
+            shifts.extend(place.map(|place| (from.relay, Shift { place, beside: None })));
+        }
+        shifts
+    }
+
+    /// The call's edges in a region, and the lightest others if it should have more.
+    fn pans(&self, outlook: AdmissionContext<'_>, region: &str) -> Vec<RelayLoad> {
+        let take = &outlook.homes.take;
+        let mut edges: Vec<_> = self.within(region).filter(|it| it.is_edge(outlook)).collect();
+        let demand: Rate = edges.iter().map(|edge| edge.load.demand).sum();
+        let viewers: u32 = edges.iter().map(|edge| edge.seated()).sum();
+        let each = demand * (1.0 / f64::from(viewers.max(1)));
+        self.widen(outlook, region, &mut edges);
+        let pan = |relay: &Candidate| RelayLoad {
+            relay: relay.id(),
+            usage: relay.usage(take),
+            step: each / relay.load.member.capacity,
+            margin: relay.seat(take) * LIGHTER_BY_VIEWERS,
+            viewers: relay.seated(),
+        };
+        edges.into_iter().map(pan).collect()
+    }
+
+    /// Adds the lightest other relays to a call's `edges` in a region, until it has all it should.
+    fn widen<'a>(
+        &'a self,
+        outlook: AdmissionContext<'_>,
+        region: &str,
+        edges: &mut Vec<&'a Candidate>,
+    ) {
+        let take = &outlook.homes.take;
+        let mean = edges.iter().map(|edge| edge.usage(take)).sum::<f64>() / edges.len() as f64;
+        let seated: u32 = edges.iter().map(|edge| edge.seated()).sum();
+        let arriving = edges.iter().map(|edge| edge.viewers).sum::<u32>() - seated;
+        let is_settled = f64::from(arriving) <= f64::from(seated) * ARRIVING_SHARE;
+        let others = self.within(region).filter(|it| !it.is_edge(outlook) && it.has_room(outlook));
+        let mut others: Vec<_> = others.collect();
+        others.sort_by(by_usage(take));
+        let spread = self.spread(region);
+        for other in others {
+            let is_idle = is_settled && other.usage(take) < mean * IDLE_SHARE;
+            let spares = if is_idle { spread / EDGES_PER_SPARE } else { 0 };
+            if edges.len() < spread + spares {
+                edges.push(other);
+            }
+        }
+    }
+}

@@ -1,0 +1,250 @@
+use std::collections::{BTreeMap, BTreeSet};
+
+use panorelay_proto::call::Homes;
+use panorelay_proto::load::Load;
+use panorelay_proto::member::{Endpoint, RelayId};
+use panorelay_proto::quantity::Time;
+use panorelay_proto::wire::Constraints;
+
+use super::*;
+
+/// A home, with relays 0 and 1 as the call's homes.
+struct Home {
+    loads: Vec<Load>,
+    load_table: LoadTable,
+    random: fastrand::Rng,
+    /// Where the viewers knock.
+    region: String,
+}
+
+impl Home {
+    fn new(relays: u32, mbps: f64) -> Self {
+        let load = |id| Load {
+            member: Member::new(RelayId(id), [10, 0, 0, 1].into(), vec![1, 2, 3], Rate::mbps(mbps)),
+            committed: Rate::ZERO,
+            firm: Rate::ZERO,
+            reserved: Rate::ZERO,
+            reserved_for: None,
+            demand: Rate::ZERO,
+            strained: false,
+            work: vec![0; 3],
+            viewers: vec![0; 3],
+        };
+        let loads = (0..relays).map(load).collect();
+        Self {
+            loads,
+            load_table: LoadTable::default(),
+            random: fastrand::Rng::with_seed(1),
+            region: String::new(),
+        }
+    }
+
+    /// Asks something of the load table, once that has the loads.
+    fn ask<T>(&mut self, ask: impl FnOnce(&mut Self, AdmissionContext<'_>) -> T) -> T {
+        let take = panorelay_proto::sample::take();
+        let (ingest, second) = (RelayId(0), Some(RelayId(1)));
+        let homes = &Homes { take, epoch: 1, ingest, second, record: false, ended: false };
+        let members: Vec<_> = self.loads.iter().map(|load| load.member.clone()).collect();
+        let (call, threshold) = (&"hall".parse().unwrap(), threshold(&members, Rate::ZERO));
+        let outlook = AdmissionContext { call, homes, claim: homes.take.base_rate, threshold };
+        self.loads.iter().for_each(|load| self.load_table.update(Time(0), load.clone()));
+        ask(self, outlook)
+    }
+
+    /// The answers to so many viewers who ask at one moment.
+    fn seat(&mut self, count: usize, wish: &Constraints, newcomer: bool) -> Vec<Vec<Endpoint>> {
+        let party = Party { wish: wish.clone(), newcomer, region: self.region.clone() };
+        self.ask(|home, outlook| {
+            (0..count)
+                .map(|_| home.load_table.seat(Time(0), outlook, &party, &mut home.random))
+                .collect()
+        })
+    }
+
+    /// Gives a relay so many viewers of the call on each shard, and so many of all calls.
+    fn fill(&mut self, relay: usize, viewers: u32, work: u32) {
+        let load = &mut self.loads[relay];
+        (load.viewers, load.work) = (vec![viewers; 3], vec![work; 3]);
+        load.demand = Rate::mbps(12.0 * 3.0 * f64::from(work));
+    }
+
+    /// How many viewers one round moves.
+    fn shifts(&mut self) -> usize {
+        self.ask(|home, outlook| home.load_table.shifts(Time(0), outlook, &mut home.random).len())
+    }
+
+    fn admit(&mut self, count: usize) -> Vec<Vec<Endpoint>> {
+        self.seat(count, &Constraints::default(), true)
+    }
+}
+
+fn tally<K: Ord>(keys: impl Iterator<Item = K>) -> BTreeMap<K, usize> {
+    keys.fold(BTreeMap::new(), |mut counts, key| {
+        *counts.entry(key).or_default() += 1;
+        counts
+    })
+}
+
+#[test]
+fn a_small_call_stays_on_one_shard_of_each_home() {
+    let seats = Home::new(5, 6000.0).admit(40);
+    assert!(seats.iter().all(|places| *places == seats[0]));
+    assert_eq!([seats[0][0].relay, seats[0][1].relay], [RelayId(0), RelayId(1)]);
+}
+
+#[test]
+fn a_tour_spreads_evenly_over_relays_and_shards_and_would_scatter() {
+    let seats = Home::new(4, 100_000.0).admit(12_000);
+    let shards = tally(seats.iter().map(|places| (places[0].relay, places[0].address)));
+    assert!(shards.len() == 12 && shards.values().all(|count| count.abs_diff(1000) < 10));
+    let pairs = tally(seats.iter().map(|places| (places[0].relay, places[1].relay)));
+    assert!(pairs.len() == 12 && pairs.values().all(|count| count.abs_diff(1000) < 150));
+}
+
+#[test]
+fn a_relay_that_has_just_restarted_gets_most_new_standbys_of_a_tour() {
+    let mut home = Home::new(4, 10_000.0);
+    for load in &mut home.loads[..3] {
+        (load.demand, load.viewers) = (Rate::mbps(3600.0), vec![100; 3]);
+    }
+    let seats = home.seat(300, &Constraints { edge: Some(RelayId(0)), avoid: Vec::new() }, false);
+    assert!(tally(seats.iter().map(|places| places[0].relay))[&RelayId(3)] > 240);
+}
+
+#[test]
+fn newcomers_are_refused_while_the_others_could_still_carry_every_base() {
+    let mut home = Home::new(3, 450.0);
+    let admitted = home.admit(1200).iter().filter(|places| !places.is_empty()).count();
+    assert!((540..600).contains(&admitted), "{admitted} bases of 1 Mbit/s, in two relays' 900");
+    assert_eq!(home.seat(1, &Constraints::default(), false)[0].len(), 2, "a mover is still seated");
+}
+
+#[test]
+fn a_seat_that_has_been_taken_is_not_counted_twice() {
+    let mut home = Home::new(1, 100.0);
+    assert!(home.admit(40).iter().all(|places| places.len() == 1));
+    let shard =
+        panorelay_proto::placement::router_shard(&"hall".parse().unwrap(), &home.loads[0].member);
+    home.loads[0].viewers[shard] = 40;
+    home.loads[0].committed = Rate::mbps(40.0);
+    assert_eq!(home.admit(40).iter().filter(|places| !places.is_empty()).count(), 23);
+}
+
+#[test]
+fn relays_that_are_draining_strained_or_spoken_for_get_no_newcomers() {
+    let mut home = Home::new(4, 1000.0);
+    home.loads[0].member.draining = true;
+    home.loads[1].strained = true;
+    home.loads[2].reserved = Rate::mbps(950.0);
+    let edges: BTreeSet<_> = home.admit(200).iter().map(|places| places[0].relay).collect();
+    assert_eq!(edges, BTreeSet::from([RelayId(3)]));
+}
+
+#[test]
+fn a_new_standby_is_neither_the_edge_nor_a_relay_to_avoid() {
+    let wish = Constraints { edge: Some(RelayId(1)), avoid: vec![RelayId(0)] };
+    let seats = Home::new(3, 1000.0).seat(20, &wish, false);
+    assert!(seats.iter().all(|places| places.len() == 1 && places[0].relay == RelayId(2)));
+    let last_resort = Home::new(2, 1000.0).seat(1, &wish, false);
+    assert_eq!(last_resort[0][0].relay, RelayId(0), "it may have been restarted");
+}
+
+#[test]
+fn room_is_kept_for_the_next_failure_too() {
+    let members: Vec<_> = Home::new(3, 450.0).loads.into_iter().map(|load| load.member).collect();
+    assert!((threshold(&members, Rate::ZERO) - PROMISED_SHARE * 2.0 / 3.0).abs() < 1e-9);
+    assert_eq!(threshold(&members, Rate::mbps(450.0)), PROMISED_SHARE / 2.0);
+    assert_eq!(threshold(&members, Rate::mbps(900.0)), PROMISED_SHARE);
+}
+
+#[test]
+fn a_crowded_relay_passes_a_call_on_only_if_that_is_worth_another_pull() {
+    let stays = |viewers, work| {
+        let mut home = Home::new(4, 6000.0);
+        home.fill(0, viewers, work);
+        home.admit(1)[0][0].relay == RelayId(0)
+    };
+    assert_eq!([stays(1, 100), stays(4, 100), stays(1, 160)], [true, false, false]);
+}
+
+/// Three relays of which one has just come back, while the others carry all and stand by for each other.
+fn after_a_return() -> Home {
+    let mut home = Home::new(3, 1000.0);
+    for (relay, other) in [(0, 1), (1, 0)] {
+        home.fill(relay, 200, 200);
+        let load = &mut home.loads[relay];
+        [load.committed, load.firm, load.reserved] = [Rate::mbps(630.0); 3];
+        load.reserved_for = Some(RelayId(other));
+    }
+    home.loads[2].demand = Rate::mbps(1000.0);
+    home
+}
+
+#[test]
+fn a_relay_that_returns_to_a_full_cluster_takes_standbys_and_no_newcomers() {
+    let mut home = after_a_return();
+    assert_eq!(home.admit(1), [[]]);
+    let shifts =
+        home.ask(|home, outlook| home.load_table.shifts(Time(0), outlook, &mut home.random));
+    let moves = tally(shifts.iter().map(|(from, it)| (from.0, it.beside, it.place.relay.0)));
+    let [first, second] = [0, 1].map(|relay| Some(RelayId(relay)));
+    assert_eq!(moves, [((0, second, 2), 256), ((1, first, 2), 256)].into());
+}
+
+#[test]
+fn a_relay_that_has_taken_over_too_many_sheds_them_to_one_that_takes_no_newcomers() {
+    let mut home = after_a_return();
+    home.loads.pop();
+    (home.loads[0].firm, home.loads[1].firm) = (Rate::mbps(800.0), Rate::mbps(460.0));
+    assert_eq!((home.admit(1), home.shifts()), (vec![vec![]], 150));
+}
+
+#[test]
+fn tours_that_see_the_same_loads_do_not_take_the_same_edges() {
+    let tour = |seed| {
+        let mut home = Home { random: fastrand::Rng::with_seed(seed), ..Home::new(100, 80_000.0) };
+        (0..100).for_each(|relay| home.fill(relay, 0, 20 + relay as u32));
+        home.admit(2500).into_iter().map(|places| places[0].relay)
+    };
+    assert!((0..6).flat_map(tour).collect::<BTreeSet<_>>().len() > 50);
+}
+
+#[test]
+fn a_viewer_is_sent_far_only_when_no_near_relay_has_room() {
+    let mut home = Home { region: "west".into(), ..Home::new(4, 1000.0) };
+    home.loads[2..].iter_mut().for_each(|load| load.member.region = "west".into());
+    assert!(home.admit(100).iter().flatten().all(|place| place.relay >= RelayId(2)));
+    home.loads[2..].iter_mut().for_each(|load| load.strained = true);
+    assert_eq!(home.admit(1)[0][0].relay, RelayId(0));
+}
+
+#[test]
+fn a_tour_closes_its_own_share_of_a_wide_gap_and_leaves_a_narrow_one() {
+    let moved = |viewers, work, light_work, mbps| {
+        let mut home = Home::new(2, mbps);
+        home.fill(0, viewers, work);
+        home.fill(1, 0, light_work);
+        home.shifts()
+    };
+    let alone = moved(100, 100, 0, 80_000.0);
+    assert!((120..150).contains(&alone), "{alone} of 300");
+    assert!(moved(25, 100, 0, 80_000.0).abs_diff(alone / 4) < 3, "one of four tours");
+    assert_eq!(moved(100, 100, 85, 80_000.0), 0);
+    assert_eq!(moved(13, 100, 0, 80_000.0), 0, "a small call stays whole");
+    assert_eq!(moved(100, 100, 50, 3600.0), 0, "nobody moves to a crowded relay");
+}
+
+#[test]
+fn a_tour_that_has_all_its_edges_takes_on_a_few_idle_relays_but_no_others() {
+    let targets = |work, arriving| {
+        let mut home = Home::new(50, 80_000.0);
+        (0..32).for_each(|relay| home.fill(relay, 200, 200));
+        (32..50).for_each(|relay| home.fill(relay, 0, work));
+        home.admit(arriving);
+        let shifts =
+            home.ask(|home, outlook| home.load_table.shifts(Time(0), outlook, &mut home.random));
+        tally(shifts.into_iter().map(|(_, shift)| shift.place.relay)).len()
+    };
+    assert!((1..=5).contains(&targets(0, 0)));
+    assert_eq!([targets(120, 0), targets(0, 1000)], [0, 0]);
+}

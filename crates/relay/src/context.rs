@@ -1,0 +1,110 @@
+//! What every part of a shard may use.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use panorelay_proto::call::CallName;
+use panorelay_proto::machine::{ConnId, Net};
+use panorelay_proto::member::{Member, RelayId};
+use panorelay_proto::placement::router_shard;
+use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::unit::Unit;
+use panorelay_proto::wire::{Message, Refusal};
+
+use super::budget::Budget;
+use super::egress::Summary;
+use super::limits::RateLimit;
+use super::mail::{ShardEnvelope, ShardMessage};
+use super::pacer::Pacer;
+use super::session::MOVE_BURST;
+use super::{Config, Counters};
+
+/// The part of a shard that belongs to no one call.
+pub(super) struct ShardState {
+    pub config: Config,
+    pub members: Arc<[Member]>,
+    pub summary: Arc<Summary>,
+    pub pacer: Pacer,
+    /// For its viewers' requests for new standbys.
+    pub moves: RateLimit,
+    /// The least time between two bursts to one viewer.
+    pub gap: TimeDelta,
+    pub random: fastrand::Rng,
+    pub counters: Counters,
+    pub outbox: Vec<(usize, ShardEnvelope)>,
+    /// Mail to this very shard. It is read before the call that wrote it returns.
+    pub inbox: VecDeque<ShardMessage>,
+    /// Connections that have been dialled for a call, or closed, and must be filed so.
+    pub dialled: Vec<(ConnId, CallName)>,
+    pub closed: Vec<ConnId>,
+    pub recorded: Vec<(CallName, Arc<Unit>)>,
+    pub turns_ms: Vec<u16>,
+}
+
+/// One call into a shard.
+pub(super) struct Context<'a> {
+    pub now: Time,
+    pub net: &'a mut dyn Net,
+    pub shard: &'a mut ShardState,
+}
+
+impl ShardState {
+    pub fn new(now: Time, config: Config) -> Self {
+        let shards = config.member.ports.len();
+        let share = config.member.capacity * (1.0 / shards as f64);
+        let budgets = vec![Budget::of(share); shards];
+        Self {
+            members: Arc::new([config.member.clone()]),
+            summary: Arc::new(Summary { work: vec![0; shards], budgets, ..Summary::default() }),
+            pacer: Pacer::new(now, share),
+            moves: RateLimit::new(now, MOVE_BURST),
+            gap: TimeDelta::ZERO,
+            random: fastrand::Rng::with_seed(config.seed),
+            counters: Counters::default(),
+            outbox: Vec::new(),
+            inbox: VecDeque::new(),
+            dialled: Vec::new(),
+            closed: Vec::new(),
+            recorded: Vec::new(),
+            turns_ms: Vec::new(),
+            config,
+        }
+    }
+
+    pub fn id(&self) -> RelayId {
+        self.config.member.id
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.config.member.draining
+    }
+
+    pub fn routers(&self, call: &CallName) -> bool {
+        router_shard(call, &self.config.member) == self.config.shard
+    }
+
+    pub fn post(&mut self, shard: usize, letter: ShardMessage) {
+        if shard == self.config.shard {
+            self.inbox.push_back(letter);
+        } else {
+            self.outbox.push((shard, ShardEnvelope(letter)));
+        }
+    }
+
+    pub fn post_to_router(&mut self, call: &CallName, letter: ShardMessage) {
+        self.post(router_shard(call, &self.config.member), letter);
+    }
+}
+
+impl Context<'_> {
+    pub fn close(&mut self, conn: ConnId) {
+        self.net.close(conn);
+        self.shard.closed.push(conn);
+    }
+
+    pub fn refuse(&mut self, conn: ConnId, refusal: Refusal) {
+        *self.shard.counters.refused.entry(refusal.reason).or_default() += 1;
+        self.net.send(conn, Message::Refused(refusal));
+        self.close(conn);
+    }
+}

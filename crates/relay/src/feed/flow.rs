@@ -1,0 +1,202 @@
+//! The sending of one take to one viewer: what it owes, and which tiles it wants.
+
+use std::sync::Arc;
+
+use panorelay_cc::{Run, Sender};
+use panorelay_proto::cache::Cache;
+use panorelay_proto::prefetch::prefetch;
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::take::Take;
+use panorelay_proto::unit::{Frame, Level, TakeId, Track, UnitId};
+use panorelay_proto::visibility::VisibilityTable;
+use panorelay_proto::windowed_min::WindowedMin;
+
+use super::burst::Burst;
+use super::echo::Redundancy;
+use super::history::SendHistory;
+use super::plan::{Plan, Situation};
+use super::rescue::Rescue;
+use super::token_bucket::TokenBucket;
+use super::{Feed, Strategy};
+
+/// A viewer may change to another visibility table this often, since making one is dear.
+const VISIBILITY_HOLD: TimeDelta = TimeDelta::ms(500);
+/// A rate is relied on once the link has kept it up for this long.
+const SURE_AFTER: TimeDelta = TimeDelta::ms(720);
+/// The head is foreseen no further ahead than this, however long the link's queue.
+const LONGEST_LEAD: TimeDelta = TimeDelta::ms(500);
+/// A link that seems to have no room may have dropped what we think it holds. So the base still
+/// goes at this many times its own rate, in bursts of between a packet and this long.
+const TRICKLE_RATE: f64 = 1.5;
+const TRICKLE_BYTES: usize = 1300;
+const TRICKLE_SPAN: TimeDelta = TimeDelta::ms(50);
+
+/// The state of sending one take.
+#[derive(Debug)]
+pub(super) struct Flow {
+    pub take: TakeId,
+    /// Whether it has taken the place of one that flooded the link.
+    pub is_second_try: bool,
+    visibility: Arc<VisibilityTable>,
+    visibility_chosen: Time,
+    pub history: SendHistory,
+    echoes: Redundancy,
+    pub rescue: Option<Rescue>,
+    pub plan: Plan,
+    sure_rate: WindowedMin<Rate>,
+    pub capped: TokenBucket,
+    pub demand: Rate,
+    /// When the last burst left, and when the gap after it ends.
+    pub sent_at: Time,
+    pub resumes: Time,
+    pub settled: Option<Settled>,
+}
+
+/// A moment when nothing more was wanted.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Settled {
+    pub at: Time,
+    /// The newest frame then.
+    pub newest: Frame,
+}
+
+impl Flow {
+    /// A flow that has sent nothing, to a viewer with this width and height of view.
+    pub fn new(now: Time, take: &Take, fov_deg: [u8; 2]) -> Self {
+        Self {
+            take: take.id,
+            is_second_try: false,
+            visibility: VisibilityTable::shared(take.layout, fov_deg),
+            visibility_chosen: now,
+            history: SendHistory::new(take.track_count()),
+            echoes: Redundancy::default(),
+            rescue: None,
+            plan: Plan::default(),
+            sure_rate: WindowedMin::new(SURE_AFTER),
+            capped: TokenBucket::full(now),
+            demand: take.base_rate,
+            sent_at: now,
+            resumes: now,
+            settled: None,
+        }
+    }
+
+    /// How much of the base may go though a `link` of this rate seems full. It is earned from the
+    /// last burst on, so that a buffer which that filled has passed on a packet first.
+    pub fn trickle(&self, now: Time, base: Rate, link: Rate) -> usize {
+        let rate = base * TRICKLE_RATE;
+        let earned = rate.bytes_in(now - self.sent_at);
+        // On a link that seems barely to carry the base, it would keep that from being measured again.
+        if link < rate || earned < TRICKLE_BYTES {
+            return 0;
+        }
+        earned.min(rate.bytes_in(TRICKLE_SPAN).max(TRICKLE_BYTES))
+    }
+
+    /// Whether the base is in such trouble that nothing may get in its way.
+    pub fn is_hurt(&self, now: Time) -> bool {
+        self.rescue.as_ref().is_some_and(|it| it.is_dire) || self.echoes.is_shielding(now)
+    }
+
+    /// Turns what was lost or is likely to be, and the second copies that are due, into debts.
+    pub fn note_losses(&mut self, now: Time, sender: &mut Sender<UnitId>) {
+        let is_base = |id: &UnitId| id.track == Track::BASE;
+        // A copy that left with the repair would share its fate.
+        while self.echoes.next().is_some_and(|run| !self.history.owes(run))
+            && let Some(run) = self.echoes.pop_due(now)
+        {
+            self.owe(run);
+        }
+        for run in sender.give_up(now, is_base) {
+            self.owe(run);
+            self.rescue = Rescue::after_fall(self.rescue.take(), run.unit.frame, sender.rtt());
+        }
+        while let Some(run) = sender.pop_lost() {
+            self.echoes.on_loss(now, run, sender.rtt(), sender.is_overflowing());
+            self.owe(run);
+        }
+        self.rescue.iter().for_each(|rescue| rescue.forgive(&mut self.history));
+    }
+
+    fn owe(&mut self, run: Run<UnitId>) {
+        self.history.owe(run);
+        self.settled = None;
+    }
+
+    /// Takes a burst out of the token bucket, tells a rescue of it, and returns its size.
+    pub fn account(&mut self, burst: &Burst<'_>) -> usize {
+        let all = burst.bytes();
+        self.capped.overdraw(all);
+        self.rescue.iter_mut().for_each(|rescue| rescue.on_burst(burst));
+        all
+    }
+
+    /// Asks the processor for what a burst needs.
+    pub fn prefetch(&self) {
+        prefetch(&self.plan.wants[..]);
+        self.history.prefetch();
+        self.sure_rate.prefetch();
+    }
+}
+
+impl Feed {
+    /// Decides afresh which tiles are wanted.
+    pub(super) fn replan(&self, now: Time, flow: &mut Flow, cache: &Cache, cap: Rate) {
+        let (take, view) = (cache.take(), self.predictor.view());
+        if !flow.visibility.suits(take.layout, view.fov_deg)
+            && now - flow.visibility_chosen > VISIBILITY_HOLD
+        {
+            (flow.visibility, flow.visibility_chosen) =
+                (VisibilityTable::shared(take.layout, view.fov_deg), now);
+        }
+        let (visibility, link) = (&flow.visibility, self.sender.rate());
+        let most = take.tile_rate(Level::Top) * (2 * visibility.widest_focus()) as f64;
+        flow.demand = link.min(take.base_rate + most).max(take.base_rate);
+        let rate = link.min(cap);
+        if self.sender.is_measured() {
+            flow.sure_rate.push(now, rate);
+        }
+        let lead = (self.arrival(now) - view.at).clamp(TimeDelta::ZERO, LONGEST_LEAD);
+        let situation = Situation {
+            take,
+            visibility,
+            forecast: self.predictor.forecast(lead),
+            rate,
+            sure_rate: flow.sure_rate.get().unwrap_or(rate),
+            decoders: view.decoders,
+        };
+        match self.strategy {
+            Strategy::Chain | Strategy::Keyframe => flow.plan.follow_gaze(&situation),
+            Strategy::Sphere => flow.plan.cover_sphere(&situation),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use panorelay_proto::sample;
+
+    use super::*;
+
+    #[test]
+    fn a_second_copy_waits_for_its_repair_but_not_for_the_rest_of_a_large_unit() {
+        let mut flow = Flow::new(Time(0), &sample::take(), [90; 2]);
+        let run = |frame| Run { unit: UnitId { track: Track::BASE, frame }, offset: 0, len: 900 };
+        let (mut sender, later) = (Sender::new(Time(0), Rate::mbps(3.0)), Time(50_000));
+        flow.echoes.on_loss(Time(0), run(4), Some(TimeDelta::ms(140)), false);
+        [run(8), run(4)].into_iter().for_each(|run| flow.owe(run));
+        let mut pay = || {
+            flow.note_losses(later, &mut sender);
+            flow.history.take_debt(Track::BASE).map(|run| run.unit.frame)
+        };
+        assert_eq!([pay(), pay(), pay(), pay()], [Some(4), Some(4), Some(8), None]);
+    }
+
+    #[test]
+    fn the_trickle_waits_for_a_whole_packet_and_for_a_link_that_can_carry_it() {
+        let (flow, base) = (Flow::new(Time(0), &sample::take(), [90; 2]), Rate::mbps(0.1));
+        let earned = |ms: i64, mbps| flow.trickle(Time(ms * 1000), base, Rate::mbps(mbps));
+        assert_eq!([earned(60, 0.3), earned(70, 0.3), earned(900, 0.3)], [0, 1300, 1300]);
+        assert_eq!(earned(900, 0.12), 0);
+    }
+}

@@ -1,0 +1,358 @@
+//! What a relay sends to one viewer.
+//!
+//! As a rule, a report prompts a burst. `predict` says where the head will point, `plan` which
+//! tiles are worth their bytes and when, `entry` where each is entered, `schedule` which units go
+//! now, and `history` remembers what has gone. Joining, turning, changing level, repairing a loss and
+//! taking over from another relay are all the same step: send the part of a chain that it lacks.
+
+mod burst;
+mod echo;
+mod entry;
+mod flow;
+mod history;
+mod plan;
+mod predict;
+mod rank;
+mod rescue;
+mod schedule;
+mod start;
+mod token_bucket;
+mod window;
+
+use panorelay_cc::{Run, Sender};
+use panorelay_proto::cache::Cache;
+use panorelay_proto::machine::{ConnId, Net};
+use panorelay_proto::prefetch::prefetch;
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::unit::{Frame, Track, UnitId};
+use panorelay_proto::wire::{Due, Report, Start};
+use serde::{Deserialize, Serialize};
+
+use self::burst::Burst;
+use self::flow::{Flow, Settled};
+use self::predict::Predictor;
+use self::schedule::Scheduler;
+use self::window::PlayoutWindow;
+
+/// A feed looks for new units this often even if no report comes.
+const IDLE_WAKE: TimeDelta = TimeDelta::ms(25);
+/// A slow head that has all it wants is looked at again with the next frame, or after this long.
+/// That halves the bursts, and a burst costs the relay more than its bytes do.
+const REST: TimeDelta = TimeDelta::ms(40);
+/// The round trip assumed until it has been measured.
+const FIRST_RTT: TimeDelta = TimeDelta::ms(80);
+/// In a queue for the egress, a second of the base that is lacking counts against this much waiting.
+const LACK_WEIGHT: f64 = 0.3;
+/// But nobody gives way to later comers for longer than this.
+const LONGEST_YIELD: TimeDelta = TimeDelta::ms(150);
+/// What was lost of the base holds up all that followed it, and goes this much sooner.
+const REPAIR_HEAD_START: TimeDelta = TimeDelta::ms(400);
+/// A thin link moves up by the time that a keyframe takes on it, but by no more than this.
+const LONGEST_HEAD_START: TimeDelta = TimeDelta::ms(250);
+/// A feed that has had to wait sends this much of the base at a time, and then waits its turn again.
+const TURN_SPAN: TimeDelta = TimeDelta::ms(130);
+/// But at least two packets, however thin the base.
+const LEAST_TURN_BYTES: usize = 2700;
+/// Without a report for this long, tiles stop. They would only hide from the viewer that its relay
+/// cannot hear it, or pile up in a link that is out.
+const UNHEARD_AFTER: TimeDelta = TimeDelta::ms(120);
+/// Nor do tiles go to a viewer that says that its next picture is this late. Whatever it waits for,
+/// they would be in its way.
+const STOPPED_AFTER: TimeDelta = TimeDelta::ms(200);
+
+/// How tiles are chosen and entered. All but the first are baselines, for benchmarks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Strategy {
+    /// Follow the gaze, and enter a tile at once by its chain.
+    #[default]
+    Chain,
+    /// Follow the gaze, but enter a tile only at its next keyframe.
+    Keyframe,
+    /// Send the whole sphere at the one level that fits.
+    Sphere,
+}
+
+/// A relay's whole state for one viewer. A standby's holds nothing on the heap.
+#[derive(Debug)]
+pub struct Feed {
+    strategy: Strategy,
+    sender: Sender<UnitId>,
+    predictor: Predictor,
+    reported: Option<Reported>,
+    active: bool,
+    /// Whether the next burst has had to wait for the egress, and so is of the base alone.
+    yielding: bool,
+    /// The least time between two bursts.
+    gap: TimeDelta,
+    due: Option<Due>,
+    start: Start,
+    flow: Option<Box<Flow>>,
+    /// When a unit of the base was last sent to its end.
+    fed_at: Time,
+    deadline: Time,
+}
+
+/// The times of the newest report.
+#[derive(Clone, Copy, Debug, Default)]
+struct Reported {
+    /// On the viewer's clock.
+    sent: Time,
+    /// On ours.
+    came: Time,
+}
+
+impl Feed {
+    /// A feed that sends nothing until a report asks it to.
+    pub fn new(now: Time, strategy: Strategy) -> Self {
+        Self {
+            strategy,
+            sender: Sender::new(now, Rate::ZERO),
+            predictor: Predictor::default(),
+            reported: None,
+            active: false,
+            yielding: false,
+            gap: TimeDelta::ZERO,
+            due: None,
+            start: Start::default(),
+            flow: None,
+            fed_at: now,
+            deadline: Time::NEVER,
+        }
+    }
+
+    /// Takes in a report, unless a newer one has come.
+    pub fn on_report(&mut self, now: Time, report: &Report) {
+        if self.reported.is_some_and(|newest| report.arrivals.sent < newest.sent) {
+            return;
+        }
+        self.reported = Some(Reported { sent: report.arrivals.sent, came: now });
+        if self.due.map(|due| due.take) != report.due.map(|due| due.take) {
+            // What it said that it holds is of another take.
+            (self.start.holds, self.start.partial) = Default::default();
+        }
+        (self.active, self.due) = (report.active, report.due);
+        self.predictor.observe(report.view);
+        self.on_start(now, report.start.as_ref());
+        if !self.active {
+            (self.flow, self.deadline) = (None, Time::NEVER);
+            self.sender.restart(now, self.sender.rate());
+            return;
+        }
+        if let Some(rescue) = self.flow.as_mut().and_then(|flow| flow.rescue.as_mut()) {
+            self.sender.confirmed_by(&report.arrivals).for_each(|&run| rescue.on_arrived(run));
+        }
+        self.sender.on_arrivals(now, &report.arrivals);
+        self.deadline = if self.is_pausing(now) { self.deadline } else { now };
+    }
+
+    /// Sends a burst: the base in any case, and tiles within `cap`. Returns the bytes of units
+    /// sent. Without a cache, call [`Self::idle`].
+    pub fn wake(
+        &mut self,
+        now: Time,
+        cache: &Cache,
+        cap: Rate,
+        conn: ConnId,
+        net: &mut dyn Net,
+    ) -> usize {
+        self.idle(now);
+        let Some(newest) = cache.newest().filter(|_| self.active) else { return 0 };
+        let mut flow = self.resume(now, cache);
+        self.sender.space_bursts(self.gap);
+        flow.note_losses(now, &mut self.sender);
+        flow.rescue.take_if(|rescue| rescue.is_over(self.due));
+        let mut sent = 0;
+        if !self.rests(now, &flow, cache) && !self.sender.is_stalled(now) {
+            let (link_room, has_waited) = (self.sender.room(now), self.yielding);
+            // With no room for tiles, it does not matter which are wanted.
+            if link_room > 0 {
+                self.replan(now, &mut flow, cache, cap);
+            }
+            let (burst, starved) = self.schedule(now, &mut flow, cache, cap, newest);
+            flow.settled = (!starved).then_some(Settled { at: now, newest });
+            sent = self.send(now, &mut flow, &burst, conn, net);
+            if starved && sent >= link_room {
+                self.deadline = self.deadline.min(self.sender.refill_at(now).max(flow.resumes));
+            } else if has_waited && sent > 0 && flow.history.base_lacking(cache) > 0 {
+                self.deadline = now;
+            }
+        }
+        self.sender.probe(now, conn, net);
+        self.flow = Some(flow);
+        sent
+    }
+
+    /// Sends a burst that has been chosen, and returns its size.
+    fn send(
+        &mut self,
+        now: Time,
+        flow: &mut Flow,
+        burst: &Burst<'_>,
+        conn: ConnId,
+        net: &mut dyn Net,
+    ) -> usize {
+        burst.prefetch();
+        let sent = flow.account(burst);
+        if burst.fragments().any(|(_, fragment)| fragment.ends_base()) {
+            self.fed_at = now;
+        }
+        self.sender.send(now, burst.fragments(), conn, net);
+        if sent > 0 {
+            (flow.sent_at, flow.resumes) = (now, now + self.gap);
+        }
+        sent
+    }
+
+    /// Asks the processor for what a report needs beyond the feed's own bytes.
+    pub fn prefetch_for_report(&self) {
+        self.sender.prefetch();
+        self.flow.as_deref().into_iter().for_each(prefetch);
+    }
+
+    /// The same for a burst, unless none is likely, and says whether one is.
+    pub fn prefetch_for_burst(&self, now: Time, cache: &Cache) -> bool {
+        let flow = self.flow.as_deref().filter(|flow| !self.rests(now, flow, cache));
+        flow.inspect(|flow| flow.prefetch()).is_some()
+    }
+
+    /// The same for the tiles that it wanted last time. Best called a while after
+    /// [`Self::prefetch_for_burst`], which fetches the list of them.
+    pub fn prefetch_tiles(&self) {
+        let Some(Flow { plan, history, .. }) = self.flow.as_deref() else { return };
+        plan.wants.iter().for_each(|want| history.prefetch_tile(want.tile, want.level));
+    }
+
+    /// Keeps its bursts at least `gap` apart from now on, and makes them larger to match.
+    pub fn space_bursts(&mut self, gap: TimeDelta) {
+        self.gap = gap;
+    }
+
+    /// Leaves the tiles out of the next burst, because others' bases are waiting.
+    pub fn yield_tiles(&mut self) {
+        self.yielding = true;
+    }
+
+    /// Its place among feeds that wait for a relay's egress. The longer since it finished a unit of
+    /// the base the earlier, so that nobody starves. The less it lacks the earlier too, so that a
+    /// keyframe once begun is finished, and a small frame does not wait for another call's keyframes.
+    /// And the thinner its link the earlier, as that cannot make up for time in which it stood idle.
+    pub fn queue_place(&self, now: Time, cache: &Cache) -> Time {
+        let lacking = self.flow.as_ref().map_or(0, |flow| flow.history.base_lacking(cache));
+        // A viewer that has shown nothing yet cannot freeze.
+        let since = if self.due.is_some() { self.fed_at } else { now };
+        let is_hurt = |run: &Run<UnitId>| run.unit.track == Track::BASE;
+        let since = if self.sender.lost().any(is_hurt) { since - REPAIR_HEAD_START } else { since };
+        let head_start =
+            self.sender.rate().time_for(cache.base_keyframe_bytes()).min(LONGEST_HEAD_START);
+        since - head_start
+            + (cache.take().base_rate.time_for(lacking) * LACK_WEIGHT).min(LONGEST_YIELD)
+    }
+
+    /// Lets a wake-up pass when there is nothing to send from.
+    pub fn idle(&mut self, now: Time) {
+        self.deadline = if self.active { now + self.gap + IDLE_WAKE } else { Time::NEVER };
+    }
+
+    /// When [`Self::wake`] is next needed.
+    pub fn deadline(&self) -> Time {
+        self.deadline
+    }
+
+    /// Whether the viewer wants media from here, and not only a standby.
+    pub fn is_active(&self) -> bool {
+        self.active
+    }
+
+    /// About what the viewer would take if the relay had no limit.
+    pub fn demand(&self) -> Rate {
+        self.flow.as_ref().map_or(Rate::ZERO, |flow| flow.demand)
+    }
+
+    /// The link's rate, as estimated.
+    pub fn rate(&self) -> Rate {
+        self.sender.rate()
+    }
+
+    /// The tile tracks being sent.
+    pub fn watched(&self) -> impl Iterator<Item = Track> {
+        let wants = self.flow.iter().flat_map(|flow| &flow.plan.wants);
+        wants.map(|want| Track::of(want.tile, want.level))
+    }
+
+    fn is_pausing(&self, now: Time) -> bool {
+        self.flow.as_ref().is_some_and(|flow| now < flow.resumes)
+    }
+
+    /// Whether the last burst left nothing wanting, and nothing has changed since.
+    fn rests(&self, now: Time, flow: &Flow, cache: &Cache) -> bool {
+        flow.settled.is_some_and(|it| Some(it.newest) == cache.newest() && now - it.at < REST)
+            && self.predictor.is_slow()
+    }
+
+    /// Chooses a burst, and says whether more was wanted than there was room for.
+    fn schedule<'c>(
+        &mut self,
+        now: Time,
+        flow: &mut Flow,
+        cache: &'c Cache,
+        cap: Rate,
+        newest: Frame,
+    ) -> (Burst<'c>, bool) {
+        let due = self.due.filter(|due| due.take == flow.take);
+        let window = PlayoutWindow::new(cache, newest, due, self.arrival(now));
+        let mut burst = Burst::default();
+        let (link_room, base_rate) = (self.sender.room(now), cache.take().base_rate);
+        let room = link_room.min(flow.capped.earn(now, cap));
+        if let Some(rescue) = &mut flow.rescue {
+            rescue.repeat(link_room, &self.sender, &mut flow.history);
+        }
+        let has_waited = std::mem::take(&mut self.yielding);
+        let is_base_only = has_waited || flow.is_hurt(now) || self.is_out_of_step(now, due);
+        let room = if is_base_only { 0 } else { room };
+        let essential_room = link_room.max(flow.trickle(now, base_rate, self.sender.rate()));
+        if let Some(shown) =
+            due.filter(|due| due.has_shown).and_then(|due| due.frame.checked_sub(1))
+        {
+            flow.history.credit_shown(shown, cache);
+        }
+        flow.history.write_off(window.first, cache);
+        let id = UnitId { track: Track::BASE, frame: window.newest };
+        if due.is_none() && !flow.history.has(id) {
+            // One byte of the newest frame sets the viewer's clock, before a chain that starts
+            // seconds back.
+            cache.get(id).inspect(|unit| burst.push(Run { unit: id, offset: 0, len: 1 }, unit));
+        }
+        let mut scheduler = Scheduler {
+            cache,
+            history: &mut flow.history,
+            window,
+            rate: self.sender.payload_rate().min(cap),
+            strategy: self.strategy,
+            burst: &mut burst,
+        };
+        let most = if has_waited {
+            base_rate.bytes_in(TURN_SPAN).max(LEAST_TURN_BYTES)
+        } else {
+            usize::MAX
+        };
+        let starved = scheduler.fill(&flow.plan.wants, room, essential_room.min(most));
+        (burst, starved)
+    }
+
+    /// Whether the viewer's reports have stopped, or say that its picture has.
+    fn is_out_of_step(&self, now: Time, due: Option<Due>) -> bool {
+        let Some(Reported { sent, came }) = self.reported else { return false };
+        now - came > UNHEARD_AFTER || due.is_some_and(|due| sent - due.at > STOPPED_AFTER)
+    }
+
+    /// When a burst sent now would begin to arrive, on the viewer's clock.
+    fn arrival(&self, now: Time) -> Time {
+        let Reported { sent, came } = self.reported.unwrap_or_default();
+        let guess = sent + (now - came) + FIRST_RTT + self.sender.backlog(now);
+        self.sender.arrival(now).unwrap_or(guess)
+    }
+}
+
+#[cfg(test)]
+mod tests;

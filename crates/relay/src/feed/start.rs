@@ -1,0 +1,102 @@
+//! How a feed begins: from what the viewer says of its link, and of the units that it holds.
+
+use panorelay_proto::cache::Cache;
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::take::Take;
+use panorelay_proto::unit::Track;
+use panorelay_proto::wire::{Due, Start};
+
+use super::flow::Flow;
+use super::rescue::Rescue;
+use super::{Feed, Reported};
+
+/// Until the link has been measured, it is taken to carry this many times the base.
+const FIRST_RATE: f64 = 4.0;
+/// It is never taken to carry less than this many times, which is what we ask of a link.
+const LEAST_RATE: f64 = 2.0;
+/// A rate from before a pause is believed only up to this many times the base.
+const STALE_RATE: f64 = 9.0;
+/// A link that turns out to have under this share of the rate first believed has been flooded.
+const FLOOD_SHARE: f64 = 0.5;
+/// Its buffer is then taken to hold this much.
+const FLOOD_QUEUE: TimeDelta = TimeDelta::ms(150);
+/// About how long a viewer has gone without the base when it turns to a relay.
+const WANTED_FOR: TimeDelta = TimeDelta::ms(200);
+
+impl Feed {
+    /// Takes in a report's start. That is repeated, each time more up to date, until it is answered.
+    pub(super) fn on_start(&mut self, now: Time, start: Option<&Start>) {
+        if let Some(start) = start {
+            if start.count != self.start.count {
+                (self.flow, self.fed_at) = (None, now - WANTED_FOR);
+            }
+            self.start.clone_from(start);
+        } else if self.flow.is_some() {
+            self.take_start();
+        }
+    }
+
+    /// Takes out the flow, or begins one.
+    pub(super) fn resume(&mut self, now: Time, cache: &Cache) -> Box<Flow> {
+        match self.flow.take().filter(|flow| flow.take == cache.take().id) {
+            None => self.begin(now, cache, TimeDelta::ZERO),
+            // Little of what it has sent will arrive, and it would be the last to hear of that.
+            Some(flow) if !flow.is_second_try && self.has_flooded(cache.take().base_rate) => {
+                let mut flow = self.begin(now, cache, FLOOD_QUEUE);
+                flow.is_second_try = true;
+                flow
+            }
+            Some(flow) => flow,
+        }
+    }
+
+    /// Whether the viewer has seen its link fall before we could.
+    fn has_flooded(&self, base: Rate) -> bool {
+        let seen = self.start.rate;
+        seen > Rate::ZERO
+            && !self.sender.is_measured()
+            && seen.max(base * LEAST_RATE) < self.sender.rate() * FLOOD_SHARE
+    }
+
+    /// Begins a flow, on a link that is taken to hold this `queue` already.
+    fn begin(&mut self, now: Time, cache: &Cache, queue: TimeDelta) -> Box<Flow> {
+        let take = cache.take();
+        let Start { rate, rtt, holds, partial, .. } = self.take_start();
+        self.sender.restart(now, self.first_rate(rate, take));
+        if let Some(Reported { sent, came }) = self.reported.filter(|_| rtt > TimeDelta::ZERO) {
+            self.sender.expect(now, rtt - (came - sent), queue);
+        }
+        let mut flow = Box::new(Flow::new(now, take, self.predictor.view().fov_deg));
+        let Some(Due { frame, at, .. }) = self.due.filter(|due| due.take == take.id) else {
+            return flow;
+        };
+        holds.iter().for_each(|&id| flow.history.credit(id, cache));
+        partial.iter().for_each(|partial| flow.history.credit_part(partial, cache));
+
+        let held = holds.iter().find(|id| id.track == Track::BASE);
+        let in_hand = held.map_or(0, |id| id.frame.saturating_add(1).saturating_sub(frame));
+        let late = self.arrival(now) - at - take.frame_interval() * f64::from(in_hand);
+        flow.rescue = Rescue::begin(frame + in_hand, late + rtt);
+        if flow.rescue.is_some() {
+            self.sender.assume(Rate::ZERO..=take.base_rate * STALE_RATE);
+        }
+        flow
+    }
+
+    /// The rate to begin at, given the one that the viewer has `seen`, if any.
+    fn first_rate(&self, seen: Rate, take: &Take) -> Rate {
+        let (known, base) = (self.sender.rate(), take.base_rate);
+        let rate = match seen.min(take.full_rate()) {
+            Rate::ZERO if known > base => known.min(base * STALE_RATE),
+            Rate::ZERO => base * FIRST_RATE,
+            seen => seen,
+        };
+        rate.max(base * LEAST_RATE)
+    }
+
+    /// Takes out all that the viewer has said in its start, which is of use only once.
+    fn take_start(&mut self) -> Start {
+        let count = self.start.count;
+        std::mem::replace(&mut self.start, Start { count, ..Start::default() })
+    }
+}

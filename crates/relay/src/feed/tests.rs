@@ -1,0 +1,333 @@
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use panorelay_proto::sample;
+use panorelay_proto::sphere::{Gaze, Tile};
+use panorelay_proto::unit::{Level, TakeId};
+use panorelay_proto::wire::{Datagram, Message, Partial, TransportFeedback, View};
+
+use super::history::SendHistory;
+use super::*;
+
+/// The gaze rests on the corner between these four tiles.
+const FOCUS: [Tile; 4] = [Tile(11), Tile(12), Tile(19), Tile(20)];
+const NEWEST: Frame = 50;
+/// The frame that the viewer shows next. It is far enough off that nothing is ever late.
+const DUE: Frame = 43;
+const SLACK: TimeDelta = TimeDelta::ms(900);
+
+/// A viewer on a link with no delay, which takes packets at a fixed rate.
+struct Bench {
+    feed: Feed,
+    cache: Cache,
+    now: Time,
+    mbps: f64,
+    arrivals: Vec<Option<Time>>,
+    free_at: Time,
+    lose: Option<u64>,
+    partial: Option<Partial>,
+    /// When the next picture is due, from each report but the first.
+    due_in: TimeDelta,
+    /// Each unit's bytes received, and the units in the order that they began.
+    bytes: BTreeMap<UnitId, u32>,
+    order: Vec<UnitId>,
+    /// When each burst was sent.
+    bursts: Vec<Time>,
+}
+
+impl Net for Bench {
+    fn dial(&mut self, _: SocketAddr) -> ConnId {
+        unreachable!("a feed only sends datagrams")
+    }
+
+    fn close(&mut self, _: ConnId) {}
+
+    fn send(&mut self, _: ConnId, _: Message) {}
+
+    fn send_datagram(&mut self, _: ConnId, datagram: Datagram<'_>) {
+        let Datagram::Media(media) = datagram else { return };
+        self.free_at = self.free_at.max(self.now) + Rate::mbps(self.mbps).time_for(1458);
+        let arrives = self.lose != Some(media.number);
+        self.arrivals.push(arrives.then_some(self.free_at));
+        for fragment in media.fragments.iter().filter(|_| arrives) {
+            let id = fragment.header.id();
+            self.order.extend((!self.bytes.contains_key(&id)).then_some(id));
+            *self.bytes.entry(id).or_default() += fragment.len;
+        }
+    }
+
+    fn max_datagram(&self, _: ConnId) -> usize {
+        1400
+    }
+}
+
+impl Bench {
+    fn new(strategy: Strategy, mbps: f64) -> Self {
+        Self {
+            feed: Feed::new(Time(0), strategy),
+            cache: sample::cache(NEWEST),
+            now: Time(0),
+            mbps,
+            arrivals: Vec::new(),
+            free_at: Time(0),
+            lose: None,
+            partial: None,
+            due_in: SLACK,
+            bytes: BTreeMap::new(),
+            order: Vec::new(),
+            bursts: Vec::new(),
+        }
+    }
+
+    /// Reports for two seconds, as a viewer that held `holds` when it turned to this relay.
+    fn run(mut self, holds: &[UnitId], cap: Rate) -> Self {
+        let mut feed = std::mem::replace(&mut self.feed, Feed::new(Time(0), Strategy::Chain));
+        let cache = std::mem::replace(&mut self.cache, Cache::new(sample::take()));
+        for due_in in [SLACK].into_iter().chain([self.due_in; 99]) {
+            self.now += TimeDelta::ms(20);
+            let sent = self.now;
+            let come = self.arrivals.iter().rposition(|at| at.is_some_and(|at| at <= sent));
+            let times = self.arrivals[..come.map_or(0, |last| last + 1)].into();
+            let report = Report {
+                arrivals: TransportFeedback { sent, first: 0, times },
+                active: true,
+                view: View { at: sent, gaze: Gaze::default(), fov_deg: [90; 2], ..View::default() },
+                due: Some(Due { take: TakeId(1), frame: DUE, at: sent + due_in, has_shown: false }),
+                start: Some(Start {
+                    count: 1,
+                    rate: Rate::mbps(self.mbps),
+                    rtt: TimeDelta::ZERO,
+                    holds: holds.into(),
+                    partial: self.partial.clone(),
+                }),
+            };
+            let mut bytes = Vec::new();
+            Datagram::Report(Report { arrivals: TransportFeedback::default(), ..report.clone() })
+                .encode(&mut bytes);
+            let Ok(Datagram::Report(read)) = Datagram::decode(&bytes) else { panic!("unreadable") };
+            feed.on_report(sent, &Report { start: read.start, ..report });
+            if feed.deadline() <= sent && feed.wake(sent, &cache, cap, ConnId(0), &mut self) > 0 {
+                self.bursts.push(sent);
+            }
+        }
+        self
+    }
+
+    /// The frames of a track that came whole and only once, in the order that they began.
+    fn frames(&self, track: Track) -> Vec<Frame> {
+        let is_whole = |id: &&UnitId| self.bytes[id] == sample::unit(track, id.frame).header.size;
+        let of_track = self.order.iter().filter(|id| id.track == track);
+        of_track.filter(is_whole).map(|id| id.frame).collect()
+    }
+}
+
+/// The chain into the frame that is due, and every frame after it.
+const CHAIN_AND_ON: [Frame; 12] = [32, 36, 40, 42, 43, 44, 45, 46, 47, 48, 49, 50];
+
+#[test]
+fn a_new_viewer_gets_the_base_and_then_the_focus_each_by_its_chain() {
+    let bench = Bench::new(Strategy::Chain, 10.0).run(&[], Rate::UNLIMITED);
+    assert_eq!(bench.order[0], UnitId { track: Track::BASE, frame: 32 });
+    assert_eq!(bench.frames(Track::BASE), CHAIN_AND_ON);
+    for tile in FOCUS {
+        assert_eq!(bench.frames(Track::of(tile, Level::Middle)), CHAIN_AND_ON);
+    }
+    let first_tile = bench.order.iter().find_map(|id| id.track.tile()).unwrap();
+    assert!(FOCUS.contains(&first_tile.0));
+    assert!(bench.order.iter().all(|id| id.track.tile().is_none_or(|(tile, _)| tile != Tile(8))));
+}
+
+#[test]
+fn a_viewer_from_another_relay_is_not_sent_what_it_holds() {
+    let holds = [UnitId { track: Track::BASE, frame: 42 }];
+    let bench = Bench::new(Strategy::Chain, 10.0).run(&holds, Rate::UNLIMITED);
+    assert_eq!(bench.frames(Track::BASE), CHAIN_AND_ON[4..]);
+}
+
+#[test]
+fn a_standby_that_has_yet_to_pull_the_tiles_does_not_send_their_chains_again() {
+    let held = UnitId { track: Track::of(FOCUS[0], Level::Top), frame: 39 };
+    let mut history = SendHistory::new(sample::take().track_count());
+    history.credit(held, &Cache::new(sample::take()));
+    let next = UnitId { frame: 40, ..held };
+    assert_eq!(history.unsent(next, &sample::cache(NEWEST)).count(), 1);
+}
+
+#[test]
+fn after_a_fall_a_tile_stays_on_its_track_while_that_is_cheaper_than_a_chain() {
+    let top = Track::of(FOCUS[0], Level::Top);
+    let holds = [UnitId { track: top, frame: 42 }];
+    let bench = Bench::new(Strategy::Chain, 10.0).run(&holds, Rate::UNLIMITED);
+    assert_eq!(bench.frames(top), CHAIN_AND_ON[4..]);
+    assert!(!bench.frames(Track::of(FOCUS[0], Level::Middle)).contains(&DUE));
+}
+
+#[test]
+fn a_level_that_does_not_reach_the_relay_is_replaced_by_a_lower_one() {
+    let mut cache = Cache::new(sample::take());
+    let flows = |track: &Track| track.tile().is_none_or(|(_, level)| level == Level::Low);
+    for frame in 0..=NEWEST {
+        for track in sample::take().tracks().filter(flows) {
+            cache.insert(Arc::new(sample::unit(track, frame)));
+        }
+    }
+    let bench = Bench { cache, ..Bench::new(Strategy::Chain, 10.0) }.run(&[], Rate::UNLIMITED);
+    assert_eq!(bench.frames(Track::of(FOCUS[0], Level::Low)), CHAIN_AND_ON);
+}
+
+#[test]
+fn a_lost_packet_is_made_good_and_nothing_else_is_sent_twice() {
+    let whole = Bench::new(Strategy::Chain, 4.0).run(&[], Rate::UNLIMITED);
+    let lossy = Bench { lose: Some(3), ..Bench::new(Strategy::Chain, 4.0) };
+    assert_eq!(lossy.run(&[], Rate::UNLIMITED).bytes, whole.bytes);
+}
+
+#[test]
+fn a_relay_with_nothing_to_spare_still_sends_the_base() {
+    let bench = Bench::new(Strategy::Chain, 10.0).run(&[], Rate::ZERO);
+    assert_eq!(bench.frames(Track::BASE), CHAIN_AND_ON);
+    assert!(bench.order.iter().all(|id| id.track == Track::BASE));
+}
+
+#[test]
+fn bursts_that_are_held_apart_are_larger_and_finish_as_soon() {
+    let [often, seldom] = [0, 55].map(|gap_ms| {
+        let mut bench = Bench::new(Strategy::Chain, 4.0);
+        bench.feed.space_bursts(TimeDelta::ms(gap_ms));
+        bench.run(&[], Rate::UNLIMITED)
+    });
+    assert!(seldom.bursts.windows(2).all(|pair| pair[1] - pair[0] >= TimeDelta::ms(55)));
+    assert!(often.bursts.len() > 2 * seldom.bursts.len());
+    assert_eq!(often.bytes, seldom.bytes);
+    assert!(seldom.free_at - Time(0) < (often.free_at - Time(0)) * 1.1);
+}
+
+#[test]
+fn the_keyframe_baseline_sends_no_chain() {
+    let bench = Bench::new(Strategy::Keyframe, 10.0).run(&[], Rate::UNLIMITED);
+    assert!(bench.order.iter().all(|id| id.track == Track::BASE));
+}
+
+#[test]
+fn a_keyframe_that_another_relay_began_is_finished_and_not_repeated() {
+    let partial = Some(Partial { frame: 32, gaps: vec![1000..1500, 9000..10_000] });
+    let bench = Bench { partial, ..Bench::new(Strategy::Chain, 10.0) }.run(&[], Rate::UNLIMITED);
+    assert_eq!(bench.bytes[&UnitId { track: Track::BASE, frame: 32 }], 1500);
+    assert_eq!(bench.frames(Track::BASE), CHAIN_AND_ON[1..]);
+}
+
+#[test]
+fn no_tiles_go_to_a_viewer_whose_picture_has_stopped() {
+    let tiles = |late_ms: i64| {
+        let bench = Bench { due_in: TimeDelta::ms(-late_ms), ..Bench::new(Strategy::Chain, 3.0) };
+        bench.run(&[], Rate::UNLIMITED).order.iter().filter(|id| id.track.tile().is_some()).count()
+    };
+    assert!(tiles(150) > 0 && tiles(250) == 0);
+}
+
+/// A viewer 100 ms away that holds the base up to the frame before [`DUE`], and has just turned
+/// to this relay. Nothing has reached it. It has last seen its link carry `mbps`.
+fn far_report(sent: Time, mbps: f64, due_at: Time) -> Report {
+    let holds = vec![UnitId { track: Track::BASE, frame: DUE - 1 }];
+    let (rate, rtt) = (Rate::mbps(mbps), TimeDelta::ms(100));
+    Report {
+        arrivals: TransportFeedback { sent, ..TransportFeedback::default() },
+        active: true,
+        view: View { at: sent, fov_deg: [90; 2], ..View::default() },
+        due: Some(Due { take: TakeId(1), frame: DUE, at: due_at, has_shown: false }),
+        start: Some(Start { count: 1, rate, rtt, holds, partial: None }),
+    }
+}
+
+impl Bench {
+    /// Takes a report that was sent just now, and returns the bytes of units that it prompts.
+    fn answer(&mut self, report: &Report) -> usize {
+        let mut feed = std::mem::replace(&mut self.feed, Feed::new(Time(0), Strategy::Chain));
+        self.now = report.arrivals.sent;
+        feed.on_report(self.now, report);
+        let sent = feed.wake(self.now, &sample::cache(NEWEST), Rate::UNLIMITED, ConnId(0), self);
+        self.feed = feed;
+        sent
+    }
+
+    /// How many times over the frame that is due has been sent on the base.
+    fn copies_of_due(&self) -> u32 {
+        let unit = sample::unit(Track::BASE, DUE);
+        self.bytes[&unit.header.id()] / unit.header.size
+    }
+}
+
+#[test]
+fn a_start_that_flooded_a_fallen_link_is_made_again_at_the_rate_that_the_viewer_sees() {
+    let (mut bench, due_at) = (Bench::new(Strategy::Chain, 3.0), Time(0) + SLACK);
+    bench.answer(&far_report(Time(0), 20.0, due_at));
+    assert_eq!((bench.feed.rate(), bench.copies_of_due()), (Rate::mbps(20.0), 1));
+    assert_eq!(bench.answer(&far_report(Time(30_000), 3.0, due_at)), 0, "the buffer is full");
+    bench.answer(&far_report(Time(60_000), 3.0, due_at));
+    assert_eq!((bench.feed.rate(), bench.copies_of_due()), (Rate::mbps(3.0), 2));
+}
+
+#[test]
+fn base_that_a_fall_has_likely_lost_goes_again_before_any_word_of_that() {
+    let copies = |queue_ms: i64| {
+        let (mut bench, due_at) = (Bench::new(Strategy::Chain, 20.0), Time(0) + SLACK);
+        bench.answer(&far_report(Time(0), 20.0, due_at));
+        // It turns out that the burst has met this much queue.
+        bench.feed.sender.expect(Time(0), TimeDelta::ms(100), TimeDelta::ms(queue_ms));
+        for sent in [Time(5000), Time(30_000)] {
+            bench.answer(&Report { start: None, ..far_report(sent, 0.0, due_at) });
+        }
+        bench.copies_of_due()
+    };
+    assert_eq!([copies(50), copies(190)], [1, 2]);
+}
+
+#[test]
+fn a_far_viewer_whose_next_frame_is_overdue_gets_no_tiles_until_it_has_that() {
+    let has_tiles = |due_in_ms: i64| {
+        let mut bench = Bench::new(Strategy::Chain, 20.0);
+        for ms in (0..100).step_by(20) {
+            bench.answer(&far_report(Time(ms * 1000), 9.0, Time(due_in_ms * 1000)));
+        }
+        bench.order.iter().any(|id| id.track.tile().is_some())
+    };
+    assert_eq!([200, 20, -20].map(has_tiles), [true, true, false]);
+}
+
+#[test]
+fn a_feed_that_has_nothing_more_for_an_unheard_newcomer_falls_silent() {
+    let mut bench = Bench::new(Strategy::Chain, 10.0);
+    let (mut feed, cache) = (Feed::new(Time(0), Strategy::Chain), sample::cache(NEWEST));
+    let start = Some(Start { count: 1, rate: Rate::mbps(10.0), ..Start::default() });
+    let (arrivals, view) = Default::default();
+    feed.on_report(Time(0), &Report { arrivals, active: true, view, due: None, start });
+    let mut wake = |ms: i64| feed.wake(Time(ms * 1000), &cache, Rate::ZERO, ConnId(0), &mut bench);
+    let sent = [0, 50, 100, 150, 200, 250, 300].map(&mut wake);
+    assert!(sent[0] > 0 && sent[6] == 0, "{sent:?}");
+}
+
+#[test]
+fn a_loss_is_not_written_off_because_the_relay_itself_lacks_a_later_frame() {
+    let (mut cache, mut history) = (Cache::new(sample::take()), SendHistory::new(1));
+    for frame in (0..=23).filter(|&frame| frame != 22) {
+        cache.insert(Arc::new(sample::unit(Track::BASE, frame)));
+    }
+    let lost = |frame| Run { unit: UnitId { track: Track::BASE, frame }, offset: 0, len: 100 };
+    [12, 13].into_iter().for_each(|frame| history.owe(lost(frame)));
+    history.write_off(23, &cache);
+    assert_eq!(history.debts(Track::BASE).count(), 2);
+
+    cache.insert(Arc::new(sample::unit(Track::BASE, 22)));
+    history.write_off(23, &cache);
+    assert!(history.debts(Track::BASE).eq(&[lost(12)]));
+}
+
+#[test]
+fn nothing_is_owed_of_a_chain_that_the_viewer_has_shown() {
+    let mut history = SendHistory::new(1);
+    let lost = |frame| Run { unit: UnitId { track: Track::BASE, frame }, offset: 0, len: 100 };
+    [32, 36, 40].into_iter().for_each(|frame| history.owe(lost(frame)));
+    history.credit_shown(38, &sample::cache(NEWEST));
+    assert!(history.debts(Track::BASE).eq(&[lost(40)]));
+}

@@ -1,0 +1,54 @@
+//! Tells a report that has lain in a socket, while its relay was paused, from one just sent.
+//!
+//! The viewer that sent it has most likely moved on, and its last word was lost to the full socket.
+//! Media for it would fill a link that another relay is using, and nobody would say stop.
+
+use panorelay_proto::quantity::{Time, TimeDelta};
+
+/// A report is stale if it took this much longer to come than the one before.
+const STALE_AFTER: TimeDelta = TimeDelta::ms(300);
+/// A socket's backlog is read within this long. If late reports go on coming, it is the path or the
+/// viewer's clock that has changed.
+const BACKLOG_FOR: TimeDelta = TimeDelta::ms(150);
+
+#[derive(Debug, Default)]
+pub(super) struct Freshness {
+    /// Of the last fresh report: its arrival on our clock, less its sending on the viewer's.
+    delay: Option<TimeDelta>,
+    stale_since: Option<Time>,
+}
+
+impl Freshness {
+    /// Whether a report that was `sent` then shows that the viewer is there now.
+    pub fn is_fresh(&mut self, now: Time, sent: Time) -> bool {
+        let is_late = self.delay.is_some_and(|usual| now - sent > usual + STALE_AFTER);
+        let is_stale = is_late && now - *self.stale_since.get_or_insert(now) < BACKLOG_FOR;
+        if !is_stale {
+            *self = Self { delay: Some(now - sent), stale_since: None };
+        }
+        !is_stale
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn judge<const N: usize>(came_and_sent_ms: [(i64, i64); N]) -> [bool; N] {
+        let mut freshness = Freshness::default();
+        came_and_sent_ms
+            .map(|(came, sent)| freshness.is_fresh(Time(came * 1000), Time(sent * 1000)))
+    }
+
+    #[test]
+    fn a_backlog_is_stale_and_the_first_report_behind_it_fresh() {
+        let reports = [(0, 7000), (2500, 7030), (2501, 7060), (2502, 9490)];
+        assert_eq!(judge(reports), [true, false, false, true]);
+    }
+
+    #[test]
+    fn a_clock_that_stood_still_is_soon_believed_again() {
+        let reports = [(0, 0), (9000, 30), (9100, 130), (9200, 230), (9230, 260)];
+        assert_eq!(judge(reports), [true, false, false, true, true]);
+    }
+}

@@ -1,0 +1,84 @@
+//! A connection's first message: who is it, and may it?
+
+use panorelay_proto::access::{Right, Ticket, ViewerId};
+use panorelay_proto::call::CallName;
+use panorelay_proto::member::RelayId;
+use panorelay_proto::wire::{Hello, Message, Reason, Refusal, VERSION, misbehaved};
+
+use super::context::Context;
+use super::session::Credentials;
+
+/// Tokens are kept for as long as their connections, so they cannot be of any length.
+const MAX_TOKEN_BYTES: usize = 4096;
+
+/// Who a connection has proved to be.
+pub(super) enum Party {
+    /// A viewer that has yet to be admitted.
+    Newcomer(Credentials),
+    /// A viewer with a good ticket.
+    Viewer(Credentials),
+    Camera {
+        pass: Credentials,
+        insist: bool,
+    },
+    Relay(RelayId),
+}
+
+pub(super) fn identify(first: Message, cx: &mut Context<'_>) -> Result<(CallName, Party), Refusal> {
+    let (hello, ticket, right) = match &first {
+        Message::Join { hello, ticket } => (hello, ticket.as_ref(), Right::Watch),
+        Message::Publish { hello, ticket, .. } => (hello, ticket.as_ref(), Right::Publish),
+        Message::Link { hello, .. } => (hello, None, Right::Peer),
+        Message::OtherVersion { version } => return Err(other_version(*version)),
+        _ => return Err(misbehaved("the first message must be join, publish or link")),
+    };
+    let call = call(hello)?;
+    let admitted = authorise(&call, &hello.token, ticket, right, cx)?;
+    let pass = |viewer| Credentials::new(cx.now, hello.token.clone(), viewer);
+    let party = match (&first, admitted) {
+        (&Message::Link { relay, .. }, _) => Party::Relay(relay),
+        (&Message::Publish { insist, .. }, _) => {
+            Party::Camera { pass: pass(ViewerId::CAMERA), insist }
+        }
+        (_, Some(viewer)) => Party::Viewer(pass(viewer)),
+        (_, None) => {
+            let named = cx.shard.config.authority.viewer(&hello.token);
+            let named = named.as_deref().map(ViewerId::named);
+            Party::Newcomer(pass(named.unwrap_or_else(|| ViewerId(cx.shard.random.u64(1..)))))
+        }
+    };
+    Ok((call, party))
+}
+
+fn call(hello: &Hello) -> Result<CallName, Refusal> {
+    if hello.version != VERSION {
+        return Err(other_version(hello.version));
+    }
+    hello.call.parse().map_err(|error| Refusal::new(Reason::BadCall, error))
+}
+
+/// Returns whom the ticket admits. One that is no good counts as none, and the token decides.
+fn authorise(
+    call: &CallName,
+    token: &str,
+    ticket: Option<&Ticket>,
+    right: Right,
+    cx: &Context<'_>,
+) -> Result<Option<ViewerId>, Refusal> {
+    if token.len() > MAX_TOKEN_BYTES {
+        return Err(Refusal::new(Reason::Denied, "the token is too long"));
+    }
+    let authority = &*cx.shard.config.authority;
+    let admitted = ticket.and_then(|ticket| ticket.check(authority, call, token));
+    let admitted =
+        admitted.filter(|&bearer| (bearer == ViewerId::CAMERA) == (right == Right::Publish));
+    if admitted.is_none() {
+        authority.check(token, call, right).map_err(|why| Refusal::new(Reason::Denied, why))?;
+    }
+    Ok(admitted)
+}
+
+fn other_version(version: u32) -> Refusal {
+    let detail = format!("this relay speaks version {VERSION} of the protocol, not {version}");
+    Refusal::new(Reason::Version, detail)
+}

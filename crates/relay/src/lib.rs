@@ -1,0 +1,395 @@
+//! A relay, as one state machine for each shard.
+//!
+//! A shard has two sides. Its `viewers` holds viewers, of any call. Its `router`s hold cameras and
+//! links to other relays, for the calls that hash to this shard. The two sides talk only by
+//! `mail`, even on one shard, so a call spreads over shards without any other mechanism.
+
+pub mod admission;
+mod budget;
+mod context;
+mod copying;
+mod egress;
+pub mod feed;
+mod frames;
+mod freshness;
+mod greeting;
+mod limits;
+mod mail;
+mod pacer;
+mod router;
+mod session;
+mod status;
+mod subscribers;
+mod throttle;
+mod timers;
+mod viewers;
+
+use std::sync::Arc;
+
+pub use mail::ShardEnvelope;
+use panorelay_proto::access::Authority;
+use panorelay_proto::call::CallName;
+use panorelay_proto::machine::{ConnId, Event, Machine, Net};
+use panorelay_proto::member::Member;
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::recording::RecorderMessage;
+use panorelay_proto::unit::Unit;
+use panorelay_proto::wire::{Message, misbehaved};
+use panorelay_recorder::Need;
+use rustc_hash::FxHashMap;
+pub use status::{CallStatus, Counters, Status};
+
+use self::context::{Context, ShardState};
+use self::egress::Accounts;
+use self::greeting::Party;
+use self::mail::ShardMessage;
+use self::router::CallRouter;
+use self::timers::Timers;
+use self::viewers::Viewers;
+use crate::admission::threshold;
+use crate::feed::Strategy;
+
+/// How often a shard counts its load and sees to its links.
+const TICK: TimeDelta = TimeDelta::ms(100);
+/// A connection that has not said who it is by now is closed.
+const GREETING_WAIT: TimeDelta = TimeDelta::ms(5000);
+/// The most such connections. Beyond it, new ones are closed at once.
+const MAX_STRANGERS: usize = 1 << 14;
+
+/// What a shard is told when it starts.
+#[derive(Clone)]
+pub struct Config {
+    /// This relay. It has a shard for each port, and its capacity is its egress limit.
+    pub member: Member,
+    /// Which of those shards this is.
+    pub shard: usize,
+    /// Who may do what.
+    pub authority: Arc<dyn Authority>,
+    /// How viewers are fed.
+    pub strategy: Strategy,
+    /// Should differ from shard to shard and from run to run.
+    pub seed: u64,
+}
+
+/// One core's share of a relay.
+pub struct Shard {
+    state: ShardState,
+    viewers: Viewers,
+    calls: Calls,
+    /// Connections that have yet to say who they are, and since when.
+    strangers: FxHashMap<ConnId, Time>,
+    /// Only the first shard keeps these.
+    accounts: Option<Accounts>,
+    tick_at: Time,
+}
+
+/// A shard's routers.
+struct Calls {
+    routers: FxHashMap<CallName, CallRouter>,
+    /// The call of each camera's connection and each link.
+    calls: FxHashMap<ConnId, CallName>,
+    timers: Timers<CallName>,
+}
+
+impl Calls {
+    /// Acts on a call's router, making one if need be.
+    fn with(&mut self, now: Time, call: &CallName, act: impl FnOnce(&mut CallRouter)) {
+        let router =
+            self.routers.entry(call.clone()).or_insert_with(|| CallRouter::new(now, call.clone()));
+        act(router);
+        let deadline = router.deadline();
+        self.timers.set(call, &mut router.alarm, deadline);
+    }
+
+    fn with_all(&mut self, mut act: impl FnMut(&mut CallRouter)) {
+        for (call, router) in &mut self.routers {
+            act(router);
+            let deadline = router.deadline();
+            self.timers.set(call, &mut router.alarm, deadline);
+        }
+    }
+}
+
+impl Shard {
+    /// A shard that knows of no other relay.
+    pub fn new(now: Time, config: Config) -> Self {
+        let (routers, calls) = Default::default();
+        Self {
+            viewers: Viewers::new(config.member.capacity),
+            calls: Calls { routers, calls, timers: Timers::new() },
+            strangers: FxHashMap::default(),
+            accounts: (config.shard == 0).then(|| Accounts::new(now, config.member.ports.len())),
+            tick_at: now,
+            state: ShardState::new(now, config),
+        }
+    }
+
+    /// Replaces the member list. Every shard of a relay should be given it.
+    pub fn set_members(&mut self, now: Time, members: Arc<[Member]>) {
+        if !members.is_empty() && members != self.state.members {
+            (self.state.members, self.tick_at) = (members, self.tick_at.min(now));
+        }
+    }
+
+    /// Tells it the share of the last moments, from 0 to 1, for which its thread was busy.
+    pub fn set_cpu_load(&mut self, busy: f64) {
+        self.viewers.throttle.busy = busy;
+    }
+
+    /// Tells it all that its socket has sent, headers included. Best called after every turn.
+    pub fn set_sent_bytes(&mut self, now: Time, sent_bytes: u64) {
+        self.state.pacer.reconcile(now, sent_bytes);
+    }
+
+    /// The mail that it has written, with the shard that each is for. Any call may add some.
+    pub fn outbox(&mut self) -> impl Iterator<Item = (usize, ShardEnvelope)> + '_ {
+        self.state.outbox.drain(..)
+    }
+
+    /// Takes in mail from another shard of this relay.
+    pub fn deliver(&mut self, now: Time, mail: ShardEnvelope, net: &mut dyn Net) {
+        self.state.inbox.push_back(mail.0);
+        self.settle(now, net);
+    }
+
+    /// The units of recorded tracks that have reached it as a home, for the relay's disk. They may
+    /// be old, or repeated.
+    pub fn recorded(&mut self) -> impl Iterator<Item = (CallName, Arc<Unit>)> + '_ {
+        self.state.recorded.drain(..)
+    }
+
+    /// Starts sending its cameras and viewers to other relays. Every shard should be told.
+    pub fn drain(&mut self, now: Time, net: &mut dyn Net) {
+        if std::mem::replace(&mut self.state.config.member.draining, true) {
+            return;
+        }
+        let seated = self.viewers.sessions.iter().filter(|(_, session)| session.admitted);
+        seated.for_each(|(&conn, _)| net.send(conn, Message::Leave));
+        let cx = &mut Context { now, net, shard: &mut self.state };
+        self.calls.with_all(|router| router.drain(cx));
+        self.settle(now, net);
+    }
+
+    /// Tells the first shard what the relay's recorder needs and all that its socket has sent, and
+    /// returns what it may send. None from other shards, and until it has been worked out.
+    pub fn share_egress(&mut self, needed: Need, sent_bytes: u64) -> Option<Rate> {
+        self.accounts.as_mut()?.copying.update(needed, sent_bytes);
+        Some(self.state.summary.copies).filter(|&granted| granted > Rate::ZERO)
+    }
+
+    /// What the recorder must do without at this moment, as bases are queueing on this shard.
+    pub fn recalled_egress(&self, now: Time) -> Rate {
+        self.state.pacer.recalled(now)
+    }
+
+    /// Whether nobody depends on it any longer.
+    pub fn is_drained(&self) -> bool {
+        let needs_it =
+            |session: &session::ViewerSession| session.admitted && session.is_present(self.tick_at);
+        !self.viewers.sessions.values().any(needs_it)
+            && !self.calls.routers.values().any(CallRouter::has_camera)
+    }
+
+    /// What it takes a viewer's link to carry, if it feeds one on this connection.
+    pub fn estimate(&self, conn: ConnId) -> Option<Rate> {
+        Some(
+            self.viewers.sessions.get(&conn)?.feed.as_ref().filter(|feed| feed.is_active())?.rate(),
+        )
+    }
+
+    /// The turn-to-sharp times, in milliseconds, that viewers have reported since the last call.
+    pub fn take_turns_ms(&mut self) -> Vec<u16> {
+        std::mem::take(&mut self.state.turns_ms)
+    }
+
+    /// How much more in bases the relay would admit.
+    fn room(&self) -> Rate {
+        let ShardState { config, members, summary, .. } = &self.state;
+        let room = config.member.capacity * threshold(members, Rate::ZERO) - summary.committed;
+        if summary.strained || config.member.draining { Rate::ZERO } else { room.max(Rate::ZERO) }
+    }
+
+    fn greet(&mut self, now: Time, conn: ConnId, first: Message, net: &mut dyn Net) {
+        if matches!(first, Message::Recording(_)) {
+            let address = self.state.config.member.recorder();
+            net.send(conn, RecorderMessage::Elsewhere { address }.into());
+            return net.close(conn);
+        }
+        let has_room = self.room() > Rate::ZERO;
+        let cx = &mut Context { now, net, shard: &mut self.state };
+        let (call, party) = match greeting::identify(first, cx) {
+            Ok(identified) => identified,
+            Err(refusal) => return cx.refuse(conn, refusal),
+        };
+        match party {
+            Party::Newcomer(pass) => self.viewers.receive(conn, call, pass, cx),
+            Party::Viewer(pass) => self.viewers.seat(conn, call, pass, cx),
+            Party::Camera { pass, insist } => {
+                cx.net.send(conn, router::candidates(&call, cx.shard));
+                // A call that is here already needs no more room, and its viewers are waiting.
+                let is_known = self.calls.routers.get(&call).is_some_and(|it| it.homes.is_some());
+                let is_welcome = has_room || insist || is_known;
+                if cx.shard.routers(&call) && !cx.shard.is_draining() && is_welcome {
+                    self.calls.with(now, &call, |router| router.add_camera(conn, pass, cx));
+                    self.calls.calls.insert(conn, call);
+                } else {
+                    cx.net.send(conn, Message::Leave);
+                    self.strangers.insert(conn, now);
+                }
+            }
+            Party::Relay(relay) if cx.shard.routers(&call) && relay != cx.shard.id() => {
+                self.calls.with(now, &call, |router| router.add_link(conn, relay, cx));
+                self.calls.calls.insert(conn, call);
+            }
+            Party::Relay(_) => cx.refuse(conn, misbehaved("the member list is out of date")),
+        }
+    }
+
+    fn tick(&mut self, now: Time, net: &mut dyn Net) {
+        self.tick_at = now + TICK;
+        let cx = &mut Context { now, net, shard: &mut self.state };
+        let overdue = self.strangers.iter().filter(|&(_, &since)| now - since > GREETING_WAIT);
+        overdue.for_each(|(&conn, _)| cx.close(conn));
+        let mut usage = self.viewers.tick(cx);
+        self.calls.with_all(|router| router.tick(&mut usage, cx));
+        self.calls.routers.retain(|_, router| !router.is_idle(now));
+        let Some(accounts) = &mut self.accounts else {
+            return cx.shard.post(0, ShardMessage::Usage(cx.shard.config.shard, usage));
+        };
+        accounts.shards[0] = usage;
+        let summary = Arc::new(accounts.settle(now, cx.shard.config.member.capacity));
+        for shard in 0..accounts.shards.len() {
+            cx.shard.post(shard, ShardMessage::Summary(summary.clone()));
+        }
+    }
+
+    /// Files the connections that were dialled or closed, and reads the mail, until none is left.
+    fn settle(&mut self, now: Time, net: &mut dyn Net) {
+        loop {
+            self.calls.calls.extend(self.state.dialled.drain(..));
+            for conn in self.state.closed.drain(..) {
+                self.strangers.remove(&conn);
+                self.viewers.forget(conn);
+                let call = self.calls.calls.remove(&conn);
+                if let Some(router) = call.and_then(|call| self.calls.routers.get_mut(&call)) {
+                    router.forget(conn);
+                }
+            }
+            let Some(letter) = self.state.inbox.pop_front() else { return };
+            self.read(now, letter, net);
+        }
+    }
+
+    fn read(&mut self, now: Time, letter: ShardMessage, net: &mut dyn Net) {
+        let cx = &mut Context { now, net, shard: &mut self.state };
+        let by_call = &mut self.viewers.by_call;
+        match letter {
+            ShardMessage::Usage(shard, usage) => {
+                if let Some(accounts) = &mut self.accounts {
+                    accounts.shards[shard] = usage;
+                }
+            }
+            ShardMessage::Summary(summary) => {
+                cx.shard.pacer.set_pace(now, summary.budgets[cx.shard.config.shard]);
+                cx.shard.summary = summary;
+            }
+            ShardMessage::Interest(call, shard, interest) => {
+                let interest = interest.map(|interest| *interest);
+                self.calls.with(now, &call, |router| router.on_interest(shard, interest, cx));
+            }
+            ShardMessage::AssignRequest(call, ask) => {
+                self.calls.with(now, &call, |it| it.on_ask(ask, cx))
+            }
+            ShardMessage::AssignResponse(conn, answer) => self.viewers.on_answer(conn, answer, cx),
+            ShardMessage::Homes(call, homes) => {
+                by_call.entry(call).and_modify(|subscribers| subscribers.on_homes(homes, cx));
+            }
+            ShardMessage::Detour(call, ms) => {
+                by_call.entry(call).and_modify(|subscribers| subscribers.on_detour(ms, cx));
+            }
+            ShardMessage::CutOff(call, is_cut_off) => {
+                by_call.entry(call).and_modify(|subscribers| subscribers.is_cut_off = is_cut_off);
+            }
+            ShardMessage::Shift(call, shift) => self.viewers.shift(&call, shift, cx),
+            ShardMessage::Units(call, units) => {
+                by_call.entry(call).and_modify(|subscribers| subscribers.on_units(&units, cx));
+            }
+        }
+    }
+}
+
+impl Machine for Shard {
+    fn handle(&mut self, now: Time, conn: ConnId, event: Event<'_>, net: &mut dyn Net) {
+        let cx = &mut Context { now, net, shard: &mut self.state };
+        if let Some(event) = self.viewers.handle(conn, event, cx) {
+            match (self.calls.calls.get(&conn).cloned(), event) {
+                (Some(call), event) => {
+                    self.calls.with(now, &call, |router| router.handle(conn, event, cx));
+                }
+                (None, Event::Opened) if self.strangers.len() >= MAX_STRANGERS => cx.close(conn),
+                (None, Event::Opened) => drop(self.strangers.insert(conn, now)),
+                (None, Event::Closed) => drop(self.strangers.remove(&conn)),
+                (None, Event::Message(first)) => {
+                    if self.strangers.remove(&conn).is_some() {
+                        self.greet(now, conn, first, net);
+                    }
+                }
+                // A viewer's first reports may overtake its greeting.
+                (None, Event::Datagram(_)) => {}
+            }
+        }
+        self.settle(now, net);
+    }
+
+    fn wake(&mut self, now: Time, net: &mut dyn Net) {
+        if now >= self.tick_at {
+            self.tick(now, net);
+            self.settle(now, net);
+        }
+        for (at, call) in self.calls.timers.take_due(now) {
+            if self.calls.routers.get_mut(&call).is_some_and(|router| router.alarm.rings(at)) {
+                let cx = &mut Context { now, net, shard: &mut self.state };
+                self.calls.with(now, &call, |router| router.wake(cx));
+            }
+        }
+        self.settle(now, net);
+        self.viewers.wake(&mut Context { now, net, shard: &mut self.state });
+    }
+
+    fn deadline(&self) -> Time {
+        let timers = self.calls.timers.next().min(self.viewers.deadline());
+        timers.min(self.tick_at).min(self.state.pacer.deadline())
+    }
+
+    fn prefetch_for(&self, conns: &[ConnId]) {
+        self.viewers.prefetch_for_reports(conns);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use panorelay_proto::access::Open;
+    use panorelay_proto::member::RelayId;
+    use panorelay_proto::sample::Wire;
+
+    use super::budget::Budget;
+    use super::egress::Summary;
+    use super::*;
+
+    #[test]
+    fn a_shard_takes_a_new_pace_at_once_and_not_at_its_next_tick() {
+        let member = Member::new(RelayId(0), [0; 4].into(), vec![1, 2], Rate::mbps(1000.0));
+        let (authority, strategy) = (Arc::new(Open), Strategy::Chain);
+        let config = Config { member, shard: 1, authority, strategy, seed: 0 };
+        let mut shard = Shard::new(Time(0), config);
+        let summary =
+            Summary { budgets: vec![Budget::of(Rate::mbps(1.0)); 2], ..Summary::default() };
+        shard.deliver(
+            Time(0),
+            ShardEnvelope(ShardMessage::Summary(Arc::new(summary))),
+            &mut Wire(0),
+        );
+        shard.set_sent_bytes(Time(0), 10_000);
+        assert!(!shard.state.pacer.has_room(Time(0)));
+    }
+}

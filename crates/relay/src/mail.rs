@@ -1,0 +1,65 @@
+//! What the shards of one relay say to each other. They share nothing else that changes.
+
+use std::sync::Arc;
+
+use panorelay_cc::outlet::Tracks;
+use panorelay_proto::call::{CallName, Homes};
+use panorelay_proto::machine::ConnId;
+use panorelay_proto::member::Endpoint;
+use panorelay_proto::take::Take;
+use panorelay_proto::unit::Unit;
+use panorelay_proto::wire::{Constraints, Shift};
+
+use super::egress::{Summary, Usage};
+
+/// What one shard of a relay says to another. The driver carries it, reliably and in order.
+#[derive(Debug)]
+pub struct ShardEnvelope(pub(super) ShardMessage);
+
+#[derive(Debug)]
+pub(super) enum ShardMessage {
+    /// To the first shard: what a shard would send.
+    Usage(usize, Usage),
+    /// From the first shard: what each may send.
+    Summary(Arc<Summary>),
+    /// To a call's router: a shard's subscriber list; none once it has gone.
+    Interest(CallName, usize, Option<Box<Interest>>),
+    /// To a call's router: a viewer needs seats.
+    AssignRequest(CallName, AssignRequest),
+    /// From a router: the outcome.
+    AssignResponse(ConnId, AssignResponse),
+    /// From a router to each shard with a subscriber list.
+    Homes(CallName, Arc<Homes>),
+    /// Likewise: how long media takes from the ingest's region, in milliseconds.
+    Detour(CallName, u16),
+    /// Likewise: whether no other relay answers it.
+    CutOff(CallName, bool),
+    /// From a router to one such shard: one of its viewers should move.
+    Shift(CallName, Shift),
+    /// From a router to each: new units.
+    Units(CallName, Arc<[Arc<Unit>]>),
+}
+
+/// One shard's subscriber list for one call.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) struct Interest {
+    pub viewers: u32,
+    pub watched: Tracks,
+}
+
+/// A viewer's request for seats, and where to send the answer.
+#[derive(Clone, Debug)]
+pub(super) struct AssignRequest {
+    pub shard: usize,
+    pub conn: ConnId,
+    pub newcomer: bool,
+    pub wish: Constraints,
+}
+
+#[derive(Debug)]
+pub(super) enum AssignResponse {
+    /// None, for a newcomer, means that the cluster is full.
+    Seats(Vec<Endpoint>, Option<Box<Take>>),
+    /// No home has answered.
+    Nobody,
+}

@@ -1,0 +1,303 @@
+//! Requests for seats: a home answers them, and any other relay passes them to a home.
+
+use std::collections::BTreeMap;
+
+use panorelay_proto::call::{CallName, Homes};
+use panorelay_proto::machine::ConnId;
+use panorelay_proto::member::{Endpoint, RelayId};
+use panorelay_proto::placement;
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::wire::{Constraints, Message};
+
+use super::CallRouter;
+use super::links::MAX_WIDTH;
+use crate::admission::{AdmissionContext, LoadTable, Party, claim, threshold};
+use crate::context::Context;
+use crate::mail::{AssignRequest, AssignResponse, ShardMessage};
+
+/// Waiting requests are looked at this often.
+const REVIEW_EVERY: TimeDelta = TimeDelta::ms(20);
+/// A request that one home has not answered by now goes to the other as well.
+const HOME_WAIT: TimeDelta = TimeDelta::ms(140);
+/// A home holds a request at most this long for relays that it has just dialled.
+const SETTLE_WAIT: TimeDelta = TimeDelta::ms(100);
+/// A mover that no home has answered by now is seated on the relays that this one knows.
+const MOVER_WAIT: TimeDelta = TimeDelta::ms(400);
+/// A newcomer that no home has answered by now is told that it is waiting for the camera.
+const NEWCOMER_WAIT: TimeDelta = TimeDelta::ms(400);
+/// Links that were dialled for a request are kept this long for the next.
+const LINGER: TimeDelta = TimeDelta::ms(2000);
+/// How many members hold a call's homes for whoever asks: its two homes, usually, and one more.
+pub(super) const DIRECTORY_WIDTH: usize = 3;
+/// How many members a home considers once those are all busy, and for how long.
+const CROWDED_WIDTH: usize = 8;
+const WIDENED_FOR: TimeDelta = TimeDelta::ms(10_000);
+/// A crowd that has waited for the camera asks before the first keyframe has come. Until then each
+/// counts for this many bases, as it would for the stillest picture.
+const UNKNOWN_CLAIM: f64 = 4.0;
+/// The second home does not see the seats that the ingest is giving at the same moment. So while the
+/// ingest lives, each of its own counts for this many.
+const SECONDARY_CLAIMS: f64 = 8.0;
+/// The most requests waiting for one call. Beyond it, those from other relays are dropped.
+const MAX_WAITING: usize = 1 << 16;
+
+#[derive(Default)]
+pub(super) struct AdmissionQueue {
+    pub load_table: LoadTable,
+    waiting: BTreeMap<u64, Request>,
+    numbered: u64,
+    asked_at: Option<Time>,
+    /// When seats are next evened out.
+    pub shift_at: Time,
+    review_at: Option<Time>,
+    /// A width that was needed to find room, and when.
+    widened: Option<(usize, Time)>,
+}
+
+struct Request {
+    from: Asker,
+    party: Party,
+    since: Time,
+    /// How many homes it has been passed to, and when last.
+    passes: usize,
+    passed_at: Time,
+}
+
+impl Request {
+    /// Whether its viewer is at this relay.
+    fn is_local(&self) -> bool {
+        matches!(self.from, Asker::Shard(..))
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Asker {
+    Shard(usize, ConnId),
+    Relay(ConnId, u64),
+}
+
+impl AdmissionQueue {
+    pub fn is_busy(&self, now: Time) -> bool {
+        !self.waiting.is_empty() || self.asked_at.is_some_and(|at| now - at < LINGER)
+    }
+
+    /// Whether a request has waited longer than a healthy home takes.
+    pub fn is_kept_waiting(&self, now: Time) -> bool {
+        self.waiting.values().next().is_some_and(|oldest| now - oldest.since > HOME_WAIT)
+    }
+
+    /// How many members a home should be linked with in each region that has viewers. Twice the
+    /// edges that it needs lets it choose from the lighter half.
+    pub fn widths(&self, now: Time) -> impl Iterator<Item = (&str, usize)> {
+        let widened = self.widened(now);
+        let width = move |region| (2 * self.load_table.spread(region) + 1).max(widened);
+        self.load_table.regions().into_iter().map(move |region| (region, width(region)))
+    }
+
+    /// How many it has lately needed to find room.
+    pub fn widened(&self, now: Time) -> usize {
+        self.widened.filter(|&(_, at)| now - at < WIDENED_FOR).map_or(0, |(width, _)| width)
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.review_at.unwrap_or(Time::NEVER)
+    }
+}
+
+impl CallRouter {
+    /// Takes a request from a viewer at this relay.
+    pub(crate) fn on_ask(&mut self, ask: AssignRequest, cx: &mut Context<'_>) {
+        let AssignRequest { shard, conn, newcomer, wish } = ask;
+        let region = cx.shard.config.member.region.clone();
+        self.enqueue(Asker::Shard(shard, conn), Party { wish, newcomer, region }, cx);
+    }
+
+    /// Takes a request that another relay has passed on.
+    pub(super) fn on_seat(
+        &mut self,
+        (conn, ask): (ConnId, u64),
+        newcomer: bool,
+        wish: Constraints,
+        cx: &mut Context<'_>,
+    ) {
+        if self.admissions.waiting.len() < MAX_WAITING
+            && wish.avoid.len() <= Constraints::MAX_AVOIDED
+        {
+            let region = self.links.open.get(&conn).and_then(|link| link.region.clone());
+            let party = Party { wish, newcomer, region: region.unwrap_or_default() };
+            self.enqueue(Asker::Relay(conn, ask), party, cx);
+        }
+    }
+
+    /// Takes a home's answer.
+    pub(super) fn on_seated(&mut self, ask: u64, places: Vec<Endpoint>, cx: &mut Context<'_>) {
+        if let Some(request) = self.admissions.waiting.remove(&ask) {
+            self.answer(&request, Some(places), cx);
+        }
+    }
+
+    /// Looks again at every waiting request, if that is due.
+    pub(super) fn review(&mut self, cx: &mut Context<'_>) {
+        if self.admissions.review_at.take_if(|at| *at <= cx.now).is_some() {
+            self.reconcile(cx);
+            for (number, request) in std::mem::take(&mut self.admissions.waiting) {
+                self.attend(number, request, cx);
+            }
+        }
+    }
+
+    /// Has the waiting requests looked at soon, because what they wait for may have come.
+    pub(super) fn nudge_admissions(&mut self, now: Time) {
+        self.admissions.review_at =
+            self.admissions.review_at.map(|at| at.min(now + TimeDelta::ms(1)));
+    }
+
+    fn enqueue(&mut self, from: Asker, party: Party, cx: &mut Context<'_>) {
+        let was_busy = self.admissions.is_busy(cx.now);
+        self.admissions.asked_at = Some(cx.now);
+        if !was_busy {
+            self.reconcile(cx);
+        }
+        self.admissions.numbered += 1;
+        let request = Request { from, party, since: cx.now, passes: 0, passed_at: cx.now };
+        self.attend(self.admissions.numbered, request, cx);
+    }
+
+    /// Answers a request, passes it on, or leaves it waiting.
+    fn attend(&mut self, number: u64, mut request: Request, cx: &mut Context<'_>) {
+        if self.decides(&request, cx) {
+            if let Some(mut places) = self.choose(&request, cx) {
+                let wish = &request.party.wish;
+                let edge = edge_without_standby(wish, &places);
+                places.extend(edge.and_then(|edge| self.guess(edge, wish, cx)));
+                return self.answer(&request, Some(places), cx);
+            }
+        } else if cx.now - request.since >= NEWCOMER_WAIT {
+            return self.answer(&request, None, cx);
+        } else if request.is_local() {
+            self.pass_on(number, &mut request, cx);
+        }
+        self.admissions.waiting.insert(number, request);
+        self.admissions.review_at.get_or_insert(cx.now + REVIEW_EVERY);
+    }
+
+    /// Whether it is for this relay to give the seats: as a home, or for want of one that answers.
+    fn decides(&self, request: &Request, cx: &Context<'_>) -> bool {
+        let (age, is_mover) = (cx.now - request.since, !request.party.newcomer);
+        let ingest = self.homes.as_ref().map(|homes| homes.ingest);
+        // Neither home sees the other's seats until they are taken, so the second gives few.
+        let hears_ingest = || ingest.is_some_and(|it| self.links.is_alive(cx.now, it));
+        let defers = request.is_local() && age < HOME_WAIT && hears_ingest();
+        // A home without the camera may have been replaced while it was cut off.
+        // One that is alone soon will be, unless the camera finds none better.
+        let is_sure = self.has_camera()
+            && (!cx.shard.summary.alone || ingest == Some(cx.shard.id()) || age >= NEWCOMER_WAIT);
+        (self.is_home(cx) && !defers && (is_sure || is_mover))
+            || (request.is_local() && is_mover && age >= MOVER_WAIT)
+    }
+
+    /// Seats from the load table, unless it is worth waiting for the load table to grow.
+    fn choose(&mut self, request: &Request, cx: &mut Context<'_>) -> Option<Vec<Endpoint>> {
+        let Some(homes) = self.homes.clone() else { return Some(Vec::new()) };
+        let may_wait = cx.now - request.since < SETTLE_WAIT;
+        if self.admissions.load_table.is_crowded(&homes.take, &request.party.region) {
+            self.widen(CROWDED_WIDTH, cx);
+        }
+        let too_few = self.admissions.load_table.choices()
+            <= self.admissions.load_table.spread(&request.party.region);
+        // At the start of a call the camera names its second home a moment after its first.
+        let half_named =
+            homes.epoch == 1 && homes.second.is_none() && self.admissions.load_table.choices() > 1;
+        if may_wait && (half_named || (too_few && self.links.is_settling(cx.now))) {
+            return None;
+        }
+        let call = self.call.clone();
+        let mut outlook = self.outlook(&call, &homes, cx);
+        let is_secondary = request.party.newcomer && self.links.is_alive(cx.now, homes.ingest);
+        outlook.claim = outlook.claim * if is_secondary { SECONDARY_CLAIMS } else { 1.0 };
+        let places =
+            self.admissions.load_table.seat(cx.now, outlook, &request.party, &mut cx.shard.random);
+        if places.is_empty() && request.party.newcomer {
+            // Nobody is refused before every member in reach has had its say, nor on a guess.
+            self.widen(MAX_WIDTH, cx);
+            let is_guess = is_secondary || self.known_claim().is_none();
+            let may_shrink = is_guess && cx.now - request.since < NEWCOMER_WAIT;
+            return (!may_shrink && !self.links.is_settling(cx.now)).then_some(places);
+        }
+        Some(places)
+    }
+
+    pub(super) fn outlook<'a>(
+        &self,
+        call: &'a CallName,
+        homes: &'a Homes,
+        cx: &Context<'_>,
+    ) -> AdmissionContext<'a> {
+        let threshold = threshold(&cx.shard.members, self.links.lost_capacity(cx.now));
+        let claim = self.known_claim().unwrap_or(homes.take.base_rate * UNKNOWN_CLAIM);
+        AdmissionContext { call, homes, claim, threshold }
+    }
+
+    /// What one viewer needs, once a keyframe has shown how still the picture is.
+    fn known_claim(&self) -> Option<Rate> {
+        self.cache.as_ref().filter(|cache| cache.knows_base_keyframes()).map(claim)
+    }
+
+    /// A standby among the relays that this one cannot reach. The fault may be its own, and then
+    /// this is its viewers' only way out.
+    fn guess(&self, edge: RelayId, wish: &Constraints, cx: &Context<'_>) -> Option<Endpoint> {
+        let others = self.links.listed().filter(|&relay| relay != edge && relay != cx.shard.id());
+        let relay = others.min_by_key(|relay| wish.avoid.contains(relay))?;
+        let member = cx.shard.members.iter().find(|it| it.id == relay && !it.ports.is_empty())?;
+        Some(placement::router(&self.call, member))
+    }
+
+    fn widen(&mut self, width: usize, cx: &mut Context<'_>) {
+        let before = self.admissions.widened(cx.now);
+        if width >= before {
+            self.admissions.widened = Some((width, cx.now));
+        }
+        if width > before {
+            self.reconcile(cx);
+        }
+    }
+
+    /// Sends a request to the ingest, and if that is slow or dead, to the other home.
+    fn pass_on(&mut self, ask: u64, request: &mut Request, cx: &mut Context<'_>) {
+        if request.passes > 0 && cx.now - request.passed_at < HOME_WAIT {
+            return;
+        }
+        let mut homes: Vec<_> = self.homes.iter().flat_map(|homes| homes.relays()).collect();
+        homes.sort_by_key(|&home| !self.links.is_alive(cx.now, home));
+        let mut conns = homes.into_iter().filter_map(|home| self.links.to(home));
+        if let Some(conn) = conns.nth(request.passes) {
+            let (newcomer, wish) = (request.party.newcomer, request.party.wish.clone());
+            cx.net.send(conn, Message::Seat { ask, newcomer, wish });
+            (request.passes, request.passed_at) = (request.passes + 1, cx.now);
+        }
+    }
+
+    fn answer(&self, request: &Request, places: Option<Vec<Endpoint>>, cx: &mut Context<'_>) {
+        match (request.from, places) {
+            (Asker::Shard(shard, conn), places) => {
+                let take = self.homes.as_ref().map(|homes| Box::new(homes.take.clone()));
+                let answer = places
+                    .map_or(AssignResponse::Nobody, |places| AssignResponse::Seats(places, take));
+                cx.shard.post(shard, ShardMessage::AssignResponse(conn, answer));
+            }
+            (Asker::Relay(conn, ask), Some(places)) if self.links.open.contains_key(&conn) => {
+                cx.net.send(conn, Message::Seated { ask, places });
+            }
+            (Asker::Relay(..), _) => {}
+        }
+    }
+}
+
+/// A viewer's edge, if the `places` that answer its wish leave it with no standby.
+fn edge_without_standby(wish: &Constraints, places: &[Endpoint]) -> Option<RelayId> {
+    match (wish.edge, places) {
+        (Some(edge), []) => Some(edge),
+        (None, [edge]) => Some(edge.relay),
+        _ => None,
+    }
+}

@@ -1,0 +1,188 @@
+//! One call's connection between two relays. Media flows toward the one that dialled.
+
+use panorelay_cc::outlet::{Selection, Tracks, TrunkFilter, holds};
+use panorelay_cc::trunk::TrunkReceiver;
+use panorelay_proto::cache::Cache;
+use panorelay_proto::call::Homes;
+use panorelay_proto::load::Load;
+use panorelay_proto::machine::ConnId;
+use panorelay_proto::member::RelayId;
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::unit::TakeId;
+use panorelay_proto::wire::{Holds, Message, Want};
+
+use crate::context::Context;
+use crate::egress::MaxLevel;
+use crate::pacer::TrunkRole;
+
+/// Each end sends its load this often, which also shows it to be alive.
+const HEARTBEAT: TimeDelta = TimeDelta::ms(300);
+/// A relay that has been silent for this long is given no more work.
+const SUSPECT_AFTER: TimeDelta = TimeDelta::ms(750);
+/// After this long the link is closed, and dialled afresh if it is still needed.
+const CLOSE_AFTER: TimeDelta = TimeDelta::ms(1500);
+/// A new trunk between relays takes its link to carry this many times the whole call.
+const FIRST_RATE: f64 = 3.0;
+/// It always takes it to carry this many times the base, so that a keyframe never crawls.
+const LEAST_RATE: f64 = 8.0;
+/// Every viewer beyond is told of a new detour, so smaller changes than this are not passed on.
+const DETOUR_STEP_MS: u16 = 5;
+
+pub(super) struct Link {
+    pub relay: RelayId,
+    pub dialled: bool,
+    pub since: Time,
+    /// When its last heartbeat came.
+    pub heard: Option<Time>,
+    /// The newest [`Homes`] that the far end is known to have.
+    pub knows: Option<(TakeId, u32)>,
+    pub load_sent: Option<Time>,
+    /// The last pull, whichever end sent it.
+    pub pull: Pull,
+    /// The last watched tracks, likewise.
+    pub watched: Tracks,
+    /// What the far end has said it holds, until there is an outlet to tell.
+    pub holds: Option<Holds>,
+    /// The far end's, once it has said.
+    pub region: Option<String>,
+    /// The last detour, whichever end sent it.
+    pub detour_ms: u16,
+    pub inlet: TrunkReceiver,
+    pub outlet: Option<TrunkFilter>,
+}
+
+/// Which tracks of which take cross a link.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Pull {
+    pub take: TakeId,
+    pub want: Want,
+}
+
+impl Link {
+    pub fn new(now: Time, relay: RelayId, dialled: bool) -> Self {
+        Self {
+            relay,
+            dialled,
+            since: now,
+            heard: (!dialled).then_some(now),
+            knows: None,
+            load_sent: None,
+            pull: Default::default(),
+            watched: Tracks::default(),
+            holds: None,
+            region: None,
+            detour_ms: 0,
+            inlet: TrunkReceiver::default(),
+            outlet: None,
+        }
+    }
+
+    pub fn is_alive(&self, now: Time) -> bool {
+        self.heard.is_some_and(|heard| now - heard < SUSPECT_AFTER)
+    }
+
+    pub fn is_dead(&self, now: Time) -> bool {
+        now - self.heard.unwrap_or(self.since) > CLOSE_AFTER
+    }
+
+    /// Whether media is going along it, or has been.
+    pub fn flows(&self) -> bool {
+        self.outlet.is_some() || self.pull.want > Want::Nothing || self.deadline() != Time::NEVER
+    }
+
+    /// Sends a load, if it is time.
+    pub fn beat(&mut self, conn: ConnId, load: &Load, cx: &mut Context<'_>) {
+        // A relay that is not heard gets no heartbeat, and so learns of a cut that goes one way.
+        if self.load_sent.is_none_or(|sent| cx.now - sent >= HEARTBEAT && self.is_alive(cx.now)) {
+            self.load_sent = Some(cx.now);
+            cx.net.send(conn, Message::Load(load.clone()));
+        }
+    }
+
+    /// What it would be sent under a level cap.
+    pub fn selection(&self, homes: &Homes, max_level: MaxLevel) -> Selection {
+        let Pull { take, want } = self.pull;
+        let want = if self.dialled || take != homes.take.id { Want::Nothing } else { want };
+        max_level.select(want, self.is_recorder(homes))
+    }
+
+    pub fn is_recorder(&self, homes: &Homes) -> bool {
+        homes.record && homes.second == Some(self.relay)
+    }
+
+    /// Passes on newer homes, and brings what flows into line with what is pulled.
+    pub fn update(&mut self, conn: ConnId, homes: &Homes, cache: &Cache, cx: &mut Context<'_>) {
+        if self.knows < Some(homes.stamp()) {
+            self.knows = Some(homes.stamp());
+            cx.net.send(conn, Message::Homes(Box::new(homes.clone())));
+        }
+        let selection = self.selection(homes, cx.shard.summary.max_level);
+        if selection.essentials && self.outlet.is_none() {
+            self.outlet = Some(TrunkFilter::new(cx.now, first_rate(homes, cx)));
+        }
+        if let Some(outlet) = &mut self.outlet {
+            outlet.watch(self.watched);
+            outlet.trunk.assume(homes.take.base_rate * LEAST_RATE..=Rate::UNLIMITED);
+            self.holds.take().into_iter().for_each(|holds| outlet.on_holds(holds));
+            outlet.select(cx.now, selection, cache);
+        }
+        self.tell_detour(conn, cx);
+    }
+
+    pub fn on_holds(&mut self, holds: Holds) {
+        match &mut self.outlet {
+            Some(outlet) => outlet.on_holds(holds),
+            None => self.holds = Some(holds),
+        }
+    }
+
+    fn tell_detour(&mut self, conn: ConnId, cx: &mut Context<'_>) {
+        let is_far = self.region.as_ref().is_some_and(|it| *it != cx.shard.config.member.region);
+        let outlet = self.outlet.as_ref().filter(|_| is_far);
+        let Some(rtt) = outlet.and_then(|outlet| outlet.trunk.rtt()) else { return };
+        let ms = (rtt.as_ms() / 2.0) as u16;
+        if ms.abs_diff(self.detour_ms) >= DETOUR_STEP_MS {
+            self.detour_ms = ms;
+            cx.net.send(conn, Message::Detour { ms });
+        }
+    }
+
+    /// Asks the far end for other tracks, unless these are what it was last asked for.
+    pub fn ask_for(&mut self, conn: ConnId, want: Want, cache: &Cache, cx: &mut Context<'_>) {
+        let take = cache.take().id;
+        let pull = Pull { take, want };
+        let idle = want == Want::Nothing && self.pull.want == Want::Nothing;
+        if !idle && std::mem::replace(&mut self.pull, pull) != pull {
+            if want > Want::Nothing && cache.newest().is_some() {
+                cx.net.send(conn, Message::Holds(holds(cache)));
+            }
+            cx.net.send(conn, Message::Pull { take, want });
+        }
+    }
+
+    /// Sends what is due. Returns how many bytes of units that was.
+    pub fn wake(&mut self, conn: ConnId, is_spare: bool, cx: &mut Context<'_>) -> usize {
+        self.inlet.wake(cx.now, conn, cx.net);
+        let outlet = self.outlet.as_mut().filter(|it| it.trunk.deadline() <= cx.now);
+        let Some(outlet) = outlet else { return 0 };
+        let role = match self.pull.want {
+            _ if is_spare => TrunkRole::Spare,
+            Want::All => TrunkRole::Watched,
+            _ => TrunkRole::Unwatched,
+        };
+        let limits = cx.shard.pacer.trunk_limits(cx.now, role);
+        let sent = outlet.trunk.wake_within(cx.now, limits, conn, cx.net);
+        cx.shard.pacer.spend_on_trunk(cx.now, sent);
+        cx.shard.counters.bytes_to_relays += sent as u64;
+        sent
+    }
+
+    pub fn deadline(&self) -> Time {
+        let outlet = self.outlet.as_ref().map_or(Time::NEVER, |outlet| outlet.trunk.deadline());
+        outlet.min(self.inlet.deadline())
+    }
+}
+
+fn first_rate(homes: &Homes, cx: &Context<'_>) -> Rate {
+    (homes.take.full_rate() * FIRST_RATE).min(cx.shard.config.member.capacity * 0.5)
+}

@@ -1,0 +1,265 @@
+//! The relays that a router is linked with, and whom it dials.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use panorelay_proto::call::CallName;
+use panorelay_proto::machine::ConnId;
+use panorelay_proto::member::{Member, RelayId};
+use panorelay_proto::placement;
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::wire::{Hello, Message};
+
+use super::link::Link;
+use crate::context::Context;
+
+/// The most members that one call ever considers, however large the cluster.
+pub(super) const MAX_WIDTH: usize = 64;
+/// A relay that has not answered a dial by now is passed over, though the dial goes on.
+const ANSWER_WAIT: TimeDelta = TimeDelta::ms(250);
+/// Enough for a handshake and a greeting on the longest path.
+const ALONE_AFTER: TimeDelta = TimeDelta::ms(750);
+/// A relay is dialled at most this often, even if it hangs up at once.
+const REDIAL_AFTER: TimeDelta = TimeDelta::ms(500);
+
+/// While a tour fills, every relay of the cluster may be linked with its ingest to ask for seats.
+/// So nothing that is done for each packet or each request looks at all links.
+#[derive(Default)]
+pub(super) struct Links {
+    /// Links come and go only by the methods here, which keep `by_relay` in step.
+    pub open: BTreeMap<ConnId, Link>,
+    by_relay: BTreeSet<(RelayId, ConnId)>,
+    /// Those on which media flows, as of the last [`Self::note_flows`].
+    flowing: Vec<ConnId>,
+    /// Relays as they have described themselves, which the member list may lack or lag behind.
+    met: BTreeMap<RelayId, Member>,
+    /// The relays that it wants to have dialled.
+    sought: BTreeMap<RelayId, Sought>,
+    ranking: Ranking,
+}
+
+struct Sought {
+    since: Time,
+    dialled: Option<Time>,
+}
+
+/// The call's best members, and the list that they were picked from.
+#[derive(Default)]
+struct Ranking {
+    members: Arc<[Member]>,
+    best: Vec<(RelayId, Rate)>,
+    /// The same within each region that has been asked about.
+    regional: BTreeMap<String, Vec<RelayId>>,
+}
+
+impl Links {
+    pub fn add(&mut self, conn: ConnId, link: Link) {
+        self.by_relay.insert((link.relay, conn));
+        self.open.insert(conn, link);
+    }
+
+    pub fn remove(&mut self, conn: ConnId) {
+        self.open.remove(&conn).map(|link| self.by_relay.remove(&(link.relay, conn)));
+    }
+
+    /// Finds the links on which media flows, after a change in what is pulled. The first are served
+    /// first, so a home whose base is the spare copy starts from the other end.
+    pub fn note_flows(&mut self, is_spare: bool) {
+        self.flowing.clear();
+        self.flowing.extend(self.open.iter().filter(|(_, it)| it.flows()).map(|(&conn, _)| conn));
+        if is_spare {
+            self.flowing.reverse();
+        }
+    }
+
+    pub fn each_flowing(&mut self, mut act: impl FnMut(ConnId, &mut Link)) {
+        for &conn in &self.flowing {
+            self.open.entry(conn).and_modify(|link| act(conn, link));
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        let flowing = self.flowing.iter().filter_map(|conn| self.open.get(conn));
+        flowing.map(Link::deadline).fold(Time::NEVER, Time::min)
+    }
+
+    fn with(&self, relay: RelayId) -> impl Iterator<Item = (ConnId, &Link)> {
+        self.by_relay.range(all_of(relay)).map(|&(_, conn)| (conn, &self.open[&conn]))
+    }
+
+    pub fn is_sought(&self, relay: RelayId) -> bool {
+        self.sought.contains_key(&relay)
+    }
+
+    pub fn is_alive(&self, now: Time, relay: RelayId) -> bool {
+        self.living(now, relay).is_some()
+    }
+
+    /// A link on which a relay has lately spoken, whoever dialled it.
+    pub fn living(&self, now: Time, relay: RelayId) -> Option<ConnId> {
+        self.with(relay).find(|(_, link)| link.is_alive(now)).map(|(conn, _)| conn)
+    }
+
+    /// Whether a relay has had time to answer, and has not.
+    pub fn is_missing(&self, now: Time, relay: RelayId) -> bool {
+        let overdue = self.sought.get(&relay).is_some_and(|it| now - it.since >= ANSWER_WAIT);
+        overdue && !self.is_alive(now, relay)
+    }
+
+    /// Whether it has been trying some relay for long enough to expect an answer.
+    pub fn has_tried(&self, now: Time) -> bool {
+        self.sought.values().any(|sought| now - sought.since > ALONE_AFTER)
+    }
+
+    /// Whether it hears from any relay.
+    pub fn hears(&self, now: Time) -> bool {
+        self.open.values().any(|link| link.is_alive(now))
+    }
+
+    /// The call's best members, whether or not they answer here, but for those that are draining.
+    pub fn listed(&self) -> impl Iterator<Item = RelayId> {
+        self.ranking.best.iter().map(|&(relay, _)| relay).filter(|&relay| !self.is_draining(relay))
+    }
+
+    pub fn is_draining(&self, relay: RelayId) -> bool {
+        self.met.get(&relay).is_some_and(|member| member.draining)
+    }
+
+    /// Whether some relay that has just been dialled may yet answer.
+    pub fn is_settling(&self, now: Time) -> bool {
+        let mut fresh = self.sought.iter().filter(|(_, it)| now - it.since < ANSWER_WAIT);
+        fresh.any(|(&relay, _)| !self.is_alive(now, relay))
+    }
+
+    /// The capacity of the listed members that are missing or draining.
+    pub fn lost_capacity(&self, now: Time) -> Rate {
+        let lost = |relay| self.is_missing(now, relay) || self.is_draining(relay);
+        let lost = self.ranking.best.iter().filter(|&&(relay, _)| lost(relay));
+        lost.map(|&(_, capacity)| capacity).sum()
+    }
+
+    /// The link that was dialled to a relay.
+    pub fn to(&self, relay: RelayId) -> Option<ConnId> {
+        self.with(relay).find(|(_, link)| link.dialled).map(|(conn, _)| conn)
+    }
+
+    pub fn meet(&mut self, member: &Member) {
+        if self.met.get(&member.id) != Some(member) {
+            self.met.insert(member.id, member.clone());
+        }
+    }
+
+    /// The call's best members, as far as it takes to have `width` that may be of use.
+    pub fn best(&mut self, call: &CallName, width: usize, cx: &Context<'_>) -> Vec<RelayId> {
+        if !Arc::ptr_eq(&self.ranking.members, &cx.shard.members) {
+            let members = cx.shard.members.clone();
+            let best = placement::rank(call, &members, MAX_WIDTH);
+            let best = best.into_iter().map(|member| (member.id, member.capacity)).collect();
+            self.ranking = Ranking { members, best, regional: BTreeMap::new() };
+        }
+        self.enough(cx.now, self.ranking.best.iter().map(|&(relay, _)| relay), width)
+    }
+
+    /// The same within one region, from the list that [`Self::best`] last used.
+    pub fn best_in(
+        &mut self,
+        now: Time,
+        call: &CallName,
+        region: &str,
+        width: usize,
+    ) -> Vec<RelayId> {
+        let Ranking { members, regional, .. } = &mut self.ranking;
+        regional.entry(region.to_owned()).or_insert_with(|| {
+            let best = placement::rank_from(region, call, members, MAX_WIDTH).into_iter();
+            best.filter(|member| member.region == region).map(|member| member.id).collect()
+        });
+        self.enough(now, self.ranking.regional[region].iter().copied(), width)
+    }
+
+    fn enough(
+        &self,
+        now: Time,
+        ranked: impl Iterator<Item = RelayId>,
+        width: usize,
+    ) -> Vec<RelayId> {
+        let mut found = 0;
+        let wanted = ranked.take_while(|&relay| {
+            let more = found < width;
+            found += usize::from(!self.is_draining(relay) && !self.is_missing(now, relay));
+            more
+        });
+        wanted.collect()
+    }
+
+    /// Dials the relays that are `wanted`, and hangs up on the others that it had dialled.
+    pub fn seek(&mut self, call: &CallName, wanted: &[RelayId], cx: &mut Context<'_>) {
+        self.sought.retain(|relay, _| wanted.contains(relay));
+        let outlived = self.outlived(cx.now);
+        self.open.retain(|&conn, link| {
+            let is_dead = link.is_dead(cx.now) || outlived.contains(&conn);
+            let keep = !is_dead && (!link.dialled || wanted.contains(&link.relay));
+            if !keep {
+                self.by_relay.remove(&(link.relay, conn));
+                cx.close(conn);
+            }
+            keep
+        });
+        let (me, by_relay) = (cx.shard.id(), &self.by_relay);
+        self.met
+            .retain(|id, _| by_relay.range(all_of(*id)).next().is_some() || wanted.contains(id));
+        for &relay in wanted.iter().filter(|&&relay| relay != me) {
+            let linked = self.to(relay).is_some();
+            let sought =
+                self.sought.entry(relay).or_insert(Sought { since: cx.now, dialled: None });
+            if !linked && sought.dialled.is_none_or(|at| cx.now - at >= REDIAL_AFTER) {
+                self.dial(call, relay, cx);
+            }
+        }
+    }
+
+    /// The silent links to relays that have since linked anew. Those have restarted, and know nothing
+    /// of what is pulled on the old.
+    fn outlived(&self, now: Time) -> Vec<ConnId> {
+        let has_successor = |old: &Link, heard: Time| {
+            self.with(old.relay).any(|(_, new)| new.since > heard && new.is_alive(now))
+        };
+        let silent = self.open.iter().filter(|(_, link)| !link.is_alive(now));
+        let outlived = silent.filter(|(_, it)| it.heard.is_some_and(|at| has_successor(it, at)));
+        outlived.map(|(&conn, _)| conn).collect()
+    }
+
+    fn dial(&mut self, call: &CallName, relay: RelayId, cx: &mut Context<'_>) {
+        let listed = cx.shard.members.iter().find(|it| it.id == relay && !it.ports.is_empty());
+        let met = self.met.get(&relay);
+        // A relay that is talking knows its address best. One that is not may have a new one.
+        let member = if self.is_alive(cx.now, relay) { met.or(listed) } else { listed.or(met) };
+        let Some(member) = member else { return };
+        let conn = cx.net.dial(placement::router(call, member).address);
+        let hello = Hello::new(call, &cx.shard.config.authority.peer_token());
+        cx.net.send(conn, Message::Link { hello, relay: cx.shard.id() });
+        cx.shard.dialled.push((conn, call.clone()));
+        self.add(conn, Link::new(cx.now, relay, true));
+        self.sought.entry(relay).and_modify(|sought| sought.dialled = Some(cx.now));
+    }
+}
+
+fn all_of(relay: RelayId) -> RangeInclusive<(RelayId, ConnId)> {
+    (relay, ConnId(0))..=(relay, ConnId(u64::MAX))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_silent_link_goes_as_soon_as_its_relay_has_linked_anew() {
+        let (mut links, now) = (Links::default(), Time(800_000));
+        for relay in [0, 1] {
+            let link = Link { heard: Some(Time(0)), ..Link::new(Time(0), RelayId(relay), true) };
+            links.add(ConnId(relay.into()), link);
+        }
+        links.add(ConnId(2), Link::new(now, RelayId(1), false));
+        assert_eq!(links.outlived(now), [ConnId(1)]);
+    }
+}

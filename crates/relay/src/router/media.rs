@@ -1,0 +1,126 @@
+//! A unit's way through a router: in from the camera or a home, out to shards and other relays.
+
+use std::sync::Arc;
+
+use panorelay_cc::outlet::holds_of_base;
+use panorelay_proto::cache::Cache;
+use panorelay_proto::machine::ConnId;
+use panorelay_proto::quantity::{Rate, TimeDelta};
+use panorelay_proto::recording::is_recorded;
+use panorelay_proto::unit::{Header, Track, Unit};
+use panorelay_proto::wire::{Media, Message, Refusal, Want, misbehaved};
+
+use super::CallRouter;
+use crate::context::Context;
+use crate::mail::ShardMessage;
+
+/// New units are passed on in batches this far apart: waking a shard costs more than a unit does.
+const BATCH: TimeDelta = TimeDelta::ms(2);
+/// Viewers are admitted by the base's declared rate, and are sent the base whatever it costs. So a
+/// camera may not keep up more than this many times that rate, and a token bucket for sound.
+const BASE_EXCESS: f64 = 4.0;
+const SOUND_TOKEN_BUCKET: Rate = Rate::mbps(0.5);
+/// How much of that it may send at once.
+pub(super) const BASE_BURST: TimeDelta = TimeDelta::ms(4000);
+/// Once a unit with this much of the base's rate has come, the homes are told. One that is short of
+/// egress may still have its own copy queued.
+const LARGE_SPAN: TimeDelta = TimeDelta::ms(200);
+/// The most units kept for a recorder that does not collect them.
+const MAX_RECORDED: usize = 1 << 14;
+
+impl CallRouter {
+    pub(super) fn on_media(
+        &mut self,
+        conn: ConnId,
+        media: &Media<'_>,
+        cx: &mut Context<'_>,
+    ) -> Result<(), Refusal> {
+        let take = self.homes.as_ref().map(|homes| homes.take.id);
+        // Media may overtake the message that declares its take. Unacknowledged, it comes again.
+        if media.fragments.iter().any(|fragment| Some(fragment.header.take) != take) {
+            return Ok(());
+        }
+        let (inlet, from_camera) =
+            match (self.sources.get_mut(&conn), self.links.open.get_mut(&conn)) {
+                (Some(source), _) => (&mut source.inlet, true),
+                (_, Some(link)) if link.dialled => (&mut link.inlet, false),
+                _ => return Err(misbehaved("media that was not pulled")),
+            };
+        let units = inlet.on_media(cx.now, media, conn, cx.net).map_err(misbehaved)?;
+        units.into_iter().try_for_each(|unit| self.on_unit(Arc::new(unit), from_camera, cx))
+    }
+
+    fn on_unit(
+        &mut self,
+        unit: Arc<Unit>,
+        from_camera: bool,
+        cx: &mut Context<'_>,
+    ) -> Result<(), Refusal> {
+        let (Some(homes), Some(cache)) = (&self.homes, &mut self.cache) else { return Ok(()) };
+        let (header, newest) = (unit.header, cache.newest());
+        if header.track.index() >= cache.take().track_count() {
+            return Err(misbehaved("a unit of a track that the take does not have"));
+        }
+        // What a camera sends again for its recording is no news to viewers, and is not counted.
+        let is_news = newest.is_none_or(|newest| header.frame + cache.reach() >= newest);
+        if from_camera && is_news && header.track.is_essential() && cache.get(header.id()).is_none()
+        {
+            let allowed = cache.take().base_rate * BASE_EXCESS + SOUND_TOKEN_BUCKET;
+            if !self.essentials.allows(cx.now, allowed.time_for(header.size as usize)) {
+                return Err(misbehaved("the base is far above its declared rate"));
+            }
+        }
+        let is_new = cache.insert(unit.clone());
+        if cache.newest() > newest {
+            self.advanced = cx.now;
+        }
+        let records = homes.record && homes.include(cx.shard.id()) && is_recorded(header.track);
+        if records && cx.shard.recorded.len() < MAX_RECORDED {
+            cx.shard.recorded.push((self.call.clone(), unit.clone()));
+        }
+        if is_new {
+            cx.shard.counters.bytes_in += u64::from(header.size);
+            self.fresh.push(unit);
+            self.flush_at.get_or_insert(cx.now + BATCH);
+        }
+        Ok(())
+    }
+
+    /// Passes on the units that have come since the last time.
+    pub(super) fn flush(&mut self, cx: &mut Context<'_>) {
+        if self.flush_at.take().is_none() {
+            return;
+        }
+        let units: Arc<[_]> = self.fresh.drain(..).collect();
+        for &shard in self.by_call.keys() {
+            cx.shard.post(shard, ShardMessage::Units(self.call.clone(), units.clone()));
+        }
+        let is_large = |cache: &Cache, Header { track, size, .. }| {
+            track == Track::BASE && size as usize > cache.take().base_rate.bytes_in(LARGE_SPAN)
+        };
+        let cache = self.cache.as_ref();
+        let held = cache
+            .filter(|it| units.iter().any(|unit| is_large(it, unit.header)))
+            .map(holds_of_base);
+        self.links.each_flowing(|conn, link| {
+            if let Some(held) =
+                held.as_ref().filter(|_| link.dialled && link.pull.want > Want::Nothing)
+            {
+                cx.net.send(conn, Message::Holds(held.clone()));
+            }
+            if let Some(outlet) = &mut link.outlet {
+                units.iter().for_each(|unit| outlet.offer(cx.now, unit));
+            }
+        });
+    }
+
+    /// Gives a shard that has just gained a subscriber list all that it has missed.
+    pub(super) fn catch_up(&self, shard: usize, cx: &mut Context<'_>) {
+        let (Some(homes), Some(cache)) = (&self.homes, &self.cache) else { return };
+        cx.shard.post(shard, ShardMessage::CutOff(self.call.clone(), self.contact.is_lost()));
+        cx.shard.post(shard, ShardMessage::Detour(self.call.clone(), self.detour_ms));
+        let units = cache.take().tracks().flat_map(|track| cache.units(track)).cloned().collect();
+        cx.shard.post(shard, ShardMessage::Homes(self.call.clone(), homes.clone()));
+        cx.shard.post(shard, ShardMessage::Units(self.call.clone(), units));
+    }
+}

@@ -1,0 +1,304 @@
+//! One relay's part in one call, apart from its viewers. It lives on one shard.
+//!
+//! Every relay that has anything to do with a call runs the same router. It learns the call's
+//! [`Homes`] from the camera or from any link, and passes them on. It pulls what its subscriber list
+//! needs from the homes, and serves whatever others pull from it.
+
+mod admissions;
+mod contact;
+mod link;
+mod links;
+mod media;
+mod shift;
+mod source;
+mod upkeep;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use panorelay_proto::cache::Cache;
+use panorelay_proto::call::{CallName, Homes};
+use panorelay_proto::machine::{ConnId, Event};
+use panorelay_proto::member::RelayId;
+use panorelay_proto::quantity::{Rate, Time};
+use panorelay_proto::unit::Unit;
+use panorelay_proto::wire::{Datagram, Message, Reason, Refusal, TransportFeedback, misbehaved};
+pub(super) use source::candidates;
+
+use self::admissions::AdmissionQueue;
+use self::contact::PartitionDetector;
+use self::link::Link;
+use self::links::Links;
+use self::source::Source;
+use super::context::Context;
+use super::limits::RateLimit;
+use super::mail::{Interest, ShardMessage};
+use super::session::Credentials;
+use super::timers::Alarm;
+
+/// A camera that reconnects leaves a dead connection behind. Beyond this many, one that has
+/// declared no take goes, or else the oldest.
+const MAX_SOURCES: usize = 4;
+/// The declared rate sets the size of the cache, so it has a limit: five times that of 8K.
+const MAX_TAKE_RATE: Rate = Rate::mbps(500.0);
+
+pub(super) struct CallRouter {
+    pub homes: Option<Arc<Homes>>,
+    pub cache: Option<Cache>,
+    pub alarm: Alarm,
+    call: CallName,
+    sources: BTreeMap<ConnId, Source>,
+    links: Links,
+    contact: PartitionDetector,
+    admissions: AdmissionQueue,
+    /// The call's viewers on each shard of this relay that has any, or standbys.
+    by_call: BTreeMap<usize, Interest>,
+    /// Units not yet passed on, and when they will be.
+    fresh: Vec<Arc<Unit>>,
+    flush_at: Option<Time>,
+    /// When the base last advanced.
+    advanced: Time,
+    /// When this relay last had a viewer that was not a standby.
+    watched_at: Option<Time>,
+    watched_sent: Time,
+    /// What its subscriber lists were last told of the way from the ingest.
+    detour_ms: u16,
+    essentials: RateLimit,
+}
+
+impl CallRouter {
+    pub fn new(now: Time, call: CallName) -> Self {
+        Self {
+            homes: None,
+            cache: None,
+            alarm: Alarm::OFF,
+            call,
+            sources: BTreeMap::new(),
+            links: Links::default(),
+            contact: PartitionDetector::default(),
+            admissions: AdmissionQueue::default(),
+            by_call: BTreeMap::new(),
+            fresh: Vec::new(),
+            flush_at: None,
+            advanced: now,
+            watched_at: None,
+            watched_sent: now,
+            detour_ms: 0,
+            essentials: RateLimit::new(now, media::BASE_BURST),
+        }
+    }
+
+    pub fn add_camera(&mut self, conn: ConnId, pass: Credentials, cx: &mut Context<'_>) {
+        if self.sources.len() >= MAX_SOURCES {
+            let stalest = self.sources.iter().min_by_key(|(_, it)| (it.take.is_some(), it.heard));
+            stalest.into_iter().for_each(|(&stalest, _)| cx.close(stalest));
+        }
+        let mut source = Source::new(pass, cx);
+        source.tell_alone(conn, self.is_alone(cx), cx);
+        cx.net.send(conn, Message::Welcome { relay: cx.shard.id() });
+        self.sources.insert(conn, source);
+        self.reconcile(cx);
+    }
+
+    pub fn add_link(&mut self, conn: ConnId, relay: RelayId, cx: &mut Context<'_>) {
+        let mut link = Link::new(cx.now, relay, false);
+        link.beat(conn, &self.load(cx), cx);
+        if let (Some(homes), Some(cache)) = (&self.homes, &self.cache) {
+            link.update(conn, homes, cache, cx);
+        }
+        self.links.add(conn, link);
+    }
+
+    pub fn forget(&mut self, conn: ConnId) {
+        self.sources.remove(&conn);
+        self.links.remove(conn);
+    }
+
+    pub fn on_interest(&mut self, shard: usize, interest: Option<Interest>, cx: &mut Context<'_>) {
+        let Some(interest) = interest else {
+            self.by_call.remove(&shard);
+            return;
+        };
+        self.flush(cx);
+        let before = self.by_call.insert(shard, interest);
+        if before.is_none() {
+            self.catch_up(shard, cx);
+        }
+        if before.is_none_or(|before| before.viewers == 0) {
+            self.reconcile(cx);
+        }
+    }
+
+    pub fn handle(&mut self, conn: ConnId, event: Event<'_>, cx: &mut Context<'_>) {
+        if matches!(event, Event::Message(_) | Event::Datagram(_)) {
+            self.sources.entry(conn).and_modify(|source| source.heard = cx.now);
+        }
+        let outcome = match event {
+            Event::Opened => Ok(()),
+            Event::Closed => return cx.shard.closed.push(conn),
+            Event::Datagram(Datagram::Media(media)) => self.on_media(conn, &media, cx),
+            Event::Datagram(Datagram::Feedback(arrivals)) => {
+                self.on_arrivals(conn, &arrivals, cx);
+                Ok(())
+            }
+            Event::Datagram(_) => Err(misbehaved("that passes only between a viewer and a relay")),
+            Event::Message(message) if self.sources.contains_key(&conn) => {
+                self.on_camera_message(conn, message, cx)
+            }
+            Event::Message(message) => self.on_link_message(conn, message, cx),
+        };
+        if let Err(refusal) = outcome {
+            cx.refuse(conn, refusal);
+        }
+    }
+
+    pub fn wake(&mut self, cx: &mut Context<'_>) {
+        if self.flush_at.is_some_and(|at| at <= cx.now) {
+            self.flush(cx);
+        }
+        self.review(cx);
+        self.sources.iter_mut().for_each(|(&conn, it)| it.inlet.wake(cx.now, conn, cx.net));
+        let is_spare = self.homes.as_ref().is_some_and(|homes| homes.ingest != cx.shard.id());
+        self.links.each_flowing(|conn, link| {
+            if link.wake(conn, is_spare, cx) > 0 {
+                self.contact.on_sent(cx.now);
+            }
+        });
+        self.check_contact(cx);
+    }
+
+    pub fn deadline(&self) -> Time {
+        let sources = self.sources.values().map(|source| source.inlet.deadline());
+        let soonest =
+            self.admissions.deadline().min(self.links.deadline()).min(self.contact.deadline());
+        sources.chain(self.flush_at).fold(soonest, Time::min)
+    }
+
+    pub fn drain(&mut self, cx: &mut Context<'_>) {
+        self.sources.keys().for_each(|&conn| cx.net.send(conn, Message::Leave));
+        self.links.open.values_mut().for_each(|link| link.load_sent = None);
+        self.reconcile(cx);
+    }
+
+    pub fn has_camera(&self) -> bool {
+        !self.sources.is_empty()
+    }
+
+    /// Whether nothing at all refers to it.
+    pub fn is_idle(&self, now: Time) -> bool {
+        let unused = self.by_call.is_empty() && !self.admissions.is_busy(now);
+        unused && self.sources.is_empty() && self.links.open.is_empty()
+    }
+
+    fn is_home(&self, cx: &Context<'_>) -> bool {
+        self.homes.as_ref().is_some_and(|homes| homes.include(cx.shard.id()))
+    }
+
+    fn on_arrivals(&mut self, conn: ConnId, arrivals: &TransportFeedback, cx: &mut Context<'_>) {
+        let Some(link) = self.links.open.get_mut(&conn) else { return };
+        if let Some(outlet) = &mut link.outlet {
+            outlet.on_arrivals(cx.now, arrivals);
+        }
+        self.set_contact(PartitionDetector::Answered, cx);
+    }
+
+    fn on_camera_message(
+        &mut self,
+        conn: ConnId,
+        message: Message,
+        cx: &mut Context<'_>,
+    ) -> Result<(), Refusal> {
+        let Some(source) = self.sources.get_mut(&conn) else { return Ok(()) };
+        let Message::Homes(homes) = message else {
+            return Err(misbehaved("a camera may not send that"));
+        };
+        if !source.allows_message(cx.now) {
+            return Err(misbehaved("too many messages"));
+        }
+        if *source.take.get_or_insert(homes.take.id) != homes.take.id {
+            return Err(misbehaved("a new take needs a new connection"));
+        }
+        self.learn(*homes, cx)?;
+        self.refuse_old_cameras(cx);
+        Ok(())
+    }
+
+    fn on_link_message(
+        &mut self,
+        conn: ConnId,
+        message: Message,
+        cx: &mut Context<'_>,
+    ) -> Result<(), Refusal> {
+        let Some(link) = self.links.open.get_mut(&conn) else { return Ok(()) };
+        match message {
+            Message::Load(load) if load.is_valid() && load.member.id == link.relay => {
+                link.heard = Some(cx.now);
+                link.region = Some(load.member.region.clone());
+                self.links.meet(&load.member);
+                if self.links.is_sought(load.member.id)
+                    || self.admissions.load_table.has_use_for(&load)
+                {
+                    self.admissions.load_table.update(cx.now, load);
+                    self.nudge_admissions(cx.now);
+                }
+            }
+            Message::Ping => cx.net.send(conn, Message::Pong),
+            Message::Pong => self.set_contact(PartitionDetector::Answered, cx),
+            Message::Homes(homes) => {
+                link.knows = link.knows.max(Some(homes.stamp()));
+                self.learn(*homes, cx)?;
+                self.refuse_old_cameras(cx);
+            }
+            Message::Pull { take, want } if !link.dialled => {
+                link.pull = link::Pull { take, want };
+                self.reconcile(cx);
+            }
+            Message::Watched { tracks } if !link.dialled => {
+                link.watched = tracks.into_iter().collect();
+            }
+            Message::Holds(holds) if !link.dialled => link.on_holds(holds),
+            Message::Seat { ask, newcomer, wish } => self.on_seat((conn, ask), newcomer, wish, cx),
+            Message::Seated { ask, places } => self.on_seated(ask, places, cx),
+            Message::Shift(shift) => self.on_shift(shift, cx),
+            Message::Detour { ms } if link.dialled => link.detour_ms = ms,
+            Message::Refused(_) => cx.close(conn),
+            _ => return Err(misbehaved("a relay may not send that")),
+        }
+        Ok(())
+    }
+
+    /// Adopts homes that are newer than those it has.
+    fn learn(&mut self, mut homes: Homes, cx: &mut Context<'_>) -> Result<(), Refusal> {
+        if !homes.take.is_valid() || homes.take.full_rate() > MAX_TAKE_RATE {
+            return Err(misbehaved("the take's grid, frame rate or bit rates are out of range"));
+        }
+        if self.homes.as_ref().is_some_and(|known| known.stamp() >= homes.stamp()) {
+            return Ok(());
+        }
+        self.flush(cx);
+        match &self.cache {
+            // A take's facts never change, whatever a camera says later.
+            Some(cache) if cache.take().id == homes.take.id => homes.take = cache.take().clone(),
+            _ => {
+                (self.cache, self.advanced) = (Some(Cache::new(homes.take.clone())), cx.now);
+                let outlets = self.links.open.values_mut().filter_map(|it| it.outlet.as_mut());
+                outlets.for_each(|outlet| outlet.shut());
+            }
+        }
+        let homes = self.homes.insert(Arc::new(homes));
+        for &shard in self.by_call.keys() {
+            cx.shard.post(shard, ShardMessage::Homes(self.call.clone(), homes.clone()));
+        }
+        self.reconcile(cx);
+        self.nudge_admissions(cx.now);
+        Ok(())
+    }
+
+    fn refuse_old_cameras(&self, cx: &mut Context<'_>) {
+        let newest = self.homes.as_ref().map(|homes| homes.take.id);
+        let old = self.sources.iter().filter(|(_, it)| it.take.is_some() && it.take < newest);
+        for (&conn, _) in old {
+            cx.refuse(conn, Refusal::new(Reason::Superseded, "a later camera has the call"));
+        }
+    }
+}

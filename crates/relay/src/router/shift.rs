@@ -1,0 +1,51 @@
+//! The ingest evens out a call's seats, and the relays that have them ask the viewers to move.
+
+use panorelay_proto::quantity::TimeDelta;
+use panorelay_proto::wire::{Message, Shift};
+
+use super::CallRouter;
+use crate::context::Context;
+use crate::mail::{Interest, ShardMessage};
+
+/// Rounds are one to two times this apart: long enough for the loads to show the last one, and at
+/// random so that tours do not act in step.
+const SHIFT_EVERY: TimeDelta = TimeDelta::ms(1500);
+/// The same after a round in which nobody had to move.
+const LOOK_EVERY: TimeDelta = TimeDelta::ms(500);
+
+impl CallRouter {
+    /// Starts a round of moves, if this is the ingest and one is due.
+    pub(super) fn even_out(&mut self, cx: &mut Context<'_>) {
+        let leads = self.has_camera() && cx.now >= self.admissions.shift_at;
+        let Some(homes) = self.homes.clone().filter(|it| leads && it.ingest == cx.shard.id())
+        else {
+            return;
+        };
+
+        let call = self.call.clone();
+        let outlook = self.outlook(&call, &homes, cx);
+        let shifts = self.admissions.load_table.shifts(cx.now, outlook, &mut cx.shard.random);
+        let pause = if shifts.is_empty() { LOOK_EVERY } else { SHIFT_EVERY };
+        self.admissions.shift_at = cx.now + pause * (1.0 + cx.shard.random.f64());
+        for (from, shift) in shifts {
+            if from == cx.shard.id() {
+                self.on_shift(shift, cx);
+            } else if let Some(conn) = self.links.living(cx.now, from) {
+                cx.net.send(conn, Message::Shift(shift));
+            }
+        }
+    }
+
+    /// Passes a move to a shard, drawn by how many of the call's viewers it has, or evenly for a standby.
+    pub(super) fn on_shift(&mut self, shift: Shift, cx: &mut Context<'_>) {
+        let weight =
+            |subscribers: &Interest| if shift.beside.is_some() { 1 } else { subscribers.viewers };
+        let mut left = cx.shard.random.u32(..self.by_call.values().map(weight).sum::<u32>().max(1));
+        for (&shard, subscribers) in &self.by_call {
+            match left.checked_sub(weight(subscribers)) {
+                Some(rest) => left = rest,
+                None => return cx.shard.post(shard, ShardMessage::Shift(self.call.clone(), shift)),
+            }
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! A camera's connection to one of its homes.
+
+use std::sync::Arc;
+
+use panorelay_cc::outlet::Tracks;
+use panorelay_cc::trunk::TrunkReceiver;
+use panorelay_proto::call::CallName;
+use panorelay_proto::machine::ConnId;
+use panorelay_proto::member::Member;
+use panorelay_proto::placement;
+use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::unit::TakeId;
+use panorelay_proto::wire::Message;
+
+use crate::context::{Context, ShardState};
+use crate::limits::RateLimit;
+use crate::session::Credentials;
+
+/// How many places a camera is offered. It needs two that are alive.
+const CANDIDATES: usize = 8;
+/// A camera that has sent nothing for this long is gone.
+const GONE_AFTER: TimeDelta = TimeDelta::ms(30_000);
+/// More than 20 messages a second, for 2 seconds, end the connection.
+const MESSAGE_COST: TimeDelta = TimeDelta::ms(50);
+const MESSAGE_BURST: TimeDelta = TimeDelta::ms(2000);
+
+pub(super) struct Source {
+    pub inlet: TrunkReceiver,
+    /// The take that it has declared.
+    pub take: Option<TakeId>,
+    pub heard: Time,
+    /// What it was last told is being watched.
+    pub watched: Tracks,
+    /// Whether it was last told that this relay is cut off.
+    alone: bool,
+    pass: Credentials,
+    /// The list from which it was last offered candidates.
+    members: Arc<[Member]>,
+    messages: RateLimit,
+}
+
+impl Source {
+    pub fn new(pass: Credentials, cx: &Context<'_>) -> Self {
+        Self {
+            inlet: TrunkReceiver::default(),
+            take: None,
+            heard: cx.now,
+            watched: Tracks::default(),
+            alone: false,
+            pass,
+            members: cx.shard.members.clone(),
+            messages: RateLimit::new(cx.now, MESSAGE_BURST),
+        }
+    }
+
+    pub fn allows_message(&mut self, now: Time) -> bool {
+        self.messages.allows(now, MESSAGE_COST)
+    }
+
+    pub fn tell_alone(&mut self, conn: ConnId, alone: bool, cx: &mut Context<'_>) {
+        if std::mem::replace(&mut self.alone, alone) != alone {
+            cx.net.send(conn, Message::Alone { alone });
+        }
+    }
+
+    pub fn tick(&mut self, call: &CallName, conn: ConnId, cx: &mut Context<'_>) {
+        if cx.now - self.heard > GONE_AFTER {
+            return cx.close(conn);
+        }
+        self.pass.renew(call, conn, cx);
+        if !Arc::ptr_eq(&self.members, &cx.shard.members) {
+            self.members = cx.shard.members.clone();
+            cx.net.send(conn, candidates(call, cx.shard));
+        }
+    }
+}
+
+/// Where a call's camera should look for homes: first in the region where it has knocked.
+pub(crate) fn candidates(call: &CallName, shard: &ShardState) -> Message {
+    let best = placement::rank_from(&shard.config.member.region, call, &shard.members, CANDIDATES);
+    Message::Candidates { places: best.into_iter().map(|it| placement::router(call, it)).collect() }
+}

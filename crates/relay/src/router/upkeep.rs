@@ -1,0 +1,203 @@
+//! Keeps a router's links, and what flows on them, in line with what it knows.
+//!
+//! Nothing here remembers how things came to be. Each time, it works out what should be so from
+//! the homes, the members and the subscriber list, and changes what is not.
+
+use panorelay_cc::outlet::{Tracks, holds};
+use panorelay_proto::call::Homes;
+use panorelay_proto::load::Load;
+use panorelay_proto::member::RelayId;
+use panorelay_proto::quantity::{Rate, TimeDelta};
+use panorelay_proto::wire::{Message, Want};
+
+use super::CallRouter;
+use super::admissions::DIRECTORY_WIDTH;
+use crate::admission::claim;
+use crate::context::Context;
+use crate::egress::{MaxLevel, Usage};
+use crate::mail::ShardMessage;
+
+/// Tiles are still pulled this long after the last viewer: starting again costs every chain.
+const TILES_LINGER: TimeDelta = TimeDelta::ms(3000);
+/// With no new base for this long, the call may have moved, so the directory is asked.
+const DOUBT_AFTER: TimeDelta = TimeDelta::ms(300);
+/// What is watched and what is held go upstream this often.
+const WATCHED_EVERY: TimeDelta = TimeDelta::ms(200);
+/// Sending or receiving all of a call's tiles takes about as much CPU as this many viewers.
+const TRUNK_WORK: u32 = 8;
+
+impl CallRouter {
+    /// Does the slow, regular work, and adds its trunks to the shard's usage.
+    pub(crate) fn tick(&mut self, usage: &mut Usage, cx: &mut Context<'_>) {
+        usage.hears |= self.links.hears(cx.now);
+        usage.unheard |= self.links.has_tried(cx.now);
+        for (&conn, source) in &mut self.sources {
+            source.tick(&self.call, conn, cx);
+        }
+        self.tell_cameras_alone(cx);
+        self.reconcile(cx);
+        if cx.now - self.watched_sent >= WATCHED_EVERY {
+            self.watched_sent = cx.now;
+            self.send_watched(cx);
+            self.send_holds(cx);
+            self.send_detour(cx);
+        }
+        self.even_out(cx);
+        self.count_trunks(usage, cx);
+    }
+
+    fn count_trunks(&self, usage: &mut Usage, cx: &Context<'_>) {
+        let Some(homes) = &self.homes else { return };
+        // The base's keyframes need as much room on a trunk as on their way to a viewer.
+        let keyframes =
+            self.cache.as_ref().map_or(Rate::ZERO, |it| claim(it) - it.take().base_rate);
+        usage.work += TRUNK_WORK * u32::from(homes.ingest == cx.shard.id());
+        for link in self.links.open.values().filter(|link| link.is_alive(cx.now)) {
+            usage.work += TRUNK_WORK * u32::from(link.pull.want > Want::Base);
+            if link.pull.want >= Want::Base {
+                usage.claims += keyframes;
+            }
+            for (sum, max_level) in usage.trunks.iter_mut().zip(MaxLevel::ALL) {
+                *sum += link.selection(homes, max_level).rate(&homes.take);
+            }
+        }
+    }
+
+    pub(crate) fn reconcile(&mut self, cx: &mut Context<'_>) {
+        // A track that starts now starts from the cache, which already has the fresh units.
+        self.flush(cx);
+        if self.by_call.values().any(|subscribers| subscribers.viewers > 0) {
+            self.watched_at = Some(cx.now);
+        }
+        let wanted = self.wanted(cx);
+        self.links.seek(&self.call, &wanted, cx);
+        self.send_loads(cx);
+        let (Some(homes), Some(cache)) = (&self.homes, &self.cache) else { return };
+        let (from_ingest, from_second) = self.wants(homes, cx);
+        for (&conn, link) in &mut self.links.open {
+            link.update(conn, homes, cache, cx);
+            if link.dialled {
+                let want = match link.relay {
+                    relay if relay == homes.ingest => from_ingest,
+                    relay if Some(relay) == homes.second => from_second,
+                    _ => Want::Nothing,
+                };
+                link.ask_for(conn, want, cache, cx);
+            }
+        }
+        self.links.note_flows(homes.ingest != cx.shard.id());
+    }
+
+    /// The relays to have dialled: the homes, and as many of the call's best members as it takes
+    /// to be found, to find the homes, or to seat viewers.
+    fn wanted(&mut self, cx: &Context<'_>) -> Vec<RelayId> {
+        let has_subscribers = !self.by_call.is_empty();
+        if self.sources.is_empty() && !has_subscribers && !self.admissions.is_busy(cx.now) {
+            return Vec::new();
+        }
+        let mut wanted: Vec<_> = self.homes.iter().flat_map(|homes| homes.relays()).collect();
+        let frame =
+            self.homes.as_ref().map_or(TimeDelta::ZERO, |homes| homes.take.frame_interval());
+        let stalled = has_subscribers && cx.now - self.advanced > DOUBT_AFTER + frame;
+        let missing = wanted.iter().any(|&home| self.links.is_missing(cx.now, home));
+        let width = if self.is_home(cx) {
+            DIRECTORY_WIDTH.max(self.admissions.widened(cx.now))
+        } else if has_subscribers && self.homes.is_none() {
+            // Its viewers wait, and the best two may be the ones that they have just lost.
+            DIRECTORY_WIDTH + 1
+        } else if stalled || missing || self.admissions.is_kept_waiting(cx.now) {
+            DIRECTORY_WIDTH
+        } else if wanted.is_empty() {
+            DIRECTORY_WIDTH - 1
+        } else {
+            0
+        };
+        wanted.extend(self.links.best(&self.call, width, cx));
+        if self.is_home(cx) {
+            for (region, width) in self.admissions.widths(cx.now) {
+                wanted.extend(self.links.best_in(cx.now, &self.call, region, width));
+            }
+        }
+        wanted
+    }
+
+    /// What to pull from the ingest, and from the other home.
+    fn wants(&self, homes: &Homes, cx: &Context<'_>) -> (Want, Want) {
+        let is_home = self.is_home(cx) && !self.sources.is_empty();
+        let base = if is_home || !self.by_call.is_empty() { Want::Base } else { Want::Nothing };
+        // A camera's uplink is slow to carry every chain, so the next ingest gets them from the last.
+        let is_heir = is_home && self.links.is_draining(homes.ingest);
+        if is_heir || self.watched_at.is_some_and(|at| cx.now - at < TILES_LINGER) {
+            (Want::All, base)
+        } else if is_home && homes.record {
+            (Want::Recorded, base)
+        } else {
+            (base, base)
+        }
+    }
+
+    pub(super) fn load(&self, cx: &Context<'_>) -> Load {
+        let summary = &cx.shard.summary;
+        let viewers = |shard| self.by_call.get(&shard).map_or(0, |subscribers| subscribers.viewers);
+        Load {
+            member: cx.shard.config.member.clone(),
+            committed: summary.committed,
+            firm: summary.firm,
+            reserved: summary.reserved,
+            reserved_for: summary.reserved_for,
+            demand: summary.demand,
+            strained: summary.strained,
+            work: summary.work.clone(),
+            viewers: (0..summary.work.len()).map(viewers).collect(),
+        }
+    }
+
+    fn send_loads(&mut self, cx: &mut Context<'_>) {
+        let load = self.load(cx);
+        self.links.open.iter_mut().for_each(|(&conn, link)| link.beat(conn, &load, cx));
+        let (me, links) = (cx.shard.id(), &self.links);
+        self.admissions.load_table.update(cx.now, load);
+        self.admissions.load_table.retain(|relay| relay == me || links.is_alive(cx.now, relay));
+    }
+
+    /// Tells the subscriber lists how far the ingest is, if that has changed.
+    fn send_detour(&mut self, cx: &mut Context<'_>) {
+        let conn = self.homes.as_ref().and_then(|homes| self.links.to(homes.ingest));
+        let ms = conn.map_or(0, |conn| self.links.open[&conn].detour_ms);
+        if std::mem::replace(&mut self.detour_ms, ms) != ms {
+            for &shard in self.by_call.keys() {
+                cx.shard.post(shard, ShardMessage::Detour(self.call.clone(), ms));
+            }
+        }
+    }
+
+    /// Tells the camera how little it would have to send again, were this relay made the ingest.
+    fn send_holds(&self, cx: &mut Context<'_>) {
+        let is_second = self.homes.as_ref().is_some_and(|it| it.second == Some(cx.shard.id()));
+        let has_tiles =
+            self.links.open.values().any(|link| link.dialled && link.pull.want > Want::Base);
+        // While the camera's link is out they would pile up, and then all go at once.
+        let is_news = is_second && has_tiles && cx.now - self.advanced <= WATCHED_EVERY;
+        if let Some(holds) = self.cache.as_ref().filter(|_| is_news).map(holds) {
+            self.sources.keys().for_each(|&conn| cx.net.send(conn, Message::Holds(holds.clone())));
+        }
+    }
+
+    /// Tells the camera, or the ingest, what is watched here and beyond.
+    fn send_watched(&mut self, cx: &mut Context<'_>) {
+        let mut watched = Tracks::default();
+        self.by_call.values().for_each(|subscribers| watched.merge(&subscribers.watched));
+        let beyond = self.links.open.values().filter(|it| !it.dialled && it.pull.want == Want::All);
+        beyond.for_each(|link| watched.merge(&link.watched));
+        let is_ingest = self.homes.as_ref().is_some_and(|homes| homes.ingest == cx.shard.id());
+        let cameras = self.sources.iter_mut().filter(|_| is_ingest);
+        let cameras = cameras.map(|(conn, source)| (conn, &mut source.watched));
+        let pulls =
+            self.links.open.iter_mut().filter(|(_, it)| it.dialled && it.pull.want == Want::All);
+        for (&conn, told) in cameras.chain(pulls.map(|(conn, link)| (conn, &mut link.watched))) {
+            if std::mem::replace(told, watched) != watched {
+                cx.net.send(conn, Message::Watched { tracks: watched.to_vec() });
+            }
+        }
+    }
+}

@@ -1,0 +1,366 @@
+//! One viewer's connection to a shard: a newcomer at the door, a standby, or a viewer being fed.
+
+use panorelay_proto::access::{Ticket, ViewerId};
+use panorelay_proto::cache::Cache;
+use panorelay_proto::call::CallName;
+use panorelay_proto::machine::ConnId;
+use panorelay_proto::member::RelayId;
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::wire::{
+    Constraints, Datagram, Message, Reason, Refusal, RelayHeartbeat, Report, misbehaved,
+};
+
+use super::context::Context;
+use super::freshness::Freshness;
+use super::limits::RateLimit;
+use super::mail::{AssignRequest, AssignResponse, ShardMessage};
+use super::subscribers::Subscribers;
+use super::timers::Alarm;
+use crate::admission::claim;
+use crate::feed::Feed;
+
+/// A viewer that has not reported for this long is no longer fed, nor counted as load.
+const REPORT_TIMEOUT: TimeDelta = TimeDelta::ms(1000);
+/// After this long without a heartbeat, its connection is closed.
+const GONE_AFTER: TimeDelta = TimeDelta::ms(30_000);
+/// A viewer that has been sent nothing for this long has its next report answered.
+const HEARTBEAT_AFTER: TimeDelta = TimeDelta::ms(45);
+/// A relay that is alone says so this often, even while it sends media.
+const ALONE_EVERY: TimeDelta = TimeDelta::ms(250);
+/// A viewer moves up the pacer's queue only by this much or more, as it does when it has lost something.
+const WORTH_MOVING: TimeDelta = TimeDelta::ms(200);
+/// Reports are used at up to 250 a second, and the rest dropped.
+const REPORT_COST: TimeDelta = TimeDelta::ms(4);
+const REPORT_BURST: TimeDelta = TimeDelta::ms(200);
+/// A start makes the feed begin afresh, which is dear. Beyond five a second, reports that would
+/// cause one are dropped.
+const START_COST: TimeDelta = TimeDelta::ms(200);
+const START_BURST: TimeDelta = TimeDelta::ms(1000);
+/// The base is sent whatever the cap, and again if it is said to be lost. So that a liar gains
+/// little, no viewer keeps up more than this many times its cap, or its claim if that is more.
+const CAP_EXCESS: f64 = 1.2;
+const CLAIM_EXCESS: f64 = 3.0;
+const BYTES_BURST: TimeDelta = TimeDelta::ms(1000);
+/// More than 10 messages a second, for 3 seconds, end the connection.
+const MESSAGE_COST: TimeDelta = TimeDelta::ms(100);
+const MESSAGE_BURST: TimeDelta = TimeDelta::ms(3000);
+/// A shard finds new standbys for 250 of its viewers a second, or half as many while it is short of
+/// CPU, and the rest ask again. After a death half of a crowd needs one, and all their handshakes
+/// at once would hold up its media.
+const MOVE_COST: TimeDelta = TimeDelta::ms(4);
+pub(super) const MOVE_BURST: TimeDelta = TimeDelta::ms(200);
+/// A newcomer that is refused for lack of room is told to wait between one and two times this.
+const RETRY_MS: u32 = 5000;
+/// A viewer is asked to move only if its link carries this many times its claim, since for a round
+/// trip two relays send to it; and not within this long of arriving or of being asked.
+const SHIFT_HEADROOM: f64 = 8.0;
+const SHIFT_REST: TimeDelta = TimeDelta::ms(3000);
+/// The most turns kept until they are collected.
+const MAX_TURNS_KEPT: usize = 1 << 16;
+
+/// A token and the admission that goes with it: all that is needed to issue a ticket.
+pub(super) struct Credentials {
+    pub token: String,
+    pub viewer: ViewerId,
+    renew_at: Time,
+}
+
+impl Credentials {
+    /// A pass whose bearer is sent a fresh ticket at the first chance.
+    pub fn new(now: Time, token: String, viewer: ViewerId) -> Self {
+        Self { token, viewer, renew_at: now }
+    }
+
+    fn ticket(&mut self, call: &CallName, cx: &Context<'_>) -> Ticket {
+        self.renew_at = cx.now + TimeDelta::secs(Ticket::LIFE_S as f64 / 4.0);
+        Ticket::issue(&*cx.shard.config.authority, call, &self.token, self.viewer)
+    }
+
+    /// Sends a fresh ticket, if that is due.
+    pub fn renew(&mut self, call: &CallName, conn: ConnId, cx: &mut Context<'_>) {
+        if cx.now >= self.renew_at {
+            let ticket = self.ticket(call, cx);
+            cx.net.send(conn, Message::Ticket { ticket });
+        }
+    }
+}
+
+pub(super) struct ViewerSession {
+    pub call: CallName,
+    pub pass: Credentials,
+    /// Whether it came with a ticket. Only then is it part of a subscriber list.
+    pub admitted: bool,
+    /// None until it first asks for media, which most standbys never do.
+    pub feed: Option<Box<Feed>>,
+    /// Its edge, if this is its standby.
+    pub beside: Option<RelayId>,
+    pub alarm: Alarm,
+    /// Its place in the pacer's queue, while it is there.
+    pub turn: Option<Time>,
+    /// When its last fresh report came.
+    pub heard: Time,
+    freshness: Freshness,
+    /// When it last reported without a start.
+    settled: Time,
+    /// When it was last sent anything, and when a heartbeat.
+    spoke: Time,
+    signed: Time,
+    /// Whether the last heartbeat said that this relay is alone.
+    told_alone: bool,
+    /// Whether its request for seats is with the router. It may have only one there.
+    asking: bool,
+    /// When it arrived, or was last asked to move.
+    unsettled: Time,
+    /// The count of its last start.
+    start: u32,
+    starts: RateLimit,
+    bytes: RateLimit,
+    reports: RateLimit,
+    messages: RateLimit,
+}
+
+impl ViewerSession {
+    pub fn new(now: Time, call: CallName, pass: Credentials, admitted: bool) -> Self {
+        Self {
+            call,
+            pass,
+            admitted,
+            feed: None,
+            beside: None,
+            alarm: Alarm::OFF,
+            turn: None,
+            heard: now,
+            freshness: Freshness::default(),
+            settled: now,
+            spoke: now,
+            signed: now,
+            told_alone: false,
+            asking: false,
+            unsettled: now,
+            start: 0,
+            starts: RateLimit::new(now, START_BURST),
+            bytes: RateLimit::new(now, BYTES_BURST),
+            reports: RateLimit::new(now, REPORT_BURST),
+            messages: RateLimit::new(now, MESSAGE_BURST),
+        }
+    }
+
+    /// Its feed, if it is being sent media.
+    pub fn active_feed(&self, now: Time) -> Option<&Feed> {
+        self.feed.as_deref().filter(|feed| feed.is_active() && now - self.heard < REPORT_TIMEOUT)
+    }
+
+    pub fn is_gone(&self, now: Time) -> bool {
+        now - self.heard > GONE_AFTER
+    }
+
+    /// Whether it still seems to be there, and so would notice this relay stopping.
+    pub fn is_present(&self, now: Time) -> bool {
+        now - self.heard < REPORT_TIMEOUT * 3.0
+    }
+
+    /// Whether it can be asked to move now: as the standby `beside` an edge, or else as the edge.
+    /// If so, it is not asked again for a while.
+    pub fn agrees_to_shift(&mut self, now: Time, beside: Option<RelayId>, cache: &Cache) -> bool {
+        let is_fast = |feed: &Feed| feed.rate() >= claim(cache) * SHIFT_HEADROOM;
+        let fits = match self.active_feed(now) {
+            Some(feed) => beside.is_none() && is_fast(feed),
+            None => beside.is_some() && beside == self.beside && self.is_present(now),
+        };
+        let agrees = fits && now - self.unsettled > SHIFT_REST;
+        if agrees {
+            self.unsettled = now;
+        }
+        agrees
+    }
+
+    pub fn on_report(
+        &mut self,
+        conn: ConnId,
+        report: &Report,
+        subscribers: &Subscribers,
+        cx: &mut Context<'_>,
+    ) {
+        // A start in a standby's report is an offer, from a viewer that hears neither relay. Taking
+        // it up saves a round trip, if the edge has died meanwhile.
+        let is_orphan = |edge| subscribers.has_dropped(edge, self.settled);
+        if !report.active && report.start.is_some() && self.beside.is_some_and(is_orphan) {
+            return self.on_report(
+                conn,
+                &Report { active: true, ..report.clone() },
+                subscribers,
+                cx,
+            );
+        }
+        let was_fed = self.feed.as_ref().is_some_and(|feed| feed.is_active());
+        let start = report.start.as_ref().map_or(self.start, |start| start.count);
+        let restarts = start != self.start || (report.active && !was_fed);
+        if !self.reports.allows(cx.now, REPORT_COST)
+            || (restarts && !self.starts.allows(cx.now, START_COST))
+        {
+            cx.shard.counters.reports_dropped += 1;
+            return;
+        }
+        cx.shard.counters.reports += 1;
+        self.start = start;
+        if self.freshness.is_fresh(cx.now, report.arrivals.sent) {
+            self.heard = cx.now;
+        }
+        if report.start.is_none() {
+            self.settled = cx.now;
+        }
+        if report.active {
+            cx.shard.counters.takeovers += u64::from(self.beside.is_some() && !was_fed);
+            let strategy = cx.shard.config.strategy;
+            self.feed.get_or_insert_with(|| Box::new(Feed::new(cx.now, strategy)));
+        }
+        self.answer(conn, report, subscribers, cx);
+        if let Some(feed) = &mut self.feed {
+            feed.on_report(cx.now, report);
+        }
+    }
+
+    /// Answers a report with a heartbeat, unless media will.
+    fn answer(
+        &mut self,
+        conn: ConnId,
+        report: &Report,
+        subscribers: &Subscribers,
+        cx: &mut Context<'_>,
+    ) {
+        let alone = subscribers.is_alone(cx);
+        let timeout = HEARTBEAT_AFTER.max(cx.shard.gap * 1.5);
+        let is_news = std::mem::replace(&mut self.told_alone, alone) != alone;
+        let is_due = is_news
+            || cx.now - self.spoke >= timeout
+            || (alone && cx.now - self.signed >= ALONE_EVERY);
+        if is_due || !report.active || report.start.is_some() {
+            (self.spoke, self.signed) = (cx.now, cx.now);
+            let (live, dry) = (subscribers.is_live(), subscribers.is_dry());
+            let heartbeat = RelayHeartbeat {
+                answers: report.arrivals.sent,
+                live,
+                dry,
+                queued: self.turn.is_some(),
+                alone,
+                starved: subscribers.is_starved(cx.now),
+            };
+            cx.net.send_datagram(conn, Datagram::Heartbeat(heartbeat));
+        }
+    }
+
+    pub fn on_message(
+        &mut self,
+        conn: ConnId,
+        message: Message,
+        cx: &mut Context<'_>,
+    ) -> Result<(), Refusal> {
+        if !self.messages.allows(cx.now, MESSAGE_COST) {
+            return Err(misbehaved("too many messages"));
+        }
+        match message {
+            Message::Move(wish) if wish.avoid.len() <= Constraints::MAX_AVOIDED => {
+                let cost = if cx.shard.gap > TimeDelta::ZERO { MOVE_COST * 2.0 } else { MOVE_COST };
+                if cx.shard.moves.allows(cx.now, cost) {
+                    self.ask(conn, wish, cx);
+                }
+            }
+            Message::Standby { beside } => self.beside = Some(beside),
+            Message::Gauge => {
+                let rate = self.feed.as_ref().map(|feed| feed.rate()).unwrap_or_default();
+                cx.net.send(conn, Message::Estimate { rate });
+            }
+            Message::Turns { sharp_ms } => {
+                let room = Message::MAX_TURNS.min(MAX_TURNS_KEPT - cx.shard.turns_ms.len());
+                cx.shard.turns_ms.extend(sharp_ms.into_iter().take(room));
+            }
+            _ => return Err(misbehaved("a viewer may not send that")),
+        }
+        Ok(())
+    }
+
+    /// Asks the call's router for seats.
+    pub fn ask(&mut self, conn: ConnId, wish: Constraints, cx: &mut Context<'_>) {
+        if !std::mem::replace(&mut self.asking, true) {
+            let ask = AssignRequest {
+                shard: cx.shard.config.shard,
+                conn,
+                newcomer: !self.admitted,
+                wish,
+            };
+            cx.shard
+                .post_to_router(&self.call, ShardMessage::AssignRequest(self.call.clone(), ask));
+        }
+    }
+
+    pub fn on_answer(&mut self, conn: ConnId, answer: AssignResponse, cx: &mut Context<'_>) {
+        self.asking = false;
+        match answer {
+            AssignResponse::Seats(places, _) if places.is_empty() && !self.admitted => {
+                let retry_ms = Some(cx.shard.random.u32(RETRY_MS..2 * RETRY_MS));
+                let refusal = Refusal::new(Reason::Full, "the call is full");
+                cx.refuse(conn, Refusal { retry_ms, ..refusal });
+            }
+            AssignResponse::Seats(places, take) => {
+                let (ticket, take) = (self.pass.ticket(&self.call, cx), take.map(|take| *take));
+                cx.net.send(conn, Message::Seats { places, ticket, take });
+                if !self.admitted {
+                    // One connection, one admission.
+                    cx.shard.counters.admitted += 1;
+                    self.asking = true;
+                }
+            }
+            AssignResponse::Nobody if cx.shard.is_draining() => cx.net.send(conn, Message::Leave),
+            AssignResponse::Nobody => {
+                self.heard = cx.now;
+                cx.net.send(conn, Message::Waiting);
+                self.ask(conn, Constraints::default(), cx);
+            }
+        }
+    }
+
+    /// When its next burst is due.
+    pub fn deadline(&self, now: Time) -> Time {
+        self.active_feed(now).map_or(Time::NEVER, Feed::deadline).max(self.bytes.free_at())
+    }
+
+    /// Joins the pacer's queue, ahead of all who are further from a freeze, or moves well up in it.
+    pub fn wait(&mut self, conn: ConnId, subscribers: Option<&Subscribers>, cx: &mut Context<'_>) {
+        let feed =
+            self.feed.as_ref().zip(subscribers.and_then(|subscribers| subscribers.cache.as_ref()));
+        let turn = feed.map_or(cx.now, |(feed, cache)| feed.queue_place(cx.now, cache));
+        if self.turn.is_none_or(|old| turn + WORTH_MOVING < old) {
+            self.turn = Some(turn);
+            cx.shard.pacer.enqueue(conn, turn);
+        }
+    }
+
+    /// Sends a burst, and returns its size. One that has had to wait has no tiles.
+    pub fn serve(
+        &mut self,
+        conn: ConnId,
+        subscribers: &Subscribers,
+        cap: Rate,
+        cx: &mut Context<'_>,
+    ) -> usize {
+        let has_waited = self.turn.take().is_some();
+        let Some(feed) = &mut self.feed else { return 0 };
+        let Some(cache) = subscribers.cache.as_ref().filter(|_| !subscribers.is_stale()) else {
+            feed.idle(cx.now);
+            return 0;
+        };
+        if has_waited || !cx.shard.pacer.has_room_for_tiles(cx.now) {
+            feed.yield_tiles();
+        }
+        feed.space_bursts(cx.shard.gap);
+        let sent = feed.wake(cx.now, cache, cap, conn, cx.net);
+
+        if sent > 0 {
+            let most = (cap * CAP_EXCESS).max(claim(cache) * CLAIM_EXCESS);
+            self.bytes.spend(cx.now, most.time_for(sent));
+            self.spoke = cx.now;
+            cx.shard.counters.bytes_to_viewers += sent as u64;
+        }
+        sent
+    }
+}

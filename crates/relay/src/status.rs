@@ -1,0 +1,108 @@
+//! What a shard says about itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use panorelay_proto::call::CallName;
+use panorelay_proto::member::RelayId;
+use panorelay_proto::quantity::Rate;
+use panorelay_proto::unit::TakeId;
+use panorelay_proto::wire::Reason;
+use serde::{Deserialize, Serialize};
+
+use super::Shard;
+
+/// One shard at one moment. A relay's status is the sum of its shards'.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// The calls that it has any part in.
+    pub calls: Vec<CallStatus>,
+    /// How much more in bases the whole relay would admit. The same on every shard.
+    pub room: Rate,
+    /// The rate to which a short egress or CPU holds each viewer; none if neither is short.
+    pub cap: Option<Rate>,
+    /// Whether it is sending everyone away.
+    pub draining: bool,
+    /// Totals since it started.
+    pub counters: Counters,
+}
+
+/// A shard's part in one call.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CallStatus {
+    /// The call.
+    pub call: CallName,
+    /// Its take, if known.
+    pub take: Option<TakeId>,
+    /// The home that gets every track from the camera, if known.
+    pub ingest: Option<RelayId>,
+    /// The other home, which is the recorder if the call is recorded.
+    pub second: Option<RelayId>,
+    /// Whether it is recorded.
+    pub record: bool,
+    /// Whether its camera is connected to this shard.
+    pub camera: bool,
+    /// The viewers that this shard is sending to.
+    pub viewers: usize,
+    /// The viewers whose standby it is.
+    pub standbys: usize,
+    /// The size of its cache. Shards of one relay share the units themselves.
+    pub cache_bytes: usize,
+}
+
+/// Totals since a shard started.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Counters {
+    /// Viewers' reports used.
+    pub reports: u64,
+    /// Viewers' reports dropped for coming too fast.
+    pub reports_dropped: u64,
+    /// Newcomers admitted.
+    pub admitted: u64,
+    /// Refusals sent.
+    pub refused: BTreeMap<Reason, u64>,
+    /// Times that a viewer on standby here asked for media.
+    pub takeovers: u64,
+    /// Bytes of media sent to viewers.
+    pub bytes_to_viewers: u64,
+    /// Bytes of media sent to other relays.
+    pub bytes_to_relays: u64,
+    /// Bytes of new units received from cameras and other relays.
+    pub bytes_in: u64,
+}
+
+impl Shard {
+    /// What it is doing.
+    pub fn status(&self) -> Status {
+        let (routers, viewers) = (&self.calls.routers, &self.viewers);
+        let calls: BTreeSet<_> = routers.keys().chain(viewers.by_call.keys()).collect();
+        Status {
+            calls: calls.into_iter().map(|call| self.call_status(call)).collect(),
+            room: self.room(),
+            cap: viewers.is_short.then_some(viewers.cap),
+            draining: self.state.is_draining(),
+            counters: self.state.counters.clone(),
+        }
+    }
+
+    fn call_status(&self, call: &CallName) -> CallStatus {
+        let (router, subscribers) = (self.calls.routers.get(call), self.viewers.by_call.get(call));
+        let homes = router.map(|it| &it.homes).or(subscribers.map(|it| &it.homes));
+        let cache = router.map(|it| &it.cache).or(subscribers.map(|it| &it.cache));
+        let homes = homes.and_then(Option::as_deref);
+        let seats = subscribers.into_iter().flat_map(|subscribers| &subscribers.seats);
+        let sessions = seats.filter_map(|(_, conn)| self.viewers.sessions.get(conn));
+        let present = sessions.filter(|session| session.is_present(self.tick_at));
+        let viewers = present.clone().filter(|it| it.active_feed(self.tick_at).is_some()).count();
+        CallStatus {
+            call: call.clone(),
+            take: homes.map(|homes| homes.take.id),
+            ingest: homes.map(|homes| homes.ingest),
+            second: homes.and_then(|homes| homes.second),
+            record: homes.is_some_and(|homes| homes.record),
+            camera: router.is_some_and(|router| router.has_camera()),
+            viewers,
+            standbys: present.count() - viewers,
+            cache_bytes: cache.and_then(Option::as_ref).map_or(0, |cache| cache.bytes()),
+        }
+    }
+}

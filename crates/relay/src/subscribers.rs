@@ -1,0 +1,168 @@
+//! One call's viewers on one shard, and the cache that they are fed from.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use panorelay_proto::access::ViewerId;
+use panorelay_proto::cache::Cache;
+use panorelay_proto::call::Homes;
+use panorelay_proto::machine::ConnId;
+use panorelay_proto::member::RelayId;
+use panorelay_proto::prefetch::prefetch;
+use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::unit::Unit;
+use panorelay_proto::wire::Message;
+
+use super::context::Context;
+use super::mail::Interest;
+
+/// With no new base for this long, and two frames, the call is taken to have no camera.
+const STALE_AFTER: TimeDelta = TimeDelta::ms(600);
+/// A frame that is this late has not merely met jitter, or followed a keyframe.
+const STARVED_AFTER: TimeDelta = TimeDelta::ms(100);
+
+/// A new subscriber list has heard from its router within this time, if the call is on this relay.
+const ROUTER_WAIT: TimeDelta = TimeDelta::ms(30);
+
+/// What viewers have been told about the camera.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Notice {
+    Live,
+    Waiting,
+    Ended,
+}
+
+pub(super) struct Subscribers {
+    pub homes: Option<Arc<Homes>>,
+    pub cache: Option<Cache>,
+    pub seats: BTreeSet<(ViewerId, ConnId)>,
+    /// What the router was last told, and what is being counted for it now.
+    pub told: Interest,
+    pub counted: Interest,
+    /// Whether no other relay answers the router.
+    pub is_cut_off: bool,
+    /// When the base last advanced.
+    advanced: Time,
+    notice: Notice,
+    /// The last relay that ceased to be the ingest or a home, and when.
+    dropped: Option<(RelayId, Time)>,
+    detour_ms: u16,
+}
+
+impl Subscribers {
+    pub fn new(now: Time) -> Self {
+        let (seats, told, counted) = Default::default();
+        Self {
+            homes: None,
+            cache: None,
+            seats,
+            told,
+            counted,
+            is_cut_off: false,
+            advanced: now,
+            notice: Notice::Live,
+            dropped: None,
+            detour_ms: 0,
+        }
+    }
+
+    /// Whether it could feed a viewer now.
+    pub fn is_live(&self) -> bool {
+        self.notice == Notice::Live && self.cache.as_ref().and_then(Cache::newest).is_some()
+    }
+
+    /// Whether the base has been coming, and its next frame is overdue.
+    pub fn is_starved(&self, now: Time) -> bool {
+        let cache = self.cache.as_ref().filter(|cache| cache.newest().is_some());
+        cache.is_some_and(|it| now - self.advanced > STARVED_AFTER + it.take().frame_interval())
+    }
+
+    /// Whether it has stopped expecting more of the take.
+    pub fn is_dry(&self) -> bool {
+        self.notice != Notice::Live
+    }
+
+    /// Whether its frames are too old to send. Another relay may have newer ones.
+    pub fn is_stale(&self) -> bool {
+        self.notice == Notice::Waiting
+    }
+
+    /// Whether its viewers would do better at a relay that is in touch with others. They would not
+    /// while this one is the ingest: the camera leaves first, if it finds a better.
+    pub fn is_alone(&self, cx: &Context<'_>) -> bool {
+        let is_ingest = || self.homes.as_ref().is_some_and(|homes| homes.ingest == cx.shard.id());
+        let is_new = self.homes.is_none() && cx.now - self.advanced < ROUTER_WAIT;
+        (self.is_cut_off || cx.shard.summary.alone) && !(is_ingest() && self.is_live()) && !is_new
+    }
+
+    /// Whether the camera has turned away from a relay `since` some time, as it does from a dead one.
+    pub fn has_dropped(&self, relay: RelayId, since: Time) -> bool {
+        self.dropped.is_some_and(|(dropped, at)| dropped == relay && at >= since)
+    }
+
+    /// Tells a viewer that has just come what the others know.
+    pub fn brief(&self, conn: ConnId, cx: &mut Context<'_>) {
+        if self.detour_ms > 0 {
+            cx.net.send(conn, Message::Detour { ms: self.detour_ms });
+        }
+        match (self.notice, &self.cache) {
+            (Notice::Live, None) => {}
+            (Notice::Live, Some(cache)) => cx.net.send(conn, Message::Take(cache.take().clone())),
+            (Notice::Waiting, _) => cx.net.send(conn, Message::Waiting),
+            (Notice::Ended, _) => cx.net.send(conn, Message::Ended),
+        }
+    }
+
+    pub fn on_homes(&mut self, homes: Arc<Homes>, cx: &mut Context<'_>) {
+        let is_new = self.cache.as_ref().is_none_or(|cache| cache.take().id < homes.take.id);
+        if is_new {
+            (self.cache, self.advanced) = (Some(Cache::new(homes.take.clone())), cx.now);
+        }
+        let notice = if homes.ended { Notice::Ended } else { Notice::Live };
+        if let Some(old) = self.homes.as_ref().filter(|_| !is_new) {
+            let is_gone = |&relay: &RelayId| {
+                !homes.include(relay) || (relay == old.ingest && relay != homes.ingest)
+            };
+            self.dropped = old.relays().find(is_gone).map(|relay| (relay, cx.now)).or(self.dropped);
+        }
+        self.homes = Some(homes);
+        if is_new || notice == Notice::Ended {
+            self.announce(notice, cx);
+        }
+    }
+
+    pub fn on_detour(&mut self, ms: u16, cx: &mut Context<'_>) {
+        if std::mem::replace(&mut self.detour_ms, ms) != ms {
+            self.seats.iter().for_each(|&(_, conn)| cx.net.send(conn, Message::Detour { ms }));
+        }
+    }
+
+    pub fn on_units(&mut self, units: &[Arc<Unit>], cx: &mut Context<'_>) {
+        let Some(cache) = &mut self.cache else { return };
+        let before = cache.newest();
+        // They were written on another core.
+        units.iter().for_each(|unit| prefetch(&**unit));
+        for unit in units {
+            cache.insert(unit.clone());
+        }
+        if cache.newest() > before {
+            self.advanced = cx.now;
+            if self.notice == Notice::Waiting {
+                self.announce(Notice::Live, cx);
+            }
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context<'_>) {
+        let frames =
+            self.cache.as_ref().map_or(TimeDelta::ZERO, |it| it.take().frame_interval() * 2.0);
+        if self.notice == Notice::Live && cx.now - self.advanced > STALE_AFTER + frames {
+            self.announce(Notice::Waiting, cx);
+        }
+    }
+
+    fn announce(&mut self, notice: Notice, cx: &mut Context<'_>) {
+        self.notice = notice;
+        self.seats.iter().for_each(|&(_, conn)| self.brief(conn, cx));
+    }
+}

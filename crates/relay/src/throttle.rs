@@ -1,0 +1,87 @@
+//! What a shard does when its core is short: first fewer bursts, then fewer tiles.
+
+use panorelay_proto::quantity::{Rate, TimeDelta};
+
+use super::egress::Usage;
+
+/// A shard sheds tiles above the first of these loads, and takes them back below the second.
+const CPU_HIGH: f64 = 0.92;
+const CPU_LOW: f64 = 0.8;
+/// Before that it sends fewer and larger bursts, as a burst costs more than its bytes do: one for
+/// each report, every second, or every third. With one burst lost, a viewer would take any longer
+/// silence for a failure. A gap just short of a frame would fall in step with the camera, and age
+/// the picture.
+const GAPS: [TimeDelta; 3] = [TimeDelta::ZERO, TimeDelta::ms(20), TimeDelta::ms(45)];
+/// The gap widens above the first of these loads, and narrows below the second.
+const WIDEN_ABOVE: f64 = 0.78;
+const NARROW_BELOW: f64 = 0.62;
+/// It takes so many ticks to narrow by one step, and a tick of high load undoes so many of those.
+const TICKS_A_GAP: usize = 20;
+const TICKS_UNDONE: usize = 10;
+
+/// What a shard's core can send, once it has been found short.
+#[derive(Debug, Default)]
+pub(super) struct Throttle {
+    pub busy: f64,
+    budget: Option<Rate>,
+    /// How many ticks of low load it is from needing no gap.
+    pressure: usize,
+}
+
+impl Throttle {
+    /// Takes one step toward the rate that keeps the core busy but not late, and returns it.
+    pub fn step(&mut self, usage: &Usage) -> Rate {
+        let present = self.budget.unwrap_or(usage.demand).min(usage.demand);
+        if self.busy > CPU_HIGH {
+            self.budget = Some((present * 0.95).max(usage.bases));
+        } else if self.busy < CPU_LOW {
+            let raised = self.budget.map(|_| present + usage.demand * 0.02);
+            self.budget = raised.filter(|&raised| raised < usage.demand);
+        }
+        self.budget.unwrap_or(Rate::UNLIMITED)
+    }
+
+    /// Takes one step toward the gap between a viewer's bursts that the core affords, and returns it.
+    pub fn step_gap(&mut self) -> TimeDelta {
+        if self.busy > WIDEN_ABOVE {
+            self.pressure = (self.pressure + TICKS_UNDONE).min(TICKS_A_GAP * (GAPS.len() - 1));
+        } else if self.busy < NARROW_BELOW {
+            self.pressure = self.pressure.saturating_sub(1);
+        }
+        GAPS[self.pressure.div_ceil(TICKS_A_GAP)]
+    }
+
+    /// Whether so little is left for tiles that more bases might not fit.
+    pub fn is_strained(&self, usage: &Usage) -> bool {
+        self.budget.is_some_and(|budget| budget < (usage.bases * 1.5).min(usage.demand))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_busy_core_sheds_tiles_but_never_bases_and_recovers() {
+        let usage =
+            Usage { bases: Rate::mbps(100.0), demand: Rate::mbps(1500.0), ..Usage::default() };
+        let mut throttle = Throttle { busy: 1.0, ..Throttle::default() };
+        assert!(throttle.step(&usage) < usage.demand && !throttle.is_strained(&usage));
+        assert_eq!((0..100).map(|_| throttle.step(&usage)).last(), Some(usage.bases));
+        assert!(throttle.is_strained(&usage));
+        throttle.busy = 0.5;
+        assert_eq!((0..100).map(|_| throttle.step(&usage)).last(), Some(Rate::UNLIMITED));
+    }
+
+    #[test]
+    fn the_gap_widens_at_once_holds_at_a_fair_load_and_narrows_slowly() {
+        let mut throttle = Throttle::default();
+        let gaps =
+            [(0.7, 50), (0.8, 1), (0.8, 2), (0.8, 50), (0.7, 50), (0.5, 10), (0.5, 10), (0.5, 20)];
+        let gaps = gaps.map(|(busy, ticks)| {
+            throttle.busy = busy;
+            (0..ticks).map(|_| throttle.step_gap().0 / 1000).last().unwrap()
+        });
+        assert_eq!(gaps, [0, 20, 45, 45, 45, 45, 20, 0]);
+    }
+}

@@ -1,0 +1,291 @@
+//! All the viewers of one shard.
+
+use panorelay_proto::access::ViewerId;
+use panorelay_proto::call::CallName;
+use panorelay_proto::machine::{ConnId, Event};
+use panorelay_proto::prefetch::prefetch;
+use panorelay_proto::quantity::{Rate, Time};
+use panorelay_proto::wire::{Constraints, Datagram, Message, Reason, Refusal, Shift, misbehaved};
+use rustc_hash::FxHashMap;
+
+use super::TICK;
+use super::budget::water_level;
+use super::context::Context;
+use super::egress::Usage;
+use super::mail::{AssignResponse, ShardMessage};
+use super::session::{Credentials, ViewerSession};
+use super::subscribers::Subscribers;
+use super::throttle::Throttle;
+use super::timers::{Batch, Timers};
+use crate::admission::{SEAT_KEPT, claim};
+use crate::feed::Feed;
+
+/// A ticket that is passed around gains next to nothing. One seat would be too few: after an outage
+/// a viewer dials afresh while its old connection may yet recover.
+const SEATS_PER_TICKET: usize = 2;
+/// How many seats are looked at to find a viewer that can move. Half of them are standbys.
+const SHIFT_TRIES: usize = 64;
+
+/// The viewers' side of a shard. It knows the routers only by mail.
+pub(super) struct Viewers {
+    pub sessions: FxHashMap<ConnId, ViewerSession>,
+    pub by_call: FxHashMap<CallName, Subscribers>,
+    pub throttle: Throttle,
+    /// The most that one viewer is sent, and whether that holds any of them back.
+    pub cap: Rate,
+    pub is_short: bool,
+    /// Who has lately asked to be admitted, and when. Room is kept for each, so each asks once.
+    knocked: FxHashMap<(CallName, ViewerId), Time>,
+    timers: Timers<ConnId>,
+}
+
+impl Viewers {
+    pub fn new(cap: Rate) -> Self {
+        let (sessions, by_call, throttle) = Default::default();
+        Self {
+            sessions,
+            by_call,
+            throttle,
+            cap,
+            is_short: false,
+            knocked: FxHashMap::default(),
+            timers: Timers::new(),
+        }
+    }
+
+    /// Takes in a viewer without a ticket, and asks for its admission.
+    pub fn receive(
+        &mut self,
+        conn: ConnId,
+        call: CallName,
+        pass: Credentials,
+        cx: &mut Context<'_>,
+    ) {
+        let key = (call.clone(), pass.viewer);
+        if self.knocked.contains_key(&key) {
+            let refusal = Refusal::new(Reason::Full, "this viewer has only just been let in");
+            let retry_ms = Some(SEAT_KEPT.as_ms() as u32);
+            return cx.refuse(conn, Refusal { retry_ms, ..refusal });
+        }
+        self.knocked.insert(key, cx.now);
+        let mut session = ViewerSession::new(cx.now, call, pass, false);
+        session.ask(conn, Constraints::default(), cx);
+        self.sessions.insert(conn, session);
+    }
+
+    /// Takes in a viewer with a ticket. This cannot fail: its room was kept when it was admitted.
+    pub fn seat(&mut self, conn: ConnId, call: CallName, pass: Credentials, cx: &mut Context<'_>) {
+        // With one copy of the name for all its viewers, it stays in the processor's cache.
+        let call = self.by_call.get_key_value(&call).map_or(call, |(name, _)| name.clone());
+        let subscribers = self.by_call.entry(call.clone()).or_insert_with(|| {
+            let interest =
+                ShardMessage::Interest(call.clone(), cx.shard.config.shard, Some(Box::default()));
+            cx.shard.post_to_router(&call, interest);
+            Subscribers::new(cx.now)
+        });
+        let same =
+            subscribers.seats.range((pass.viewer, ConnId(0))..=(pass.viewer, ConnId(u64::MAX)));
+        if same.clone().count() >= SEATS_PER_TICKET {
+            let heard = |conn: &ConnId| self.sessions.get(conn).map(|session| session.heard);
+            if let Some(quietest) = same.map(|&(_, conn)| conn).min_by_key(heard) {
+                cx.close(quietest);
+            }
+        }
+        subscribers.seats.insert((pass.viewer, conn));
+        cx.net.send(conn, Message::Welcome { relay: cx.shard.id() });
+        subscribers.brief(conn, cx);
+        if cx.shard.is_draining() {
+            cx.net.send(conn, Message::Leave);
+        }
+        self.sessions.insert(conn, ViewerSession::new(cx.now, call, pass, true));
+    }
+
+    /// Handles an event, or hands it back if the connection is not a viewer's.
+    pub fn handle<'a>(
+        &mut self,
+        conn: ConnId,
+        event: Event<'a>,
+        cx: &mut Context<'_>,
+    ) -> Option<Event<'a>> {
+        let Some(session) = self.sessions.get_mut(&conn) else { return Some(event) };
+        let subscribers = self.by_call.get_mut(&session.call).filter(|_| session.admitted);
+        match (event, subscribers) {
+            (Event::Datagram(Datagram::Report(report)), Some(subscribers)) => {
+                session.on_report(conn, &report, subscribers, cx);
+                if report.active && subscribers.told.viewers == 0 {
+                    // The tiles may have yet to be pulled, which should not wait for the tick.
+                    subscribers.told.viewers = 1;
+                    tell(&session.call, subscribers, cx);
+                }
+                if session.turn.is_some() {
+                    session.wait(conn, Some(subscribers), cx);
+                }
+                let next = session.deadline(cx.now);
+                self.timers.set(&conn, &mut session.alarm, next);
+            }
+            (Event::Message(message), Some(_)) => {
+                if let Err(refusal) = session.on_message(conn, message, cx) {
+                    cx.refuse(conn, refusal);
+                }
+            }
+            (Event::Closed, _) => self.forget(conn),
+            _ => cx.refuse(conn, misbehaved("a viewer may not send that")),
+        }
+        None
+    }
+
+    pub fn on_answer(&mut self, conn: ConnId, answer: AssignResponse, cx: &mut Context<'_>) {
+        if let Some(session) = self.sessions.get_mut(&conn) {
+            session.on_answer(conn, answer, cx);
+        }
+    }
+
+    /// Asks one of a call's viewers to move. Viewers' numbers are random, so this draws evenly.
+    pub fn shift(&mut self, call: &CallName, shift: Shift, cx: &mut Context<'_>) {
+        let Some(Subscribers { seats, cache: Some(cache), .. }) = self.by_call.get(call) else {
+            return;
+        };
+        let first = (ViewerId(cx.shard.random.u64(..)), ConnId(0));
+        for &(_, conn) in seats.range(first..).chain(seats.range(..first)).take(SHIFT_TRIES) {
+            let session = self.sessions.get_mut(&conn);
+            if session.is_some_and(|it| it.agrees_to_shift(cx.now, shift.beside, cache)) {
+                return cx.net.send(conn, Message::Shift(shift));
+            }
+        }
+    }
+
+    pub fn forget(&mut self, conn: ConnId) {
+        let Some(session) = self.sessions.remove(&conn).filter(|session| session.admitted) else {
+            return;
+        };
+        if let Some(subscribers) = self.by_call.get_mut(&session.call) {
+            subscribers.seats.remove(&(session.pass.viewer, conn));
+        }
+    }
+
+    pub fn wake(&mut self, cx: &mut Context<'_>) {
+        while let Some((turn, conn)) = cx.shard.pacer.next(cx.now) {
+            if self.sessions.get(&conn).is_some_and(|session| session.turn == Some(turn)) {
+                self.serve(conn, cx);
+            }
+        }
+        let due = self.timers.take_due(cx.now);
+        self.prefetch_for_bursts(&due, cx);
+        for (at, conn) in due {
+            let Some(session) = self.sessions.get_mut(&conn) else { continue };
+            if !session.alarm.rings(at) || session.turn.is_some() {
+                continue;
+            }
+            let due = session.deadline(cx.now);
+            if due > cx.now {
+                self.timers.set(&conn, &mut session.alarm, due);
+            } else if cx.shard.pacer.has_room(cx.now) {
+                self.serve(conn, cx);
+            } else {
+                session.wait(conn, self.by_call.get(&session.call), cx);
+            }
+        }
+    }
+
+    /// Each step follows one pointer for all the viewers, so that they wait for memory together.
+    pub fn prefetch_for_reports(&self, conns: &[ConnId]) {
+        let sessions: Batch<&ViewerSession> =
+            conns.iter().filter_map(|it| self.sessions.get(it)).collect();
+        sessions.iter().copied().for_each(prefetch);
+        let feeds = || sessions.iter().filter_map(|session| session.feed.as_deref());
+        feeds().for_each(prefetch);
+        feeds().for_each(Feed::prefetch_for_report);
+    }
+
+    fn prefetch_for_bursts(&self, due: &[(Time, ConnId)], cx: &Context<'_>) {
+        let likely = |&(at, conn): &(Time, ConnId)| {
+            let session = self.sessions.get(&conn).filter(|session| session.alarm.is_for(at))?;
+            let cache = self.by_call.get(&session.call)?.cache.as_ref()?;
+            let feed = session.feed.as_deref().filter(|it| it.prefetch_for_burst(cx.now, cache))?;
+            cx.net.prefetch(conn);
+            Some(feed)
+        };
+        let feeds: Batch<&Feed> = due.iter().filter_map(likely).collect();
+        feeds.into_iter().for_each(Feed::prefetch_tiles);
+    }
+
+    fn serve(&mut self, conn: ConnId, cx: &mut Context<'_>) {
+        let Some(session) = self.sessions.get_mut(&conn) else { return };
+        let Some(subscribers) = self.by_call.get(&session.call) else { return };
+        let sent = session.serve(conn, subscribers, self.cap, cx);
+        cx.shard.pacer.spend(cx.now, sent);
+        let due = session.deadline(cx.now);
+        self.timers.set(&conn, &mut session.alarm, due);
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.timers.next()
+    }
+
+    /// Counts the viewers, shares the shard's budget among them, and tells the routers.
+    pub fn tick(&mut self, cx: &mut Context<'_>) -> Usage {
+        self.knocked.retain(|_, &mut at| cx.now - at < SEAT_KEPT);
+        let (mut usage, demands) = self.count(cx);
+        let egress = cx.shard.summary.budgets[cx.shard.config.shard].viewers;
+        let budget = cx.shard.pacer.set_budget(cx.now, egress).min(self.throttle.step(&usage));
+        cx.shard.gap = self.throttle.step_gap();
+        usage.behind = cx.shard.pacer.is_behind(cx.now);
+        usage.sent = cx.shard.pacer.sent;
+        usage.swamped = cx.shard.pacer.is_swamped(cx.now, cx.now - TICK);
+        usage.strained = self.throttle.is_strained(&usage);
+        self.cap = water_level(demands.into_iter().map(|demand| (demand, 1)), budget);
+        self.is_short = usage.demand > budget;
+        self.by_call.retain(|call, subscribers| {
+            let counted = std::mem::take(&mut subscribers.counted);
+            if subscribers.seats.is_empty() {
+                let gone = ShardMessage::Interest(call.clone(), cx.shard.config.shard, None);
+                cx.shard.post_to_router(call, gone);
+                return false;
+            }
+            if std::mem::replace(&mut subscribers.told, counted) != counted {
+                tell(call, subscribers, cx);
+            }
+            subscribers.tick(cx);
+            true
+        });
+        usage
+    }
+
+    fn count(&mut self, cx: &mut Context<'_>) -> (Usage, Vec<Rate>) {
+        let (mut usage, mut demands) = (Usage::default(), Vec::new());
+        for (&conn, session) in &mut self.sessions {
+            if session.is_gone(cx.now) {
+                cx.close(conn);
+                continue;
+            }
+            let subscribers = self.by_call.get_mut(&session.call).filter(|_| session.admitted);
+            let Some(subscribers) = subscribers else { continue };
+            session.pass.renew(&session.call, conn, cx);
+            let rates =
+                subscribers.cache.as_ref().map(|cache| (cache.take().base_rate, claim(cache)));
+            let (base, claim) = rates.unwrap_or_default();
+            if let Some(feed) = session.active_feed(cx.now) {
+                let demand = feed.demand().max(base);
+                demands.push(demand);
+                usage.viewers += 1;
+                usage.bases += base;
+                usage.claims += claim;
+                usage.demand += demand;
+                subscribers.counted.viewers += 1;
+                subscribers.counted.watched.merge(&feed.watched().collect());
+            } else if let Some(edge) = session.beside.filter(|_| session.is_present(cx.now)) {
+                *usage.handovers.entry(edge).or_default() += claim;
+            }
+        }
+        usage.work = usage.viewers;
+        (usage, demands)
+    }
+}
+
+fn tell(call: &CallName, subscribers: &Subscribers, cx: &mut Context<'_>) {
+    let interest = Some(Box::new(subscribers.told));
+    cx.shard.post_to_router(
+        call,
+        ShardMessage::Interest(call.clone(), cx.shard.config.shard, interest),
+    );
+}

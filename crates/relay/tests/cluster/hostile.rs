@@ -1,0 +1,306 @@
+//! A hostile peer harms only itself. Each test attacks a running call's own relay.
+
+use std::net::SocketAddr;
+
+use panorelay_proto::access::Ticket;
+use panorelay_proto::call::Homes;
+use panorelay_proto::machine::{ConnId, Net};
+use panorelay_proto::member::RelayId;
+use panorelay_proto::placement::router;
+use panorelay_proto::quantity::{Rate, TimeDelta};
+use panorelay_proto::take::Take;
+use panorelay_proto::unit::{Header, MAX_UNIT_BYTES, TakeId, Track, UnitId, checksum};
+use panorelay_proto::wire::{
+    Constraints, Datagram, Fragment, Hello, Media, Message, Reason, Report, Start,
+    TransportFeedback, VERSION, View,
+};
+
+use crate::calls::running;
+use crate::world::{Party, TOKEN, World, take};
+
+/// The relay's egress: about three times what its honest viewers take.
+const EGRESS_MBPS: f64 = 10.0;
+const PAYLOAD: [u8; 1000] = [1; 1000];
+
+/// Runs an attack, and checks that nobody else noticed and that memory grew by at most so much.
+#[track_caller]
+fn withstand(most_mib: u64, attack: impl FnOnce(&mut World)) {
+    let mut world = running(1, EGRESS_MBPS, 4);
+    let soft = |world: &World| world.viewers().map(|viewer| viewer.soft_pictures).sum::<usize>();
+    let before = soft(&world);
+    let heap = allocation_counter::measure(|| attack(&mut world));
+    world.run(500);
+    world.assert_all_well(100);
+    assert_eq!(soft(&world), before, "others lost tiles");
+    assert!(heap.bytes_max <= most_mib << 20, "{} KiB", heap.bytes_max >> 10);
+}
+
+fn address(world: &World, call: &str) -> SocketAddr {
+    router(&call.parse().unwrap(), &world.members[0]).address
+}
+
+fn hello(call: &str) -> Hello {
+    Hello { version: VERSION, call: call.into(), token: TOKEN.into() }
+}
+
+fn heard(world: &World, puppet: usize) -> (&[Message], usize) {
+    let Party::Puppet(messages, bytes) = &world.parties[puppet] else { panic!("not a puppet") };
+    (messages, *bytes)
+}
+
+#[track_caller]
+fn assert_refused(world: &mut World, (puppet, conn): (usize, ConnId), reason: Reason) {
+    world.run(50);
+    let last = heard(world, puppet).0.last();
+    assert!(matches!(last, Some(Message::Refused(it)) if it.reason == reason), "{last:?}");
+    assert!(!world.is_open(conn));
+}
+
+fn join(world: &mut World, ticket: Option<Ticket>) -> (usize, ConnId) {
+    let joined =
+        world.add_puppet(address(world, "hall"), Message::Join { hello: hello("hall"), ticket });
+    world.run(50);
+    joined
+}
+
+fn ticket(world: &mut World) -> Ticket {
+    let (puppet, _) = join(world, None);
+    let [Message::Seats { ticket, .. }] = heard(world, puppet).0 else { panic!("not admitted") };
+    ticket.clone()
+}
+
+fn seated(world: &mut World) -> (usize, ConnId) {
+    let ticket = ticket(world);
+    join(world, Some(ticket))
+}
+
+/// A camera of a call of its own, which has declared this take.
+fn publish(world: &mut World, take: Take) -> (usize, ConnId) {
+    let first = Message::Publish { hello: hello("other"), insist: true, ticket: None };
+    let (puppet, conn) = world.add_puppet(address(world, "other"), first);
+    let homes =
+        Homes { take, epoch: 1, ingest: RelayId(0), second: None, record: false, ended: false };
+    world.wires.send(conn, Message::Homes(Box::new(homes)));
+    world.run(50);
+    (puppet, conn)
+}
+
+/// A whole, good unit of 1,000 bytes.
+fn header(track: u16, frame: u32) -> Header {
+    let (take, track, checksum) = (TakeId(1), Track(track), checksum(&PAYLOAD));
+    Header { take, track, frame, parent: None, captured: Default::default(), size: 1000, checksum }
+}
+
+fn send_start_of(world: &mut World, conn: ConnId, header: Header) {
+    let fragment = Fragment { header, offset: 0, len: 1000, bytes: &PAYLOAD };
+    let media = Media { number: header.frame.into(), fragments: [fragment][..].into(), padding: 0 };
+    world.wires.send_datagram(conn, Datagram::Media(media));
+}
+
+fn report(world: &World) -> Report {
+    let (at, arrivals) =
+        (world.now(), TransportFeedback { sent: world.now(), ..TransportFeedback::default() });
+    let view = View { at, fov_deg: [90, 90], ..View::default() };
+    Report { arrivals, active: true, view, due: None, start: None }
+}
+
+#[test]
+fn a_bad_first_message_gets_a_clear_refusal() {
+    let join = |hello| Message::Join { hello, ticket: None };
+    let cases = [
+        (join(Hello { version: VERSION + 1, ..hello("hall") }), Reason::Version),
+        (Message::OtherVersion { version: 9 }, Reason::Version),
+        (join(hello("../../etc/passwd")), Reason::BadCall),
+        (join(hello("")), Reason::BadCall),
+        (join(Hello { token: "bad".into(), ..hello("hall") }), Reason::Denied),
+        (Message::Link { hello: hello("hall"), relay: RelayId(5) }, Reason::Denied),
+        (Message::Leave, Reason::Misbehaved),
+    ];
+    withstand(1, |world| {
+        for (first, reason) in cases {
+            let puppet = world.add_puppet(address(world, "hall"), first);
+            assert_refused(world, puppet, reason);
+        }
+    });
+}
+
+#[test]
+fn a_newcomer_cannot_pose_as_a_mover_nor_a_viewer_as_a_camera() {
+    withstand(1, |world| {
+        let good = ticket(world);
+        let forged = Ticket(format!("1{}", good.0));
+        let (puppet, conn) = join(world, Some(forged));
+        assert!(matches!(heard(world, puppet).0, [Message::Seats { .. }]), "it is a newcomer");
+        world.wires.send_datagram(conn, Datagram::Report(report(world)));
+        assert_refused(world, (puppet, conn), Reason::Misbehaved);
+
+        world.keys.expired.store(true, std::sync::atomic::Ordering::Relaxed);
+        let first = Message::Publish { hello: hello("hall"), insist: true, ticket: Some(good) };
+        let puppet = world.add_puppet(address(world, "hall"), first);
+        assert_refused(world, puppet, Reason::Denied);
+    });
+}
+
+#[test]
+fn a_ticket_that_is_passed_around_holds_only_two_seats() {
+    withstand(1, |world| {
+        let ticket = ticket(world);
+        let conns: Vec<_> = (0..20).map(|_| join(world, Some(ticket.clone())).1).collect();
+        assert_eq!(conns.into_iter().filter(|&conn| world.is_open(conn)).count(), 2);
+    });
+}
+
+#[test]
+fn a_token_that_names_its_viewer_holds_two_seats_however_many_tickets_it_collects() {
+    withstand(1, |world| {
+        let hello = Hello { token: format!("{TOKEN} for eve"), ..hello("hall") };
+        let join = |world: &mut World, ticket| {
+            let first = Message::Join { hello: hello.clone(), ticket };
+            let joined = world.add_puppet(address(world, "hall"), first);
+            world.run(50);
+            joined
+        };
+        let puppets: Vec<_> = (0..100).map(|_| join(world, None).0).collect();
+        let ticket = |&puppet: &usize| match heard(world, puppet).0 {
+            [Message::Seats { ticket, .. }] => Some(ticket.clone()),
+            _ => None,
+        };
+        let tickets: Vec<_> = puppets.iter().filter_map(ticket).collect();
+        assert_eq!(tickets.len(), 4, "room is kept for one admission at a time");
+        let conns: Vec<_> = tickets.into_iter().map(|it| join(world, Some(it)).1).collect();
+        assert_eq!(conns.into_iter().filter(|&conn| world.is_open(conn)).count(), 2);
+    });
+}
+
+#[test]
+fn a_flood_of_reports_is_mostly_dropped() {
+    withstand(2, |world| {
+        let (_, conn) = seated(world);
+        for _ in 0..2000 {
+            let report = report(world);
+            (0..50).for_each(|_| world.wires.send_datagram(conn, Datagram::Report(report.clone())));
+            world.run(1);
+        }
+        let mut dropped = 0;
+        world.each_shard(RelayId(0), |_, shard, _| {
+            dropped += shard.status().counters.reports_dropped
+        });
+        assert!(dropped > 98_000, "{dropped} of 100,000");
+    });
+}
+
+#[test]
+fn a_flood_of_messages_ends_the_connection() {
+    withstand(1, |world| {
+        let (puppet, conn) = seated(world);
+        (0..1000).for_each(|_| world.wires.send(conn, Message::Move(Default::default())));
+        assert_refused(world, (puppet, conn), Reason::Misbehaved);
+    });
+}
+
+#[test]
+fn a_viewer_that_never_confirms_anything_is_soon_sent_next_to_nothing() {
+    withstand(1, |world| {
+        let (puppet, conn) = seated(world);
+        for _ in 0..500 {
+            world.wires.send_datagram(conn, Datagram::Report(report(world)));
+            world.run(20);
+        }
+        assert!(Rate::of(heard(world, puppet).1, TimeDelta::ms(10_000)) < Rate::mbps(0.1));
+    });
+}
+
+#[test]
+fn a_viewer_that_lies_about_its_link_and_what_it_holds_gets_only_its_share() {
+    // Each new field of view makes a visibility table, and the last few of those are kept for everyone.
+    withstand(24, |world| {
+        let (puppet, conn) = seated(world);
+        for count in 1..=5000_u32 {
+            let holds = (0..64).map(|n| UnitId { track: Track(n * 999), frame: u32::MAX - count });
+            let start = Some(Start {
+                count,
+                rate: Rate::UNLIMITED,
+                rtt: TimeDelta(count.into()),
+                holds: holds.collect(),
+                partial: None,
+            });
+            let mut report = Report { start, active: count % 50 != 0, ..report(world) };
+            report.view.fov_deg = [count as u8, (count * 7) as u8];
+            world.wires.send_datagram(conn, Datagram::Report(report));
+            world.run(4);
+        }
+        let got = Rate::of(heard(world, puppet).1, TimeDelta::ms(20_000));
+        assert!(got < Rate::mbps(EGRESS_MBPS / 4.0), "{got:?}");
+    });
+}
+
+#[test]
+fn a_camera_with_an_absurd_take_is_refused() {
+    let huge = Take { level_rates: [Rate::mbps(2000.0); 3], ..take(1) };
+    withstand(1, |world| {
+        for take in [huge, Take { fps: 1e9, ..take(1) }, Take { base_rate: Rate(-1), ..take(1) }] {
+            let camera = publish(world, take);
+            assert_refused(world, camera, Reason::Misbehaved);
+        }
+    });
+}
+
+#[test]
+fn a_camera_with_a_bad_unit_is_cut_off() {
+    let cases = [
+        Header { checksum: 0, ..header(0, 0) },
+        Header { size: MAX_UNIT_BYTES + 1, ..header(0, 0) },
+        Header { parent: Some(0), ..header(0, 5000) },
+        header(700, 0),
+    ];
+    withstand(1, |world| {
+        for header in cases {
+            let (_, conn) = publish(world, take(1));
+            send_start_of(world, conn, header);
+            world.run(50);
+            assert!(!world.is_open(conn), "{header:?}");
+        }
+    });
+}
+
+#[test]
+fn a_camera_whose_base_is_far_above_its_declared_rate_is_cut_off() {
+    withstand(2, |world| {
+        let camera = publish(world, take(1));
+        for frame in 0..1000 {
+            send_start_of(world, camera.1, header(0, frame));
+            world.run(1);
+        }
+        assert_refused(world, camera, Reason::Misbehaved);
+    });
+}
+
+#[test]
+fn a_camera_cannot_fill_memory_with_tiles_orphans_or_units_that_never_end() {
+    withstand(48, |world| {
+        let (_, conn) = publish(world, take(1));
+        for frame in 1..3000 {
+            for track in 2..26 {
+                let orphan = Header { parent: Some(frame * 2 - 1), ..header(track, frame * 2) };
+                send_start_of(world, conn, orphan);
+            }
+            send_start_of(world, conn, Header { size: MAX_UNIT_BYTES, ..header(2, frame * 2 + 1) });
+            world.run(1);
+        }
+    });
+}
+
+#[test]
+fn a_rush_for_new_standbys_is_answered_a_few_at_a_time() {
+    let mut world = running(2, 1000.0, 1);
+    let crowd: Vec<_> = (0..80).map(|_| seated(&mut world)).collect();
+    let answers_to_all = |world: &mut World| {
+        for &(_, conn) in &crowd {
+            world.wires.send(conn, Message::Move(Constraints::default()));
+        }
+        world.run(300);
+        let messages = crowd.iter().flat_map(|&(puppet, _)| heard(world, puppet).0);
+        messages.filter(|message| matches!(message, Message::Seats { .. })).count()
+    };
+    assert_eq!([answers_to_all(&mut world), answers_to_all(&mut world)], [50, 100]);
+}

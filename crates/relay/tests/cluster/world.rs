@@ -1,0 +1,401 @@
+//! A cluster in memory. Every packet takes [`DELAY`], and a dead relay is silent.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use panorelay_client::camera::Camera;
+use panorelay_client::viewer::{Output, Viewer};
+use panorelay_client::{camera, viewer};
+use panorelay_proto::access::{Authority, Right, Secret};
+use panorelay_proto::call::CallName;
+use panorelay_proto::machine::{ConnId, Event, Machine, Net};
+use panorelay_proto::member::{Member, RelayId};
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::sphere::{Gaze, Layout, Projection};
+use panorelay_proto::take::Take;
+use panorelay_proto::unit::{Frame, TakeId, Track, Unit, UnitId};
+use panorelay_proto::wire::{Datagram, Message};
+use panorelay_relay as relay;
+use panorelay_relay::{CallStatus, Shard};
+
+const DELAY: TimeDelta = TimeDelta::ms(10);
+const FRAME: TimeDelta = TimeDelta::ms(40);
+pub const SHARDS: usize = 2;
+pub const TOKEN: &str = "good";
+
+/// Takes [`TOKEN`] for anything, until that expires. "good for NAME" names a viewer.
+#[derive(Default)]
+pub struct Keys {
+    pub expired: AtomicBool,
+}
+
+impl Authority for Keys {
+    fn check(&self, token: &str, _: &CallName, right: Right) -> Result<(), String> {
+        let good = match right {
+            Right::Peer => token == "peer",
+            _ => token.starts_with(TOKEN) && !self.expired.load(Ordering::Relaxed),
+        };
+        good.then_some(()).ok_or_else(|| "no".to_owned())
+    }
+    fn viewer(&self, token: &str) -> Option<String> {
+        token.split_once(" for ").map(|(_, viewer)| viewer.to_owned())
+    }
+    fn peer_token(&self) -> String {
+        "peer".to_owned()
+    }
+    fn secrets(&self) -> Vec<Secret> {
+        vec![[7; 32]]
+    }
+    fn calendar_s(&self) -> u64 {
+        0
+    }
+}
+
+/// A base of 0.1 Mbit/s, and eight tiles.
+pub fn take(id: u64) -> Take {
+    Take {
+        id: TakeId(id),
+        layout: Layout { projection: Projection::Erp, columns: 4, rows: 2 },
+        fps: 25.0,
+        base_rate: Rate::mbps(0.1),
+        level_rates: [0.2, 0.4, 0.8].map(Rate::mbps),
+        pictures: None,
+        sound: false,
+    }
+}
+
+fn unit(take: &Take, track: Track, frame: Frame, captured: Time) -> Arc<Unit> {
+    let rate = track.tile().map_or(take.base_rate, |(_, level)| take.tile_rate(level));
+    let parent = (!frame.is_multiple_of(16)).then(|| frame - (1 << frame.trailing_zeros().min(2)));
+    let bytes = vec![frame as u8; rate.bytes_in(FRAME)].into();
+    Arc::new(Unit::seal(take.id, UnitId { track, frame }, parent, captured, bytes))
+}
+
+/// One party, and what it has told the test.
+pub enum Party {
+    Shard(RelayId, Box<Shard>),
+    Camera(Box<Camera>, Take, Frame, Vec<camera::Output>),
+    Viewer(Box<Viewer>, Watched),
+    /// A peer that the test speaks for: the messages it got, and how many bytes of datagrams.
+    Puppet(Vec<Message>, usize),
+    Dead,
+}
+
+#[derive(Default)]
+pub struct Watched {
+    /// All but units, pictures and takes.
+    pub notes: Vec<Output>,
+    pub edge: Option<RelayId>,
+    pub longest_gap: TimeDelta,
+    pub last_picture: Option<(Time, TakeId)>,
+    pub soft_pictures: usize,
+    pub is_sharp: bool,
+}
+
+enum Packet {
+    Opened,
+    Closed,
+    Message(Box<Message>),
+    Datagram(Vec<u8>),
+}
+
+/// Connection `n` has ends `2n` and `2n + 1`.
+#[derive(Default)]
+pub struct Wires {
+    now: Time,
+    sender: usize,
+    listeners: BTreeMap<SocketAddr, usize>,
+    owners: Vec<Option<usize>>,
+    packets: VecDeque<(Time, ConnId, Packet)>,
+}
+
+impl Wires {
+    fn post(&mut self, from: ConnId, packet: Packet) {
+        if self.owners[from.0 as usize].is_some() {
+            self.packets.push_back((self.now + DELAY, ConnId(from.0 ^ 1), packet));
+        }
+    }
+}
+
+impl Net for Wires {
+    fn dial(&mut self, address: SocketAddr) -> ConnId {
+        let near = ConnId(self.owners.len() as u64);
+        self.owners.extend([Some(self.sender), self.listeners.get(&address).copied()]);
+        self.post(near, Packet::Opened);
+        self.post(ConnId(near.0 + 1), Packet::Opened);
+        near
+    }
+    fn close(&mut self, conn: ConnId) {
+        self.post(conn, Packet::Closed);
+        self.owners[conn.0 as usize] = None;
+    }
+    fn send(&mut self, conn: ConnId, message: Message) {
+        self.post(conn, Packet::Message(Box::new(message)));
+    }
+    fn send_datagram(&mut self, conn: ConnId, datagram: Datagram<'_>) {
+        let mut bytes = Vec::new();
+        datagram.encode(&mut bytes);
+        self.post(conn, Packet::Datagram(bytes));
+    }
+    fn max_datagram(&self, _: ConnId) -> usize {
+        1200
+    }
+}
+
+pub struct World {
+    pub members: Vec<Member>,
+    pub keys: Arc<Keys>,
+    pub parties: Vec<Party>,
+    pub wires: Wires,
+    /// Whether packets from one relay to another are lost.
+    pub is_cut: Box<dyn Fn(RelayId, RelayId) -> bool>,
+}
+
+impl World {
+    /// So many relays, each with this egress, and all knowing of each other.
+    pub fn new(relays: u32, mbps: f64) -> Self {
+        Self::with(relays, mbps, |_| {})
+    }
+
+    /// The same, with a change to each.
+    pub fn with(relays: u32, mbps: f64, change: impl Fn(&mut Member)) -> Self {
+        let member = |id: u32| {
+            let mut member =
+                Member::new(RelayId(id), id.to_be_bytes().into(), vec![1, 2], Rate::mbps(mbps));
+            change(&mut member);
+            member
+        };
+        let (parties, keys, wires) = Default::default();
+        let (members, is_cut) = ((0..relays).map(member).collect(), Box::new(|_, _| false));
+        let mut world = Self { members, keys, parties, wires, is_cut };
+        let list = world.members.clone().into();
+        (0..relays).for_each(|id| world.start(RelayId(id), &list));
+        world
+    }
+
+    pub fn now(&self) -> Time {
+        self.wires.now
+    }
+
+    /// Starts a relay, with nothing but this member list.
+    pub fn start(&mut self, relay: RelayId, list: &Arc<[Member]>) {
+        for shard in 0..SHARDS {
+            let (member, authority) = (self.members[relay.0 as usize].clone(), self.keys.clone());
+            self.wires.listeners.insert(member.place(shard).address, self.parties.len());
+            let (strategy, seed) = (Default::default(), self.parties.len() as u64);
+            let config = relay::Config { member, shard, authority, strategy, seed };
+            let mut shard = Box::new(Shard::new(self.now(), config));
+            shard.set_members(self.now(), list.clone());
+            self.parties.push(Party::Shard(relay, shard));
+        }
+    }
+
+    pub fn kill(&mut self, relay: RelayId) {
+        for (index, party) in self.parties.iter_mut().enumerate() {
+            if matches!(party, Party::Shard(id, _) if *id == relay) {
+                *party = Party::Dead;
+                self.wires.listeners.retain(|_, listener| *listener != index);
+            }
+        }
+    }
+
+    /// Does something to each shard of a relay.
+    pub fn each_shard(
+        &mut self,
+        relay: RelayId,
+        mut act: impl FnMut(Time, &mut Shard, &mut Wires),
+    ) {
+        for (index, party) in self.parties.iter_mut().enumerate() {
+            if let Party::Shard(id, shard) = party
+                && *id == relay
+            {
+                self.wires.sender = index;
+                act(self.wires.now, shard, &mut self.wires);
+            }
+        }
+    }
+
+    /// What each living shard that knows of the call `hall` says of it.
+    pub fn hall(&self) -> Vec<(RelayId, CallStatus)> {
+        let shards = self.parties.iter().filter_map(|party| match party {
+            Party::Shard(id, shard) => Some((*id, shard.status().calls)),
+            _ => None,
+        });
+        let calls = shards.flat_map(|(id, calls)| calls.into_iter().map(move |call| (id, call)));
+        calls.filter(|(_, call)| call.call.as_str() == "hall").collect()
+    }
+
+    /// The addresses of all relays, this one first.
+    fn entries(&self, first: usize) -> Vec<SocketAddr> {
+        let members = self.members.iter().cycle().skip(first).take(self.members.len().min(4));
+        members.map(|member| member.place(first).address).collect()
+    }
+
+    pub fn add_camera(&mut self, entry: usize, take: Take) -> usize {
+        let (entries, call, token) = (self.entries(entry), "hall".parse().unwrap(), TOKEN.into());
+        let config = camera::Config { entries, call, token, take: take.clone(), record: false };
+        self.add(Party::Camera(Box::new(Camera::new(self.now(), config)), take, 0, Vec::new()))
+    }
+
+    pub fn add_viewer(&mut self, entry: usize) -> usize {
+        let (call, seed) = ("hall".parse().unwrap(), self.parties.len() as u64);
+        let config = viewer::Config::new(self.entries(entry), call, TOKEN.into(), seed);
+        self.add(Party::Viewer(Box::new(Viewer::new(self.now(), config)), Watched::default()))
+    }
+
+    /// Connects a new puppet, and sends its first message.
+    pub fn add_puppet(&mut self, address: SocketAddr, first: Message) -> (usize, ConnId) {
+        self.wires.sender = self.add(Party::Puppet(Vec::new(), 0));
+        let conn = self.wires.dial(address);
+        self.wires.send(conn, first);
+        (self.wires.sender, conn)
+    }
+
+    fn add(&mut self, party: Party) -> usize {
+        self.parties.push(party);
+        self.parties.len() - 1
+    }
+
+    pub fn viewers(&self) -> impl Iterator<Item = &Watched> {
+        self.parties.iter().filter_map(|party| match party {
+            Party::Viewer(_, watched) => Some(watched),
+            _ => None,
+        })
+    }
+
+    pub fn is_open(&self, conn: ConnId) -> bool {
+        self.wires.owners[conn.0 as usize].is_some()
+    }
+
+    /// How many connections have ever been dialled.
+    pub fn dialled(&self) -> usize {
+        self.wires.owners.len() / 2
+    }
+
+    /// Every viewer has a sharp picture now, and never went longer than this without a new one.
+    #[track_caller]
+    pub fn assert_all_well(&self, longest_gap_ms: i64) {
+        for watched in self.viewers() {
+            let still = watched.last_picture.map_or(TimeDelta(i64::MAX), |(at, _)| self.now() - at);
+            let gap = watched.longest_gap.max(still);
+            assert!(
+                gap <= TimeDelta::ms(longest_gap_ms),
+                "a gap of {gap:?} after {:?}",
+                watched.notes
+            );
+            assert!(watched.is_sharp, "soft after {:?}", watched.notes);
+        }
+    }
+
+    pub fn run(&mut self, ms: i64) {
+        for _ in 0..ms {
+            self.wires.now += TimeDelta::ms(1);
+            while let Some((_, conn, packet)) =
+                self.wires.packets.pop_front_if(|it| it.0 <= self.wires.now)
+            {
+                self.deliver(conn, packet);
+            }
+            (0..self.parties.len()).for_each(|index| self.step(index));
+        }
+    }
+
+    fn deliver(&mut self, conn: ConnId, packet: Packet) {
+        let Some(owner) = self.wires.owners[conn.0 as usize] else { return };
+        let sender = self.wires.owners[conn.0 as usize ^ 1].map(|it| &self.parties[it]);
+        if let (Some(&Party::Shard(from, _)), &Party::Shard(to, _)) = (sender, &self.parties[owner])
+            && (self.is_cut)(from, to)
+        {
+            return;
+        }
+        let event = match &packet {
+            Packet::Opened => Event::Opened,
+            Packet::Message(message) => Event::Message((**message).clone()),
+            Packet::Datagram(bytes) => {
+                Datagram::decode(bytes).map_or(Event::Closed, Event::Datagram)
+            }
+            Packet::Closed => Event::Closed,
+        };
+        if matches!(event, Event::Closed) {
+            self.wires.close(conn);
+        }
+        let (now, net) = (self.wires.now, &mut self.wires);
+        net.sender = owner;
+        match (&mut self.parties[owner], &packet) {
+            (Party::Shard(_, shard), _) => shard.handle(now, conn, event, net),
+            (Party::Camera(camera, ..), _) => camera.handle(now, conn, event, net),
+            (Party::Viewer(viewer, _), _) => viewer.handle(now, conn, event, net),
+            (Party::Puppet(got, _), Packet::Message(message)) => got.push((**message).clone()),
+            (Party::Puppet(_, total), Packet::Datagram(bytes)) => *total += bytes.len(),
+            (Party::Puppet(..) | Party::Dead, _) => {}
+        }
+    }
+
+    fn step(&mut self, index: usize) {
+        let (now, net) = (self.wires.now, &mut self.wires);
+        net.sender = index;
+        let mut wake = |machine: &mut dyn Machine| {
+            if machine.deadline() <= now {
+                machine.wake(now, net);
+            }
+        };
+        match &mut self.parties[index] {
+            Party::Shard(_, shard) => {
+                wake(&mut **shard);
+                let (mail, relay): (Vec<_>, _) =
+                    (shard.outbox().collect(), self.first_shard(index));
+                for (to, mail) in mail {
+                    self.wires.sender = relay + to;
+                    if let Party::Shard(_, shard) = &mut self.parties[relay + to] {
+                        shard.deliver(now, mail, &mut self.wires);
+                    }
+                }
+            }
+            Party::Camera(camera, take, frame, outputs) => {
+                if now.0 % FRAME.0 == 0 {
+                    camera.push(now, take.tracks().map(|track| unit(take, track, *frame, now)));
+                    *frame += 1;
+                }
+                wake(&mut **camera);
+                outputs.extend(camera.outputs());
+            }
+            Party::Viewer(viewer, watched) => {
+                if now.0 % TimeDelta::ms(20).0 == 0 {
+                    viewer.look(now, Gaze::new(45.0, 45.0));
+                }
+                wake(&mut **viewer);
+                viewer.outputs().for_each(|output| watched.note(now, output));
+            }
+            Party::Puppet(..) | Party::Dead => {}
+        }
+    }
+
+    /// A relay's shards are neighbours among the parties.
+    fn first_shard(&self, index: usize) -> usize {
+        match &self.parties[index.saturating_sub(1)..=index] {
+            [Party::Shard(before, _), Party::Shard(own, _)] if before == own => index - 1,
+            _ => index,
+        }
+    }
+}
+
+impl Watched {
+    fn note(&mut self, now: Time, output: Output) {
+        match output {
+            Output::Picture(picture) => {
+                let last = self.last_picture.replace((now, picture.take));
+                self.longest_gap =
+                    self.longest_gap.max(last.map_or(TimeDelta::ZERO, |(at, _)| now - at));
+                self.is_sharp = picture.levels[2].is_some();
+                self.soft_pictures += usize::from(!self.is_sharp);
+            }
+            Output::Unit(_) | Output::Take(_) => {}
+            Output::Admitted(relay) | Output::Moved(relay) => {
+                self.edge = Some(relay);
+                self.notes.push(output);
+            }
+            output => self.notes.push(output),
+        }
+    }
+}
