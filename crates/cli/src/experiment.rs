@@ -102,10 +102,11 @@ impl Experiment {
         Ok(report.exit_code().into())
     }
 
-    /// Heads the report: the driver's name, and the baseline if there is one.
+    /// Heads the report: the driver's name, any baseline, and any overridden parameters.
     fn heading(&self, driver: &str) -> String {
+        let driver = [&[driver.to_owned()], panorelay_proto::params::applied()].concat().join(", ");
         match self.baseline {
-            None => driver.into(),
+            None => driver,
             Some(Baseline::Keyframe) => format!("{driver}, keyframe baseline"),
             Some(Baseline::Sphere) => format!("{driver}, sphere baseline"),
         }

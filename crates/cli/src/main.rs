@@ -9,6 +9,7 @@ mod experiment;
 mod failure;
 mod logging;
 mod options;
+mod params;
 mod publish;
 mod recording;
 mod relay;
@@ -34,6 +35,9 @@ static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 struct Cli {
     #[command(subcommand)]
     command: Command,
+    /// Overrides a constant of a policy, for an experiment. `panorelay params` lists them
+    #[arg(long, global = true, value_name = "POLICY.NAME=VALUE", hide_short_help = true)]
+    set: Vec<String>,
 }
 
 #[derive(Subcommand)]
@@ -52,6 +56,8 @@ enum Command {
     Chaos(chaos::Args),
     Bench(bench::Args),
     Check(check::Args),
+    /// List the constants of every policy, which `--set` overrides
+    Params,
 }
 
 impl Command {
@@ -74,6 +80,7 @@ impl Command {
             Self::Chaos(args) => chaos::run(args),
             Self::Bench(args) => bench::run(args),
             Self::Check(args) => check::run(args),
+            Self::Params => params::print(),
         }
     }
 }
@@ -85,7 +92,9 @@ fn main() -> ExitCode {
         Err(error) => return failure::report(&bad_input(error)),
     };
     match program.try_get_matches_from(arguments).and_then(|given| Cli::from_arg_matches(&given)) {
-        Ok(cli) => cli.command.run().unwrap_or_else(|error| failure::report(&error)),
+        Ok(cli) => params::apply(&cli.set)
+            .and_then(|()| cli.command.run())
+            .unwrap_or_else(|error| failure::report(&error)),
         Err(error) => failure::report_usage(&error),
     }
 }

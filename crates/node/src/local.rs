@@ -178,6 +178,7 @@ impl LocalCluster {
             .args(["--recordings".into(), plan.recordings(relay)])
             .args(["--sync-log".into(), plan.sync_log(relay)])
             .args(plan.keys_file().into_iter().flat_map(|path| ["--keys".into(), path]))
+            .args(panorelay_proto::params::applied().iter().flat_map(|text| ["--set", text]))
             .args(&plan.arguments);
         // Settings that are meant for another cluster must not reach this one.
         for (name, _) in std::env::vars_os() {

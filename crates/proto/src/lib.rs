@@ -11,6 +11,7 @@ pub mod keyframes;
 pub mod load;
 pub mod machine;
 pub mod member;
+pub mod params;
 pub mod placement;
 pub mod prefetch;
 pub mod quantity;

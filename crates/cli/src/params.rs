@@ -1,0 +1,39 @@
+//! `--set` and `panorelay params`: the policies' constants, for experiments.
+
+use std::process::ExitCode;
+
+use panorelay_proto::params::{self, Policy};
+
+use crate::failure::{Outcome, bad_input};
+
+/// Every policy that `--set` can reach.
+#[rustfmt::skip]
+const POLICIES: &[Policy] = &[
+    // The viewer.
+
+    // The camera.
+
+    // Congestion control.
+
+    // What a relay sends to a viewer.
+
+    // The rest of a relay.
+
+    // Recording.
+
+    // Encoding.
+];
+
+/// Applies the overrides of `--set` to this process.
+pub fn apply(overrides: &[String]) -> anyhow::Result<()> {
+    params::apply(POLICIES, overrides).map_err(bad_input)
+}
+
+pub fn print() -> Outcome {
+    for policy in POLICIES {
+        for param in (policy.describe)() {
+            println!("{}.{}={}\n    {}", policy.name, param.name, param.value, param.doc);
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
