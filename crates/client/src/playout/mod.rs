@@ -13,7 +13,7 @@ use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Level, TakeId, Track, Unit, UnitId};
-use panorelay_proto::wire::{Due, Fragment, Partial, Start, View};
+use panorelay_proto::wire::{Due, Fragment, Limits, Partial, Start, View};
 
 use self::head::Head;
 use self::showing::JitterBuffer;
@@ -26,8 +26,8 @@ const DELAY: TimeDelta = TimeDelta::ms(270);
 pub struct Settings {
     /// The width and height of the viewport.
     pub fov_deg: [u8; 2],
-    /// The most tiles that it can decode at once; 0 for no limit.
-    pub decoders: u8,
+    /// What its device can use.
+    pub limits: Limits,
     /// How long after its earliest possible arrival a frame is shown. A longer delay rides out
     /// more of a falling link.
     pub delay: TimeDelta,
@@ -35,7 +35,7 @@ pub struct Settings {
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { fov_deg: [90, 90], decoders: 0, delay: DELAY }
+        Self { fov_deg: [90, 90], limits: Limits::default(), delay: DELAY }
     }
 }
 
@@ -72,6 +72,11 @@ impl Playout {
     /// Takes time that media spends between regions out of the delay, so that frames are no older.
     pub fn set_detour(&mut self, detour: TimeDelta) {
         self.detour = detour;
+    }
+
+    /// Notes that the viewport or the device's limits have changed.
+    pub fn set_view(&mut self, fov_deg: [u8; 2], limits: Limits) {
+        (self.settings.fov_deg, self.settings.limits) = (fov_deg, limits);
     }
 
     /// Follows a take from now on, unless it or a later one is being followed.
@@ -140,9 +145,9 @@ impl Playout {
 
     /// The head and the playout, for a report.
     pub fn view(&self) -> View {
-        let Settings { fov_deg, decoders, .. } = self.settings;
+        let Settings { fov_deg, limits, .. } = self.settings;
         let Head { at, gaze, velocity_deg_s, .. } = self.head;
-        View { at, gaze, velocity_deg_s, fov_deg, decoders }
+        View { at, gaze, velocity_deg_s, fov_deg, limits }
     }
 
     /// When frames will be shown, for a report.

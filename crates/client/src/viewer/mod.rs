@@ -22,7 +22,7 @@ use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::Unit;
-use panorelay_proto::wire::{Datagram, Media, Message, Refusal};
+use panorelay_proto::wire::{Datagram, Limits, Media, Message, Refusal};
 
 use self::path::Path;
 use self::seats::Seats;
@@ -47,8 +47,8 @@ pub struct Config {
     pub token: String,
     /// The width and height of its viewport.
     pub fov_deg: [u8; 2],
-    /// The most tiles that it can decode at once; 0 for no limit.
-    pub decoders: u8,
+    /// What its device can use.
+    pub limits: Limits,
     /// Whether it keeps a standby. Only tests of the judge go without.
     pub standby: bool,
     /// Should differ from viewer to viewer, so that they do not all retry at once.
@@ -58,7 +58,15 @@ pub struct Config {
 impl Config {
     /// A viewer with a view of 90 degrees each way and a standby.
     pub fn new(entries: Vec<SocketAddr>, call: CallName, token: String, seed: u64) -> Self {
-        Self { entries, call, token, fov_deg: [90, 90], decoders: 0, standby: true, seed }
+        Self {
+            entries,
+            call,
+            token,
+            fov_deg: [90, 90],
+            limits: Limits::default(),
+            standby: true,
+            seed,
+        }
     }
 }
 
@@ -111,9 +119,9 @@ pub struct Viewer {
 impl Viewer {
     /// A viewer that dials when first woken.
     pub fn new(now: Time, config: Config) -> Self {
-        let Config { fov_deg, decoders, .. } = config;
+        let Config { fov_deg, limits, .. } = config;
         Self {
-            playout: Playout::new(Settings { fov_deg, decoders, ..Settings::default() }),
+            playout: Playout::new(Settings { fov_deg, limits, ..Settings::default() }),
             seats: Seats::new(now, config),
             paths: Vec::new(),
             shifting: None,
@@ -133,6 +141,11 @@ impl Viewer {
     pub fn look(&mut self, now: Time, gaze: Gaze) {
         self.playout.look(now, gaze);
         self.paths.iter_mut().for_each(|path| path.on_look(now));
+    }
+
+    /// Notes that the viewport or the device's limits have changed. The next report says so.
+    pub fn set_view(&mut self, fov_deg: [u8; 2], limits: Limits) {
+        self.playout.set_view(fov_deg, limits);
     }
 
     /// Notes how long a turn took to become sharp, for the relay's metrics.

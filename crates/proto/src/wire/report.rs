@@ -83,8 +83,41 @@ pub struct View {
     pub velocity_deg_s: [f32; 2],
     /// The width and height of the viewport.
     pub fov_deg: [u8; 2],
-    /// The most tiles that it can decode at once; 0 for no limit.
+    /// What its device can use.
+    pub limits: Limits,
+}
+
+/// What a viewer's device can use, so that its relay sends no more. In each, 0 means no limit.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Limits {
+    /// The most tracks of video that it can decode for one frame, the base included. With 1 it
+    /// wants only the base and the sound, as a hidden tab does.
     pub decoders: u8,
+    /// The most pixels that it can decode in a second, counting the base, and the chains by which
+    /// it enters tiles.
+    pub pixel_rate: u32,
+    /// The most detail that its window can show, in pixels for each degree at the middle of the
+    /// view. Sent to a hundredth.
+    pub pixels_per_deg: f32,
+}
+
+impl Limits {
+    /// The most tiles that it can decode beside the base.
+    pub fn tiles(self) -> usize {
+        usize::from(self.decoders).checked_sub(1).unwrap_or(usize::MAX)
+    }
+
+    fn encode(self, out: &mut Vec<u8>) {
+        out.push(self.decoders);
+        put(out, self.pixel_rate.into());
+        put(out, ((self.pixels_per_deg * 100.0).round() as u16).into());
+    }
+
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        let (decoders, pixel_rate) = (reader.byte()?, reader.unsigned()?);
+        let pixels_per_deg = f32::from(reader.unsigned::<u16>()?) / 100.0;
+        Ok(Self { decoders, pixel_rate, pixels_per_deg })
+    }
 }
 
 /// Ties frames to the viewer's clock: later frames follow at the take's frame rate.
@@ -145,7 +178,8 @@ impl Report {
         for degrees in [view.gaze.yaw_deg, view.gaze.pitch_deg, yaw_deg_s, pitch_deg_s] {
             put(out, zigzag(((degrees * 100.0).round() as i32).into()));
         }
-        out.extend_from_slice(&[view.fov_deg[0], view.fov_deg[1], view.decoders]);
+        out.extend_from_slice(&view.fov_deg);
+        view.limits.encode(out);
         if let Some(due) = self.due {
             put(out, due.take.0);
             put(out, due.frame.into());
@@ -177,7 +211,7 @@ impl Report {
             gaze: Gaze::new(degrees()?, degrees()?),
             velocity_deg_s: [degrees()?, degrees()?],
             fov_deg: [reader.byte()?, reader.byte()?],
-            decoders: reader.byte()?,
+            limits: Limits::decode(reader)?,
         };
         let due = (flags & 2 != 0)
             .then(|| Due::decode(arrivals.sent, flags & 16 != 0, reader))

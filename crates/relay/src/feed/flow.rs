@@ -163,7 +163,7 @@ impl Feed {
             forecast: self.predictor.forecast(lead),
             rate,
             sure_rate: flow.sure_rate.get().unwrap_or(rate),
-            decoders: view.decoders,
+            max_tiles: view.limits.tiles(),
         };
         match self.strategy {
             Strategy::Chain | Strategy::Keyframe => flow.plan.follow_gaze(&situation),

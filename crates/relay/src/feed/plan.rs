@@ -88,7 +88,7 @@ pub(super) struct Situation<'a> {
     /// The link's rate now, and the least that it has lately been.
     pub rate: Rate,
     pub sure_rate: Rate,
-    pub decoders: u8,
+    pub max_tiles: usize,
 }
 
 /// The present choice. It is held from one plan to the next, because changing level is dear.
@@ -121,9 +121,7 @@ impl Plan {
 
         let mut candidates = rank(it.visibility, &it.forecast);
         candidates.retain(|it| it.in_focus || it.in_view || it.needed_s[0] < MARGIN_S);
-        if it.decoders > 0 {
-            candidates.truncate(it.decoders.into());
-        }
+        candidates.truncate(it.max_tiles);
         self.wants.clear();
         let share = |rate: Rate| (rate / it.rate.max(Rate(1))) as f32;
         let costs = Level::ALL.map(|level| share(it.take.tile_rate(level)));
@@ -270,7 +268,7 @@ mod tests {
 
     use super::*;
 
-    fn replan(plan: &mut Plan, [mbps, sure_mbps]: [f64; 2], decoders: u8) {
+    fn replan(plan: &mut Plan, [mbps, sure_mbps]: [f64; 2], max_tiles: usize) {
         let take = sample::take();
         plan.follow_gaze(&Situation {
             visibility: &VisibilityTable::shared(take.layout, [100, 90]),
@@ -283,7 +281,7 @@ mod tests {
             },
             rate: Rate::mbps(mbps),
             sure_rate: Rate::mbps(sure_mbps),
-            decoders,
+            max_tiles,
         });
     }
 
@@ -295,7 +293,7 @@ mod tests {
     fn the_focus_gets_the_level_that_the_link_affords_and_holds_it_through_a_dip() {
         let mut plan = Plan::default();
         let focus = [3.0, 8.0, 16.8, 18.0, 16.8, 15.0].map(|mbps| {
-            replan(&mut plan, [mbps; 2], 0);
+            replan(&mut plan, [mbps; 2], usize::MAX);
             levels(&plan, Purpose::Focus)
         });
         use Level::{Low, Middle, Top};
@@ -305,9 +303,9 @@ mod tests {
     #[test]
     fn a_thin_link_gets_the_focus_alone_and_nothing_ever_goes_before_the_focus() {
         let mut plan = Plan::default();
-        replan(&mut plan, [2.5; 2], 0);
+        replan(&mut plan, [2.5; 2], usize::MAX);
         assert_eq!(plan.wants.len(), 4);
-        replan(&mut plan, [25.0; 2], 0);
+        replan(&mut plan, [25.0; 2], usize::MAX);
         let (focus, rest) = plan.wants.split_at(4);
         assert!(
             rest.len() >= 8
@@ -318,7 +316,7 @@ mod tests {
     #[test]
     fn after_a_rise_the_old_level_stays_first_while_the_new_one_is_fetched() {
         let mut plan = Plan::default();
-        replan(&mut plan, [25.0, 5.0], 0);
+        replan(&mut plan, [25.0, 5.0], usize::MAX);
         assert_eq!(levels(&plan, Purpose::Focus), [Level::Low; 4]);
         assert!(levels(&plan, Purpose::View).ends_with(&[Level::Top; 4]));
     }
