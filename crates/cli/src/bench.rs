@@ -81,7 +81,7 @@ impl Args {
             return Err(bad_input("--baseline cannot change a running cluster"));
         } else if scenario.faults().any(|(_, fault)| !matches!(fault.relay, Target::Index(_))) {
             return Err(bad_input("you strike a running cluster's faults: name relays by number"));
-        } else if lacks_witness && scenario.calls.iter().any(|calls| calls.record) {
+        } else if lacks_witness && scenario.calls.iter().any(|calls| calls.record.is_on()) {
             return Err(bad_input("to judge a running cluster's recordings, give --witness"));
         } else {
             let Cluster { entries, token, .. } = &self.cluster;

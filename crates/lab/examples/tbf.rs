@@ -107,8 +107,7 @@ fn compare() -> io::Result<()> {
     let (sent, kernel, rates) = try_kernel()?;
     let (rtt, jitter, buffer) = (TimeDelta::ZERO, TimeDelta::ZERO, TimeDelta::ms(BUFFER_MS.into()));
     let rate = Curve::Steps(rates.into());
-    let mut lane =
-        Link { rate, rtt, jitter, loss: 0.0, loss_burst: 1.0, buffer, seed: 1 }.forward();
+    let mut lane = Link { rate, rtt, jitter, buffer, ..Link::default() }.forward();
     let ours: Vec<_> = sent.iter().map(|&at| lane.send(at, PAYLOAD + ETHERNET).ok()).collect();
     println!("Mbit/s  delivered: tbf, shaper   median delay in ms: tbf, shaper   p99: tbf, shaper");
     let packets = (FRAMES_A_SECOND * BURST) as usize;

@@ -9,10 +9,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use fastrand::Rng;
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 
 use crate::head::Head;
-use crate::link::Link;
+use crate::link::{Curve, Link};
 use crate::scenario::{self, BadInput, Calls, Scenario, moment};
 use crate::trace::Trace;
 
@@ -40,6 +40,8 @@ pub struct Cast {
     pub calls: Vec<Call>,
     /// By their numbers: call by call, and within a call in the order of joining.
     pub viewers: Vec<Viewer>,
+    /// The viewers behind each shared link, in order.
+    pub shared_links: Vec<Vec<usize>>,
     /// When whose link is down altogether. Only the simulator can act on these.
     pub outages: BTreeMap<Party, Range<Time>>,
     heads: Folders<2>,
@@ -79,6 +81,8 @@ pub struct Viewer {
     pub join: Time,
     /// When it leaves; the run's end if it stays.
     pub leave: Time,
+    /// Its place in [`Cast::shared_links`], if it shares its link.
+    pub shared_link: Option<usize>,
 }
 
 impl Cast {
@@ -90,24 +94,38 @@ impl Cast {
         let links = cohorts().flat_map(|(calls, cohort)| [&calls.camera.uplink, &cohort.link]);
         let links = Folders::load(traces, links.map(|link| &link.traces))?;
         let (mut calls, mut viewers, mut first_cohort) = (Vec::new(), Vec::new(), 0);
+        let mut shared_links = Vec::new();
         for (group, spec) in scenario.calls.iter().enumerate() {
+            // For each cohort, the shared link that is being filled and how many more it takes.
+            let mut filling = vec![(0, 0); spec.audience.len()];
             for _ in 0..spec.count {
                 let (call, first) = (calls.len(), viewers.len());
                 let rng = &mut stream(scenario.seed, "call", call as u64);
                 let seats = draw_seats(spec, rng);
-                let stays = draw_stays(spec, seats, scenario.end(), rng);
-                viewers.extend(stays.into_iter().map(|(join, leave, cohort)| Viewer {
-                    call,
-                    cohort: first_cohort + cohort,
-                    join,
-                    leave,
-                }));
+                let mut link_of_seat = vec![None; seats];
+                for (join, leave, cohort, seat) in draw_stays(spec, seats, scenario.end(), rng) {
+                    let shared = spec.audience[cohort].link.shared;
+                    if shared > 1 && link_of_seat[seat].is_none() {
+                        let (link, room) = &mut filling[cohort];
+                        if *room == 0 {
+                            (*link, *room) = (shared_links.len(), shared);
+                            shared_links.push(Vec::new());
+                        }
+                        *room -= 1;
+                        link_of_seat[seat] = Some(*link);
+                    }
+                    let (cohort, shared_link) = (first_cohort + cohort, link_of_seat[seat]);
+                    if let Some(link) = shared_link {
+                        shared_links[link].push(viewers.len());
+                    }
+                    viewers.push(Viewer { call, cohort, join, leave, shared_link });
+                }
                 let (start, viewers) = (moment(spec.start_s), first..viewers.len());
                 calls.push(Call { group, start, seats, viewers });
             }
             first_cohort += spec.audience.len();
         }
-        Ok(Self { scenario, calls, viewers, outages: BTreeMap::new(), heads, links })
+        Ok(Self { scenario, calls, viewers, shared_links, outages: BTreeMap::new(), heads, links })
     }
 
     /// What the scenario says of a call.
@@ -133,12 +151,52 @@ impl Cast {
         Head::draw(spec, self.heads.get(&spec.traces), [join, leave], &storms, rng)
     }
 
+    /// A viewer's field of view: the same each time.
+    pub fn fov_deg(&self, viewer: usize) -> [f32; 2] {
+        let rng = &mut stream(self.scenario.seed, "fov", viewer as u64);
+        self.cohort(viewer).fov_deg.map(|deg| deg.draw(rng) as f32)
+    }
+
     /// Makes a viewer's link: the same each time.
+    ///
+    /// On a shared link its rate is the viewer's true rate, which only the judge uses: packets go
+    /// through the bottleneck of [`Self::shared_link`].
     pub fn link(&self, viewer: usize) -> Link {
-        let (Viewer { join, leave, .. }, spec) = (self.viewers[viewer], &self.cohort(viewer).link);
+        let Viewer { join, leave, shared_link, .. } = self.viewers[viewer];
         let rng = &mut stream(self.scenario.seed, "link", viewer as u64);
-        Link::draw(spec, DEFAULT_LINK_MBPS, self.links.get(&spec.traces), [join, leave], rng)
-            .with_outage([join, leave], self.outage(Party::Viewer(viewer)))
+        let mut link = self.draw_link(viewer, [join, leave], rng);
+        if let Some(shared) = shared_link {
+            link.rate = self.share_of(shared, [join, leave]);
+        }
+        link.with_outage([join, leave], self.outage(Party::Viewer(viewer)))
+    }
+
+    /// Makes a shared link, for its bottleneck: the same each time.
+    pub fn shared_link(&self, index: usize) -> Link {
+        let first = self.shared_links[index][0];
+        let rng = &mut stream(self.scenario.seed, "shared link", first as u64);
+        self.draw_link(first, [Time(0), self.scenario.end()], rng)
+    }
+
+    fn draw_link(&self, viewer: usize, stay: [Time; 2], rng: &mut Rng) -> Link {
+        let spec = &self.cohort(viewer).link;
+        Link::draw(spec, DEFAULT_LINK_MBPS, self.links.get(&spec.traces), stay, rng)
+    }
+
+    /// A shared link's rate over the number present, during one viewer's stay.
+    fn share_of(&self, index: usize, [join, leave]: [Time; 2]) -> Curve {
+        let whole = self.shared_link(index).rate;
+        let stays = self.shared_links[index].iter().map(|&viewer| &self.viewers[viewer]);
+        let mut changes: Vec<_> = stays.clone().flat_map(|it| [it.join, it.leave]).collect();
+        changes.extend(whole.steps([join, leave]).into_iter().map(|(from, _)| from));
+        changes.retain(|at| (join..leave).contains(at));
+        changes.sort();
+        changes.dedup();
+        let step = |at: Time| {
+            let present = stays.clone().filter(|it| (it.join..it.leave).contains(&at)).count();
+            (at, Rate(whole.at(at).0.0 / present as i64))
+        };
+        Curve::Steps(changes.into_iter().map(step).collect())
     }
 
     /// Makes a camera's uplink: the same each time.
@@ -166,8 +224,13 @@ fn draw_seats(spec: &Calls, rng: &mut Rng) -> usize {
     low + pick(weights, rng.f64())
 }
 
-/// Each viewer's join, leave and cohort, in the order of joining.
-fn draw_stays(spec: &Calls, seats: usize, end: Time, rng: &mut Rng) -> Vec<(Time, Time, usize)> {
+/// Each viewer's join, leave, cohort and seat, in the order of joining.
+fn draw_stays(
+    spec: &Calls,
+    seats: usize,
+    end: Time,
+    rng: &mut Rng,
+) -> Vec<(Time, Time, usize, usize)> {
     let (mut stays, phase) = (Vec::new(), rng.f64());
     for seat in 0..seats {
         // Seats are dealt out evenly, so that even a small call has its cohorts' shares.
@@ -176,7 +239,7 @@ fn draw_stays(spec: &Calls, seats: usize, end: Time, rng: &mut Rng) -> Vec<(Time
         let mut join = moment(spec.start_s + spec.join_over_s * rng.f64());
         while join < end {
             let leave = spec.stay_s.map_or(end, |s| end.min(join + TimeDelta::secs(s.draw(rng))));
-            stays.push((join, leave, cohort));
+            stays.push((join, leave, cohort, seat));
             join = leave;
         }
     }
@@ -239,6 +302,32 @@ mod tests {
         let cohorts: Vec<_> = present.map(|viewer| viewer.cohort).collect();
         assert_eq!((cohorts.len(), cohorts.iter().sum()), (40, 10));
         assert!(cast.viewers.len() > 300);
+    }
+
+    #[test]
+    fn a_shared_link_is_divided_among_those_present() {
+        let cast =
+            cast("count = 3\nstay_s = [5, 9]\naudience = [{ link = { shared = 5, mbps = 60 } }]");
+        let is_present = |viewer: usize, at| {
+            (cast.viewers[viewer].join..cast.viewers[viewer].leave).contains(&at)
+        };
+        let mbps = |at: Time| {
+            let of_link = |viewers: &Vec<usize>| {
+                let present = viewers.iter().filter(|&&viewer| is_present(viewer, at));
+                present.map(|&viewer| cast.link(viewer).rate.at(at).0.as_mbps()).collect()
+            };
+            cast.shared_links.iter().map(of_link).collect::<Vec<Vec<_>>>()
+        };
+        assert_eq!(mbps(moment(31.0)), [vec![12.0; 5], vec![12.0; 5], vec![30.0; 2]]);
+        let first = cast.shared_links[0].iter().map(|&viewer| cast.viewers[viewer].join).min();
+        assert_eq!(mbps(first.unwrap())[0], [60.0]);
+    }
+
+    #[test]
+    fn each_viewer_draws_its_field_of_view() {
+        let cast = cast("audience = [{ fov_deg = [[40, 60], 80] }]");
+        let ([one, height], [other, _]) = (cast.fov_deg(0), cast.fov_deg(1));
+        assert!(one != other && (40.0..60.0).contains(&one) && height == 80.0);
     }
 
     #[test]

@@ -8,7 +8,7 @@ use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::sphere::{Gaze, wrap_deg};
 use smallvec::SmallVec;
 
-use crate::scenario::{self, Model, Range, Storm};
+use crate::scenario::{self, Model, Range, Storm, TurnCurve};
 use crate::trace::Trace;
 
 /// A made-up turn ends within this of the horizon.
@@ -27,6 +27,7 @@ pub struct Head {
     /// Each lasts until the next starts. A recorded head has few.
     moves: SmallVec<[(Time, Move); 4]>,
     storms: Vec<[Time; 2]>,
+    curve: TurnCurve,
 }
 
 #[derive(Clone, Debug)]
@@ -47,7 +48,7 @@ impl Head {
         storms: &[(Time, &Storm)],
         rng: &mut Rng,
     ) -> Self {
-        let mut head = Self { moves: SmallVec::new(), storms: Vec::new() };
+        let mut head = Self { moves: SmallVec::new(), storms: Vec::new(), curve: spec.curve };
         let start = Gaze::new(ANY_YAW_DEG.draw(rng) as f32, PITCH_DEG.draw(rng) as f32);
         head.moves.push((join, Move::Turn { from: start, by_deg: [0.0; 2], takes: TimeDelta(1) }));
         let trace =
@@ -73,7 +74,7 @@ impl Head {
         let (current, elapsed) = self.move_at(at);
         match current {
             Move::Turn { from, by_deg: [yaw, pitch], takes } => {
-                let done = minimum_jerk(elapsed / *takes);
+                let done = progress(self.curve, elapsed / *takes);
                 Gaze::new(from.yaw_deg + yaw * done, from.pitch_deg + pitch * done)
             }
             Move::Play { trace, from, offset_deg } => {
@@ -138,6 +139,41 @@ impl Head {
     }
 }
 
+/// Gives a viewer the gaze as its sensor measures it, with Gaussian noise on each axis.
+#[derive(Clone, Debug)]
+pub struct Sensor {
+    noise_deg: f32,
+    rng: Rng,
+}
+
+impl Sensor {
+    /// One whose errors have this standard deviation.
+    pub fn new(noise_deg: f64, rng: Rng) -> Self {
+        Self { noise_deg: noise_deg as f32, rng }
+    }
+
+    /// One sample of a true gaze.
+    pub fn sample(&mut self, truth: Gaze) -> Gaze {
+        if self.noise_deg == 0.0 {
+            return truth;
+        }
+        // The Box-Muller transform.
+        let radius = self.noise_deg * (-2.0 * (1.0 - self.rng.f32()).ln()).sqrt();
+        let (sin, cos) = (std::f32::consts::TAU * self.rng.f32()).sin_cos();
+        Gaze::new(truth.yaw_deg + radius * cos, truth.pitch_deg + radius * sin)
+    }
+}
+
+/// How much of a turn is done after a share of its time.
+fn progress(curve: TurnCurve, share: f64) -> f32 {
+    let t = share.min(1.0) as f32;
+    match curve {
+        TurnCurve::Jerk => minimum_jerk(share),
+        TurnCurve::Drag => t,
+        TurnCurve::Fling => t * (2.0 - t),
+    }
+}
+
 /// How much of a smooth movement is done after a share of its time.
 fn minimum_jerk(share: f64) -> f32 {
     let t = share.min(1.0) as f32;
@@ -177,6 +213,32 @@ mod tests {
         let head = Head::draw(&spec, &[], STAY, &[], &mut Rng::with_seed(1));
         assert!((greatest_step_deg(&head) - 1.875 * 120.0 / 240.0).abs() < 0.05);
         assert_eq!(head.gaze(moment(0.0)), head.gaze(moment(1.25)));
+    }
+
+    #[test]
+    fn a_drag_keeps_its_speed_and_a_fling_slows_evenly() {
+        for (curve, expected) in
+            [(TurnCurve::Drag, [0.5, 0.5, 0.5, 0.0]), (TurnCurve::Fling, [1.0, 0.5, 0.0, 0.0])]
+        {
+            let spec =
+                scenario::Head { curve, turn_deg: Range::exactly(120.0), ..Default::default() };
+            let head = Head::draw(&spec, &[], STAY, &[], &mut Rng::with_seed(1));
+            let yaw = |ms| head.gaze(head.moves[1].0 + TimeDelta::ms(ms)).yaw_deg;
+            for (ms, deg_per_ms) in [0, 120, 239, 240].into_iter().zip(expected) {
+                let speed = wrap_deg(yaw(ms + 1) - yaw(ms)).abs();
+                assert!((speed - deg_per_ms).abs() < 0.01, "{curve:?} at {ms} ms: {speed}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_sensor_adds_noise_of_the_given_deviation() {
+        let mut sensor = Sensor::new(0.5, Rng::with_seed(1));
+        let samples: Vec<_> = (0..10_000).map(|_| sensor.sample(Gaze::new(10.0, 10.0))).collect();
+        for axis in [|gaze: &Gaze| gaze.yaw_deg, |gaze: &Gaze| gaze.pitch_deg] {
+            let variance = samples.iter().map(|it| (axis(it) - 10.0).powi(2)).sum::<f32>() / 1e4;
+            assert!((variance.sqrt() - 0.5).abs() < 0.02, "{variance}");
+        }
     }
 
     #[test]

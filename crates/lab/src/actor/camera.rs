@@ -48,7 +48,7 @@ impl CameraActor {
             call: call_name(call),
             token: String::new(),
             take: source.take().clone(),
-            record: cast.spec(call).record,
+            record: cast.spec(call).record.is_on(),
         }
     }
 

@@ -5,10 +5,11 @@ use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::Member;
 use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::unit::Level;
+use panorelay_proto::wire::Limits;
 
 use super::{Clock, call_name, entries};
 use crate::cast::{Cast, stream};
-use crate::head::Head;
+use crate::head::{Head, Sensor};
 use crate::history::{Note, ViewerLog};
 
 /// One viewer, from its join to its leave.
@@ -20,6 +21,7 @@ pub struct ViewerActor {
     viewer: Viewer,
     clock: Clock,
     head: Head,
+    sensor: Sensor,
     look_every: TimeDelta,
     next_look: Time,
     join: Time,
@@ -35,7 +37,9 @@ impl ViewerActor {
         let rng = &mut stream(cast.scenario.seed, "viewer", viewer as u64);
         let call = call_name(cast.viewers[viewer].call);
         let config = Config::new(entries(members, rng), call, String::new(), rng.u64(..));
-        Config { fov_deg: cast.cohort(viewer).fov_deg.map(|deg| deg.ceil() as u8), ..config }
+        let decoders = cast.cohort(viewer).decoders.unwrap_or(0) as u8;
+        let limits = Limits { decoders, ..Limits::default() };
+        Config { limits, fov_deg: cast.fov_deg(viewer).map(|deg| deg.ceil() as u8), ..config }
     }
 
     /// It does nothing until its join. Relays' numbers must be their places in the scenario.
@@ -49,6 +53,10 @@ impl ViewerActor {
             stale: None,
             clock,
             head: cast.head(viewer),
+            sensor: Sensor::new(
+                cast.cohort(viewer).head.noise_deg,
+                stream(cast.scenario.seed, "sensor", viewer as u64),
+            ),
             look_every: TimeDelta::secs(1.0 / cast.cohort(viewer).gaze_hz),
             next_look: join,
             join,
@@ -69,7 +77,7 @@ impl ViewerActor {
     }
 
     fn look(&mut self, now: Time) {
-        self.viewer.look(self.clock.local(now), self.head.gaze(now));
+        self.viewer.look(self.clock.local(now), self.sensor.sample(self.head.gaze(now)));
         // A driver that ran late skips the samples that it missed.
         while self.next_look <= now {
             self.next_look += self.look_every;

@@ -9,6 +9,7 @@ use panorelay_proto::prefetch::prefetch_room;
 use panorelay_proto::quantity::{Time, TimeDelta};
 
 use super::wheel::Wheel;
+use crate::link::Dropped;
 
 /// A packet from a relay that has yet to enter its link.
 pub(super) struct Parcel {
@@ -16,6 +17,8 @@ pub(super) struct Parcel {
     pub sent: Time,
     pub from: SocketAddr,
     pub bytes: Vec<u8>,
+    /// When it leaves the bottleneck, if that is shared and so has already taken it in.
+    pub leaves: Option<Result<Time, Dropped>>,
 }
 
 /// What is kept for one party.

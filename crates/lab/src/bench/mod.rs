@@ -151,12 +151,12 @@ pub fn run(
     }
     let mut script = Script::new(&cast.scenario);
     let (outboxes, troupes): (Vec<_>, Vec<_>) =
-        troupes.into_iter().map(|it| (it.outbox, it.parties)).unzip();
+        troupes.into_iter().map(|it| (it.outbox, (it.parties, it.shared))).unzip();
     let part = std::thread::scope(|scope| {
         let end = cast.scenario.end();
-        let workers = (0..)
-            .zip(troupes)
-            .map(|(place, parties)| Worker::new(&stage, &outboxes, place, parties));
+        let workers = (0..).zip(troupes).map(|(place, (parties, shared))| {
+            Worker::new(&stage, &outboxes, place, parties, shared)
+        });
         let threads: Vec<_> = workers.map(|worker| scope.spawn(move || worker.run(end))).collect();
         let directed = direct(&stage, &mut script, &mut site, watch);
         let directed = directed.inspect_err(|_| stage.abandon());

@@ -18,7 +18,7 @@ use super::agenda::Parcel;
 use super::outbox::Bucket;
 use crate::actor::{CameraActor, ViewerActor};
 use crate::history::Meter;
-use crate::link::{Lane, Link, Shaper};
+use crate::link::{Link, LinkDirection, Shaper};
 
 /// A turn comes this long before it must, so that a crowd of turns makes no packet late.
 const MARGIN: TimeDelta = TimeDelta::ms(6);
@@ -76,7 +76,7 @@ impl Machine for Actor {
 pub(super) struct Party {
     host: Host<Actor>,
     inbound: Shaper<(SocketAddr, Vec<u8>)>,
-    outbound: Lane,
+    outbound: LinkDirection,
     /// The least that a packet takes either way.
     delay: TimeDelta,
     /// How long work may wait for more.
@@ -97,7 +97,7 @@ impl Party {
             Actor::Camera(_) => (link.backward(), link.forward(), Some(Meter::default())),
             Actor::Viewer(_) => (link.forward(), link.backward(), None),
         };
-        let delay = TimeDelta(link.rtt.0 / 2);
+        let delay = TimeDelta(link.min_rtt().0 / 2);
         Self {
             host: Host::tagged(quic, tag, actor),
             inbound: Shaper::new(inbound),
@@ -126,12 +126,13 @@ impl Party {
     }
 
     /// Puts a packet on its link, as of the moment that a relay sent it.
-    pub fn offer(&mut self, Parcel { sent, from, bytes }: Parcel) {
+    pub fn offer(&mut self, Parcel { sent, from, bytes, leaves }: Parcel) {
         self.offered = self.offered.max(sent);
-        let wait = self.inbound.lane.wait(self.offered);
-        let fate = self.inbound.push(self.offered, bytes.len(), (from, bytes));
+        let now = self.offered;
+        let leaves = leaves.unwrap_or_else(|| self.inbound.link.admit(now, bytes.len()));
+        let wait = leaves.and_then(|at| self.inbound.carry(at, (from, bytes)).map(|_| at - now));
         if let Actor::Viewer(viewer) = self.host.machine_mut() {
-            viewer.log.shaped(self.offered, fate.map(|_| wait));
+            viewer.log.shaped(now, wait);
         }
     }
 

@@ -29,7 +29,7 @@ pub(super) fn read_back(
         Relays::Local { .. } => (Trust::loopback(), String::new()),
         Relays::Running { trust, token, .. } => (trust.clone(), token.clone()),
     };
-    let recorded = cameras.par_iter_mut().filter(|camera| cast.spec(camera.call).record);
+    let recorded = cameras.par_iter_mut().filter(|camera| cast.spec(camera.call).record.is_on());
     recorded.try_for_each(|camera| {
         let mut read = ReadBack { at: now, units: Vec::new() };
         // A cluster that was running already may have other takes of a call of this name.

@@ -179,7 +179,7 @@ impl Site {
                 enter_sync_log(relay, &log, began, &mut run.cameras);
             }
         }
-        let recorded = run.scenario.calls.iter().any(|calls| calls.record);
+        let recorded = run.scenario.calls.iter().any(|calls| calls.record.is_on());
         for (witness, client) in self.witnesses.iter().filter(|_| recorded) {
             if let Err(error) = hear((*witness, client), began, &mut run.cameras) {
                 let mishap =

@@ -1,5 +1,6 @@
 //! Deals a driver's slice of the cast out to its threads.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::SystemTime;
@@ -9,6 +10,7 @@ use panorelay_node::socket::Socket;
 use panorelay_node::tls::Trust;
 use panorelay_node::transport::Config;
 use panorelay_proto::member::Member;
+use panorelay_proto::quantity::Time;
 use panorelay_proto::unit::TakeId;
 
 use super::outbox::Outbox;
@@ -17,6 +19,7 @@ use super::team::Slice;
 use super::{Options, Relays};
 use crate::actor::{CameraActor, Clock, ViewerActor};
 use crate::cast::Cast;
+use crate::link::{Bottleneck, Dropped};
 use crate::source::Payload;
 
 /// One thread keeps up with this many viewers on thin links, their handshakes included.
@@ -26,9 +29,30 @@ const THREAD_VIEWERS: usize = 1000;
 pub(super) struct Troupe {
     pub outbox: Outbox,
     pub parties: Vec<Party>,
+    pub shared: SharedLinks,
 }
 
-/// Cameras and then viewers go round the drivers, and each driver's round its threads.
+/// The bottlenecks that one thread's viewers share.
+#[derive(Default)]
+pub(super) struct SharedLinks {
+    /// Each with the time of the last packet that entered it.
+    bottlenecks: Vec<(Bottleneck, Time)>,
+    /// By tag, the bottleneck that a party is behind.
+    of_party: Vec<Option<usize>>,
+}
+
+impl SharedLinks {
+    /// When a packet for a party leaves its bottleneck, if that is shared. Packets must be given
+    /// as they are read, because parties take their turns in another order.
+    pub fn admit(&mut self, tag: usize, sent: Time, bytes: usize) -> Option<Result<Time, Dropped>> {
+        let (bottleneck, latest) = &mut self.bottlenecks[(*self.of_party.get(tag)?)?];
+        *latest = sent.max(*latest);
+        Some(bottleneck.admit(*latest, bytes))
+    }
+}
+
+/// Cameras and then viewers go round the drivers, and each driver's round its threads. Viewers
+/// that share a link stay together.
 pub(super) fn deal(
     cast: &Cast,
     options: &Options,
@@ -52,23 +76,41 @@ pub(super) fn deal(
         let config = camera::Config { token: token.clone(), ..config };
         let start = cast.calls[call].start;
         let actor = CameraActor::new(cast, call, start, source, config, Clock::CRYSTAL_DRIFT);
-        (Actor::Camera(actor.into()), cast.uplink(call))
+        (Actor::Camera(actor.into()), cast.uplink(call), None)
     });
-    let viewers = (slice.index..cast.viewers.len()).step_by(slice.of).map(|viewer| {
+    let first_on_link = |viewer: usize| {
+        cast.viewers[viewer].shared_link.map_or(viewer, |link| cast.shared_links[link][0])
+    };
+    let is_ours = |&viewer: &usize| first_on_link(viewer) % slice.of == slice.index;
+    let viewers: Vec<_> = (0..cast.viewers.len()).filter(is_ours).collect();
+    let viewers = viewers.into_iter().map(|viewer| {
         let config = ViewerActor::config(cast, viewer, members);
         let config = viewer::Config { token: token.clone(), ..config };
         let actor = ViewerActor::new(cast, viewer, config, Clock::CRYSTAL_DRIFT);
-        (Actor::Viewer(actor), cast.link(viewer))
+        (Actor::Viewer(actor), cast.link(viewer), cast.viewers[viewer].shared_link)
     });
 
     let threads = options.threads.unwrap_or_else(|| usual_threads(shards, viewers.len()));
     let relay = members[0].place(0).address;
-    let troupe =
-        |thread| Ok(Troupe { outbox: Outbox::new(socket(thread, relay)?), parties: Vec::new() });
+    let troupe = |thread| {
+        Ok(Troupe {
+            outbox: Outbox::new(socket(thread, relay)?),
+            parties: Vec::new(),
+            shared: SharedLinks::default(),
+        })
+    };
     let mut troupes = (0..threads).map(troupe).collect::<io::Result<Vec<_>>>()?;
     let quic = Config::client(trust);
-    for (dealt, (actor, link)) in cameras.chain(viewers).enumerate() {
-        let parties = &mut troupes[dealt % threads].parties;
+    let mut bottlenecks = BTreeMap::new();
+    for (dealt, (actor, link, shared_link)) in cameras.chain(viewers).enumerate() {
+        let thread = shared_link.map_or(dealt, |link| link / slice.of) % threads;
+        let Troupe { parties, shared, .. } = &mut troupes[thread];
+        shared.of_party.push(shared_link.map(|link| {
+            *bottlenecks.entry(link).or_insert_with(|| {
+                shared.bottlenecks.push((Bottleneck::new(&cast.shared_link(link)), Time(0)));
+                shared.bottlenecks.len() - 1
+            })
+        }));
         parties.push(Party::new(actor, &link, &quic, parties.len() as u32));
     }
     troupes.retain(|troupe| !troupe.parties.is_empty());

@@ -13,6 +13,7 @@ use super::agenda::{Agenda, Parcel};
 use super::outbox::{Bucket, Outbox};
 use super::party::{Actor, Party};
 use super::stage::Stage;
+use super::troupe::SharedLinks;
 use super::wheel::TICK;
 use crate::link::MTU_BYTES;
 
@@ -34,6 +35,7 @@ const BUSY_REST: TimeDelta = TimeDelta(500);
 pub(super) struct Worker<'a> {
     stage: &'a Stage,
     parties: Vec<Party>,
+    shared: SharedLinks,
     agenda: Agenda,
     outbox: &'a Outbox,
     /// Every thread's, without end. It looks at the next after each of its own.
@@ -53,6 +55,7 @@ impl<'a> Worker<'a> {
         outboxes: &'a [Outbox],
         place: usize,
         parties: Vec<Party>,
+        shared: SharedLinks,
     ) -> Self {
         let mut others = outboxes.iter().cycle();
         let outbox = others.nth(place).expect("each troupe has an outbox");
@@ -60,6 +63,7 @@ impl<'a> Worker<'a> {
         Self {
             stage,
             parties,
+            shared,
             agenda,
             outbox,
             others,
@@ -114,7 +118,8 @@ impl<'a> Worker<'a> {
                     let mut bytes =
                         self.spare.pop().unwrap_or_else(|| Vec::with_capacity(MTU_BYTES));
                     packet.bytes.clone_into(&mut bytes);
-                    self.agenda.post(tag(packet), Parcel { sent, from, bytes });
+                    let leaves = self.shared.admit(tag(packet), sent, bytes.len());
+                    self.agenda.post(tag(packet), Parcel { sent, from, bytes, leaves });
                     self.heard = self.heard.max(sent);
                 }
             });

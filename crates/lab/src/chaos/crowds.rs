@@ -7,7 +7,7 @@ use panorelay_proto::quantity::TimeDelta;
 
 use super::draw::{APART_S, Dice, RECOVERY_S, TAIL_S};
 use crate::cast::{Cast, stream};
-use crate::scenario::{Calls, Cluster, Event, Fault, FaultKind, Range, Scenario, Target};
+use crate::scenario::{Calls, Cluster, Event, Fault, FaultKind, Range, Record, Scenario, Target};
 use crate::sim::Options;
 
 /// Two relays are always up and the uplink is wide, so saving never stands still for longer than this.
@@ -26,7 +26,7 @@ pub fn draw(seed: u64) -> (Cast, Options) {
     let egress_mbps = (call.camera.top_mbps * dice.between(EGRESS[0], EGRESS[1])).ceil();
     let bases_mbps = egress_mbps * (relays - 1) as f64 * dice.between(WANTED[0], WANTED[1]);
     let viewers = Range::exactly((bases_mbps / call.camera.base_rate().as_mbps()).ceil());
-    let calls = vec![Calls { viewers, record: true, start_s: 0.0, ..call }];
+    let calls = vec![Calls { viewers, record: Record::Top, start_s: 0.0, ..call }];
     let cluster = Cluster { relays, threads, egress_mbps, ..Cluster::default() };
 
     let first_s = dice.between(3.0, 7.0);

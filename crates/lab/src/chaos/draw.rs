@@ -9,8 +9,8 @@ use panorelay_proto::sphere::Projection;
 
 use crate::cast::{Cast, Party, stream};
 use crate::scenario::{
-    Calls, Camera, Cluster, Cohort, Event, Fault, FaultKind, Head, Link, Model, Range, Scenario,
-    Storm, Target, moment,
+    Calls, Camera, Cluster, Cohort, Event, Fault, FaultKind, Head, Link, Model, Range, Record,
+    Scenario, Storm, Target, moment,
 };
 use crate::sim::{Cut, Mishap, Options, Peers};
 use crate::source::{Motion, Structure};
@@ -115,7 +115,7 @@ impl Dice {
         let (camera, most) = (self.camera(), self.pick([2, 6, 6, 12, 30]));
         Calls {
             viewers: Range::exactly(f64::from(self.0.u8(1..=most))),
-            record: self.chance(0.5),
+            record: if self.chance(0.5) { Record::Top } else { Record::Off },
             start_s: if self.chance(0.7) { 0.0 } else { self.between(0.0, 6.0) },
             join_over_s: self.between(0.0, 4.0),
             stay_s: self.chance(0.3).then(|| self.range(2.0, 15.0)),
@@ -170,10 +170,13 @@ impl Dice {
         let model = Some(self.pick([Model::Snap, Model::Wander, Model::Still]));
         Cohort {
             share: 1.0,
-            fov_deg: self.pick([[90.0, 90.0], [90.0, 90.0], [45.0, 80.0], [120.0, 70.0]]),
+            fov_deg: self
+                .pick([[90.0, 90.0], [90.0, 90.0], [45.0, 80.0], [120.0, 70.0]])
+                .map(Range::exactly),
             gaze_hz: self.pick([10.0, 30.0, 60.0, 60.0]),
             head: Head { model, ..Head::default() },
             link: Link { mbps, swing_s, ..self.path() },
+            ..Cohort::default()
         }
     }
 

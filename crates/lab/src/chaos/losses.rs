@@ -5,7 +5,7 @@
 
 use super::draw::{APART_S, Dice, RECOVERY_S, TAIL_S};
 use crate::cast::{Cast, stream};
-use crate::scenario::{Calls, Cluster, Event, Fault, FaultKind, Scenario, Target, moment};
+use crate::scenario::{Calls, Cluster, Event, Fault, FaultKind, Record, Scenario, Target, moment};
 use crate::sim::{Mishap, Options};
 
 /// How long a loss takes to be noticed, or a relay that is back to be found.
@@ -35,7 +35,7 @@ pub fn draw(seed: u64) -> (Cast, Options) {
 
 impl Dice {
     fn recorded_calls(&mut self) -> Calls {
-        Calls { record: true, start_s: 0.0, ..self.light_calls(4.0) }
+        Calls { record: Record::Top, start_s: 0.0, ..self.light_calls(4.0) }
     }
 
     /// Adds the failures. Returns the least egress with which any system could outlive them, as a

@@ -49,7 +49,7 @@ fn is_unsaved(cast: &Cast, history: &History, log: &CameraLog) -> bool {
     let all_mbps: f64 = cast.scenario.calls.iter().map(|calls| calls.camera.top_mbps).sum();
     let has_room = cast.uplink(log.call).rate.at(end).0.as_mbps() >= 2.0 * spec.camera.top_mbps
         && cluster.egress_mbps >= 8.0 * all_mbps;
-    spec.record
+    spec.record.is_on()
         && has_room
         && is_filming(cast, log, from, end)
         && (0..cluster.relays).filter(is_well).count() >= 2

@@ -20,8 +20,10 @@ pub struct CameraLog {
     pub group: usize,
     /// How many viewers it has at a time.
     pub seats: usize,
-    /// The uplink's round trip when nothing is queued.
+    /// The uplink's RTT at the start, when nothing is queued.
     pub rtt: TimeDelta,
+    /// Each later change of route, with the RTT from then on.
+    pub reroutes: Vec<(Time, TimeDelta)>,
     /// The uplink's true rate, from each moment on.
     pub uplink: Vec<(Time, Rate)>,
     /// All that the camera made.
@@ -121,7 +123,15 @@ impl CameraLog {
         let crate::cast::Call { group, seats, start, .. } = cast.calls[call];
         let link = cast.uplink(call);
         let uplink = link.rate.steps([start, cast.scenario.end()]);
-        Self { call, group, seats, rtt: link.rtt, uplink, ..Self::default() }
+        Self {
+            call,
+            group,
+            seats,
+            rtt: link.rtt,
+            reroutes: link.reroutes,
+            uplink,
+            ..Self::default()
+        }
     }
 
     /// The camera made a unit, of a frame that was truly captured at `captured`.

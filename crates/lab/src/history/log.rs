@@ -30,6 +30,8 @@ pub struct ViewerLog {
     warm: Time,
     notes: Vec<(Time, Note)>,
     reports: u64,
+    packets: u64,
+    overflowed: u64,
     /// Entries, each after the time since the one before. That may be negative, because a driver
     /// shapes packets ahead of the viewer.
     chunks: Vec<Vec<u8>>,
@@ -112,8 +114,12 @@ impl ViewerLog {
         }
     }
 
-    /// Optional: a packet for it entered its link, where it waited so long or was dropped.
+    /// A packet for it entered its link, where it waited so long or was dropped.
     pub fn shaped(&mut self, now: Time, fate: Result<TimeDelta, Dropped>) {
+        if now >= self.warm {
+            self.packets += 1;
+            self.overflowed += u64::from(fate == Err(Dropped::Overflow));
+        }
         if fate.is_ok_and(|wait| wait < NOTABLE_WAIT) {
             return;
         }
@@ -165,6 +171,7 @@ impl ViewerLog {
     pub fn unpack(&self, cast: &Cast) -> ViewerHistory {
         let mut history = truth(cast, self.viewer);
         (history.notes, history.reports) = (self.notes.clone(), self.reports);
+        (history.packets, history.overflowed) = (self.packets, self.overflowed);
         let (mut at, mut take) = (Time(0), TakeId::default());
         for (since, entry) in self.entries() {
             at += since;
@@ -200,7 +207,7 @@ impl ViewerLog {
 
 /// What is true of a viewer whatever the relays do.
 fn truth(cast: &Cast, viewer: usize) -> ViewerHistory {
-    let crate::cast::Viewer { call, cohort, join, leave } = cast.viewers[viewer];
+    let crate::cast::Viewer { call, cohort, join, leave, shared_link } = cast.viewers[viewer];
     let (head, link) = (cast.head(viewer), cast.link(viewer));
     let gaze = (join.0..=leave.0).step_by(ViewerHistory::GAZE_STEP.0 as usize).map(|at| {
         let gaze = head.gaze(Time(at));
@@ -212,7 +219,10 @@ fn truth(cast: &Cast, viewer: usize) -> ViewerHistory {
         cohort,
         join,
         leave,
+        fov_deg: cast.fov_deg(viewer),
         rtt: link.rtt,
+        reroutes: link.reroutes.clone(),
+        shared_link,
         gaze: gaze.collect(),
         storms: head.storm_turns().to_vec(),
         link: link.rate.steps([join, leave]),

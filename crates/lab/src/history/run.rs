@@ -6,7 +6,10 @@ use serde::{Deserialize, Serialize};
 use super::{CameraLog, ViewerLog};
 use crate::cast::Cast;
 use crate::histogram::Histogram;
-use crate::scenario::{FaultKind, Scenario};
+use crate::scenario::{FaultKind, Floor, Scenario};
+
+/// With the low level as the floor, each base counts with this share of the low tiles.
+const LOW_FLOOR_SHARE: f64 = 10.0 / 32.0;
 
 /// All of a history but its viewers.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -66,7 +69,7 @@ pub struct Cost {
 pub struct Crowd {
     /// The sum of their links' true rates.
     pub links: Rate,
-    /// The sum of their bases' nominal rates.
+    /// The sum of the nominal rates of what the cluster's floor keeps for them.
     pub bases: Rate,
 }
 
@@ -98,7 +101,11 @@ impl Run {
         for log in logs {
             let Some(admitted) = log.admitted() else { continue };
             let (viewer, link) = (cast.viewers[log.viewer()], cast.link(log.viewer()));
-            let base = cast.spec(viewer.call).camera.base_rate();
+            let camera = &cast.spec(viewer.call).camera;
+            let base = match cast.scenario.cluster.floor {
+                Floor::Base => camera.base_rate(),
+                Floor::Low => camera.base_rate() + camera.level_rates()[0] * LOW_FLOOR_SHARE,
+            };
             for slot in slot(admitted)..slot(viewer.leave) {
                 self.crowd[slot].links += link.rate.at(Time(slot as i64 * Crowd::SPAN.0)).0;
                 self.crowd[slot].bases += base;

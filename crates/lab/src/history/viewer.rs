@@ -17,8 +17,14 @@ pub struct ViewerHistory {
     pub join: Time,
     /// When it left by the script, or the run ended.
     pub leave: Time,
-    /// Its link's round trip when nothing is queued.
+    /// Its viewport's width and height.
+    pub fov_deg: [f32; 2],
+    /// Its link's RTT at its join, when nothing is queued.
     pub rtt: TimeDelta,
+    /// Each later change of route, with the RTT from then on.
+    pub reroutes: Vec<(Time, TimeDelta)>,
+    /// The number of the link that it shares with others, if it does.
+    pub shared_link: Option<usize>,
     /// Its true yaw and pitch in hundredths of a degree, each [`Self::GAZE_STEP`] from `join`.
     pub gaze: Vec<[i16; 2]>,
     /// When each of its turns in a storm began and ended.
@@ -33,6 +39,10 @@ pub struct ViewerHistory {
     pub shown: Vec<Shown>,
     /// How many reports it sent after the warm-up.
     pub reports: u64,
+    /// How many packets for it entered its link after the warm-up.
+    pub packets: u64,
+    /// How many of those packets a queue or a policer dropped.
+    pub overflowed: u64,
     /// Only to explain late turns: what its relay took the link's rate to be.
     pub estimates: Vec<(Time, Rate)>,
     /// Only to explain late turns: how its link fared in each [`Strain::SPAN`] of trouble.

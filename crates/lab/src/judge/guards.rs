@@ -8,11 +8,13 @@ use super::viewer::{AGE_LIMIT, JOIN_LIMIT};
 use crate::histogram::Histogram;
 use crate::history::{Meter, Run};
 use crate::report::{Guard, Guards, Limit, Measure};
-use crate::scenario::Cohort;
+use crate::scenario::{Camera, Cohort, Floor, Link};
 
 /// A storm is judged for so long, against the mean of so long before.
 const STORM_LASTS: TimeDelta = TimeDelta::ms(2000);
 const BEFORE_STORM: TimeDelta = TimeDelta::ms(5000);
+/// A link whose RTT can exceed this has the limits for link traces.
+const LONG_RTT_MS: f64 = 150.0;
 
 /// The guards of one cohort, which watches the calls of `group`.
 pub fn of_cohort(
@@ -23,11 +25,13 @@ pub fn of_cohort(
     found: &CohortTally,
 ) -> Guards {
     use Limit::{AtLeast, AtMost};
-    let on_traces =
-        |usual: f64, relaxed: f64| if cohort.link.traces.is_some() { relaxed } else { usual };
+    let relax = has_rough_links(&run.scenario.calls[group].camera, cohort);
+    let on_traces = |usual: f64, relaxed: f64| if relax { relaxed } else { usual };
     let p99_ms = |spans: &Histogram| (spans.count() > 0).then(|| spans.percentile(99).as_ms());
     let [camera, egress] = storm_peaks(run, tally, group);
     let refused = Some(found.wrongly_refused as f64);
+    let stall_ms_per_min = found.stall.value().map(|share| share * 60e3);
+    let tracks = cohort.decoders.map(|_| found.most_tracks.0 as f64);
     let measures = [
         ("age", "p99_ms", p99_ms(&found.age), AtMost(AGE_LIMIT.as_ms())),
         ("smooth", "frames_displayed", found.frames_shown.value(), AtLeast(0.95)),
@@ -36,23 +40,42 @@ pub fn of_cohort(
         ("sharp", "viewport_above_base", found.viewport_above_base.value(), AtLeast(0.9)),
         ("fair", "viewers_mostly_late", found.mostly_late.value(), AtMost(on_traces(0.01, 0.05))),
         ("quality", "rate_displayed", found.quality.value(), AtLeast(0.5)),
+        ("stall", "stall_ms_per_min", stall_ms_per_min, AtMost(on_traces(100.0, 250.0))),
+        ("stall", "pictures_of_even_age", found.even_age.value(), AtLeast(0.99)),
         ("sacrifice", "frames_favouring_focus", found.rightly_sacrificed.value(), AtLeast(0.99)),
         ("join", "p99_less_3_rtt_ms", p99_ms(&found.join), AtMost(JOIN_LIMIT.as_ms())),
         ("join", "refused_with_room", refused, AtMost(0.0)),
         ("storm", "camera_peak", camera, AtMost(1.25)),
         ("storm", "egress_peak", egress, AtMost(1.5)),
         ("saving", "saved_within_1s", saved_in_time(run, group).value(), AtLeast(0.99)),
+        ("decoders", "most_tracks", tracks, AtMost(cohort.decoders.unwrap_or(0) as f64)),
     ];
+    let waived_share = |name: &str| match name {
+        "viewport_above_base" if run.scenario.cluster.floor == Floor::Low => 0.0,
+        "focus_sharp" | "viewport_above_base" | "viewers_mostly_late" | "rate_displayed" => {
+            found.overloaded.value().unwrap_or(0.0)
+        }
+        _ => 0.0,
+    };
     let guard = |rows: &[(&'static str, _, _, _)]| {
-        let measures = rows.iter().map(|&(_, name, value, limit)| Measure::new(name, value, limit));
+        let measures = rows.iter().map(|&(_, name, value, limit)| Measure {
+            waived_share: waived_share(name),
+            ..Measure::new(name, value, limit)
+        });
         (rows[0].0, Guard::new(measures.collect()))
     };
     Guards(measures.chunk_by(|a, b| a.0 == b.0).map(guard).collect())
 }
 
+/// Whether the limits for link traces apply: they also serve long RTTs and uplinks that swing.
+fn has_rough_links(camera: &Camera, cohort: &Cohort) -> bool {
+    let is_rough = |link: &Link| link.traces.is_some() || link.rtt_ms.high > LONG_RTT_MS;
+    is_rough(&cohort.link) || is_rough(&camera.uplink) || camera.uplink.swing_s.is_some()
+}
+
 fn saved_in_time(run: &Run, group: usize) -> Share {
     let mut share = Share::default();
-    if run.scenario.calls[group].record {
+    if run.scenario.calls[group].record.is_on() {
         let cameras = run.cameras.iter().filter(|camera| camera.group == group);
         cameras.for_each(|camera| share.merge(&recording::saved_in_time(run, camera)));
     }

@@ -6,6 +6,7 @@
 
 mod cause;
 mod chains;
+mod eye;
 mod guards;
 mod pictures;
 mod recording;
@@ -135,7 +136,7 @@ fn store_rest(store: &Store, cast: &Cast, mut run: Run, index: &Index) -> io::Re
         .map(|&viewer| cast.viewers[viewer].call)
         .collect();
     run.cameras.par_iter_mut().try_for_each(|camera| {
-        if !watched.contains(&camera.call) && !cast.spec(camera.call).record {
+        if !watched.contains(&camera.call) && !cast.spec(camera.call).record.is_on() {
             camera.takes.clear();
         }
         store.write(Part::Camera(camera.call), camera)
@@ -158,6 +159,7 @@ fn load_viewer(store: &Store, stage: &Stage, viewer: usize) -> io::Result<Viewer
     let is_whole = history.call < stage.run.cameras.len()
         && history.cohort < stage.settings.len()
         && [Time(0), history.join, history.leave, stage.run.scenario.end()].is_sorted()
+        && history.fov_deg.iter().all(|deg| (1.0..=179.0).contains(deg))
         && !history.gaze.is_empty()
         && !history.link.is_empty()
         && history.shown.is_sorted_by_key(|shown| shown.at);

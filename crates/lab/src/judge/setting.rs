@@ -1,5 +1,6 @@
 //! What the judging of all viewers has in common: rates, geometry, faults and waivers.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use panorelay_proto::quantity::{Rate, Time, TimeDelta};
@@ -19,6 +20,7 @@ pub const CROWDED_PERCENT: i64 = 90;
 const REFUSAL_SHARE: f64 = 0.6;
 
 /// One cohort and the camera that it watches.
+#[derive(Clone)]
 pub struct Setting<'a> {
     pub camera: &'a Camera,
     pub cohort: &'a Cohort,
@@ -49,6 +51,30 @@ impl Setting<'_> {
     }
 }
 
+/// The best grade that can be asked of a camera with an uplink of this rate: the uplink's level.
+///
+/// It is the top level if the uplink carries every track. Otherwise the highest level at which the base
+/// and the whole sphere, at that level and those below, fit 70% of it; at least the low level.
+pub fn uplink_grade(camera: &Camera, uplink: Rate) -> Grade {
+    let [low, middle, top] = camera.level_rates();
+    let up_to_middle = camera.base_rate() + low + middle;
+    if uplink >= up_to_middle + top {
+        3
+    } else if up_to_middle.0 * 100 <= uplink.0 * OWED_PERCENT {
+        2
+    } else {
+        1
+    }
+}
+
+/// The lowest rate of a camera's uplink in a period, outages aside.
+pub fn lowest_uplink(camera: &CameraLog, [from, to]: [Time; 2]) -> Rate {
+    let first = camera.uplink.partition_point(|&(at, _)| at <= from).saturating_sub(1);
+    let last = camera.uplink.partition_point(|&(at, _)| at <= to).max(first + 1);
+    let rates = camera.uplink.iter().take(last).skip(first).map(|&(_, rate)| rate);
+    rates.filter(|&rate| rate > Rate::ZERO).min().unwrap_or(Rate::UNLIMITED)
+}
+
 /// A run, made ready for its viewers to be judged side by side.
 pub struct Stage<'a> {
     pub run: &'a Run,
@@ -67,7 +93,9 @@ impl<'a> Stage<'a> {
                 other.camera.layout() == layout && other.cohort.fov_deg == cohort.fov_deg
             };
             let known = settings.iter().find(alike).map(|other| other.sights.clone());
-            let sights = known.unwrap_or_else(|| Arc::new(Sights::new(layout, cohort.fov_deg)));
+            let sights = known.unwrap_or_else(|| {
+                Arc::new(Sights::new(layout, cohort.fov_deg.map(|deg| deg.low as f32)))
+            });
             let tile = |rate: Rate| Rate(rate.0 / layout.tile_count() as i64);
             let [low, middle, top] = camera.level_rates().map(tile);
             let (base, tile_rates) = (camera.base_rate(), [Rate::ZERO, low, middle, top]);
@@ -77,6 +105,16 @@ impl<'a> Stage<'a> {
             crowd.links > egress(run, relays_up(run, Time(slot as i64 * Crowd::SPAN.0)))
         };
         Self { run, settings, overloaded: run.crowd.iter().enumerate().map(over).collect() }
+    }
+
+    /// A viewer's setting: its cohort's, with the geometry of its own field of view.
+    pub fn setting(&self, history: &ViewerHistory) -> Cow<'_, Setting<'a>> {
+        let setting = &self.settings[history.cohort];
+        if setting.sights.fov_deg == history.fov_deg {
+            return Cow::Borrowed(setting);
+        }
+        let sights = Arc::new(Sights::new(setting.camera.layout(), history.fov_deg));
+        Cow::Owned(Setting { sights, ..setting.clone() })
     }
 
     /// Whether the viewers' links add up to more than the egress of the relays that are up.

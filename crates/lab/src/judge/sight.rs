@@ -70,6 +70,8 @@ pub struct Sight {
 #[derive(Debug)]
 pub struct Sights {
     layout: Layout,
+    /// The viewport's width and height.
+    pub fov_deg: [f32; 2],
     focus: Region,
     viewport: Region,
     cells: Vec<OnceLock<Box<Sight>>>,
@@ -87,7 +89,7 @@ impl Sights {
         let on_horizon = (0..YAW_CELLS).map(|yaw| focus.shares(layout, [yaw * CELL, 0]).0.len());
         let most_in_focus = on_horizon.max().unwrap_or(0);
         let cells = (0..YAW_CELLS * PITCH_CELLS).map(|_| OnceLock::new()).collect();
-        Self { layout, focus, viewport, cells, most_in_focus }
+        Self { layout, fov_deg, focus, viewport, cells, most_in_focus }
     }
 
     /// The sight of a yaw and pitch in hundredths of a degree.

@@ -4,15 +4,19 @@ use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 
 use super::chains::Chains;
 use super::pictures::{self, Grade, Picture};
-use super::setting::{Setting, Stage};
+use super::setting::{Setting, Stage, lowest_uplink, uplink_grade};
 use super::sight::{self, Direction, Sight};
 use crate::history::{CameraLog, Kept, Made, Note, ViewerHistory};
+use crate::link::rtt_at;
 use crate::report::Violations;
 
 const STEP: TimeDelta = ViewerHistory::GAZE_STEP;
 /// A head is fast if it covered [`FAST_DEG`] in this long: 100 degrees a second.
 const SPEED_OVER: TimeDelta = TimeDelta::ms(50);
 const FAST_DEG: f32 = 5.0;
+/// A head is still if it has stayed within so much of where it is for so long.
+const STILL_DEG: f32 = 5.0;
+const STILL_FOR: TimeDelta = TimeDelta::ms(500);
 /// This much of the focus must show a level for the focus to have it.
 const SHARP_SHARE: f32 = 0.95;
 /// What is owed follows the link's lowest rate from so long before to so long after.
@@ -31,6 +35,8 @@ pub struct Moment<'a> {
     pub picture: Option<usize>,
     /// The link's true rate.
     pub link: Rate,
+    /// The best grade that the camera's uplink allows.
+    pub ceiling: Grade,
     /// The grade owed now.
     pub owed: Grade,
     /// The best grade that 95% of the focus shows; 0 if the picture is frozen.
@@ -56,8 +62,8 @@ pub struct Stay<'a> {
 }
 
 impl<'a> Stay<'a> {
-    pub fn new(stage: &'a Stage<'a>, history: &'a ViewerHistory) -> Self {
-        let (setting, camera) = (&stage.settings[history.cohort], &stage.run.cameras[history.call]);
+    pub fn new(stage: &'a Stage<'a>, setting: &'a Setting<'a>, history: &'a ViewerHistory) -> Self {
+        let camera = &stage.run.cameras[history.call];
         let copies = history.received.iter().map(|unit| {
             let made = Made::new(unit.frame, unit.parent, unit.size, unit.checksum);
             (unit.at, Kept(unit.take, unit.track, unit.frame, made))
@@ -103,6 +109,8 @@ impl<'a> Stay<'a> {
             let sight = self.setting.sights.at(self.gaze(at));
             let picture = shown.checked_sub(1);
             let same = |last: &&Moment| last.picture == picture && std::ptr::eq(last.sight, sight);
+            let uplink = lowest_uplink(self.camera, [at - OWED_BEFORE, at + OWED_AFTER]);
+            let ceiling = uplink_grade(self.setting.camera, uplink);
             moments.push(Moment {
                 at,
                 span: until - at,
@@ -111,7 +119,11 @@ impl<'a> Stay<'a> {
                 sight,
                 picture,
                 link: link[steps[1]].1,
-                owed: self.setting.owed(lowest.unwrap_or_default(), sight.focus.0.len()),
+                ceiling,
+                owed: self
+                    .setting
+                    .owed(lowest.unwrap_or_default(), sight.focus.0.len())
+                    .min(ceiling),
                 grade: moments
                     .last()
                     .filter(same)
@@ -151,6 +163,23 @@ impl<'a> Stay<'a> {
         let (now, limit) = (self.direction(at), degrees.to_radians().cos());
         let before = &self.directions[self.step(at - span)..self.step(at)];
         before.iter().any(|&then| sight::cosine(then, now) <= limit)
+    }
+
+    /// Whether the head has stayed near where it is at a moment.
+    pub fn is_still(&self, at: Time) -> bool {
+        !self.came_from(STILL_DEG, STILL_FOR, at)
+    }
+
+    /// From a picture's capture until it appeared, if the camera ever made it.
+    pub fn age(&self, picture: &Picture) -> Option<TimeDelta> {
+        Some(picture.at - self.camera.captured(picture.take, picture.frame)?)
+    }
+
+    /// The same less one-way propagation: on the uplink at its capture, and on the link as it appeared.
+    pub fn net_age(&self, picture: &Picture) -> Option<TimeDelta> {
+        let (age, camera, viewer) = (self.age(picture)?, self.camera, self.history);
+        let uplink = rtt_at(camera.rtt, &camera.reroutes, picture.at - age);
+        Some(age - (uplink + rtt_at(viewer.rtt, &viewer.reroutes, picture.at)) * 0.5)
     }
 
     /// The moments that start from one time and before another.

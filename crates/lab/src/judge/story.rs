@@ -28,7 +28,8 @@ with K and its kB for a keyframe. q is the link's queue in ms, if over 30; -N lo
 
 /// What the report plots of a viewer.
 pub fn sample(stage: &Stage, history: &ViewerHistory) -> Sample {
-    let stay = Stay::new(stage, history);
+    let setting = stage.setting(history);
+    let stay = Stay::new(stage, &setting, history);
     let frame = |picture: &Picture| {
         let moment = stay.between(picture.at, picture.until).first()?;
         Some(SampleFrame {
@@ -60,7 +61,8 @@ pub fn tell(
     history: &ViewerHistory,
     near: Option<Time>,
 ) -> Result<String, fmt::Error> {
-    let stay = Stay::new(stage, history);
+    let setting = stage.setting(history);
+    let stay = Stay::new(stage, &setting, history);
     let mut turns = turns::find(&stay, stage.run.scenario.warm());
     let (viewer, count, rtt_ms) = (history.viewer, turns.len(), history.rtt.as_ms());
     match near {

@@ -2,6 +2,7 @@
 //!
 //! It holds whole numbers only, so tallies add up to the same in any order, on any threads.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use panorelay_proto::quantity::TimeDelta;
@@ -77,6 +78,43 @@ merged! {
         /// From asking to the first picture, less three round trips.
         join: Histogram,
         wrongly_refused: u64,
+        /// Time stalled, of the time that was guarded.
+        stall: Share,
+        /// Pictures whose age was near that of all in the second before.
+        even_age: Share,
+        /// The most tracks in one displayed frame.
+        most_tracks: Most<usize>,
+        /// Guarded time in which the viewers' links added up to more than the egress.
+        overloaded: Share,
+        eye: EyeTally,
+        /// Packets that queues and policers dropped.
+        congestion: Share,
+        /// By the link's number.
+        shared_links: BTreeMap<usize, SharedTally>,
+    }
+}
+
+merged! {
+    /// What the eye sees, from the warm-up and the first picture on.
+    EyeTally {
+        watched_us: u64,
+        stall_us: u64,
+        /// Time with the head still, and the shares of the viewport that fell in it.
+        still_us: u64,
+        flicker_millionths: u64,
+        /// The bare share of the viewport, integrated over time.
+        bare_us: u64,
+        /// The picture's age, integrated over time.
+        age_ms_us: u64,
+    }
+}
+
+merged! {
+    /// The rates, in bit/s, at which the viewers of one shared link received units.
+    SharedTally {
+        viewers: u64,
+        sum: u64,
+        least: Most<Option<Reverse<u64>>>,
     }
 }
 
@@ -106,6 +144,8 @@ merged! {
     FaultTally {
         longest_gap: Most<TimeDelta>,
         sharp_again: Histogram,
+        /// The worst of all viewers, touched or not.
+        stall: Most<TimeDelta>,
     }
 }
 

@@ -3,7 +3,7 @@
 use panorelay_proto::quantity::TimeDelta;
 use rayon::prelude::*;
 
-use super::tally::{Merge, Tally, TurnTally};
+use super::tally::{CohortTally, EyeTally, Merge, Tally, TurnTally};
 use super::{guards, recording};
 use crate::histogram::Histogram;
 use crate::history::Run;
@@ -17,6 +17,10 @@ pub fn reach(run: &Run, tally: &Tally, sample: Option<Sample>) -> Report {
     let (scenario, cohorts) = (&run.scenario, cohorts(run, tally));
     let [mut all, large_calls] = tally.by_call_size.clone();
     all.merge(&large_calls);
+    let mut everyone = CohortTally::default();
+    for cohort in &tally.cohorts {
+        everyone.merge(cohort);
+    }
     let mut violations = tally.violations;
     let cameras = || run.cameras.par_iter();
     violations.saved_early = cameras().map(recording::saved_early).sum();
@@ -41,6 +45,8 @@ pub fn reach(run: &Run, tally: &Tally, sample: Option<Sample>) -> Report {
         violations,
         wronged: tally.wronged.iter().copied().collect(),
         longest_freeze_ms: whole_ms(tally.longest_gap.0),
+        eye: eye(&everyone.eye),
+        links: links(&everyone),
         faults: faults(run, tally),
         gaze: report::Gaze {
             updates_per_s: (tally.reports as f64 / (scenario.duration_s - scenario.warmup_s))
@@ -64,8 +70,30 @@ fn cohorts(run: &Run, tally: &Tally) -> Vec<report::Cohort> {
         name: format!("calls[{group}].audience[{audience}]"),
         viewers: Viewers { admitted: found.admitted, refused: found.refused },
         turns: turns(&found.turns),
+        eye: eye(&found.eye),
+        links: links(found),
     };
     specs.zip(&tally.cohorts).map(cohort).collect()
+}
+
+fn eye(tally: &EyeTally) -> report::Eye {
+    report::Eye {
+        stall_ms_per_min: share(tally.stall_us, tally.watched_us) * 60e3,
+        flicker_per_min: share(tally.flicker_millionths, tally.still_us) * 60.0,
+        bare: share(tally.bare_us, tally.watched_us),
+        mean_age_ms: share(tally.age_ms_us, tally.watched_us),
+    }
+}
+
+fn links(tally: &CohortTally) -> report::Links {
+    let shares = tally
+        .shared_links
+        .values()
+        .filter_map(|link| Some(share(link.least.0?.0 * link.viewers, link.sum)));
+    report::Links {
+        congestion_loss: tally.congestion.value().unwrap_or(0.0),
+        least_share: shares.fold(1.0, f64::min),
+    }
 }
 
 fn turns(tally: &TurnTally) -> Turns {
@@ -110,6 +138,7 @@ fn faults(run: &Run, tally: &Tally) -> Vec<report::Fault> {
         relay: fault.relay,
         viewers: cost.sharp_again.count(),
         longest_freeze_ms: whole_ms(cost.longest_gap.0),
+        stall_ms: whole_ms(cost.stall.0),
         sharp_again_p50_ms: took_ms(&cost.sharp_again, 50),
         sharp_again_p99_ms: took_ms(&cost.sharp_again, 99),
     });

@@ -1,15 +1,20 @@
 //! Judges one viewer into a tally: its turns, its part in each guard, and its freezes.
 
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use std::cmp::Reverse;
 
-use super::cause;
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::sphere::Tile;
+use panorelay_proto::unit::{Level, Track};
+
 use super::pictures::Picture;
 use super::setting::{AFTER_FAULT, OWED_PERCENT, Stage, follows};
 use super::stay::{Moment, Stay};
-use super::tally::{CohortTally, Examples, Merge, Tally};
+use super::tally::{CohortTally, Examples, Merge, Most, Share, SharedTally, Tally};
 use super::turns::{self, Turn};
+use super::{cause, eye};
 use crate::history::{CameraLog, Note, ViewerHistory};
 use crate::report::{Example, NEVER_SHARP};
+use crate::scenario::Floor;
 
 /// A longer gap breaks the promise of a whole sphere.
 const LONGEST_GAP: TimeDelta = TimeDelta::ms(500);
@@ -23,21 +28,25 @@ const SMALL_CALL: usize = 40;
 const FAIR_TURNS: usize = 10;
 /// This much of the viewport should be above the base.
 const VIEWPORT_SHARE: f32 = 0.9;
-/// A head is still if it has stayed within so much of where it is for so long.
-const STILL_DEG: f32 = 5.0;
-const STILL_FOR: TimeDelta = TimeDelta::ms(500);
+/// A fault's stall is added up over this long.
+const STALL_AFTER_FAULT: TimeDelta = TimeDelta::ms(3000);
+/// A shorter stay on a shared link says nothing of how it is shared.
+const SHARE_OVER: TimeDelta = TimeDelta::ms(1000);
 /// A fault's harm shows within this long, and recovery is awaited for this long.
 const HARM_WITHIN: TimeDelta = TimeDelta::ms(1000);
 const RECOVERY_WITHIN: TimeDelta = TimeDelta::ms(5000);
 
 /// Adds a viewer to a tally. Only a `stored` one is named as an example.
 pub fn judge(stage: &Stage, history: &ViewerHistory, stored: bool, tally: &mut Tally) {
-    let hearing =
-        Hearing { stage, stay: &Stay::new(stage, history), warm: stage.run.scenario.warm() };
+    let setting = stage.setting(history);
+    let stay = &Stay::new(stage, &setting, history);
+    let hearing = Hearing { stage, stay, warm: stage.run.scenario.warm() };
     let cohort = &mut tally.cohorts[history.cohort];
     hearing.admission(cohort);
     hearing.frames(cohort);
     hearing.moments(cohort);
+    hearing.link(cohort);
+    cohort.eye.merge(&eye::tally(stay, hearing.warm));
     hearing.turns(stored, tally);
     let before = tally.violations;
     hearing.promises(tally);
@@ -84,10 +93,12 @@ impl Hearing<'_> {
         }
     }
 
-    /// `age`, `sacrifice`, and the frames of `smooth`.
+    /// `age`, `sacrifice`, `decoders`, and the frames of `smooth` and `stall`.
     fn frames(&self, cohort: &mut CohortTally) {
         let stay = self.stay;
-        let propagation = (stay.history.rtt + stay.camera.rtt) * 0.5;
+        for shown in &stay.history.shown {
+            cohort.most_tracks.see(shown.units.len());
+        }
         for (index, picture) in stay.pictures.iter().enumerate() {
             let gap = picture.until - picture.at;
             let frames = match stay.pictures.get(index + 1) {
@@ -100,23 +111,32 @@ impl Hearing<'_> {
                 continue;
             }
             cohort.frames_shown.count(1, true);
-            let captured = stay.camera.captured(picture.take, picture.frame);
-            cohort.age.record(captured.map_or(NEVER_SHARP, |at| picture.at - at - propagation));
-            if !stay.came_from(STILL_DEG, STILL_FOR, picture.at) {
+            cohort.age.record(stay.net_age(picture).unwrap_or(NEVER_SHARP));
+            if let Some(even) = eye::is_even(stay, index) {
+                cohort.even_age.count(1, even);
+            }
+            if stay.is_still(picture.at) {
                 cohort.rightly_sacrificed.count(1, self.favours_focus(picture));
             }
         }
     }
 
-    /// Whether no tile outside the viewport shows a higher level than one in the focus.
+    /// Whether no tile outside the viewport has a higher level than one in the focus shows. A level
+    /// that had arrived for the frame with its chain counts, shown or not.
     fn favours_focus(&self, picture: &Picture) -> bool {
         let sight = self.stay.setting.sights.at(self.stay.gaze(picture.at));
         let least = sight.focus.tiles().map(|tile| picture.grades[tile]).min().unwrap_or(0);
-        let mut better = picture.grades.iter().enumerate().filter(|&(_, &grade)| grade > least);
-        better.all(|(tile, _)| sight.viewport.tiles().any(|seen| seen == tile))
+        let has_better = |tile: usize| {
+            Level::ALL[usize::from(least)..].iter().any(|&level| {
+                let track = Track::of(Tile(tile as u8), level);
+                self.stay.chains.get(picture.take, track, picture.frame).ready <= picture.at
+            })
+        };
+        let is_outside = |&tile: &usize| sight.viewport.tiles().all(|seen| seen != tile);
+        !(0..picture.grades.len()).filter(is_outside).any(has_better)
     }
 
-    /// `sharp`, `quality`, and the frozen time of `smooth`: all from the first picture on.
+    /// `sharp`, `quality`, and the time of `smooth` and `stall`: all from the first picture on.
     fn moments(&self, cohort: &mut CohortTally) {
         let (stay, setting) = (self.stay, self.stay.setting);
         let [mut shown_bits, mut link_bits, mut top_bits] = [0.0; 3];
@@ -124,7 +144,20 @@ impl Hearing<'_> {
             let Some(picture) = moment.picture.map(|index| &stay.pictures[index]) else { continue };
             let (us, viewport) = (moment.span.0 as u64, &moment.sight.viewport);
             cohort.time_frozen.count(us, picture.frozen);
-            if self.stage.is_overloaded(moment.at) {
+            cohort.stall.whole += us;
+            cohort.stall.part +=
+                eye::stall(stay, picture, [moment.at, moment.at + moment.span]).0 as u64;
+            let overloaded = self.stage.is_overloaded(moment.at);
+            cohort.overloaded.count(us, overloaded);
+            let is_kept = !overloaded || self.stage.run.scenario.cluster.floor == Floor::Low;
+            if is_kept
+                && !moment.fast
+                && setting.fits(viewport.0.len(), 1, OWED_PERCENT, moment.link)
+            {
+                let above = viewport.at_least(1, &picture.grades) >= VIEWPORT_SHARE;
+                cohort.viewport_above_base.count(us, above && !picture.frozen);
+            }
+            if overloaded {
                 continue;
             }
             let bits = |rate: Rate| rate.as_mbps() * us as f64;
@@ -132,18 +165,33 @@ impl Hearing<'_> {
             shown_bits +=
                 bits(viewport.tiles().map(rate).fold(setting.base, |sum, rate| sum + rate));
             link_bits += bits(moment.link);
-            top_bits += bits(setting.nominal(viewport.0.len(), 3));
-            if moment.fast {
-                continue;
-            }
-            cohort.focus_sharp.count(us, moment.grade >= moment.owed);
-            if setting.fits(viewport.0.len(), 1, OWED_PERCENT, moment.link) {
-                let above = viewport.at_least(1, &picture.grades) >= VIEWPORT_SHARE;
-                cohort.viewport_above_base.count(us, above && !picture.frozen);
+            top_bits += bits(setting.nominal(viewport.0.len(), moment.ceiling));
+            if !moment.fast {
+                cohort.focus_sharp.count(us, moment.grade >= moment.owed);
             }
         }
         cohort.quality.part += shown_bits as u64;
         cohort.quality.whole += link_bits.min(top_bits) as u64;
+    }
+
+    /// What its link dropped, and what it received if that link is shared.
+    fn link(&self, cohort: &mut CohortTally) {
+        let (stay, history) = (self.stay, self.stay.history);
+        cohort.congestion.merge(&Share { part: history.overflowed, whole: history.packets });
+        let (Some(link), Some(admitted)) = (history.shared_link, stay.admitted) else { return };
+        let watched = history.leave - admitted.max(self.warm);
+        if watched >= SHARE_OVER {
+            let rate = Rate::of(self.bytes_received() as usize, watched).0 as u64;
+            let found = SharedTally { viewers: 1, sum: rate, least: Most(Some(Reverse(rate))) };
+            cohort.shared_links.entry(link).or_default().merge(&found);
+        }
+    }
+
+    /// The units that it received after the warm-up, each once.
+    fn bytes_received(&self) -> u64 {
+        let period = self.warm..self.stay.history.leave;
+        let counted = self.stay.chains.firsts.iter().filter(|(at, _)| period.contains(at));
+        counted.map(|&(_, size)| u64::from(size)).sum()
     }
 
     /// Turn-to-sharp, why it was late, and `fair`.
@@ -215,9 +263,14 @@ impl Hearing<'_> {
         self.stay.between(from, until).split(is_thin).any(|stretch| lasts(stretch) > longest)
     }
 
-    /// What each fault that touched the viewer cost it.
+    /// What each fault cost the viewer: its stall after any, and more for those that touched it.
     fn faults(&self, tally: &mut Tally) {
         let stay = self.stay;
+        for (fault, cost) in self.stage.run.faults.iter().zip(&mut tally.faults) {
+            let period = [fault.at, fault.at + STALL_AFTER_FAULT];
+            let stalls = stay.pictures.iter().map(|picture| eye::stall(stay, picture, period).0);
+            cost.stall.see(TimeDelta(stalls.sum()));
+        }
         for &index in &stay.faults {
             let (fault, cost) = (&self.stage.run.faults[index], &mut tally.faults[index]);
             let pictures = stay.pictures.iter().filter(|p| follows(fault, [p.at, p.until]));
@@ -239,9 +292,7 @@ impl Hearing<'_> {
     /// What the viewer cost, and its part in `storm`.
     fn traffic(&self, tally: &mut Tally) {
         let (stay, history) = (self.stay, self.stay.history);
-        let counted =
-            stay.chains.firsts.iter().filter(|(at, _)| (self.warm..history.leave).contains(at));
-        tally.bytes += counted.map(|&(_, size)| u64::from(size)).sum::<u64>();
+        tally.bytes += self.bytes_received();
         tally.reports += history.reports;
         let watched =
             stay.admitted.map_or(TimeDelta::ZERO, |from| history.leave - from.max(self.warm));

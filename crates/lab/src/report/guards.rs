@@ -9,7 +9,10 @@ pub struct Guards(pub Vec<(&'static str, Guard)>);
 impl Guards {
     /// Each measure from the cohort in which it is nearest to failing, or farthest beyond.
     pub fn worst<'a>(cohorts: impl Iterator<Item = &'a Self>) -> Self {
-        let worse = |(a, b): (&Measure, &Measure)| if b.slack() < a.slack() { *b } else { *a };
+        let worse = |(a, b): (&Measure, &Measure)| Measure {
+            waived_share: a.waived_share.max(b.waived_share),
+            ..if b.slack() < a.slack() { *b } else { *a }
+        };
         let combine = |ours: Self, theirs: Self| {
             let guards = ours.0.iter().zip(&theirs.0).map(|((name, ours), (_, theirs))| {
                 (*name, Guard::new(ours.measures.iter().zip(&theirs.measures).map(worse).collect()))
@@ -22,6 +25,11 @@ impl Guards {
     /// The names of those that do not hold.
     pub fn failed(&self) -> Vec<&'static str> {
         self.0.iter().filter(|(_, guard)| !guard.ok).map(|&(name, _)| name).collect()
+    }
+
+    /// The names of those that were waived.
+    pub fn waived(&self) -> Vec<&'static str> {
+        self.0.iter().filter(|(_, guard)| guard.waived).map(|&(name, _)| name).collect()
     }
 }
 
@@ -36,6 +44,8 @@ impl Serialize for Guards {
 pub struct Guard {
     /// Whether all its measures are within their limits.
     pub ok: bool,
+    /// Whether one of its measures was waived, for some or all of the time.
+    pub waived: bool,
     /// Its first measure's value; 0 if there was nothing to measure.
     pub value: f64,
     /// One or two.
@@ -46,7 +56,8 @@ impl Guard {
     /// From its measures.
     pub fn new(measures: Vec<Measure>) -> Self {
         let value = measures.first().and_then(|measure| measure.value).unwrap_or(0.0);
-        Self { ok: measures.iter().all(|measure| measure.ok), value, measures }
+        let waived = measures.iter().any(|measure| measure.waived_share > 0.0);
+        Self { ok: measures.iter().all(|measure| measure.ok), waived, value, measures }
     }
 }
 
@@ -59,6 +70,8 @@ pub struct Measure {
     pub ok: bool,
     /// None if the run had nothing of the kind, or all of it was waived.
     pub value: Option<f64>,
+    /// The share of the time for which it was waived. The value is of the rest.
+    pub waived_share: f64,
     /// What it may be.
     #[serde(flatten)]
     pub limit: Limit,
@@ -67,7 +80,7 @@ pub struct Measure {
 impl Measure {
     /// Holds a value against a limit.
     pub fn new(name: &'static str, value: Option<f64>, limit: Limit) -> Self {
-        let measure = Self { name, ok: true, value, limit };
+        let measure = Self { name, ok: true, value, waived_share: 0.0, limit };
         Self { ok: measure.slack() >= 0.0, ..measure }
     }
 

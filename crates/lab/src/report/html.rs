@@ -44,6 +44,7 @@ fn cards(report: &Report) -> String {
     let cards = [
         (percent(all.within_150ms), format!("of {} turns within 150 ms", all.count)),
         (format!("{} ms", all.p99_ms), "turn-to-sharp at p99".into()),
+        (format!("{:.0} ms", report.eye.stall_ms_per_min), "stall for each minute".into()),
         (format!("{} ms", report.longest_freeze_ms), "longest freeze".into()),
         (broken.to_string(), "violations of a promise".into()),
     ];

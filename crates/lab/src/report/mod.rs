@@ -56,6 +56,10 @@ pub struct Report {
     pub wronged: Vec<usize>,
     /// The longest that any viewer went without a newer frame.
     pub longest_freeze_ms: u64,
+    /// What the eye sees.
+    pub eye: Eye,
+    /// How the viewers' links fared.
+    pub links: Links,
     /// What each fault cost.
     pub faults: Vec<Fault>,
     /// The viewers' reports.
@@ -104,6 +108,7 @@ impl Report {
         let counts = self.violations.counts().into_iter().filter(|&(_, count)| count > 0);
         let broken: Vec<_> = counts.map(|(name, count)| format!("{name} ({count})")).collect();
         let failed = self.guards.failed();
+        let waived = self.guards.waived();
         let late_ms = self.driver_late_p99_ms;
         let void =
             self.void.then(|| format!("VOID: the load driver ran {late_ms:.1} ms late at p99."));
@@ -112,7 +117,8 @@ impl Report {
             _ => format!("PROMISES BROKEN: {}.", broken.join(", ")),
         };
         let guards = match &failed[..] {
-            [] => "Every guard holds.".into(),
+            [] if waived.is_empty() => "Every guard holds.".into(),
+            [] => "No guard fails.".into(),
             _ => format!("Guards that fail: {}.", failed.join(", ")),
         };
         let wronged =
@@ -121,6 +127,7 @@ impl Report {
             .chain([promises])
             .chain(wronged)
             .chain([guards])
+            .chain((!waived.is_empty()).then(|| format!("Waived: {}.", waived.join(", "))))
             .collect::<Vec<_>>()
             .join(" ")
     }
@@ -151,8 +158,34 @@ pub struct Cohort {
     pub viewers: Viewers,
     /// Its turns.
     pub turns: Turns,
+    /// What its viewers' eyes see.
+    pub eye: Eye,
+    /// How its links fared.
+    pub links: Links,
     /// Its guards.
     pub guards: Guards,
+}
+
+/// What the eye sees, from the warm-up and the first picture on, faults included.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Eye {
+    /// The time by which pictures stayed beyond 1.5 frame intervals.
+    pub stall_ms_per_min: f64,
+    /// Whole viewports that fell to a lower level, for each minute with the head still.
+    pub flicker_per_min: f64,
+    /// The share of the viewport that showed only the base.
+    pub bare: f64,
+    /// The age of the picture on the screen, less propagation.
+    pub mean_age_ms: f64,
+}
+
+/// How viewers' links fared after the warm-up.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Links {
+    /// The share of packets to viewers that queues and policers dropped.
+    pub congestion_loss: f64,
+    /// The least that any viewer on a shared link received, over that link's mean.
+    pub least_share: f64,
 }
 
 /// Counts that must all be 0.
@@ -205,6 +238,8 @@ pub struct Fault {
     pub viewers: u64,
     /// Their longest gap between frames in the 2 s from then.
     pub longest_freeze_ms: u64,
+    /// The worst stall of any viewer in the 3 s from then.
+    pub stall_ms: u64,
     /// From the fault until the focus was sharp again, for the median viewer.
     pub sharp_again_p50_ms: u64,
     /// The same at p99.

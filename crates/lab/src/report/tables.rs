@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use super::{Figures, Limit, Report};
+use super::{Eye, Figures, Limit, Links, Report};
 
 /// Rows of text under a row of headings. The first column names each row; the rest are figures.
 pub struct Table {
@@ -44,7 +44,7 @@ impl fmt::Display for Table {
 
 /// Every table that has something in it.
 pub fn all(report: &Report) -> Vec<Table> {
-    let tables = [turns, late, guards, faults, cost].map(|table| table(report));
+    let tables = [turns, cohorts, late, guards, faults, cost].map(|table| table(report));
     tables.into_iter().filter(|table| !table.rows.is_empty()).collect()
 }
 
@@ -69,15 +69,49 @@ fn turns(report: &Report) -> Table {
         ("calls of up to 40", &report.small_calls.turns.all),
         ("larger calls", &report.large_calls.turns.all),
     ];
-    for cohort in &report.cohorts {
-        if rows.iter().all(|(_, figures)| **figures != cohort.turns.all) {
-            rows.push((&cohort.name, &cohort.turns.all));
-        }
-    }
     rows.retain(|(_, figures)| figures.count > 0 && **figures != turns.all);
     for (name, figures) in [("all", &turns.all)].into_iter().chain(rows) {
         let Figures { count, within_150ms, p50_ms, p99_ms } = figures;
         table.push(&[&name, count, &percent(*within_150ms), p50_ms, p99_ms], false);
+    }
+    table
+}
+
+fn cohorts(report: &Report) -> Table {
+    let mut table = Table::new(&[
+        "Cohort",
+        "turns",
+        "in 150 ms",
+        "stall ms/min",
+        "flicker/min",
+        "bare",
+        "age ms",
+        "cong. loss",
+        "least share",
+        "fails",
+    ]);
+    let mut rows = vec![("all", &report.turns, report.eye, report.links, &report.guards)];
+    if report.cohorts.len() > 1 {
+        let cohorts = report.cohorts.iter();
+        rows.extend(cohorts.map(|it| (&it.name[..], &it.turns, it.eye, it.links, &it.guards)));
+    }
+    for (name, turns, eye, links, guards) in rows {
+        let Eye { stall_ms_per_min, flicker_per_min, bare, mean_age_ms } = eye;
+        let Links { congestion_loss, least_share } = links;
+        let failed = guards.failed();
+        let cells = vec![
+            name.to_owned(),
+            turns.all.count.to_string(),
+            percent(turns.all.within_150ms),
+            format!("{stall_ms_per_min:.0}"),
+            format!("{flicker_per_min:.1}"),
+            percent(bare),
+            format!("{mean_age_ms:.0}"),
+            percent(congestion_loss),
+            format!("{least_share:.2}"),
+            failed.join(" "),
+        ];
+        table.rows.push(Row { cells, bad: !failed.is_empty() });
     }
     table
 }
@@ -119,22 +153,26 @@ fn guards(report: &Report) -> Table {
     let mut table = Table::new(&["Guards, in the worst cohort", "value", "limit", ""]);
     for (guard, measures) in report.guards.0.iter().map(|(name, guard)| (name, &guard.measures)) {
         for measure in measures {
-            let Some(value) = measure.value else { continue };
+            if measure.value.is_none() && measure.waived_share == 0.0 {
+                continue;
+            }
             let (sign, limit) = match measure.limit {
                 Limit::AtMost(limit) => ('≤', limit),
                 Limit::AtLeast(limit) => ('≥', limit),
             };
             let show = |value: f64| match limit {
-                0.0 | 2.0.. => format!("{value:.0}"),
+                0.0 | 1.0 | 2.0.. => format!("{value:.0}"),
                 ..1.0 => percent(value),
                 _ => format!("{value:.2}×"),
             };
             let name = format!("{guard}: {}", measure.name.replace('_', " "));
-            let state = if measure.ok { "ok" } else { "FAILS" };
-            table.push(
-                &[&name, &show(value), &format!("{sign} {}", show(limit)), &state],
-                !measure.ok,
-            );
+            let state = match (measure.value, if measure.ok { "ok" } else { "FAILS" }) {
+                (None, _) => "waived".into(),
+                (_, state) if measure.waived_share == 0.0 => state.into(),
+                (_, state) => format!("{state}, {} waived", percent(measure.waived_share)),
+            };
+            let value = measure.value.map(show).unwrap_or_default();
+            table.push(&[&name, &value, &format!("{sign} {}", show(limit)), &state], !measure.ok);
         }
     }
     table
@@ -146,6 +184,7 @@ fn faults(report: &Report) -> Table {
         "at s",
         "viewers",
         "longest freeze ms",
+        "stall ms",
         "sharp again p50 ms",
         "p99 ms",
     ]);
@@ -153,7 +192,10 @@ fn faults(report: &Report) -> Table {
         let name = format!("{:?} relay {}", fault.kind, fault.relay).to_lowercase();
         let at = format!("{:.1}", fault.at_s);
         let (p50, p99) = (fault.sharp_again_p50_ms, fault.sharp_again_p99_ms);
-        table.push(&[&name, &at, &fault.viewers, &fault.longest_freeze_ms, &p50, &p99], false);
+        table.push(
+            &[&name, &at, &fault.viewers, &fault.longest_freeze_ms, &fault.stall_ms, &p50, &p99],
+            false,
+        );
     }
     table
 }

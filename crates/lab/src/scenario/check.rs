@@ -50,9 +50,10 @@ impl Scenario {
         under("camera", check_camera(&calls.camera))?;
         for (index, cohort) in calls.audience.iter().enumerate() {
             let checked = within("share", cohort.share, 0.0..=1e6)
-                .and(within("fov_deg", cohort.fov_deg[0].into(), 1.0..=179.0))
-                .and(within("fov_deg", cohort.fov_deg[1].into(), 1.0..=179.0))
+                .and(ranged("fov_deg", cohort.fov_deg[0], 1.0..=179.0))
+                .and(ranged("fov_deg", cohort.fov_deg[1], 1.0..=179.0))
                 .and(within("gaze_hz", cohort.gaze_hz, 0.1..=1000.0))
+                .and(within("decoders", cohort.decoders.unwrap_or(1) as f64, 1.0..=255.0))
                 .and(under("head", check_head(&cohort.head)))
                 .and(under("link", check_link(&cohort.link)));
             under(&format!("audience[{index}]"), checked)?;
@@ -90,6 +91,7 @@ fn check_camera(camera: &Camera) -> Checked {
     require(camera.layout().is_valid(), "grid must have from 1 to 256 tiles")?;
     within("fps", camera.fps, 0.1..=480.0)?;
     within("top_mbps", camera.top_mbps, 0.01..=2000.0)?;
+    require(camera.uplink.shared == 1, "uplink.shared must be 1: only viewers share links")?;
     under("uplink", check_link(&camera.uplink))
 }
 
@@ -97,6 +99,7 @@ fn check_head(head: &Head) -> Checked {
     require(head.traces.is_none() || head.model.is_none(), "traces and model exclude each other")?;
     ranged("every_s", head.every_s, 0.0..=DAY_S)?;
     ranged("turn_deg", head.turn_deg, 0.0..=360.0)?;
+    within("noise_deg", head.noise_deg, 0.0..=90.0)?;
     ranged("turn_ms", head.turn_ms, 1.0..=DAY_S * 1e3)
 }
 
@@ -109,6 +112,10 @@ fn check_link(link: &Link) -> Checked {
     ranged("jitter_ms", link.jitter_ms, 0.0..=10_000.0)?;
     ranged("loss", link.loss, 0.0..=1.0)?;
     ranged("loss_burst", link.loss_burst, 1.0..=1e6)?;
+    ranged("rtt_swing_s", link.rtt_swing_s, 0.001..=DAY_S)?;
+    within("shared", link.shared as f64, 1.0..=MAX_VIEWERS)?;
+    ranged("reorder", link.reorder, 0.0..=1.0)?;
+    ranged("batch_ms", link.batch_ms, 0.0..=1000.0)?;
     ranged("buffer_ms", link.buffer_ms, 0.0..=60_000.0)
 }
 
@@ -167,6 +174,7 @@ mod tests {
         assert_eq!(why, "calls[0].camera.grid must have from 1 to 256 tiles");
         assert_eq!(error("viewers = [9, 3]"), "calls[0].viewers must be [low, high], not [9, 3]");
         assert!(error("camera.fps = nan").starts_with("calls[0].camera.fps"));
+        assert!(error("record = 'best'").starts_with("line 4"));
         let event = "[[events]]\nat_s = 1\nfault = { kind = 'kill', relay = ";
         assert!(error(&format!("{event}'ingest:1' }}")).starts_with("events[0].fault.relay"));
         assert!(error(&format!("{event}'laziest' }}")).starts_with("line 6"));

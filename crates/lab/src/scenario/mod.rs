@@ -2,6 +2,7 @@
 //!
 //! `docs/measuring.md` lists every key with its default.
 
+mod audience;
 mod check;
 mod values;
 
@@ -11,7 +12,8 @@ use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::sphere::{Layout, Projection};
 use serde::{Deserialize, Serialize};
 
-pub use self::values::{Range, Target};
+pub use self::audience::{Cohort, Delay, Head, Link, Model, TurnCurve};
+pub use self::values::{Range, Record, Target};
 use crate::source::{Footage, Motion};
 
 /// What is wrong with a scenario or its traces, in one line.
@@ -107,6 +109,8 @@ pub struct Cluster {
     pub threads: usize,
     /// Each relay's limit, traffic to other relays included.
     pub egress_mbps: f64,
+    /// What admission keeps for every viewer.
+    pub floor: Floor,
     /// Relays, cameras and viewers are dealt out in turn to so many regions.
     pub regions: usize,
     /// What a round trip between two regions adds.
@@ -115,8 +119,25 @@ pub struct Cluster {
 
 impl Default for Cluster {
     fn default() -> Self {
-        Self { relays: 4, threads: 2, egress_mbps: 2000.0, regions: 1, region_rtt_ms: 80.0 }
+        Self {
+            relays: 4,
+            threads: 2,
+            egress_mbps: 2000.0,
+            floor: Floor::Base,
+            regions: 1,
+            region_rtt_ms: 80.0,
+        }
     }
+}
+
+/// The least quality that admission keeps room for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Floor {
+    /// The base.
+    Base,
+    /// The base and the viewport's tiles at the low level.
+    Low,
 }
 
 /// A group of like calls.
@@ -129,8 +150,8 @@ pub struct Calls {
     pub viewers: Range,
     /// The exponent that skews `viewers` toward its low end; uniform without it.
     pub viewers_zipf: Option<f64>,
-    /// Whether they are recorded.
-    pub record: bool,
+    /// Whether they are recorded, and at which level.
+    pub record: Record,
     /// When their cameras start.
     pub start_s: f64,
     /// Viewers arrive over so long from then.
@@ -149,7 +170,7 @@ impl Default for Calls {
             count: 1,
             viewers: Range::exactly(4.0),
             viewers_zipf: None,
-            record: false,
+            record: Record::Off,
             start_s: 0.0,
             join_over_s: 3.0,
             stay_s: None,
@@ -215,101 +236,6 @@ impl Camera {
     /// The whole sphere's nominal rate at each level, lowest first.
     pub fn level_rates(&self) -> [Rate; 3] {
         [0.16, 0.373, 1.0].map(|share| Rate::mbps(self.top_mbps * share))
-    }
-}
-
-/// One kind of viewer.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Cohort {
-    /// Its weight among the call's cohorts.
-    pub share: f64,
-    /// The viewport's width and height.
-    pub fov_deg: [f32; 2],
-    /// Reports a second.
-    pub gaze_hz: f64,
-    /// How its heads move.
-    pub head: Head,
-    /// The link that all of a viewer's connections share.
-    pub link: Link,
-}
-
-impl Default for Cohort {
-    fn default() -> Self {
-        let (head, link) = (Head::default(), Link::default());
-        Self { share: 1.0, fov_deg: [90.0, 90.0], gaze_hz: 60.0, head, link }
-    }
-}
-
-/// Recorded heads, or a model of one.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Head {
-    /// A folder of traces, under `--traces`.
-    pub traces: Option<String>,
-    /// [`Model::Snap`] if there are no traces either.
-    pub model: Option<Model>,
-    /// The mean rest between turns.
-    pub every_s: Range,
-    /// How far a turn goes.
-    pub turn_deg: Range,
-    /// How long a turn takes.
-    pub turn_ms: Option<Range>,
-}
-
-impl Default for Head {
-    fn default() -> Self {
-        let (every_s, turn_deg) = (Range::exactly(2.5), Range { low: 70.0, high: 150.0 });
-        Self { traces: None, model: None, every_s, turn_deg, turn_ms: None }
-    }
-}
-
-/// A made-up head.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Model {
-    /// Rests, then turns.
-    Snap,
-    /// Turns without resting.
-    Wander,
-    /// Never moves, but in a storm.
-    Still,
-}
-
-/// A viewer's link or a camera's uplink.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Link {
-    /// A folder of traces, under `--traces`.
-    pub traces: Option<String>,
-    /// The rate is drawn from it, or the trace is clamped to it.
-    pub mbps: Option<Range>,
-    /// The rate is drawn anew after so long; once without it.
-    pub swing_s: Option<Range>,
-    /// The round trip when nothing is queued.
-    pub rtt_ms: Range,
-    /// Each way, a packet takes up to so much longer.
-    pub jitter_ms: Range,
-    /// The share of packets lost each way.
-    pub loss: Range,
-    /// The mean run of lost packets.
-    pub loss_burst: Range,
-    /// A packet that finds this much queue is dropped.
-    pub buffer_ms: Range,
-}
-
-impl Default for Link {
-    fn default() -> Self {
-        Self {
-            traces: None,
-            mbps: None,
-            swing_s: None,
-            rtt_ms: Range::exactly(20.0),
-            jitter_ms: Range::exactly(0.0),
-            loss: Range::exactly(0.0),
-            loss_burst: Range::exactly(1.0),
-            buffer_ms: Range::exactly(200.0),
-        }
     }
 }
 

@@ -47,6 +47,55 @@ impl From<Range> for WrittenRange {
     }
 }
 
+/// Whether a call is recorded, and at which level.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "WrittenRecord", into = "WrittenRecord")]
+pub enum Record {
+    /// `false`: not at all.
+    Off,
+    /// `true`: at the top level.
+    Top,
+    /// `"fit"`: at the best whole level that the uplink carries.
+    Fit,
+}
+
+impl Record {
+    /// Whether anything is recorded.
+    pub fn is_on(self) -> bool {
+        self != Self::Off
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged, expecting = r#"expected true, false or "fit""#)]
+enum WrittenRecord {
+    Flag(bool),
+    Name(String),
+}
+
+impl TryFrom<WrittenRecord> for Record {
+    type Error = &'static str;
+
+    fn try_from(written: WrittenRecord) -> Result<Self, Self::Error> {
+        match written {
+            WrittenRecord::Flag(false) => Ok(Self::Off),
+            WrittenRecord::Flag(true) => Ok(Self::Top),
+            WrittenRecord::Name(name) if name == "fit" => Ok(Self::Fit),
+            WrittenRecord::Name(_) => Err(r#"expected true, false or "fit""#),
+        }
+    }
+}
+
+impl From<Record> for WrittenRecord {
+    fn from(record: Record) -> Self {
+        match record {
+            Record::Off => Self::Flag(false),
+            Record::Top => Self::Flag(true),
+            Record::Fit => Self::Name("fit".into()),
+        }
+    }
+}
+
 /// The relay that a fault strikes, found when it strikes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "WrittenTarget", into = "WrittenTarget")]

@@ -9,7 +9,7 @@ use super::host::Host;
 use super::packet::{Address, Packet};
 use super::post::Post;
 use crate::actor::{CameraActor, ViewerActor};
-use crate::link::{Dropped, HEADER_BYTES, Lane, MTU_BYTES, Shaper};
+use crate::link::{Bottleneck, Dropped, HEADER_BYTES, LinkDirection, MTU_BYTES, Shaper};
 
 /// A machine that keeps a record of what its link does.
 pub trait Witness: Machine {
@@ -43,7 +43,7 @@ pub struct Client<M> {
     pub host: Host<M>,
     address: Address,
     inbound: Shaper<Packet>,
-    outbound: Lane,
+    outbound: LinkDirection,
     /// While this lasts, every packet is lost both ways.
     outage: Range<Time>,
 }
@@ -53,7 +53,7 @@ impl<M: Witness> Client<M> {
     pub fn new(
         host: usize,
         machine: M,
-        [inbound, outbound]: [Lane; 2],
+        [inbound, outbound]: [LinkDirection; 2],
         outage: Range<Time>,
     ) -> Self {
         let address = Address { host: host as u32, port: 0 };
@@ -66,21 +66,29 @@ impl<M: Witness> Client<M> {
         }
     }
 
+    /// Puts a packet from a relay on its link, through a shared bottleneck or else its own.
+    fn offer(&mut self, packet: Packet, shared: Option<&mut Bottleneck>) {
+        let at = packet.at;
+        if self.outage.contains(&at) {
+            return;
+        }
+        if let Some(rate) = packet.estimate {
+            self.host.machine.estimated(at, rate);
+        }
+        // Only a reader is sent several packets as one, and its link has no limit.
+        let bytes = (packet.bytes as usize).min(MTU_BYTES - HEADER_BYTES);
+        let leaves = match shared {
+            Some(bottleneck) => bottleneck.admit(at, bytes),
+            None => self.inbound.link.admit(at, bytes),
+        };
+        let wait =
+            leaves.and_then(|leaves| self.inbound.carry(leaves, packet).map(|_| leaves - at));
+        self.host.machine.inbound(at, wait);
+    }
+
     /// Runs up to `until`, which is at most one trip over its link after the relays' present.
     pub fn run(&mut self, relays_now: Time, until: Time, post: &Post) {
-        post.collect(self.address, relays_now, |packet| {
-            if self.outage.contains(&packet.at) {
-                return;
-            }
-            let (at, wait) = (packet.at, self.inbound.lane.wait(packet.at));
-            if let Some(rate) = packet.estimate {
-                self.host.machine.estimated(at, rate);
-            }
-            // Only a reader is sent several packets as one, and its link has no limit.
-            let bytes = (packet.bytes as usize).min(MTU_BYTES - HEADER_BYTES);
-            let fate = self.inbound.push(at, bytes, packet);
-            self.host.machine.inbound(at, fate.map(|_| wait));
-        });
+        post.collect(self.address, relays_now, |packet| self.offer(packet, None));
         while let Some((at, packet)) = self.inbound.pop(until - TimeDelta(1)) {
             self.host.receive(Packet { at, ..packet });
         }
@@ -93,5 +101,26 @@ impl<M: Witness> Client<M> {
             let at = self.outbound.send(packet.at, packet.bytes as usize).ok()?;
             Some(Packet { at, ..packet })
         }));
+    }
+}
+
+/// One bottleneck with several viewers behind it.
+pub struct SharedLink {
+    pub bottleneck: Bottleneck,
+    /// Their numbers.
+    pub viewers: Vec<usize>,
+}
+
+impl SharedLink {
+    /// Takes what the relays have sent its viewers through the bottleneck, in order of time.
+    pub fn run(&mut self, relays_now: Time, clients: &mut [Client<ViewerActor>], post: &Post) {
+        let mut packets = Vec::new();
+        for &viewer in &self.viewers {
+            post.collect(clients[viewer].address, relays_now, |it| packets.push((viewer, it)));
+        }
+        packets.sort_by_key(|(_, packet)| packet.at);
+        for (viewer, packet) in packets {
+            clients[viewer].offer(packet, Some(&mut self.bottleneck));
+        }
     }
 }

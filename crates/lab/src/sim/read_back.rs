@@ -54,7 +54,8 @@ impl World<'_> {
     /// what could then be read.
     pub(super) fn read_back(&mut self, script: &mut Script) -> Vec<CameraLog> {
         let cast = self.cast;
-        let recorded: Vec<_> = (0..cast.calls.len()).filter(|&it| cast.spec(it).record).collect();
+        let recorded: Vec<_> =
+            (0..cast.calls.len()).filter(|&it| cast.spec(it).record.is_on()).collect();
         self.go_on(script, LAST_WORDS, |world| {
             recorded.iter().all(|&call| world.cameras[call].host.machine.is_done())
         });
@@ -89,8 +90,7 @@ impl World<'_> {
         let request = read_request(call, &self.members(), String::new());
         let read = ReadBack { at: self.now, units: Vec::new() };
         let reader = Reader { call, operator: AdminClient::new(self.now, request), read };
-        let link =
-            Link { rtt: self.window, jitter: TimeDelta::ZERO, loss: 0.0, ..self.cast.uplink(call) };
+        let link = Link { rtt: self.window, ..Link::default() };
         let host = self.relays.len() + self.cast.calls.len() + self.viewers.len() + call;
         Client::new(host, reader, [link.backward(), link.backward()], Time(0)..Time(0))
     }

@@ -7,7 +7,7 @@ use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::unit::TakeId;
 use rayon::prelude::*;
 
-use super::client::Client;
+use super::client::{Client, SharedLink};
 use super::post::Post;
 use super::read_back::Reader;
 use super::regions::Regions;
@@ -16,7 +16,7 @@ use super::{History, Options, STEP, Sabotage};
 use crate::actor::{CameraActor, ViewerActor};
 use crate::cast::{Cast, Party};
 use crate::history::{CameraLog, Meter, Run, Struck};
-use crate::link::Link;
+use crate::link::{Bottleneck, Link};
 use crate::source::Payload;
 
 /// Longer windows than this gain nothing, and keep more packets in memory.
@@ -33,6 +33,7 @@ pub struct World<'a> {
     pub(super) viewers: Vec<Client<ViewerActor>>,
     pub(super) readers: Vec<Client<Reader>>,
     pub(super) faults: Vec<Struck>,
+    shared_links: Vec<SharedLink>,
     post: Post,
     /// The shortest round trip of any camera or viewer.
     pub(super) window: TimeDelta,
@@ -57,7 +58,24 @@ impl<'a> World<'a> {
         let clients = 2 * cameras.len() + viewers.len();
         let post = Post::new(cluster, clients);
         let (now, readers, faults) = (Time(0), Vec::new(), Vec::new());
-        Self { cast, options, now, relays, cameras, viewers, readers, faults, post, window }
+        let shared_link = |(index, viewers): (usize, &Vec<usize>)| SharedLink {
+            bottleneck: Bottleneck::new(&cast.shared_link(index)),
+            viewers: viewers.clone(),
+        };
+        let shared_links = cast.shared_links.iter().enumerate().map(shared_link).collect();
+        Self {
+            cast,
+            options,
+            now,
+            relays,
+            cameras,
+            viewers,
+            readers,
+            faults,
+            shared_links,
+            post,
+            window,
+        }
     }
 
     /// The member list.
@@ -80,6 +98,9 @@ impl<'a> World<'a> {
     pub fn advance(&mut self, stop: Time) {
         let (post, one_way) = (&self.post, TimeDelta(self.window.0 / 2));
         let (now, horizon) = (self.now, self.now + one_way);
+        for link in &mut self.shared_links {
+            link.run(now, &mut self.viewers, post);
+        }
         rayon::join(
             || self.cameras.par_iter_mut().for_each(|camera| camera.run(now, horizon, post)),
             || self.viewers.par_iter_mut().for_each(|viewer| viewer.run(now, horizon, post)),
@@ -109,7 +130,7 @@ impl<'a> World<'a> {
     }
 }
 
-/// A call's first camera behind its uplink, and the round trip of that.
+/// A call's first camera behind its uplink, and the shortest RTT of that.
 fn camera_client(
     cast: &Cast,
     options: &Options,
@@ -118,11 +139,12 @@ fn camera_client(
 ) -> (Client<CameraActor>, TimeDelta) {
     let actor = camera(cast, options, members, call, TakeId(1), cast.calls[call].start);
     let link = at_least_a_step(cast.uplink(call));
-    let (host, lanes) = (cast.scenario.cluster.relays + call, [link.backward(), link.forward()]);
-    (Client::new(host, actor, lanes, cast.outage(Party::Camera(call))), link.rtt)
+    let (host, directions) =
+        (cast.scenario.cluster.relays + call, [link.backward(), link.forward()]);
+    (Client::new(host, actor, directions, cast.outage(Party::Camera(call))), link.min_rtt())
 }
 
-/// A viewer behind its link, and the round trip of that.
+/// A viewer behind its link, and the shortest RTT of that.
 fn viewer_client(
     cast: &Cast,
     options: &Options,
@@ -137,12 +159,15 @@ fn viewer_client(
     let mut actor = ViewerActor::new(cast, viewer, config, options.max_drift);
     actor.stale = (options.sabotage == Some(Sabotage::StaleTile)).then(Vec::new);
     let link = at_least_a_step(cast.link(viewer));
-    let lanes = [link.forward(), link.backward()];
-    (Client::new(host, actor, lanes, cast.outage(Party::Viewer(viewer))), link.rtt)
+    let directions = [link.forward(), link.backward()];
+    (Client::new(host, actor, directions, cast.outage(Party::Viewer(viewer))), link.min_rtt())
 }
 
 /// Parties take turns by steps, so no round trip can be shorter than one.
-fn at_least_a_step(link: Link) -> Link {
+fn at_least_a_step(mut link: Link) -> Link {
+    for (_, rtt) in &mut link.reroutes {
+        *rtt = STEP.max(*rtt);
+    }
     Link { rtt: link.rtt.max(STEP), ..link }
 }
 

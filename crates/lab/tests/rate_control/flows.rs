@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use panorelay_cc::{Receiver, Sender};
-use panorelay_lab::link::Lane;
+use panorelay_lab::link::LinkDirection;
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::unit::{Header, TakeId, Track};
@@ -17,7 +17,12 @@ const PACKET_BYTES: usize = 1400;
 /// Something that sends as much as it thinks right.
 pub trait Flow {
     /// Moves on to `now`, and returns the bytes that have arrived since the last step.
-    fn step(&mut self, now: Time, forward: &mut Lane, backward: &mut Lane) -> usize;
+    fn step(
+        &mut self,
+        now: Time,
+        forward: &mut LinkDirection,
+        backward: &mut LinkDirection,
+    ) -> usize;
     /// The rate that it would tell an application to use.
     fn rate(&self) -> Rate;
 }
@@ -48,7 +53,12 @@ impl Hop {
 }
 
 impl Flow for Hop {
-    fn step(&mut self, now: Time, forward: &mut Lane, backward: &mut Lane) -> usize {
+    fn step(
+        &mut self,
+        now: Time,
+        forward: &mut LinkDirection,
+        backward: &mut LinkDirection,
+    ) -> usize {
         let (mut received, drift) = (0, self.drift);
         let theirs = |time: Time| time + TimeDelta(time.0) * drift;
         while let Some((at, media)) = self.media.pop_front_if(|(at, _)| *at <= now) {
@@ -86,7 +96,7 @@ impl Flow for Hop {
 
 struct Wire<'a> {
     now: Time,
-    lane: &'a mut Lane,
+    lane: &'a mut LinkDirection,
     flying: &'a mut VecDeque<(Time, Media<'static>)>,
 }
 
@@ -144,7 +154,7 @@ impl Cubic {
 }
 
 impl Flow for Cubic {
-    fn step(&mut self, now: Time, forward: &mut Lane, _: &mut Lane) -> usize {
+    fn step(&mut self, now: Time, forward: &mut LinkDirection, _: &mut LinkDirection) -> usize {
         let mut received = 0;
         while let Some((sent, _, arrived)) = self.flying.pop_front_if(|it| it.1 <= now) {
             if arrived {

@@ -19,10 +19,8 @@ fn link(steps: &[(i64, f64)]) -> Link {
         rate: Curve::Steps(steps.collect()),
         rtt: ROUND_TRIP,
         jitter: TimeDelta::ms(3),
-        loss: 0.0,
-        loss_burst: 1.0,
-        buffer: TimeDelta::ms(200),
         seed: 1,
+        ..Link::default()
     }
 }
 

@@ -1,7 +1,8 @@
 //! Each measure of each guard, failed alone; and what waives them.
 
 use super::*;
-use crate::history::Crowd;
+use crate::history::{Crowd, ViewerLog};
+use crate::scenario::Floor;
 
 /// The four tiles that a viewer sees when it looks straight ahead.
 const AHEAD: [u8; 4] = [11, 12, 19, 20];
@@ -18,7 +19,9 @@ fn old_frames_fail_age() {
 
 #[test]
 fn skipped_frames_fail_smooth() {
-    for (every, failed) in [(21, &[][..]), (19, &["frames_displayed"])] {
+    for (every, failed) in
+        [(21, &["stall_ms_per_min"][..]), (19, &["frames_displayed", "stall_ms_per_min"])]
+    {
         let mut world = World::new();
         world.viewer.shown.retain(|shown| shown.frame % every != 1);
         world.expect(&[], failed);
@@ -30,10 +33,10 @@ fn a_gap_is_frozen_from_one_frame_and_150_ms() {
     let mut world = World::new();
     world.skip(5040..5160);
     world.skip(7040..7160);
-    world.expect(&[], &[]);
+    world.expect(&[], &["stall_ms_per_min"]);
     // 200 ms of 39.8 s is just over 0.5%.
     world.skip(9040..9200);
-    world.expect(&[], &["time_frozen"]);
+    world.expect(&[], &["time_frozen", "stall_ms_per_min"]);
 }
 
 #[test]
@@ -166,5 +169,62 @@ fn sharp_and_quality_are_waived_while_the_links_exceed_the_egress() {
     world.run.crowd = vec![Crowd { links: Rate::mbps(8000.0), bases: Rate::ZERO }; 400];
     world.expect(&[], &["focus_sharp", "viewport_above_base", "rate_displayed"]);
     world.run.crowd.iter_mut().for_each(|crowd| crowd.links += Rate(1));
+    let report = world.expect(&[], &[]);
+    assert_eq!(report.guards.waived(), ["sharp", "fair", "quality"]);
+    assert!(report.summary().contains("  waived\n"), "{}", report.summary());
+    world.run.scenario.cluster.floor = Floor::Low;
+    world.expect(&[], &["viewport_above_base"]);
+}
+
+#[test]
+fn with_the_low_floor_each_base_counts_with_ten_low_tiles() {
+    for (floor, mbps) in [("base", 1.0), ("low", 4.0)] {
+        let text = format!("{SCENARIO}[cluster]\nfloor = '{floor}'");
+        let cast = Cast::new(Scenario::parse(&text).unwrap(), None).unwrap();
+        let (mut run, mut log) = (Run::new(&cast, "test"), ViewerLog::new(&cast, 0));
+        log.note(ms(0), Note::Admitted);
+        run.count_in(&cast, &[log]);
+        assert_eq!(run.crowd[0].bases, Rate::mbps(mbps));
+    }
+}
+
+#[test]
+fn a_thin_uplink_caps_what_is_owed() {
+    // All tracks take 92.98 Mbit/s; the base and the two lower levels are 70% of 47.1.
+    for (mbps, level, failed) in [
+        (93.0, Level::Middle, &["focus_sharp", "rate_displayed"][..]),
+        (92.0, Level::Middle, &[]),
+        (48.0, Level::Low, &["focus_sharp"]),
+        (47.0, Level::Low, &[]),
+    ] {
+        let mut world = World::with(&format!("camera.uplink.mbps = {mbps}"));
+        world.show(0..END_MS, 0..32, Some(level));
+        world.expect(&[], failed);
+    }
+}
+
+#[test]
+fn an_outage_of_the_uplink_caps_nothing() {
+    let mut world = World::new();
+    world.run.cameras[0].uplink.extend([(ms(10_000), Rate::ZERO), (ms(14_000), Rate::mbps(150.0))]);
+    world.show(10_000..14_000, 0..32, Some(Level::Middle));
+    world.expect(&[], &["focus_sharp"]);
+}
+
+#[test]
+fn a_better_tile_that_arrived_and_was_hidden_fails_sacrifice() {
+    let mut world = World::new();
+    world.show(10_000..10_480, 0..32, Some(Level::Middle));
     world.expect(&[], &[]);
+    let hidden = Track::of(Tile(0), Level::Top);
+    for unit in world.viewer.received.iter_mut().filter(|unit| unit.track == hidden) {
+        unit.at -= TimeDelta::ms(1);
+    }
+    world.expect(&[], &["frames_favouring_focus"]);
+}
+
+#[test]
+fn more_tracks_than_decoders_fail_their_guard() {
+    World::with("audience = [{ decoders = 33 }]").expect(&[], &[]);
+    World::with("audience = [{ decoders = 32 }]").expect(&[], &["most_tracks"]);
 }

@@ -3,6 +3,7 @@
 //! Each test starts from a [`World`] in which nothing is wrong, spoils one thing, and expects the
 //! judge to find that thing and no other.
 
+mod eye;
 mod guards;
 mod promises;
 mod stored;
@@ -70,6 +71,7 @@ impl World {
         let cast = Cast::new(Scenario::parse(&format!("{SCENARIO}{more}")).unwrap(), None).unwrap();
         let viewer = ViewerHistory {
             leave: ms(END_MS),
+            fov_deg: cast.fov_deg(0),
             rtt: TimeDelta::ms(20),
             gaze: vec![[0, 0]; END_MS as usize / 5 + 1],
             link: vec![(ms(0), Rate::mbps(25.0))],
@@ -104,7 +106,8 @@ impl World {
         self.viewer.shown.push(Shown { at, take: TAKE, frame, units });
     }
 
-    /// In the frames displayed within a period, these tiles show a level, or the base.
+    /// In the frames displayed within a period, these tiles show a level, or the base: their higher
+    /// levels come just too late.
     fn show(
         &mut self,
         period_ms: Range<i64>,
@@ -116,6 +119,15 @@ impl World {
             shown
                 .units
                 .retain(|(track, _)| track.tile().is_none_or(|(tile, _)| !tiles.contains(&tile)));
+            for (tile, above) in tiles.iter().flat_map(|&tile| Level::ALL.map(|it| (tile, it))) {
+                let unit = (shown.frame, Track::of(tile, above));
+                let first = self.viewer.received.partition_point(|it| it.frame < shown.frame);
+                let mut received = self.viewer.received[first..].iter_mut().take(97);
+                if let Some(unit) = received.find(|it| (it.frame, it.track) == unit) {
+                    let is_late = Some(above) > level;
+                    unit.at = shown.at + if is_late { TimeDelta(1) } else { TimeDelta::ms(-100) };
+                }
+            }
             shown.units.extend(
                 tiles.iter().filter_map(|&tile| Some((Track::of(tile, level?), shown.frame))),
             );

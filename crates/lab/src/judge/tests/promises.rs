@@ -26,19 +26,19 @@ fn a_freeze_counts_only_while_both_links_had_twice_the_base() {
     world.skip(5040..6000);
     world.link(5000, 1.9);
     world.link(5500, 25.0);
-    world.expect(&[], &["time_frozen"]);
+    world.expect(&[], &["time_frozen", "stall_ms_per_min"]);
     world.link(5480, 2.0);
     world.link(6000, 25.0);
-    world.expect(&[("freeze", 1)], &["time_frozen"]);
+    world.expect(&[("freeze", 1)], &["time_frozen", "stall_ms_per_min"]);
     world.run.cameras[0].uplink.extend([(ms(4900), Rate::ZERO), (ms(5300), Rate::mbps(150.0))]);
-    world.expect(&[], &["time_frozen"]);
+    world.expect(&[], &["time_frozen", "stall_ms_per_min"]);
 }
 
 #[test]
 fn a_picture_that_stops_for_good_or_never_starts_is_a_freeze() {
     let mut world = World::new();
     world.skip(39_400..END_MS);
-    world.expect(&[("freeze", 1)], &["time_frozen"]);
+    world.expect(&[("freeze", 1)], &["time_frozen", "stall_ms_per_min"]);
     world.skip(0..END_MS);
     world.expect(&[("freeze", 1)], &["p99_less_3_rtt_ms"]);
 }

@@ -66,7 +66,9 @@ fn the_report_has_the_documented_keys_and_a_page_with_its_plots() {
     let keys = "void viewers/refused turns/storm/within_150ms turns/owed_levels/2 \
         cohorts/0/turns/all/p99_ms small_calls/turns/large/count large_calls/turns/all/p50_ms \
         guards/saving/ok guards/age/value violations/saved_lost longest_freeze_ms \
-        gaze/updates_per_s gaze/lag_p99_ms camera/keyframe_requests cost/gbit_per_core";
+        gaze/updates_per_s gaze/lag_p99_ms camera/keyframe_requests cost/gbit_per_core \
+        eye/bare cohorts/0/eye/stall_ms_per_min cohorts/0/links/least_share links/congestion_loss \
+        guards/stall/waived";
     for key in keys.split(' ') {
         assert!(json.pointer(&format!("/{key}")).is_some_and(|value| !value.is_null()), "{key}");
     }

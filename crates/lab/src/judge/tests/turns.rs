@@ -164,6 +164,7 @@ fn each_cause_of_lateness_is_told_from_the_others() {
         }),
         (Cause::Loss, |world| {
             strain(world, 0, 1);
+            world.viewer.received = World::new().viewer.received;
             world.viewer.received.retain(|unit| unit.track == Track::BASE || unit.frame != 120);
         }),
     ];

@@ -1,0 +1,141 @@
+//! One direction of a link: delay, jitter, loss, reordering and batching.
+
+use std::collections::VecDeque;
+
+use fastrand::Rng;
+use panorelay_proto::quantity::{Time, TimeDelta};
+
+use super::{Bottleneck, HEADER_BYTES, Link, MTU_BYTES, rtt_at};
+
+/// A reordered packet is held so much longer.
+const REORDER_DELAY: TimeDelta = TimeDelta::ms(10);
+
+/// Why a packet never arrives.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Dropped {
+    /// It found the buffer full or no token, or was larger than [`MTU_BYTES`].
+    Overflow,
+    /// It took its turn on the link and was lost on the way.
+    Loss,
+}
+
+/// One direction of a link.
+#[derive(Clone, Debug)]
+pub struct LinkDirection {
+    bottleneck: Option<Bottleneck>,
+    rtt: TimeDelta,
+    reroutes: Box<[(Time, TimeDelta)]>,
+    jitter: TimeDelta,
+    reorder: f64,
+    batch: TimeDelta,
+    /// The chance of losing a packet after one that came through, and after one that was lost.
+    loss_after: [f64; 2],
+    losing: bool,
+    /// When the last packet arrives, reordering and batching aside.
+    last_arrival: Time,
+    rng: Rng,
+}
+
+impl LinkDirection {
+    pub(super) fn new(link: &Link, bottleneck: Option<Bottleneck>, seed: u64) -> Self {
+        // Gilbert's model: two states, losing all and losing none, with the asked mean run and share.
+        let recovers = (1.0 / link.loss_burst).min((1.0 - link.loss) / link.loss);
+        let begins = if link.loss < 1.0 { recovers * link.loss / (1.0 - link.loss) } else { 1.0 };
+        Self {
+            bottleneck,
+            rtt: link.rtt,
+            reroutes: link.reroutes.as_slice().into(),
+            jitter: link.jitter,
+            reorder: link.reorder,
+            batch: link.batch,
+            loss_after: [begins, 1.0 - recovers],
+            losing: false,
+            last_arrival: Time(0),
+            rng: Rng::with_seed(seed),
+        }
+    }
+
+    /// When a UDP payload sent `now` arrives. `now` never goes back.
+    pub fn send(&mut self, now: Time, payload_bytes: usize) -> Result<Time, Dropped> {
+        let leaves = self.admit(now, payload_bytes)?;
+        self.carry(leaves)
+    }
+
+    /// The first half of [`Self::send`]: when the payload leaves this link's own bottleneck.
+    pub fn admit(&mut self, now: Time, payload_bytes: usize) -> Result<Time, Dropped> {
+        match &mut self.bottleneck {
+            Some(bottleneck) => bottleneck.admit(now, payload_bytes),
+            None if payload_bytes + HEADER_BYTES > MTU_BYTES => Err(Dropped::Overflow),
+            None => Ok(now),
+        }
+    }
+
+    /// The second half of [`Self::send`]: when a packet arrives that left a bottleneck then.
+    pub fn carry(&mut self, leaves: Time) -> Result<Time, Dropped> {
+        self.losing = self.rng.f64() < self.loss_after[usize::from(self.losing)];
+        if self.losing {
+            return Err(Dropped::Loss);
+        }
+        let delay = TimeDelta(rtt_at(self.rtt, &self.reroutes, leaves).0 / 2);
+        self.last_arrival = self.last_arrival.max(leaves + delay + self.jitter * self.rng.f64());
+        let mut arrives = self.last_arrival;
+        if self.reorder > 0.0 && self.rng.f64() < self.reorder {
+            arrives += REORDER_DELAY;
+        }
+        if self.batch > TimeDelta::ZERO {
+            arrives += TimeDelta((-arrives.0).rem_euclid(self.batch.0));
+        }
+        Ok(arrives)
+    }
+
+    /// How long a packet sent `now` would wait in the queue.
+    pub fn wait(&self, now: Time) -> TimeDelta {
+        self.bottleneck.as_ref().map_or(TimeDelta::ZERO, |bottleneck| bottleneck.wait(now))
+    }
+}
+
+/// One direction of a link with the packets that are on it, which its buffer and delay bound.
+#[derive(Debug)]
+pub struct Shaper<P> {
+    /// What decides each packet's fate.
+    pub link: LinkDirection,
+    /// In order of arrival.
+    flying: VecDeque<(Time, P)>,
+}
+
+impl<P> Shaper<P> {
+    /// An empty one.
+    pub fn new(link: LinkDirection) -> Self {
+        Self { link, flying: VecDeque::new() }
+    }
+
+    /// Takes in a UDP payload of so many bytes, and says when it will arrive.
+    pub fn push(&mut self, now: Time, payload_bytes: usize, packet: P) -> Result<Time, Dropped> {
+        let leaves = self.link.admit(now, payload_bytes)?;
+        self.carry(leaves, packet)
+    }
+
+    /// Takes in a packet that leaves a bottleneck at a moment, and says when it will arrive.
+    pub fn carry(&mut self, leaves: Time, packet: P) -> Result<Time, Dropped> {
+        let arrives = self.link.carry(leaves)?;
+        let passed = self.flying.iter().rev().take_while(|(other, _)| *other > arrives).count();
+        self.flying.insert(self.flying.len() - passed, (arrives, packet));
+        Ok(arrives)
+    }
+
+    /// The packets that will have arrived by a moment.
+    pub fn due_by(&self, at: Time) -> impl Iterator<Item = &P> {
+        self.flying.iter().take_while(move |(arrives, _)| *arrives <= at).map(|(_, packet)| packet)
+    }
+
+    /// The next packet that has arrived by `now`, with the moment it did.
+    pub fn pop(&mut self, now: Time) -> Option<(Time, P)> {
+        self.flying.pop_front_if(|(arrives, _)| *arrives <= now)
+    }
+
+    /// When the next packet arrives.
+    pub fn deadline(&self) -> Time {
+        self.flying.front().map_or(Time::NEVER, |(arrives, _)| *arrives)
+    }
+}
