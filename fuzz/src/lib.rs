@@ -14,7 +14,7 @@ pub use world::{Hostile, member, play, shard};
 pub fn take() -> Take {
     Take {
         id: TakeId(1),
-        layout: Layout { projection: Projection::Erp, columns: 2, rows: 1 },
+        layout: Layout::grid(Projection::Erp, 2, 1),
         fps: 10.0,
         base_rate: Rate::mbps(0.1),
         level_rates: [0.2, 0.4, 0.8].map(Rate::mbps),

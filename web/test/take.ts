@@ -7,14 +7,6 @@ export const TAKE: Take = {
   fps: 30,
   base_rate: 1e6,
   level_rates: [9.6e6, 22.4e6, 60e6],
-  pictures: {
-    codec: "avc1.42c01f",
-    base_px: [960, 480],
-    tile_px: [
-      [240, 240],
-      [360, 360],
-      [480, 480],
-    ],
-  },
+  pictures: { codec: "avc1.42c01f", width: 3840 },
   sound: true,
 };

@@ -271,11 +271,13 @@ fn weights(tiles: usize, rng: &mut Rng) -> Vec<f64> {
 /// Even spacing keeps the uplink smooth. Keeping neighbours far apart, by the two-dimensional
 /// golden ratio, does the same for the few tiles that one viewer gets.
 fn stagger(layout: Layout) -> Vec<f64> {
-    let (tiles, columns) = (layout.tile_count(), usize::from(layout.columns));
-    let key = |tile: usize| {
-        ((tile % columns) as f64 * 0.754_877_666 + (tile / columns) as f64 * 0.569_840_291).fract()
-    };
-    let rank = |tile: usize| (0..tiles).filter(|&other| key(other) < key(tile)).count();
+    let tiles = layout.tile_count();
+    let mut keys = Vec::with_capacity(tiles);
+    for (down, row) in layout.rows().enumerate() {
+        let key = |across| (across as f64 * 0.754_877_666 + down as f64 * 0.569_840_291).fract();
+        keys.extend((0..row.tiles.len()).map(key));
+    }
+    let rank = |tile: usize| keys.iter().filter(|&&other| other < keys[tile]).count();
     (0..tiles).map(|tile| rank(tile) as f64 / tiles as f64).collect()
 }
 
@@ -297,7 +299,7 @@ mod tests {
         Structure { layers: true, whole_keyframes: false, spacings: [Some(NOMINAL_SPACING); 4] };
 
     const WALK: Footage = Footage {
-        layout: Layout { projection: Projection::Erp, columns: 8, rows: 4 },
+        layout: Layout::grid(Projection::Erp, 8, 4),
         fps: 30.0,
         top_rate: Rate::mbps(60.0),
         motion: Motion::Walk,

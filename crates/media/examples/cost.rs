@@ -24,13 +24,13 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         _ => Box::new(Input::open(name, &[], None, Duration::from_secs(30))?),
     };
     let (columns, rows) = grid.split_once('x').ok_or("a grid is like 8x4")?;
-    let layout =
-        Layout { projection: Projection::Erp, columns: columns.parse()?, rows: rows.parse()? };
+    let layout = Layout::grid(Projection::Erp, columns.parse()?, rows.parse()?);
     let (top_rate, frames) = (Some(Rate::mbps(mbps.parse()?)), frames.parse::<u32>()?);
     let format = Format { layout, width: width.parse()?, fps: source.fps(), top_rate };
     let mut encoder = Encoder::new(TakeId(1), &format, &mut *source, false)?;
     let mut decoders = layout.tiles().map(|_| Decoder::new()).collect::<Result<Vec<_>, _>>()?;
-    let mut originals = vec![Picture::new(format.tile()); layout.tile_count()];
+    let mut originals =
+        layout.tiles().map(|tile| Picture::new(format.tile(tile))).collect::<Vec<_>>();
     let (mut headers, mut noise) = (Vec::new(), Vec::new());
     let [mut cpu, mut wall, mut painting] = [Duration::ZERO; 3];
     for frame in 0..frames {

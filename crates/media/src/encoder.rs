@@ -53,14 +53,17 @@ impl Encoder {
         let tiles = format.layout.tiles().collect::<Vec<_>>().into_par_iter().map(|tile| {
             let phase = (tile.index() + 1) as f64 * GOLDEN_RATIO;
             let [low, middle, top] = Level::ALL.map(|level| {
-                let size = format.tile_at(Some(level));
+                let size = format.tile_at(tile, level);
                 lane(Track::of(tile, level), size, take.tile_rate(level), phase)
             });
-            Ok(([low?, middle?, top?], Picture::new(format.tile_at(None))))
+            Ok((
+                [low?, middle?, top?],
+                Picture::new(format.base().cell(format.layout.rect(tile)).1),
+            ))
         });
         Ok(Self {
             tiles: tiles.collect::<Result<_, Error>>()?,
-            base: lane(Track::BASE, format.whole(None), take.base_rate, 0.0)?,
+            base: lane(Track::BASE, format.base(), take.base_rate, 0.0)?,
             sound: take.sound.then(sound::Encoder::new),
             spacing: KeyframeIntervals::new(&take, [None; 4]),
             take,
@@ -131,7 +134,9 @@ impl Encoder {
             }
         });
         for (tile, (_, cell)) in self.tiles.iter().enumerate() {
-            self.base.picture.paste(cell, tile);
+            let (corner, _) =
+                self.base.picture.size().cell(self.take.layout.rect(Tile(tile as u8)));
+            self.base.picture.paste(cell, corner);
         }
     }
 }

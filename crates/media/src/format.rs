@@ -1,7 +1,7 @@
 //! The sizes and rates of a take's tracks, from the width of the sphere.
 
 use panorelay_proto::quantity::Rate;
-use panorelay_proto::sphere::{Layout, Projection};
+use panorelay_proto::sphere::{Layout, Projection, Tile};
 use panorelay_proto::take::{Pictures, Take};
 use panorelay_proto::unit::{Level, TakeId};
 
@@ -38,30 +38,29 @@ pub struct Format {
 }
 
 impl Format {
-    /// One tile at the top level.
-    pub fn tile(&self) -> Size {
+    /// The whole picture at the source's resolution.
+    pub fn size(&self) -> Size {
         let width = match self.layout.projection {
             Projection::Erp => self.width,
             Projection::Eac => self.width * 3 / 4,
         };
-        let side = |whole: usize, cells: u16| whole / usize::from(cells) / 2 * 2;
-        Size {
-            width: side(width, self.layout.columns),
-            height: side(self.width / 2, self.layout.rows),
-        }
+        Size { width, height: self.width / 2 }
     }
 
-    /// One tile at a level, or its cell of the base.
-    pub(crate) fn tile_at(&self, level: Option<Level>) -> Size {
-        let scale = level.map_or(BASE_SCALE, |level| LEVEL_SCALES[level.index()]);
-        let side = |top: usize| (top as f64 * scale / 2.0).round() as usize * 2;
-        Size { width: side(self.tile().width), height: side(self.tile().height) }
+    /// One tile at the source's resolution.
+    pub fn tile(&self, tile: Tile) -> Size {
+        let [left, top, right, bottom] = self.layout.rect(tile);
+        self.size().scaled([right - left, bottom - top])
     }
 
-    /// All tiles at a level together, or the base.
-    pub fn whole(&self, level: Option<Level>) -> Size {
-        let (tile, Layout { columns, rows, .. }) = (self.tile_at(level), self.layout);
-        Size { width: tile.width * usize::from(columns), height: tile.height * usize::from(rows) }
+    /// One tile at a level.
+    pub(crate) fn tile_at(&self, tile: Tile, level: Level) -> Size {
+        self.tile(tile).scaled([LEVEL_SCALES[level.index()]; 2])
+    }
+
+    /// The base.
+    pub(crate) fn base(&self) -> Size {
+        mosaic_size(self.layout, self.size().scaled([BASE_SCALE; 2]))
     }
 
     /// The same at a smaller width, with a rate to suit.
@@ -72,29 +71,24 @@ impl Format {
 
     /// Whether every track has a size that can be encoded.
     pub fn check(&self) -> Result<(), Error> {
-        let (tile, base) = (self.tile(), self.whole(None));
         let fits =
             |size: Size| size.width <= MAX_PICTURE.width && size.height <= MAX_PICTURE.height;
-        if tile.width.min(tile.height) < MIN_TILE_SIDE || base.width.min(base.height) < 16 {
-            Err(Error::TileSize(tile, "small"))
-        } else if !fits(tile) || !fits(base) {
-            Err(Error::TileSize(tile, "large"))
-        } else {
-            Ok(())
+        for tile in self.layout.tiles().map(|tile| self.tile(tile)) {
+            if tile.width.min(tile.height) < MIN_TILE_SIDE || self.base().height < 16 {
+                return Err(Error::TileSize(tile, "small"));
+            } else if !fits(tile) || !fits(self.base()) {
+                return Err(Error::TileSize(tile, "large"));
+            }
         }
+        Ok(())
     }
 
     /// What a camera with this format declares.
     pub fn take(&self, id: TakeId, sound: bool) -> Take {
-        let pixel_rate = self.whole(Some(Level::Top)).area() as f64 * self.fps;
+        let pixel_rate = self.size().area() as f64 * self.fps;
         let usual = RATE_AT_8K * (pixel_rate / (7680.0 * 3840.0 * 30.0)).powf(RATE_EXPONENT);
         let top_rate = self.top_rate.unwrap_or(usual);
-        let px = |size: Size| [size.width as u16, size.height as u16];
-        let pictures = Pictures {
-            codec: CODEC.into(),
-            base_px: px(self.whole(None)),
-            tile_px: Level::ALL.map(|level| px(self.tile_at(Some(level)))),
-        };
+        let pictures = Pictures { codec: CODEC.into(), width: self.width as u16 };
         Take {
             id,
             layout: self.layout,
@@ -107,13 +101,16 @@ impl Format {
     }
 }
 
-/// Where a point of a tile lies in the whole picture. Both run from 0 to 1, across and down.
-pub(crate) fn place_in_whole(layout: Layout, tile: usize, [across, down]: [f64; 2]) -> [f64; 2] {
-    let columns = usize::from(layout.columns);
-    [
-        ((tile % columns) as f64 + across) / columns as f64,
-        ((tile / columns) as f64 + down) / f64::from(layout.rows),
-    ]
+/// The least size from `size` up at which the tiles' edges fall on even pixels, so that pictures of
+/// the tiles join without being moved. If none is near, `size` itself.
+pub(crate) fn mosaic_size(layout: Layout, size: Size) -> Size {
+    let rects: Vec<_> = layout.tiles().map(|tile| layout.rect(tile)).collect();
+    let side = |least: usize, axis: usize| {
+        let is_even = |at: f64| (at / 2.0 - (at / 2.0).round()).abs() < 1e-6;
+        let suits = |&side: &usize| rects.iter().all(|rect| is_even(rect[axis + 2] * side as f64));
+        (least..least + least / 2).find(suits).unwrap_or(least)
+    };
+    Size { width: side(size.width, 0), height: side(size.height, 1) }
 }
 
 /// The direction that each pixel of a tile shows, row by row.
@@ -122,10 +119,19 @@ pub(crate) fn directions(
     tile: usize,
     size: Size,
 ) -> impl Iterator<Item = glam::Vec3> {
+    directions_in(layout.projection, layout.rect(Tile(tile as u8)), size)
+}
+
+/// The direction that each pixel shows, row by row, of a rectangle of a picture.
+pub(crate) fn directions_in(
+    projection: Projection,
+    [left, top, right, bottom]: [f64; 4],
+    size: Size,
+) -> impl Iterator<Item = glam::Vec3> {
     (0..size.area()).map(move |pixel| {
         let centre = |at: usize, of: usize| (at as f64 + 0.5) / of as f64;
-        let within =
-            [centre(pixel % size.width, size.width), centre(pixel / size.width, size.height)];
-        layout.projection.direction(place_in_whole(layout, tile, within).map(|at| at as f32))
+        let across = left + (right - left) * centre(pixel % size.width, size.width);
+        let down = top + (bottom - top) * centre(pixel / size.width, size.height);
+        projection.direction([across as f32, down as f32])
     })
 }

@@ -24,6 +24,20 @@ impl Size {
         self.width * self.height
     }
 
+    /// So much of it across and down, to the nearest even pixel.
+    pub(crate) fn scaled(self, [across, down]: [f64; 2]) -> Self {
+        let side = |side: usize, scale: f64| (side as f64 * scale / 2.0).round() as usize * 2;
+        Self { width: side(self.width, across), height: side(self.height, down) }
+    }
+
+    /// The top left corner and the size, in even pixels, of a rectangle whose left, top, right and
+    /// bottom edge are given from 0 to 1.
+    pub(crate) fn cell(self, [left, top, right, bottom]: [f64; 4]) -> ([usize; 2], Self) {
+        let (start, end) = (self.scaled([left, top]), self.scaled([right, bottom]));
+        let size = Self { width: end.width - start.width, height: end.height - start.height };
+        ([start.width, start.height], size)
+    }
+
     /// The size of one plane of a picture: colour has half the resolution of brightness.
     pub(crate) fn of_plane(self, plane: usize) -> Self {
         let step = if plane == 0 { 1 } else { 2 };
@@ -90,13 +104,14 @@ impl Picture {
         [y, u, v]
     }
 
-    /// Copies `part` into one cell of a grid of such parts, numbered row by row.
-    pub fn paste(&mut self, part: &Picture, cell: usize) {
-        let (size, columns) = (self.size, self.size.width / part.size.width);
+    /// Copies `part` into this picture, with its top left corner at an even pixel.
+    pub fn paste(&mut self, part: &Picture, [left, top]: [usize; 2]) {
+        let size = self.size;
         for (plane, (to, from)) in self.planes_mut().into_iter().zip(part.planes()).enumerate() {
             let (stride, part) = (size.of_plane(plane).width, part.size.of_plane(plane));
-            let corner = cell / columns * part.height * stride + cell % columns * part.width;
-            for (to, from) in to[corner..].chunks_mut(stride).zip(from.chunks(part.width)) {
+            let corner = Size { width: left, height: top }.of_plane(plane);
+            let rows = to[corner.height * stride + corner.width..].chunks_mut(stride);
+            for (to, from) in rows.zip(from.chunks(part.width)) {
                 to[..part.width].copy_from_slice(from);
             }
         }
@@ -108,7 +123,7 @@ impl Picture {
     }
 
     /// Fills this picture with a rectangle of another, given in fractions of that one's size.
-    pub(crate) fn cut_from(&mut self, from: &Picture, corner: [f64; 2], end: [f64; 2]) {
+    pub fn cut_from(&mut self, from: &Picture, corner: [f64; 2], end: [f64; 2]) {
         let (size, mut resizer) = (self.size, Resizer::new());
         for (plane, (to, bytes)) in self.planes_mut().into_iter().zip(from.planes()).enumerate() {
             let (source, target) = (from.size.of_plane(plane), size.of_plane(plane));

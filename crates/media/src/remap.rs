@@ -1,9 +1,9 @@
 //! Turning a picture in one projection into part of a picture in another.
 
 use glam::Vec3;
-use panorelay_proto::sphere::{Layout, Projection};
+use panorelay_proto::sphere::{Layout, Projection, Tile};
 
-use crate::format::directions;
+use crate::format::directions_in;
 use crate::picture::mix;
 use crate::{Picture, Size};
 
@@ -16,10 +16,15 @@ pub(crate) struct Remap {
 impl Remap {
     /// From a whole picture of the size and projection `from`, to a `size`d tile of `layout`.
     pub fn new(from: (Projection, Size), layout: Layout, tile: usize, size: Size) -> Self {
+        Self::of_rect(from, layout.projection, layout.rect(Tile(tile as u8)), size)
+    }
+
+    /// The same for any rectangle of a picture in the projection `to`.
+    pub fn of_rect(from: (Projection, Size), to: Projection, rect: [f64; 4], size: Size) -> Self {
         let places = [0, 1].map(|plane| {
             let whole = from.1.of_plane(plane);
             let place = |direction| place(from.0, whole, direction);
-            directions(layout, tile, size.of_plane(plane)).map(place).collect()
+            directions_in(to, rect, size.of_plane(plane)).map(place).collect()
         });
         Self { places }
     }

@@ -110,7 +110,7 @@ mod tests {
 
     use super::*;
 
-    const LAYOUT: Layout = Layout { projection: Projection::Erp, columns: 8, rows: 4 };
+    const LAYOUT: Layout = Layout::grid(Projection::Erp, 8, 4);
     const WANTED: Format = Format { layout: LAYOUT, width: 3840, fps: 30.0, top_rate: None };
 
     /// Runs frames on a machine that needs `ms_at_4k` for one of 4K. Returns each new width.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::{Frame, Level, TakeId, Unit};
+use panorelay_proto::unit::{Frame, TakeId, Unit};
 
 use crate::sizer::Sizer;
 use crate::{Advance, Encoder, Error, Format, Source};
@@ -92,7 +92,7 @@ pub enum Notice {
 
 impl fmt::Display for Notice {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let size = |format: &Format| format.whole(Some(Level::Top));
+        let size = |format: &Format| format.size();
         match self {
             Self::Capacity { load, format } => write!(
                 out,

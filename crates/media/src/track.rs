@@ -95,9 +95,9 @@ mod tests {
     /// Each frame's size and PSNR over a chain of a still picture, its keyframe cut by a factor
     /// and sharpened in about so many steps.
     fn chain(cut: usize, steps: usize) -> Vec<(usize, f64)> {
-        let layout = Layout { projection: Projection::Erp, columns: 1, rows: 1 };
+        let layout = Layout::grid(Projection::Erp, 1, 1);
         let format = Format { layout, width: 320, fps: 30.0, top_rate: None };
-        let (mut scene, mut picture) = (Scene::new(format.fps), Picture::new(format.tile()));
+        let (mut scene, mut picture) = (Scene::new(format.fps), Picture::new(format.tile(Tile(0))));
         scene.prepare(&format);
         scene.paint(Tile(0), &mut picture);
         let rate = Rate::mbps(0.05);

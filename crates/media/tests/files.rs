@@ -11,8 +11,8 @@ use panorelay_proto::take::Take;
 use panorelay_proto::unit::{TakeId, Unit};
 
 const SIZE: Size = Size { width: 768, height: 384 };
-const ERP: Layout = Layout { projection: Projection::Erp, columns: 4, rows: 2 };
-const CUBE: Layout = Layout { projection: Projection::Eac, columns: 6, rows: 4 };
+const ERP: Layout = Layout::grid(Projection::Erp, 4, 2);
+const CUBE: Layout = Layout::grid(Projection::Eac, 6, 4);
 
 fn ffmpeg(before: &str, file: &Path, after: &str) -> Vec<u8> {
     let mut command = Command::new("ffmpeg");
@@ -89,7 +89,9 @@ fn tones(file: &Path) -> Vec<usize> {
 
 #[test]
 fn an_export_shows_every_frame_of_the_input_with_its_sound_in_step() {
-    for (layout, fps, count) in [(ERP, "30000/1001", 60), (CUBE, "25", 50), (ERP, "60", 120)] {
+    for (layout, fps, count) in
+        [(ERP, "30000/1001", 60), (CUBE, "25", 50), (Layout::DEFAULT, "60", 120)]
+    {
         let dir = tempfile::tempdir().unwrap();
         let (input, mp4) = (footage(dir.path(), fps), dir.path().join("out.mp4"));
         let exported = export(&mp4, &[encode(&input, layout, SIZE.width)]);

@@ -46,7 +46,7 @@ impl Source for Laborious {
 
 #[test]
 fn a_machine_that_is_too_slow_says_so_and_goes_on_in_a_smaller_take() {
-    let layout = Layout { projection: Projection::Erp, columns: 2, rows: 1 };
+    let layout = Layout::grid(Projection::Erp, 2, 1);
     let format = Format { layout, width: 960, fps: 30.0, top_rate: None };
     let clock = || Time(START.elapsed().as_micros() as i64 + LABOUR_US.load(Ordering::Relaxed));
     let mut studio = Studio::new(Box::new(Laborious), format, TakeId(7), clock);
@@ -54,13 +54,13 @@ fn a_machine_that_is_too_slow_says_so_and_goes_on_in_a_smaller_take() {
     for step in 0..60 {
         studio.postpone_resizing(step < 20);
         match studio.step(32).unwrap() {
-            Step::Take(take) => takes.push((take.id.0, take.pictures.unwrap().tile_px[2])),
+            Step::Take(take) => takes.push((take.id.0, take.pictures.unwrap().width)),
             Step::Notice(notice) => notices.push(notice),
             Step::Frame(units) => frames.push(units[0].header),
             Step::End => unreachable!(),
         }
     }
-    assert_eq!(takes, [(7, [480, 480]), (8, [96, 96])]);
+    assert_eq!(takes, [(7, 960), (8, 192)]);
     assert!(matches!(notices[..], [Notice::Capacity { load: 4.0.., .. }, Notice::Resized { .. }]));
     assert!(notices[1].to_string().contains("960x480: lowering to 192x96"));
     assert!(frames.iter().filter(|header| header.take == TakeId(7)).count() > 20);

@@ -15,7 +15,7 @@ use crate::wire::{Datagram, Message};
 pub fn take() -> Take {
     Take {
         id: TakeId(1),
-        layout: Layout { projection: Projection::Erp, columns: 8, rows: 4 },
+        layout: Layout::grid(Projection::Erp, 8, 4),
         fps: 25.0,
         base_rate: Rate::mbps(1.0),
         level_rates: [9.6, 22.4, 60.0].map(Rate::mbps),

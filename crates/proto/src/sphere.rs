@@ -7,6 +7,10 @@ use std::f32::consts::{FRAC_PI_2, FRAC_PI_4, PI, TAU};
 pub use glam::Vec3;
 use serde::{Deserialize, Serialize};
 
+pub use crate::layout::Layout;
+pub use crate::layout::PolarRows;
+pub use crate::layout::Row;
+
 /// Where a head points, in degrees.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Gaze {
@@ -95,7 +99,7 @@ impl Projection {
     }
 }
 
-/// One cell of the grid, numbered row by row from the top left.
+/// One rectangle of a [`Layout`], numbered row by row from the top left.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Tile(pub u8);
 
@@ -103,44 +107,6 @@ impl Tile {
     /// For tables with an entry for each tile.
     pub fn index(self) -> usize {
         self.0.into()
-    }
-}
-
-/// A projection cut into equal rectangles.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Layout {
-    /// How the sphere is flattened.
-    pub projection: Projection,
-    /// Tiles across.
-    pub columns: u16,
-    /// Tiles down.
-    pub rows: u16,
-}
-
-impl Layout {
-    /// The most tiles a layout may have.
-    pub const MAX_TILES: usize = 256;
-
-    /// Whether it has from 1 to [`Self::MAX_TILES`] tiles.
-    pub fn is_valid(self) -> bool {
-        (1..=Self::MAX_TILES).contains(&self.tile_count())
-    }
-
-    /// How many tiles it has.
-    pub fn tile_count(self) -> usize {
-        usize::from(self.columns) * usize::from(self.rows)
-    }
-
-    /// Every tile, in order.
-    pub fn tiles(self) -> impl Iterator<Item = Tile> {
-        (0..self.tile_count()).map(|index| Tile(index as u8))
-    }
-
-    /// The tile that shows a direction.
-    pub fn tile_at(self, direction: Vec3) -> Tile {
-        let [across, down] = self.projection.place(direction);
-        let cell = |at: f32, cells: u16| ((at * f32::from(cells)) as u16).min(cells - 1);
-        Tile((cell(down, self.rows) * self.columns + cell(across, self.columns)) as u8)
     }
 }
 
@@ -163,7 +129,7 @@ mod tests {
 
     #[test]
     fn the_seam_and_the_poles_fall_in_the_outer_tiles() {
-        let layout = Layout { projection: Projection::Erp, columns: 8, rows: 4 };
+        let layout = Layout::grid(Projection::Erp, 8, 4);
         let tile = |yaw, pitch| layout.tile_at(Gaze::new(yaw, pitch).direction()).0;
         assert_eq!([tile(-179.0, 1.0), tile(179.0, 1.0), tile(181.0, -1.0)], [8, 15, 16]);
         assert!(tile(0.0, 90.0) < 8 && tile(0.0, -90.0) >= 24);
@@ -171,7 +137,7 @@ mod tests {
 
     #[test]
     fn a_cube_has_its_faces_where_the_protocol_says() {
-        let layout = Layout { projection: Projection::Eac, columns: 3, rows: 2 };
+        let layout = Layout::grid(Projection::Eac, 3, 2);
         let gazes = [(-90, 0), (0, 0), (90, 0), (0, -90), (180, 0), (0, 90)];
         let faces = gazes.map(|(y, p)| layout.tile_at(Gaze::new(y as f32, p as f32).direction()).0);
         assert_eq!(faces, [0, 1, 2, 3, 4, 5]);

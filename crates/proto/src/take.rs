@@ -30,10 +30,10 @@ pub struct Take {
 pub struct Pictures {
     /// A WebCodecs codec string. Units are Annex B, with parameter sets in every keyframe.
     pub codec: String,
-    /// The base's width and height in pixels.
-    pub base_px: [u16; 2],
-    /// One tile's width and height in pixels at each level, lowest first.
-    pub tile_px: [[u16; 2]; 3],
+    /// Pixels around the horizon at the source, which no track exceeds. Each keyframe states its
+    /// own size, which may differ from the one before.
+    #[serde(default)]
+    pub width: u16,
 }
 
 impl Take {

@@ -224,7 +224,7 @@ mod tests {
     use super::*;
     use crate::sphere::Projection;
 
-    const LAYOUT: Layout = Layout { projection: Projection::Erp, columns: 8, rows: 4 };
+    const LAYOUT: Layout = Layout::grid(Projection::Erp, 8, 4);
 
     fn focus(gaze: Gaze) -> Vec<(u8, u8)> {
         let visibility = VisibilityTable::shared(LAYOUT, [90, 90]);

@@ -23,11 +23,13 @@ export interface Gaze {
 /** Equirectangular, or an equi-angular cube: left, front and right above; down, back and up below. */
 export type Projection = "erp" | "eac";
 
-/** A projection cut into equal rectangles, numbered row by row from the top left. */
+/** A projection cut into rectangles, numbered row by row from the top left. */
 export interface Layout {
   readonly projection: Projection;
   readonly columns: number;
   readonly rows: number;
+  /** One more row at the top and one at the bottom, with the grid between them. */
+  readonly poles?: { readonly columns: number; readonly height_deg: number };
 }
 
 /** The directions of a screen's or a cube face's right, up and forward. */
@@ -111,12 +113,32 @@ export function directionOf(projection: Projection, place: Place, inside: Place 
   return ray(FACES[row * 3 + column] as Axes, slope(across * 3 - column), -slope(down * 2 - row));
 }
 
+/** A tile's left, top, right and bottom edge, where the picture runs from 0 to 1. */
+export function rectOf(layout: Layout, tile: number): [number, number, number, number] {
+  const [polar, margin] = polesOf(layout);
+  const south = tileCount(layout) - polar;
+  if (tile < polar) return [tile / polar, 0, (tile + 1) / polar, margin];
+  if (tile >= south) return [(tile - south) / polar, 1 - margin, (tile - south + 1) / polar, 1];
+  const { columns, rows } = layout;
+  const [column, row] = [(tile - polar) % columns, Math.floor((tile - polar) / columns)];
+  const edge = (nth: number) => margin + ((1 - 2 * margin) * nth) / rows;
+  return [column / columns, edge(row), (column + 1) / columns, edge(row + 1)];
+}
+
 /** The tile that shows a direction. */
 export function tileAt(layout: Layout, direction: Vec3): number {
   const [across, down] = placeOf(layout.projection, direction);
-  return cell(down, layout.rows) * layout.columns + cell(across, layout.columns);
+  const [polar, margin] = polesOf(layout);
+  if (polar && down < margin) return cell(across, polar);
+  if (polar && down >= 1 - margin) return tileCount(layout) - polar + cell(across, polar);
+  const row = cell((down - margin) / (1 - 2 * margin), layout.rows);
+  return polar + row * layout.columns + cell(across, layout.columns);
 }
 
-export const tileCount = (layout: Layout) => layout.columns * layout.rows;
+export const tileCount = (layout: Layout) => layout.columns * layout.rows + 2 * polesOf(layout)[0];
+
+/** The tiles in each polar row, and its share of the picture's height. */
+const polesOf = ({ poles }: Layout) =>
+  [poles?.columns ?? 0, (poles?.height_deg ?? 0) / 180] as const;
 
 const cell = (at: number, cells: number) => clamp(Math.floor(at * cells), 0, cells - 1);

@@ -53,14 +53,11 @@ export interface Unit {
   readonly bytes: Uint8Array<ArrayBuffer>;
 }
 
-/** A width and a height in pixels. */
-export type Size = readonly [width: number, height: number];
-
 /** What a decoder needs to know, as the camera declared it. */
 export interface Pictures {
   readonly codec: string;
-  readonly base_px: Size;
-  readonly tile_px: readonly [Size, Size, Size];
+  /** Pixels around the horizon at the source. Each keyframe states its own size. */
+  readonly width: number;
 }
 
 /** The facts that stay fixed for one unbroken run of a camera. Rates are in bits a second. */

@@ -1,6 +1,6 @@
 /** One video decoder, which can be moved onto any frame of any track by its chain. */
 
-import type { Size, Unit } from "../core/unit";
+import type { Unit } from "../core/unit";
 import { type Image, imageOf } from "./image";
 
 /** A decoder that gives nothing back for this long is taken to be broken. */
@@ -25,7 +25,6 @@ interface Job {
 /** Decodes one chain at a time. After an error it starts afresh with the next. */
 export class Decoder {
   private decoder: VideoDecoder | undefined;
-  private size: Size | undefined;
   /** What it has been fed since its last keyframe. */
   private fed: Unit[] = [];
   private stamp = 0;
@@ -42,7 +41,7 @@ export class Decoder {
   }
 
   /** The image of a chain's last unit, or nothing if it could not be decoded. */
-  decode(chain: readonly Unit[], size: Size): Promise<Image | undefined> {
+  decode(chain: readonly Unit[]): Promise<Image | undefined> {
     const units = missing(chain, this.fed);
     return new Promise((resolve) => {
       const stall = setTimeout(() => this.fail(new Error("the decoder stalled")), STALL_MS);
@@ -53,7 +52,7 @@ export class Decoder {
       };
       this.job = { stamp: this.stamp + units.length, finish };
       try {
-        for (const unit of units) this.feed(unit, size);
+        for (const unit of units) this.feed(unit);
       } catch (error) {
         this.fail(error);
       }
@@ -64,21 +63,17 @@ export class Decoder {
   close(): void {
     if (this.decoder?.state !== "closed") this.decoder?.close();
     this.decoder = undefined;
-    this.size = undefined;
     this.fed = [];
     this.job?.finish(undefined);
   }
 
-  private feed(unit: Unit, size: Size): void {
+  private feed(unit: Unit): void {
     this.decoder ??= new VideoDecoder({
       output: (frame) => this.onFrame(frame),
       error: (error) => this.fail(error),
     });
-    if (size !== this.size) {
-      const [codedWidth, codedHeight] = size;
-      this.decoder.configure({ ...this.config, codedWidth, codedHeight });
-      this.size = size;
-    }
+    // Each keyframe states its own size, so one configuration serves every track.
+    if (this.decoder.state === "unconfigured") this.decoder.configure(this.config);
     const type = unit.header.parent === null ? "key" : "delta";
     if (type === "key") this.fed = [];
     this.fed.push(unit);

@@ -1,7 +1,7 @@
 /** Decodes whole pictures: the base and the tiles in sight, all of one frame. */
 
 import type { Picture } from "../core/screen";
-import { BASE, type Level, type Pictures, type Size, type Take, trackOf } from "../core/unit";
+import { BASE, type Level, type Pictures, type Take, trackOf } from "../core/unit";
 import type { Budget } from "./budget";
 import { Decoder } from "./decoder";
 import { type Image, release } from "./image";
@@ -42,7 +42,7 @@ export class Pool {
 
   constructor(
     private readonly take: Take,
-    private readonly pictures: Pictures,
+    pictures: Pictures,
     private readonly shelf: Shelf,
     private readonly budget: Budget,
   ) {
@@ -57,13 +57,13 @@ export class Pool {
    */
   async decode(picture: Picture, wanted: Iterable<number>): Promise<Decoded | undefined> {
     const [{ frame }, began, spanMs] = [picture, performance.now(), 1000 / this.take.fps];
-    const base = this.run(this.base, BASE, frame, this.pictures.base_px);
+    const base = this.run(this.base, BASE, frame);
     const chosen = this.choose(picture, wanted);
     const tiles = new Map<number, { level: Level; image: Image }>();
     const [patience, haste] = [sleep(PATIENCE_MS), sleep(spanMs)];
     let late = false;
     const waits = chosen.map(({ tile, level, track, decoder }) => {
-      const done = this.run(decoder, track, frame, this.pictures.tile_px[level]);
+      const done = this.run(decoder, track, frame);
       const kept = done.then((image) =>
         image && !late ? tiles.set(tile, { level, image }) : release(image),
       );
@@ -125,13 +125,13 @@ export class Pool {
       Object.assign(this.config, config);
   }
 
-  private async run(decoder: Decoder, track: number, frame: number, size: Size) {
+  private async run(decoder: Decoder, track: number, frame: number) {
     const chain = this.shelf.chain(track, frame);
     const keyframe = chain?.[0]?.header.frame;
     if (!chain || keyframe === undefined || decoder.busy) return undefined;
     // The base is always tried again: without it there is no picture.
     if (track !== BASE && this.spoiled.get(track) === keyframe) return undefined;
-    const image = await decoder.decode(chain, size);
+    const image = await decoder.decode(chain);
     if (!image) this.spoiled.set(track, keyframe);
     return image;
   }

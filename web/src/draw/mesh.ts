@@ -1,6 +1,6 @@
 /** The patch of sphere that a rectangle of the picture covers, as triangles. */
 
-import { directionOf, type Layout, type Projection } from "../core/sphere";
+import { directionOf, type Layout, type Projection, rectOf } from "../core/sphere";
 
 /** Cells are at most about three degrees wide, which bends no straight line visibly. */
 const CELLS = { erp: [120, 60], eac: [72, 48] } as const;
@@ -16,9 +16,9 @@ export interface Mesh {
 }
 
 /** The mesh of one tile. */
-export function tileMesh({ projection, columns, rows }: Layout, tile: number): Mesh {
-  const range = (cell: number, cells: number): Range => [cell / cells, (cell + 1) / cells];
-  return mesh(projection, range(tile % columns, columns), range(Math.floor(tile / columns), rows));
+export function tileMesh(layout: Layout, tile: number): Mesh {
+  const [left, top, right, bottom] = rectOf(layout, tile);
+  return mesh(layout.projection, [left, right], [top, bottom]);
 }
 
 function mesh(projection: Projection, across: Range, down: Range): Mesh {

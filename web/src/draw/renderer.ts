@@ -1,6 +1,6 @@
 /** Draws the latest picture as it is seen along a gaze. */
 
-import { axesOf, type Fov, type Gaze, type Layout, radians, tileCount } from "../core/sphere";
+import { axesOf, type Fov, type Gaze, type Layout, radians, rectOf, tileCount } from "../core/sphere";
 import type { Level } from "../core/unit";
 import type { Decoded } from "../decode/pool";
 import { tileMesh } from "./mesh";
@@ -40,12 +40,11 @@ export class Renderer {
     const program = (paint: Paint) => new Program(gl, paint);
     this.programs = { planes: program("planes"), frame: program("frame"), tint: program("tint") };
     this.base = new Textures(gl);
-    const { columns, rows } = layout;
-    this.tiles = Array.from({ length: tileCount(layout) }, (_, tile) => ({
-      patch: new Patch(gl, tileMesh(layout, tile)),
-      textures: new Textures(gl),
-      cell: [(tile % columns) / columns, Math.floor(tile / columns) / rows, 1 / columns, 1 / rows],
-    }));
+    this.tiles = Array.from({ length: tileCount(layout) }, (_, tile) => {
+      const [left, top, right, bottom] = rectOf(layout, tile);
+      const cell: Crop = [left, top, right - left, bottom - top];
+      return { patch: new Patch(gl, tileMesh(layout, tile)), textures: new Textures(gl), cell };
+    });
   }
 
   /** Replaces the whole picture at once. A tile that it lacks is not drawn from an older one. */

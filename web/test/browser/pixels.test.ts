@@ -75,7 +75,7 @@ async function judge(page: Page) {
 }
 
 test.each([
-  ["erp", "8x4"],
+  ["erp", "6,12,6"],
   ["eac", "6x4"],
 ])("on %s %s each turn becomes sharp, and no screen mixes two frames", async (projection, grid) => {
   const cluster = await startCall("--projection", projection, "--grid", grid);

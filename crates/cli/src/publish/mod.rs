@@ -37,9 +37,10 @@ pub struct Args {
     /// How the sphere is flattened: erp (equirectangular) or eac (a cube's faces, 3 by 2)
     #[arg(long, default_value = "erp", value_parser = options::word::<Projection>)]
     projection: Projection,
-    /// Tiles across and down
-    #[arg(long, default_value = "8x4", value_parser = options::pair::<u16>)]
-    grid: [u16; 2],
+    /// The tiles: so many across and down, as in 8x4, or so many in each row, as in 3,8,3:37 where
+    /// the polar rows are 37 degrees high [default: 6,12,6:45; 6x4 for a cube; 8x4 if synthetic]
+    #[arg(long)]
+    grid: Option<Layout>,
     /// Frames a second [default: the input's, or 30]
     #[arg(long)]
     fps: Option<f64>,
@@ -82,7 +83,14 @@ pub struct Args {
 
 impl Args {
     fn layout(&self) -> Layout {
-        Layout { projection: self.projection, columns: self.grid[0], rows: self.grid[1] }
+        let usual = match self.projection {
+            _ if self.synthetic.is_some() => Layout::grid(self.projection, 8, 4),
+            Projection::Eac => Layout::grid(self.projection, 6, 4),
+            Projection::Erp => Layout::DEFAULT,
+        };
+        let mut layout = self.grid.unwrap_or(usual);
+        layout.projection = self.projection;
+        layout
     }
 }
 
@@ -90,7 +98,7 @@ pub fn run(args: Args) -> Outcome {
     let sane_fps = args.fps.is_none_or(|fps| (0.1..=480.0).contains(&fps));
     if !args.layout().is_valid() || !sane_fps || args.top_mbps > Some(Rate::mbps(2000.0)) {
         return Err(bad_input(
-            "a take has 1 to 256 tiles, 0.1 to 480 frames/s and up to 2,000 Mbit/s",
+            "a take has 1 to 256 tiles (on a cube, all equal), 0.1 to 480 frames/s and up to 2,000 Mbit/s",
         ));
     }
     match (&args.input, &args.reel, args.synthetic) {

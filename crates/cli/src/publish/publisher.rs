@@ -11,7 +11,7 @@ use panorelay_node::clock;
 use panorelay_node::runner::{Runner, Running};
 use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::{Level, Track, Unit};
+use panorelay_proto::unit::{Track, Unit};
 
 use super::Args;
 use crate::signals::{ASK_EVERY, Stop};
@@ -168,16 +168,14 @@ impl Publisher {
 fn dial(args: &Args, take: Take) -> anyhow::Result<(Running<Camera>, Receiver<Output>)> {
     let (cluster, id, layout) = (&args.cluster, take.id, take.layout);
     let trust = cluster.trust()?;
-    let pixels = take.pictures.as_ref().map_or(String::new(), |pictures| {
-        let [width, height] = pictures.tile_px[Level::Top.index()];
-        format!(" of {width}x{height} pixels")
-    });
+    let pixels = take
+        .pictures
+        .as_ref()
+        .map_or(String::new(), |pictures| format!(", {} pixels around,", pictures.width));
     println!(
-        "Publishing take {} of {}: {}x{} tiles{pixels} at {} frames/s",
+        "Publishing take {} of {}: {layout} tiles{pixels} at {} frames/s",
         id.0,
         args.call,
-        layout.columns,
-        layout.rows,
         (take.fps * 100.0).round() / 100.0
     );
     let (entries, token) = (cluster.entries.clone(), cluster.token.clone());

@@ -78,17 +78,21 @@ impl Display {
 
 /// The picture, with each tile shaded by its level.
 fn map(layout: Layout, sight: &Sight) -> impl Iterator<Item = String> {
-    let (columns, rows) = (usize::from(layout.columns), usize::from(layout.rows));
-    let (wide, tall) = ((MAP_SIZE[0] / columns).max(1), (MAP_SIZE[1] / rows).max(1));
+    let fit = |room: usize, cells: usize| (room / cells).max(1) * cells;
+    let columns = layout.rows().map(|row| row.tiles.len()).max().unwrap_or(1);
+    let (width, height) = (fit(MAP_SIZE[0], columns), fit(MAP_SIZE[1], layout.rows().count()));
     let [across, down] = layout.projection.place(sight.summary.gaze.direction());
     let cell = |share: f32, cells: usize| ((share * cells as f32) as usize).min(cells - 1);
-    let gaze = (cell(across, columns * wide), cell(down, rows * tall));
-    (0..rows * tall).map(move |y| {
-        let character = |x| match sight.levels.get(y / tall * columns + x / wide) {
-            _ if (x, y) == gaze => style("+").bold().reverse().to_string(),
-            level => shade(level.copied().flatten(), 1),
+    let gaze = (cell(across, width), cell(down, height));
+    (0..height).map(move |y| {
+        let character = |x| {
+            let place = [(x as f32 + 0.5) / width as f32, (y as f32 + 0.5) / height as f32];
+            match sight.levels.get(layout.tile_at_place(place).index()) {
+                _ if (x, y) == gaze => style("+").bold().reverse().to_string(),
+                level => shade(level.copied().flatten(), 1),
+            }
         };
-        (0..columns * wide).map(character).collect()
+        (0..width).map(character).collect()
     })
 }
 

@@ -7,7 +7,7 @@
 use std::f32::consts::{FRAC_PI_2, PI};
 use std::sync::OnceLock;
 
-use panorelay_proto::sphere::{Layout, Projection};
+use panorelay_proto::sphere::{Layout, Projection, Row};
 
 /// The focus reaches this far from the gaze: a cone of 60 degrees.
 const FOCUS_RADIUS_DEG: f32 = 30.0;
@@ -106,17 +106,22 @@ impl Sights {
     }
 
     fn work_out(&self, yaw: i32, pitch: i32) -> Sight {
-        let columns = usize::from(self.layout.columns);
-        let column_cells = YAW_CELLS / columns as i32;
-        let repeats = self.layout.projection == Projection::Erp && YAW_CELLS % columns as i32 == 0;
-        if !repeats || yaw < column_cells {
+        // The layout repeats so many times around the sphere.
+        let rows: Vec<_> = self.layout.rows().map(|row| row.tiles).collect();
+        let divides = |&times: &usize| {
+            YAW_CELLS % times as i32 == 0 && rows.iter().all(|row| row.len() % times == 0)
+        };
+        let times = (1..=rows[0].len()).rev().find(divides).unwrap_or(1);
+        let period = YAW_CELLS / times as i32;
+        if self.layout.projection != Projection::Erp || yaw < period {
             let shares = |region: &Region| region.shares(self.layout, [yaw * CELL, pitch * CELL]);
             return Sight { focus: shares(&self.focus), viewport: shares(&self.viewport) };
         }
-        // Turning by whole columns only renames the tiles.
-        let (like, turned) = (self.cell(yaw % column_cells, pitch), (yaw / column_cells) as usize);
+        // Turning by whole periods only renames the tiles.
+        let (like, periods) = (self.cell(yaw % period, pitch), (yaw / period) as usize);
         let rename = |&(tile, share): &(usize, f32)| {
-            (tile - tile % columns + (tile + turned) % columns, share)
+            let row = rows.iter().find(|row| row.contains(&tile)).expect("every tile has a row");
+            (row.start + (tile - row.start + periods * row.len() / times) % row.len(), share)
         };
         let [focus, viewport] = [&like.focus, &like.viewport].map(|shares| {
             let mut shares: Vec<_> = shares.0.iter().map(rename).collect();
@@ -166,18 +171,20 @@ impl Region {
         };
         // Weights are never negative, so a sum keeps this sign only if nothing was added to it.
         let mut shares = [-0.0_f32; Layout::MAX_TILES];
+        let rows: Vec<_> = layout.rows().collect();
         for (place, (_, weight)) in places.into_iter().zip(&self.0) {
-            shares[tile_at(layout, place)] += weight;
+            shares[tile_at(&rows, place)] += weight;
         }
         let shares = shares.into_iter().take(layout.tile_count()).enumerate();
         Shares(shares.filter(|(_, share)| share.is_sign_positive()).collect())
     }
 }
 
-/// The tile at a place in the picture.
-fn tile_at(layout: Layout, [across, down]: [f32; 2]) -> usize {
-    let cell = |at: f32, cells: u16| ((at * f32::from(cells)) as u16).min(cells - 1);
-    usize::from(cell(down, layout.rows) * layout.columns + cell(across, layout.columns))
+/// The tile at a place in the picture, given the layout's rows.
+fn tile_at(rows: &[Row], [across, down]: [f32; 2]) -> usize {
+    let above = rows[..rows.len() - 1].iter().filter(|row| row.down.end as f32 <= down).count();
+    let tiles = &rows[above].tiles;
+    tiles.start + ((across * tiles.len() as f32) as usize).min(tiles.len() - 1)
 }
 
 /// How far across and down the picture a vector of any length points.
@@ -225,7 +232,7 @@ mod tests {
     use super::*;
 
     fn sights(projection: Projection, [columns, rows]: [u16; 2], fov_deg: [f32; 2]) -> Sights {
-        Sights::new(Layout { projection, columns, rows }, fov_deg)
+        Sights::new(Layout::grid(projection, columns, rows), fov_deg)
     }
 
     #[test]
@@ -252,6 +259,15 @@ mod tests {
     }
 
     #[test]
+    fn rows_of_different_lengths_turn_together() {
+        let sights = Sights::new(Layout::DEFAULT, [90.0; 2]);
+        let tiles = |gaze| sights.at(gaze).focus.tiles().collect::<Vec<_>>();
+        assert_eq!(sights.most_in_focus, 3);
+        assert_eq!(tiles([1500, 0]), [11, 12, 13]);
+        assert_eq!(tiles([16_500, -2000]), [6, 16, 17, 18, 23]);
+    }
+
+    #[test]
     fn a_slice_of_the_focus_has_the_area_of_the_closed_form() {
         let sights = sights(Projection::Erp, [2, 1], [90.0; 2]);
         let radius = 30_f32.to_radians();
@@ -268,15 +284,16 @@ mod tests {
 
     #[test]
     fn tiles_lie_where_the_protocol_puts_them() {
-        for (projection, columns, rows) in [(Projection::Erp, 7, 5), (Projection::Eac, 9, 6)] {
-            let layout = Layout { projection, columns, rows };
+        let grids = [Layout::grid(Projection::Erp, 7, 5), Layout::grid(Projection::Eac, 9, 6)];
+        for layout in grids.into_iter().chain([Layout::DEFAULT]) {
+            let (projection, rows) = (layout.projection, layout.rows().collect::<Vec<_>>());
             let place = if projection == Projection::Erp { place_on_erp } else { place_on_eac };
             for (yaw, pitch) in
                 (-178..180).step_by(13).flat_map(|y| [-83, -40, 1, 25, 67].map(|p| (y, p)))
             {
                 let theirs = layout.tile_at(Gaze::new(yaw as f32 + 0.3, pitch as f32).direction());
                 assert_eq!(
-                    tile_at(layout, place(direction([yaw * 100 + 30, pitch * 100]))),
+                    tile_at(&rows, place(direction([yaw * 100 + 30, pitch * 100]))),
                     theirs.index()
                 );
             }

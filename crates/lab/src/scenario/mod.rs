@@ -214,7 +214,7 @@ impl Default for Camera {
 impl Camera {
     /// How its sphere is tiled.
     pub fn layout(&self) -> Layout {
-        Layout { projection: self.projection, columns: self.grid[0], rows: self.grid[1] }
+        Layout::grid(self.projection, self.grid[0], self.grid[1])
     }
 
     /// What the synthetic source is to make.

@@ -10,12 +10,11 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
-use panorelay_proto::sphere::Projection;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Track, Unit};
 use tempfile::TempDir;
 
-use self::stitcher::{Stitcher, whole_size};
+use self::stitcher::{Stitcher, source_width};
 use crate::ffmpeg::Ffmpeg;
 use crate::{Error, Picture, Size, sound};
 
@@ -73,8 +72,7 @@ impl Export {
     pub fn create(path: &Path, takes: &[Take]) -> Result<Self, Error> {
         let mut width = 0;
         for take in takes {
-            let faces = if take.layout.projection == Projection::Eac { 3 } else { 4 };
-            width = width.max((whole_size(take)?.width * 4 / faces).next_multiple_of(8));
+            width = width.max(source_width(take)?.next_multiple_of(8));
         }
         let fps = takes.iter().map(|take| take.fps).reduce(f64::max).ok_or(Error::NothingSaved)?;
         let (size, sound) =

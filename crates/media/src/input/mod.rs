@@ -14,7 +14,6 @@ use rayon::prelude::*;
 
 use self::avi::{Reader, Shot, Streams};
 use crate::ffmpeg::Ffmpeg;
-use crate::format::place_in_whole;
 use crate::remap::Remap;
 use crate::sound::Sample;
 use crate::{Advance, Error, Format, Picture, Size, Source};
@@ -199,7 +198,9 @@ impl Source for Input {
             Projection::Eac => {
                 let tiles = (0..layout.tile_count()).into_par_iter();
                 Cut::Remaps(
-                    tiles.map(|tile| Remap::new(from, layout, tile, format.tile())).collect(),
+                    tiles
+                        .map(|tile| Remap::new(from, layout, tile, format.tile(Tile(tile as u8))))
+                        .collect(),
                 )
             }
         };
@@ -229,9 +230,8 @@ impl Source for Input {
     fn paint(&self, tile: Tile, picture: &mut Picture) {
         match &self.cut {
             Cut::Rectangles(layout) => {
-                let [corner, end] =
-                    [[0.0; 2], [1.0; 2]].map(|at| place_in_whole(*layout, tile.index(), at));
-                picture.cut_from(&self.shot.picture, corner, end);
+                let [left, top, right, bottom] = layout.rect(tile);
+                picture.cut_from(&self.shot.picture, [left, top], [right, bottom]);
             }
             Cut::Remaps(remaps) => remaps[tile.index()].apply(&self.shot.picture, picture),
         }

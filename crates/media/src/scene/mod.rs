@@ -59,7 +59,9 @@ impl Source for Scene {
     fn prepare(&mut self, format: &Format) {
         let (hall, pixel) = (&*HALL, TAU as f32 / format.width as f32);
         let tiles = (0..format.layout.tile_count()).into_par_iter().map(|tile| {
-            directions(format.layout, tile, format.tile()).map(|to| hall.trace(to, pixel)).collect()
+            directions(format.layout, tile, format.tile(Tile(tile as u8)))
+                .map(|to| hall.trace(to, pixel))
+                .collect()
         });
         (self.rays, self.pixel) = (tiles.collect(), pixel);
     }

@@ -18,7 +18,7 @@ const FRAMES: Frame = 4;
 fn manifest() -> Box<Manifest> {
     let take = Take {
         id: TakeId(7),
-        layout: Layout { projection: Projection::Erp, columns: 1, rows: 1 },
+        layout: Layout::grid(Projection::Erp, 1, 1),
         fps: 30.0,
         base_rate: Rate::mbps(1.0),
         level_rates: [Rate::mbps(1.0); 3],

@@ -115,7 +115,7 @@ pub struct Studio {
 fn take() -> Take {
     Take {
         id: TakeId(7),
-        layout: Layout { projection: Projection::Erp, columns: 2, rows: 1 },
+        layout: Layout::grid(Projection::Erp, 2, 1),
         fps: FPS as f64,
         base_rate: Rate::mbps(0.2),
         level_rates: [Rate::mbps(0.4); 3],

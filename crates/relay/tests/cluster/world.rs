@@ -57,7 +57,7 @@ impl Authority for Keys {
 pub fn take(id: u64) -> Take {
     Take {
         id: TakeId(id),
-        layout: Layout { projection: Projection::Erp, columns: 4, rows: 2 },
+        layout: Layout::grid(Projection::Erp, 4, 2),
         fps: 25.0,
         base_rate: Rate::mbps(0.1),
         level_rates: [0.2, 0.4, 0.8].map(Rate::mbps),
