@@ -12,6 +12,7 @@ const POLICIES: &[Policy] = &[
     // The viewer.
 
     // The camera.
+    panorelay_client::camera::params::POLICY,
 
     // Congestion control.
 

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use crate::catalog::Catalog;
 use crate::quantity::TimeDelta;
 use crate::take::Take;
 use crate::unit::{Frame, Header, MAX_CHAIN_FRAMES, Track, Unit, UnitId};
@@ -64,6 +65,7 @@ struct Shelf {
 #[derive(Debug)]
 pub struct Cache {
     take: Take,
+    catalog: Arc<Catalog>,
     shelves: Vec<Shelf>,
     newest: Option<Frame>,
     bytes: usize,
@@ -75,12 +77,27 @@ impl Cache {
     /// An empty cache for a valid take.
     pub fn new(take: Take) -> Self {
         let shelves = (0..take.track_count()).map(|_| Shelf::default()).collect();
-        Self { take, shelves, newest: None, bytes: 0, base_keyframes: (0.0, 0) }
+        let catalog = Arc::new(Catalog::nominal(&take));
+        Self { take, catalog, shelves, newest: None, bytes: 0, base_keyframes: (0.0, 0) }
     }
 
     /// The take that it holds.
     pub fn take(&self) -> &Take {
         &self.take
+    }
+
+    /// The newest catalog that it has been given, or else the take's nominal one.
+    pub fn catalog(&self) -> &Arc<Catalog> {
+        &self.catalog
+    }
+
+    /// Keeps a valid catalog. False if it is of another take, or no newer than the one held.
+    pub fn set_catalog(&mut self, catalog: Arc<Catalog>) -> bool {
+        let is_newer = catalog.take == self.take.id && catalog.version > self.catalog.version;
+        if is_newer {
+            self.catalog = catalog;
+        }
+        is_newer
     }
 
     /// The newest frame of the base.

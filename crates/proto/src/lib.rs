@@ -7,6 +7,7 @@
 pub mod access;
 pub mod cache;
 pub mod call;
+pub mod catalog;
 pub mod keyframes;
 mod layout;
 pub mod load;

@@ -304,6 +304,11 @@ impl Shard {
             ShardMessage::Homes(call, homes) => {
                 by_call.entry(call).and_modify(|subscribers| subscribers.on_homes(homes, cx));
             }
+            ShardMessage::Catalog(call, catalog) => {
+                if let Some(cache) = by_call.get_mut(&call).and_then(|it| it.cache.as_mut()) {
+                    cache.set_catalog(catalog);
+                }
+            }
             ShardMessage::Detour(call, ms) => {
                 by_call.entry(call).and_modify(|subscribers| subscribers.on_detour(ms, cx));
             }

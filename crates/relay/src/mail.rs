@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use panorelay_cc::outlet::Tracks;
 use panorelay_proto::call::{CallName, Homes};
+use panorelay_proto::catalog::Catalog;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::Endpoint;
 use panorelay_proto::take::Take;
@@ -30,6 +31,8 @@ pub(super) enum ShardMessage {
     AssignResponse(ConnId, AssignResponse),
     /// From a router to each shard with a subscriber list.
     Homes(CallName, Arc<Homes>),
+    /// From a router to each shard with subscribers: a newer catalog.
+    Catalog(CallName, Arc<Catalog>),
     /// Likewise: how long media takes from the ingest's region, in milliseconds.
     Detour(CallName, u16),
     /// Likewise: whether no other relay answers it.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use panorelay_proto::call::CallName;
+use panorelay_proto::catalog::UplinkSummary;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::quantity::Rate;
 use panorelay_proto::unit::TakeId;
@@ -41,6 +42,8 @@ pub struct CallStatus {
     pub record: bool,
     /// Whether its camera is connected to this shard.
     pub camera: bool,
+    /// What the camera's uplink carries, once the camera has said.
+    pub uplink: Option<UplinkSummary>,
     /// The viewers that this shard is sending to.
     pub viewers: usize,
     /// The viewers whose standby it is.
@@ -93,6 +96,7 @@ impl Shard {
         let sessions = seats.filter_map(|(_, conn)| self.viewers.sessions.get(conn));
         let present = sessions.filter(|session| session.is_present(self.tick_at));
         let viewers = present.clone().filter(|it| it.active_feed(self.tick_at).is_some()).count();
+        let catalog = cache.and_then(Option::as_ref).map(|cache| cache.catalog());
         CallStatus {
             call: call.clone(),
             take: homes.map(|homes| homes.take.id),
@@ -100,6 +104,7 @@ impl Shard {
             second: homes.and_then(|homes| homes.second),
             record: homes.is_some_and(|homes| homes.record),
             camera: router.is_some_and(|router| router.has_camera()),
+            uplink: catalog.filter(|it| it.version > 0).map(|it| it.summary()),
             viewers,
             standbys: present.count() - viewers,
             cache_bytes: cache.and_then(Option::as_ref).map_or(0, |cache| cache.bytes()),

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use panorelay_proto::access::ViewerId;
 use panorelay_proto::cache::Cache;
 use panorelay_proto::call::Homes;
+use panorelay_proto::catalog::UplinkSummary;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::prefetch::prefetch;
@@ -23,6 +24,9 @@ const STARVED_AFTER: TimeDelta = TimeDelta::ms(100);
 
 /// A new subscriber list has heard from its router within this time, if the call is on this relay.
 const ROUTER_WAIT: TimeDelta = TimeDelta::ms(30);
+
+/// Minimum time between two summaries of the uplink, each of which goes to every viewer.
+const SUMMARY_INTERVAL: TimeDelta = TimeDelta::ms(2000);
 
 /// What viewers have been told about the camera.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -47,6 +51,8 @@ pub(super) struct Subscribers {
     /// The last relay that ceased to be the ingest or a home, and when.
     dropped: Option<(RelayId, Time)>,
     detour_ms: u16,
+    /// What viewers were last told of the camera's uplink, and when.
+    uplink: Option<(UplinkSummary, Time)>,
 }
 
 impl Subscribers {
@@ -63,6 +69,7 @@ impl Subscribers {
             notice: Notice::Live,
             dropped: None,
             detour_ms: 0,
+            uplink: None,
         }
     }
 
@@ -111,6 +118,9 @@ impl Subscribers {
             (Notice::Waiting, _) => cx.net.send(conn, Message::Waiting),
             (Notice::Ended, _) => cx.net.send(conn, Message::Ended),
         }
+        if let Some((summary, _)) = self.uplink {
+            cx.net.send(conn, Message::Uplink(summary));
+        }
     }
 
     pub fn on_homes(&mut self, homes: Arc<Homes>, cx: &mut Context<'_>) {
@@ -158,6 +168,22 @@ impl Subscribers {
             self.cache.as_ref().map_or(TimeDelta::ZERO, |it| it.take().frame_interval() * 2.0);
         if self.notice == Notice::Live && cx.now - self.advanced > STALE_AFTER + frames {
             self.announce(Notice::Waiting, cx);
+        }
+        self.send_uplink_summary(cx);
+    }
+
+    fn send_uplink_summary(&mut self, cx: &mut Context<'_>) {
+        let Some(catalog) = self.cache.as_ref().map(Cache::catalog) else { return };
+        if catalog.version == 0 || self.uplink.is_some_and(|(_, at)| cx.now - at < SUMMARY_INTERVAL)
+        {
+            return;
+        }
+        let summary = catalog.summary();
+        if self.uplink.is_none_or(|(told, _)| summary.is_news_since(&told)) {
+            self.uplink = Some((summary, cx.now));
+            for &(_, conn) in &self.seats {
+                cx.net.send(conn, Message::Uplink(summary));
+            }
         }
     }
 

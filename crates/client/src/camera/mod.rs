@@ -4,7 +4,9 @@
 //! It sends every track to the ingest and the base to the second home as well. When the ingest
 //! falls silent the two change places, and a new second is sought.
 
+mod catalog;
 mod home;
+pub mod params;
 mod saving;
 mod search;
 mod uploader;
@@ -16,6 +18,7 @@ use std::sync::Arc;
 use panorelay_cc::outlet::{Selection, Tracks};
 use panorelay_proto::cache::Cache;
 use panorelay_proto::call::{CallName, Homes};
+use panorelay_proto::catalog::Catalog;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::quantity::{Time, TimeDelta};
@@ -23,6 +26,7 @@ use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Unit};
 use panorelay_proto::wire::{Datagram, Message, Reason, Refusal};
 
+use self::catalog::CatalogWriter;
 use self::home::Home;
 use self::search::{Found, Search};
 pub use self::uploader::{MAX_UNSAVED, Uploader};
@@ -96,6 +100,7 @@ pub struct Camera {
     rescuing: bool,
     /// From which a new home gets the chains that it lacks.
     cache: Cache,
+    catalog: CatalogWriter,
     search: Search,
     /// The ingest, then the second.
     homes: Vec<Home>,
@@ -120,6 +125,7 @@ impl Camera {
             sparing: false,
             rescuing: false,
             search: Search::new(now, &config),
+            catalog: CatalogWriter::new(now, &config.take),
             cache: Cache::new(config.take),
             homes: Vec::new(),
             announced: Vec::new(),
@@ -138,8 +144,22 @@ impl Camera {
         for unit in units {
             self.homes.iter_mut().for_each(|home| home.offer(now, &unit));
             self.uploader.iter_mut().for_each(|uploader| uploader.push(now, &unit));
+            self.catalog.measure(&unit.header);
             self.cache.insert(unit);
         }
+    }
+
+    /// Takes the encoder's account of its tracks: their bitrates, errors and sizes. The camera
+    /// fills in the version and the uplink, and tells the relays when enough has changed.
+    pub fn describe(&mut self, encoded: &Catalog) {
+        if encoded.is_valid_for(self.cache.take()) {
+            self.catalog.describe(encoded);
+        }
+    }
+
+    /// The catalog that the relays were last sent.
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog.published
     }
 
     /// Ends the take, once all that was pushed has been delivered, and saved or given up.
@@ -207,13 +227,24 @@ impl Camera {
                 self.homes.pop();
             }
         }
-        if !self.homes.iter().map(|home| home.conn).eq(self.announced.iter().copied()) {
+        if let Some(ingest) = self.homes.first().filter(|it| it.outlet.trunk.rtt().is_some()) {
+            self.catalog.current.uplink = ingest.outlet.trunk.rate();
+        }
+        let have_homes_changed =
+            !self.homes.iter().map(|home| home.conn).eq(self.announced.iter().copied());
+        if have_homes_changed {
             self.announce(false, net);
             for (home, selection) in self.homes.iter_mut().zip([Selection::ALL, Selection::BASE]) {
                 home.outlet.select(now, selection, &self.cache);
             }
             if let Some(uploader) = &mut self.uploader {
                 uploader.set_homes(now, self.homes.iter().map(|home| &home.place), net);
+            }
+        }
+        let is_new_version = self.catalog.publish(now);
+        if is_new_version || (have_homes_changed && self.catalog().version > 0) {
+            for home in &self.homes {
+                net.send(home.conn, Message::Catalog(Box::new(self.catalog().clone())));
             }
         }
         self.search.seek(now, &self.homes, self.epoch > 0, net);

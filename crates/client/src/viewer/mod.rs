@@ -15,6 +15,7 @@ use std::net::SocketAddr;
 
 use panorelay_cc::Meter;
 use panorelay_proto::call::CallName;
+use panorelay_proto::catalog::UplinkSummary;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::prefetch::{prefetch, prefetch_room};
@@ -89,6 +90,8 @@ pub enum Output {
     Ended,
     /// A take begins.
     Take(Take),
+    /// What the camera's uplink carries, and what is left out. It may repeat.
+    Uplink(UplinkSummary),
     /// A unit arrived whole, with a good checksum.
     Unit(Unit),
     /// A frame is shown now.
@@ -211,6 +214,7 @@ impl Viewer {
                     self.notify(Output::Waiting);
                 }
             }
+            Message::Uplink(summary) => self.outputs.push(Output::Uplink(summary)),
             Message::Leave => path.on_leave(now),
             Message::Detour { ms } => path.on_detour(ms),
             Message::Shift(shift) => self.begin_shift(now, index, &shift, net),

@@ -53,7 +53,8 @@ impl Viewer {
             Event::Message(Message::Welcome { .. }) => path.on_welcome(now),
             Event::Message(Message::Detour { ms }) => path.on_detour(ms),
             Event::Datagram(Datagram::Heartbeat(heartbeat)) => path.on_heartbeat(now, heartbeat),
-            Event::Message(Message::Take(_) | Message::Ticket { .. }) | Event::Datagram(_) => {}
+            Event::Message(Message::Take(_) | Message::Uplink(_) | Message::Ticket { .. })
+            | Event::Datagram(_) => {}
             Event::Message(_) | Event::Closed => self.give_up_shift(net),
         }
     }

@@ -114,7 +114,11 @@ impl ViewerActor {
                 }
                 Output::Refused(_) => self.log.note(now, Note::Refused),
                 Output::Dropped(_) => self.log.note(now, Note::Dropped),
-                Output::Standby(_) | Output::Waiting | Output::Ended | Output::Take(_) => {}
+                Output::Standby(_)
+                | Output::Waiting
+                | Output::Ended
+                | Output::Take(_)
+                | Output::Uplink(_) => {}
             }
         }
         let own = self.next_look.min(self.leave);

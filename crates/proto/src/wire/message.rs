@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::{Malformed, Piece};
 use crate::access::Ticket;
 use crate::call::{CallName, Homes};
+use crate::catalog::{Catalog, UplinkSummary};
 use crate::load::Load;
 use crate::member::{Endpoint, RelayId};
 use crate::quantity::Rate;
@@ -89,6 +90,8 @@ pub enum Message {
     },
     /// To a viewer: the take that media on this connection belongs to from now on.
     Take(Take),
+    /// To a viewer: what the camera's uplink carries, when that changes.
+    Uplink(UplinkSummary),
     /// To a viewer: the call has no camera at the moment. It should stay connected.
     Waiting,
     /// To a viewer: the camera has finished. If it stays connected, it gets any later take.
@@ -135,6 +138,8 @@ pub enum Message {
     },
     /// From a camera to its homes, and from relay to relay: where the call lives.
     Homes(Box<Homes>),
+    /// From a camera to its homes, and from there to each relay that pulls: the take's tracks.
+    Catalog(Box<Catalog>),
     /// From relay to relay, and from the ingest to the camera: the tracks that viewers are being
     /// sent, which go first when a link is short.
     Watched {

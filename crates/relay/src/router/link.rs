@@ -4,6 +4,7 @@ use panorelay_cc::outlet::{Selection, Tracks, TrunkFilter, holds};
 use panorelay_cc::trunk::TrunkReceiver;
 use panorelay_proto::cache::Cache;
 use panorelay_proto::call::Homes;
+use panorelay_proto::catalog::Catalog;
 use panorelay_proto::load::Load;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
@@ -36,6 +37,8 @@ pub(super) struct Link {
     pub heard: Option<Time>,
     /// The newest [`Homes`] that the far end is known to have.
     pub knows: Option<(TakeId, u32)>,
+    /// The take and version of the last catalog sent to the far end.
+    pub catalog_sent: (TakeId, u32),
     pub load_sent: Option<Time>,
     /// The last pull, whichever end sent it.
     pub pull: Pull,
@@ -66,6 +69,7 @@ impl Link {
             since: now,
             heard: (!dialled).then_some(now),
             knows: None,
+            catalog_sent: Default::default(),
             load_sent: None,
             pull: Default::default(),
             watched: Tracks::default(),
@@ -116,6 +120,7 @@ impl Link {
             self.knows = Some(homes.stamp());
             cx.net.send(conn, Message::Homes(Box::new(homes.clone())));
         }
+        self.send_catalog(conn, cache.catalog(), cx);
         let selection = self.selection(homes, cx.shard.summary.max_level);
         if selection.essentials && self.outlet.is_none() {
             self.outlet = Some(TrunkFilter::new(cx.now, first_rate(homes, cx)));
@@ -127,6 +132,17 @@ impl Link {
             outlet.select(cx.now, selection, cache);
         }
         self.tell_detour(conn, cx);
+    }
+
+    /// Sends the catalog, if the far end pulls its take and lacks this version.
+    pub fn send_catalog(&mut self, conn: ConnId, catalog: &Catalog, cx: &mut Context<'_>) {
+        let pulls =
+            !self.dialled && self.pull.take == catalog.take && self.pull.want > Want::Nothing;
+        let stamp = (catalog.take, catalog.version);
+        if pulls && catalog.version > 0 && self.catalog_sent < stamp {
+            self.catalog_sent = stamp;
+            cx.net.send(conn, Message::Catalog(Box::new(catalog.clone())));
+        }
     }
 
     pub fn on_holds(&mut self, holds: Holds) {

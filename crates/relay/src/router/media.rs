@@ -121,6 +121,7 @@ impl CallRouter {
         cx.shard.post(shard, ShardMessage::Detour(self.call.clone(), self.detour_ms));
         let units = cache.take().tracks().flat_map(|track| cache.units(track)).cloned().collect();
         cx.shard.post(shard, ShardMessage::Homes(self.call.clone(), homes.clone()));
+        cx.shard.post(shard, ShardMessage::Catalog(self.call.clone(), cache.catalog().clone()));
         cx.shard.post(shard, ShardMessage::Units(self.call.clone(), units));
     }
 }

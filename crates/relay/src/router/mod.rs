@@ -5,6 +5,7 @@
 //! needs from the homes, and serves whatever others pull from it.
 
 mod admissions;
+mod catalog;
 mod contact;
 mod link;
 mod links;
@@ -209,12 +210,16 @@ impl CallRouter {
         cx: &mut Context<'_>,
     ) -> Result<(), Refusal> {
         let Some(source) = self.sources.get_mut(&conn) else { return Ok(()) };
-        let Message::Homes(homes) = message else {
-            return Err(misbehaved("a camera may not send that"));
-        };
         if !source.allows_message(cx.now) {
             return Err(misbehaved("too many messages"));
         }
+        let homes = match message {
+            Message::Homes(homes) => homes,
+            Message::Catalog(catalog) if source.take == Some(catalog.take) => {
+                return self.on_catalog(*catalog, cx);
+            }
+            _ => return Err(misbehaved("a camera may not send that")),
+        };
         if *source.take.get_or_insert(homes.take.id) != homes.take.id {
             return Err(misbehaved("a new take needs a new connection"));
         }
@@ -249,6 +254,7 @@ impl CallRouter {
                 self.learn(*homes, cx)?;
                 self.refuse_old_cameras(cx);
             }
+            Message::Catalog(catalog) if link.dialled => self.on_catalog(*catalog, cx)?,
             Message::Pull { take, want } if !link.dialled => {
                 link.pull = link::Pull { take, want };
                 self.reconcile(cx);

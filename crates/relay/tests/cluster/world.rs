@@ -10,6 +10,7 @@ use panorelay_client::viewer::{Output, Viewer};
 use panorelay_client::{camera, viewer};
 use panorelay_proto::access::{Authority, Right, Secret};
 use panorelay_proto::call::CallName;
+use panorelay_proto::catalog::UplinkSummary;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::quantity::{Rate, Time, TimeDelta};
@@ -92,6 +93,7 @@ pub struct Watched {
     pub last_picture: Option<(Time, TakeId)>,
     pub soft_pictures: usize,
     pub is_sharp: bool,
+    pub uplink: Option<UplinkSummary>,
 }
 
 enum Packet {
@@ -390,6 +392,7 @@ impl Watched {
                 self.is_sharp = picture.levels[2].is_some();
                 self.soft_pictures += usize::from(!self.is_sharp);
             }
+            Output::Uplink(summary) => self.uplink = Some(summary),
             Output::Unit(_) | Output::Take(_) => {}
             Output::Admitted(relay) | Output::Moved(relay) => {
                 self.edge = Some(relay);

@@ -1,0 +1,95 @@
+//! Keeps the take's [`Catalog`], and decides when the relays get a new version.
+
+use panorelay_proto::catalog::{Catalog, TrackInfo};
+use panorelay_proto::quantity::{Rate, Time};
+use panorelay_proto::take::Take;
+use panorelay_proto::unit::{Frame, Header};
+
+use super::params::params;
+
+pub(super) struct CatalogWriter {
+    /// The catalog as it is now.
+    pub current: Catalog,
+    /// The version that the relays have.
+    pub published: Catalog,
+    published_at: Time,
+    /// Whether the encoder reports bitrates. If it does not, they are measured from the units.
+    is_described: bool,
+    /// By track, how many units its measured bitrate is the mean of.
+    samples: Vec<Frame>,
+    /// How many units a measured bitrate is averaged over at most.
+    window: Frame,
+    fps: f64,
+}
+
+impl CatalogWriter {
+    pub fn new(now: Time, take: &Take) -> Self {
+        let window = (params().bitrate_window / take.frame_interval()).max(1.0) as Frame;
+        Self {
+            current: Catalog::nominal(take),
+            published: Catalog::nominal(take),
+            published_at: now,
+            is_described: false,
+            // The nominal bitrate stands in for the first half of the window.
+            samples: vec![window / 2; take.track_count()],
+            window,
+            fps: take.fps,
+        }
+    }
+
+    /// Takes the encoder's account of its tracks.
+    pub fn describe(&mut self, encoded: &Catalog) {
+        self.is_described = true;
+        self.current.base_mse.clone_from(&encoded.base_mse);
+        for (info, encoded) in self.current.tracks.iter_mut().zip(&encoded.tracks) {
+            *info = TrackInfo { frames: info.frames.clone(), ..encoded.clone() };
+        }
+    }
+
+    /// Adds a unit to its track's measured bitrate.
+    pub fn measure(&mut self, header: &Header) {
+        let index = header.track.index();
+        if self.is_described || index >= self.samples.len() {
+            return;
+        }
+        self.samples[index] = self.window.min(self.samples[index] + 1);
+        let sample = Rate((f64::from(header.size) * 8.0 * self.fps) as i64);
+        let mean = &mut self.current.tracks[index].bitrate;
+        *mean += (sample - *mean) * (1.0 / f64::from(self.samples[index]));
+    }
+
+    /// Makes a new version if enough has changed since the last, and says whether it did.
+    pub fn publish(&mut self, now: Time) -> bool {
+        let age = now - self.published_at;
+        let pairs = || self.current.tracks.iter().zip(&self.published.tracks);
+        let is_due = if age < params().catalog_interval {
+            false
+        } else if pairs().any(|(new, old)| new.frames != old.frames || new.size != old.size) {
+            true
+        } else {
+            age >= params().catalog_figures_interval && self.have_figures_moved()
+        };
+        if is_due {
+            self.current.version += 1;
+            self.published.clone_from(&self.current);
+            self.published_at = now;
+        }
+        is_due
+    }
+
+    fn have_figures_moved(&self) -> bool {
+        let (new, old) = (&self.current, &self.published);
+        let entry_has_moved = |(new, old): (&TrackInfo, &TrackInfo)| {
+            differs(new.bitrate.as_mbps(), old.bitrate.as_mbps())
+                || differs(new.mse.unwrap_or(0.0).into(), old.mse.unwrap_or(0.0).into())
+        };
+        differs(new.uplink.as_mbps(), old.uplink.as_mbps())
+            || new.tracks.iter().zip(&old.tracks).any(entry_has_moved)
+            || new.base_mse.len() != old.base_mse.len()
+            || new.base_mse.iter().zip(&old.base_mse).any(|(&a, &b)| differs(a.into(), b.into()))
+    }
+}
+
+fn differs(a: f64, b: f64) -> bool {
+    a.max(b) > a.min(b) * (1.0 + params().catalog_tolerance)
+}
