@@ -18,6 +18,12 @@ pub enum Error {
          set the camera to stitched, equirectangular, monoscopic output"
     )]
     NotEquirectangular(crate::Size),
+    /// The input is two fisheye circles.
+    #[error(
+        "the input is dual fisheye, not stitched: set the camera to stitched, equirectangular \
+         output, or have it stitched here with --fisheye-fov"
+    )]
+    DualFisheye,
     /// The input gave no picture for too long.
     #[error("the input has given no picture for {} s: giving up", .0.as_secs())]
     Stalled(std::time::Duration),

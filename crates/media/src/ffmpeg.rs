@@ -52,6 +52,11 @@ impl Ffmpeg {
         self.child.stdin.as_mut()
     }
 
+    /// The same, for another thread to write to and to close.
+    pub fn take_stdin(&mut self) -> Option<ChildStdin> {
+        self.child.stdin.take()
+    }
+
     /// Closes its standard input and waits for it. The error holds its own words.
     pub fn wait(&mut self) -> Result<(), Error> {
         let status = self.child.wait()?;

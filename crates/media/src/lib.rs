@@ -29,7 +29,7 @@ pub use error::Error;
 pub use export::{Export, Exported};
 pub use format::Format;
 pub use h264::Decoder;
-pub use input::Input;
+pub use input::{Container, Input, Probe, Push};
 pub use picture::{Picture, Size};
 pub use reel::Reel;
 pub use scene::Scene;

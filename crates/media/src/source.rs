@@ -1,5 +1,7 @@
 //! Where pictures come from.
 
+use std::time::Instant;
+
 use panorelay_proto::sphere::Tile;
 
 use crate::{Error, Format, Picture};
@@ -25,8 +27,11 @@ pub trait Source: Send + Sync {
     /// Whether its frames have sound.
     fn has_sound(&self) -> bool;
 
-    /// Whether frames come at a pace of their own, and not as fast as they are asked for.
-    fn is_live(&self) -> bool;
+    /// When the present frame was due, if frames come at a pace of their own and not as fast as they
+    /// are asked for. [`Self::advance`] has then waited for that moment.
+    fn due(&self) -> Option<Instant> {
+        None
+    }
 
     /// Makes ready to paint tiles of this format.
     fn prepare(&mut self, format: &Format);

@@ -43,13 +43,6 @@ impl Pace {
         self.due = Some(due + self.span);
         due
     }
-
-    /// For a frame that has come at its own pace: it is due at once, unless it is one of a burst,
-    /// which plays at twice the speed.
-    fn wait_live(&mut self) -> Time {
-        self.due = self.due.map(|due| (due - self.span * 0.5).max((self.clock)()));
-        self.wait()
-    }
 }
 
 /// What a studio has for the camera.
@@ -84,7 +77,7 @@ pub enum Notice {
     },
     /// The source gives no pictures.
     Stalled,
-    /// It gives them again, in a new take.
+    /// It gives them again, in the same take.
     Resumed,
     /// Frames leave more slowly than they should play, and no smaller size would help.
     Slow,
@@ -183,13 +176,15 @@ impl Studio {
                 self.stalled = true;
                 Ok(Step::Notice(Notice::Stalled))
             }
-            Advance::Frame if std::mem::take(&mut self.stalled) => {
-                self.encoder = None;
-                Ok(Step::Notice(Notice::Resumed))
-            }
             Advance::Frame => {
                 let pace = &mut self.pace;
-                let captured = if self.source.is_live() { pace.wait_live() } else { pace.wait() };
+                let captured = match self.source.due() {
+                    Some(due) => (pace.clock)() - TimeDelta::secs(due.elapsed().as_secs_f64()),
+                    None => pace.wait(),
+                };
+                if std::mem::take(&mut self.stalled) {
+                    self.notices.push_back(Notice::Resumed);
+                }
                 let began = (pace.clock)();
                 let units = encoder.encode(&*self.source, captured, spacing)?;
                 self.review(began);

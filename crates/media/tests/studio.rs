@@ -25,8 +25,8 @@ impl Source for Laborious {
         false
     }
 
-    fn is_live(&self) -> bool {
-        true
+    fn due(&self) -> Option<Instant> {
+        Some(Instant::now())
     }
 
     fn prepare(&mut self, _: &Format) {}

@@ -22,7 +22,7 @@ pub struct Streams {
 }
 
 /// One picture with the sound that lasts until the next.
-pub struct Shot {
+pub struct RawFrame {
     pub picture: Picture,
     pub sound: Vec<Sample>,
 }
@@ -33,8 +33,8 @@ pub struct Reader<R> {
     pub streams: Streams,
     /// A picture that waits for its sound.
     waiting: Option<Picture>,
-    shots: u64,
-    /// Sound for the shots to come, and the number of the sample that follows it.
+    frames: u64,
+    /// Sound for the frames to come, and the number of the sample that follows it.
     sound: Vec<Sample>,
     heard: u64,
 }
@@ -46,7 +46,7 @@ impl<R: Read> Reader<R> {
         while let Some((name, len)) = next_chunk(&mut from)? {
             if &name == b"movi" {
                 let sound = Vec::new();
-                return Ok(Some(Self { from, streams, waiting: None, shots: 0, sound, heard: 0 }));
+                return Ok(Some(Self { from, streams, waiting: None, frames: 0, sound, heard: 0 }));
             }
             let body = read_body(&mut from, len)?;
             let word =
@@ -63,10 +63,10 @@ impl<R: Read> Reader<R> {
         Ok(None)
     }
 
-    /// The next shot, read into a picture from `spare`. None at the end.
-    pub fn next(&mut self, mut spare: impl FnMut() -> Picture) -> Result<Option<Shot>, Error> {
+    /// The next frame, read into a picture from `spare`. None at the end.
+    pub fn next(&mut self, mut spare: impl FnMut() -> Picture) -> Result<Option<RawFrame>, Error> {
         loop {
-            let end = sound::start_of(self.shots + 1, self.streams.fps);
+            let end = sound::start_of(self.frames + 1, self.streams.fps);
             if self.waiting.is_some() && (!self.streams.has_sound || self.heard >= end) {
                 return Ok(self.replace(None));
             }
@@ -97,19 +97,19 @@ impl<R: Read> Reader<R> {
     fn hear(&mut self, bytes: &[u8]) {
         let samples = bytes.as_chunks::<4>().0.as_chunks::<2>().0;
         // Sound that comes after its picture has gone is dropped, so the rest stays in step.
-        let late = sound::start_of(self.shots, self.streams.fps).saturating_sub(self.heard);
+        let late = sound::start_of(self.frames, self.streams.fps).saturating_sub(self.heard);
         self.sound.extend(samples.iter().skip(late as usize).map(|it| it.map(f32::from_le_bytes)));
         self.sound.truncate(MAX_SAMPLES);
         self.heard += samples.len() as u64;
     }
 
     /// Gives up the waiting picture, with silence for whatever of its sound has not come.
-    fn replace(&mut self, next: Option<Picture>) -> Option<Shot> {
+    fn replace(&mut self, next: Option<Picture>) -> Option<RawFrame> {
         let picture = std::mem::replace(&mut self.waiting, next)?;
-        let len = sound::samples_of(self.shots, self.streams.fps).count();
-        self.shots += 1;
+        let len = sound::samples_of(self.frames, self.streams.fps).count();
+        self.frames += 1;
         self.sound.resize(self.sound.len().max(len), [0.0; 2]);
-        Some(Shot { picture, sound: self.sound.drain(..len).collect() })
+        Some(RawFrame { picture, sound: self.sound.drain(..len).collect() })
     }
 }
 

@@ -1,48 +1,90 @@
-//! Anything that ffmpeg can open, as a source.
+//! Anything that ffmpeg can open, or that a camera pushes, as a source.
 
 mod avi;
+mod fisheye;
+mod jitter_buffer;
+mod probe;
+mod push;
 
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
+use std::process::Command;
 use std::sync::Mutex;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender, TrySendError};
-use std::time::Duration;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
+use std::time::{Duration, Instant};
 
 use panorelay_proto::sphere::{Layout, Projection, Tile};
 use rayon::prelude::*;
 
-use self::avi::{Reader, Shot, Streams};
+use self::avi::{RawFrame, Reader, Streams};
+use self::fisheye::Stitcher;
+use self::jitter_buffer::JitterBuffer;
+pub use self::probe::Probe;
+pub use self::push::{Container, Push};
 use crate::ffmpeg::Ffmpeg;
 use crate::remap::Remap;
 use crate::sound::Sample;
 use crate::{Advance, Error, Format, Picture, Size, Source};
 
-/// Streams whose scheme starts so, and devices whose path does, have a pace of their own and cannot
-/// be made to wait.
+/// Streams whose scheme starts so, and devices whose path does, have a pace of their own.
 const LIVE_SCHEMES: [&str; 7] = ["rtsp", "rtmp", "srt", "rtp", "rist", "udp", "tcp"];
 const LIVE_DEVICES: [&str; 2] = ["/dev/video", "/dev/v4l/"];
-/// An input that gives no picture for this long has stalled.
+/// An input that gives no picture for this long has stalled. A live input's frames that a stall held
+/// up are skipped, where those of a shorter delay are played late.
 const STALL: Duration = Duration::from_secs(2);
-/// Decoded shots that may wait for the encoder: enough to ride out one slow frame.
-const QUEUED_SHOTS: usize = 4;
+/// After a wait this long, the repeats that fill a gap in a live input's timestamps are skipped:
+/// the picture has already stood still for them.
+const GAP: Duration = Duration::from_millis(250);
+/// Decoded frames that may wait for the encoder. Beyond them ffmpeg waits: nothing is dropped.
+const QUEUED_FRAMES: usize = 4;
 /// How far from 2:1 a picture may be, as some cameras round their sizes to whole macroblocks.
 const SHAPE_TOLERANCE: f64 = 0.01;
+/// For an input that cannot be probed, because it can be opened only once: converts by each frame's
+/// own tags.
+const COLOURS_BY_TAGS: &str = "scale=out_color_matrix=bt709:out_range=tv";
+
+/// A frame, and when it left the decoder.
+type Decoded = (RawFrame, Instant);
 
 /// An equirectangular picture from a file, a stream or a device, and its sound.
 pub struct Input {
     name: String,
     ffmpeg: Ffmpeg,
     streams: Streams,
-    live: bool,
+    /// None unless it is live.
+    jitter_buffer: Option<JitterBuffer>,
     patience: Duration,
-    stalled: Duration,
     /// Only `advance` reads it; the lock is what lets tiles be painted from many threads.
-    shots: Mutex<Receiver<Result<Shot, Error>>>,
+    frames: Mutex<Receiver<Result<Decoded, Error>>>,
     /// Used pictures go back to the reader, as fresh memory of this size is slow to touch.
     spares: Sender<Picture>,
-    shot: Shot,
+    frame: RawFrame,
+    /// When `frame` left the decoder, and when it is due if the input is live.
+    arrived: Instant,
+    due: Option<Instant>,
+    /// Whether `frame` is the first, which `advance` has yet to give.
+    is_first: bool,
+    backlog: Backlog,
+    lenses: Lenses,
     cut: Cut,
+}
+
+/// Frames of a live input whose time passed while they were awaited.
+#[derive(Clone, Copy, Default)]
+struct Backlog {
+    length: Duration,
+    /// Whether all of them are skipped, or only repeats.
+    is_stale: bool,
+}
+
+/// What is done about dual fisheye.
+enum Lenses {
+    /// No picture has been bright enough to tell. If it is fisheye it is stitched with this field of
+    /// view, or else refused.
+    Unknown(Option<f32>),
+    Stitch(Box<Stitcher>),
+    Ignore,
 }
 
 /// How a tile is got from the input's picture.
@@ -67,32 +109,69 @@ impl Input {
         if is_path && !Path::new(name).exists() {
             return Err(Error::NoSuchFile(name.into()));
         }
-        let live = is_live(name);
+        let is_file = is_path && Path::new(name).is_file();
+        let probe = if is_file { Probe::of_file(name)? } else { None };
+        let mut command = Ffmpeg::command();
+        if probe.is_none() {
+            // The default for frames that have no tag.
+            command.args(["-colorspace", "bt709"]);
+        }
+        if is_live(name) {
+            // By default ffmpeg studies a stream for five seconds before it passes anything on.
+            command.args(["-analyzeduration", "1000000", "-flags", "low_delay"]);
+        }
+        let colours = probe.as_ref().map_or(COLOURS_BY_TAGS, |probe| &probe.colour_filter);
+        output_options(command.args(options).args(["-i", name]), colours, fps);
+        Self::start(name, command, |_| (), is_live(name).then(Instant::now), patience)
+    }
+
+    /// Runs ffmpeg until its first picture. A live input has been sending since `live_since`.
+    fn start(
+        name: &str,
+        mut command: Command,
+        feed: impl FnOnce(&mut Ffmpeg),
+        live_since: Option<Instant>,
+        patience: Duration,
+    ) -> Result<Self, Error> {
         // A socket has a larger buffer than a pipe, and can time out.
         let (ours, theirs) = UnixStream::pair()?;
         ours.set_read_timeout(Some(patience))?;
-        let mut ffmpeg = spawn(name, options, fps, live, theirs.into())?;
-        let reader = match Reader::new(ours.try_clone()?) {
+        let mut ffmpeg = Ffmpeg::spawn(command.stdout(OwnedFd::from(theirs)))?;
+        // The command holds the other end, which must close when ffmpeg ends.
+        drop(command);
+        feed(&mut ffmpeg);
+        let mut reader = match Reader::new(ours.try_clone()?) {
             Ok(Some(reader)) => reader,
             Ok(None) => return Err(refusal(name, ffmpeg.wait())),
             Err(_) => return Err(Error::Stalled(patience)),
         };
-        ours.set_read_timeout(None)?;
         let streams = reader.streams;
-        check(streams)?;
+        check_shape(streams.size, streams.fps)?;
+        let frame = match reader.next(|| Picture::new(streams.size)) {
+            Ok(Some(frame)) => frame,
+            Ok(None) => return Err(refusal(name, ffmpeg.wait())),
+            Err(_) => return Err(Error::Stalled(patience)),
+        };
+        ours.set_read_timeout(None)?;
 
-        let ((queue, shots), (spares, used)) = (mpsc::sync_channel(QUEUED_SHOTS), mpsc::channel());
-        std::thread::spawn(move || read(reader, live, &queue, &used));
+        let (queue, frames) = mpsc::sync_channel(QUEUED_FRAMES);
+        let (spares, used) = mpsc::channel();
+        std::thread::spawn(move || read(reader, &queue, &used));
+        let interval = Duration::from_secs_f64(1.0 / streams.fps);
         Ok(Self {
             name: name.into(),
             ffmpeg,
             streams,
-            live,
+            jitter_buffer: live_since.map(|_| JitterBuffer::new(interval)),
             patience,
-            stalled: Duration::ZERO,
-            shots: Mutex::new(shots),
+            frames: Mutex::new(frames),
             spares,
-            shot: Shot { picture: Picture::new(streams.size), sound: Vec::new() },
+            frame,
+            arrived: live_since.unwrap_or_else(Instant::now),
+            due: None,
+            is_first: live_since.is_none(),
+            backlog: Backlog::default(),
+            lenses: Lenses::Ignore,
             cut: Cut::Remaps(Vec::new()),
         })
     }
@@ -101,6 +180,79 @@ impl Input {
     pub fn size(&self) -> Size {
         self.streams.size
     }
+
+    /// Whether it has a pace of its own.
+    pub fn is_live(&self) -> bool {
+        self.jitter_buffer.is_some()
+    }
+
+    /// Looks out for dual fisheye, which is stitched if the lenses' field of view is given, and
+    /// else refused: now, or by `advance` if the first pictures are too dark to tell.
+    pub fn check_lenses(&mut self, fisheye_fov_deg: Option<f32>) -> Result<(), Error> {
+        self.lenses = Lenses::Unknown(fisheye_fov_deg);
+        self.recognise_lenses()
+    }
+
+    fn recognise_lenses(&mut self) -> Result<(), Error> {
+        if let Lenses::Unknown(fov_deg) = self.lenses {
+            self.lenses = match (fisheye::recognise(&self.frame.picture), fov_deg) {
+                (None, _) => return Ok(()),
+                (Some(false), _) => Lenses::Ignore,
+                (Some(true), None) => return Err(Error::DualFisheye),
+                (Some(true), Some(fov)) => Lenses::Stitch(Stitcher::new(self.size(), fov).into()),
+            };
+        }
+        Ok(())
+    }
+
+    /// Moves to the next frame that is not to be skipped.
+    fn next_frame(&mut self) -> Result<Advance, Error> {
+        let began = Instant::now();
+        while began.elapsed() < STALL {
+            let asked = Instant::now();
+            let frames = self.frames.get_mut().expect("never locked");
+            let (frame, arrived) = match frames.recv_timeout(STALL) {
+                Ok(decoded) => decoded?,
+                Err(RecvTimeoutError::Timeout) if self.arrived.elapsed() < self.patience => break,
+                Err(RecvTimeoutError::Timeout) => return Err(Error::Stalled(self.patience)),
+                Err(RecvTimeoutError::Disconnected) => {
+                    return match self.ffmpeg.wait() {
+                        Err(Error::Ffmpeg(words)) => Err(Error::Ffmpeg(conceal(&self.name, &words))),
+                        ending => ending.map(|()| Advance::Ended),
+                    };
+                }
+            };
+            let skip = self.is_live() && self.is_overdue(&frame, arrived, asked.elapsed());
+            self.arrived = arrived;
+            // The reader may have ended already.
+            let _ = self.spares.send(std::mem::replace(&mut self.frame, frame).picture);
+            if !skip {
+                return Ok(Advance::Frame);
+            }
+            if let Some(buffer) = &mut self.jitter_buffer {
+                buffer.reset();
+            }
+        }
+        Ok(Advance::Stalled)
+    }
+
+    /// Whether a frame, which was `awaited` so long, is part of a backlog that is to be skipped.
+    fn is_overdue(&mut self, frame: &RawFrame, arrived: Instant, awaited: Duration) -> bool {
+        let interval = Duration::from_secs_f64(1.0 / self.streams.fps);
+        let silence = arrived - self.arrived;
+        let is_starting = self.due.is_none() && !self.backlog.is_stale;
+        if is_starting {
+            self.backlog = Backlog { length: self.arrived.elapsed(), is_stale: true };
+        } else if silence > STALL || awaited > GAP {
+            self.backlog = Backlog { length: silence, is_stale: silence > STALL };
+        } else if awaited > interval / 2 {
+            // Frames come at their own pace again.
+            self.backlog.length = Duration::ZERO;
+        }
+        self.backlog.length = self.backlog.length.saturating_sub(interval);
+        !self.backlog.length.is_zero()
+            && (self.backlog.is_stale || frame.picture == self.frame.picture)
+    }
 }
 
 fn is_live(name: &str) -> bool {
@@ -108,27 +260,17 @@ fn is_live(name: &str) -> bool {
     (name.contains("://") && LIVE_SCHEMES.iter().any(starts)) || LIVE_DEVICES.iter().any(starts)
 }
 
-fn spawn(
-    name: &str,
-    options: &[String],
-    fps: Option<f64>,
-    live: bool,
-    output: OwnedFd,
-) -> Result<Ffmpeg, Error> {
-    let mut command = Ffmpeg::command();
-    if live {
-        // By default ffmpeg studies a stream for five seconds before it passes anything on.
-        command.args(["-analyzeduration", "1000000", "-flags", "low_delay"]);
-    }
-    command.args(options).args(["-i", name, "-map", "0:v:0", "-map", "0:a:0?"]);
+/// Has ffmpeg write what [`Reader`] reads.
+fn output_options(command: &mut Command, colour_filter: &str, fps: Option<f64>) {
+    command.args(["-map", "0:v:0", "-map", "0:a:0?", "-vf", colour_filter]);
     command.args(fps.iter().flat_map(|fps| ["-r".into(), fps.to_string()]));
     // Frames are repeated or dropped, and sound is stretched, so that counts alone tell the time.
     command.args(["-vsync", "cfr", "-c:v", "rawvideo", "-pix_fmt", "yuv420p"]);
-    command.args(["-af", "aresample=48000:async=1000:first_pts=0"]);
+    command.args(["-af", "aresample=48000:async=1000:min_hard_comp=0.03:first_pts=0"]);
     command.args(["-ac", "2", "-c:a", "pcm_f32le"]);
-    command.args(["-max_interleave_delta", "1000000", "-flush_packets", "1"]);
+    // With more threads, even the raw encoder holds a frame back until it is given the next.
+    command.args(["-threads", "1", "-max_interleave_delta", "1000000", "-flush_packets", "1"]);
     command.args(["-f", "avi", "pipe:1"]);
-    Ffmpeg::spawn(command.stdout(output))
 }
 
 /// Why ffmpeg ended without a picture.
@@ -144,7 +286,7 @@ fn conceal(name: &str, words: &str) -> String {
     words.replace(&format!("{name}: "), "").replace(name, "the input")
 }
 
-fn check(Streams { size, fps, .. }: Streams) -> Result<(), Error> {
+fn check_shape(size: Size, fps: f64) -> Result<(), Error> {
     let shape = size.width as f64 / size.height as f64 / 2.0;
     if !(1.0 - SHAPE_TOLERANCE..=1.0 + SHAPE_TOLERANCE).contains(&shape) {
         Err(Error::NotEquirectangular(size))
@@ -155,24 +297,17 @@ fn check(Streams { size, fps, .. }: Streams) -> Result<(), Error> {
     }
 }
 
-/// Passes shots on until the stream or the [`Input`] ends. A live input's shot is dropped if the
-/// encoder is not ready for it, as the delay would otherwise grow without end.
+/// Passes frames on until the stream or the [`Input`] ends.
 fn read(
     mut reader: Reader<UnixStream>,
-    live: bool,
-    queue: &SyncSender<Result<Shot, Error>>,
+    queue: &SyncSender<Result<Decoded, Error>>,
     used: &Receiver<Picture>,
 ) {
     let size = reader.streams.size;
     let spare = || used.try_recv().unwrap_or_else(|_| Picture::new(size));
-    while let Some(shot) = reader.next(spare).transpose() {
-        let failed = shot.is_err();
-        let gone = if live && !failed {
-            matches!(queue.try_send(shot), Err(TrySendError::Disconnected(_)))
-        } else {
-            queue.send(shot).is_err()
-        };
-        if failed || gone {
+    while let Some(frame) = reader.next(spare).transpose() {
+        let failed = frame.is_err();
+        if queue.send(frame.map(|frame| (frame, Instant::now()))).is_err() || failed {
             return;
         }
     }
@@ -187,8 +322,8 @@ impl Source for Input {
         self.streams.has_sound
     }
 
-    fn is_live(&self) -> bool {
-        self.live
+    fn due(&self) -> Option<Instant> {
+        self.due
     }
 
     fn prepare(&mut self, format: &Format) {
@@ -207,37 +342,35 @@ impl Source for Input {
     }
 
     fn advance(&mut self) -> Result<Advance, Error> {
-        match self.shots.get_mut().expect("never locked").recv_timeout(STALL) {
-            Ok(shot) => {
-                let used = std::mem::replace(&mut self.shot, shot?);
-                // The reader may have ended already.
-                let _ = self.spares.send(used.picture);
-                self.stalled = Duration::ZERO;
-                Ok(Advance::Frame)
+        if !std::mem::take(&mut self.is_first) {
+            match self.next_frame()? {
+                Advance::Frame => {}
+                other => return Ok(other),
             }
-            Err(RecvTimeoutError::Timeout) => {
-                self.stalled += STALL;
-                let patient = self.stalled < self.patience;
-                if patient { Ok(Advance::Stalled) } else { Err(Error::Stalled(self.stalled)) }
-            }
-            Err(RecvTimeoutError::Disconnected) => match self.ffmpeg.wait() {
-                Err(Error::Ffmpeg(words)) => Err(Error::Ffmpeg(conceal(&self.name, &words))),
-                ending => ending.map(|()| Advance::Ended),
-            },
         }
+        self.recognise_lenses()?;
+        if let Lenses::Stitch(stitcher) = &mut self.lenses {
+            stitcher.stitch(&mut self.frame.picture);
+        }
+        if let Some(buffer) = &mut self.jitter_buffer {
+            let due = buffer.schedule(Instant::now(), self.arrived);
+            std::thread::sleep(due.saturating_duration_since(Instant::now()));
+            self.due = Some(due);
+        }
+        Ok(Advance::Frame)
     }
 
     fn paint(&self, tile: Tile, picture: &mut Picture) {
         match &self.cut {
             Cut::Rectangles(layout) => {
                 let [left, top, right, bottom] = layout.rect(tile);
-                picture.cut_from(&self.shot.picture, [left, top], [right, bottom]);
+                picture.cut_from(&self.frame.picture, [left, top], [right, bottom]);
             }
-            Cut::Remaps(remaps) => remaps[tile.index()].apply(&self.shot.picture, picture),
+            Cut::Remaps(remaps) => remaps[tile.index()].apply(&self.frame.picture, picture),
         }
     }
 
     fn sound(&self) -> &[Sample] {
-        &self.shot.sound
+        &self.frame.sound
     }
 }

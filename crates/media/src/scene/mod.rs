@@ -52,10 +52,6 @@ impl Source for Scene {
         true
     }
 
-    fn is_live(&self) -> bool {
-        false
-    }
-
     fn prepare(&mut self, format: &Format) {
         let (hall, pixel) = (&*HALL, TAU as f32 / format.width as f32);
         let tiles = (0..format.layout.tile_count()).into_par_iter().map(|tile| {

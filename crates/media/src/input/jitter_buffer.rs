@@ -1,0 +1,120 @@
+//! When each frame of a live input is due: by its timestamp, however it arrived.
+//!
+//! The delay is the longest that any frame of the last [`WINDOW`] needed, so it is next to nothing
+//! on a clean link. Only a few decoded frames are held. The rest wait, still compressed, before the
+//! decoder.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+/// How long a late frame keeps the delay up: several of a camera's keyframe intervals.
+const WINDOW: Duration = Duration::from_secs(10);
+/// A frame that was decoded this many frames early was probably held up by the full queue of decoded
+/// frames, so its arrival time says nothing about the network.
+const UNMEASURED_FRAMES: u32 = 3;
+/// How much faster frames play while the delay is a little too long.
+const SLEW: f64 = 0.02;
+/// How much faster they play while the delay is too long by more than can be measured.
+const CATCH_UP: f64 = 0.1;
+/// An encoder that is further behind than this does not catch up at once: the delay grows instead.
+const MAX_LAG: Duration = Duration::from_millis(100);
+
+/// An adaptive jitter buffer for frames of a constant rate.
+pub struct JitterBuffer {
+    interval: Duration,
+    /// When the next frame is due, unless it arrives later than that.
+    next: Option<Instant>,
+    /// For recent frames: when each arrived, and how long before it was due by the present delay.
+    slacks: VecDeque<(Instant, Duration)>,
+}
+
+impl JitterBuffer {
+    /// A buffer for frames whose timestamps are `interval` apart.
+    pub fn new(interval: Duration) -> Self {
+        Self { interval, next: None, slacks: VecDeque::new() }
+    }
+
+    /// Forgets the delay, after frames were skipped.
+    pub fn reset(&mut self) {
+        *self = Self::new(self.interval);
+    }
+
+    /// When the next frame is due, given when it `arrived`.
+    pub fn schedule(&mut self, now: Instant, arrived: Instant) -> Instant {
+        let planned = self.next.unwrap_or(arrived);
+        let mut due = planned.max(arrived);
+        if now.saturating_duration_since(due) > MAX_LAG {
+            due = now;
+        }
+        self.slacks.retain(|&(at, _)| now.saturating_duration_since(at) < WINDOW);
+        for (_, slack) in &mut self.slacks {
+            *slack += due - planned;
+        }
+        if due - arrived < self.interval * UNMEASURED_FRAMES {
+            self.slacks.push_back((arrived, due - arrived));
+        }
+
+        let least = self.slacks.iter().map(|&(_, slack)| slack).min();
+        let gain = match least {
+            Some(slack) if slack < self.interval * UNMEASURED_FRAMES => {
+                slack.min(self.interval.mul_f64(SLEW))
+            }
+            _ => self.interval.mul_f64(CATCH_UP),
+        };
+        for (_, slack) in &mut self.slacks {
+            *slack -= gain;
+        }
+        self.next = Some(due + self.interval - gain);
+        due
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const INTERVAL_MS: u64 = 40;
+
+    /// The due time of each frame in milliseconds, given when the network delivers it. As in
+    /// `Input`, a frame is not decoded before the fifth before it has been taken.
+    fn play(frames: u64, delivered_ms: impl Fn(u64) -> u64) -> Vec<u64> {
+        let (start, mut due) = (Instant::now(), Vec::<Instant>::new());
+        let mut buffer = JitterBuffer::new(Duration::from_millis(INTERVAL_MS));
+        for frame in 0..frames {
+            let delivered = start + Duration::from_millis(delivered_ms(frame));
+            let arrived = delivered.max(due.iter().rev().nth(4).copied().unwrap_or(start));
+            due.push(buffer.schedule(arrived.max(*due.last().unwrap_or(&start)), arrived));
+        }
+        due.iter().map(|&due| (due - start).as_millis() as u64).collect()
+    }
+
+    fn gaps(due: &[u64]) -> impl Iterator<Item = u64> {
+        due.windows(2).map(|pair| pair[1] - pair[0])
+    }
+
+    #[test]
+    fn a_clean_link_adds_no_delay() {
+        assert_eq!(play(500, |frame| frame * INTERVAL_MS)[499], 499 * INTERVAL_MS);
+    }
+
+    #[test]
+    fn bursts_play_evenly() {
+        let due = play(1500, |frame| (frame * INTERVAL_MS + 1).next_multiple_of(700));
+        assert!(gaps(&due[20..]).all(|gap| (39..=61).contains(&gap)));
+        assert!(due[1499] <= 1499 * INTERVAL_MS + 700);
+    }
+
+    #[test]
+    fn the_delay_of_one_stall_is_given_back_without_a_jump() {
+        let stalled = |ms| if (2000..3000).contains(&ms) { 3000 } else { ms };
+        let due = play(1000, |frame| stalled(frame * INTERVAL_MS));
+        assert_eq!(gaps(&due).filter(|gap| !(35..=41).contains(gap)).count(), 1);
+        assert_eq!(due[999], 999 * INTERVAL_MS);
+    }
+
+    #[test]
+    fn a_camera_whose_clock_is_fast_builds_no_backlog() {
+        let delivered = |frame| frame * INTERVAL_MS * 999 / 1000;
+        assert!(play(20_000, delivered)[19_999] < delivered(19_999) + 20);
+    }
+}
