@@ -80,6 +80,12 @@ pub fn seconds(text: &str) -> Result<TimeDelta, &'static str> {
     positive(text).map(TimeDelta::secs)
 }
 
+/// Parses the field of view of each lens of a 360 camera, in degrees.
+pub fn lens_fov(text: &str) -> Result<f32, &'static str> {
+    let degrees = text.parse().ok().filter(|degrees| (180.0..=240.0).contains(degrees));
+    degrees.ok_or("expected 180 to 240 degrees")
+}
+
 /// Parses gigabytes, as bytes.
 pub fn gigabytes(text: &str) -> Result<u64, &'static str> {
     positive(text).map(|gigabytes| (gigabytes * 1e9) as u64)

@@ -5,10 +5,10 @@ use std::net::TcpListener;
 use std::process::Command;
 use std::time::Duration;
 
+use panorelay_media::{Advance, Container, Error, Format, Input, Picture, Push, Size, Source};
 use panorelay_proto::sphere::Layout;
 use panorelay_proto::sphere::Projection;
 use panorelay_proto::sphere::Tile;
-use panorelay_media::{Advance, Container, Error, Format, Input, Picture, Push, Size, Source};
 
 const SIZE: Size = Size { width: 384, height: 192 };
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -70,7 +70,8 @@ fn colours_become_bt709_in_the_limited_range() {
 #[test]
 fn dual_fisheye_is_refused_or_stitched_and_a_dark_sky_is_not_taken_for_it() {
     let world = format!("testsrc2=s={SIZE},gblur=sigma=3,lutyuv=y=val/2+90,format=yuv420p");
-    let circles = "geq=lum='if(lt(hypot(mod(X,H)-H/2,Y-H/2),H/2),p(X,Y),16)':cb='p(X,Y)':cr='p(X,Y)'";
+    let circles =
+        "geq=lum='if(lt(hypot(mod(X,H)-H/2,Y-H/2),H/2),p(X,Y),16)':cb='p(X,Y)':cr='p(X,Y)'";
     // v360 puts the front lens on the right.
     let lenses = format!("-vf v360=e:dfisheye:h_fov=195:v_fov=195:yaw=180,{circles} -crf 5");
     assert!(matches!(file(&world, &lenses).check_lenses(None), Err(Error::DualFisheye)));
@@ -119,13 +120,15 @@ fn a_live_picture_is_given_before_the_next_has_been_sent() {
 #[test]
 fn a_slow_encoder_loses_no_sound_and_sound_stays_with_its_picture() {
     // A flash and a beep at the start of every second.
-    let picture = format!("color=black:s={SIZE}:r=25,drawbox=c=white:t=fill:enable=lt(mod(t\\,1)\\,0.03)");
+    let picture =
+        format!("color=black:s={SIZE}:r=25,drawbox=c=white:t=fill:enable=lt(mod(t\\,1)\\,0.03)");
     let sound = "aevalsrc=lt(mod(t\\,1)\\,0.04)*sin(4000*t)/2:s=44100";
     for (container, encoding) in [
         (Container::Flv, "-c:v libx264 -c:a aac -f flv"),
         (Container::MpegTs, "-c:v libx265 -c:a aac -f mpegts"),
     ] {
-        let stream = ffmpeg(&format!("-f lavfi -i {picture} -f lavfi -i {sound} -t 5.5 {encoding} -"));
+        let stream =
+            ffmpeg(&format!("-f lavfi -i {picture} -f lavfi -i {sound} -t 5.5 {encoding} -"));
         let push = Push::probe(container, Cursor::new(stream)).unwrap();
         assert_eq!((push.found().size, push.found().fps), (SIZE, 25.0));
         let mut input = push.decode(25.0).unwrap();
@@ -144,7 +147,8 @@ fn a_slow_encoder_loses_no_sound_and_sound_stays_with_its_picture() {
         let last = |times: &[usize]| times[times.len().saturating_sub(3)..].to_vec();
         let (flashes_ms, beeps_ms) = (last(&flashes_ms), last(&beeps_ms));
         assert!(flashes_ms.len() > 1 && flashes_ms.windows(2).all(|two| two[1] - two[0] == 1000));
-        let in_step = flashes_ms.iter().rev().zip(beeps_ms.iter().rev()).all(|(a, b)| a.abs_diff(*b) <= 40);
+        let in_step =
+            flashes_ms.iter().rev().zip(beeps_ms.iter().rev()).all(|(a, b)| a.abs_diff(*b) <= 40);
         assert!(in_step && beeps_ms.len() > 1, "{encoding}: {flashes_ms:?} {beeps_ms:?}");
     }
 }

@@ -1,29 +1,34 @@
 //! `panorelay publish`: a camera.
 
 mod pictures;
-mod publisher;
 mod synthetic;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::SystemTime;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use panorelay_lab::source::Motion;
 use panorelay_proto::call::CallName;
 use panorelay_proto::quantity::{Rate, TimeDelta};
 use panorelay_proto::sphere::{Layout, Projection};
-use panorelay_proto::unit::{Frame, MAX_CHAIN_FRAMES, TakeId};
+use panorelay_proto::unit::{Frame, MAX_CHAIN_FRAMES};
+
+use panorelay_node::clock;
+use panorelay_proto::take::Take;
+use panorelay_publisher::{Config, Publisher, Report};
 
 use crate::failure::{Outcome, bad_input};
 use crate::options::{self, Cluster};
+use crate::signals::Stop;
 
 const DEFAULT_FPS: f64 = 30.0;
+const PROGRESS_EVERY_S: u64 = 5;
 
 /// Be the camera of a call
 #[derive(clap::Args)]
 pub struct Args {
     /// An equirectangular video that ffmpeg can open: a file, rtsp://, rtmp://, srt:// or
-    /// /dev/video0 [default: a built-in walk through a hall]
+    /// /dev/video0. For a camera that pushes, see `ingest` [default: a built-in walk through a hall]
     input: Option<String>,
     /// The call's name
     #[arg(long)]
@@ -64,6 +69,9 @@ pub struct Args {
     #[arg(long, value_name = "OPTIONS", requires = "input", allow_hyphen_values = true)]
     #[arg(default_value = "", hide_default_value = true)]
     ffmpeg_options: String,
+    /// If the input is dual fisheye, stitch it: each lens sees this much [default: refuse it]
+    #[arg(long, value_name = "DEGREES", requires = "input", value_parser = options::lens_fov)]
+    fisheye_fov: Option<f32>,
     /// Give up when the input has given no picture for so long
     #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = options::seconds)]
     patience_s: TimeDelta,
@@ -92,6 +100,33 @@ impl Args {
         layout.projection = self.projection;
         layout
     }
+
+    /// Starts dialling, with a publisher that reports on the terminal and stops at Ctrl-C.
+    fn start(&self, take: Take) -> anyhow::Result<Publisher> {
+        let (stop, ends) = (Stop::listen()?, self.duration_s.map(|length| clock::now() + length));
+        let reports = AtomicU64::new(1);
+        let report = move |report| match report {
+            Report::Notice(text) => println!("{text}"),
+            Report::Warning(text) => eprintln!("WARNING: {text}"),
+            Report::Progress(progress) => {
+                if reports.fetch_add(1, Ordering::Relaxed).is_multiple_of(PROGRESS_EVERY_S) {
+                    println!("{progress}");
+                }
+            }
+        };
+        let config = Config {
+            entries: self.cluster.entries.clone(),
+            trust: self.cluster.trust()?,
+            call: self.call.clone(),
+            token: self.cluster.token.clone(),
+            record: self.record,
+            should_stop: Box::new(move || {
+                stop.is_asked() || ends.is_some_and(|ends| clock::now() >= ends)
+            }),
+            report: Box::new(report),
+        };
+        Publisher::start(config, take)
+    }
 }
 
 pub fn run(args: Args) -> Outcome {
@@ -108,9 +143,4 @@ pub fn run(args: Args) -> Outcome {
         _ => pictures::scene(&args)?,
     }
     Ok(ExitCode::SUCCESS)
-}
-
-/// Milliseconds since 1970, so that a camera that restarts begins a later take.
-fn new_take_id() -> TakeId {
-    TakeId(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)
 }

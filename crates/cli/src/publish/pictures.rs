@@ -5,11 +5,11 @@ use std::path::Path;
 
 use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
-use panorelay_media::{Error, Format, Input, Pace, Reel, Scene, Source, Step, Studio};
+use panorelay_media::{Error, Format, Input, Pace, Reel, Scene, Source, Studio};
 use panorelay_node::clock;
+use panorelay_publisher::new_take_id;
 
-use super::publisher::Publisher;
-use super::{Args, DEFAULT_FPS, new_take_id};
+use super::{Args, DEFAULT_FPS};
 use crate::failure::bad_input;
 
 /// The scene is painted finely enough for 4K.
@@ -28,14 +28,22 @@ fn scene_format(args: &Args) -> anyhow::Result<Format> {
 /// Publishes whatever ffmpeg makes of `name`.
 pub fn input(args: &Args, name: &str) -> anyhow::Result<()> {
     let mut options: Vec<_> = args.ffmpeg_options.split_whitespace().map(String::from).collect();
+    let listens = name.contains("?listen") || options.iter().any(|it| it.ends_with("listen"));
+    if name.starts_with("rtmp") && listens {
+        return Err(bad_input(
+            "ffmpeg's RTMP listener takes any stream key: use `panorelay serve` or `panorelay ingest`",
+        ));
+    }
     if args.repeat {
         options.extend(["-stream_loop", "-1"].map(String::from));
     }
     let patience = clock::duration(args.patience_s);
-    let input = Input::open(name, &options, args.fps, patience).map_err(|error| match error {
-        Error::Stalled(_) | Error::Io(_) => error.into(),
-        _ => bad_input(error),
-    })?;
+    let mut input =
+        Input::open(name, &options, args.fps, patience).map_err(|error| match error {
+            Error::Stalled(_) | Error::Io(_) => error.into(),
+            _ => bad_input(error),
+        })?;
+    input.check_lenses(args.fisheye_fov).map_err(bad_input)?;
     let (size, sound) = (input.size(), if input.has_sound() { "with" } else { "without" });
     println!("The input is {size} at {:.2} frames/s, {sound} sound", input.fps());
     let width = args.width.map_or(size.width, |width| size.width.min(width.into()));
@@ -56,22 +64,10 @@ fn live(args: &Args, format: Format, source: Box<dyn Source>) -> anyhow::Result<
     if args.stamp {
         studio.stamp();
     }
-    let mut publisher = Publisher::start(args, studio.begin_take()?)?;
-    while publisher.wait_until(clock::now())? {
-        studio.postpone_resizing(publisher.is_catching_up());
-        match studio.step(args.keyframe_every) {
-            Ok(Step::Frame(units)) => publisher.push(units)?,
-            Ok(Step::Take(take)) => publisher.begin(args, take)?,
-            Ok(Step::Notice(notice)) => println!("{notice}"),
-            Ok(Step::End) => {
-                println!("The input has ended");
-                break;
-            }
-            // What was sent must still be saved, and the viewers told.
-            Err(error) => return publisher.finish().and(Err(error.into())),
-        }
-    }
-    publisher.finish()
+    let mut publisher = args.start(studio.begin_take()?)?;
+    let outcome = publisher.run(&mut studio, args.keyframe_every);
+    // Whatever happened, what was sent must still be saved, and the viewers told.
+    outcome.and(publisher.finish())
 }
 
 /// Publishes the scene from the reel in a file, making that first if need be.
@@ -83,7 +79,7 @@ pub fn reel(args: &Args, path: &Path) -> anyhow::Result<()> {
     let reel = Reel::load(path, &format).map_or_else(|| shoot(path, &format), Ok)?;
     let take = reel.take(new_take_id());
     let (id, mut pace) = (take.id, Pace::new(clock::now, take.frame_interval()));
-    let mut publisher = Publisher::start(args, take)?;
+    let mut publisher = args.start(take)?;
     let mut frame = 0;
     while publisher.wait_until(clock::now())? {
         publisher.push(reel.replay(id, frame, pace.wait()))?;

@@ -3,9 +3,9 @@
 use panorelay_lab::source::{Footage, Motion, Payload, Source, Structure};
 use panorelay_node::clock;
 use panorelay_proto::quantity::{Rate, TimeDelta};
+use panorelay_publisher::new_take_id;
 
-use super::publisher::Publisher;
-use super::{Args, DEFAULT_FPS, new_take_id};
+use super::{Args, DEFAULT_FPS};
 
 /// What an 8K camera sends.
 const DEFAULT_RATE: Rate = Rate::mbps(60.0);
@@ -14,7 +14,7 @@ pub fn publish(args: &Args, motion: Motion) -> anyhow::Result<()> {
     let (fps, top_rate) = (args.fps.unwrap_or(DEFAULT_FPS), args.top_mbps.unwrap_or(DEFAULT_RATE));
     let (id, footage) = (new_take_id(), Footage { layout: args.layout(), fps, top_rate, motion });
     let mut source = Source::new(id, footage, Structure::default(), Payload::Random, id.0);
-    let mut publisher = Publisher::start(args, source.take().clone())?;
+    let mut publisher = args.start(source.take().clone())?;
     let started = clock::now();
     loop {
         let captured = started + TimeDelta::secs(f64::from(source.next_frame()) / fps);

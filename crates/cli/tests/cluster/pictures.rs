@@ -66,7 +66,7 @@ fn a_published_file_is_exported_as_a_spherical_mp4_with_the_same_frames() {
 }
 
 #[test]
-fn a_stream_that_stalls_goes_on_in_a_new_take_and_is_given_up_in_the_end() {
+fn a_stream_that_stalls_goes_on_in_the_same_take_and_is_given_up_in_the_end() {
     let (folder, _cluster, relay) = cluster();
     let folder = folder.path();
     let stream = run(folder, "ffmpeg", &format!("{PATTERN} -t 4 -f yuv4mpegpipe -")).stdout;
@@ -87,7 +87,7 @@ fn a_stream_that_stalls_goes_on_in_a_new_take_and_is_given_up_in_the_end() {
     assert!(!camera.succeeds());
 
     let said = succeed(folder, PROGRAM, &format!("recording export hall {relay}"));
-    assert!(said.lines().filter(|line| line.contains(" frames (")).count() >= 2, "{said}");
+    assert_eq!(said.lines().filter(|line| line.contains(" frames (")).count(), 1, "{said}");
     assert_eq!(probe(folder).as_array().unwrap().len(), 1);
 }
 
@@ -116,6 +116,11 @@ fn a_bad_input_gets_one_line_and_status_2() {
         ("--", "publish sound.wav --call", "it has no pictures"),
         ("--", "publish notes.mp4 --call", "Invalid data"),
         ("--", "publish rtsp://me:secret@127.0.0.1:1/camera --call", "Connection refused"),
+        (
+            "--",
+            "publish rtmp://0.0.0.0/live --ffmpeg-options=-listen --call",
+            "takes any stream key",
+        ),
         ("--", "publish --width 100 --call", "too small"),
         ("--", "publish --width 9000 --grid 1x1 --call", "too large"),
         ("--", "publish --reel notes.mp4 --call", "not a reel"),

@@ -74,10 +74,12 @@ impl Stitcher {
     pub fn stitch(&mut self, picture: &mut Picture) {
         let planes = self.output.planes_mut().into_iter().zip(picture.planes());
         for (plane, (to, from)) in planes.enumerate() {
-            let (table, stride) = (&self.tables[plane.min(1)], picture.size().of_plane(plane).width);
+            let (table, stride) =
+                (&self.tables[plane.min(1)], picture.size().of_plane(plane).width);
             let read = |tap: &Tap| {
                 let around = &from[tap.index as usize..];
-                let row = |at: usize| mix(around[at].into(), around[at + 1].into(), tap.share[0].into());
+                let row =
+                    |at: usize| mix(around[at].into(), around[at + 1].into(), tap.share[0].into());
                 mix(row(0), row(stride), tap.share[1].into())
             };
             to.par_chunks_mut(stride).zip(table.taps.par_chunks(stride)).for_each(|(row, taps)| {

@@ -217,7 +217,9 @@ impl Input {
                 Err(RecvTimeoutError::Timeout) => return Err(Error::Stalled(self.patience)),
                 Err(RecvTimeoutError::Disconnected) => {
                     return match self.ffmpeg.wait() {
-                        Err(Error::Ffmpeg(words)) => Err(Error::Ffmpeg(conceal(&self.name, &words))),
+                        Err(Error::Ffmpeg(words)) => {
+                            Err(Error::Ffmpeg(conceal(&self.name, &words)))
+                        }
                         ending => ending.map(|()| Advance::Ended),
                     };
                 }

@@ -7,14 +7,14 @@ use std::time::Duration;
 use anyhow::{bail, ensure};
 use panorelay_client::camera;
 use panorelay_client::camera::{Camera, Output};
+use panorelay_media::{Step, Studio};
 use panorelay_node::clock;
 use panorelay_node::runner::{Runner, Running};
 use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::{Track, Unit};
+use panorelay_proto::unit::{Frame, Track, Unit};
 
-use super::Args;
-use crate::signals::{ASK_EVERY, Stop};
+use crate::{Config, Progress, Report};
 
 /// Over half an hour of acknowledgements, should the source stall.
 const MAX_OUTPUTS: usize = 1 << 16;
@@ -24,16 +24,20 @@ const PATIENCE: TimeDelta = TimeDelta::secs(10.0);
 const END_POLL: Duration = Duration::from_millis(10);
 /// More unsaved frames than a healthy path has under way.
 const CATCHING_UP_FRAMES: u64 = 60;
-const PROGRESS_EVERY: TimeDelta = TimeDelta::secs(5.0);
+const PROGRESS_EVERY: TimeDelta = TimeDelta::secs(1.0);
+/// How often it asks whether to stop, while it waits.
+const STOP_POLL: Duration = Duration::from_millis(50);
+/// How long a recorded call may have only one relay before the user is warned.
+const ALONE_WARNING: TimeDelta = TimeDelta::secs(1.0);
 
 /// Publishes one take after another, whatever makes their units.
 pub struct Publisher {
     camera: Running<Camera>,
     outputs: Receiver<Output>,
-    stop: Stop,
+    config: Config,
     started: Time,
-    ends: Time,
-    record: bool,
+    /// When to warn that one relay cannot save, unless a second is found first.
+    warn_alone_at: Time,
     live: bool,
     frames: u64,
     saved: u64,
@@ -44,15 +48,14 @@ pub struct Publisher {
 
 impl Publisher {
     /// Starts dialling.
-    pub fn start(args: &Args, take: Take) -> anyhow::Result<Self> {
-        let (now, (camera, outputs)) = (clock::now(), dial(args, take)?);
+    pub fn start(config: Config, take: Take) -> anyhow::Result<Self> {
+        let (now, (camera, outputs)) = (clock::now(), dial(&config, take)?);
         Ok(Self {
             camera,
             outputs,
-            stop: Stop::listen()?,
+            config,
             started: now,
-            ends: args.duration_s.map_or(Time::NEVER, |duration| now + duration),
-            record: args.record,
+            warn_alone_at: Time::NEVER,
             live: false,
             frames: 0,
             saved: 0,
@@ -62,17 +65,39 @@ impl Publisher {
         })
     }
 
+    /// Publishes what `studio` makes, until its source ends or the publisher is to stop. Each track
+    /// has a keyframe every `keyframe_every` frames, or as the footage calls for.
+    pub fn run(
+        &mut self,
+        studio: &mut Studio,
+        keyframe_every: Option<Frame>,
+    ) -> anyhow::Result<()> {
+        while self.wait_until(clock::now())? {
+            studio.postpone_resizing(self.is_catching_up());
+            match studio.step(keyframe_every)? {
+                Step::Frame(units) => self.push(units)?,
+                Step::Take(take) => self.begin(take)?,
+                Step::Notice(notice) => self.config.notice(notice),
+                Step::End => {
+                    self.config.notice("The input has ended");
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Goes on with a later take. Relays then refuse the last, so that one is first seen saved.
-    pub fn begin(&mut self, args: &Args, take: Take) -> anyhow::Result<()> {
+    pub fn begin(&mut self, take: Take) -> anyhow::Result<()> {
         self.camera.act(|now, camera, _| camera.hand_over(now))?;
         self.see_out()?;
-        (self.camera, self.outputs) = dial(args, take)?;
+        (self.camera, self.outputs) = dial(&self.config, take)?;
         Ok(())
     }
 
     /// Whether so much is waiting to be saved that [`Self::begin`] would freeze the call.
-    pub fn is_catching_up(&self) -> bool {
-        self.record && self.frames > self.saved + self.lost + CATCHING_UP_FRAMES
+    fn is_catching_up(&self) -> bool {
+        self.config.record && self.frames > self.saved + self.lost + CATCHING_UP_FRAMES
     }
 
     /// Keeps the user informed until `time`, and says whether the take should go on.
@@ -82,14 +107,19 @@ impl Publisher {
             let now = clock::now();
             ensure!(self.live || now < self.started + PATIENCE, "no relay answers");
             if now >= self.next_progress {
-                println!("{}", self.progress(now));
+                (self.config.report)(Report::Progress(self.progress(now)));
                 self.next_progress = now + PROGRESS_EVERY;
             }
-            let over = self.stop.is_asked() || now >= self.ends;
+            if now >= self.warn_alone_at {
+                self.warn_alone_at = Time::NEVER;
+                self.config
+                    .warn("nothing is being saved: that takes two relays, and only one answers");
+            }
+            let over = (self.config.should_stop)();
             if over || now >= time {
                 return Ok(!over);
             }
-            std::thread::sleep(clock::duration(time - now).min(ASK_EVERY));
+            std::thread::sleep(clock::duration(time - now).min(STOP_POLL));
         }
     }
 
@@ -100,15 +130,25 @@ impl Publisher {
         Ok(self.camera.act(|now, camera, _| camera.push(now, units.into_iter().map(Arc::new)))?)
     }
 
-    /// Ends the take. It is an error if any frame that should be saved is not.
-    pub fn finish(mut self) -> anyhow::Result<()> {
-        let ended = clock::now();
+    /// Ends the call. It is an error if any frame that should be saved is not.
+    pub fn finish(self) -> anyhow::Result<()> {
         self.camera.act(|now, camera, _| camera.finish(now))?;
+        self.conclude()
+    }
+
+    /// The same, but viewers are left waiting for another publisher.
+    pub fn hand_over(self) -> anyhow::Result<()> {
+        self.camera.act(|now, camera, _| camera.hand_over(now))?;
+        self.conclude()
+    }
+
+    fn conclude(mut self) -> anyhow::Result<()> {
+        let ended = clock::now();
         self.see_out()?;
         ensure!(self.live, "no relay answered");
-        println!("Ended after {}", self.progress(ended));
+        self.config.notice(format!("Ended after {}", self.progress(ended)));
         let unsaved = self.frames.saturating_sub(self.saved);
-        ensure!(!self.record || unsaved == 0, "{unsaved} frames were not saved");
+        ensure!(!self.config.record || unsaved == 0, "{unsaved} frames were not saved");
         Ok(())
     }
 
@@ -133,22 +173,22 @@ impl Publisher {
             match output {
                 Output::Homes { ingest, second } => {
                     self.live = true;
-                    match second {
-                        Some(second) => println!("Live through relays {ingest} and {second}"),
-                        None => println!("Live through relay {ingest} alone"),
-                    }
+                    let is_unsaved = self.config.record && second.is_none();
+                    self.warn_alone_at =
+                        if is_unsaved { clock::now() + ALONE_WARNING } else { Time::NEVER };
+                    self.config.notice(match second {
+                        Some(second) => format!("Live through relays {ingest} and {second}"),
+                        None => format!("Live through relay {ingest} alone"),
+                    });
                 }
                 Output::Saved { .. } => self.saved += 1,
                 Output::GaveUp(frames) => {
                     self.lost += frames.len() as u64;
-                    eprintln!(
-                        "WARNING: frames {} to {} are lost unsaved",
-                        frames.start,
-                        frames.end - 1
-                    );
+                    let (first, last) = (frames.start, frames.end - 1);
+                    self.config.warn(format!("frames {first} to {last} are lost unsaved"));
                 }
                 Output::NotSaving { relay, why } => {
-                    eprintln!("WARNING: relay {relay} is not saving the recording: {why}");
+                    self.config.warn(format!("relay {relay} is not saving the recording: {why}"));
                 }
                 Output::Refused(refusal) => bail!("refused: {refusal}"),
             }
@@ -156,32 +196,40 @@ impl Publisher {
         Ok(())
     }
 
-    fn progress(&self, now: Time) -> String {
-        let seconds = (now - self.started).as_secs();
-        let mbps = self.bytes as f64 * 8e-6 / seconds;
-        let saved = if self.record { format!(", {} saved", self.saved) } else { String::new() };
-        format!("{seconds:.0} s: {} frames at {mbps:.1} Mbit/s{saved}", self.frames)
+    fn progress(&self, now: Time) -> Progress {
+        let (seconds, saved) =
+            ((now - self.started).as_secs(), self.config.record.then_some(self.saved));
+        Progress { seconds, frames: self.frames, bytes: self.bytes, saved }
+    }
+}
+
+impl Config {
+    fn notice(&self, text: impl ToString) {
+        (self.report)(Report::Notice(text.to_string()));
+    }
+
+    fn warn(&self, text: impl ToString) {
+        (self.report)(Report::Warning(text.to_string()));
     }
 }
 
 /// Starts a camera for one take, on a thread of its own.
-fn dial(args: &Args, take: Take) -> anyhow::Result<(Running<Camera>, Receiver<Output>)> {
-    let (cluster, id, layout) = (&args.cluster, take.id, take.layout);
-    let trust = cluster.trust()?;
+fn dial(args: &Config, take: Take) -> anyhow::Result<(Running<Camera>, Receiver<Output>)> {
+    let (id, layout, trust) = (take.id, take.layout, args.trust.clone());
     let pixels = take
         .pictures
         .as_ref()
         .map_or(String::new(), |pictures| format!(", {} pixels around,", pictures.width));
-    println!(
+    args.notice(format!(
         "Publishing take {} of {}: {layout} tiles{pixels} at {} frames/s",
         id.0,
         args.call,
         (take.fps * 100.0).round() / 100.0
-    );
-    let (entries, token) = (cluster.entries.clone(), cluster.token.clone());
+    ));
+    let (entries, token) = (args.entries.clone(), args.token.clone());
     let config =
         camera::Config { entries, call: args.call.clone(), token, take, record: args.record };
-    let runner = Runner::client(cluster.entries[0], trust, Camera::new(clock::now(), config))?;
+    let runner = Runner::client(args.entries[0], trust, Camera::new(clock::now(), config))?;
     let (sender, outputs) = mpsc::sync_channel(MAX_OUTPUTS);
     let camera = runner.spawn("camera", move |_, camera, _| {
         camera.outputs().for_each(|output| drop(sender.try_send(output)));
