@@ -2,6 +2,7 @@
 
 use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::sphere::{Gaze, wrap_deg};
+use panorelay_proto::wire::Stop;
 
 /// Velocity is smoothed over about this long, because sensors sample unevenly.
 const SMOOTHING: TimeDelta = TimeDelta::ms(20);
@@ -11,6 +12,8 @@ pub(super) struct Head {
     pub at: Time,
     pub gaze: Gaze,
     pub velocity_deg_s: [f32; 2],
+    /// Where the present movement will end, if that is known.
+    pub stop: Option<Stop>,
     seen: bool,
 }
 

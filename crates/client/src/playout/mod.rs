@@ -13,7 +13,7 @@ use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Level, TakeId, Track, Unit, UnitId};
-use panorelay_proto::wire::{Due, Fragment, Limits, Partial, Start, View};
+use panorelay_proto::wire::{Due, Fragment, Limits, Partial, Start, Stop, View};
 
 use self::head::Head;
 use self::showing::JitterBuffer;
@@ -143,11 +143,16 @@ impl Playout {
         self.assembler.prefetch();
     }
 
+    /// Notes where the present movement of the view will end, or that this is no longer known.
+    pub fn expect_stop(&mut self, stop: Option<Stop>) {
+        self.head.stop = stop;
+    }
+
     /// The head and the playout, for a report.
     pub fn view(&self) -> View {
         let Settings { fov_deg, limits, .. } = self.settings;
-        let Head { at, gaze, velocity_deg_s, .. } = self.head;
-        View { at, gaze, velocity_deg_s, fov_deg, limits }
+        let Head { at, gaze, velocity_deg_s, stop, .. } = self.head;
+        View { at, gaze, velocity_deg_s, fov_deg, limits, stop }
     }
 
     /// When frames will be shown, for a report.

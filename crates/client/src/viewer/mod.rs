@@ -23,7 +23,7 @@ use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::Unit;
-use panorelay_proto::wire::{Datagram, Limits, Media, Message, Refusal};
+use panorelay_proto::wire::{Datagram, Limits, Media, Message, Refusal, Stop};
 
 use self::path::Path;
 use self::seats::Seats;
@@ -149,6 +149,12 @@ impl Viewer {
     /// Notes that the viewport or the device's limits have changed. The next report says so.
     pub fn set_view(&mut self, fov_deg: [u8; 2], limits: Limits) {
         self.playout.set_view(fov_deg, limits);
+    }
+
+    /// Tells the relay where a fling or an animated move will end, so that it sends those tiles
+    /// first. `None` withdraws that, as when a finger catches the view.
+    pub fn expect_stop(&mut self, stop: Option<Stop>) {
+        self.playout.expect_stop(stop);
     }
 
     /// Notes how long a turn took to become sharp, for the relay's metrics.

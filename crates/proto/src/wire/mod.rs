@@ -15,7 +15,7 @@ pub use heartbeat::RelayHeartbeat;
 pub use message::{
     Constraints, Hello, Holds, MAX_MESSAGE_BYTES, Message, Reason, Refusal, Shift, VERSION, Want,
 };
-pub use report::{Due, Limits, Partial, Report, Start, TransportFeedback, View};
+pub use report::{Due, Limits, Partial, Report, Start, Stop, TransportFeedback, View};
 pub use whole::Piece;
 
 use crate::unit::{Frame, MAX_CHAIN_FRAMES};

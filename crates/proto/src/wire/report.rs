@@ -85,6 +85,40 @@ pub struct View {
     pub fov_deg: [u8; 2],
     /// What its device can use.
     pub limits: Limits,
+    /// Where the present movement of the view will end, if the viewer knows.
+    pub stop: Option<Stop>,
+}
+
+/// The end of a movement that the viewer itself animates, such as a fling's inertia.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Stop {
+    /// Where the view will come to rest.
+    pub gaze: Gaze,
+    /// When it will, on the viewer's clock.
+    pub at: Time,
+}
+
+impl Stop {
+    fn encode(self, sent: Time, out: &mut Vec<u8>) {
+        put_degrees(out, [self.gaze.yaw_deg, self.gaze.pitch_deg]);
+        put(out, zigzag((self.at - sent).0));
+    }
+
+    fn decode(sent: Time, reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        let [yaw_deg, pitch_deg] = read_degrees(reader)?;
+        Ok(Self { gaze: Gaze::new(yaw_deg, pitch_deg), at: sent + TimeDelta(reader.signed()?) })
+    }
+}
+
+/// Writes a yaw and a pitch, or their rates of change, in hundredths of a degree.
+fn put_degrees(out: &mut Vec<u8>, pair: [f32; 2]) {
+    for degrees in pair {
+        put(out, zigzag(((degrees * 100.0).round() as i32).into()));
+    }
+}
+
+fn read_degrees(reader: &mut Reader<'_>) -> Result<[f32; 2], Malformed> {
+    Ok([reader.signed()? as f32 / 100.0, reader.signed()? as f32 / 100.0])
 }
 
 /// What a viewer's device can use, so that its relay sends no more. In each, 0 means no limit.
@@ -168,18 +202,25 @@ impl Report {
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
         let partial = self.start.as_ref().and_then(|start| start.partial.as_ref());
         let has_shown = self.due.is_some_and(|due| due.has_shown);
-        let flags =
-            [self.active, self.due.is_some(), self.start.is_some(), partial.is_some(), has_shown];
+        let flags = [
+            self.active,
+            self.due.is_some(),
+            self.start.is_some(),
+            partial.is_some(),
+            has_shown,
+            self.view.stop.is_some(),
+        ];
         out.push(flags.iter().rev().fold(0, |bits, &flag| bits << 1 | u8::from(flag)));
         self.arrivals.encode(out);
         let (sent, view) = (self.arrivals.sent, &self.view);
         put(out, zigzag((view.at - sent).0));
-        let [yaw_deg_s, pitch_deg_s] = view.velocity_deg_s;
-        for degrees in [view.gaze.yaw_deg, view.gaze.pitch_deg, yaw_deg_s, pitch_deg_s] {
-            put(out, zigzag(((degrees * 100.0).round() as i32).into()));
-        }
+        put_degrees(out, [view.gaze.yaw_deg, view.gaze.pitch_deg]);
+        put_degrees(out, view.velocity_deg_s);
         out.extend_from_slice(&view.fov_deg);
         view.limits.encode(out);
+        if let Some(stop) = view.stop {
+            stop.encode(sent, out);
+        }
         if let Some(due) = self.due {
             put(out, due.take.0);
             put(out, due.frame.into());
@@ -205,13 +246,14 @@ impl Report {
         let flags = reader.byte()?;
         let arrivals = TransportFeedback::decode(reader)?;
         let at = arrivals.sent + TimeDelta(reader.signed()?);
-        let mut degrees = || reader.signed().map(|hundredths| hundredths as f32 / 100.0);
+        let [yaw_deg, pitch_deg] = read_degrees(reader)?;
         let view = View {
             at,
-            gaze: Gaze::new(degrees()?, degrees()?),
-            velocity_deg_s: [degrees()?, degrees()?],
+            gaze: Gaze::new(yaw_deg, pitch_deg),
+            velocity_deg_s: read_degrees(reader)?,
             fov_deg: [reader.byte()?, reader.byte()?],
             limits: Limits::decode(reader)?,
+            stop: (flags & 32 != 0).then(|| Stop::decode(arrivals.sent, reader)).transpose()?,
         };
         let due = (flags & 2 != 0)
             .then(|| Due::decode(arrivals.sent, flags & 16 != 0, reader))
