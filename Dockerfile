@@ -1,10 +1,19 @@
 # docker build -t panorelay .   How to run it is in docs/operations.md.
 
+FROM rust:1-bookworm AS wasm
+WORKDIR /src
+COPY Cargo.toml Cargo.lock ./
+COPY crates crates
+COPY fuzz fuzz
+COPY scripts/wasm.sh scripts/
+RUN scripts/wasm.sh web/generated/panorelay.wasm
+
 FROM node:22-bookworm-slim AS page
 WORKDIR /src/web
 COPY web/package.json web/package-lock.json ./
 RUN npm ci --no-audit --no-fund
 COPY web ./
+COPY --from=wasm /src/web/generated generated
 RUN npm run build
 
 FROM rust:1-bookworm AS program

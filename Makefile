@@ -1,9 +1,11 @@
 # A fresh machine needs only Rust, Node and make: every target installs what else it needs.
 
 PANORELAY := target/release/panorelay
-WEB_SOURCES := $(shell find web -type f -not -path 'web/node_modules/*' -not -path 'web/dist/*')
+WEB_SOURCES := $(shell find web -type f -not -path 'web/node_modules/*' -not -path 'web/dist/*' -not -path 'web/generated/*')
+WASM := web/generated/panorelay.wasm
+WASM_SOURCES := Cargo.lock $(shell find $(addprefix crates/,proto cc client wasm) -type f)
 
-.PHONY: build demo measure-browser measure-outages test lint test-rust test-web tools
+.PHONY: build page demo measure-browser measure-outages test lint test-rust test-web tools
 
 ## The binary, with the viewer's page inside it.
 build: tools web/dist/index.html
@@ -44,8 +46,14 @@ test-web: tools web/dist/index.html
 tools:
 	scripts/need.sh c++:g++ nasm:nasm
 
-web/dist/index.html: web/node_modules/.package-lock.json $(WEB_SOURCES)
+## The player and its page, in web/dist.
+page: web/dist/index.html
+
+web/dist/index.html: web/node_modules/.package-lock.json $(WASM) $(WEB_SOURCES)
 	npm --prefix web run build
+
+$(WASM): $(WASM_SOURCES)
+	scripts/wasm.sh $@
 
 web/node_modules/.package-lock.json: web/package-lock.json
 	npm --prefix web ci --no-audit --no-fund

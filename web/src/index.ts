@@ -7,9 +7,9 @@
 
 import { ViewerElement } from "./ui/element";
 
-export type { Fov, Gaze } from "./core/sphere";
-export type { Take } from "./core/unit";
-export type { Invitation, Link, Transport } from "./mail";
+export type { Delay, Invitation, Link, Transport } from "./mail";
+export type { Take } from "./media";
+export type { Fov, Gaze } from "./sphere";
 export type { Status } from "./status";
 export { Viewer, type ViewerEvents } from "./viewer";
 export { ViewerElement };

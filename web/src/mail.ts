@@ -1,13 +1,18 @@
 /** What the three threads tell each other: the network's, the decoders' and the page's. */
 
-import type { Picture } from "./core/screen";
-import type { Fov, Gaze } from "./core/sphere";
-import type { Take, Unit } from "./core/unit";
 import type { Decoded } from "./decode/pool";
+import type { Limits, Picture, Take, Unit } from "./media";
+import type { Fov, Gaze } from "./sphere";
 import type { Status } from "./status";
 
 /** How a connection reaches its relay. */
 export type Transport = "webtransport" | "websocket";
+
+/**
+ * How far the picture is behind the camera. With `auto` the delay follows the link, and keeps the
+ * picture smooth. `shortest` is for talking with the person at the camera, and stutters sooner.
+ */
+export type Delay = "auto" | "shortest";
 
 /** Which call to watch, and how to get in. */
 export interface Invitation {
@@ -19,6 +24,8 @@ export interface Invitation {
   readonly token?: string | undefined;
   /** Use only this. If absent: WebTransport where it works, and else a WebSocket. */
   readonly transport?: Transport | undefined;
+  /** `auto` if absent. */
+  readonly delay?: Delay | undefined;
 }
 
 /** A relay that a viewer is connected to. */
@@ -30,9 +37,9 @@ export interface Relay {
 /** The state of the network. */
 export interface Link {
   /** The relay that sends the picture. */
-  readonly relay: Relay | undefined;
+  readonly relay: Relay | null;
   /** The relay that would take over. */
-  readonly standby: Relay | undefined;
+  readonly standby: Relay | null;
   readonly transport: Transport | undefined;
   /** What the relay reckons that the link can carry, in bits a second. */
   readonly rate: number;
@@ -46,9 +53,9 @@ export interface Sight {
 
 /** From the page to the network's thread. */
 export type NetOrder =
-  | { type: "join"; invitation: Invitation; port: MessagePort }
+  | { type: "join"; module: WebAssembly.Module; invitation: Invitation; port: MessagePort }
   /** Its times are on the page's clock. */
-  | ({ type: "look"; decoders: number; sampledMs: number; sentMs: number } & Sight)
+  | ({ type: "look"; limits: Limits; sampledMs: number; sentMs: number } & Sight)
   | { type: "turned"; sharpMs: number }
   | { type: "throttle"; rate: number; delayMs: number };
 

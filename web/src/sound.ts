@@ -1,7 +1,6 @@
 /** Plays a take's sound in step with its pictures. */
 
-import type { Take, Unit } from "./core/unit";
-import { Malformed, Reader } from "./core/wire/bytes";
+import type { Take, Unit } from "./media";
 
 const RATE_HZ = 48_000;
 const CHANNELS = 2;
@@ -19,13 +18,13 @@ export interface Packet {
   readonly bytes: Uint8Array;
 }
 
-/** The packets in a unit of sound. Throws {@link Malformed}. */
+/** The packets in a unit of sound: the first one's number, then each after its length. */
 export function packetsOf(unit: Uint8Array): Packet[] {
-  const reader = new Reader(unit);
-  const first = reader.fixed(4);
+  const view = new DataView(unit.buffer, unit.byteOffset, unit.length);
   const packets: Packet[] = [];
-  while (reader.peek() !== undefined) {
-    packets.push({ number: first + packets.length, bytes: reader.bytes(reader.fixed(2)) });
+  for (let at = 4; at + 2 <= unit.length; at += 2 + view.getUint16(at)) {
+    const bytes = unit.subarray(at + 2, at + 2 + view.getUint16(at));
+    packets.push({ number: view.getUint32(0) + packets.length, bytes });
   }
   return packets;
 }
@@ -60,7 +59,7 @@ export class Speaker {
     if (take !== this.take) this.waiting.clear();
     this.next = take === this.take ? Math.max(this.next, frame + 1) : frame + 1;
     this.take = take;
-    for (const unit of units) this.waiting.set(unit.header.frame, unit);
+    for (const unit of units) this.waiting.set(unit.frame, unit);
     for (let unit = this.waiting.get(this.next); unit; unit = this.waiting.get(++this.next)) {
       this.decode(unit.bytes);
     }
@@ -79,14 +78,10 @@ export class Speaker {
       this.decoder.configure({ codec: "opus", sampleRate: RATE_HZ, numberOfChannels: CHANNELS });
       this.starts = [];
     }
-    try {
-      for (const { number, bytes } of packetsOf(unit)) {
-        const timestamp = Math.round(number * PACKET_S * 1e6);
-        this.decoder.decode(new EncodedAudioChunk({ type: "key", timestamp, data: bytes }));
-        this.starts.push(this.originS + number * PACKET_S);
-      }
-    } catch (error) {
-      if (!(error instanceof Malformed)) throw error;
+    for (const { number, bytes } of packetsOf(unit)) {
+      const timestamp = Math.round(number * PACKET_S * 1e6);
+      this.decoder.decode(new EncodedAudioChunk({ type: "key", timestamp, data: bytes }));
+      this.starts.push(this.originS + number * PACKET_S);
     }
   }
 

@@ -1,8 +1,7 @@
 /** Times how long the view takes to become sharp after each turn. */
 
-import { Atlas, type Nearby } from "./core/atlas";
-import { angleDeg, type Fov, type Gaze, tileCount } from "./core/sphere";
-import type { Level, Take } from "./core/unit";
+import type { Level, Take } from "./media";
+import { angleDeg, coverage, type Fov, type Gaze } from "./sphere";
 
 /** The gaze has turned once it has moved this far since the last turn. */
 const TURN_DEG = 30;
@@ -13,12 +12,12 @@ const SPEED_MS = 50;
 const HOLD_MS = 300;
 /** A turn that is not sharp by then never was. */
 const GIVE_UP_MS = 2000;
-/** At most this percentage of a sharp focus is below the owed level. */
-const SOFT_SHARE = 5;
+/** At most this share of a sharp focus is below the owed level. */
+const SOFT_SHARE = 0.05;
+/** The focus is the part of the view this near the gaze. */
+const FOCUS_RADIUS_DEG = 30;
 /** The owed level fits this share of the link; toward a pole, with more tiles, the second. */
 const LINK_SHARES = [0.7, 0.9] as const;
-
-const touched = (nearby: Nearby[]) => nearby.filter((near) => near.focusGapDeg < 0).length;
 
 /** What the screen shows at one moment. */
 export interface Moment {
@@ -42,16 +41,14 @@ interface Turn {
 export class TurnMeter {
   /** The most tiles that the focus touches on the horizon. */
   private readonly horizonTiles: number;
-  private readonly atlas: Atlas;
   private recent: Moment[] = [];
   private anchor: Gaze | undefined;
   private turned = false;
   private turns: Turn[] = [];
 
   constructor(private readonly take: Take) {
-    this.atlas = new Atlas(take.layout);
     const tilesAt = (yawDeg: number) =>
-      touched(this.atlas.survey({ yawDeg, pitchDeg: 0 }, [90, 90]));
+      coverage(take.layout, { yawDeg, pitchDeg: 0 }, [90, 90], FOCUS_RADIUS_DEG).size;
     this.horizonTiles = Math.max(...Array.from({ length: 24 }, (_, step) => tilesAt(step * 4)));
   }
 
@@ -62,17 +59,17 @@ export class TurnMeter {
     this.anchor ??= now.gaze;
     this.turned ||= angleDeg(this.anchor, now.gaze) >= TURN_DEG;
     if (!slow || (!this.turned && this.turns.length === 0)) return [];
-    const focus = this.atlas.survey(now.gaze, now.fov);
+    const focus = [...coverage(this.take.layout, now.gaze, now.fov, FOCUS_RADIUS_DEG)];
     if (this.turned) {
-      const owed = this.owed(touched(focus), now.linkRate);
+      const owed = this.owed(focus.length, now.linkRate);
       this.turns.push({ startMs: now.atMs, owed, sharpSinceMs: undefined, heldMs: 0 });
       this.anchor = now.gaze;
       this.turned = false;
     }
     const settled: number[] = [];
     this.turns = this.turns.filter((turn) => {
-      const soft = focus.filter(({ tile }) => (now.levels.get(tile) ?? -1) < turn.owed);
-      const softShare = soft.reduce((sum, near) => sum + near.focusShare, 0);
+      const soft = focus.filter(([tile]) => (now.levels.get(tile) ?? -1) < turn.owed);
+      const softShare = soft.reduce((sum, [, share]) => sum + share, 0);
       const spanMs = advance(turn, now.atMs, stepMs, softShare <= SOFT_SHARE);
       if (spanMs !== undefined) settled.push(spanMs);
       return spanMs === undefined;
@@ -88,10 +85,10 @@ export class TurnMeter {
   }
 
   private owed(focusTiles: number, linkRate: number): number {
-    const { base_rate, level_rates, layout } = this.take;
+    const { baseRate, levelRates, layout } = this.take;
     const fits = (rate: number, tiles: number, share: number) =>
-      base_rate + (rate * tiles) / tileCount(layout) <= share * linkRate;
-    const level = level_rates.findLastIndex(
+      baseRate + (rate * tiles) / layout.tiles.length <= share * linkRate;
+    const level = levelRates.findLastIndex(
       (rate) =>
         fits(rate, this.horizonTiles, LINK_SHARES[0]) && fits(rate, focusTiles, LINK_SHARES[1]),
     );

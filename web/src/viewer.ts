@@ -1,6 +1,5 @@
 /** Shows a call on a canvas. It has no buttons and no words: those are the element's. */
 
-import type { Take } from "./core/unit";
 import { release } from "./decode/image";
 import { type Decoded, imagesOf } from "./decode/pool";
 import DecodeWorker from "./decode/worker?worker&inline";
@@ -8,10 +7,16 @@ import { Surface } from "./draw/surface";
 import { bindControls } from "./input/controls";
 import { Eye } from "./input/eye";
 import type { DecodeNews, DecodeOrder, Invitation, Link, NetNews, NetOrder } from "./mail";
+import type { Take } from "./media";
 import NetWorker from "./net/worker?worker&inline";
 import { Speaker } from "./sound";
 import type { Status } from "./status";
 import { TurnMeter } from "./turns";
+
+/** The Rust viewer, which lies beside this script. */
+const WASM_URL = new URL("../generated/panorelay.wasm?no-inline", import.meta.url);
+/** If it cannot be loaded, that is tried again after this long. */
+const RELOAD_MS = 2000;
 
 /** A picture that has stood for a frame and this long is frozen, and so not sharp. */
 const FROZEN_MS = 150;
@@ -35,7 +40,7 @@ interface Thread<Order> {
 export class Viewer {
   /** Where it looks. Set `eye.gaze`, or call `eye.turn` and `eye.zoom`, to steer it. */
   readonly eye = new Eye();
-  link: Link = { relay: undefined, standby: undefined, transport: undefined, rate: 0 };
+  link: Link = { relay: null, standby: null, transport: undefined, rate: 0 };
   /** What the camera sends. */
   take: Take | undefined;
   /** Whether to draw the tiles' outlines, coloured by level. */
@@ -120,10 +125,7 @@ export class Viewer {
     ];
     this.net = spawn(new NetWorker());
     this.decoder = spawn(new DecodeWorker());
-    this.net.postMessage(
-      { type: "join", invitation: { ...invitation, relay: relay.href }, port: port1 },
-      [port1],
-    );
+    void this.join({ ...invitation, relay: relay.href }, port1);
     this.decoder.postMessage({ type: "listen", port: port2 }, [port2]);
     bindControls(this.canvas, this.eye, signal);
     document.addEventListener("visibilitychange", () => this.look(), { signal });
@@ -133,6 +135,20 @@ export class Viewer {
       this.tick(surface);
     };
     requestAnimationFrame(tick);
+  }
+
+  private async join(invitation: Invitation, port: MessagePort): Promise<void> {
+    while (!this.life.signal.aborted) {
+      try {
+        const module = await WebAssembly.compile(await (await fetch(WASM_URL)).arrayBuffer());
+        this.net?.postMessage({ type: "join", module, invitation, port }, [port]);
+        return;
+      } catch (error) {
+        console.warn("panorelay: cannot load", WASM_URL.href, error);
+        this.hear({ type: "status", status: "lost" });
+        await new Promise((resolve) => setTimeout(resolve, RELOAD_MS));
+      }
+    }
   }
 
   private hear(news: NetNews | DecodeNews): void {
@@ -154,9 +170,9 @@ export class Viewer {
     this.take = take;
     this.surface?.begin(take.layout);
     this.meter = new TurnMeter(take);
-    this.obstacle = take.pictures ? undefined : "undecodable";
-    if (!take.pictures) return;
-    void VideoDecoder.isConfigSupported({ codec: take.pictures.codec }).then(({ supported }) => {
+    this.obstacle = take.codec ? undefined : "undecodable";
+    if (!take.codec) return;
+    void VideoDecoder.isConfigSupported({ codec: take.codec }).then(({ supported }) => {
       if (!supported) this.obstacle = "unsupported";
     });
   }
@@ -198,10 +214,11 @@ export class Viewer {
 
   private look(): void {
     // A hidden page decodes nothing, and asks for as little as a report can.
-    const decoders = document.hidden ? 1 : this.affordable;
+    const decoders = document.hidden ? 1 : this.affordable && this.affordable + 1;
+    const limits = { decoders, pixelRate: 0, pixelsPerDeg: 0 };
     const [{ gaze, fov }, sentMs] = [this.eye, performance.now()];
     const sampledMs = this.eye.sampledMs(sentMs);
-    const look = { type: "look", gaze, fov, decoders, sampledMs, sentMs } as const;
+    const look = { type: "look", gaze, fov, limits, sampledMs, sentMs } as const;
     this.net?.postMessage(look);
     this.decoder?.postMessage(look);
   }

@@ -1,13 +1,12 @@
 /** The decoders, against a stand-in for WebCodecs that is slow or broken where a test says. */
 
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
-import { BASE, type Level, type Pictures, type Take, trackOf } from "../src/core/unit";
 import { Budget } from "../src/decode/budget";
 import { Pool } from "../src/decode/pool";
 import { Shelf } from "../src/decode/shelf";
+import { BASE, type Level, type Take, trackOf } from "../src/media";
 import { TAKE } from "./take";
 
-const PICTURES = TAKE.pictures as Pictures;
 const TILES = [0, 1, 2, 3, 4, 5, 6, 7];
 const ALL_TOP: Level[] = TILES.map(() => 2);
 const TOP_OF_1 = trackOf(1, 2);
@@ -60,12 +59,11 @@ afterEach(() => vi.useRealTimers());
 
 /** Every track has three temporal layers, and a keyframe every 16 frames. */
 function stocked(take: Take): Shelf {
-  const shelf = new Shelf();
+  const shelf = new Shelf(take.maxChainFrames);
   for (let frame = 0; frame < 40; frame++) {
     for (const track of [BASE, ...TILES.map((tile) => trackOf(tile, 2))]) {
       const parent = frame % 16 ? frame - ([4, 1, 2, 1][frame % 4] as number) : null;
-      const header = { take: take.id, track, frame, parent, captured: 0, size: 2, checksum: 0 };
-      shelf.add({ header, bytes: Uint8Array.of(track, frame) });
+      shelf.add({ track, frame, parent, bytes: Uint8Array.of(track, frame) });
     }
   }
   return shelf;
@@ -73,9 +71,9 @@ function stocked(take: Take): Shelf {
 
 /** Returns a function that decodes a frame, and names the unit behind each image, the base first. */
 function pool(cores = 8) {
-  const pool = new Pool(TAKE, PICTURES, stocked(TAKE), new Budget(cores));
+  const pool = new Pool(TAKE, "avc1.42c01f", stocked(TAKE), new Budget(cores));
   return async (frame: number, wanted: number[]) => {
-    const decoding = pool.decode({ frame, captured: 0, levels: ALL_TOP }, wanted);
+    const decoding = pool.decode({ frame, levels: ALL_TOP }, wanted);
     await vi.advanceTimersByTimeAsync(250);
     const decoded = await decoding;
     const images = [decoded?.base, ...[...(decoded?.tiles.values() ?? [])].map((it) => it.image)];
@@ -138,7 +136,7 @@ test("the budget falls on a slow device and comes back, but not past the browser
 test("the shelf keeps a chain for as long as it can be needed, and no longer", () => {
   const shelf = stocked(TAKE);
   shelf.advance(128);
-  expect(shelf.chain(BASE, 7)?.map((unit) => unit.header.frame)).toEqual([0, 4, 6, 7]);
+  expect(shelf.chain(BASE, 7)?.map((unit) => unit.frame)).toEqual([0, 4, 6, 7]);
   shelf.advance(129);
   expect(shelf.chain(BASE, 7)).toBeUndefined();
 });

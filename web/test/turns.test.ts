@@ -1,8 +1,8 @@
 /** Turn-to-sharp, on cases worked out by hand. */
 
 import { expect, test } from "vitest";
-import { clamp, gaze } from "../src/core/sphere";
-import type { Level } from "../src/core/unit";
+import type { Level } from "../src/media";
+import { clamp, gaze } from "../src/sphere";
 import { TurnMeter } from "../src/turns";
 import { TAKE } from "./take";
 

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use crate::member::Endpoint;
 use crate::quantity::Time;
 use crate::wire::{Datagram, Message};
 
@@ -29,6 +30,13 @@ pub enum Event<'a> {
 pub trait Net {
     /// Starts a connection. [`Event::Opened`] or [`Event::Closed`] follows.
     fn dial(&mut self, address: SocketAddr) -> ConnId;
+    /// Starts a connection to a relay whose name and key are known. A browser needs those.
+    fn dial_endpoint(&mut self, endpoint: &Endpoint) -> ConnId {
+        self.dial(endpoint.address)
+    }
+    /// Asks a relay by HTTP where to enter the cluster, or else the host that served the page. Only
+    /// a browser does so, and hands the answer to its viewer with the same number.
+    fn probe(&mut self, _probe: usize, _endpoint: Option<&Endpoint>) {}
     /// Ends a connection, after a short try at delivering its messages. No event follows.
     fn close(&mut self, conn: ConnId);
     /// Sends a message, reliably and in order. Before the connection opens, it waits.

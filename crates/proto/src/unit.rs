@@ -145,6 +145,14 @@ impl Unit {
 }
 
 /// The checksum of a unit's bytes.
+#[cfg(not(target_family = "wasm"))]
 pub fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
+}
+
+/// The checksum of a unit's bytes. Without SIMD, `crc_fast` would bring 700 kB of tables.
+#[cfg(target_family = "wasm")]
+pub fn checksum(bytes: &[u8]) -> u32 {
+    static CRC_32C: crc::Crc<u32> = crc::Crc::<u32>::new(&crc::CRC_32_ISCSI);
+    CRC_32C.checksum(bytes)
 }

@@ -1,6 +1,6 @@
 /** How many tiles this device can afford to decode at once. */
 
-import { clamp } from "../core/sphere";
+import { clamp } from "../sphere";
 
 /** Enough for the middle of the view. With fewer, it is better to show fewer frames. */
 const LEAST = 6;

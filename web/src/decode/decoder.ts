@@ -1,6 +1,6 @@
 /** One video decoder, which can be moved onto any frame of any track by its chain. */
 
-import type { Unit } from "../core/unit";
+import type { Unit } from "../media";
 import { type Image, imageOf } from "./image";
 
 /** A decoder that gives nothing back for this long is taken to be broken. */
@@ -12,7 +12,7 @@ function missing(chain: readonly Unit[], fed: readonly Unit[]): readonly Unit[] 
   const next = chain[shared + 1];
   const last = fed.at(-1);
   // References are overwritten as a decoder goes on, so it can only go back by starting again.
-  const goesOn = next && last && next.header.frame > last.header.frame;
+  const goesOn = next && last && next.frame > last.frame;
   return goesOn ? chain.slice(shared + 1) : chain;
 }
 
@@ -68,13 +68,14 @@ export class Decoder {
   }
 
   private feed(unit: Unit): void {
-    this.decoder ??= new VideoDecoder({
-      output: (frame) => this.onFrame(frame),
-      error: (error) => this.fail(error),
-    });
-    // Each keyframe states its own size, so one configuration serves every track.
-    if (this.decoder.state === "unconfigured") this.decoder.configure(this.config);
-    const type = unit.header.parent === null ? "key" : "delta";
+    if (!this.decoder) {
+      this.decoder = new VideoDecoder({
+        output: (frame) => this.onFrame(frame),
+        error: (error) => this.fail(error),
+      });
+      this.decoder.configure(this.config);
+    }
+    const type = unit.parent === null ? "key" : "delta";
     if (type === "key") this.fed = [];
     this.fed.push(unit);
     this.decoder.decode(new EncodedVideoChunk({ type, timestamp: ++this.stamp, data: unit.bytes }));

@@ -1,7 +1,6 @@
 /** Decodes whole pictures: the base and the tiles in sight, all of one frame. */
 
-import type { Picture } from "../core/screen";
-import { BASE, type Level, type Pictures, type Take, trackOf } from "../core/unit";
+import { BASE, type Level, type Picture, type Take, trackOf } from "../media";
 import type { Budget } from "./budget";
 import { Decoder } from "./decoder";
 import { type Image, release } from "./image";
@@ -42,11 +41,11 @@ export class Pool {
 
   constructor(
     private readonly take: Take,
-    pictures: Pictures,
+    codec: string,
     private readonly shelf: Shelf,
     private readonly budget: Budget,
   ) {
-    this.config = { codec: pictures.codec, optimizeForLatency: true };
+    this.config = { codec, optimizeForLatency: true };
     this.base = this.open();
   }
 
@@ -127,7 +126,7 @@ export class Pool {
 
   private async run(decoder: Decoder, track: number, frame: number) {
     const chain = this.shelf.chain(track, frame);
-    const keyframe = chain?.[0]?.header.frame;
+    const keyframe = chain?.[0]?.frame;
     if (!chain || keyframe === undefined || decoder.busy) return undefined;
     // The base is always tried again: without it there is no picture.
     if (track !== BASE && this.spoiled.get(track) === keyframe) return undefined;

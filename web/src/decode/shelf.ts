@@ -1,6 +1,6 @@
 /** The compressed units that a decoder may yet need. */
 
-import { MAX_CHAIN_FRAMES, type Unit } from "../core/unit";
+import type { Unit } from "../media";
 
 /** Thrice what the longest chains take on a link of 100 Mbit/s. */
 const MAX_BYTES = 160 << 20;
@@ -13,8 +13,10 @@ export class Shelf {
   private readonly frames = new Map<number, Map<number, Unit>>();
   private bytes = 0;
 
+  constructor(private readonly maxChainFrames: number) {}
+
   add(unit: Unit): void {
-    const { track, frame, size } = unit.header;
+    const [{ track, frame }, size] = [unit, unit.bytes.length];
     if (this.bytes + size > MAX_BYTES || this.get(track, frame)) return;
     this.frames.set(frame, (this.frames.get(frame) ?? new Map()).set(track, unit));
     this.bytes += size;
@@ -31,7 +33,7 @@ export class Shelf {
       const unit = this.get(track, at);
       if (!unit) return undefined;
       chain.push(unit);
-      at = unit.header.parent;
+      at = unit.parent;
     }
     return chain.reverse();
   }
@@ -39,8 +41,8 @@ export class Shelf {
   /** Drops what no chain to `frame` or a later one can hold. */
   advance(frame: number): void {
     for (const [old, units] of this.frames) {
-      if (old >= frame - MAX_CHAIN_FRAMES) continue;
-      for (const unit of units.values()) this.bytes -= unit.header.size;
+      if (old >= frame - this.maxChainFrames) continue;
+      for (const unit of units.values()) this.bytes -= unit.bytes.length;
       this.frames.delete(old);
     }
   }

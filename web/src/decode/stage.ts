@@ -1,10 +1,8 @@
 /** One take, from its units to decoded pictures. */
 
-import { Atlas } from "../core/atlas";
-import type { Picture } from "../core/screen";
-import { type Gaze, gaze, wrapDeg } from "../core/sphere";
-import type { Pictures, Take } from "../core/unit";
 import type { Sight } from "../mail";
+import type { Picture, Take } from "../media";
+import { coverage, type Fov, type Gaze, gaze, wrapDeg } from "../sphere";
 import type { Budget } from "./budget";
 import { release } from "./image";
 import { type Decoded, imagesOf, Pool } from "./pool";
@@ -19,8 +17,7 @@ const MAX_UNDRAWN = 2;
 
 /** Decodes the newest picture whenever the last is done, so a slow device skips frames. */
 export class Stage {
-  readonly shelf = new Shelf();
-  private readonly atlas: Atlas;
+  readonly shelf: Shelf;
   private readonly pool: Pool;
   private waiting: Picture | undefined;
   private undrawn = 0;
@@ -30,13 +27,13 @@ export class Stage {
 
   constructor(
     readonly take: Take,
-    pictures: Pictures,
+    codec: string,
     budget: Budget,
     private readonly sight: () => Sight,
     private readonly deliver: (decoded: Decoded) => void,
   ) {
-    this.atlas = new Atlas(take.layout);
-    this.pool = new Pool(take, pictures, this.shelf, budget);
+    this.shelf = new Shelf(take.maxChainFrames);
+    this.pool = new Pool(take, codec, this.shelf, budget);
   }
 
   /** Takes in a picture that is due. Its units are on the shelf. */
@@ -78,8 +75,9 @@ export class Stage {
     const last = this.last ?? { atMs, gaze };
     this.last = { atMs, gaze };
     const ahead = extrapolate(last.gaze, gaze, LEAD_MS / Math.max(atMs - last.atMs, LEAD_MS / 4));
-    const nearby = [gaze, ahead].flatMap((along) => this.atlas.around(along, fov));
-    return new Set(nearby.filter((near) => near.viewGapDeg < MARGIN_DEG).map((near) => near.tile));
+    const wider: Fov = [fov[0] + 2 * MARGIN_DEG, fov[1] + 2 * MARGIN_DEG];
+    const tiles = (along: Gaze, within: Fov) => coverage(this.take.layout, along, within).keys();
+    return new Set([...tiles(gaze, fov), ...tiles(ahead, wider), ...tiles(gaze, wider)]);
   }
 }
 

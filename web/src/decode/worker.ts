@@ -3,8 +3,8 @@
  * page's own thread each could wait for a whole redraw.
  */
 
-import { gaze } from "../core/sphere";
 import type { DecodeNews, DecodeOrder, Sight } from "../mail";
+import { gaze } from "../sphere";
 import { Budget } from "./budget";
 import { transferable } from "./image";
 import { type Decoded, imagesOf } from "./pool";
@@ -30,9 +30,7 @@ function obey({ data: order }: MessageEvent<DecodeOrder>): void {
     case "take": {
       const { take } = order;
       stage?.close();
-      stage = take.pictures
-        ? new Stage(take, take.pictures, budget, () => sight, deliver)
-        : undefined;
+      stage = take.codec ? new Stage(take, take.codec, budget, () => sight, deliver) : undefined;
       postMessage(order satisfies DecodeNews);
       break;
     }

@@ -1,6 +1,6 @@
 /** The patch of sphere that a rectangle of the picture covers, as triangles. */
 
-import { directionOf, type Layout, type Projection, rectOf } from "../core/sphere";
+import { directionOf, type Layout, type Projection } from "../sphere";
 
 /** Cells are at most about three degrees wide, which bends no straight line visibly. */
 const CELLS = { erp: [120, 60], eac: [72, 48] } as const;
@@ -16,9 +16,9 @@ export interface Mesh {
 }
 
 /** The mesh of one tile. */
-export function tileMesh(layout: Layout, tile: number): Mesh {
-  const [left, top, right, bottom] = rectOf(layout, tile);
-  return mesh(layout.projection, [left, right], [top, bottom]);
+export function tileMesh({ projection, tiles }: Layout, tile: number): Mesh {
+  const [left, top, width, height] = tiles[tile] ?? [0, 0, 1, 1];
+  return mesh(projection, [left, left + width], [top, top + height]);
 }
 
 function mesh(projection: Projection, across: Range, down: Range): Mesh {

@@ -1,6 +1,6 @@
 /** One tile's patch of the sphere, in WebGL. */
 
-import { type Axes, dot, type Fov, radians, type Vec3 } from "../core/sphere";
+import { type Axes, dot, type Fov, radians, type Vec3 } from "../sphere";
 import type { Mesh } from "./mesh";
 
 const VERTEX_FLOATS = 5;

@@ -1,8 +1,8 @@
 /** Draws the latest picture as it is seen along a gaze. */
 
-import { axesOf, type Fov, type Gaze, type Layout, radians, rectOf, tileCount } from "../core/sphere";
-import type { Level } from "../core/unit";
 import type { Decoded } from "../decode/pool";
+import type { Level } from "../media";
+import { axesOf, type Fov, type Gaze, type Layout, type Rect, radians } from "../sphere";
 import { tileMesh } from "./mesh";
 import { Patch } from "./patch";
 import { type Paint, Program } from "./shaders";
@@ -16,10 +16,7 @@ export const TINTS = [
   [52, 211, 153],
 ] as const;
 
-/** A rectangle of an image, from 0 to 1: its left and top, then its width and height. */
-type Crop = [number, number, number, number];
-
-const WHOLE: Crop = [0, 0, 1, 1];
+const WHOLE: Rect = [0, 0, 1, 1];
 
 /** Holds one picture of one layout. */
 export class Renderer {
@@ -29,7 +26,7 @@ export class Renderer {
   levels: ReadonlyMap<number, Level> = new Map();
   private readonly programs: Record<Paint, Program>;
   private readonly base: Textures;
-  private readonly tiles: { patch: Patch; textures: Textures; cell: Crop }[];
+  private readonly tiles: { patch: Patch; textures: Textures; cell: Rect }[];
 
   constructor(
     private readonly gl: WebGL2RenderingContext,
@@ -40,11 +37,11 @@ export class Renderer {
     const program = (paint: Paint) => new Program(gl, paint);
     this.programs = { planes: program("planes"), frame: program("frame"), tint: program("tint") };
     this.base = new Textures(gl);
-    this.tiles = Array.from({ length: tileCount(layout) }, (_, tile) => {
-      const [left, top, right, bottom] = rectOf(layout, tile);
-      const cell: Crop = [left, top, right - left, bottom - top];
-      return { patch: new Patch(gl, tileMesh(layout, tile)), textures: new Textures(gl), cell };
-    });
+    this.tiles = layout.tiles.map((cell, tile) => ({
+      patch: new Patch(gl, tileMesh(layout, tile)),
+      textures: new Textures(gl),
+      cell,
+    }));
   }
 
   /** Replaces the whole picture at once. A tile that it lacks is not drawn from an older one. */
@@ -88,11 +85,11 @@ export class Renderer {
     for (const part of [this.base, ...tiles, ...Object.values(this.programs)]) part.free();
   }
 
-  private aim(paint: Paint, camera: number[], crop: Crop): Program {
+  private aim(paint: Paint, camera: number[], crop: Rect): Program {
     const program = this.programs[paint];
     program.use();
     this.gl.uniformMatrix3fv(program.uniform("camera"), false, camera);
-    this.gl.uniform4fv(program.uniform("crop"), crop);
+    this.gl.uniform4fv(program.uniform("crop"), [...crop]);
     return program;
   }
 }

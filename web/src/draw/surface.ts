@@ -1,9 +1,9 @@
 /** The canvas: its context, its size in pixels, and when it needs drawing. */
 
-import type { Layout } from "../core/sphere";
-import type { Level } from "../core/unit";
 import type { Decoded } from "../decode/pool";
 import type { Sight } from "../mail";
+import type { Level } from "../media";
+import type { Layout } from "../sphere";
 import { Renderer } from "./renderer";
 
 /** Finer pixels than this cost a phone its battery and show nothing more. */

@@ -1,6 +1,6 @@
 /** Looking around by mouse, touch and keys. */
 
-import { degrees, radians } from "../core/sphere";
+import { degrees, radians } from "../sphere";
 import type { Eye, Spin } from "./eye";
 
 /** A fling takes its speed from this much of the end of a drag. */

@@ -1,6 +1,6 @@
 /** Where the viewer looks, and how widely. */
 
-import { clamp, degrees, type Fov, type Gaze, gaze, radians } from "../core/sphere";
+import { clamp, degrees, type Fov, type Gaze, gaze, radians } from "../sphere";
 
 /** The angle across the longer side of the screen. */
 const SPAN_DEG = { least: 25, first: 90, most: 110 };

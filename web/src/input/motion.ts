@@ -1,6 +1,6 @@
 /** Looking around by pointing a phone. */
 
-import { degrees, type Gaze, gaze, radians, wrapDeg } from "../core/sphere";
+import { degrees, type Gaze, gaze, radians, wrapDeg } from "../sphere";
 import type { Eye } from "./eye";
 
 /** Where the back of a device points, from its three angles, however its screen is rotated. */

@@ -1,8 +1,7 @@
-/** Reaches a place by WebTransport where that works, and else by WebSocket. */
+/** Reaches an endpoint by WebTransport where that works, and else by WebSocket. */
 
-import type { Connection, NetEvent } from "../core/net";
-import { decodeMessage, encodeMessage, type Place, type Request } from "../core/wire/message";
 import type { Invitation, Transport } from "../mail";
+import type { Endpoint } from "./client";
 import { type Listener, openWebSocket, openWebTransport, type Pipe } from "./pipe";
 
 /**
@@ -11,7 +10,10 @@ import { type Listener, openWebSocket, openWebTransport, type Pipe } from "./pip
  */
 const HEAD_START_MS = { webtransport: 600, websocket: 250 };
 /** About how long TCP tries to connect. Giving a request up sooner would not free its socket. */
-const ASK_FOR_MS = 130_000;
+const PROBE_MS = 130_000;
+
+/** One connection to one shard. What is sent on its stream waits until it has opened. */
+export type Connection = Pipe;
 
 /** Dials the relays of one cluster. */
 export class Dialer {
@@ -20,8 +22,8 @@ export class Dialer {
 
   constructor(private readonly invitation: Invitation) {}
 
-  /** Starts a connection. If `hear` throws, it is closed. */
-  dial(place: Place, hear: (event: NetEvent) => void): Connection {
+  /** Starts a connection. `opened` or `closed` follows. */
+  dial(endpoint: Endpoint, owner: Listener): Connection {
     const only = "WebTransport" in globalThis ? this.invitation.transport : "websocket";
     const transports: Transport[] = only ? [only] : ["webtransport", "websocket"];
     const openers = transports.map((transport) => (listener: Listener) => {
@@ -29,67 +31,63 @@ export class Dialer {
         this.transport = transport;
         listener.opened();
       };
-      return this.open(place, transport, { ...listener, opened });
+      return this.open(endpoint, transport, { ...listener, opened });
     });
-    return new Race(openers, HEAD_START_MS[this.transport ?? "webtransport"], hear);
+    return new Race(openers, HEAD_START_MS[this.transport ?? "webtransport"], owner);
   }
 
-  /** What a relay, or else the host that the page named, gives as places to enter by. */
-  async ask(place: Place | undefined): Promise<Place[]> {
-    const base = place ? this.origin("http", place) : this.invitation.relay;
+  /** The answer to `/entry` of a relay, or else of the host that the page named. Empty if none. */
+  async probe(endpoint: Endpoint | null): Promise<string> {
+    const base = endpoint ? this.origin("http", endpoint) : this.invitation.relay;
     try {
       // Requests for one URL would wait for each other at the browser's cache.
-      const options = { cache: "no-store", signal: AbortSignal.timeout(ASK_FOR_MS) } as const;
-      return [...(await (await fetch(new URL("entry", base), options)).json()).places];
+      const options = { cache: "no-store", signal: AbortSignal.timeout(PROBE_MS) } as const;
+      return await (await fetch(new URL("entry", base), options)).text();
     } catch {
-      return [];
+      return "";
     }
-  }
-
-  /** Only WebTransport can pin the key of a relay whose certificate bears no name of its own. */
-  canAsk({ web }: Place): boolean {
-    return web !== undefined && (web.name !== undefined || !this.isSecure);
   }
 
   private get isSecure(): boolean {
     return this.invitation.relay.startsWith("https:");
   }
 
-  private origin(scheme: "http" | "ws", place: Place): string {
-    return `${scheme}${this.isSecure ? "s" : ""}://${hostOf(place)}:${place.web?.http_port}`;
+  private origin(scheme: "http" | "ws", endpoint: Endpoint): string {
+    return `${scheme}${this.isSecure ? "s" : ""}://${hostOf(endpoint)}:${endpoint.web?.http_port}`;
   }
 
-  private open(place: Place, transport: Transport, listener: Listener): Pipe {
-    const { address, web } = place;
+  private open(endpoint: Endpoint, transport: Transport, listener: Listener): Pipe {
+    const { address, web } = endpoint;
     if (transport === "webtransport") {
       const port = address.slice(address.lastIndexOf(":") + 1);
-      return openWebTransport(`https://${hostOf(place)}:${port}/`, web?.public_key, listener);
+      return openWebTransport(`https://${hostOf(endpoint)}:${port}/`, web?.public_key, listener);
     }
     const query = new URLSearchParams({ shard: address });
-    return openWebSocket(`${this.origin("ws", place)}/ws?${query}`, listener);
+    return openWebSocket(`${this.origin("ws", endpoint)}/ws?${query}`, listener);
   }
 }
 
-const hostOf = ({ address, web }: Place) => web?.name ?? address.slice(0, address.lastIndexOf(":"));
+const hostOf = ({ address, web }: Endpoint) =>
+  web?.name ?? address.slice(0, address.lastIndexOf(":"));
 
 /** Tries one pipe after another without giving up the last, and keeps the first that opens. */
 class Race implements Connection {
   private readonly running = new Set<Pipe>();
   private winner: Pipe | undefined;
-  private unsent: Request[] = [];
+  private unsent: Uint8Array[] = [];
   private timer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(
     private readonly untried: ((listener: Listener) => Pipe)[],
     private readonly headStartMs: number,
-    private readonly hear: (event: NetEvent) => void,
+    private readonly owner: Listener,
   ) {
     this.tryNext();
   }
 
-  send(request: Request): void {
-    if (this.winner) this.winner.send(encodeMessage(request));
-    else this.unsent.push(request);
+  send(message: Uint8Array): void {
+    if (this.winner) this.winner.send(message);
+    else this.unsent.push(message);
   }
 
   sendDatagram(bytes: Uint8Array): void {
@@ -105,9 +103,8 @@ class Race implements Connection {
     if (!open) return;
     const pipe: Pipe = open({
       opened: () => this.running.has(pipe) && this.onOpened(pipe),
-      message: (json) =>
-        pipe === this.winner && this.hear({ type: "message", message: decodeMessage(json) }),
-      datagram: (bytes) => pipe === this.winner && this.hear({ type: "datagram", bytes }),
+      stream: (bytes) => pipe === this.winner && this.owner.stream(bytes),
+      datagram: (bytes) => pipe === this.winner && this.owner.datagram(bytes),
       closed: () => this.running.delete(pipe) && this.onClosed(),
     });
     this.running.add(pipe);
@@ -116,14 +113,14 @@ class Race implements Connection {
 
   private onOpened(pipe: Pipe): void {
     this.keepOnly(pipe);
-    for (const request of this.unsent.splice(0)) this.send(request);
-    this.hear({ type: "opened" });
+    for (const message of this.unsent.splice(0)) this.send(message);
+    this.owner.opened();
   }
 
   private onClosed(): void {
     clearTimeout(this.timer);
     this.tryNext();
-    if (this.running.size === 0) this.hear({ type: "closed" });
+    if (this.running.size === 0) this.owner.closed();
   }
 
   private keepOnly(winner: Pipe | undefined): void {

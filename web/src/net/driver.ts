@@ -1,134 +1,170 @@
-/** Runs a client on the browser's clock and connections. */
+/** Runs the Rust viewer on the browser's clock and connections. */
 
-import { Client } from "../core/client";
-import type { Path } from "../core/client/path";
-import { RecentMin } from "../core/extreme";
-import type { Connection, Handler, Net, NetEvent } from "../core/net";
-import { Screen } from "../core/screen";
-import { clamp, type Fov, gaze } from "../core/sphere";
-import { type Micros, ms, NEVER, SOUND, type Unit } from "../core/unit";
-import type { Place } from "../core/wire/message";
 import type { Feed, Invitation, NetNews, NetOrder } from "../mail";
-import type { Status } from "../status";
-import { Dialer } from "./dialer";
+import { SOUND, type Unit } from "../media";
+import { Client, type Endpoint, type Input, type Micros, type Output } from "./client";
+import { type Connection, Dialer } from "./dialer";
 import { Throttle } from "./throttle";
 
-/** A native viewer's delay, less the time that a picture takes to decode and draw. */
-const DELAY = ms(245);
-/** How often the page is told about the link. */
-const LINK_EVERY = ms(250);
-/** A page that is hidden, or busy, sends no gaze. After this long its head is at rest. */
-const LOOK_EVERY = ms(100);
-/** The two threads' clocks may part when the device sleeps, and are matched again within this. */
-const LAG_MEMORY = ms(4000);
+/** The two threads' clocks may part when the device sleeps, and are matched again after this. */
+const LAG_MEMORY: Micros = 4e6;
 /** Units go to the decoders with the next picture, or alone when this many have gathered. */
 const MAX_UNSENT = 256;
+/** A viewer that has panicked is replaced after this long. */
+const RESTART_MS = 1000;
 
 const clock = (): Micros => Math.round(performance.now() * 1000);
 
 /** Everything that the network's thread holds. */
 export class Driver {
-  private readonly screen = new Screen({ fovDeg: [90, 90], decoders: 0, delay: DELAY });
   private readonly throttle = new Throttle<(now: Micros) => void>();
-  /** Our clock less the page's, by the quickest of its messages. */
-  private readonly pageLag = new RecentMin(LAG_MEMORY);
   private readonly dialer: Dialer;
-  private readonly client: Client;
+  private readonly connections = new Map<number, Connection>();
+  private client: Client | undefined;
+  /** This thread's clock less the page's, by the quickest of its recent messages. */
+  private pageLag = { span: 0, until: 0 };
   private units: Unit[] = [];
   private sound: Unit[] = [];
-  private status: Status = "connecting";
-  private linkAt = 0;
   private timer: ReturnType<typeof setTimeout> | undefined;
-  private timerAt = NEVER;
+  private timerAt = Number.POSITIVE_INFINITY;
 
   constructor(
-    invitation: Invitation,
+    private readonly module: WebAssembly.Module,
+    private readonly invitation: Invitation,
     private readonly post: (news: NetNews) => void,
     private readonly decoders: { postMessage(feed: Feed, transfer?: Transferable[]): void },
   ) {
-    const credentials = { call: invitation.call, token: invitation.token ?? "" };
     this.dialer = new Dialer(invitation);
-    const net: Net = {
-      dial: (place, handler) => this.dial(place, handler),
-      ask: (place, hear) =>
-        void this.dialer.ask(place).then((places) => this.turn((now) => hear(now, places))),
-      canAsk: (place) => this.dialer.canAsk(place),
-    };
-    this.client = new Client(clock(), credentials, net, this.screen, {
-      take: (take) => {
-        [this.units, this.sound] = [[], []];
-        decoders.postMessage({ type: "take", take });
-      },
-      unit: (unit) => {
-        if (unit.header.track === SOUND) this.sound = [...this.sound.slice(-MAX_UNSENT), unit];
-        else if (this.units.push(unit) >= MAX_UNSENT) this.postUnits();
-      },
-      picture: (picture) => {
-        this.postUnits();
-        decoders.postMessage({ type: "picture", picture });
-        post({ type: "sound", frame: picture.frame, units: this.sound.splice(0) });
-      },
-    });
-    this.turn();
+    this.join();
   }
 
   /** Carries out what the page says. */
   obey(order: NetOrder): void {
     this.turn((now) => {
       if (order.type === "look") {
-        const whole = (angleDeg: number) => clamp(Math.ceil(angleDeg), 1, 179);
-        const fov: Fov = [whole(order.fov[0]), whole(order.fov[1])];
-        this.screen.refit(fov, order.decoders);
-        this.pageLag.push(now, now - Math.round(order.sentMs * 1000));
-        const sampled = Math.round(order.sampledMs * 1000) + (this.pageLag.get() ?? 0);
-        const at = clamp(sampled, this.screen.view().at, now);
-        this.client.look(at, gaze(order.gaze.yawDeg, order.gaze.pitchDeg));
+        const { gaze, fov: fovDeg, limits } = order;
+        const at = Math.round(order.sampledMs * 1000) + this.lag(now, order.sentMs);
+        this.input(now, { look: { at, ...gaze, fovDeg, limits } });
       } else if (order.type === "turned") {
-        this.client.turned(order.sharpMs);
+        this.input(now, { turned: Math.min(order.sharpMs, Number.MAX_SAFE_INTEGER) });
       } else if (order.type === "throttle") {
         this.throttle.rate = order.rate;
-        this.throttle.delay = ms(order.delayMs);
+        this.throttle.delay = order.delayMs * 1000;
       }
     });
   }
 
-  private dial(place: Place, handler: Handler): Connection {
-    let open = true;
-    const close = () => {
-      open = false;
-      connection.close();
-    };
-    const deliver = (now: Micros, event: NetEvent) => {
-      try {
-        if (open) handler(now, event);
-      } catch (error) {
-        console.warn(`panorelay: leaving relay ${place.relay}:`, error);
-        if (open) handler(now, { type: "closed" });
+  /** Starts a new viewer. */
+  private join(): void {
+    const { call, token = "", relay, delay = "auto" } = this.invitation;
+    const [secure, seed] = [relay.startsWith("https:"), Math.floor(Math.random() * 2 ** 32)];
+    this.client = new Client(this.module);
+    this.turn((now) => this.input(now, { join: { call, token, secure, delay, seed } }));
+  }
+
+  private leave(): void {
+    for (const connection of this.connections.values()) connection.close();
+    this.connections.clear();
+    this.client = undefined;
+  }
+
+  private lag(now: Micros, sentMs: number): Micros {
+    const span = now - Math.round(sentMs * 1000);
+    if (span <= this.pageLag.span || now > this.pageLag.until) {
+      this.pageLag = { span, until: now + LAG_MEMORY };
+    }
+    return this.pageLag.span;
+  }
+
+  private input(now: Micros, input: Input): void {
+    this.call((client) => client.input(now, input));
+  }
+
+  private call(act: (client: Client) => Output[]): void {
+    if (!this.client) return;
+    try {
+      for (const output of act(this.client)) this.carryOut(output);
+    } catch (error) {
+      console.error("panorelay: starting again after", error);
+      this.leave();
+      setTimeout(() => this.join(), RESTART_MS);
+    }
+  }
+
+  private carryOut(output: Output): void {
+    switch (output.type) {
+      case "dial":
+        this.dial(output.conn, output.endpoint);
+        break;
+      case "close":
+        this.connections.get(output.conn)?.close();
+        this.connections.delete(output.conn);
+        break;
+      case "send":
+        this.connections.get(output.conn)?.send(output.bytes);
+        break;
+      case "datagram":
+        this.connections.get(output.conn)?.sendDatagram(output.bytes);
+        break;
+      case "probe":
+        void this.probe(output.probe, output.endpoint);
+        break;
+      case "status":
+        this.post({ type: "status", status: output.status });
+        break;
+      case "link": {
+        const { type, bytes, ...link } = output;
+        this.post({ type, link: { ...link, transport: this.dialer.transport } });
+        break;
       }
-    };
-    const connection = this.dialer.dial(place, (event) =>
-      this.turn((now) => {
-        if (event.type !== "datagram" || this.throttle.isIdle()) deliver(now, event);
-        else this.throttle.offer(now, event.bytes.length, (at) => deliver(at, event));
-      }),
-    );
-    return {
-      send: (request) => connection.send(request),
-      sendDatagram: (bytes) => connection.sendDatagram(bytes),
-      close,
-    };
+      case "take": {
+        const { type, bytes, ...take } = output;
+        [this.units, this.sound] = [[], []];
+        this.decoders.postMessage({ type, take });
+        break;
+      }
+      case "unit":
+        if (output.track === SOUND) this.sound = [...this.sound.slice(-MAX_UNSENT), output];
+        else if (this.units.push(output) >= MAX_UNSENT) this.postUnits();
+        break;
+      case "picture":
+        this.postUnits();
+        this.decoders.postMessage({ type: "picture", picture: output });
+        this.post({ type: "sound", frame: output.frame, units: this.sound.splice(0) });
+    }
+  }
+
+  private dial(conn: number, endpoint: Endpoint): void {
+    const { client } = this;
+    // A packet that the throttle holds may outlive its viewer, and the next numbers afresh.
+    const tell = (act: (client: Client) => Output[]) => client === this.client && this.call(act);
+    const connection = this.dialer.dial(endpoint, {
+      opened: () => this.turn((now) => this.input(now, { opened: conn })),
+      closed: () => this.turn((now) => this.input(now, { closed: conn })),
+      stream: (bytes) => this.turn((now) => tell((it) => it.stream(now, conn, bytes))),
+      datagram: (bytes) =>
+        this.turn((now) => {
+          const deliver = (at: Micros) => tell((it) => it.datagram(at, conn, bytes));
+          if (this.throttle.isIdle()) deliver(now);
+          else this.throttle.offer(now, bytes.length, deliver);
+        }),
+    });
+    this.connections.set(conn, connection);
+  }
+
+  private async probe(probe: number, endpoint: Endpoint | null): Promise<void> {
+    const { client } = this;
+    const body = await this.dialer.probe(endpoint);
+    if (client === this.client) this.turn((now) => this.input(now, { probed: { probe, body } }));
   }
 
   /** Does something now, after all that came before it and before all that it makes due. */
   private turn(act: (now: Micros) => void = () => {}): void {
-    const [{ client, throttle }, now] = [this, clock()];
-    for (const { at, packet } of throttle.crossed(now)) packet(at);
+    const now = clock();
+    for (const { at, packet } of this.throttle.crossed(now)) packet(at);
     act(now);
-    const head = this.screen.view();
-    if (now - head.at > LOOK_EVERY) client.look(now, head.gaze);
-    if (client.deadline() <= now) client.wake(now);
-    this.tell(now);
-    this.arm(now, Math.min(client.deadline(), throttle.deadline(), now + LINK_EVERY));
+    if (this.client && this.client.deadline <= now) this.input(now, "wake");
+    if (this.client) this.arm(now, Math.min(this.client.deadline, this.throttle.deadline()));
   }
 
   /** A timer is set again only to bring it forward: packets come too often for more. */
@@ -137,24 +173,10 @@ export class Driver {
     clearTimeout(this.timer);
     this.timerAt = at;
     const fire = () => {
-      this.timerAt = NEVER;
+      this.timerAt = Number.POSITIVE_INFINITY;
       this.turn();
     };
     this.timer = setTimeout(fire, Math.ceil((at - now) / 1000));
-  }
-
-  private tell(now: Micros): void {
-    const status = this.client.status(now);
-    if (status !== this.status) this.post({ type: "status", status });
-    this.status = status;
-    if (now - this.linkAt < LINK_EVERY) return;
-    this.linkAt = now;
-    const { all } = this.client.paths;
-    const rate = all[0]?.estimate ?? 0;
-    const describe = ({ place, welcomed }: Path) =>
-      welcomed === undefined ? undefined : { id: place.relay, address: place.address };
-    const [relay, standby] = all.map(describe);
-    this.post({ type: "link", link: { relay, standby, transport: this.dialer.transport, rate } });
   }
 
   private postUnits(): void {

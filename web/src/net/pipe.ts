@@ -1,6 +1,5 @@
 /** One connection to one shard, over either transport. It moves bytes and reads none of them. */
 
-import { concat, Splitter, withLength } from "../core/wire/message";
 import { weeklyHashes } from "./weekly";
 
 /** Chromium keeps one unread datagram unless told otherwise. This is a second of a fast link. */
@@ -9,11 +8,14 @@ const UNREAD_DATAGRAMS = 4096;
 const UNSENT = { datagrams: 8, bytes: 16 << 10 };
 /** The first byte of each WebSocket frame. */
 const [MESSAGE, DATAGRAM] = [0, 1];
+/** On a stream each message follows its length. A WebSocket frame has its own. */
+const LENGTH_BYTES = 4;
 
 /** What a pipe tells its owner. If one of these throws, the pipe closes. */
 export interface Listener {
   opened(): void;
-  message(json: Uint8Array): void;
+  /** The next bytes of the reliable stream. */
+  stream(bytes: Uint8Array): void;
   datagram(bytes: Uint8Array): void;
   /** It has ended, or never opened. */
   closed(): void;
@@ -21,7 +23,8 @@ export interface Listener {
 
 /** An attempt at a connection. Nothing may be sent before it has opened. */
 export interface Pipe {
-  send(json: Uint8Array): void;
+  /** Sends one whole message, with its length. */
+  send(message: Uint8Array): void;
   sendDatagram(bytes: Uint8Array): void;
   close(): void;
 }
@@ -47,12 +50,9 @@ export function openWebTransport(url: string, key: string | undefined, listener:
     const { readable, writable } = await transport.createBidirectionalStream();
     stream = writable.getWriter();
     listener.opened();
-    const splitter = new Splitter();
     await Promise.race([
       pump(duplex.readable, (bytes) => listener.datagram(bytes)),
-      pump(readable, (chunk) => {
-        for (const json of splitter.push(chunk)) listener.message(json);
-      }),
+      pump(readable, (bytes) => listener.stream(bytes)),
     ]);
   };
   const close = () => {
@@ -65,7 +65,7 @@ export function openWebTransport(url: string, key: string | undefined, listener:
   };
   run().catch(ignore).finally(close).finally(listener.closed);
   return {
-    send: (json) => void stream?.write(withLength(json)).catch(ignore),
+    send: (message) => void stream?.write(message).catch(ignore),
     sendDatagram: (bytes) => {
       if ((datagrams?.desiredSize ?? 0) > -UNSENT.datagrams) datagrams?.write(bytes).catch(ignore);
     },
@@ -82,7 +82,7 @@ export function openWebSocket(url: string, listener: Listener): Pipe {
   socket.onmessage = ({ data }: MessageEvent<ArrayBuffer>) => {
     try {
       const frame = new Uint8Array(data);
-      if (frame[0] === MESSAGE) listener.message(frame.subarray(1));
+      if (frame[0] === MESSAGE) listener.stream(withLength(frame.subarray(1)));
       else listener.datagram(frame.subarray(1));
     } catch {
       socket.close();
@@ -92,7 +92,7 @@ export function openWebSocket(url: string, listener: Listener): Pipe {
     if (socket.readyState === WebSocket.OPEN) socket.send(concat([kind], bytes));
   };
   return {
-    send: (json) => send(MESSAGE, json),
+    send: (message) => send(MESSAGE, message.subarray(LENGTH_BYTES)),
     sendDatagram: (bytes) => {
       if (socket.bufferedAmount < UNSENT.bytes) send(DATAGRAM, bytes);
     },
@@ -109,4 +109,17 @@ interface Duplex extends WebTransportDatagramDuplexStream {
 async function pump(stream: ReadableStream<Uint8Array>, take: (bytes: Uint8Array) => void) {
   const reader = stream.getReader();
   for (let next = await reader.read(); !next.done; next = await reader.read()) take(next.value);
+}
+
+function withLength(message: Uint8Array): Uint8Array {
+  const bytes = concat(new Uint8Array(LENGTH_BYTES), message);
+  new DataView(bytes.buffer).setUint32(0, message.length);
+  return bytes;
+}
+
+function concat(first: ArrayLike<number>, second: Uint8Array): Uint8Array<ArrayBuffer> {
+  const bytes = new Uint8Array(first.length + second.length);
+  bytes.set(first);
+  bytes.set(second, first.length);
+  return bytes;
 }

@@ -1,10 +1,11 @@
 /** A slower link, played in the browser, whose own tools cannot slow WebTransport. */
 
-import { PACKET_OVERHEAD_BYTES } from "../core/hop/meter";
-import { type Micros, ms, NEVER } from "../core/unit";
+import type { Micros } from "./client";
 
+/** The IP, UDP and QUIC headers around a datagram. */
+const PACKET_OVERHEAD_BYTES = 58;
 /** A packet that finds this much queue ahead of it is dropped, as by a router. */
-const BUFFER = ms(200);
+const BUFFER: Micros = 200_000;
 
 /** Holds packets back so that they arrive as over a link of a given rate. */
 export class Throttle<Packet> {
@@ -34,6 +35,6 @@ export class Throttle<Packet> {
 
   /** When the next packet will have crossed. */
   deadline(): Micros {
-    return this.queue[0]?.at ?? NEVER;
+    return this.queue[0]?.at ?? Number.POSITIVE_INFINITY;
   }
 }

@@ -13,7 +13,7 @@ else ask();
 
 function watch(): void {
   const player = new ViewerElement();
-  for (const name of ["call", "token", "transport", "details"]) {
+  for (const name of ["call", "token", "transport", "delay", "details"]) {
     const value = settings.get(name);
     if (value !== null) player.setAttribute(name, value);
   }

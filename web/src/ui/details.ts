@@ -39,7 +39,7 @@ export function bindDetails(panel: HTMLElement, viewer: Viewer): void {
   });
 }
 
-const describe = (relay: Relay | undefined) => relay && `${relay.id} at ${relay.address}`;
+const describe = (relay: Relay | null) => (relay ? `${relay.id} at ${relay.address}` : undefined);
 
 function swatch(name: string, index: number): HTMLElement {
   const item = document.createElement("li");

@@ -1,8 +1,8 @@
 /** `<panorelay-viewer>`: a viewer with its buttons, its messages and its overlay. */
 
-import { gaze } from "../core/sphere";
 import { bindMotion, hasMotion } from "../input/motion";
 import { canPlaySound } from "../sound";
+import { gaze } from "../sphere";
 import { Viewer } from "../viewer";
 import { bindDetails } from "./details";
 import style from "./player.css?inline";
@@ -15,7 +15,7 @@ const ZOOM_STEP = 1.3;
 const SHORTCUTS: Record<string, string> = { m: "sound", i: "details", f: "fullscreen" };
 
 /**
- * Attributes: `call`; `relay`, the page's own origin if absent; `token`; `transport`; and
+ * Attributes: `call`; `relay`, the page's own origin if absent; `token`; `transport`; `delay`; and
  * `details`, which opens the overlay. They are read when the element joins a document.
  */
 export class ViewerElement extends HTMLElement {
@@ -33,6 +33,7 @@ export class ViewerElement extends HTMLElement {
       call: this.getAttribute("call") ?? "",
       token: this.getAttribute("token") ?? undefined,
       transport: transport === "websocket" || transport === "webtransport" ? transport : undefined,
+      delay: this.getAttribute("delay") === "shortest" ? "shortest" : "auto",
     });
     this.viewer = viewer;
     this.find(".name").textContent = this.getAttribute("call");

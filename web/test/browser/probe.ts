@@ -1,7 +1,7 @@
 /** Reads back, from the pixels of each screen that is drawn, what `publish --stamp` burned in. */
 
 import type { Page } from "playwright-core";
-import { directionOf, type Layout, rectOf, tileCount, type Vec3 } from "../../src/core/sphere";
+import { directionOf, type Layout, type Vec3 } from "../../src/sphere";
 
 /** What one tile's stamp says. */
 export interface Stamp {
@@ -35,13 +35,12 @@ declare global {
 }
 
 function marksOf(layout: Layout): Marks[] {
-  return Array.from({ length: tileCount(layout) }, (_, tile) => {
-    const [left, top, right, bottom] = rectOf(layout, tile);
+  return layout.tiles.map(([left, top, width, height]) => {
     const grid = (first: number, step: number) =>
       Array.from({ length: 16 }, (_, index) =>
         directionOf(layout.projection, [
-          left + (right - left) * (first + step * (index % 4)),
-          top + (bottom - top) * (first + step * (index >> 2)),
+          left + width * (first + step * (index % 4)),
+          top + height * (first + step * (index >> 2)),
         ]),
       );
     const around = grid(0.05, 0.3).filter((_, index) => ![5, 6, 9, 10].includes(index));

@@ -2,7 +2,6 @@
 
 import type { Browser } from "playwright-core";
 import { afterAll, beforeAll, expect, test } from "vitest";
-import { checksum, type Header } from "../../src/core/unit";
 import type { DecodeOrder, Feed } from "../../src/mail";
 import { Cluster, launch, openPage } from "./harness";
 
@@ -15,8 +14,8 @@ beforeAll(async () => {
 afterAll(() => Promise.all([browser.close(), cluster.stop()]));
 
 declare global {
-  /** The latest units that have gone to the decoders. */
-  var units: { header: Header; bytes: number[] }[];
+  /** The tracks of the latest units that have gone to the decoders. */
+  var units: number[];
 }
 
 /** Runs in the page, and listens in between its two workers. */
@@ -27,14 +26,13 @@ function keepUnits(): void {
     if (order.type !== "listen") return postMessage.call(this, order, transfer as object);
     order.port.onmessage = ({ data }: MessageEvent<Feed>) => {
       const news = data.type === "units" ? data.units : [];
-      const kept = news.map(({ header, bytes }) => ({ header, bytes: [...bytes] }));
-      globalThis.units = [...units, ...kept].slice(-100);
+      globalThis.units = [...units, ...news.map((unit) => unit.track)].slice(-100);
       postMessage.call(this, data);
     };
   };
 }
 
-test("WebTransport opens, sends a gaze, and gets that gaze's units with good checksums", async () => {
+test("WebTransport opens, sends a gaze, and gets that gaze's units", async () => {
   cluster.publish("units", "--synthetic", "walk", "--top-mbps", "4", "--fps", "10");
   const link = cluster.link("units", "transport=webtransport");
   const page = await openPage(browser, link, { prepare: keepUnits });
@@ -49,18 +47,12 @@ test("WebTransport opens, sends a gaze, and gets that gaze's units with good che
     [-68, -22, 18, 14],
   ] as const) {
     await page.evaluate((gaze) => Object.assign(viewer.eye, { gaze }), { yawDeg, pitchDeg });
-    const received = await page.waitForFunction(
+    await page.waitForFunction(
       ({ tile, behind }) => {
-        const tiles = units.map(({ header }) => Math.floor((header.track - 2) / 3));
-        return units.length === 100 && tiles.includes(tile) && !tiles.includes(behind) && units;
+        const tiles = units.map((track) => Math.floor((track - 2) / 3));
+        return units.length === 100 && tiles.includes(tile) && !tiles.includes(behind);
       },
       { tile, behind },
     );
-    for (const { header, bytes } of (await received.jsonValue()) as typeof units) {
-      expect([bytes.length, checksum(Uint8Array.from(bytes))]).toEqual([
-        header.size,
-        header.checksum,
-      ]);
-    }
   }
 });

@@ -17,7 +17,7 @@ use panorelay_cc::Meter;
 use panorelay_proto::call::CallName;
 use panorelay_proto::catalog::UplinkSummary;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
-use panorelay_proto::member::RelayId;
+use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::prefetch::{prefetch, prefetch_room};
 use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::sphere::Gaze;
@@ -42,6 +42,8 @@ const USUAL_OUTPUTS: usize = 6;
 pub struct Config {
     /// Addresses of any relays of the cluster. With several, it starts even if some are dead.
     pub entries: Vec<SocketAddr>,
+    /// How it finds a first relay, and another when both of its own have failed.
+    pub discovery: Discovery,
     /// The call.
     pub call: CallName,
     /// What gives it the right to watch.
@@ -56,11 +58,24 @@ pub struct Config {
     pub seed: u64,
 }
 
+/// How a viewer finds a relay that is alive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Discovery {
+    /// It dials [`Config::entries`] in turn, many times a second.
+    Dial,
+    /// It first asks by [`Net::probe`], because browsers penalise handshakes that fail.
+    Probe {
+        /// Whether it must ask by HTTPS, which only relays with a certified name can answer.
+        secure: bool,
+    },
+}
+
 impl Config {
     /// A viewer with a view of 90 degrees each way and a standby.
     pub fn new(entries: Vec<SocketAddr>, call: CallName, token: String, seed: u64) -> Self {
         Self {
             entries,
+            discovery: Discovery::Dial,
             call,
             token,
             fov_deg: [90, 90],
@@ -162,6 +177,19 @@ impl Viewer {
         if self.turns_ms.len() < Message::MAX_TURNS {
             self.turns_ms.push(sharp_after.as_ms().min(9999.0) as u16);
         }
+    }
+
+    /// Takes the answer to a [`Net::probe`]: endpoints, the answering relay's first, or none.
+    pub fn on_probe_answer(&mut self, now: Time, probe: usize, endpoints: &[Endpoint]) {
+        self.seats.dialer.on_probe_answer(now, probe, endpoints);
+    }
+
+    /// The connections to its edge and to its standby, each once that relay has welcomed it.
+    pub fn relays(&self) -> [Option<(ConnId, RelayId)>; 2] {
+        [0, 1].map(|index| {
+            let path = self.paths.get(index)?;
+            path.welcomed.map(|_| (path.conn, path.relay))
+        })
     }
 
     /// Closes its connections, for good.

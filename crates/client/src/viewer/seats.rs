@@ -9,9 +9,9 @@ use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::windowed_min::WindowedMin;
 use panorelay_proto::wire::{Constraints, Hello, Message, Refusal};
 
-use super::path::Path;
+use super::path::{Path, WelcomeTimeout};
 use super::rejoin::Rejoining;
-use super::{Config, Output, Viewer};
+use super::{Config, Discovery, Output, Viewer};
 use crate::dialer::Dialer;
 
 /// The edge is doing well if its base has advanced this recently, beyond a frame.
@@ -48,7 +48,10 @@ impl Seats {
     pub fn new(now: Time, config: Config) -> Self {
         Self {
             hello: Hello::new(&config.call, &config.token),
-            dialer: Dialer::new(now, config.entries),
+            dialer: match config.discovery {
+                Discovery::Dial => Dialer::new(now, config.entries),
+                Discovery::Probe { secure } => Dialer::probing(now, secure),
+            },
             ticket: None,
             wants_standby: config.standby,
             move_at: None,
@@ -84,10 +87,14 @@ impl Seats {
     }
 
     pub fn dial(&mut self, now: Time, place: &Endpoint, net: &mut dyn Net) -> Path {
-        self.dialer.learn(place.address);
-        let conn = net.dial(place.address);
+        self.dialer.learn(place);
+        let conn = net.dial_endpoint(place);
         net.send(conn, self.greeting());
-        Path::new(now, conn, place.relay)
+        let mut path = Path::new(now, conn, place.relay);
+        if self.dialer.is_probing() {
+            path.welcome_timeout = WelcomeTimeout::BROWSER;
+        }
+        path
     }
 }
 
@@ -100,6 +107,9 @@ impl Viewer {
         net: &mut dyn Net,
     ) {
         let seats = &mut self.seats;
+        if matches!(event, Event::Opened) {
+            seats.dialer.on_handshake(now);
+        }
         match event {
             Event::Opened if seats.ticket.is_some() => self.add_scout(now, conn, net),
             Event::Opened => {

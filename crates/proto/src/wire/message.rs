@@ -23,11 +23,14 @@ pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
 const PIECE: u8 = 0;
 
 /// Anything rare that must arrive.
+///
+/// A build for browsers has no JSON code for what viewers never send or get, which keeps it small.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
 pub enum Message {
     /// A viewer's first message. Without a ticket it asks to be admitted, and is answered by
     /// `Seats`, `Waiting` or `Refused`. With one it is answered by `Welcome`, and may send reports.
+    #[cfg_attr(target_family = "wasm", serde(skip_deserializing))]
     Join {
         /// Who asks.
         #[serde(flatten)]
@@ -38,6 +41,7 @@ pub enum Message {
     },
     /// A camera's first message. It is answered by `Candidates`, then by `Welcome` if this is the
     /// shard where the call would live, and by `Leave` if it is not or the relay is busy.
+    #[cfg_attr(target_family = "wasm", serde(skip))]
     Publish {
         /// Who asks.
         #[serde(flatten)]
@@ -50,6 +54,7 @@ pub enum Message {
         ticket: Option<Ticket>,
     },
     /// A relay's first message to another. The connection then serves one call.
+    #[cfg_attr(target_family = "wasm", serde(skip))]
     Link {
         /// Who asks.
         #[serde(flatten)]
@@ -126,6 +131,7 @@ pub enum Message {
     },
 
     /// To a camera: where its call should live, best first. Sent again when that changes.
+    #[cfg_attr(target_family = "wasm", serde(skip))]
     Candidates {
         /// Some may be dead.
         places: Vec<Endpoint>,
@@ -137,11 +143,14 @@ pub enum Message {
         alone: bool,
     },
     /// From a camera to its homes, and from relay to relay: where the call lives.
+    #[cfg_attr(target_family = "wasm", serde(skip))]
     Homes(Box<Homes>),
     /// From a camera to its homes, and from there to each relay that pulls: the take's tracks.
+    #[cfg_attr(target_family = "wasm", serde(skip))]
     Catalog(Box<Catalog>),
     /// From relay to relay, and from the ingest to the camera: the tracks that viewers are being
     /// sent, which go first when a link is short.
+    #[cfg_attr(target_family = "wasm", serde(skip))]
     Watched {
         /// In ascending order.
         tracks: Vec<Track>,
@@ -149,15 +158,18 @@ pub enum Message {
 
     /// From a relay that is about to pull, and from the second home to the camera: what it
     /// holds already, and need not be sent when a track starts.
+    #[cfg_attr(target_family = "wasm", serde(skip))]
     Holds(Holds),
 
     /// From relay to relay, twice a second or more: how busy the sender is.
+    #[cfg_attr(target_family = "wasm", serde(skip))]
     Load(Load),
     /// From a relay whose trunks have gone unanswered: is it heard at all? Answered by `Pong`.
     Ping,
     /// From relay to relay: it is.
     Pong,
     /// From the relay that dialled: what to send it from now on.
+    #[cfg_attr(target_family = "wasm", serde(skip))]
     Pull {
         /// Of which take.
         take: TakeId,
@@ -165,6 +177,7 @@ pub enum Message {
         want: Want,
     },
     /// To a home: a viewer needs seats. Answered by `Seated`.
+    #[cfg_attr(target_family = "wasm", serde(skip))]
     Seat {
         /// Matches the answer to the question.
         ask: u64,
@@ -174,6 +187,7 @@ pub enum Message {
         wish: Constraints,
     },
     /// From a home: seats for a viewer. None, for a newcomer, means that the cluster is full.
+    #[cfg_attr(target_family = "wasm", serde(skip))]
     Seated {
         /// From the question.
         ask: u64,
@@ -182,6 +196,7 @@ pub enum Message {
     },
 
     /// To or from a recorder. A shard only says where its relay's recorder is.
+    #[cfg_attr(target_family = "wasm", serde(skip))]
     Recording(Box<RecorderMessage>),
     /// To or from a recorder: part of a unit of a recording. Alone among messages, it is not JSON.
     #[serde(skip)]

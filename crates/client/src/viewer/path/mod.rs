@@ -30,8 +30,6 @@ const WORKING_FOR: TimeDelta = TimeDelta::ms(120);
 const RESTART_AFTER: TimeDelta = TimeDelta::ms(300);
 /// A relay fetches the base from another of its region well within this time.
 const FETCH_WAIT: TimeDelta = TimeDelta::ms(100);
-/// A handshake and a greeting take two round trips. One that has lost a packet gets this much more.
-const WELCOME_SLACK: TimeDelta = TimeDelta::ms(200);
 /// An answer is overdue when it is this much later than a round trip.
 pub(super) const ANSWER_SLACK: TimeDelta = TimeDelta::ms(60);
 /// With a report unanswered for the first of these a path is mute, and for the second, gone.
@@ -47,11 +45,26 @@ const UNKNOWN: RelayId = RelayId(u32::MAX);
 /// When something that has never happened last did. It leaves room to reckon with.
 const LONG_AGO: Time = Time(i64::MIN / 2);
 
+/// How long after being dialled a relay may take to say `Welcome`.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct WelcomeTimeout {
+    rtts: f64,
+    slack: TimeDelta,
+}
+
+impl WelcomeTimeout {
+    /// A QUIC handshake and a greeting take two RTTs. The slack allows for one lost packet.
+    const NATIVE: Self = Self { rtts: 2.5, slack: TimeDelta::ms(200) };
+    /// A WebSocket takes four RTTs, and is tried only after WebTransport has had a head start.
+    pub const BROWSER: Self = Self { rtts: 4.5, slack: TimeDelta::ms(1000) };
+}
+
 pub(super) struct Path {
     pub conn: ConnId,
     pub relay: RelayId,
     pub dialled: Time,
     pub welcomed: Option<Time>,
+    pub welcome_timeout: WelcomeTimeout,
     /// Whether its relay is draining.
     pub leaving: bool,
     /// False from when its relay says that the call has no camera.
@@ -120,6 +133,7 @@ impl Path {
             relay,
             dialled: now,
             welcomed: None,
+            welcome_timeout: WelcomeTimeout::NATIVE,
             leaving: false,
             has_camera: true,
             troubled: None,
@@ -203,7 +217,8 @@ impl Path {
 
     /// Whether it has not been welcomed in the time that this takes on a path of `rtt`.
     pub fn is_overdue(&self, now: Time, rtt: TimeDelta) -> bool {
-        self.welcomed.is_none() && now - self.dialled > rtt * 2.5 + WELCOME_SLACK
+        let WelcomeTimeout { rtts, slack } = self.welcome_timeout;
+        self.welcomed.is_none() && now - self.dialled > rtt * rtts + slack
     }
 
     /// Whether its relay has nothing to send, or has not even shaken hands.

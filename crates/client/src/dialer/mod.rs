@@ -1,9 +1,14 @@
 //! How a camera or a viewer gets a first answer from a cluster in which some relays may be dead.
 
+mod probe;
+
 use std::net::SocketAddr;
 
 use panorelay_proto::machine::{ConnId, Net};
+use panorelay_proto::member::Endpoint;
 use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+
+use self::probe::Prober;
 
 /// The next address is tried after this long without a handshake, so that little time is lost
 /// when a link comes back.
@@ -32,6 +37,8 @@ const TIMEOUT_STEP: TimeDelta = TimeDelta::ms(1000);
 const MAX_TIMEOUT_STEPS: usize = 15;
 /// The most attempts under way at once. Each gets nearly a second or more, for a very long path.
 const MAX_ATTEMPTS: usize = 12;
+/// The most attempts of a browser under way at once.
+const MAX_PROBED_ATTEMPTS: usize = 4;
 /// An attempt that is no longer needed is kept until this long after it was dialled.
 const SPARE_FOR: TimeDelta = TimeDelta::ms(1000);
 /// How many addresses are remembered besides those given.
@@ -52,6 +59,8 @@ pub(crate) struct Dialer {
     least_wait: TimeDelta,
     attempts: Vec<Attempt>,
     next_at: Time,
+    /// In a browser, this chooses when and where to dial.
+    prober: Option<Box<Prober>>,
 }
 
 #[derive(Debug)]
@@ -74,11 +83,42 @@ impl Dialer {
             least_wait: TimeDelta::ZERO,
             attempts: Vec::new(),
             next_at: now,
+            prober: None,
+        }
+    }
+
+    /// A dialer for a browser, which dials only where an HTTP probe has been answered.
+    pub fn probing(now: Time, secure: bool) -> Self {
+        Self { prober: Some(Box::new(Prober::new(now, secure))), ..Self::new(now, Vec::new()) }
+    }
+
+    /// Whether it runs in a browser.
+    pub fn is_probing(&self) -> bool {
+        self.prober.is_some()
+    }
+
+    /// Takes the answer to a probe.
+    pub fn on_probe_answer(&mut self, now: Time, probe: usize, endpoints: &[Endpoint]) {
+        if let Some(prober) = &mut self.prober
+            && let Some(wait) = prober.on_answer(probe, endpoints)
+        {
+            self.next_at = self.next_at.min(now + wait);
+        }
+    }
+
+    /// Notes that one of its attempts has shaken hands.
+    pub fn on_handshake(&mut self, now: Time) {
+        if let Some(prober) = &mut self.prober {
+            prober.on_opened(now);
         }
     }
 
     /// Adds an address to those that it tries.
-    pub fn learn(&mut self, address: SocketAddr) {
+    pub fn learn(&mut self, endpoint: &Endpoint) {
+        if let Some(prober) = &mut self.prober {
+            return prober.learn(endpoint);
+        }
+        let address = endpoint.address;
         self.learned.retain(|&other| other != address);
         self.learned.insert(0, address);
         self.learned.truncate(MAX_LEARNED);
@@ -106,7 +146,7 @@ impl Dialer {
     /// Stops knocking, and closes its attempts.
     pub fn shut(&mut self, net: &mut dyn Net) {
         self.attempts.drain(..).for_each(|attempt| net.close(attempt.conn));
-        self.next_at = Time::NEVER;
+        self.stop();
     }
 
     /// Stops knocking, but keeps its latest attempts for a moment. When a link comes back it first
@@ -114,7 +154,7 @@ impl Dialer {
     pub fn rest(&mut self, now: Time, net: &mut dyn Net) {
         let old = self.attempts.extract_if(.., |attempt| now - attempt.dialled > SPARE_FOR);
         old.for_each(|attempt| net.close(attempt.conn));
-        self.next_at = Time::NEVER;
+        self.stop();
     }
 
     /// Lets go of an attempt that has shaken hands, and closes any others to the same address.
@@ -168,23 +208,49 @@ impl Dialer {
         if now < self.next_at {
             return;
         }
+        if let Some(prober) = &mut self.prober {
+            let step = prober.step(now, self.hurried, net);
+            self.next_at = now + step.wait;
+            if let Some(endpoint) = step.dial {
+                self.make_room(MAX_PROBED_ATTEMPTS, net);
+                let conn = net.dial_endpoint(&endpoint);
+                self.attempts.push(Attempt { conn, address: endpoint.address, dialled: now });
+            }
+        } else {
+            self.dial_next(now, net);
+        }
+    }
+
+    fn dial_next(&mut self, now: Time, net: &mut dyn Net) {
+        self.make_room(MAX_ATTEMPTS, net);
         self.next_at = now + self.wait();
         // What was learned is mostly where the party is being answered no longer, so it is tried less.
         let given = self.entries.len() * (self.entries.len() + 1);
         let mut addresses = self.entries.iter().cycle().take(given).chain(&self.learned);
         let count = given + self.learned.len();
-
-        if self.attempts.len() >= MAX_ATTEMPTS {
-            net.close(self.attempts.remove(0).conn);
-        }
         if let Some(&address) = addresses.nth(self.dials % count.max(1)) {
             self.attempts.push(Attempt { conn: net.dial(address), address, dialled: now });
             (self.turn, self.dials) = (self.turn + 1, self.dials + 1);
         }
     }
 
+    /// Closes the oldest attempt if there are `most` already.
+    fn make_room(&mut self, most: usize, net: &mut dyn Net) {
+        if self.attempts.len() >= most {
+            net.close(self.attempts.remove(0).conn);
+        }
+    }
+
+    fn stop(&mut self) {
+        self.next_at = Time::NEVER;
+        if let Some(prober) = &mut self.prober {
+            prober.stop();
+        }
+    }
+
     fn wait(&self) -> TimeDelta {
         match self.turn {
+            _ if self.is_probing() => probe::BLIND_INTERVAL,
             ..HURRIED_TRIES if self.hurried => HURRIED_WAIT.max(self.least_wait),
             ..ANXIOUS_TRIES if self.hurried => ANXIOUS_WAIT.max(self.least_wait),
             ..EAGER_TRIES => EAGER_WAIT,

@@ -23,17 +23,23 @@ export interface Gaze {
 /** Equirectangular, or an equi-angular cube: left, front and right above; down, back and up below. */
 export type Projection = "erp" | "eac";
 
-/** A projection cut into rectangles, numbered row by row from the top left. */
+/** A rectangle of the picture, each part from 0 to 1. */
+export type Rect = readonly [left: number, top: number, width: number, height: number];
+
+/** A projection cut into tiles. */
 export interface Layout {
   readonly projection: Projection;
-  readonly columns: number;
-  readonly rows: number;
-  /** One more row at the top and one at the bottom, with the grid between them. */
-  readonly poles?: { readonly columns: number; readonly height_deg: number };
+  /** Where each tile lies in the picture. */
+  readonly tiles: readonly Rect[];
 }
 
 /** The directions of a screen's or a cube face's right, up and forward. */
 export type Axes = readonly [right: Vec3, up: Vec3, forward: Vec3];
+
+/** A view is sampled by this many rays on each side of its middle, across and down. */
+const RAYS = 12;
+/** More than the rounding in a tile's edges, so that no point falls between two tiles. */
+const EDGE = 1e-6;
 
 // biome-ignore format: one face to a line
 const FACES: readonly Axes[] = [
@@ -113,32 +119,42 @@ export function directionOf(projection: Projection, place: Place, inside: Place 
   return ray(FACES[row * 3 + column] as Axes, slope(across * 3 - column), -slope(down * 2 - row));
 }
 
-/** A tile's left, top, right and bottom edge, where the picture runs from 0 to 1. */
-export function rectOf(layout: Layout, tile: number): [number, number, number, number] {
-  const [polar, margin] = polesOf(layout);
-  const south = tileCount(layout) - polar;
-  if (tile < polar) return [tile / polar, 0, (tile + 1) / polar, margin];
-  if (tile >= south) return [(tile - south) / polar, 1 - margin, (tile - south + 1) / polar, 1];
-  const { columns, rows } = layout;
-  const [column, row] = [(tile - polar) % columns, Math.floor((tile - polar) / columns)];
-  const edge = (nth: number) => margin + ((1 - 2 * margin) * nth) / rows;
-  return [column / columns, edge(row), (column + 1) / columns, edge(row + 1)];
+/** The tile that holds a point of the picture. */
+export function tileAt({ tiles }: Layout, place: Place): number {
+  const [across, down] = [clamp(place[0], EDGE, 1 - EDGE), clamp(place[1], EDGE, 1 - EDGE)];
+  return tiles.findIndex(
+    ([left, top, width, height]) =>
+      across >= left && across < left + width + EDGE && down >= top && down < top + height + EDGE,
+  );
 }
 
-/** The tile that shows a direction. */
-export function tileAt(layout: Layout, direction: Vec3): number {
-  const [across, down] = placeOf(layout.projection, direction);
-  const [polar, margin] = polesOf(layout);
-  if (polar && down < margin) return cell(across, polar);
-  if (polar && down >= 1 - margin) return tileCount(layout) - polar + cell(across, polar);
-  const row = cell((down - margin) / (1 - 2 * margin), layout.rows);
-  return polar + row * layout.columns + cell(across, layout.columns);
+/**
+ * The tiles in a view, each with its share of it by solid angle, the largest first. Only what lies
+ * within `radiusDeg` of the gaze counts.
+ */
+export function coverage(
+  layout: Layout,
+  along: Gaze,
+  fov: Fov,
+  radiusDeg = 90,
+): Map<number, number> {
+  const axes = axesOf(along);
+  const reach = (fovDeg: number) => Math.tan(radians(Math.min(fovDeg / 2, radiusDeg, 85)));
+  const [wide, tall, rim] = [reach(fov[0]), reach(fov[1]), Math.cos(radians(radiusDeg))];
+  const areas = new Map<number, number>();
+  let total = 0;
+  for (let row = -RAYS; row <= RAYS; row++) {
+    for (let column = -RAYS; column <= RAYS; column++) {
+      const direction = ray(axes, (wide * column) / RAYS, (tall * row) / RAYS);
+      const depth = dot(direction, axes[2]);
+      if (depth < rim) continue;
+      const tile = tileAt(layout, placeOf(layout.projection, direction));
+      areas.set(tile, (areas.get(tile) ?? 0) + depth ** 3);
+      total += depth ** 3;
+    }
+  }
+  const largestFirst = [...areas].sort((a, b) => b[1] - a[1]);
+  return new Map(largestFirst.map(([tile, area]) => [tile, area / total]));
 }
-
-export const tileCount = (layout: Layout) => layout.columns * layout.rows + 2 * polesOf(layout)[0];
-
-/** The tiles in each polar row, and its share of the picture's height. */
-const polesOf = ({ poles }: Layout) =>
-  [poles?.columns ?? 0, (poles?.height_deg ?? 0) / 180] as const;
 
 const cell = (at: number, cells: number) => clamp(Math.floor(at * cells), 0, cells - 1);

@@ -1,0 +1,165 @@
+//! How a browser finds a relay that is worth dialling.
+//!
+//! A native client simply dials many times a second. A page must not: for five minutes, Chromium
+//! doubles its delay before each WebTransport handshake for every one that has failed or been
+//! abandoned, and a dozen make that half a minute. HTTP requests are not counted, so a browser
+//! first probes relays with `GET /entry`, and dials the first that answers.
+
+use panorelay_proto::machine::Net;
+use panorelay_proto::member::Endpoint;
+use panorelay_proto::quantity::{Time, TimeDelta};
+
+/// Each host is probed this often, and half as often for each probe that it has left unanswered.
+/// A browser gives a host six sockets, and keeps one that is connecting for minutes, while TCP
+/// retransmits its SYN ever more rarely. So the six must last through a long outage.
+const ROUND: TimeDelta = TimeDelta::ms(1000);
+/// A viewer whose picture has stopped makes its first round of probes only this far apart.
+const HURRIED_INTERVAL: TimeDelta = TimeDelta::ms(50);
+/// Probing resumes after this long without a handshake from a relay that has answered a probe.
+const HANDSHAKE_TIMEOUT: TimeDelta = TimeDelta::ms(1000);
+/// Relays that cannot be probed are dialled blindly. This is the first interval between two such
+/// dials, and also how long each gets before probing resumes.
+pub(super) const BLIND_INTERVAL: TimeDelta = TimeDelta::ms(400);
+/// The interval between blind dials grows by this factor until a handshake succeeds.
+const BLIND_BACKOFF: f64 = 3.0;
+const MAX_BLIND_INTERVAL: TimeDelta = TimeDelta::ms(60_000);
+/// The most relays remembered.
+const MAX_ENDPOINTS: usize = 8;
+
+/// Probes one host after another, without giving up on those before, until one answers.
+#[derive(Debug)]
+pub(super) struct Prober {
+    /// Whether the page is on HTTPS, and so can probe only relays that have a certified name.
+    secure: bool,
+    /// One for each relay, the latest learned last.
+    endpoints: Vec<Endpoint>,
+    is_searching: bool,
+    /// The relay that has ended the search by answering.
+    found: Option<Endpoint>,
+    /// Whose turn it is to be probed.
+    turn: usize,
+    /// How many more probes follow each other at [`HURRIED_INTERVAL`].
+    hurried_probes: usize,
+    unanswered: usize,
+    blind_dials: usize,
+    blind_at: Time,
+    blind_interval: TimeDelta,
+}
+
+/// What a [`Prober`] wants of its dialer.
+pub(super) struct Step {
+    /// Where to dial now, if anywhere.
+    pub dial: Option<Endpoint>,
+    /// How long until the prober is next needed.
+    pub wait: TimeDelta,
+}
+
+impl Prober {
+    pub fn new(now: Time, secure: bool) -> Self {
+        Self {
+            secure,
+            endpoints: Vec::new(),
+            is_searching: false,
+            found: None,
+            turn: 0,
+            hurried_probes: 0,
+            unanswered: 0,
+            blind_dials: 0,
+            blind_at: now,
+            blind_interval: BLIND_INTERVAL,
+        }
+    }
+
+    /// Adds an endpoint to those that it tries, or replaces its relay's.
+    pub fn learn(&mut self, endpoint: &Endpoint) {
+        if let Some(known) = self.endpoints.iter_mut().find(|it| it.relay == endpoint.relay) {
+            *known = endpoint.clone();
+            return;
+        }
+        if self.endpoints.len() == MAX_ENDPOINTS {
+            self.endpoints.remove(0);
+        }
+        self.endpoints.push(endpoint.clone());
+    }
+
+    /// Ends the search. Probes that are answered later only teach endpoints.
+    pub fn stop(&mut self) {
+        self.is_searching = false;
+        self.found = None;
+    }
+
+    /// Notes that a handshake has succeeded, so the link is up.
+    pub fn on_opened(&mut self, now: Time) {
+        self.blind_at = now;
+        self.blind_interval = BLIND_INTERVAL;
+    }
+
+    /// Takes the answer to a probe: endpoints, the answering relay's first, or none if it failed.
+    /// During a search, returns how soon [`Self::step`] is needed.
+    pub fn on_answer(&mut self, probe: usize, endpoints: &[Endpoint]) -> Option<TimeDelta> {
+        self.unanswered = self.unanswered.saturating_sub(1);
+        for endpoint in endpoints {
+            self.learn(endpoint);
+        }
+        if !self.is_searching {
+            return None;
+        }
+        let Some(endpoint) = endpoints.first() else { return Some(self.interval()) };
+        // If this relay is of no use, the next search must not begin with it.
+        self.turn = probe + 1;
+        self.found = Some(endpoint.clone());
+        Some(TimeDelta::ZERO)
+    }
+
+    /// Names a relay to dial, or else probes the next host. It begins a search if none is under way.
+    pub fn step(&mut self, now: Time, is_hurried: bool, net: &mut dyn Net) -> Step {
+        if let Some(endpoint) = self.found.take() {
+            self.stop();
+            return Step { dial: Some(endpoint), wait: HANDSHAKE_TIMEOUT };
+        }
+        if let Some(endpoint) = self.blind_dial(now) {
+            self.stop();
+            return Step { dial: Some(endpoint), wait: BLIND_INTERVAL };
+        }
+        if !self.is_searching {
+            self.is_searching = true;
+            self.hurried_probes = if is_hurried { self.hosts().count() } else { 0 };
+        }
+        let probe = self.turn % self.hosts().count();
+        net.probe(probe, self.hosts().nth(probe).flatten());
+        self.turn += 1;
+        self.unanswered += 1;
+        self.hurried_probes = self.hurried_probes.saturating_sub(1);
+        let wait = if self.hurried_probes > 0 { HURRIED_INTERVAL } else { self.interval() };
+        Step { dial: None, wait }
+    }
+
+    /// The next relay that cannot be probed, if it is time to dial one.
+    fn blind_dial(&mut self, now: Time) -> Option<Endpoint> {
+        let hidden: Vec<_> = self.endpoints.iter().filter(|it| !self.can_probe(it)).collect();
+        if hidden.is_empty() || now < self.blind_at {
+            return None;
+        }
+        let endpoint = hidden[self.blind_dials % hidden.len()].clone();
+        self.blind_dials += 1;
+        self.blind_at = now + self.blind_interval;
+        self.blind_interval = (self.blind_interval * BLIND_BACKOFF).min(MAX_BLIND_INTERVAL);
+        Some(endpoint)
+    }
+
+    /// Only WebTransport can pin the key of a relay whose certificate bears no name of its own.
+    fn can_probe(&self, endpoint: &Endpoint) -> bool {
+        endpoint.web.as_ref().is_some_and(|web| web.name.is_some() || !self.secure)
+    }
+
+    /// The hosts to probe: first the one that the page named, which has no endpoint.
+    fn hosts(&self) -> impl Iterator<Item = Option<&Endpoint>> {
+        [None].into_iter().chain(self.endpoints.iter().filter(|it| self.can_probe(it)).map(Some))
+    }
+
+    /// The time from one probe to the next, whichever host that is for.
+    fn interval(&self) -> TimeDelta {
+        let hosts = self.hosts().count() as f64;
+        ROUND * ((self.unanswered as f64 / hosts).exp2() / hosts)
+    }
+}

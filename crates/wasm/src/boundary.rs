@@ -1,0 +1,281 @@
+//! All that crosses between the viewer and the browser, and its encoding.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use panorelay_proto::machine::{ConnId, Net};
+use panorelay_proto::member::{Endpoint, RelayId};
+use panorelay_proto::quantity::{Rate, Time};
+use panorelay_proto::sphere::Projection;
+use panorelay_proto::take::Take;
+use panorelay_proto::unit::{Frame, MAX_CHAIN_FRAMES, TakeId, Track};
+use panorelay_proto::wire::{Datagram, Message};
+use serde::{Deserialize, Serialize};
+
+pub use crate::status::Status;
+
+/// The least that QUIC promises for a datagram, less WebTransport's header.
+const MAX_DATAGRAM_BYTES: usize = 1150;
+
+/// What the browser tells the viewer, besides the bytes that arrive.
+#[derive(Debug, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum Input {
+    /// Watch a call.
+    Join(Invitation),
+    /// A connection's handshake has finished.
+    Opened(u64),
+    /// A connection has ended, or never opened.
+    Closed(u64),
+    /// An [`Output::Probe`] has ended.
+    Probed {
+        /// Its number.
+        probe: usize,
+        /// The body of the answer; empty if there was none.
+        body: String,
+    },
+    /// A sample of the head and the window.
+    Look(Look),
+    /// A turn became sharp after so many milliseconds.
+    Turned(f64),
+    /// Close all connections, for good.
+    Leave,
+    /// The deadline has come.
+    Wake,
+}
+
+/// Which call to watch, and how.
+#[derive(Debug, Deserialize)]
+pub struct Invitation {
+    /// The call's name, not yet checked.
+    pub call: String,
+    /// What gives the right to watch it.
+    pub token: String,
+    /// Whether relays are reached by HTTPS.
+    pub secure: bool,
+    /// A random number.
+    pub seed: u64,
+}
+
+/// A sample of the head and the window.
+#[derive(Debug, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Look {
+    /// When the gaze was sampled.
+    pub at: Time,
+    /// The gaze's yaw.
+    pub yaw_deg: f32,
+    /// The gaze's pitch.
+    pub pitch_deg: f32,
+    /// The width and height of the viewport.
+    pub fov_deg: [f32; 2],
+    /// What the device can use.
+    pub limits: Limits,
+}
+
+/// [`panorelay_proto::wire::Limits`] in JavaScript's numbers, which are rounded to fit.
+#[derive(Debug, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Limits {
+    /// Video decoders, the base's included.
+    pub decoders: f32,
+    /// Decoded pixels a second.
+    pub pixel_rate: f32,
+    /// The most detail that the window can show.
+    pub pixels_per_deg: f32,
+}
+
+/// What the viewer has the browser do, or tells it. Some come with bytes.
+#[derive(Debug, Serialize)]
+#[serde(tag = "type", rename_all = "camelCase", rename_all_fields = "camelCase")]
+pub enum Output<'a> {
+    /// Start a connection.
+    Dial {
+        /// Its number.
+        conn: u64,
+        /// Where to.
+        endpoint: &'a Endpoint,
+    },
+    /// End a connection.
+    Close {
+        /// Which.
+        conn: u64,
+    },
+    /// Send the bytes, one message after its length, on a connection's stream.
+    Send {
+        /// Which.
+        conn: u64,
+    },
+    /// Send the bytes as a datagram.
+    Datagram {
+        /// On which connection.
+        conn: u64,
+    },
+    /// Request `/entry`, and answer with [`Input::Probed`].
+    Probe {
+        /// The number to answer with.
+        probe: usize,
+        /// From which relay; none for the host that the page named.
+        endpoint: Option<&'a Endpoint>,
+    },
+    /// How the viewer stands with its call has changed.
+    Status {
+        /// To what.
+        status: Status,
+    },
+    /// The state of the network, a few times a second.
+    Link {
+        /// The relay that sends the picture.
+        relay: Option<Relay>,
+        /// The relay that would take over.
+        standby: Option<Relay>,
+        /// The relay's estimate of the link's bandwidth.
+        rate: Rate,
+    },
+    /// A take begins.
+    Take(TakeInfo<'a>),
+    /// The bytes are a whole unit, with a good checksum.
+    Unit {
+        /// Its track.
+        track: Track,
+        /// Its frame.
+        frame: Frame,
+        /// The frame that it is predicted from.
+        parent: Option<Frame>,
+    },
+    /// A frame is due now.
+    Picture {
+        /// Which.
+        frame: Frame,
+        /// For each tile, the index of the level to draw over the base, if any.
+        levels: Vec<Option<usize>>,
+    },
+}
+
+/// A relay that the viewer is connected to.
+#[derive(Debug, Serialize)]
+pub struct Relay {
+    /// Its number.
+    pub id: RelayId,
+    /// The address of its shard.
+    pub address: SocketAddr,
+}
+
+/// What decoding and drawing need to know of a [`Take`].
+#[derive(Debug, Serialize)]
+#[serde(rename_all = "camelCase")]
+pub struct TakeInfo<'a> {
+    id: TakeId,
+    layout: LayoutInfo,
+    fps: f64,
+    base_rate: Rate,
+    level_rates: [Rate; 3],
+    codec: Option<&'a str>,
+    sound: bool,
+    max_chain_frames: Frame,
+}
+
+/// A layout, spelt out, so that the browser need not know how tiles are arranged.
+#[derive(Debug, Serialize)]
+struct LayoutInfo {
+    projection: Projection,
+    /// Each tile's left, top, width and height in the picture, from 0 to 1.
+    tiles: Vec<[f64; 4]>,
+}
+
+impl<'a> From<&'a Take> for TakeInfo<'a> {
+    fn from(take: &'a Take) -> Self {
+        let rect = |tile| {
+            let [left, top, right, bottom] = take.layout.rect(tile);
+            [left, top, right - left, bottom - top]
+        };
+        let tiles = take.layout.tiles().map(rect).collect();
+        Self {
+            id: take.id,
+            layout: LayoutInfo { projection: take.layout.projection, tiles },
+            fps: take.fps,
+            base_rate: take.base_rate,
+            level_rates: take.level_rates,
+            codec: take.pictures.as_ref().map(|pictures| pictures.codec.as_str()),
+            sound: take.sound,
+            max_chain_frames: MAX_CHAIN_FRAMES,
+        }
+    }
+}
+
+/// The browser, as the viewer's [`Net`]. It gathers [`Output`]s: each is its JSON and then its
+/// bytes, both after their length as four bytes, little-endian.
+#[derive(Debug, Default)]
+pub struct Outbox {
+    bytes: Vec<u8>,
+    dialled: u64,
+    /// The connections that the viewer has not closed.
+    pub(crate) connections: BTreeMap<ConnId, Connection>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Connection {
+    pub address: SocketAddr,
+    /// What has come on its stream of a message that is not yet whole.
+    pub unread: Vec<u8>,
+}
+
+impl Outbox {
+    /// The outputs since it was last cleared.
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    /// Forgets the outputs, once the browser has read them.
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+    }
+
+    pub(crate) fn push(&mut self, output: &Output<'_>, bytes: &[u8]) {
+        let json = serde_json::to_vec(output).expect("outputs have only string keys");
+        for part in [&json, bytes] {
+            self.bytes.extend_from_slice(&(part.len() as u32).to_le_bytes());
+            self.bytes.extend_from_slice(part);
+        }
+    }
+}
+
+impl Net for Outbox {
+    fn dial(&mut self, address: SocketAddr) -> ConnId {
+        self.dial_endpoint(&Endpoint { relay: RelayId(0), address, recorder_port: 0, web: None })
+    }
+
+    fn dial_endpoint(&mut self, endpoint: &Endpoint) -> ConnId {
+        self.dialled += 1;
+        let connection = Connection { address: endpoint.address, unread: Vec::new() };
+        self.connections.insert(ConnId(self.dialled), connection);
+        self.push(&Output::Dial { conn: self.dialled, endpoint }, &[]);
+        ConnId(self.dialled)
+    }
+
+    fn probe(&mut self, probe: usize, endpoint: Option<&Endpoint>) {
+        self.push(&Output::Probe { probe, endpoint }, &[]);
+    }
+
+    fn close(&mut self, conn: ConnId) {
+        if self.connections.remove(&conn).is_some() {
+            self.push(&Output::Close { conn: conn.0 }, &[]);
+        }
+    }
+
+    fn send(&mut self, conn: ConnId, message: Message) {
+        let mut bytes = Vec::new();
+        message.encode(&mut bytes);
+        self.push(&Output::Send { conn: conn.0 }, &bytes);
+    }
+
+    fn send_datagram(&mut self, conn: ConnId, datagram: Datagram<'_>) {
+        let mut bytes = Vec::new();
+        datagram.encode(&mut bytes);
+        self.push(&Output::Datagram { conn: conn.0 }, &bytes);
+    }
+
+    fn max_datagram(&self, _: ConnId) -> usize {
+        MAX_DATAGRAM_BYTES
+    }
+}

@@ -1,0 +1,208 @@
+//! Runs a viewer on what a browser hands in.
+
+use panorelay_client::viewer::{self, Config, Discovery, Viewer};
+use panorelay_proto::machine::{ConnId, Event, Machine, Net};
+use panorelay_proto::member::Endpoint;
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::sphere::Gaze;
+use panorelay_proto::unit::{Header, Level};
+use panorelay_proto::wire::{Datagram, Limits, Message};
+use serde::Deserialize;
+
+use crate::boundary::{Input, Invitation, Look, Outbox, Output, Relay, Status};
+use crate::status::StatusTracker;
+
+/// How often the page is told about the link.
+const LINK_INTERVAL: TimeDelta = TimeDelta::ms(250);
+/// The edge is asked for its bandwidth estimate this long after its last answer.
+const GAUGE_INTERVAL: TimeDelta = TimeDelta::ms(400);
+/// A page that is hidden, or busy, sends no gaze. After this long its head counts as at rest.
+const LOOK_TIMEOUT: TimeDelta = TimeDelta::ms(100);
+
+/// One viewer in one browser. It does nothing until [`Input::Join`].
+#[derive(Default)]
+pub struct Session {
+    /// What the browser has yet to read.
+    pub outbox: Outbox,
+    viewer: Option<Viewer>,
+    now: Time,
+    /// The latest sample of the head, and when it was taken.
+    gaze: Gaze,
+    gaze_at: Time,
+    tracker: StatusTracker,
+    /// What the page was last told.
+    status: Status,
+    link_at: Time,
+    /// The edge's latest bandwidth estimate.
+    estimate: Rate,
+    gauge_at: Time,
+    /// The connection on which an estimate has been asked for, and has not come.
+    gauging: Option<ConnId>,
+}
+
+/// The answer to `GET /entry`.
+#[derive(Default, Deserialize)]
+struct Entry {
+    places: Vec<Endpoint>,
+}
+
+impl Session {
+    /// Takes in anything but the bytes that arrive.
+    pub fn on_input(&mut self, now: Time, input: Input) {
+        let now = self.advance(now);
+        match (input, &mut self.viewer) {
+            (Input::Join(invitation), _) => self.join(&invitation),
+            (Input::Opened(conn), _) => self.handle(ConnId(conn), Event::Opened),
+            (Input::Closed(conn), _) => self.handle(ConnId(conn), Event::Closed),
+            (Input::Look(look), _) => self.look(&look),
+            (Input::Wake, _) => self.wake(),
+            (Input::Probed { probe, body }, Some(viewer)) => {
+                let entry: Entry = serde_json::from_slice(body.as_bytes()).unwrap_or_default();
+                viewer.on_probe_answer(now, probe, &entry.places);
+            }
+            (Input::Turned(sharp_ms), Some(viewer)) => {
+                viewer.turned(TimeDelta::secs(sharp_ms / 1e3))
+            }
+            (Input::Leave, Some(viewer)) => {
+                viewer.leave(&mut self.outbox);
+                self.viewer = None;
+            }
+            (_, None) => {}
+        }
+        self.publish();
+    }
+
+    /// Takes in the next bytes of a connection's stream. A malformed message closes the connection.
+    pub fn on_stream(&mut self, now: Time, conn: ConnId, mut bytes: &[u8]) {
+        self.advance(now);
+        while let Some(connection) = self.outbox.connections.get_mut(&conn) {
+            connection.unread.extend_from_slice(std::mem::take(&mut bytes));
+            match Message::decode(&connection.unread) {
+                Ok(None) => break,
+                Ok(Some((message, len))) => {
+                    connection.unread.drain(..len);
+                    self.on_message(conn, message);
+                }
+                Err(_) => self.handle(conn, Event::Closed),
+            }
+        }
+        self.publish();
+    }
+
+    /// Takes in a datagram. A malformed one closes its connection.
+    pub fn on_datagram(&mut self, now: Time, conn: ConnId, bytes: &[u8]) {
+        self.advance(now);
+        self.handle(conn, Datagram::decode(bytes).map_or(Event::Closed, Event::Datagram));
+        self.publish();
+    }
+
+    /// When [`Input::Wake`] is next needed. Any call may change it.
+    pub fn deadline(&self) -> Time {
+        self.viewer.as_ref().map_or(Time::NEVER, Viewer::deadline)
+    }
+
+    /// Moves the clock on, and never back.
+    fn advance(&mut self, now: Time) -> Time {
+        self.now = self.now.max(now);
+        self.now
+    }
+
+    fn join(&mut self, invitation: &Invitation) {
+        let Ok(call) = invitation.call.parse() else {
+            return self.outbox.push(&Output::Status { status: Status::Denied }, &[]);
+        };
+        let mut config = Config::new(Vec::new(), call, invitation.token.clone(), invitation.seed);
+        config.discovery = Discovery::Probe { secure: invitation.secure };
+        self.viewer = Some(Viewer::new(self.now, config));
+        self.tracker = StatusTracker::new(self.now);
+    }
+
+    fn look(&mut self, look: &Look) {
+        let Some(viewer) = &mut self.viewer else { return };
+        let limits = Limits {
+            decoders: look.limits.decoders as u8,
+            pixel_rate: look.limits.pixel_rate as u32,
+            pixels_per_deg: look.limits.pixels_per_deg,
+        };
+        viewer.set_view(look.fov_deg.map(|fov| fov.ceil().clamp(1.0, 179.0) as u8), limits);
+        self.gaze = Gaze::new(look.yaw_deg, look.pitch_deg);
+        self.gaze_at = look.at.clamp(self.gaze_at, self.now);
+        viewer.look(self.gaze_at, self.gaze);
+    }
+
+    fn wake(&mut self) {
+        let Some(viewer) = &mut self.viewer else { return };
+        if self.now - self.gaze_at > LOOK_TIMEOUT {
+            self.gaze_at = self.now;
+            viewer.look(self.now, self.gaze);
+        }
+        viewer.wake(self.now, &mut self.outbox);
+        if self.now >= self.link_at {
+            self.link_at = self.now + LINK_INTERVAL;
+            self.publish_link();
+        }
+    }
+
+    fn on_message(&mut self, conn: ConnId, message: Message) {
+        if let Message::Estimate { rate } = message {
+            self.estimate = rate;
+            self.gauge_at = self.now + GAUGE_INTERVAL;
+            self.gauging = None;
+        }
+        self.handle(conn, Event::Message(message));
+    }
+
+    fn handle(&mut self, conn: ConnId, event: Event<'_>) {
+        if !self.outbox.connections.contains_key(&conn) {
+            return;
+        }
+        if matches!(event, Event::Closed) {
+            self.outbox.close(conn);
+        }
+        if let Some(viewer) = &mut self.viewer {
+            viewer.handle(self.now, conn, event, &mut self.outbox);
+        }
+    }
+
+    /// Tells the page which relays are in use, and asks the edge how fast the link is.
+    fn publish_link(&mut self) {
+        let Some(viewer) = &self.viewer else { return };
+        let paths = viewer.relays();
+        if let [Some((edge, _)), _] = paths
+            && self.now >= self.gauge_at
+            && self.gauging.replace(edge) != Some(edge)
+        {
+            self.outbox.send(edge, Message::Gauge);
+        }
+        let [relay, standby] = paths.map(|path| {
+            let (conn, id) = path?;
+            Some(Relay { id, address: self.outbox.connections.get(&conn)?.address })
+        });
+        let rate = if relay.is_some() { self.estimate } else { Rate::ZERO };
+        self.outbox.push(&Output::Link { relay, standby, rate }, &[]);
+    }
+
+    /// Passes the viewer's outputs on.
+    fn publish(&mut self) {
+        let Some(viewer) = &mut self.viewer else { return };
+        for output in viewer.outputs() {
+            self.tracker.note(self.now, &output);
+            match output {
+                viewer::Output::Take(take) => self.outbox.push(&Output::Take((&take).into()), &[]),
+                viewer::Output::Unit(unit) => {
+                    let Header { track, frame, parent, .. } = unit.header;
+                    self.outbox.push(&Output::Unit { track, frame, parent }, &unit.bytes);
+                }
+                viewer::Output::Picture(picture) => {
+                    let levels = picture.levels.iter().map(|it| it.map(Level::index)).collect();
+                    self.outbox.push(&Output::Picture { frame: picture.frame, levels }, &[]);
+                }
+                _ => {}
+            }
+        }
+        let status = self.tracker.status(self.now);
+        if std::mem::replace(&mut self.status, status) != status {
+            self.outbox.push(&Output::Status { status }, &[]);
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! What to tell the user about the call, from what the viewer has reported.
+
+use panorelay_client::viewer::Output;
+use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::wire::Reason;
+use serde::Serialize;
+
+/// The link counts as lost after this long without a take's first picture.
+const FIRST_PICTURE_TIMEOUT: TimeDelta = TimeDelta::ms(6000);
+/// The link counts as lost when the next picture is this late.
+const NEXT_PICTURE_TIMEOUT: TimeDelta = TimeDelta::ms(2000);
+
+/// How a viewer stands with its call. `web/src/status.ts` adds what only the page can know.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Status {
+    /// It has only just started, or a take has.
+    #[default]
+    Connecting,
+    /// The call has no camera yet.
+    Waiting,
+    /// Pictures are coming.
+    Live,
+    /// It was refused for now, and will try again.
+    Full,
+    /// The camera has finished.
+    Ended,
+    /// No relay is heard.
+    Lost,
+    /// The token or the call's name is not good.
+    Denied,
+    /// The relay speaks another version of the protocol.
+    Outdated,
+}
+
+/// Follows a viewer's outputs.
+#[derive(Debug, Default)]
+pub(crate) struct StatusTracker {
+    status: Status,
+    /// When `Connecting` or `Live` turns into `Lost`.
+    lost_at: Time,
+    frame_interval: TimeDelta,
+}
+
+impl StatusTracker {
+    pub fn new(now: Time) -> Self {
+        Self { lost_at: now + FIRST_PICTURE_TIMEOUT, ..Self::default() }
+    }
+
+    pub fn status(&self, now: Time) -> Status {
+        match self.status {
+            Status::Connecting | Status::Live if now >= self.lost_at => Status::Lost,
+            status => status,
+        }
+    }
+
+    pub fn note(&mut self, now: Time, output: &Output) {
+        match output {
+            Output::Take(take) => {
+                *self = Self { frame_interval: take.frame_interval(), ..Self::new(now) };
+            }
+            // The frames that were in the jitter buffer follow the word that the call has ended.
+            Output::Picture(_) | Output::Waiting if self.status == Status::Ended => {}
+            Output::Picture(_) => {
+                self.status = Status::Live;
+                self.lost_at = now + self.frame_interval + NEXT_PICTURE_TIMEOUT;
+            }
+            Output::Waiting => self.status = Status::Waiting,
+            Output::Ended => self.status = Status::Ended,
+            Output::Refused(refusal) | Output::Dropped(refusal) => {
+                self.status = match refusal.reason {
+                    Reason::Full => Status::Full,
+                    Reason::Version => Status::Outdated,
+                    _ => Status::Denied,
+                };
+            }
+            _ => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use panorelay_client::playout::Picture;
+    use panorelay_proto::sample;
+    use panorelay_proto::wire::Refusal;
+
+    use super::*;
+
+    fn picture() -> Output {
+        let take = sample::take().id;
+        Output::Picture(Picture { take, frame: 0, captured: Time(0), levels: Vec::new() })
+    }
+
+    /// The status at `second`, after these outputs at second 0.
+    fn after(outputs: &[Output], second: i64) -> Status {
+        let mut tracker = StatusTracker::new(Time(0));
+        for output in outputs {
+            tracker.note(Time(0), output);
+        }
+        tracker.status(Time(second * 1_000_000))
+    }
+
+    #[test]
+    fn silence_is_a_lost_link_unless_a_relay_has_explained_it() {
+        assert_eq!([5, 6].map(|second| after(&[], second)), [Status::Connecting, Status::Lost]);
+        assert_eq!([1, 3].map(|second| after(&[picture()], second)), [Status::Live, Status::Lost]);
+        assert_eq!(after(&[picture(), Output::Waiting], 60), Status::Waiting);
+        let full = Output::Refused(Refusal::new(Reason::Full, ""));
+        assert_eq!(after(&[full], 60), Status::Full);
+    }
+
+    #[test]
+    fn a_call_has_ended_until_its_next_take() {
+        assert_eq!(after(&[Output::Ended, picture(), Output::Waiting], 60), Status::Ended);
+        assert_eq!(
+            after(&[Output::Ended, Output::Take(sample::take()), picture()], 1),
+            Status::Live
+        );
+    }
+}

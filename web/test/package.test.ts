@@ -1,0 +1,25 @@
+/** What `make page` leaves in `dist/` for other sites. */
+
+import { spawnSync } from "node:child_process";
+import { readdirSync, readFileSync } from "node:fs";
+import { fileURLToPath } from "node:url";
+import { gzipSync } from "node:zlib";
+import { expect, test } from "vitest";
+
+const DIST = new URL("../dist/", import.meta.url);
+
+test("the player is at most 200 kB gzipped", () => {
+  const files = readdirSync(DIST).filter((name) => /^panorelay.*\.(js|wasm)$/.test(name));
+  expect(files).toEqual(expect.arrayContaining(["panorelay.js", "panorelay.wasm"]));
+  const sizes = files.map((name) => gzipSync(readFileSync(new URL(name, DIST))).length);
+  expect(sizes.reduce((sum, size) => sum + size)).toBeLessThanOrEqual(200_000);
+});
+
+test("a strict TypeScript project that imports the player gets its types", () => {
+  const cwd = fileURLToPath(new URL("..", import.meta.url));
+  const { stdout, status } = spawnSync("npx", ["tsc", "-p", "test/site"], {
+    cwd,
+    encoding: "utf8",
+  });
+  expect([stdout, status]).toEqual(["", 0]);
+}, 60_000);
