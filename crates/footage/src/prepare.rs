@@ -1,0 +1,176 @@
+//! Passing a clip through the product's encoder, and scoring every unit that comes out.
+
+use std::path::Path;
+use std::time::Duration;
+
+use cpu_time::ProcessTime;
+use panorelay_media::sound::Sample;
+use panorelay_media::{Advance, Decoder, Encoder, Format, Picture, Source};
+use panorelay_proto::quantity::{Rate, Time};
+use panorelay_proto::sphere::{Layout, Projection, Tile};
+use panorelay_proto::take::Take;
+use panorelay_proto::unit::{Frame, Level, TakeId, Track, Unit};
+use rayon::prelude::*;
+
+use crate::cells::{Errors, POINTS, Reference};
+use crate::clip::Clip;
+use crate::drawing::{Spot, Texture, rect};
+use crate::footage::StoredFrame;
+use crate::{Error, Footage, Manifest};
+
+/// The loop lasts at least this long. Looping costs each track up to one keyframe that a live
+/// camera would not send.
+const SHORTEST_LOOP_S: f64 = 8.0;
+
+/// Encodes a clip as a camera with this format would, and stores it in a folder. `progress` hears
+/// how many frames are done, and how many there will be at least.
+pub fn prepare(
+    clip: &Clip,
+    format: &Format,
+    folder: &Path,
+    mut progress: impl FnMut(Frame, Frame),
+) -> Result<Footage, Error> {
+    let mut source = ClipSource { clip, layout: format.layout, frame: 0 };
+    let mut encoder = Encoder::new(TakeId(1), format, &mut source, false)?;
+    let take = encoder.take().clone();
+    let mut scorer = Scorer::new(&take)?;
+    let settling = clip.settling_frames() as Frame;
+    let loop_frames = ((SHORTEST_LOOP_S * clip.fps) as usize).next_multiple_of(clip.period()) as Frame;
+
+    // Each track loops to its first keyframe after settling. One that is late with it, or never
+    // sends another, loops to its last one before.
+    let mut loop_starts: Vec<Frame> = vec![0; take.track_count()];
+    let (mut frames, mut payloads, mut cpu) = (Vec::new(), Vec::new(), Duration::ZERO);
+    for frame in 0.. {
+        let end = loop_starts.iter().fold(settling, |latest, &start| latest.max(start)) + loop_frames;
+        if frame == end {
+            break;
+        }
+        progress(frame, end);
+        source.frame = frame as usize;
+        let began = ProcessTime::now();
+        let units = encoder.encode(&source, Time(0) + take.frame_interval() * frame.into(), None)?;
+        cpu += began.elapsed();
+        let mut stored = vec![None; take.track_count()];
+        for Unit { header, bytes } in &units {
+            let start = &mut loop_starts[header.track.index()];
+            if header.parent.is_none() && *start < settling && frame < 2 * settling {
+                *start = frame;
+            }
+            stored[header.track.index()] = Some((*header, payloads.len()));
+            payloads.extend_from_slice(bytes);
+        }
+        frames.push(StoredFrame { units: stored, errors: scorer.score(source.picture(), &units)? });
+    }
+
+    let rate = |track: Track| {
+        let looped = &frames[loop_starts[track.index()] as usize..][..loop_frames as usize];
+        let units = looped.iter().filter_map(|frame| frame.units[track.index()]);
+        let bytes = units.map(|(header, _)| header.size as usize).sum();
+        Rate::of(bytes, take.frame_interval() * loop_frames.into())
+    };
+    let level_rate =
+        |level| Rate(take.layout.tiles().map(|tile| rate(Track::of(tile, level)).0).sum());
+    let manifest = Manifest {
+        recipe: clip.recipe.clone(),
+        width: clip.size().width,
+        period: clip.period(),
+        base_rate: rate(Track::BASE),
+        level_rates: Level::ALL.map(level_rate),
+        encoder_cores: cpu.as_secs_f64() * clip.fps / frames.len() as f64,
+        take,
+        loop_frames,
+        loop_starts,
+    };
+    let footage = Footage::new(folder, manifest, frames)?;
+    footage.store_payloads(&payloads)?;
+    footage.store(folder)?;
+    Ok(footage)
+}
+
+/// A clip, as the encoder's source.
+struct ClipSource<'a> {
+    clip: &'a Clip,
+    layout: Layout,
+    frame: usize,
+}
+
+impl ClipSource<'_> {
+    fn picture(&self) -> &Picture {
+        &self.clip.pictures[self.clip.index(self.frame)]
+    }
+}
+
+impl Source for ClipSource<'_> {
+    fn fps(&self) -> f64 {
+        self.clip.fps
+    }
+
+    fn has_sound(&self) -> bool {
+        false
+    }
+
+    fn is_live(&self) -> bool {
+        false
+    }
+
+    fn prepare(&mut self, _: &Format) {}
+
+    fn advance(&mut self) -> Result<Advance, panorelay_media::Error> {
+        self.frame += 1;
+        Ok(Advance::Frame)
+    }
+
+    fn paint(&self, tile: Tile, picture: &mut Picture) {
+        let [left, top, right, bottom] = rect(self.layout, tile).map(f64::from);
+        picture.cut_from(self.picture(), [left, top], [right, bottom]);
+    }
+
+    fn sound(&self) -> &[Sample] {
+        &[]
+    }
+}
+
+/// Decodes every track, and compares it with the source.
+struct Scorer {
+    /// By the tracks' numbers.
+    decoders: Vec<Decoder>,
+    layout: Layout,
+    /// Where each of the cells' points lies.
+    spots: Vec<Spot>,
+}
+
+impl Scorer {
+    fn new(take: &Take) -> Result<Self, Error> {
+        let decoders = (0..take.track_count()).map(|_| Decoder::new()).collect::<Result<_, _>>()?;
+        let spot = |&place: &[f32; 2]| Spot::of(take.layout, Projection::Erp.direction(place));
+        Ok(Self { decoders, layout: take.layout, spots: POINTS.par_iter().map(spot).collect() })
+    }
+
+    /// The errors of the base, and of the whole sphere at each level. A tile that has no unit at a
+    /// level is scored as the base, which is what a viewer would see there.
+    fn score(&mut self, source: &Picture, units: &[Unit]) -> Result<[Errors; 4], Error> {
+        let decode = |(track, decoder): (usize, &mut Decoder)| {
+            let unit = units.iter().find(|unit| unit.header.track.index() == track);
+            unit.map(|unit| decoder.decode(&unit.bytes)).transpose()
+        };
+        let (pictures, reference) = rayon::join(
+            || self.decoders.par_iter_mut().enumerate().map(decode).collect::<Result<Vec<_>, _>>(),
+            || Reference::of(source),
+        );
+        let (pictures, spots) = (pictures?, &self.spots);
+        let luma = |track: Track| Some(Texture::of(pictures[track.index()].as_ref()?, 0));
+        let base = luma(Track::BASE).expect("every frame has a base");
+        let errors = |level: Option<Level>| {
+            let tiles: Vec<_> =
+                self.layout.tiles().map(|tile| luma(Track::of(tile, level?))).collect();
+            reference.errors(|point| match tiles[spots[point].tile.index()] {
+                Some(tile) => tile.at(spots[point].in_tile),
+                None => base.at(spots[point].in_base),
+            })
+        };
+        let layers = [None, Some(Level::Low), Some(Level::Middle), Some(Level::Top)];
+        let errors: Vec<_> = layers.into_par_iter().map(errors).collect();
+        Ok(errors.try_into().expect("one for each layer"))
+    }
+}

@@ -1,0 +1,115 @@
+//! A rectilinear view, and how much of it falls in each cell.
+
+use std::sync::OnceLock;
+
+use panorelay_proto::sphere::Gaze;
+use panorelay_proto::sphere::Projection;
+use panorelay_proto::sphere::Vec3;
+
+use crate::cells::{CELLS, COLUMNS, Errors, cell_at};
+
+/// The focus reaches this far from the gaze.
+const FOCUS_RADIUS_DEG: f32 = 30.0;
+/// Gazes are rounded to half a degree.
+const STEPS_PER_DEG: usize = 2;
+const YAW_STEPS_PER_CELL: usize = 360 * STEPS_PER_DEG / COLUMNS;
+const PITCH_STEPS: usize = 180 * STEPS_PER_DEG + 1;
+/// A footprint is counted from a view of so many pixels on a side.
+const PIXELS: usize = 96;
+
+/// An upright rectilinear view.
+#[derive(Clone, Copy, Debug)]
+pub struct View {
+    forward: Vec3,
+    /// From the view's centre to the middle of its right edge.
+    right: Vec3,
+    /// From the view's centre to the middle of its top edge.
+    up: Vec3,
+}
+
+impl View {
+    /// With this width and height.
+    pub fn new(gaze: Gaze, fov_deg: [f32; 2]) -> Self {
+        let [across, high] = fov_deg.map(|angle| (angle.to_radians() / 2.0).tan());
+        let (forward, right) = (gaze.direction(), Gaze::new(gaze.yaw_deg + 90.0, 0.0).direction());
+        Self { forward, right: right * across, up: forward.cross(right) * high }
+    }
+
+    /// The unit vector through the centre of a pixel, if the view has so many across and down.
+    pub fn direction(&self, pixel: [usize; 2], size: [usize; 2]) -> Vec3 {
+        let [x, y] = [0, 1].map(|axis| (2 * pixel[axis] + 1) as f32 / size[axis] as f32 - 1.0);
+        (self.forward + self.right * x - self.up * y).normalize()
+    }
+}
+
+/// The cells under a viewport or a focus, each with its share of the pixels.
+#[derive(Clone, Copy, Debug)]
+pub struct Footprint<'a> {
+    shares: &'a [(u16, f32)],
+    /// `shares` are those of a gaze that is so many cells further left.
+    turned: usize,
+}
+
+impl Footprint<'_> {
+    /// The mean squared error of its pixels, given each cell's.
+    pub fn mean(&self, error: impl Fn(usize) -> f32) -> f32 {
+        let weighted = |&(cell, share): &(u16, f32)| {
+            let (row, column) = (usize::from(cell) / COLUMNS, usize::from(cell) % COLUMNS);
+            share * error(row * COLUMNS + (column + self.turned) % COLUMNS)
+        };
+        self.shares.iter().map(weighted).sum()
+    }
+
+    /// The same, from a table.
+    pub fn error(&self, errors: &Errors) -> f32 {
+        self.mean(|cell| errors.0[cell])
+    }
+}
+
+/// The footprints of one region at every gaze, each counted when it is first needed.
+#[derive(Debug)]
+pub struct Footprints {
+    fov_deg: [f32; 2],
+    /// Pixels whose angle from the gaze has a smaller cosine are left out.
+    least_cosine: f32,
+    counted: Vec<OnceLock<Vec<(u16, f32)>>>,
+}
+
+impl Footprints {
+    /// Of a whole viewport.
+    pub fn of_viewport(fov_deg: [f32; 2]) -> Self {
+        let counted = (0..YAW_STEPS_PER_CELL * PITCH_STEPS).map(|_| OnceLock::new()).collect();
+        Self { fov_deg, least_cosine: -1.0, counted }
+    }
+
+    /// Of the focus: the cone of 60 degrees around the gaze, clipped to the viewport.
+    pub fn of_focus(fov_deg: [f32; 2]) -> Self {
+        let square = Self::of_viewport(fov_deg.map(|angle| angle.min(2.0 * FOCUS_RADIUS_DEG)));
+        Self { least_cosine: FOCUS_RADIUS_DEG.to_radians().cos(), ..square }
+    }
+
+    /// The footprint at a gaze.
+    pub fn at(&self, gaze: Gaze) -> Footprint<'_> {
+        let steps = |degrees: f32| (degrees * STEPS_PER_DEG as f32).round() as usize;
+        let (yaw, pitch) = (steps(gaze.yaw_deg.rem_euclid(360.0)), steps(gaze.pitch_deg + 90.0));
+        let (turned, yaw) = (yaw / YAW_STEPS_PER_CELL, yaw % YAW_STEPS_PER_CELL);
+        let shares = self.counted[pitch * YAW_STEPS_PER_CELL + yaw].get_or_init(|| {
+            let degrees = |steps: usize| steps as f32 / STEPS_PER_DEG as f32;
+            self.count(Gaze::new(degrees(yaw), degrees(pitch) - 90.0))
+        });
+        Footprint { shares, turned }
+    }
+
+    fn count(&self, gaze: Gaze) -> Vec<(u16, f32)> {
+        let (view, mut pixels) = (View::new(gaze, self.fov_deg), [0_u32; CELLS]);
+        for pixel in 0..PIXELS * PIXELS {
+            let direction = view.direction([pixel % PIXELS, pixel / PIXELS], [PIXELS; 2]);
+            if direction.dot(view.forward) >= self.least_cosine {
+                pixels[cell_at(Projection::Erp.place(direction))] += 1;
+            }
+        }
+        let total = pixels.iter().sum::<u32>() as f32;
+        let touched = (0..).zip(pixels).filter(|&(_, count)| count > 0);
+        touched.map(|(cell, count)| (cell, count as f32 / total)).collect()
+    }
+}
