@@ -22,6 +22,9 @@ pub struct Experiment {
     /// The folder that holds the head and link traces which the scenario names
     #[arg(long, value_name = "DIR")]
     traces: Option<PathBuf>,
+    /// The folder that holds the footage which the scenario names: see `panorelay footage`
+    #[arg(long, value_name = "DIR")]
+    footage: Option<PathBuf>,
     /// Where to leave report.json, report.html and the history
     #[arg(long, value_name = "DIR")]
     pub out: Option<PathBuf>,
@@ -56,6 +59,7 @@ impl Experiment {
     pub fn cast(&self) -> anyhow::Result<Cast> {
         let mut scenario = Scenario::load(&self.scenario).map_err(bad_input)?;
         scenario.seed = self.seed.unwrap_or(scenario.seed);
+        scenario.load_footage(self.footage.as_deref()).map_err(bad_input)?;
         let cast = Cast::new(scenario, self.traces.as_deref()).map_err(bad_input)?;
         if let Some(out) = &self.out {
             let blame = |error| bad_input(format!("{}: {error}", out.display()));

@@ -7,6 +7,7 @@ mod check;
 mod demo;
 mod experiment;
 mod failure;
+mod footage;
 mod logging;
 mod options;
 mod params;
@@ -56,6 +57,7 @@ enum Command {
     Chaos(chaos::Args),
     Bench(bench::Args),
     Check(check::Args),
+    Footage(footage::Args),
     /// List the constants of every policy, which `--set` overrides
     Params,
 }
@@ -80,6 +82,7 @@ impl Command {
             Self::Chaos(args) => chaos::run(args),
             Self::Bench(args) => bench::run(args),
             Self::Check(args) => check::run(args),
+            Self::Footage(args) => footage::run(args),
             Self::Params => params::print(),
         }
     }

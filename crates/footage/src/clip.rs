@@ -2,10 +2,10 @@
 
 use std::path::{Path, PathBuf};
 
+use panorelay_media::{Error, Format, Picture, Scene, Size, Source};
 use panorelay_proto::sphere::Layout;
 use panorelay_proto::sphere::Projection;
 use panorelay_proto::sphere::Tile;
-use panorelay_media::{Error, Format, Picture, Scene, Size, Source};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -94,13 +94,13 @@ impl Clip {
 }
 
 fn render_hall(width: usize, frames: usize) -> Result<Vec<Picture>, Error> {
-    let layout = Layout { projection: Projection::Erp, columns: 1, rows: 1 };
+    let layout = Layout::grid(Projection::Erp, 1, 1);
     let (format, mut scene) =
         (Format { layout, width, fps: HALL_FPS, top_rate: None }, Scene::new(HALL_FPS));
     scene.prepare(&format);
     let mut pictures = Vec::new();
     for _ in 0..frames {
-        let mut picture = Picture::new(format.tile());
+        let mut picture = Picture::new(format.tile(Tile(0)));
         scene.advance()?;
         scene.paint(Tile(0), &mut picture);
         pictures.push(picture);

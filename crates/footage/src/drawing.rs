@@ -55,17 +55,12 @@ pub(crate) struct Spot {
 
 impl Spot {
     pub fn of(layout: Layout, direction: Vec3) -> Self {
-        let (tile, [across, down]) = (layout.tile_at(direction), layout.projection.place(direction));
-        let [left, top, right, bottom] = rect(layout, tile);
+        let (tile, [across, down]) =
+            (layout.tile_at(direction), layout.projection.place(direction));
+        let [left, top, right, bottom] = layout.rect(tile).map(|edge| edge as f32);
         let in_tile = [(across - left) / (right - left), (down - top) / (bottom - top)];
         Self { tile, in_tile, in_base: [across, down] }
     }
-}
-
-pub(crate) fn rect(layout: Layout, tile: Tile) -> [f32; 4] {
-    let (c, r) = (layout.columns as f32, layout.rows as f32);
-    let (x, y) = ((tile.0 as u16 % layout.columns) as f32, (tile.0 as u16 / layout.columns) as f32);
-    [x / c, y / r, (x + 1.0) / c, (y + 1.0) / r]
 }
 
 /// One frame, decoded.
@@ -87,7 +82,8 @@ impl Sphere<'_> {
     /// Draws a view that has so many pixels across and down.
     pub fn draw(&self, view: View, size: [usize; 2]) -> Drawing {
         let pixel = |index: usize| {
-            let (picture, place) = self.find(view.direction([index % size[0], index / size[0]], size));
+            let (picture, place) =
+                self.find(view.direction([index % size[0], index / size[0]], size));
             [0, 1, 2].map(|plane| Texture::of(picture, plane).at(place))
         };
         Drawing { size, pixels: (0..size[0] * size[1]).into_par_iter().map(pixel).collect() }
@@ -130,7 +126,8 @@ impl Drawing {
         for (left, right) in self.pixels.chunks(width).zip(other.pixels.chunks(width)) {
             rgb.extend(left.iter().map(bt709).chain(GAP).chain(right.iter().map(bt709)).flatten());
         }
-        let mut encoder = png::Encoder::new(&mut png, (2 * width + GAP.len()) as u32, height as u32);
+        let mut encoder =
+            png::Encoder::new(&mut png, (2 * width + GAP.len()) as u32, height as u32);
         encoder.set_color(png::ColorType::Rgb);
         let written = encoder.write_header().and_then(|mut writer| writer.write_image_data(&rgb));
         written.expect("writing to memory cannot fail");

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use panorelay_media::{Decoder, Picture};
+use panorelay_proto::catalog::{Catalog, TrackInfo};
 use panorelay_proto::quantity::{Rate, Time};
 use panorelay_proto::sphere::{Projection, Tile};
 use panorelay_proto::take::Take;
@@ -68,6 +69,9 @@ pub(crate) struct StoredFrame {
     pub units: Vec<Option<(Header, usize)>>,
     /// The errors of the base, and of the whole sphere at each level, lowest first.
     pub errors: [Errors; 4],
+    /// The encoder's catalog after this frame: its entries, and the base's error over each tile.
+    pub tracks: Vec<TrackInfo>,
+    pub base_mse: Vec<f32>,
 }
 
 /// The bytes of all units of a piece of footage.
@@ -96,7 +100,8 @@ pub struct Footage {
 impl Footage {
     /// Reads a folder that [`prepare`](crate::prepare()) has filled.
     pub fn load(folder: &Path) -> Result<Self, Error> {
-        let (manifest, frames) = (Manifest::load(folder)?, files::read_packed(&folder.join(FRAMES))?);
+        let (manifest, frames) =
+            (Manifest::load(folder)?, files::read_packed(&folder.join(FRAMES))?);
         Self::new(folder, manifest, frames)
     }
 
@@ -109,7 +114,9 @@ impl Footage {
         let is_whole = take.is_valid()
             && loop_frames > 0
             && loop_starts.len() == take.track_count()
-            && loop_starts.iter().all(|&start| start as usize + loop_frames as usize <= frames.len());
+            && loop_starts
+                .iter()
+                .all(|&start| start as usize + loop_frames as usize <= frames.len());
         if !is_whole {
             return Err(files::blame(folder, "its files do not belong together"));
         }
@@ -170,8 +177,22 @@ impl Footage {
         captured: Time,
         payloads: Option<&Payloads>,
     ) -> Vec<Unit> {
-        let units = self.manifest.take.tracks().filter_map(|track| self.unit(track, frame, payloads));
-        units.map(|unit| Unit { header: Header { take, captured, ..unit.header }, ..unit }).collect()
+        let units =
+            self.manifest.take.tracks().filter_map(|track| self.unit(track, frame, payloads));
+        units
+            .map(|unit| Unit { header: Header { take, captured, ..unit.header }, ..unit })
+            .collect()
+    }
+
+    /// What the encoder said of its tracks when it had made a frame's units.
+    pub fn catalog(&self, take: &Take, frame: Frame) -> Catalog {
+        let entry =
+            |track: u16| self.stored(Track(track), frame).tracks[usize::from(track)].clone();
+        Catalog {
+            tracks: (0..take.track_count() as u16).map(entry).collect(),
+            base_mse: self.stored(Track::BASE, frame).base_mse.clone(),
+            ..Catalog::nominal(take)
+        }
     }
 
     /// The mean squared error of a view of one frame.
@@ -208,8 +229,11 @@ impl Footage {
         payloads: &Payloads,
     ) -> Result<Sphere<'static>, Error> {
         let layout = self.manifest.take.layout;
-        let tracks: Vec<_> =
-            layout.tiles().zip(levels).map(|(tile, level)| Some(Track::of(tile, (*level)?))).collect();
+        let tracks: Vec<_> = layout
+            .tiles()
+            .zip(levels)
+            .map(|(tile, level)| Some(Track::of(tile, (*level)?)))
+            .collect();
         let decode = |track| self.decode_chain(track, frame, payloads);
         let tiles = tracks.into_par_iter().map(|track| track.map(decode).transpose());
         let tiles = tiles.collect::<Result<_, _>>()?;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use cpu_time::ProcessTime;
 use panorelay_media::sound::Sample;
 use panorelay_media::{Advance, Decoder, Encoder, Format, Picture, Source};
+use panorelay_proto::catalog::Catalog;
 use panorelay_proto::quantity::{Rate, Time};
 use panorelay_proto::sphere::{Layout, Projection, Tile};
 use panorelay_proto::take::Take;
@@ -14,7 +15,7 @@ use rayon::prelude::*;
 
 use crate::cells::{Errors, POINTS, Reference};
 use crate::clip::Clip;
-use crate::drawing::{Spot, Texture, rect};
+use crate::drawing::{Spot, Texture};
 use crate::footage::StoredFrame;
 use crate::{Error, Footage, Manifest};
 
@@ -35,21 +36,24 @@ pub fn prepare(
     let take = encoder.take().clone();
     let mut scorer = Scorer::new(&take)?;
     let settling = clip.settling_frames() as Frame;
-    let loop_frames = ((SHORTEST_LOOP_S * clip.fps) as usize).next_multiple_of(clip.period()) as Frame;
+    let loop_frames =
+        ((SHORTEST_LOOP_S * clip.fps) as usize).next_multiple_of(clip.period()) as Frame;
 
     // Each track loops to its first keyframe after settling. One that is late with it, or never
     // sends another, loops to its last one before.
     let mut loop_starts: Vec<Frame> = vec![0; take.track_count()];
     let (mut frames, mut payloads, mut cpu) = (Vec::new(), Vec::new(), Duration::ZERO);
     for frame in 0.. {
-        let end = loop_starts.iter().fold(settling, |latest, &start| latest.max(start)) + loop_frames;
+        let end =
+            loop_starts.iter().fold(settling, |latest, &start| latest.max(start)) + loop_frames;
         if frame == end {
             break;
         }
         progress(frame, end);
         source.frame = frame as usize;
         let began = ProcessTime::now();
-        let units = encoder.encode(&source, Time(0) + take.frame_interval() * frame.into(), None)?;
+        let units =
+            encoder.encode(&source, Time(0) + take.frame_interval() * frame.into(), None)?;
         cpu += began.elapsed();
         let mut stored = vec![None; take.track_count()];
         for Unit { header, bytes } in &units {
@@ -60,7 +64,10 @@ pub fn prepare(
             stored[header.track.index()] = Some((*header, payloads.len()));
             payloads.extend_from_slice(bytes);
         }
-        frames.push(StoredFrame { units: stored, errors: scorer.score(source.picture(), &units)? });
+        let errors = scorer.score(source.picture(), &units)?;
+        scorer.describe(&take, &units, &errors);
+        let Catalog { tracks, base_mse, .. } = scorer.catalog.clone();
+        frames.push(StoredFrame { units: stored, errors, tracks, base_mse });
     }
 
     let rate = |track: Track| {
@@ -110,10 +117,6 @@ impl Source for ClipSource<'_> {
         false
     }
 
-    fn is_live(&self) -> bool {
-        false
-    }
-
     fn prepare(&mut self, _: &Format) {}
 
     fn advance(&mut self) -> Result<Advance, panorelay_media::Error> {
@@ -122,7 +125,7 @@ impl Source for ClipSource<'_> {
     }
 
     fn paint(&self, tile: Tile, picture: &mut Picture) {
-        let [left, top, right, bottom] = rect(self.layout, tile).map(f64::from);
+        let [left, top, right, bottom] = self.layout.rect(tile);
         picture.cut_from(self.picture(), [left, top], [right, bottom]);
     }
 
@@ -138,13 +141,38 @@ struct Scorer {
     layout: Layout,
     /// Where each of the cells' points lies.
     spots: Vec<Spot>,
+    catalog: Catalog,
 }
 
 impl Scorer {
     fn new(take: &Take) -> Result<Self, Error> {
         let decoders = (0..take.track_count()).map(|_| Decoder::new()).collect::<Result<_, _>>()?;
         let spot = |&place: &[f32; 2]| Spot::of(take.layout, Projection::Erp.direction(place));
-        Ok(Self { decoders, layout: take.layout, spots: POINTS.par_iter().map(spot).collect() })
+        let (spots, catalog) = (POINTS.par_iter().map(spot).collect(), Catalog::nominal(take));
+        Ok(Self { decoders, layout: take.layout, spots, catalog })
+    }
+
+    /// Brings the catalog's running means up to date with a frame.
+    fn describe(&mut self, take: &Take, units: &[Unit], errors: &[Errors; 4]) {
+        let weight = 1.0 / (units[0].header.frame + 1).min(64) as f32;
+        self.catalog.base_mse.resize(self.layout.tile_count(), 0.0);
+        let mean = |errors: &Errors, tile: Tile| {
+            let spots = self.spots.iter().step_by(self.spots.len() / errors.0.len());
+            let cells = spots.zip(&errors.0).filter(|(spot, _)| spot.tile == tile);
+            cells.clone().map(|(_, error)| error).sum::<f32>() / cells.count().max(1) as f32
+        };
+        for (tile, mse) in self.layout.tiles().zip(&mut self.catalog.base_mse) {
+            *mse += (mean(&errors[0], tile) - *mse) * weight;
+        }
+        for Unit { header, .. } in units {
+            let info = &mut self.catalog.tracks[header.track.index()];
+            let rate = Rate::of(header.size as usize, take.frame_interval());
+            info.bitrate = info.bitrate * f64::from(1.0 - weight) + rate * weight.into();
+            if let Some((tile, level)) = header.track.tile() {
+                let mse = info.mse.get_or_insert(0.0);
+                *mse += (mean(&errors[1 + level.index()], tile) - *mse) * weight;
+            }
+        }
     }
 
     /// The errors of the base, and of the whole sphere at each level. A tile that has no unit at a

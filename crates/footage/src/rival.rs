@@ -10,9 +10,9 @@ use fast_image_resize::{FilterType, ResizeAlg, ResizeOptions, Resizer};
 use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
+use panorelay_media::{Picture, Size};
 use panorelay_proto::quantity::Rate;
 use panorelay_proto::sphere::Gaze;
-use panorelay_media::{Picture, Size};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -84,6 +84,16 @@ pub struct Trial {
     pub mbps: f64,
     /// The mean PSNR of views all round.
     pub psnr_db: f64,
+}
+
+impl fmt::Display for Trial {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            out,
+            "{:5} pixels wide, {:6.3} Mbit/s, {:.2} dB",
+            self.width, self.mbps, self.psnr_db
+        )
+    }
 }
 
 /// What a rival is, and how its width was chosen.
@@ -176,7 +186,8 @@ pub fn encode(
     progress: impl Fn(Kind, Rate, Trial) + Sync,
 ) -> Result<(), Error> {
     let references: Vec<_> = clip.pictures.par_iter().map(Reference::of).collect();
-    let search = |&(kind, link): &(Kind, Rate)| Search { kind, link, tried: Vec::new(), best: None };
+    let search =
+        |&(kind, link): &(Kind, Rate)| Search { kind, link, tried: Vec::new(), best: None };
     let mut searches: Vec<_> = wanted.iter().map(search).collect();
     for width in widths(clip.size().width) {
         if searches.is_empty() {

@@ -35,6 +35,12 @@ impl View {
         Self { forward, right: right * across, up: forward.cross(right) * high }
     }
 
+    /// The middle `part` of a view that has `whole` pixels across and down.
+    pub fn middle(self, part: [usize; 2], whole: [usize; 2]) -> Self {
+        let [across, high] = [0, 1].map(|axis| part[axis] as f32 / whole[axis] as f32);
+        Self { right: self.right * across, up: self.up * high, ..self }
+    }
+
     /// The unit vector through the centre of a pixel, if the view has so many across and down.
     pub fn direction(&self, pixel: [usize; 2], size: [usize; 2]) -> Vec3 {
         let [x, y] = [0, 1].map(|axis| (2 * pixel[axis] + 1) as f32 / size[axis] as f32 - 1.0);
@@ -111,5 +117,25 @@ impl Footprints {
         let total = pixels.iter().sum::<u32>() as f32;
         let touched = (0..).zip(pixels).filter(|&(_, count)| count > 0);
         touched.map(|(cell, count)| (cell, count as f32 / total)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_footprint_lies_where_the_gaze_points() {
+        // The upper right quarter of the picture: yaw from 0 to 180, above the horizon.
+        let marked = |cell: usize| f32::from(cell < CELLS / 2 && cell % COLUMNS >= COLUMNS / 2);
+        let viewports = Footprints::of_viewport([90.0; 2]);
+        let share = |yaw, pitch| viewports.at(Gaze::new(yaw, pitch)).mean(marked);
+        let cases = [(90.0, 0.0, 0.5), (180.0, 0.0, 0.25), (-90.0, 0.0, 0.0), (0.0, 60.0, 0.5)];
+        for (yaw, pitch, expected) in cases {
+            assert!((share(yaw, pitch) - expected).abs() < 0.01, "{yaw} {pitch}");
+        }
+        // A rectilinear view has more pixels for each degree toward its edges.
+        let beyond = 0.25 * (1.0 - 20_f32.to_radians().tan());
+        assert!((share(-20.0, 0.0) - beyond).abs() < 0.005);
     }
 }

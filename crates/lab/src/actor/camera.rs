@@ -1,4 +1,4 @@
-//! A camera of the cast: it films the synthetic source, and logs what it made and was told.
+//! A camera of the cast: it sends what its source makes, and logs what it made and was told.
 
 use std::sync::Arc;
 
@@ -8,7 +8,7 @@ use panorelay_proto::member::Member;
 use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::unit::TakeId;
 
-use super::{Clock, call_name, entries};
+use super::{CameraSource, Clock, call_name, entries};
 use crate::cast::{Cast, stream};
 use crate::history::{CameraLog, Saved};
 use crate::source::{Payload, Source, Structure};
@@ -18,7 +18,7 @@ pub struct CameraActor {
     /// What it has made and been told. The driver adds what it offered its uplink.
     pub log: CameraLog,
     camera: Camera,
-    source: Source,
+    source: CameraSource,
     clock: Clock,
     start: Time,
     /// Frame 0's moment on its own clock; the rest follow at that clock's pace.
@@ -35,13 +35,18 @@ impl CameraActor {
         take: TakeId,
         structure: Structure,
         payload: Payload,
-    ) -> Source {
+    ) -> std::io::Result<CameraSource> {
+        if let Some(clip) = &cast.spec(call).camera.clip {
+            return CameraSource::replay(clip.clone(), take, payload)
+                .map_err(std::io::Error::other);
+        }
         let seed = stream(cast.scenario.seed ^ take.0, "source", call as u64).u64(..);
-        Source::new(take, cast.spec(call).camera.footage(), structure, payload, seed)
+        let synthetic = cast.spec(call).camera.footage();
+        Ok(CameraSource::Synthetic(Source::new(take, synthetic, structure, payload, seed)))
     }
 
     /// How the camera of a call would start, in a cluster that asks for no token.
-    pub fn config(cast: &Cast, call: usize, source: &Source, members: &[Member]) -> Config {
+    pub fn config(cast: &Cast, call: usize, source: &CameraSource, members: &[Member]) -> Config {
         let rng = &mut stream(cast.scenario.seed, "camera", call as u64);
         Config {
             entries: entries(members, rng),
@@ -57,7 +62,7 @@ impl CameraActor {
         cast: &Cast,
         call: usize,
         start: Time,
-        source: Source,
+        source: CameraSource,
         config: Config,
         max_drift: f64,
     ) -> Self {
@@ -136,6 +141,9 @@ impl Machine for CameraActor {
                 self.finished = true;
                 self.camera.finish(local);
             } else {
+                if let Some(catalog) = self.source.catalog() {
+                    self.camera.describe(&catalog);
+                }
                 let units = self.source.capture(self.next_frame());
                 units.iter().for_each(|unit| self.log.made(captured, &unit.header));
                 self.camera.push(local, units.into_iter().map(Arc::new));

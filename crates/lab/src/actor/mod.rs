@@ -5,6 +5,7 @@
 
 mod camera;
 mod clock;
+mod source;
 mod viewer;
 
 use std::collections::BTreeMap;
@@ -17,6 +18,7 @@ use panorelay_recorder::{Request, Task};
 
 pub use self::camera::CameraActor;
 pub use self::clock::Clock;
+pub use self::source::CameraSource;
 pub use self::viewer::ViewerActor;
 use crate::cast::Cast;
 

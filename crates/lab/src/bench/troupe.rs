@@ -71,13 +71,14 @@ pub(super) fn deal(
         }
     };
     let cameras = (slice.index..cast.calls.len()).step_by(slice.of).map(|call| {
-        let source = CameraActor::source(cast, call, take, options.structure, Payload::Random);
+        let source = CameraActor::source(cast, call, take, options.structure, Payload::Random)?;
         let config = CameraActor::config(cast, call, &source, members);
         let config = camera::Config { token: token.clone(), ..config };
         let start = cast.calls[call].start;
         let actor = CameraActor::new(cast, call, start, source, config, Clock::CRYSTAL_DRIFT);
-        (Actor::Camera(actor.into()), cast.uplink(call), None)
+        Ok((Actor::Camera(actor.into()), cast.uplink(call), None))
     });
+    let cameras = cameras.collect::<io::Result<Vec<_>>>()?.into_iter();
     let first_on_link = |viewer: usize| {
         cast.viewers[viewer].shared_link.map_or(viewer, |link| cast.shared_links[link][0])
     };

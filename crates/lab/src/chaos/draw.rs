@@ -147,7 +147,7 @@ impl Dice {
         let uplink = Link { mbps: Some(Range::exactly((top_mbps * share).ceil())), ..self.path() };
         let fps = self.pick([15.0, 24.0, 29.97, 30.0, 30.0, 30.0, 60.0]);
         let motion = self.pick([Motion::Still, Motion::Walk, Motion::Walk, Motion::Busy]);
-        Camera { projection, grid, fps, top_mbps, motion, uplink }
+        Camera { projection, grid, fps, top_mbps, motion, uplink, ..Camera::default() }
     }
 
     /// All of a link but its rate.

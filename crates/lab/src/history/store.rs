@@ -48,6 +48,16 @@ impl Store {
         Self(if inner.is_dir() { inner } else { folder.into() })
     }
 
+    /// The folder with the tables of errors of the footage that the run played, and of its rivals.
+    pub fn footage(&self) -> PathBuf {
+        self.0.join("footage")
+    }
+
+    /// The PNG of a cohort's typical view beside the rival's.
+    pub fn side_by_side(&self, cohort: usize) -> PathBuf {
+        self.0.join(format!("side-by-side-{cohort}.png"))
+    }
+
     /// Writes one part.
     pub fn write(&self, part: Part, value: &impl Serialize) -> io::Result<()> {
         let (path, json) = (self.path(part), serde_json::to_vec(value)?);

@@ -9,6 +9,7 @@ mod chains;
 mod eye;
 mod guards;
 mod pictures;
+mod psnr;
 mod recording;
 mod setting;
 mod sight;
@@ -20,6 +21,7 @@ mod tests;
 mod turns;
 mod verdict;
 mod viewer;
+mod views;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -32,6 +34,7 @@ use serde::{Deserialize, Serialize};
 use self::setting::Stage;
 use self::tally::{Merge, Tally};
 pub(crate) use self::verdict::VOID_LATENESS;
+pub use self::views::{Comparison, verify};
 use crate::cast::Cast;
 use crate::history::{CameraLog, Part, Run, Store, ViewerHistory, ViewerLog};
 use crate::report::Report;
@@ -74,8 +77,10 @@ pub fn judge(
     let liveliest =
         stored.iter().find(|log| all.liveliest.0.is_some_and(|(_, v)| v == log.viewer()));
     let sample = liveliest.map(|log| story::sample(&stage, &log.unpack(cast)));
-    let report = verdict::reach(&run, &all, sample);
+    let mut report = verdict::reach(&run, &all, sample);
     if let Some(store) = store {
+        views::draw(&stage, &all, &store)?;
+        report.side_by_side = views::load(&stage, &all, &store);
         for log in logs.iter().filter(|log| others.wronged.contains(&log.viewer())) {
             store.write(Part::Viewer(log.viewer()), &log.unpack(cast))?;
         }
@@ -94,7 +99,9 @@ pub fn check(folder: &Path) -> io::Result<Report> {
     let mut all = tally(&stage, &index.stored, true, load)?;
     all.merge(&index.others);
     let liveliest = all.liveliest.0.map(|(_, viewer)| load(&viewer)).transpose()?;
-    Ok(verdict::reach(&run, &all, liveliest.map(|history| story::sample(&stage, &history))))
+    let report =
+        verdict::reach(&run, &all, liveliest.map(|history| story::sample(&stage, &history)));
+    Ok(Report { side_by_side: views::load(&stage, &all, &store), ..report })
 }
 
 /// Tells frame by frame each late turn of a stored viewer, or its one turn nearest to a moment.
@@ -141,6 +148,7 @@ fn store_rest(store: &Store, cast: &Cast, mut run: Run, index: &Index) -> io::Re
         }
         store.write(Part::Camera(camera.call), camera)
     })?;
+    run.scenario.store_footage(&store.footage()).map_err(io::Error::other)?;
     store.write(Part::Run, &run)?;
     store.write(Part::Index, index)
 }
@@ -148,6 +156,7 @@ fn store_rest(store: &Store, cast: &Cast, mut run: Run, index: &Index) -> io::Re
 fn load_run(store: &Store) -> io::Result<Run> {
     let mut run: Run = store.read(Part::Run)?;
     run.scenario.check().map_err(io::Error::other)?;
+    run.scenario.load_footage(Some(&store.footage())).map_err(io::Error::other)?;
     let calls = 0..run.scenario.calls.iter().map(|calls| calls.count).sum();
     let cameras = calls.into_par_iter().map(|call| store.read::<CameraLog>(Part::Camera(call)));
     run.cameras = cameras.collect::<io::Result<_>>()?;

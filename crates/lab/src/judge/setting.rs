@@ -6,6 +6,7 @@ use std::sync::Arc;
 use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 
 use super::pictures::Grade;
+use super::psnr::Scoring;
 use super::sight::Sights;
 use crate::history::{CameraLog, Crowd, Note, Run, Struck, ViewerHistory};
 use crate::scenario::{Camera, Cohort};
@@ -28,9 +29,16 @@ pub struct Setting<'a> {
     pub base: Rate,
     /// One tile's nominal rate at each grade.
     pub tile_rates: [Rate; 4],
+    /// With footage.
+    pub scoring: Option<Scoring<'a>>,
 }
 
 impl Setting<'_> {
+    /// Whether sharpness is defined. With footage it takes a rival, and so a steady link.
+    pub fn defines_sharp(&self) -> bool {
+        self.scoring.as_ref().is_none_or(|scoring| scoring.bar().is_some())
+    }
+
     /// The nominal rate of the base and so many tiles.
     pub fn nominal(&self, tiles: usize, grade: Grade) -> Rate {
         self.base + Rate(self.tile_rates[usize::from(grade)].0 * tiles as i64)
@@ -99,7 +107,8 @@ impl<'a> Stage<'a> {
             let tile = |rate: Rate| Rate(rate.0 / layout.tile_count() as i64);
             let [low, middle, top] = camera.level_rates().map(tile);
             let (base, tile_rates) = (camera.base_rate(), [Rate::ZERO, low, middle, top]);
-            settings.push(Setting { camera, cohort, sights, base, tile_rates });
+            let scoring = Scoring::new(camera, cohort, sights.fov_deg);
+            settings.push(Setting { camera, cohort, sights, base, tile_rates, scoring });
         }
         let over = |(slot, crowd): (usize, &Crowd)| {
             crowd.links > egress(run, relays_up(run, Time(slot as i64 * Crowd::SPAN.0)))
@@ -114,7 +123,8 @@ impl<'a> Stage<'a> {
             return Cow::Borrowed(setting);
         }
         let sights = Arc::new(Sights::new(setting.camera.layout(), history.fov_deg));
-        Cow::Owned(Setting { sights, ..setting.clone() })
+        let scoring = Scoring::new(setting.camera, setting.cohort, history.fov_deg);
+        Cow::Owned(Setting { sights, scoring, ..setting.clone() })
     }
 
     /// Whether the viewers' links add up to more than the egress of the relays that are up.

@@ -131,6 +131,9 @@ impl<'a> Stay<'a> {
             });
             at = until;
         }
+        if let Some(scoring) = &self.setting.scoring {
+            scoring.regrade(self, &mut moments);
+        }
         moments
     }
 

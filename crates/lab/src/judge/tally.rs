@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use panorelay_proto::quantity::TimeDelta;
 use serde::{Deserialize, Serialize};
 
+use super::psnr::PsnrTally;
 use super::turns::Turn;
 use crate::histogram::Histogram;
 use crate::history::{Meter, Run};
@@ -87,6 +88,7 @@ merged! {
         /// Guarded time in which the viewers' links added up to more than the egress.
         overloaded: Share,
         eye: EyeTally,
+        psnr: PsnrTally,
         /// Packets that queues and policers dropped.
         congestion: Share,
         /// By the link's number.

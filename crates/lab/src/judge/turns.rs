@@ -43,7 +43,9 @@ impl Turn {
 
 /// Every turn whose clock starts after `warm`, but those that the viewer's leaving cuts short.
 pub fn find(stay: &Stay, warm: Time) -> Vec<Turn> {
-    let Some(first) = stay.moments.first() else { return Vec::new() };
+    let Some(first) = stay.moments.first().filter(|_| stay.setting.defines_sharp()) else {
+        return Vec::new();
+    };
     let (mut origin, mut turning) = (stay.direction(first.at), false);
     let (limit, mut turns) = (TURN_DEG.to_radians().cos(), Vec::new());
     for (index, moment) in stay.moments.iter().enumerate() {

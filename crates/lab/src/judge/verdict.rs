@@ -7,7 +7,7 @@ use super::tally::{CohortTally, EyeTally, Merge, Tally, TurnTally};
 use super::{guards, recording};
 use crate::histogram::Histogram;
 use crate::history::Run;
-use crate::report::{self, Figures, Guards, Report, Sample, Turns, Viewers};
+use crate::report::{self, Figures, Gain, Guards, PictureQuality, Report, Sample, Turns, Viewers};
 
 /// A driver that ran later than this at p99 measured itself.
 pub(crate) const VOID_LATENESS: TimeDelta = TimeDelta::ms(5);
@@ -21,6 +21,9 @@ pub fn reach(run: &Run, tally: &Tally, sample: Option<Sample>) -> Report {
     for cohort in &tally.cohorts {
         everyone.merge(cohort);
     }
+    let gains: Vec<_> = cohorts.iter().filter_map(|cohort| Some(cohort.picture?.gain)).collect();
+    let picture =
+        everyone.psnr.figures().map(|all| PictureQuality { gain: Gain::mean(&gains), ..all });
     let mut violations = tally.violations;
     let cameras = || run.cameras.par_iter();
     violations.saved_early = cameras().map(recording::saved_early).sum();
@@ -46,6 +49,7 @@ pub fn reach(run: &Run, tally: &Tally, sample: Option<Sample>) -> Report {
         wronged: tally.wronged.iter().copied().collect(),
         longest_freeze_ms: whole_ms(tally.longest_gap.0),
         eye: eye(&everyone.eye),
+        picture,
         links: links(&everyone),
         faults: faults(run, tally),
         gaze: report::Gaze {
@@ -57,6 +61,7 @@ pub fn reach(run: &Run, tally: &Tally, sample: Option<Sample>) -> Report {
         cost: cost(run, tally),
         distribution: [all.all, all.large, all.storm],
         sample,
+        side_by_side: Vec::new(),
     }
 }
 
@@ -71,6 +76,7 @@ fn cohorts(run: &Run, tally: &Tally) -> Vec<report::Cohort> {
         viewers: Viewers { admitted: found.admitted, refused: found.refused },
         turns: turns(&found.turns),
         eye: eye(&found.eye),
+        picture: found.psnr.figures(),
         links: links(found),
     };
     specs.zip(&tally.cohorts).map(cohort).collect()

@@ -47,6 +47,9 @@ pub fn judge(stage: &Stage, history: &ViewerHistory, stored: bool, tally: &mut T
     hearing.moments(cohort);
     hearing.link(cohort);
     cohort.eye.merge(&eye::tally(stay, hearing.warm));
+    if let Some(scoring) = &setting.scoring {
+        cohort.psnr.add(scoring, stay, hearing.warm, stored);
+    }
     hearing.turns(stored, tally);
     let before = tally.violations;
     hearing.promises(tally);
@@ -125,9 +128,11 @@ impl Hearing<'_> {
     /// that had arrived for the frame with its chain counts, shown or not.
     fn favours_focus(&self, picture: &Picture) -> bool {
         let sight = self.stay.setting.sights.at(self.stay.gaze(picture.at));
-        let least = sight.focus.tiles().map(|tile| picture.grades[tile]).min().unwrap_or(0);
+        let grades = sight.focus.tiles().map(|tile| picture.grades[tile]);
+        // With footage a plain tile rightly shows a lower level than a detailed one beside it.
+        let bar = if self.stay.setting.scoring.is_some() { grades.max() } else { grades.min() };
         let has_better = |tile: usize| {
-            Level::ALL[usize::from(least)..].iter().any(|&level| {
+            Level::ALL[usize::from(bar.unwrap_or(0))..].iter().any(|&level| {
                 let track = Track::of(Tile(tile as u8), level);
                 self.stay.chains.get(picture.take, track, picture.frame).ready <= picture.at
             })
@@ -166,12 +171,14 @@ impl Hearing<'_> {
                 bits(viewport.tiles().map(rate).fold(setting.base, |sum, rate| sum + rate));
             link_bits += bits(moment.link);
             top_bits += bits(setting.nominal(viewport.0.len(), moment.ceiling));
-            if !moment.fast {
+            if !moment.fast && setting.defines_sharp() {
                 cohort.focus_sharp.count(us, moment.grade >= moment.owed);
             }
         }
-        cohort.quality.part += shown_bits as u64;
-        cohort.quality.whole += link_bits.min(top_bits) as u64;
+        if setting.scoring.is_none() {
+            cohort.quality.part += shown_bits as u64;
+            cohort.quality.whole += link_bits.min(top_bits) as u64;
+        }
     }
 
     /// What its link dropped, and what it received if that link is shared.

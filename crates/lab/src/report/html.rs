@@ -19,6 +19,7 @@ pub fn page(report: &Report) -> String {
         &plot::distribution(&report.distribution),
     );
     let tables: String = tables::all(report).iter().map(table).collect();
+    let views = super::picture::html(&report.side_by_side);
     let (cards, sample) = (cards(report), report.sample.as_ref().map(sample).unwrap_or_default());
     format!(
         r#"<!doctype html>
@@ -32,7 +33,7 @@ pub fn page(report: &Report) -> String {
 <div class="cards">{cards}</div>
 <section>{distribution}</section>
 <div class="tables">{tables}</div>
-{sample}
+{views}{sample}
 </html>
 "#
     )

@@ -4,6 +4,7 @@
 
 mod guards;
 mod html;
+mod picture;
 mod plot;
 mod tables;
 mod turns;
@@ -15,6 +16,7 @@ use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use serde::{Deserialize, Serialize};
 
 pub use self::guards::{Guard, Guards, Limit, Measure};
+pub use self::picture::{Gain, PictureQuality, SideBySide};
 pub use self::turns::{
     ByLevel, ByTrend, Cause, Example, Figures, IN_TIME, Late, NEVER_SHARP, Trend, Turns,
 };
@@ -58,6 +60,9 @@ pub struct Report {
     pub longest_freeze_ms: u64,
     /// What the eye sees.
     pub eye: Eye,
+    /// With footage: viewport PSNR, and the gain over ordinary streams.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub picture: Option<PictureQuality>,
     /// How the viewers' links fared.
     pub links: Links,
     /// What each fault cost.
@@ -74,6 +79,9 @@ pub struct Report {
     /// One viewer, to plot.
     #[serde(skip)]
     pub sample: Option<Sample>,
+    /// With footage: a view of each cohort beside its rival's, to show.
+    #[serde(skip)]
+    pub side_by_side: Vec<SideBySide>,
 }
 
 impl Report {
@@ -160,6 +168,9 @@ pub struct Cohort {
     pub turns: Turns,
     /// What its viewers' eyes see.
     pub eye: Eye,
+    /// With footage: viewport PSNR, and the gain over ordinary streams.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub picture: Option<PictureQuality>,
     /// How its links fared.
     pub links: Links,
     /// Its guards.

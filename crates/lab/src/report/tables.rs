@@ -17,11 +17,11 @@ pub struct Row {
 }
 
 impl Table {
-    fn new(headings: &[&'static str]) -> Self {
+    pub fn new(headings: &[&'static str]) -> Self {
         Self { headings: headings.to_vec(), rows: Vec::new() }
     }
 
-    fn push(&mut self, cells: &[&dyn fmt::Display], bad: bool) {
+    pub fn push(&mut self, cells: &[&dyn fmt::Display], bad: bool) {
         self.rows.push(Row { cells: cells.iter().map(ToString::to_string).collect(), bad });
     }
 }
@@ -44,7 +44,8 @@ impl fmt::Display for Table {
 
 /// Every table that has something in it.
 pub fn all(report: &Report) -> Vec<Table> {
-    let tables = [turns, cohorts, late, guards, faults, cost].map(|table| table(report));
+    let tables = [turns, super::picture::table, cohorts, late, guards, faults, cost]
+        .map(|table| table(report));
     tables.into_iter().filter(|table| !table.rows.is_empty()).collect()
 }
 

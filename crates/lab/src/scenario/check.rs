@@ -89,6 +89,8 @@ impl Scenario {
 
 fn check_camera(camera: &Camera) -> Checked {
     require(camera.layout().is_valid(), "grid must have from 1 to 256 tiles")?;
+    let is_name = |name: &String| name.parse::<panorelay_proto::call::CallName>().is_ok();
+    require(camera.footage.as_ref().is_none_or(is_name), "footage must be a plain name")?;
     within("fps", camera.fps, 0.1..=480.0)?;
     within("top_mbps", camera.top_mbps, 0.01..=2000.0)?;
     require(camera.uplink.shared == 1, "uplink.shared must be 1: only viewers share links")?;

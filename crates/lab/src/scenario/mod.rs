@@ -4,15 +4,18 @@
 
 mod audience;
 mod check;
+mod footage;
 mod values;
 
 use std::path::Path;
+use std::sync::Arc;
 
 use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::sphere::{Layout, Projection};
 use serde::{Deserialize, Serialize};
 
 pub use self::audience::{Cohort, Delay, Head, Link, Model, TurnCurve};
+pub use self::footage::LoadedClip;
 pub use self::values::{Range, Record, Target};
 use crate::source::{Footage, Motion};
 
@@ -180,7 +183,7 @@ impl Default for Calls {
     }
 }
 
-/// A synthetic camera.
+/// A camera: synthetic, unless it names footage.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Camera {
@@ -196,6 +199,11 @@ pub struct Camera {
     pub motion: Motion,
     /// The link that all of its connections share.
     pub uplink: Link,
+    /// A clip under `--footage`, whose layout, frame rate and bitrates replace those given here.
+    pub footage: Option<String>,
+    /// That clip, once [`Scenario::load_footage`] has read it.
+    #[serde(skip)]
+    pub clip: Option<Arc<LoadedClip>>,
 }
 
 impl Default for Camera {
@@ -207,6 +215,8 @@ impl Default for Camera {
             top_mbps: 60.0,
             motion: Motion::Walk,
             uplink: Link::default(),
+            footage: None,
+            clip: None,
         }
     }
 }
@@ -214,6 +224,9 @@ impl Default for Camera {
 impl Camera {
     /// How its sphere is tiled.
     pub fn layout(&self) -> Layout {
+        if let Some(clip) = &self.clip {
+            return clip.footage.manifest.take.layout;
+        }
         Layout::grid(self.projection, self.grid[0], self.grid[1])
     }
 
@@ -230,11 +243,17 @@ impl Camera {
 
     /// The base's nominal rate.
     pub fn base_rate(&self) -> Rate {
+        if let Some(clip) = &self.clip {
+            return clip.footage.manifest.base_rate;
+        }
         Rate::mbps(self.top_mbps / 60.0)
     }
 
     /// The whole sphere's nominal rate at each level, lowest first.
     pub fn level_rates(&self) -> [Rate; 3] {
+        if let Some(clip) = &self.clip {
+            return clip.footage.manifest.level_rates;
+        }
         [0.16, 0.373, 1.0].map(|share| Rate::mbps(self.top_mbps * share))
     }
 }

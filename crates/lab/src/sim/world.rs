@@ -180,7 +180,8 @@ pub fn camera(
     take: TakeId,
     start: Time,
 ) -> CameraActor {
-    let source = CameraActor::source(cast, call, take, options.structure, Payload::Hollow);
+    let source = CameraActor::source(cast, call, take, options.structure, Payload::Hollow)
+        .expect("hollow units are read from no file");
     let cluster = &cast.scenario.cluster;
     let near = Regions::of(cluster).near(cluster.relays + call, members);
     let config = CameraActor::config(cast, call, &source, &near);

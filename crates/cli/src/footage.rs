@@ -1,0 +1,203 @@
+//! `panorelay footage`: real clips for `sim` and `bench`, and the rivals that they are scored against.
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use panorelay_footage::clip::{Clip, Origin, Recipe};
+use panorelay_footage::rival::{self, Kind, Rival};
+use panorelay_footage::{Footage, Manifest};
+use panorelay_lab::judge;
+use panorelay_lab::scenario::Scenario;
+use panorelay_media::Format;
+use panorelay_proto::sphere::Layout;
+use panorelay_proto::unit::Level;
+
+use crate::experiment::progress_bar;
+use crate::failure::{Outcome, bad_input};
+use crate::options;
+
+/// How far a table's PSNR may be from that of views really drawn, in the mean.
+const TOLERANCE_DB: f32 = 0.2;
+
+/// Prepare real clips for `sim` and `bench`, and the ordinary streams to compare them with
+#[derive(clap::Args)]
+pub struct Args {
+    /// The folder that holds a folder for each clip
+    #[arg(long, value_name = "DIR", global = true, default_value = "footage")]
+    footage: PathBuf,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Encode a clip, played to and fro, as `publish` would, and score every unit
+    Prepare(Prepare),
+    /// Encode and score the rivals for the steady links of a scenario, unless they exist
+    Rivals {
+        /// The scenario file
+        scenario: PathBuf,
+        /// Which: h264 (x264 veryfast), av1 (libaom realtime), medium (x264 medium)
+        #[arg(long, value_delimiter = ',', default_value = "h264,av1,medium")]
+        #[arg(value_parser = options::word::<Kind>)]
+        only: Vec<Kind>,
+    },
+    /// Write each track of a clip as a stream that ffmpeg decodes
+    Tracks {
+        /// The clip
+        name: String,
+        /// The folder to write them into
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+    },
+    /// Draw some views of a run, and compare their PSNR with what its report assumed
+    Verify {
+        /// The folder that `sim` or `bench` was given as `--out`
+        run: PathBuf,
+        /// How many views
+        #[arg(long, default_value = "100")]
+        views: usize,
+    },
+}
+
+#[derive(clap::Args)]
+struct Prepare {
+    /// What scenarios will call it
+    name: panorelay_proto::call::CallName,
+    /// An equirectangular video that ffmpeg can open [default: the built-in hall]
+    input: Option<PathBuf>,
+    /// An ffmpeg filter to pass it through, such as "scale=3840:1920"
+    #[arg(long, requires = "input")]
+    filter: Option<String>,
+    /// The hall's pixels around the horizon
+    #[arg(long, value_name = "PIXELS", default_value = "7680", conflicts_with = "input")]
+    #[arg(value_parser = clap::value_parser!(u16).range(256..=16_384))]
+    width: u16,
+    /// The most frames to take. All are held in memory: 44 MB each at 8K
+    #[arg(long, default_value = "129", value_parser = clap::value_parser!(u16).range(1..))]
+    frames: u16,
+    /// Turn the camera so far to the right
+    #[arg(long, value_name = "DEGREES", default_value = "0", allow_hyphen_values = true)]
+    turn_deg: f64,
+    /// Add sensor noise with this standard deviation
+    #[arg(long, default_value = "0")]
+    noise: f64,
+}
+
+pub fn run(Args { footage: root, command }: Args) -> Outcome {
+    match command {
+        Command::Prepare(args) => prepare(&root, args)?,
+        Command::Rivals { scenario, only } => rivals(&root, &scenario, &only)?,
+        Command::Tracks { name, out } => tracks(&root.join(name), &out)?,
+        Command::Verify { run, views } => return verify(&root, &run, views),
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn prepare(root: &Path, args: Prepare) -> anyhow::Result<()> {
+    let Prepare { name, input, filter, width, frames, turn_deg, noise } = args;
+    let origin = match input {
+        Some(path) => Origin::File { path: std::path::absolute(path)?, filter },
+        None => Origin::Hall { width: usize::from(width).next_multiple_of(4) },
+    };
+    let clip = Clip::load(&Recipe { origin, frames: frames.into(), turn_deg, noise })
+        .map_err(bad_input)?;
+    let layout = Layout::DEFAULT;
+    let format = Format { layout, width: clip.size().width, fps: clip.fps, top_rate: None };
+    format.check().map_err(bad_input)?;
+    let bar = progress_bar(name.as_str(), 0);
+    let footage =
+        panorelay_footage::prepare(&clip, &format, &root.join(name.as_str()), |done, all| {
+            bar.set_length(all.into());
+            bar.set_position(done.into());
+        })?;
+    bar.finish_and_clear();
+
+    let Manifest { base_rate, level_rates, loop_frames, encoder_cores, .. } = footage.manifest;
+    println!(
+        "{name}: {} at {:.2} frames/s, a loop of {loop_frames} frames; encoding takes {encoder_cores:.1} cores",
+        clip.size(),
+        clip.fps
+    );
+    let levels = Level::ALL.map(|level| (Some(level), level_rates[level.index()]));
+    for (level, rate) in [(None, base_rate)].into_iter().chain(levels) {
+        let psnr_db = rival::psnr_all_round(std::slice::from_ref(footage.mean_errors(level)));
+        println!("{:>8} {:7.3} Mbit/s {psnr_db:6.2} dB", level_name(level), rate.as_mbps());
+    }
+    Ok(())
+}
+
+fn level_name(level: Option<Level>) -> String {
+    level.map_or("base".into(), |level| format!("{level:?}").to_lowercase())
+}
+
+fn rivals(root: &Path, scenario: &Path, kinds: &[Kind]) -> anyhow::Result<()> {
+    let clips = Scenario::load(scenario).map_err(bad_input)?.clips();
+    if clips.iter().all(|(_, links)| links.is_empty()) {
+        return Err(bad_input("the scenario shows no footage on a steady link"));
+    }
+    for (name, links) in clips {
+        let folder = root.join(&name);
+        let recipe = Manifest::load(&folder).map_err(bad_input)?.recipe;
+        let all = || kinds.iter().flat_map(|&kind| links.iter().map(move |&link| (kind, link)));
+        let load = |(kind, link)| Rival::load(&folder, &recipe, kind, link);
+        let missing: Vec<_> = all().filter(|&it| !matches!(load(it), Ok(Some(_)))).collect();
+        if !missing.is_empty() {
+            let clip = Clip::load(&recipe).map_err(bad_input)?;
+            rival::encode(&clip, &missing, &folder, |kind, link, trial| {
+                eprintln!("tried {kind} for {} Mbit/s: {trial}", link.as_mbps());
+            })?;
+        }
+        for (kind, link) in all() {
+            if let Some(rival) = load((kind, link))? {
+                println!(
+                    "{name}, {kind:6} for {:6} Mbit/s: {}",
+                    link.as_mbps(),
+                    rival.summary.best
+                );
+            }
+        }
+    }
+    Ok(())
+}
+
+fn tracks(folder: &Path, out: &Path) -> anyhow::Result<()> {
+    let footage = Footage::load(folder).map_err(bad_input)?;
+    let (payloads, manifest) = (footage.payloads().map_err(bad_input)?, &footage.manifest);
+    // Every track then loops back at least once.
+    let frames = manifest.loop_starts.iter().max().unwrap_or(&0) + 2 * manifest.loop_frames;
+    std::fs::create_dir_all(out)?;
+    for track in manifest.take.tracks() {
+        let name = match track.tile() {
+            Some((tile, level)) => format!("tile-{}-{}", tile.0, level_name(Some(level))),
+            None => level_name(None),
+        };
+        std::fs::write(
+            out.join(name).with_extension("h264"),
+            footage.stream(track, frames, &payloads),
+        )?;
+    }
+    println!(
+        "Wrote {} tracks of {frames} frames into {}",
+        manifest.take.tracks().count(),
+        out.display()
+    );
+    Ok(())
+}
+
+fn verify(root: &Path, run: &Path, views: usize) -> Outcome {
+    let comparisons = judge::verify(run, root, views).map_err(bad_input)?;
+    if comparisons.is_empty() {
+        return Err(bad_input("the run has no views of footage"));
+    }
+    let count = comparisons.len();
+    let mut differences: Vec<_> = comparisons.iter().map(|it| it.table_db - it.drawn_db).collect();
+    let mean = differences.iter().sum::<f32>() / count as f32;
+    differences.sort_by(|a, b| a.abs().total_cmp(&b.abs()));
+    let (p95, worst) = (differences[(count - 1) * 95 / 100].abs(), differences[count - 1]);
+    println!(
+        "Tables less {count} views really drawn: {mean:+.3} dB in the mean, \
+         95% within {p95:.3} dB, {worst:+.3} dB at worst"
+    );
+    Ok(if mean.abs() <= TOLERANCE_DB { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}

@@ -1,0 +1,88 @@
+//! The prepared footage that a scenario names, and the rivals for its steady links.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use panorelay_footage::rival::{Kind, Rival};
+use panorelay_footage::{Error, Footage};
+use panorelay_proto::quantity::Rate;
+
+use super::{BadInput, Link, Scenario};
+
+/// One clip, loaded.
+#[derive(Debug, PartialEq)]
+pub struct LoadedClip {
+    /// Its units and their errors.
+    pub footage: Footage,
+    /// Those that have been made for the steady links on which the scenario shows it.
+    pub rivals: Vec<Rival>,
+}
+
+impl LoadedClip {
+    /// The rival of one kind for a link, if the link is steady and the rival has been made.
+    pub fn rival(&self, kind: Kind, link: &Link) -> Option<&Rival> {
+        let wanted = (kind, link.steady_rate()?);
+        self.rivals.iter().find(|rival| (rival.summary.kind, rival.summary.link) == wanted)
+    }
+}
+
+impl Link {
+    /// Each viewer's rate, if it is the same for all and never changes.
+    pub fn steady_rate(&self) -> Option<Rate> {
+        let mbps = self.mbps?;
+        let is_steady = mbps.low == mbps.high && self.traces.is_none() && self.shared <= 1;
+        is_steady.then(|| Rate::mbps(mbps.low))
+    }
+}
+
+impl Scenario {
+    /// The name of each clip that it plays, with the steady links on which that is watched.
+    pub fn clips(&self) -> Vec<(String, Vec<Rate>)> {
+        let mut clips = std::collections::BTreeMap::<_, Vec<_>>::new();
+        for (calls, cohort) in self.cohorts() {
+            let Some(name) = calls.camera.footage.clone() else { continue };
+            let links = clips.entry(name).or_default();
+            links.extend(cohort.link.steady_rate().filter(|rate| !links.contains(rate)));
+        }
+        clips.into_iter().collect()
+    }
+
+    /// Loads the clips that it names from the folders of those names under `root`. Their cameras
+    /// then have the clips' layouts, frame rates and bitrates.
+    pub fn load_footage(&mut self, root: Option<&Path>) -> Result<(), BadInput> {
+        for (name, links) in self.clips() {
+            let missing = || BadInput(format!("the scenario plays {name}: pass --footage DIR"));
+            let clip = load(&root.ok_or_else(missing)?.join(&name), &links).map_err(|error| {
+                BadInput(format!("{error}: has `panorelay footage prepare {name}` been run?"))
+            })?;
+            let (clip, cameras) = (Arc::new(clip), self.calls.iter_mut().map(|it| &mut it.camera));
+            for camera in cameras.filter(|camera| camera.footage.as_ref() == Some(&name)) {
+                let manifest = &clip.footage.manifest;
+                camera.fps = manifest.take.fps;
+                camera.top_mbps = manifest.level_rates[2].as_mbps();
+                camera.clip = Some(clip.clone());
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes under `root` what [`Self::load_footage`] needs to judge a run again.
+    pub fn store_footage(&self, root: &Path) -> Result<(), Error> {
+        for camera in self.calls.iter().map(|calls| &calls.camera) {
+            let (Some(name), Some(clip)) = (&camera.footage, &camera.clip) else { continue };
+            clip.footage.store(&root.join(name))?;
+            clip.rivals.iter().try_for_each(|rival| rival.store(&root.join(name)))?;
+        }
+        Ok(())
+    }
+}
+
+fn load(folder: &Path, links: &[Rate]) -> Result<LoadedClip, Error> {
+    let (footage, mut rivals) = (Footage::load(folder)?, Vec::new());
+    for &link in links {
+        for kind in Kind::ALL {
+            rivals.extend(Rival::load(folder, &footage.manifest.recipe, kind, link)?);
+        }
+    }
+    Ok(LoadedClip { footage, rivals })
+}
