@@ -10,6 +10,7 @@ use crate::failure::{Outcome, bad_input};
 #[rustfmt::skip]
 const POLICIES: &[Policy] = &[
     // The viewer.
+    panorelay_client::playout::params::POLICY,
 
     // The camera.
     panorelay_client::camera::params::POLICY,

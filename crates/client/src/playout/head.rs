@@ -30,8 +30,4 @@ impl Head {
         }
         (self.at, self.gaze, self.seen) = (now, gaze, true);
     }
-
-    pub fn speed_deg_s(&self) -> f32 {
-        self.gaze.length_deg(self.velocity_deg_s)
-    }
 }

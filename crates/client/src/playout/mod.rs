@@ -1,11 +1,13 @@
-//! What a viewer shows: whole frames, a fixed delay behind the camera, over the base.
+//! What a viewer shows: whole frames, on a steady clock, with tiles over the base.
 //!
 //! A playout takes fragments from any relay. It composes each frame once, from units of that frame
 //! alone: a tile that is late shows the base, never an older tile.
 
+mod clock;
 mod dependencies;
 mod head;
-mod showing;
+mod jitter_buffer;
+pub mod params;
 mod units;
 
 use panorelay_cc::{Assembler, BadUnit};
@@ -14,12 +16,27 @@ use panorelay_proto::sphere::Gaze;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Level, TakeId, Track, Unit, UnitId};
 use panorelay_proto::wire::{Due, Fragment, Limits, Partial, Start, Stop, View};
+use serde::{Deserialize, Serialize};
 
+use self::clock::PathDelays;
 use self::head::Head;
-use self::showing::JitterBuffer;
+use self::jitter_buffer::JitterBuffer;
 
-/// The usual playout delay. A frame is then under 300 ms old, holds included.
-const DELAY: TimeDelta = TimeDelta::ms(270);
+/// The size of a full packet, whose serialisation delay matters on the links that suit a thin take.
+const PACKET_BYTES: usize = 1400;
+/// A modest link carries this many times the base's bitrate.
+const LINK_OVER_BASE: f64 = 6.0;
+
+/// The playout delay that a page asks for. Either way it follows the link's jitter.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Delay {
+    /// With room for a retransmission, and for more jitter than has been seen.
+    #[default]
+    Auto,
+    /// No more than the jitter that has been seen.
+    Shortest,
+}
 
 /// What the viewer's device is like.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -28,14 +45,13 @@ pub struct Settings {
     pub fov_deg: [u8; 2],
     /// What its device can use.
     pub limits: Limits,
-    /// How long after its earliest possible arrival a frame is shown. A longer delay rides out
-    /// more of a falling link.
-    pub delay: TimeDelta,
+    /// The playout delay that its page asks for.
+    pub delay: Delay,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { fov_deg: [90, 90], limits: Limits::default(), delay: DELAY }
+        Self { fov_deg: [90, 90], limits: Limits::default(), delay: Delay::Auto }
     }
 }
 
@@ -58,20 +74,21 @@ pub struct Playout {
     settings: Settings,
     head: Head,
     assembler: Assembler,
-    showing: Option<JitterBuffer>,
-    detour: TimeDelta,
+    buffer: Option<JitterBuffer>,
+    rtt: TimeDelta,
+    inter_region_delay: TimeDelta,
 }
 
 impl Playout {
     /// A playout with nothing to show yet.
     pub fn new(settings: Settings) -> Self {
-        let (head, assembler, showing, detour) = Default::default();
-        Self { settings, head, assembler, showing, detour }
+        let (head, assembler, buffer, rtt, inter_region_delay) = Default::default();
+        Self { settings, head, assembler, buffer, rtt, inter_region_delay }
     }
 
-    /// Takes time that media spends between regions out of the delay, so that frames are no older.
-    pub fn set_detour(&mut self, detour: TimeDelta) {
-        self.detour = detour;
+    /// Notes the RTT to the edge, and how long media takes to reach the edge from another region.
+    pub fn set_path(&mut self, rtt: TimeDelta, inter_region_delay: TimeDelta) {
+        (self.rtt, self.inter_region_delay) = (rtt, inter_region_delay);
     }
 
     /// Notes that the viewport or the device's limits have changed.
@@ -84,12 +101,12 @@ impl Playout {
         if self.take().is_some_and(|current| current.id >= take.id) {
             return;
         }
-        self.showing = Some(JitterBuffer::new(take, &self.settings, self.showing.is_none()));
+        self.buffer = Some(JitterBuffer::new(take, self.settings.delay, self.buffer.is_none()));
     }
 
     /// The take being followed.
     pub fn take(&self) -> Option<&Take> {
-        self.showing.as_ref().map(|showing| &showing.take)
+        self.buffer.as_ref().map(|buffer| &buffer.take)
     }
 
     /// Notes where the head points.
@@ -104,42 +121,52 @@ impl Playout {
         fragment: &Fragment<'_>,
     ) -> Result<Option<Unit>, BadUnit> {
         let header = &fragment.header;
-        let Some(showing) = self.showing.as_mut().filter(|it| it.take.id == header.take) else {
+        let Some(buffer) = self.buffer.as_mut().filter(|it| it.take.id == header.take) else {
             return Ok(None);
         };
-        if !showing.dependencies.lacks(header.id()) {
+        if !buffer.dependencies.lacks(header.id()) {
             return Ok(None);
         }
         if header.track == Track::BASE {
-            showing.on_base(now, header);
+            buffer.on_base(now, header);
         }
         let Some(unit) = self.assembler.push(now, fragment)? else { return Ok(None) };
-        showing.on_unit(now, unit.header);
+        buffer.on_unit(now, unit.header);
         Ok(Some(unit))
     }
 
     /// The picture to show now, if there is a new one.
     pub fn poll(&mut self, now: Time) -> Option<Picture> {
-        let showing = self.showing.as_mut()?;
-        let picture = showing.poll(now, &self.head)?;
-        showing.lengthen_delay(self.settings.delay, self.detour);
-        Some(picture)
+        let buffer = self.buffer.as_mut()?;
+        let serialisation = (buffer.take.base_rate * LINK_OVER_BASE).time_for(PACKET_BYTES);
+        let path = PathDelays { rtt: self.rtt, upstream: self.inter_region_delay + serialisation };
+        buffer.poll(now, self.head.gaze, path)
+    }
+
+    /// When a frame that was captured at this time is to be shown, and its sound played.
+    pub fn due_at(&self, captured: Time) -> Option<Time> {
+        Some(self.buffer.as_ref()?.clock.due_at(captured))
+    }
+
+    /// How long after its earliest possible arrival a frame is shown.
+    pub fn delay(&self) -> Option<TimeDelta> {
+        Some(self.buffer.as_ref()?.clock.delay())
     }
 
     /// When a frame of the base last came to be whole, with all its chain.
-    pub fn restocked(&self) -> Option<Time> {
-        self.showing.as_ref()?.restocked
+    pub fn last_base_at(&self) -> Option<Time> {
+        self.buffer.as_ref()?.last_base_at
     }
 
     /// When [`Self::poll`] is next needed.
     pub fn deadline(&self) -> Time {
-        self.showing.as_ref().and_then(JitterBuffer::deadline).unwrap_or(Time::NEVER)
+        self.buffer.as_ref().and_then(JitterBuffer::deadline).unwrap_or(Time::NEVER)
     }
 
     /// Asks the processor for the state that its next calls will use.
     pub fn prefetch(&self) {
-        let Some(showing) = &self.showing else { return };
-        showing.prefetch(&self.head);
+        let Some(buffer) = &self.buffer else { return };
+        buffer.prefetch();
         self.assembler.prefetch();
     }
 
@@ -148,7 +175,7 @@ impl Playout {
         self.head.stop = stop;
     }
 
-    /// The head and the playout, for a report.
+    /// The gaze and the viewport, for a report.
     pub fn view(&self) -> View {
         let Settings { fov_deg, limits, .. } = self.settings;
         let Head { at, gaze, velocity_deg_s, stop, .. } = self.head;
@@ -157,23 +184,23 @@ impl Playout {
 
     /// When frames will be shown, for a report.
     pub fn due(&self) -> Option<Due> {
-        self.showing.as_ref()?.due()
+        self.buffer.as_ref()?.due()
     }
 
     /// The newest unit that can be decoded on each recently used track, the base first.
     pub fn holds(&self) -> Vec<UnitId> {
-        self.showing.as_ref().map(|showing| showing.dependencies.newest()).unwrap_or_default()
+        self.buffer.as_ref().map(|buffer| buffer.dependencies.newest()).unwrap_or_default()
     }
 
     /// The newest keyframe of the base, or else the frame that completes it, if only part has come.
     pub fn partial(&self) -> Option<Partial> {
-        let showing = self.showing.as_ref()?;
+        let buffer = self.buffer.as_ref()?;
         let gaps_of = |frame| {
             let id = UnitId { track: Track::BASE, frame };
-            Some((frame, self.assembler.gaps(showing.take.id, id)?))
+            Some((frame, self.assembler.gaps(buffer.take.id, id)?))
         };
         let (frame, mut gaps) =
-            showing.keyframe.into_iter().chain(showing.refinement).find_map(gaps_of)?;
+            buffer.keyframe.into_iter().chain(buffer.refinement).find_map(gaps_of)?;
         let end = gaps.last()?.end;
         gaps.truncate(Start::MAX_GAPS);
         gaps.last_mut()?.end = end;

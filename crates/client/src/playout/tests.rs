@@ -5,10 +5,14 @@ use super::*;
 
 /// The gaze rests on the corner between these four tiles.
 const FOCUS: [Tile; 4] = [Tile(11), Tile(12), Tile(19), Tile(20)];
-const BEHIND: Tile = Tile(8);
 
 fn playout() -> Playout {
-    let mut playout = Playout::new(Settings { delay: TimeDelta::ms(100), ..Settings::default() });
+    playout_with(Delay::Auto)
+}
+
+fn playout_with(delay: Delay) -> Playout {
+    let mut playout = Playout::new(Settings { delay, ..Settings::default() });
+    playout.set_path(TimeDelta::ms(40), TimeDelta::ZERO);
     playout.begin(sample::take());
     playout.look(Time(0), Gaze::default());
     playout
@@ -17,9 +21,13 @@ fn playout() -> Playout {
 /// Delivers units at these milliseconds, and returns what is shown when.
 fn play(playout: &mut Playout, units: &[(i64, Track, Frame)]) -> Vec<(i64, Picture)> {
     let mut shown = Vec::new();
-    for ms in 0..2000 {
+    let mut units = units.to_vec();
+    units.sort_by_key(|unit| unit.0);
+    let end = units.last().map_or(0, |unit| unit.0) + 2000;
+    let mut units = units.into_iter().peekable();
+    for ms in 0..end {
         let now = Time(ms * 1000);
-        for &(_, track, frame) in units.iter().filter(|unit| unit.0 == ms) {
+        while let Some((_, track, frame)) = units.next_if(|unit| unit.0 == ms) {
             let unit = sample::unit(track, frame);
             playout.on_fragment(now, &Fragment::of(&unit, 0, unit.header.size)).unwrap();
         }
@@ -42,9 +50,9 @@ fn times_and_frames(shown: &[(i64, Picture)]) -> Vec<(i64, Frame)> {
 }
 
 #[test]
-fn frames_are_shown_once_each_and_a_fixed_delay_after_capture() {
+fn frames_are_shown_once_each_and_a_little_slowly_while_the_buffer_fills() {
     let twice = [punctual(3), vec![(300, Track::BASE, 1)]].concat();
-    assert_eq!(times_and_frames(&play(&mut playout(), &twice)), [(100, 0), (139, 1), (179, 2)]);
+    assert_eq!(times_and_frames(&play(&mut playout(), &twice)), [(120, 0), (168, 1), (216, 2)]);
 }
 
 #[test]
@@ -63,32 +71,7 @@ fn a_frame_is_shown_once_even_if_an_absurd_number_makes_it_be_forgotten() {
 fn tiles_without_their_base_are_never_shown() {
     let mut units = punctual(3);
     units.retain(|&(_, track, frame)| (track, frame) != (Track::BASE, 1));
-    assert_eq!(times_and_frames(&play(&mut playout(), &units)), [(100, 0), (179, 2)]);
-}
-
-#[test]
-fn a_sharp_picture_is_held_over_a_short_gap_in_the_focus() {
-    let mut units = punctual(6);
-    let late = Track::of(FOCUS[0], Level::Middle);
-    units.iter_mut().filter(|unit| (unit.1, unit.2) == (late, 2)).for_each(|unit| unit.0 = 230);
-    let shown = play(&mut playout(), &units);
-    assert_eq!(times_and_frames(&shown), [(100, 0), (139, 1), (230, 3), (259, 4), (299, 5)]);
-    assert!(shown.iter().all(|(_, it)| it.levels[FOCUS[0].index()] == Some(Level::Middle)));
-}
-
-#[test]
-fn a_soft_focus_leaps_to_a_sharp_frame_and_then_keeps_its_time() {
-    let mut playout = Playout::new(Settings::default());
-    playout.begin(sample::take());
-    // One tile's chain is broken from frame 26 until the keyframe at 32.
-    let mut units = punctual(45);
-    let tile = Track::of(FOCUS[0], Level::Middle);
-    units.retain(|&(_, track, frame)| track != tile || !(26..32).contains(&frame));
-    let shown = play(&mut playout, &units);
-    let around: Vec<_> = shown.iter().filter(|(_, it)| (25..34).contains(&it.frame)).collect();
-    assert!(around.iter().all(|(_, it)| it.levels[FOCUS[0].index()] == Some(Level::Middle)));
-    let times: Vec<_> = around.iter().map(|(ms, it)| (ms - around[0].0, it.frame)).collect();
-    assert_eq!(times, [(0, 25), (175, 32), (320, 33)]);
+    assert_eq!(times_and_frames(&play(&mut playout(), &units)), [(120, 0), (208, 2)]);
 }
 
 #[test]
@@ -100,14 +83,8 @@ fn a_tile_whose_chain_is_broken_shows_the_base_and_never_an_older_tile() {
         assert_eq!(picture.levels[FOCUS[0].index()].is_some(), picture.frame < 4);
     }
     assert_eq!(shown.last().unwrap().1.frame, 11);
-    assert!(shown.windows(2).all(|pair| pair[1].0 - pair[0].0 < 40 + 150), "it froze");
-}
-
-#[test]
-fn nothing_behind_a_resting_head_outshines_the_focus() {
-    let behind = [Level::Low, Level::Top].map(|level| (0, Track::of(BEHIND, level), 0));
-    let shown = play(&mut playout(), &[punctual(1), behind.to_vec()].concat());
-    assert_eq!(shown[0].1.levels[BEHIND.index()], Some(Level::Low));
+    let punctually = play(&mut playout(), &punctual(12));
+    assert_eq!(times_and_frames(&shown), times_and_frames(&punctually), "it waited for the tile");
 }
 
 #[test]
@@ -129,16 +106,6 @@ fn the_old_frames_of_a_first_chain_are_not_shown() {
 }
 
 #[test]
-fn when_the_base_stops_the_last_frames_are_spread_out() {
-    let mut playout = Playout::new(Settings::default());
-    playout.begin(sample::take());
-    let shown = times_and_frames(&play(&mut playout, &punctual(30)));
-    let [.., (punctual, 27), (first, 28), (last, 29)] = shown[..] else { panic!("{shown:?}") };
-    let holds = [first - punctual, last - first];
-    assert!(holds.iter().all(|hold| (150..190).contains(hold)), "{shown:?}");
-}
-
-#[test]
 fn the_rest_of_a_keyframe_is_asked_for_and_then_the_rest_of_its_other_half() {
     let mut playout = playout();
     let mut give = |frame, from, len: u32| {
@@ -149,4 +116,60 @@ fn the_rest_of_a_keyframe_is_asked_for_and_then_the_rest_of_its_other_half() {
     };
     assert_eq!([give(0, 0, 10), give(4, 0, 20)], [Some((0, 10)); 2]);
     assert_eq!(give(0, 10, u32::MAX), Some((4, 20)));
+}
+
+/// How long after its capture a frame was shown, in milliseconds.
+fn delay_of(shown: &[(i64, Picture)], frame: Frame) -> i64 {
+    let (ms, _) = shown.iter().find(|(_, picture)| picture.frame == frame).expect("it was shown");
+    ms - i64::from(frame) * 40
+}
+
+#[test]
+fn on_a_clean_link_the_delay_starts_long_and_shortens_without_a_jump() {
+    for (mode, settled_ms) in [(Delay::Auto, 120), (Delay::Shortest, 40)] {
+        let shown = play(&mut playout_with(mode), &punctual(500));
+        assert!(delay_of(&shown, 100) > 250);
+        assert_eq!(delay_of(&shown, 490), settled_ms);
+        assert_eq!(shown.len(), 500);
+        assert!(shown[50..495].windows(2).all(|pair| (38..=41).contains(&(pair[1].0 - pair[0].0))));
+    }
+}
+
+#[test]
+fn jitter_of_the_base_or_of_the_tile_under_the_gaze_lengthens_the_delay_for_a_while() {
+    let gazed = sample::take().layout.tile_at(Gaze::default().direction());
+    let other = FOCUS.into_iter().find(|&tile| tile != gazed).unwrap();
+    let [gazed, other] = [gazed, other].map(|tile| Track::of(tile, Level::Middle));
+    for (late, expected_ms) in [(Track::BASE, 110), (gazed, 110), (other, 40)] {
+        let mut units = punctual(1200);
+        units.iter_mut().find(|unit| (unit.1, unit.2) == (late, 501)).unwrap().0 += 100;
+        let shown = play(&mut playout_with(Delay::Shortest), &units);
+        assert_eq!([delay_of(&shown, 700), delay_of(&shown, 1190)], [expected_ms, 40]);
+    }
+}
+
+#[test]
+fn the_picture_slows_down_before_it_stands_and_a_short_gap_does_not_slow_it() {
+    let shown = play(&mut playout(), &punctual(60));
+    let intervals: Vec<_> = shown[55..].windows(2).map(|pair| pair[1].0 - pair[0].0).collect();
+    assert!(intervals[..2] == [40, 40] && intervals[2] > 60, "{intervals:?}");
+    assert!(intervals[3] > intervals[2], "{intervals:?}");
+
+    let mut units = punctual(100);
+    for unit in units.iter_mut().filter(|unit| (2400..2560).contains(&unit.0)) {
+        unit.0 = 2560;
+    }
+    let shown = play(&mut playout(), &units);
+    assert!(shown[40..90].windows(2).all(|pair| pair[1].0 - pair[0].0 == 40));
+}
+
+#[test]
+fn after_an_underrun_the_first_new_frame_is_shown_at_once_and_the_buffer_refills() {
+    let mut units = punctual(160);
+    units.retain(|unit| !(60..96).contains(&unit.2));
+    let shown = play(&mut playout(), &units);
+    assert_eq!(delay_of(&shown, 96), 0);
+    assert!(delay_of(&shown, 150) > 250);
+    let after: Vec<_> = shown.iter().filter(|(_, it)| (96..150).contains(&it.frame)).collect();
+    assert!(after.len() == 54 && after.windows(2).all(|pair| pair[1].0 - pair[0].0 <= 48));
 }

@@ -131,8 +131,9 @@ impl Viewer {
     /// Whether the edge has finished no base that can be decoded for too long, with no queue to
     /// excuse it.
     fn has_stalled(&self, now: Time, edge: &Path, standby: &Path, blamed_from: Time) -> bool {
-        let restocked = self.playout.restocked().map_or(Time::NEVER, |at| at.max(edge.restarted));
-        let since = edge.vouched.min(restocked).max(blamed_from);
+        let last_base_at =
+            self.playout.last_base_at().map_or(Time::NEVER, |at| at.max(edge.restarted));
+        let since = edge.vouched.min(last_base_at).max(blamed_from);
         // What an offer brings is no excuse for the edge.
         let is_queued = self.meter.flow(now) >= self.catching_up_rate() && !standby.is_offering();
         now - since > STALL + self.timeout(now, edge) && !is_queued

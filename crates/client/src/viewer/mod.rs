@@ -28,7 +28,7 @@ use panorelay_proto::wire::{Datagram, Limits, Media, Message, Refusal, Stop};
 use self::path::Path;
 use self::seats::Seats;
 use self::shift::Shifting;
-use crate::playout::{Picture, Playout, Settings};
+use crate::playout::{Delay, Picture, Playout, Settings};
 
 /// How often it looks at the health of its paths, if nothing else wakes it.
 const REVIEW_EVERY: TimeDelta = TimeDelta::ms(25);
@@ -52,6 +52,8 @@ pub struct Config {
     pub fov_deg: [u8; 2],
     /// What its device can use.
     pub limits: Limits,
+    /// The playout delay that its page asks for.
+    pub delay: Delay,
     /// Whether it keeps a standby. Only tests of the judge go without.
     pub standby: bool,
     /// Should differ from viewer to viewer, so that they do not all retry at once.
@@ -80,6 +82,7 @@ impl Config {
             token,
             fov_deg: [90, 90],
             limits: Limits::default(),
+            delay: Delay::Auto,
             standby: true,
             seed,
         }
@@ -137,9 +140,9 @@ pub struct Viewer {
 impl Viewer {
     /// A viewer that dials when first woken.
     pub fn new(now: Time, config: Config) -> Self {
-        let Config { fov_deg, limits, .. } = config;
+        let Config { fov_deg, limits, delay, .. } = config;
         Self {
-            playout: Playout::new(Settings { fov_deg, limits, ..Settings::default() }),
+            playout: Playout::new(Settings { fov_deg, limits, delay }),
             seats: Seats::new(now, config),
             paths: Vec::new(),
             shifting: None,
@@ -358,7 +361,9 @@ impl Machine for Viewer {
         self.choose_edge(now, net);
         self.keep_seats(now, net);
         self.send_turns(now, net);
-        self.paths.first().into_iter().for_each(|edge| self.playout.set_detour(edge.detour));
+        if let Some(edge) = self.paths.first() {
+            self.playout.set_path(self.seats.rtt(), edge.detour);
+        }
         let paths = self.paths.iter_mut().chain(self.shifting.as_mut().map(|it| &mut it.path));
         paths.for_each(|path| path.report(now, &self.playout, self.meter.rate(), net));
     }

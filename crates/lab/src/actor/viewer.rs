@@ -39,7 +39,12 @@ impl ViewerActor {
         let config = Config::new(entries(members, rng), call, String::new(), rng.u64(..));
         let decoders = cast.cohort(viewer).decoders.unwrap_or(0) as u8;
         let limits = Limits { decoders, ..Limits::default() };
-        Config { limits, fov_deg: cast.fov_deg(viewer).map(|deg| deg.ceil() as u8), ..config }
+        Config {
+            limits,
+            delay: cast.cohort(viewer).delay,
+            fov_deg: cast.fov_deg(viewer).map(|deg| deg.ceil() as u8),
+            ..config
+        }
     }
 
     /// It does nothing until its join. Relays' numbers must be their places in the scenario.

@@ -1,5 +1,6 @@
 //! The part of a scenario that describes viewers: cohorts, their heads and their links.
 
+pub use panorelay_client::playout::Delay;
 use serde::{Deserialize, Serialize};
 
 use super::Range;
@@ -36,16 +37,6 @@ impl Default for Cohort {
             link: Link::default(),
         }
     }
-}
-
-/// The playout delay that a viewer asks for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Delay {
-    /// The player's default.
-    Auto,
-    /// The least that the link allows.
-    Shortest,
 }
 
 /// Recorded heads, or a model of one.

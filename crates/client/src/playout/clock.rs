@@ -1,0 +1,120 @@
+//! The playout clock, which maps capture times to the viewer's own clock. The sound follows it too.
+//!
+//! As in WebRTC's NetEq, the target delay follows the jitter that has been seen lately. The clock
+//! moves towards it by playing slightly fast or slow, and never jumps while frames keep coming.
+
+use std::cmp::Reverse;
+
+use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::windowed_min::WindowedMin;
+
+use super::Delay;
+use super::params::params;
+
+/// What the path to the relay adds to the bounds of the delay.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct PathDelays {
+    /// The RTT to the relay.
+    pub rtt: TimeDelta,
+    /// Time that media has lost before its earliest arrival, other than by propagation on the
+    /// camera's and the viewer's links. It comes out of the longest delay.
+    pub upstream: TimeDelta,
+}
+
+#[derive(Debug)]
+pub(super) struct PlayoutClock {
+    mode: Delay,
+    /// Arrival on the viewer's clock less capture on the camera's, at its least.
+    transit: WindowedMin<TimeDelta>,
+    /// By how much units have come later than that, at the most.
+    jitter: WindowedMin<Reverse<TimeDelta>>,
+    /// Display less capture. None until the first picture.
+    offset: Option<TimeDelta>,
+    /// When the first picture was shown.
+    started: Time,
+    is_refilling: bool,
+}
+
+impl PlayoutClock {
+    pub fn new(mode: Delay) -> Self {
+        Self {
+            mode,
+            transit: WindowedMin::new(params().transit_window),
+            jitter: WindowedMin::new(params().jitter_window),
+            offset: None,
+            started: Time::NEVER,
+            is_refilling: true,
+        }
+    }
+
+    /// Notes that a packet of a frame has arrived.
+    pub fn on_packet(&mut self, now: Time, captured: Time) {
+        self.transit.push(now, now - captured);
+    }
+
+    /// Notes that a unit which the picture depends on has become decodable. The chains that a
+    /// viewer starts with are old by design, and say nothing about the link.
+    pub fn on_unit(&mut self, now: Time, captured: Time) {
+        let earliest = self.earliest_arrival(captured);
+        if earliest - params().max_delay > self.started {
+            self.jitter.push(now, Reverse(now - earliest));
+        }
+    }
+
+    /// When a frame would arrive if nothing held it up.
+    pub fn earliest_arrival(&self, captured: Time) -> Time {
+        captured + self.transit.get().unwrap_or_default()
+    }
+
+    /// When a frame is to be shown.
+    pub fn due_at(&self, captured: Time) -> Time {
+        match self.offset {
+            Some(offset) => captured + offset,
+            None => self.earliest_arrival(captured) + params().start_delay,
+        }
+    }
+
+    /// How long after its earliest arrival a frame is shown.
+    pub fn delay(&self) -> TimeDelta {
+        self.due_at(Time(0)) - self.earliest_arrival(Time(0))
+    }
+
+    /// Makes a frame due now, after an underrun.
+    pub fn resume_with(&mut self, now: Time, captured: Time) {
+        (self.offset, self.is_refilling) = (Some(now - captured), true);
+    }
+
+    /// Moves the clock towards the target delay, after a picture that covers `elapsed` of the take.
+    pub fn advance(&mut self, now: Time, elapsed: TimeDelta, path: PathDelays) {
+        self.started = self.started.min(now);
+        let (params, delay) = (params(), self.delay());
+        let target = self.target(now, path);
+        // With no delay left at all, the route or the camera's clock has changed by a leap.
+        self.is_refilling = (self.is_refilling || delay < TimeDelta::ZERO) && delay < target;
+        let rate = if self.is_refilling { params.refill_rate } else { params.slew_rate };
+        let slewed = delay + (target - delay).clamp(-(elapsed * rate), elapsed * rate);
+        // More than this would take seconds to work off, so frames are skipped instead.
+        let most = params.max_delay + params.max_delay * 0.1;
+        let delay = slewed.clamp(TimeDelta::ZERO, most);
+        self.offset = Some(self.transit.get().unwrap_or_default() + delay);
+    }
+
+    /// The delay that the link calls for. It is never under one RTT, which is what a failover takes
+    /// beyond noticing the failure.
+    fn target(&self, now: Time, path: PathDelays) -> TimeDelta {
+        let params = params();
+        let longest = params.max_delay - path.upstream.min(params.max_delay * 0.25);
+        let settled = self.jitter.get().filter(|_| now - self.started > params.settle_time);
+        let Some(Reverse(jitter)) = settled else { return longest };
+        let (for_jitter, for_path) = match self.mode {
+            Delay::Auto => (jitter * params.jitter_headroom, path.rtt + params.retransmit_margin),
+            Delay::Shortest => (jitter + params.jitter_margin, path.rtt),
+        };
+        for_jitter.max(for_path).min(longest)
+    }
+
+    pub fn prefetch(&self) {
+        self.transit.prefetch();
+        self.jitter.prefetch();
+    }
+}

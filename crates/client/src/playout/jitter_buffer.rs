@@ -1,0 +1,216 @@
+//! The jitter buffer of one take: frames wait in it until the playout clock says that they are due.
+//!
+//! A frame is shown on time with whichever tiles have arrived. Only the base is waited for.
+
+use std::collections::VecDeque;
+
+use panorelay_proto::prefetch::prefetch_queue;
+use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::sphere::Gaze;
+use panorelay_proto::take::Take;
+use panorelay_proto::unit::{Frame, Header, Track};
+use panorelay_proto::wire::Due;
+
+use super::clock::{PathDelays, PlayoutClock};
+use super::dependencies::DependencyTracker;
+use super::params::params;
+use super::{Delay, Picture};
+
+/// The most frames that wait to be shown.
+const MAX_WAITING: usize = 256;
+
+/// A frame, and when it was captured on the camera's clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Stamp {
+    frame: Frame,
+    captured: Time,
+}
+
+/// The track under the gaze. Its jitter counts beside the base's, so that the delay leaves time for
+/// tiles too. Other tiles do not count: relays send those late on purpose.
+#[derive(Clone, Copy, Debug)]
+struct Watched {
+    track: Track,
+    /// When it was first and last on the screen.
+    since: Time,
+    until: Time,
+}
+
+#[derive(Debug)]
+pub(super) struct JitterBuffer {
+    pub take: Take,
+    pub dependencies: DependencyTracker,
+    pub clock: PlayoutClock,
+    /// The frames not yet shown whose base can be decoded, in order.
+    waiting: VecDeque<Stamp>,
+    /// When a frame of the base last became decodable.
+    pub last_base_at: Option<Time>,
+    /// The newest frame of which any of the base has arrived.
+    newest: Option<Stamp>,
+    /// The newest keyframe of the base of which any has arrived.
+    pub keyframe: Option<Frame>,
+    /// The newest frame predicted from that keyframe. It sharpens a keyframe that was coded coarsely.
+    pub refinement: Option<Frame>,
+    /// When to show a first picture, however old. A take that follows another does not wait.
+    first_by: Time,
+    /// When the last picture was shown, and which frame it was.
+    shown: Option<(Time, Frame)>,
+    watched: Option<Watched>,
+}
+
+impl JitterBuffer {
+    /// `is_first` says that the viewer has followed no take before this one.
+    pub fn new(take: Take, delay: Delay, is_first: bool) -> Self {
+        Self {
+            dependencies: DependencyTracker::new(take.track_count()),
+            clock: PlayoutClock::new(delay),
+            waiting: VecDeque::new(),
+            last_base_at: None,
+            newest: None,
+            keyframe: None,
+            refinement: None,
+            first_by: if is_first { Time::NEVER } else { Time(i64::MIN) },
+            shown: None,
+            watched: None,
+            take,
+        }
+    }
+
+    /// Notes that part of a unit of the base has arrived.
+    pub fn on_base(&mut self, now: Time, header: &Header) {
+        let Header { frame, captured, parent, .. } = *header;
+        self.clock.on_packet(now, captured);
+        self.first_by = self.first_by.min(now + params().first_picture_timeout);
+        if parent.is_none() {
+            self.keyframe = self.keyframe.max(Some(frame));
+        } else if parent == self.keyframe {
+            self.refinement = self.refinement.max(Some(frame));
+        }
+        self.newest = self.newest.max(Some(Stamp { frame, captured }));
+    }
+
+    /// Notes that a unit is whole, which may complete the chains of others too.
+    pub fn on_unit(&mut self, now: Time, header: Header) {
+        for Header { track, frame, captured, .. } in self.dependencies.add(header) {
+            if track == Track::BASE {
+                self.enqueue(Stamp { frame, captured });
+                self.last_base_at = Some(now);
+                self.clock.on_unit(now, captured);
+            } else if self.watched.is_some_and(|watched| {
+                // Frames from before the track was on the screen belong to its entry.
+                watched.track == track && self.clock.earliest_arrival(captured) > watched.since
+            }) {
+                self.clock.on_unit(now, captured);
+            }
+        }
+    }
+
+    /// The picture to show now, if there is a new one.
+    pub fn poll(&mut self, now: Time, gaze: Gaze, path: PathDelays) -> Option<Picture> {
+        while self.is_overtaken(now) {
+            self.waiting.pop_front();
+        }
+        if now < self.deadline()? {
+            return None;
+        }
+        let Stamp { frame, captured } = self.waiting.pop_front()?;
+        if now < self.clock.due_at(captured) {
+            self.clock.resume_with(now, captured);
+        }
+        self.clock.advance(now, self.take.frame_interval(), path);
+        self.shown = Some((now, frame));
+        let levels = self.take.layout.tiles().map(self.dependencies.best(frame)).collect();
+        let picture = Picture { take: self.take.id, frame, captured, levels };
+        self.watch(now, gaze, &picture);
+        Some(picture)
+    }
+
+    /// When the next picture is to be shown, if the buffer has one.
+    pub fn deadline(&self) -> Option<Time> {
+        let next = self.waiting.front()?;
+        let due_at = self.clock.due_at(next.captured);
+        let Some((shown_at, _)) = self.shown else {
+            // A first picture that came late has nothing behind it, and could stand for as long as a
+            // keyframe takes.
+            let is_stale = self.last_base_at.is_some_and(|at| self.is_stale(at, next.captured));
+            return Some(if is_stale {
+                self.first_by.min(self.overtaken_at()).max(due_at)
+            } else {
+                due_at
+            });
+        };
+        let underrun_at = shown_at + self.take.frame_interval() + params().underrun_after;
+        Some(due_at.min(underrun_at).max(shown_at + self.slowed_interval()))
+    }
+
+    /// Which frame comes next and when, for the relay to plan by.
+    pub fn due(&self) -> Option<Due> {
+        let Stamp { frame: newest, captured } = self.newest?;
+        let frame = self.shown.map_or(newest, |(_, frame)| frame + 1);
+        let later = self.take.frame_interval() * (f64::from(frame) - f64::from(newest));
+        let at = self.clock.due_at(captured) + later;
+        Some(Due { take: self.take.id, frame, at, has_shown: self.shown.is_some() })
+    }
+
+    pub fn prefetch(&self) {
+        self.dependencies.prefetch();
+        self.clock.prefetch();
+        prefetch_queue(&self.waiting);
+    }
+
+    /// How long the picture on the screen stays while the buffer is running dry, and otherwise zero.
+    ///
+    /// A gap in the base is expected to last as long again as it has lasted, and the last frames in
+    /// the buffer are spread over that time. So the picture slows down before it stands, and a short
+    /// gap does not slow it at all.
+    fn slowed_interval(&self) -> TimeDelta {
+        let (Some((shown_at, _)), Some(last)) = (self.shown, self.waiting.back()) else {
+            return TimeDelta::ZERO;
+        };
+        let interval = self.take.frame_interval();
+        let gap = shown_at - self.clock.earliest_arrival(last.captured + interval);
+        let slowed = gap * (1.0 / self.waiting.len() as f64);
+        if self.waiting.len() > params().reserve_frames || slowed <= interval {
+            return TimeDelta::ZERO;
+        }
+        slowed.min(interval + params().max_stretch)
+    }
+
+    /// When the next frame is skipped because the one after it is due.
+    fn overtaken_at(&self) -> Time {
+        self.waiting.get(1).map_or(Time::NEVER, |after| self.clock.due_at(after.captured))
+    }
+
+    fn is_overtaken(&self, now: Time) -> bool {
+        self.overtaken_at() <= now && self.slowed_interval() == TimeDelta::ZERO
+    }
+
+    /// Whether a frame is so late that newer ones must be on their way.
+    fn is_stale(&self, now: Time, captured: Time) -> bool {
+        now - self.clock.due_at(captured) > self.take.frame_interval() * 2.0
+    }
+
+    fn enqueue(&mut self, stamp: Stamp) {
+        // A frame can come twice if one far ahead has made the dependency tracker forget it.
+        if self.shown.is_none_or(|(_, shown)| stamp.frame > shown)
+            && let Err(place) = self.waiting.binary_search_by_key(&stamp.frame, |other| other.frame)
+        {
+            self.waiting.insert(place, stamp);
+            self.waiting.truncate(MAX_WAITING);
+        }
+    }
+
+    /// Follows the track under the gaze. One that has dropped out is watched a little longer,
+    /// because its late units are the ones to learn from.
+    fn watch(&mut self, now: Time, gaze: Gaze, picture: &Picture) {
+        let tile = self.take.layout.tile_at(gaze.direction());
+        let track = picture.levels[tile.index()].map(|level| Track::of(tile, level));
+        match &mut self.watched {
+            Some(watched) if Some(watched.track) == track => watched.until = now,
+            Some(watched)
+                if watched.track.tile().is_some_and(|(same, _)| same == tile)
+                    && now - watched.until < params().max_delay => {}
+            _ => self.watched = track.map(|track| Watched { track, since: now, until: now }),
+        }
+    }
+}

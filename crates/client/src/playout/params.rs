@@ -1,0 +1,40 @@
+//! The constants of playout. `journal/playout.md` has the measurements behind them.
+
+use panorelay_proto::quantity::TimeDelta;
+
+panorelay_proto::params! {
+    /// When a viewer shows each frame.
+    "playout" {
+        /// The longest playout delay. With encoding and propagation added, a conversation stays
+        /// within the 400 ms of ITU-T G.114.
+        max_delay: TimeDelta = TimeDelta::ms(260),
+        /// The delay of the first picture. It then grows at `refill_rate`.
+        start_delay: TimeDelta = TimeDelta::ms(120),
+        /// The least automatic delay, beyond one RTT: time to detect a loss and retransmit.
+        retransmit_margin: TimeDelta = TimeDelta::ms(80),
+        /// The automatic delay, as a multiple of the greatest recent jitter.
+        jitter_headroom: f64 = 1.5,
+        /// What the shortest delay adds to the greatest recent jitter.
+        jitter_margin: TimeDelta = TimeDelta::ms(10),
+        /// How long the greatest jitter is remembered.
+        jitter_window: TimeDelta = TimeDelta::ms(20_000),
+        /// How long a link is observed before the delay may shorten.
+        settle_time: TimeDelta = TimeDelta::ms(8000),
+        /// How long the least transit time is remembered, and so how soon a longer route is followed.
+        transit_window: TimeDelta = TimeDelta::ms(4000),
+        /// How much faster or slower than real time the picture plays while the delay changes.
+        /// Neither the eye nor the ear notices a few percent.
+        slew_rate: f64 = 0.03,
+        /// How much slower it plays while an empty buffer fills, at the start and after an underrun.
+        refill_rate: f64 = 0.2,
+        /// How many of the last frames in the buffer are slowed down when the base is overdue.
+        reserve_frames: usize = 2,
+        /// The most by which one such frame is prolonged.
+        max_stretch: TimeDelta = TimeDelta::ms(200),
+        /// A picture that has stood this long beyond its time is an underrun: playout resumes with
+        /// the next frame at once, and refills.
+        underrun_after: TimeDelta = TimeDelta::ms(250),
+        /// How long the first picture waits for the base's chain to reach the present.
+        first_picture_timeout: TimeDelta = TimeDelta::ms(1800),
+    }
+}
