@@ -31,6 +31,11 @@ pub enum RecorderMessage {
         /// The oldest frame that an unsaved or future frame needs.
         from: Frame,
     },
+    /// From a camera: show that you are still there, in [`ReplicaStatus::confirmed`].
+    Confirm {
+        /// Counts up from 1.
+        serial: u32,
+    },
     /// Between recorders: merge this. The one that was dialled answers with `ReplicaStatus`, and goes on
     /// telling of changes to both.
     Manifest {
@@ -149,6 +154,9 @@ pub struct ReplicaStatus {
     /// For the camera alone: not even all of this relay's egress would end its rescue in time.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub late: bool,
+    /// For the camera alone: the latest [`RecorderMessage::Confirm`] on this connection.
+    #[serde(default)]
+    pub confirmed: u32,
     /// Whether it has synced the take's tombstone.
     pub erased: bool,
 }

@@ -118,7 +118,7 @@ impl Recorder {
             if std::mem::replace(&mut told.version, tape.version) != tape.version {
                 RecorderMessage::Manifest { manifest: tape.manifest.clone() }.send(conn, net);
             }
-            let holding = tape.holding(self.me, conn, is_late);
+            let holding = tape.holding(self.me, conn, told.confirmed, is_late);
             told.is_owed = told.holding.as_ref() != Some(&holding);
             if told.is_owed && now >= told.next_at {
                 let turn = reports.time_for(holding.likely_bytes() * self.inbounds.len());
@@ -165,6 +165,7 @@ impl Recorder {
             }
             RecorderMessage::Hello(greeting) => return Err(other_version(greeting.version)),
             RecorderMessage::Save { manifest, from } => self.on_save(now, conn, manifest, from)?,
+            RecorderMessage::Confirm { serial } => self.on_confirm(conn, serial),
             RecorderMessage::Manifest { manifest } => {
                 self.authorise(conn, Right::Peer, &any_call())?;
                 self.follow(now, conn, &manifest)?;
@@ -238,6 +239,18 @@ impl Recorder {
         self.follow(now, conn, &Manifest { holders: BTreeSet::new(), ..manifest })?;
         self.tapes.get_mut(&key).expect("it is followed").attend(now, conn, from);
         Ok(())
+    }
+
+    /// The answer goes with the next report.
+    fn on_confirm(&mut self, conn: ConnId, serial: u32) {
+        for key in &self.inbounds[&conn].follows {
+            if let Some(follower) =
+                self.tapes.get_mut(key).and_then(|it| it.followers.get_mut(&conn))
+            {
+                follower.confirmed = serial;
+                self.active.insert(key.clone());
+            }
+        }
     }
 
     fn on_offered(

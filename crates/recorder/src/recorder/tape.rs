@@ -50,6 +50,8 @@ pub(super) struct Consultation {
 pub(super) struct Follower {
     pub version: u64,
     pub holding: Option<ReplicaStatus>,
+    /// The latest confirmation round that it has begun.
+    pub confirmed: u32,
     /// Whether it has news waiting, and when it may next be told any.
     pub is_owed: bool,
     pub next_at: Time,
@@ -258,7 +260,13 @@ impl TakeState {
     }
 
     /// What to tell one follower, while the relay's rescues are late or not.
-    pub fn holding(&self, me: RelayId, conn: ConnId, is_late: bool) -> ReplicaStatus {
+    pub fn holding(
+        &self,
+        me: RelayId,
+        conn: ConnId,
+        confirmed: u32,
+        is_late: bool,
+    ) -> ReplicaStatus {
         let session = self.session.as_ref().filter(|session| session.conn == conn);
         let unfinished = session.into_iter().flat_map(|it| it.intake.unfinished(it.from));
         ReplicaStatus {
@@ -269,6 +277,7 @@ impl TakeState {
             unfinished: unfinished.take(ReplicaStatus::MAX_UNFINISHED).collect(),
             wanted: session.map(|_| self.wanted.clone()).unwrap_or_default(),
             late: is_late && session.is_some(),
+            confirmed,
             erased: self.erased,
         }
     }

@@ -32,6 +32,19 @@ fn a_frame_is_saved_only_when_the_second_disk_has_synced_it() {
 }
 
 #[test]
+fn a_holder_that_was_wiped_before_the_other_synced_is_not_counted() {
+    let mut studio = Studio::new(2);
+    studio.relays[1].disk_stuck = true;
+    studio.run(1.0);
+    assert!(!studio.on_disk(0).is_empty());
+    studio.wipe(0);
+    studio.relays[1].disk_stuck = false;
+    studio.run(1.0);
+    assert!(!studio.on_disk(1).is_empty());
+    assert_eq!(studio.saved(), FrameSet::default());
+}
+
+#[test]
 fn one_relay_is_not_two() {
     let mut studio = Studio::new(2);
     for homes in [&[0][..], &[0, 0]] {

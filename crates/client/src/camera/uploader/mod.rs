@@ -2,6 +2,7 @@
 //! as long as it has room, in case they lose it.
 
 mod backlog;
+mod confirm;
 mod holder;
 mod spool;
 
@@ -17,6 +18,7 @@ use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Unit};
 use panorelay_proto::wire::Message;
 
+use self::confirm::Confirmations;
 use self::holder::Replica;
 pub use self::spool::MAX_UNSAVED;
 use self::spool::Spool;
@@ -40,6 +42,7 @@ pub struct Uploader {
     spool: Spool,
     /// The ingest first.
     holders: Vec<Replica>,
+    confirmations: Confirmations,
     told: Time,
     /// Once the take has ended, until when it will stay for a rescue.
     stays_until: Option<Time>,
@@ -61,6 +64,7 @@ impl Uploader {
             spool: Spool::new(&take),
             manifest: Manifest::new(call, take),
             holders: Vec::new(),
+            confirmations: Confirmations::default(),
             told: now,
             stays_until: None,
             abandoned: false,
@@ -161,17 +165,20 @@ impl Uploader {
         self.outputs.drain(..)
     }
 
-    fn count_saved(&mut self) {
+    fn count_saved(&mut self, net: &mut dyn Net) {
         let [one, other] = &self.holders[..] else { return };
         if one.relay == other.relay {
             return;
         }
         let holders = [one.relay, other.relay];
-        let saved = self.spool.settle(&one.held().common(&other.held()));
+        let Some(held_by_both) = self.confirmations.update([one, other], net) else { return };
+        let saved = self.spool.settle(&held_by_both);
         if !saved.is_empty() {
             self.manifest.saved.add(&saved);
             self.outputs.extend(saved.iter().map(|frame| Output::Saved { frame, holders }));
-            self.troubles.clear();
+            if self.holders.iter().all(|holder| !holder.refusing) {
+                self.troubles.clear();
+            }
         }
     }
 
@@ -215,7 +222,7 @@ impl Uploader {
 }
 
 impl Machine for Uploader {
-    fn handle(&mut self, now: Time, conn: ConnId, event: Event<'_>, _: &mut dyn Net) {
+    fn handle(&mut self, now: Time, conn: ConnId, event: Event<'_>, net: &mut dyn Net) {
         let Some(holder) = self.holders.iter_mut().find(|holder| holder.conn == Some(conn)) else {
             return;
         };
@@ -240,7 +247,7 @@ impl Machine for Uploader {
             }
             RecorderMessage::Holding(holding) if holding.relay == relay => {
                 holder.on_holding(now, holding);
-                self.count_saved();
+                self.count_saved(net);
             }
             RecorderMessage::Alive { refusal } => {
                 holder.refusing = refusal.is_some();

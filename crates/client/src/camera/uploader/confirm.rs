@@ -1,0 +1,57 @@
+//! Makes sure that two relays held a frame at the same moment.
+//!
+//! Two acknowledgements do not show that: the first holder may have lost its disk before the
+//! second synced. So once it has both, the camera asks each holder for a sign of life on the same
+//! connection. A connection ends with its process, so both disks were there when it asked. This is
+//! the read-index check of Raft (Ongaro, 2014, section 6.4).
+
+use std::collections::VecDeque;
+
+use panorelay_proto::machine::{ConnId, Net};
+use panorelay_proto::recording::{FrameSet, RecorderMessage};
+
+use super::holder::Replica;
+
+/// More rounds than fit in any RTT. With so many unanswered, no more are begun.
+const MAX_ROUNDS: usize = 32;
+
+/// The confirmation rounds that are under way with the present pair of holders.
+#[derive(Debug, Default)]
+pub(super) struct Confirmations {
+    /// The connections that the rounds were sent on, in ascending order.
+    conns: [Option<ConnId>; 2],
+    /// The number of the latest round, and the frames that both holders had acknowledged by then.
+    serial: u32,
+    asked: FrameSet,
+    /// The same for each round that has not been answered by both.
+    rounds: VecDeque<(u32, FrameSet)>,
+}
+
+impl Confirmations {
+    /// Takes in the holders' latest reports, and begins a round if those have new frames in common.
+    /// Returns the frames that both held at one moment, if a round has just shown that.
+    pub fn update(&mut self, holders: [&Replica; 2], net: &mut dyn Net) -> Option<FrameSet> {
+        let mut conns = holders.map(|holder| holder.conn);
+        conns.sort();
+        if conns != self.conns {
+            *self = Self { conns, serial: self.serial, ..Self::default() };
+        }
+        let (one, other) = (holders[0].holding.as_ref()?, holders[1].holding.as_ref()?);
+        let both = one.held.common(&other.held);
+        let answered = one.confirmed.min(other.confirmed);
+        let mut confirmed = None;
+        while let Some((_, frames)) = self.rounds.pop_front_if(|(serial, _)| *serial <= answered) {
+            confirmed = Some(frames.common(&both));
+        }
+        self.asked = self.asked.common(&both);
+        if both != self.asked && self.rounds.len() < MAX_ROUNDS {
+            self.serial += 1;
+            self.asked = both.clone();
+            self.rounds.push_back((self.serial, both));
+            for conn in conns.into_iter().flatten() {
+                RecorderMessage::Confirm { serial: self.serial }.send(conn, net);
+            }
+        }
+        confirmed
+    }
+}
