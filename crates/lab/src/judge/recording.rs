@@ -1,6 +1,8 @@
 //! Judges one call's recording: saved in time, not too early, and for good.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::unit::{Frame, Level, TakeId, Track};
@@ -15,6 +17,8 @@ use crate::scenario::FaultKind;
 const SAVED_WITHIN: TimeDelta = TimeDelta::ms(1000);
 /// Failures this far apart count as one: there was time to make a new second copy.
 const REPAIRED_AFTER: TimeDelta = TimeDelta::ms(10_000);
+/// The longest that an acknowledgement is taken to be on its way to the camera.
+const ACK_IN_FLIGHT: TimeDelta = TimeDelta::ms(500);
 
 type FrameId = (TakeId, Frame);
 
@@ -39,16 +43,20 @@ pub fn saved_in_time(run: &Run, camera: &CameraLog) -> Share {
     share
 }
 
-/// How many frames were called saved before two relays had synced them, chains and all.
-pub fn saved_early(camera: &CameraLog) -> u64 {
-    let relays: BTreeSet<usize> = camera.synced.iter().map(|&(_, relay, _)| relay).collect();
-    let disk = |relay: usize| {
-        let synced = camera.synced.iter().filter(|&&(_, other, _)| other == relay);
-        Chains::new(camera, synced.map(|&(at, _, unit)| (at, unit)))
-    };
-    let disks: Vec<_> = relays.into_iter().map(disk).collect();
+/// How many frames were called saved before two relays held them at one moment, synced, chains
+/// and all.
+pub fn saved_early(run: &Run, camera: &CameraLog) -> u64 {
+    let disks = Disk::all(run, camera);
     count_frames(camera, |frame, saved| {
-        disks.iter().filter(|disk| whole_at(camera, disk, frame) <= saved.at).count() < 2
+        let held: Vec<_> =
+            disks.iter().map(|disk| (disk.relay, disk.held(camera, frame))).collect();
+        let is_second_copy = |(relay, during): &(usize, Range<Time>)| {
+            let from = during.start;
+            from <= saved.at
+                && !during.is_empty()
+                && held.iter().any(|(other, during)| other != relay && during.contains(&from))
+        };
+        !held.iter().any(is_second_copy)
     })
 }
 
@@ -66,22 +74,76 @@ pub fn saved_lost(run: &Run, camera: &CameraLog) -> u64 {
         latest = latest.max(Some((take, frame)));
     }
     let recording = Chains::new(camera, units.iter().map(|&unit| (read_at, unit)));
+    let disks = LazyCell::new(|| Disk::all(run, camera));
     count_frames(camera, |frame, saved| {
+        let is_held = |holder: usize, at: Time| {
+            disks.iter().any(|disk| disk.relay == holder && disk.held(camera, frame).contains(&at))
+        };
         let lost = spoilt.contains(&frame) || whole_at(camera, &recording, frame) > read_at;
-        lost && !both_failed(&run.faults, saved, read_at)
+        lost && !both_failed(&run.faults, saved, read_at, is_held)
     })
 }
 
-fn both_failed(faults: &[Struck], saved: &Saved, read_at: Time) -> bool {
+/// Whether both holders of a saved frame failed, too close together for a new copy to be made.
+fn both_failed(
+    faults: &[Struck],
+    saved: &Saved,
+    read_at: Time,
+    is_held: impl Fn(usize, Time) -> bool,
+) -> bool {
+    // A wipe while the acknowledgement was on its way is a failure of a holder like any other.
+    let is_after_save = |at: Time| {
+        at >= saved.at
+            || at >= saved.at - ACK_IN_FLIGHT
+                && saved.holders.iter().all(|&holder| is_held(holder, at - TimeDelta(1)))
+    };
     let failures = |holder: usize| {
+        let is_after_save = &is_after_save;
         faults.iter().filter(move |fault| {
-            let wiped = fault.kind == FaultKind::Wipe && fault.at >= saved.at;
+            let wiped = fault.kind == FaultKind::Wipe && is_after_save(fault.at);
             fault.relay == holder && (wiped || fault.is_down(read_at))
         })
     };
     let [one, other] = saved.holders;
     let together = |a: &Struck| failures(other).any(|b| (a.at - b.at).0.abs() < REPAIRED_AFTER.0);
     one != other && failures(one).any(together)
+}
+
+/// What one relay synced between two wipes.
+struct Disk {
+    relay: usize,
+    synced: Chains,
+    wiped: Time,
+}
+
+impl Disk {
+    /// Every disk that synced anything of a call.
+    fn all(run: &Run, camera: &CameraLog) -> Vec<Self> {
+        // A relay's clock and the driver's differ a little, so a sync is taken to be on the old
+        // disk until halfway through the time that the relay was down.
+        let next_wipe = |relay: usize, synced: Time| {
+            let wipes =
+                run.faults.iter().filter(|it| it.kind == FaultKind::Wipe && it.relay == relay);
+            let is_next =
+                |wipe: &&Struck| wipe.until.is_none_or(|until| synced - wipe.at <= until - synced);
+            wipes.filter(is_next).map(|wipe| wipe.at).min().unwrap_or(Time::NEVER)
+        };
+        let mut units = BTreeMap::<_, Vec<_>>::new();
+        for &(at, relay, unit) in &camera.synced {
+            units.entry((relay, next_wipe(relay, at))).or_default().push((at, unit));
+        }
+        let disk = |((relay, wiped), units): (_, Vec<_>)| Self {
+            relay,
+            synced: Chains::new(camera, units.into_iter()),
+            wiped,
+        };
+        units.into_iter().map(disk).collect()
+    }
+
+    /// The period in which it held a frame whole; empty if it never did.
+    fn held(&self, camera: &CameraLog, frame: FrameId) -> Range<Time> {
+        whole_at(camera, &self.synced, frame)..self.wiped
+    }
 }
 
 /// When a holder could first decode a frame's base, sound and top level.

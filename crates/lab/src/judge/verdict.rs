@@ -26,7 +26,7 @@ pub fn reach(run: &Run, tally: &Tally, sample: Option<Sample>) -> Report {
         everyone.psnr.figures().map(|all| PictureQuality { gain: Gain::mean(&gains), ..all });
     let mut violations = tally.violations;
     let cameras = || run.cameras.par_iter();
-    violations.saved_early = cameras().map(recording::saved_early).sum();
+    violations.saved_early = cameras().map(|camera| recording::saved_early(run, camera)).sum();
     violations.saved_lost = cameras().map(|camera| recording::saved_lost(run, camera)).sum();
     Report {
         name: scenario.name.clone(),

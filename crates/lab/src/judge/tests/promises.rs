@@ -175,3 +175,53 @@ fn a_loss_is_excused_only_if_both_holders_failed_within_ten_seconds() {
         assert_eq!(world.report().violations.saved_lost, lost, "{one:?} {other:?}");
     }
 }
+
+/// Frame 59 is synced on both holders at 2,460 ms. This is its acknowledgement.
+fn save_of_59(world: &mut World) -> &mut Saved {
+    &mut world.run.cameras[0].saved[59]
+}
+
+#[test]
+fn a_wipe_while_the_acknowledgement_is_on_its_way_is_a_holders_failure() {
+    // The first holder's wipe, the acknowledgement, whether the second holder is wiped too.
+    for (wipe_ms, saved_ms, both, lost) in [
+        (2500, 2560, true, 0),
+        (2500, 3000, true, 0),
+        (2500, 3001, true, 1),
+        (2500, 2560, false, 1),
+        (2450, 2560, true, 1),
+    ] {
+        let mut world = spoil_recording(|units| drop(units.drain(recorded(59))));
+        save_of_59(&mut world).at = ms(saved_ms);
+        world.strike(FaultKind::Wipe, 0, wipe_ms, Some(wipe_ms + 2));
+        if both {
+            world.strike(FaultKind::Wipe, 1, 7000, None);
+        }
+        assert_eq!(world.report().violations.saved_lost, lost, "{wipe_ms} {saved_ms} {both}");
+    }
+}
+
+#[test]
+fn a_wipe_before_the_other_holder_synced_excuses_nothing_and_makes_the_save_early() {
+    for (second_sync_ms, violations) in [(2490, (0, 0)), (2510, (1, 1))] {
+        let mut world = spoil_recording(|units| drop(units.drain(recorded(59))));
+        let camera = &mut world.run.cameras[0];
+        camera.saved.truncate(60);
+        for (at, _, _) in camera.synced.iter_mut().filter(|(_, on, unit)| *on == 1 && unit.2 == 59)
+        {
+            *at = ms(second_sync_ms);
+        }
+        world.strike(FaultKind::Wipe, 0, 2500, Some(2502));
+        world.strike(FaultKind::Wipe, 1, 7000, None);
+        let found = world.report().violations;
+        assert_eq!((found.saved_early, found.saved_lost), violations, "{second_sync_ms}");
+    }
+}
+
+#[test]
+fn ancestors_that_were_wiped_do_not_complete_a_chain() {
+    let mut world = World::new();
+    // Between the syncs of frames 55 and 56. The next keyframe is frame 60.
+    world.strike(FaultKind::Wipe, 0, 2310, Some(2320));
+    assert_eq!(world.report().violations.saved_early, 4);
+}
