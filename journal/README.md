@@ -58,6 +58,7 @@ stood when it was written, so its figures, and the names of files and tests, may
 ## Measuring
 
 - [The judge: its own geometry, and one viewer at a time](judge.md)
+- [Measuring the picture: a loop of real units, tables of error, and rivals](footage.md)
 - [A simulator that is parallel, exact and close to the truth](simulator.md)
 - [The link shaper: a packet's fate is settled as it enters](link-shaper.md)
 - [The load driver: parties keep the link's time, not the wall's](load-driver.md)

@@ -73,6 +73,9 @@ struct Prepare {
     #[arg(long, value_name = "PIXELS", default_value = "7680", conflicts_with = "input")]
     #[arg(value_parser = clap::value_parser!(u16).range(256..=16_384))]
     width: u16,
+    /// Have the camera in the hall stand still from one second until another
+    #[arg(long, num_args = 2, value_names = ["FROM", "UNTIL"], conflicts_with = "input")]
+    stop_s: Vec<f64>,
     /// The most frames to take. All are held in memory: 44 MB each at 8K
     #[arg(long, default_value = "129", value_parser = clap::value_parser!(u16).range(1..))]
     frames: u16,
@@ -95,10 +98,13 @@ pub fn run(Args { footage: root, command }: Args) -> Outcome {
 }
 
 fn prepare(root: &Path, args: Prepare) -> anyhow::Result<()> {
-    let Prepare { name, input, filter, width, frames, turn_deg, noise } = args;
+    let Prepare { name, input, filter, width, stop_s, frames, turn_deg, noise } = args;
     let origin = match input {
         Some(path) => Origin::File { path: std::path::absolute(path)?, filter },
-        None => Origin::Hall { width: usize::from(width).next_multiple_of(4) },
+        None => Origin::Hall {
+            width: usize::from(width).next_multiple_of(4),
+            stop_s: stop_s.try_into().unwrap_or_default(),
+        },
     };
     let clip = Clip::load(&Recipe { origin, frames: frames.into(), turn_deg, noise })
         .map_err(bad_input)?;

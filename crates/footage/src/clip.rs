@@ -24,6 +24,9 @@ pub enum Origin {
     Hall {
         /// Pixels around the horizon.
         width: usize,
+        /// From when and until when the camera stands still, in seconds.
+        #[serde(default)]
+        stop_s: [f64; 2],
     },
     /// An equirectangular video.
     File {
@@ -61,7 +64,9 @@ impl Clip {
     /// Renders or decodes the frames.
     pub fn load(recipe: &Recipe) -> Result<Self, Error> {
         let (mut pictures, fps) = match &recipe.origin {
-            Origin::Hall { width } => (render_hall(*width, recipe.frames)?, HALL_FPS),
+            Origin::Hall { width, stop_s } => {
+                (render_hall(*width, *stop_s, recipe.frames)?, HALL_FPS)
+            }
             Origin::File { path, filter } => decode(path, filter.as_deref(), recipe.frames)?,
         };
         pictures.par_iter_mut().enumerate().for_each(|(index, picture)| {
@@ -93,10 +98,12 @@ impl Clip {
     }
 }
 
-fn render_hall(width: usize, frames: usize) -> Result<Vec<Picture>, Error> {
+fn render_hall(width: usize, stop_s: [f64; 2], frames: usize) -> Result<Vec<Picture>, Error> {
     let layout = Layout::grid(Projection::Erp, 1, 1);
-    let (format, mut scene) =
-        (Format { layout, width, fps: HALL_FPS, top_rate: None }, Scene::new(HALL_FPS));
+    let (format, mut scene) = (
+        Format { layout, width, fps: HALL_FPS, top_rate: None },
+        Scene::new(HALL_FPS).stopping(stop_s),
+    );
     scene.prepare(&format);
     let mut pictures = Vec::new();
     for _ in 0..frames {

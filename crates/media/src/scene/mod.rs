@@ -26,6 +26,8 @@ pub struct Scene {
     fps: f64,
     /// How many frames it has begun.
     frames: u64,
+    /// From when and until when the camera stands still, in seconds.
+    stop_s: [f64; 2],
     /// Each tile's pixels, row by row.
     rays: Vec<Vec<Ray>>,
     /// The angle that one pixel covers.
@@ -39,7 +41,18 @@ impl Scene {
 
     /// The start of the walk.
     pub fn new(fps: f64) -> Self {
-        Self { fps, frames: 0, rays: Vec::new(), pixel: 0.0, sound: Vec::new() }
+        Self { fps, frames: 0, rays: Vec::new(), pixel: 0.0, sound: Vec::new(), stop_s: [0.0; 2] }
+    }
+
+    /// The same walk, in which the camera stands still from one second until another.
+    pub fn stopping(self, stop_s: [f64; 2]) -> Self {
+        Self { stop_s, ..self }
+    }
+
+    /// For how long the camera has walked, so many seconds in.
+    fn walked_s(&self, at_s: f64) -> f64 {
+        let [from, until] = self.stop_s;
+        at_s - (at_s.min(until) - from).max(0.0)
     }
 }
 
@@ -64,13 +77,18 @@ impl Source for Scene {
 
     fn advance(&mut self) -> Result<Advance, Error> {
         let samples = sound::samples_of(self.frames, self.fps);
-        self.sound = samples.map(|at| heard(at as f64 / f64::from(sound::SAMPLE_RATE))).collect();
+        self.sound = samples
+            .map(|at| heard(self.walked_s(at as f64 / f64::from(sound::SAMPLE_RATE))))
+            .collect();
         self.frames += 1;
         Ok(Advance::Frame)
     }
 
     fn paint(&self, tile: Tile, picture: &mut Picture) {
-        let view = HALL.view(self.frames.saturating_sub(1) as f64 / self.fps * SPEED, self.pixel);
+        let view = HALL.view(
+            self.walked_s(self.frames.saturating_sub(1) as f64 / self.fps) * SPEED,
+            self.pixel,
+        );
         let width = picture.size().width;
         let [y, u, v] = picture.planes_mut();
         let colours = u.par_chunks_mut(width / 2).zip(v.par_chunks_mut(width / 2));
