@@ -133,7 +133,17 @@ pub fn member(port: usize) -> Member {
 /// Its shard, which lets anyone in.
 pub fn shard(member: Member) -> Shard {
     let (authority, strategy) = (Arc::new(Open), Default::default());
-    Shard::new(Time(0), relay::Config { member, shard: 0, authority, strategy, seed: 1 })
+    Shard::new(
+        Time(0),
+        relay::Config {
+            member,
+            shard: 0,
+            authority,
+            strategy,
+            floor: relay::admission::Floor::Low,
+            seed: 1,
+        },
+    )
 }
 
 /// Plays the call through, and returns how many pictures the viewer showed.

@@ -46,7 +46,7 @@ use self::mail::ShardMessage;
 use self::router::CallRouter;
 use self::timers::Timers;
 use self::viewers::Viewers;
-use crate::admission::threshold;
+use crate::admission::{Floor, threshold};
 use crate::feed::Strategy;
 
 /// How often a shard counts its load and sees to its links.
@@ -67,6 +67,8 @@ pub struct Config {
     pub authority: Arc<dyn Authority>,
     /// How viewers are fed.
     pub strategy: Strategy,
+    /// The least quality that admission keeps room for. All relays of a cluster should agree.
+    pub floor: Floor,
     /// Should differ from shard to shard and from run to run.
     pub seed: u64,
 }
@@ -385,7 +387,7 @@ mod tests {
     fn a_shard_takes_a_new_pace_at_once_and_not_at_its_next_tick() {
         let member = Member::new(RelayId(0), [0; 4].into(), vec![1, 2], Rate::mbps(1000.0));
         let (authority, strategy) = (Arc::new(Open), Strategy::Chain);
-        let config = Config { member, shard: 1, authority, strategy, seed: 0 };
+        let config = Config { member, shard: 1, authority, strategy, floor: Floor::Base, seed: 0 };
         let mut shard = Shard::new(Time(0), config);
         let summary =
             Summary { budgets: vec![Budget::of(Rate::mbps(1.0)); 2], ..Summary::default() };

@@ -16,7 +16,7 @@ use super::limits::RateLimit;
 use super::mail::{AssignRequest, AssignResponse, ShardMessage};
 use super::subscribers::Subscribers;
 use super::timers::Alarm;
-use crate::admission::claim;
+use crate::admission::base_reservation;
 use crate::feed::Feed;
 
 /// A viewer that has not reported for this long is no longer fed, nor counted as load.
@@ -162,7 +162,7 @@ impl ViewerSession {
     /// Whether it can be asked to move now: as the standby `beside` an edge, or else as the edge.
     /// If so, it is not asked again for a while.
     pub fn agrees_to_shift(&mut self, now: Time, beside: Option<RelayId>, cache: &Cache) -> bool {
-        let is_fast = |feed: &Feed| feed.rate() >= claim(cache) * SHIFT_HEADROOM;
+        let is_fast = |feed: &Feed| feed.rate() >= base_reservation(cache) * SHIFT_HEADROOM;
         let fits = match self.active_feed(now) {
             Some(feed) => beside.is_none() && is_fast(feed),
             None => beside.is_some() && beside == self.beside && self.is_present(now),
@@ -356,7 +356,7 @@ impl ViewerSession {
         let sent = feed.wake(cx.now, cache, cap, conn, cx.net);
 
         if sent > 0 {
-            let most = (cap * CAP_EXCESS).max(claim(cache) * CLAIM_EXCESS);
+            let most = (cap * CAP_EXCESS).max(base_reservation(cache) * CLAIM_EXCESS);
             self.bytes.spend(cx.now, most.time_for(sent));
             self.spoke = cx.now;
             cx.shard.counters.bytes_to_viewers += sent as u64;

@@ -17,7 +17,7 @@ use super::session::{Credentials, ViewerSession};
 use super::subscribers::Subscribers;
 use super::throttle::Throttle;
 use super::timers::{Batch, Timers};
-use crate::admission::{SEAT_KEPT, claim};
+use crate::admission::SEAT_KEPT;
 use crate::feed::Feed;
 
 /// A ticket that is passed around gains next to nothing. One seat would be too few: after an outage
@@ -253,6 +253,7 @@ impl Viewers {
 
     fn count(&mut self, cx: &mut Context<'_>) -> (Usage, Vec<Rate>) {
         let (mut usage, mut demands) = (Usage::default(), Vec::new());
+        let floor = cx.shard.config.floor;
         for (&conn, session) in &mut self.sessions {
             if session.is_gone(cx.now) {
                 cx.close(conn);
@@ -261,8 +262,10 @@ impl Viewers {
             let subscribers = self.by_call.get_mut(&session.call).filter(|_| session.admitted);
             let Some(subscribers) = subscribers else { continue };
             session.pass.renew(&session.call, conn, cx);
-            let rates =
-                subscribers.cache.as_ref().map(|cache| (cache.take().base_rate, claim(cache)));
+            let rates = subscribers
+                .cache
+                .as_ref()
+                .map(|cache| (cache.take().base_rate, floor.reservation(cache)));
             let (base, claim) = rates.unwrap_or_default();
             if let Some(feed) = session.active_feed(cx.now) {
                 let demand = feed.demand().max(base);

@@ -17,6 +17,7 @@ use panorelay_node::{clock, local, socket};
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::quantity::{Rate, TimeDelta};
 use panorelay_recorder::Redundancy;
+use panorelay_relay::admission::Floor;
 use panorelay_relay::feed::Strategy;
 
 use crate::failure::{Outcome, bad_input};
@@ -81,6 +82,10 @@ pub struct Args {
     /// How long to wait for cameras and viewers to leave after SIGTERM
     #[arg(long, value_name = "SECONDS", default_value = "20", value_parser = options::seconds)]
     drain_s: TimeDelta,
+    /// What is kept for every viewer before newcomers are refused, with any one relay lost: low (the
+    /// viewport at the low level) or base. Give all relays the same
+    #[arg(long, default_value = "low", value_parser = options::word::<Floor>)]
+    floor: Floor,
     /// Feed viewers as a benchmark's baseline does: keyframe or sphere
     #[arg(long, hide = true, default_value = "chain", value_parser = options::word::<Strategy>)]
     strategy: Strategy,
@@ -127,6 +132,7 @@ impl Args {
             trust: self.secrets.roots.trust()?,
             keys: self.secrets.keys(self.listen)?,
             strategy: self.strategy,
+            floor: self.floor,
             page: self.page()?,
             sync_log: self.sync_log.clone(),
             redundancy: self.copies,

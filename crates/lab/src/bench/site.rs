@@ -55,10 +55,11 @@ impl Site {
             Relays::Local { program, folder, strategy } => {
                 let spec = &scenario.cluster;
                 let strategy = format!("--strategy={strategy:?}").to_lowercase();
+                let floor = format!("--floor={:?}", spec.floor).to_lowercase();
                 let local = LocalCluster::start(Plan {
                     threads: spec.threads,
                     egress: Rate::mbps(spec.egress_mbps),
-                    arguments: vec![strategy.into()],
+                    arguments: vec![strategy.into(), floor.into()],
                     ..Plan::new(program.clone(), folder.clone(), spec.relays)
                 })?;
                 let (members, accounts) =

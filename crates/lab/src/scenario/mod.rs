@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::sphere::{Layout, Projection};
+pub use panorelay_relay::admission::Floor;
 use serde::{Deserialize, Serialize};
 
 pub use self::audience::{Cohort, Delay, Head, Link, Model, TurnCurve};
@@ -131,16 +132,6 @@ impl Default for Cluster {
             region_rtt_ms: 80.0,
         }
     }
-}
-
-/// The least quality that admission keeps room for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Floor {
-    /// The base.
-    Base,
-    /// The base and the viewport's tiles at the low level.
-    Low,
 }
 
 /// A group of like calls.

@@ -8,6 +8,7 @@ use panorelay_proto::access::Open;
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_recorder::{MemoryDisk, Recorder};
+use panorelay_relay::admission::Floor;
 use panorelay_relay::feed::Strategy;
 use panorelay_relay::{Config, Shard};
 use rayon::prelude::*;
@@ -151,6 +152,7 @@ pub struct Relay {
     queued_bytes: usize,
     max_drift: f64,
     strategy: Strategy,
+    floor: Floor,
     rng: Rng,
 }
 
@@ -173,6 +175,7 @@ impl Relay {
             queued_bytes: 0,
             max_drift: options.max_drift,
             strategy: options.strategy,
+            floor: scenario.cluster.floor,
             rng: stream(scenario.seed, "relay", index as u64),
         };
         let thread = |(port, program)| Thread {
@@ -197,8 +200,14 @@ impl Relay {
         let clock = Clock::draw(self.max_drift, &mut self.rng);
         let shard = |shard| {
             let (member, seed) = (self.member.clone(), self.rng.u64(..));
-            let config =
-                Config { member, shard, authority: Arc::new(Open), strategy: self.strategy, seed };
+            let config = Config {
+                member,
+                shard,
+                authority: Arc::new(Open),
+                strategy: self.strategy,
+                floor: self.floor,
+                seed,
+            };
             Role::Shard(Box::new(Shard::new(clock.local(now), config)))
         };
         let mut roles: Vec<_> = (0..self.member.ports.len()).map(shard).collect();

@@ -17,6 +17,7 @@ use panorelay_proto::access::{Authority, Open};
 use panorelay_proto::member::{Member, Web};
 use panorelay_recorder::{Recorder, Redundancy};
 use panorelay_relay::Shard;
+use panorelay_relay::admission::Floor;
 use panorelay_relay::feed::Strategy;
 use prometheus_client::metrics::histogram::Histogram;
 pub use status::{RelayStatus, ShardStatus};
@@ -52,6 +53,8 @@ pub struct Settings {
     pub keys: Option<Arc<Keys>>,
     /// How viewers are fed.
     pub strategy: Strategy,
+    /// The least quality that admission keeps room for.
+    pub floor: Floor,
     /// The viewer's page.
     pub page: Page,
     /// Where it keeps recordings. Without a store it refuses to record.
@@ -120,7 +123,7 @@ impl Relay {
             sockets,
             &transport,
             &authority,
-            settings.strategy,
+            (settings.strategy, settings.floor),
             &outputs,
         )?;
         let control = Arc::new(Control {

@@ -7,6 +7,7 @@ use panorelay_proto::access::Authority;
 use panorelay_proto::member::Member;
 use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_relay as relay;
+use panorelay_relay::admission::Floor;
 use panorelay_relay::feed::Strategy;
 use panorelay_relay::{Shard, ShardEnvelope};
 use prometheus_client::metrics::histogram::Histogram;
@@ -37,12 +38,13 @@ pub(super) fn spawn_all(
     sockets: Vec<Socket>,
     transport: &Config,
     authority: &Arc<dyn Authority>,
-    strategy: Strategy,
+    (strategy, floor): (Strategy, Floor),
     outputs: &Outputs,
 ) -> io::Result<Vec<Running<Shard>>> {
     let prepare = |(shard, socket)| {
         let (member, authority) = (member.clone(), authority.clone());
-        let config = relay::Config { member, shard, authority, strategy, seed: fastrand::u64(..) };
+        let config =
+            relay::Config { member, shard, authority, strategy, floor, seed: fastrand::u64(..) };
         Runner::new(socket, Host::new(transport, Shard::new(clock::now(), config)), TICK)
     };
     let runners = sockets.into_iter().enumerate().map(prepare).collect::<io::Result<Vec<_>>>()?;

@@ -36,7 +36,7 @@ pub struct AdmissionContext<'a> {
     pub call: &'a CallName,
     /// Where it lives.
     pub homes: &'a Homes,
-    /// From [`super::claim`].
+    /// From [`super::Floor::reservation`].
     pub claim: Rate,
     /// From [`super::threshold`].
     pub threshold: f64,

@@ -12,8 +12,11 @@ mod tests;
 pub use candidate::SEAT_KEPT;
 pub use load_table::{AdmissionContext, LoadTable, Party};
 use panorelay_proto::cache::Cache;
+use panorelay_proto::catalog::Catalog;
 use panorelay_proto::member::Member;
 use panorelay_proto::quantity::{Rate, TimeDelta};
+use panorelay_proto::unit::Level;
+use serde::{Deserialize, Serialize};
 
 /// How much of the egress that would remain after losing the largest relay may be promised.
 ///
@@ -35,10 +38,40 @@ const ALLOWED_OVERHEAD: f64 = 0.12;
 const OVERFULL_SHARE: f64 = 0.7;
 /// How full a relay may become by taking over another's viewers.
 const TAKEOVER_SHARE: f64 = 0.9;
+/// The share of the sphere's tiles that a viewport of 90 degrees touches, with their entry chains.
+const VIEWPORT_SHARE: f64 = 0.35;
 
-/// The room that one viewer of a take needs: its base's rate, or more if the picture is so still
+/// The least quality that admission keeps room for, with any one relay lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Floor {
+    /// The base.
+    Base,
+    /// The base, and the viewport's tiles at the low level.
+    Low,
+}
+
+impl Floor {
+    /// The egress that admission reserves for one viewer's tiles.
+    pub fn tile_reservation(self, catalog: &Catalog) -> Rate {
+        if self == Self::Base {
+            return Rate::ZERO;
+        }
+        let sphere: Rate = catalog.level(Level::Low).map(|track| track.bitrate).sum();
+        // Tiles' keyframes are staggered, so they need less headroom than the base's and may fill a
+        // relay further.
+        sphere * (VIEWPORT_SHARE * PROMISED_SHARE / TAKEOVER_SHARE)
+    }
+
+    /// All the egress that admission reserves for one viewer.
+    pub fn reservation(self, cache: &Cache) -> Rate {
+        base_reservation(cache) + self.tile_reservation(cache.catalog())
+    }
+}
+
+/// The egress that one viewer's base needs: its bitrate, or more if the picture is so still
 /// that most of that comes in keyframes.
-pub fn claim(cache: &Cache) -> Rate {
+pub fn base_reservation(cache: &Cache) -> Rate {
     let base = cache.take().base_rate;
     let excess = cache.base_keyframe_bytes().saturating_sub(base.bytes_in(KEYFRAME_SPAN));
     let overhead = Rate::of(FRAME_OVERHEAD_BYTES, cache.take().frame_interval());

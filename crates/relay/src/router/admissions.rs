@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use panorelay_proto::call::{CallName, Homes};
+use panorelay_proto::catalog::Catalog;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::placement;
@@ -11,7 +12,7 @@ use panorelay_proto::wire::{Constraints, Message};
 
 use super::CallRouter;
 use super::links::MAX_WIDTH;
-use crate::admission::{AdmissionContext, LoadTable, Party, claim, threshold};
+use crate::admission::{AdmissionContext, LoadTable, Party, threshold};
 use crate::context::Context;
 use crate::mail::{AssignRequest, AssignResponse, ShardMessage};
 
@@ -220,7 +221,7 @@ impl CallRouter {
         if places.is_empty() && request.party.newcomer {
             // Nobody is refused before every member in reach has had its say, nor on a guess.
             self.widen(MAX_WIDTH, cx);
-            let is_guess = is_secondary || self.known_claim().is_none();
+            let is_guess = is_secondary || self.known_claim(cx).is_none();
             let may_shrink = is_guess && cx.now - request.since < NEWCOMER_WAIT;
             return (!may_shrink && !self.links.is_settling(cx.now)).then_some(places);
         }
@@ -234,13 +235,17 @@ impl CallRouter {
         cx: &Context<'_>,
     ) -> AdmissionContext<'a> {
         let threshold = threshold(&cx.shard.members, self.links.lost_capacity(cx.now));
-        let claim = self.known_claim().unwrap_or(homes.take.base_rate * UNKNOWN_CLAIM);
+        let claim = self.known_claim(cx).unwrap_or_else(|| {
+            let tiles = cx.shard.config.floor.tile_reservation(&Catalog::nominal(&homes.take));
+            homes.take.base_rate * UNKNOWN_CLAIM + tiles
+        });
         AdmissionContext { call, homes, claim, threshold }
     }
 
     /// What one viewer needs, once a keyframe has shown how still the picture is.
-    fn known_claim(&self) -> Option<Rate> {
-        self.cache.as_ref().filter(|cache| cache.knows_base_keyframes()).map(claim)
+    fn known_claim(&self, cx: &Context<'_>) -> Option<Rate> {
+        let cache = self.cache.as_ref().filter(|cache| cache.knows_base_keyframes())?;
+        Some(cx.shard.config.floor.reservation(cache))
     }
 
     /// A standby among the relays that this one cannot reach. The fault may be its own, and then

@@ -12,7 +12,7 @@ use panorelay_proto::wire::{Message, Want};
 
 use super::CallRouter;
 use super::admissions::DIRECTORY_WIDTH;
-use crate::admission::claim;
+use crate::admission::base_reservation;
 use crate::context::Context;
 use crate::egress::{MaxLevel, Usage};
 use crate::mail::ShardMessage;
@@ -50,7 +50,7 @@ impl CallRouter {
         let Some(homes) = &self.homes else { return };
         // The base's keyframes need as much room on a trunk as on their way to a viewer.
         let keyframes =
-            self.cache.as_ref().map_or(Rate::ZERO, |it| claim(it) - it.take().base_rate);
+            self.cache.as_ref().map_or(Rate::ZERO, |it| base_reservation(it) - it.take().base_rate);
         usage.work += TRUNK_WORK * u32::from(homes.ingest == cx.shard.id());
         for link in self.links.open.values().filter(|link| link.is_alive(cx.now)) {
             usage.work += TRUNK_WORK * u32::from(link.pull.want > Want::Base);

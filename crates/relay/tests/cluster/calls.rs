@@ -10,6 +10,7 @@ use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::placement::rank;
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::wire::Reason;
+use panorelay_relay::admission::Floor;
 
 use crate::world::{Party, SHARDS, World, take};
 
@@ -224,6 +225,20 @@ fn a_full_cluster_refuses_newcomers_and_still_survives_a_death() {
         let gap = viewer.longest_gap.max(world.now() - viewer.last_picture.unwrap().0);
         assert!(gap.as_ms() <= 500.0, "{gap:?} after {:?}", viewer.notes);
     }
+}
+
+#[test]
+fn with_the_low_floor_a_cluster_is_full_sooner() {
+    let [base, low] = [Floor::Base, Floor::Low].map(|floor| {
+        let mut world = World::with_floor(3, 5.0, floor, |_| {});
+        world.add_camera(0, take(1));
+        world.run(200);
+        (0..100).for_each(|entry| _ = world.add_viewer(entry));
+        world.run(1800);
+        100 - refusals(&world).len()
+    });
+    // A viewport's low tiles are two thirds of the base here.
+    assert!(low * 5 / 4 < base && base < low * 2, "{base} and {low} admitted");
 }
 
 #[test]

@@ -19,6 +19,7 @@ use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, TakeId, Track, Unit, UnitId};
 use panorelay_proto::wire::{Datagram, Message};
 use panorelay_relay as relay;
+use panorelay_relay::admission::Floor;
 use panorelay_relay::{CallStatus, Shard};
 
 const DELAY: TimeDelta = TimeDelta::ms(10);
@@ -148,6 +149,7 @@ impl Net for Wires {
 
 pub struct World {
     pub members: Vec<Member>,
+    pub floor: Floor,
     pub keys: Arc<Keys>,
     pub parties: Vec<Party>,
     pub wires: Wires,
@@ -163,6 +165,11 @@ impl World {
 
     /// The same, with a change to each.
     pub fn with(relays: u32, mbps: f64, change: impl Fn(&mut Member)) -> Self {
+        Self::with_floor(relays, mbps, Floor::Base, change)
+    }
+
+    /// The same, with a floor for admission.
+    pub fn with_floor(relays: u32, mbps: f64, floor: Floor, change: impl Fn(&mut Member)) -> Self {
         let member = |id: u32| {
             let mut member =
                 Member::new(RelayId(id), id.to_be_bytes().into(), vec![1, 2], Rate::mbps(mbps));
@@ -171,7 +178,7 @@ impl World {
         };
         let (parties, keys, wires) = Default::default();
         let (members, is_cut) = ((0..relays).map(member).collect(), Box::new(|_, _| false));
-        let mut world = Self { members, keys, parties, wires, is_cut };
+        let mut world = Self { members, floor, keys, parties, wires, is_cut };
         let list = world.members.clone().into();
         (0..relays).for_each(|id| world.start(RelayId(id), &list));
         world
@@ -187,7 +194,8 @@ impl World {
             let (member, authority) = (self.members[relay.0 as usize].clone(), self.keys.clone());
             self.wires.listeners.insert(member.place(shard).address, self.parties.len());
             let (strategy, seed) = (Default::default(), self.parties.len() as u64);
-            let config = relay::Config { member, shard, authority, strategy, seed };
+            let config =
+                relay::Config { member, shard, authority, strategy, floor: self.floor, seed };
             let mut shard = Box::new(Shard::new(self.now(), config));
             shard.set_members(self.now(), list.clone());
             self.parties.push(Party::Shard(relay, shard));
