@@ -38,6 +38,7 @@ stood when it was written, so its figures, and the names of files and tests, may
 - [Recording: who counts, who copies, and who knows what should exist](recording-two-copies.md)
 - [Recording against live video: whose bytes go first](recording-bandwidth.md)
 - [Saved frames were lost: a third copy, and who yields to a rescue](recording-losses.md)
+- [Saved means held by two at one moment](saved-at-one-moment.md)
 - [The camera as a copy: its uplink helps with a rescue](recording-camera.md)
 
 ## The relay as a process
@@ -61,6 +62,7 @@ stood when it was written, so its figures, and the names of files and tests, may
 - [Measuring the picture: a loop of real units, tables of error, and rivals](footage.md)
 - [A simulator that is parallel, exact and close to the truth](simulator.md)
 - [The link shaper: a packet's fate is settled as it enters](link-shaper.md)
+- [Measuring for the eye, on links as people have them](second-measure.md)
 - [The load driver: parties keep the link's time, not the wall's](load-driver.md)
 - [Fitting 20,000 viewers and their relays on one machine](lean-driver.md)
 - [Many machines: what one machine had not shown](many-machines.md)

@@ -19,7 +19,8 @@ pub struct Args {
     seeds: u32,
     /// The first of them. From 4000000000 on, recordings lose one holder after another. From
     /// 5000000000 on, there are regions, tours, whole keyframes and very long outages. From
-    /// 6000000000 on, the cluster is full
+    /// 6000000000 on, the cluster is full. From 7000000000 on, links are rough and uplinks thin. From
+    /// 8000000000 on, links lose nothing and playout is short
     #[arg(long, value_name = "SEED", default_value_t = 0)]
     from: u64,
     /// Run this one seed, and print its scenario, its log and its report

@@ -20,7 +20,9 @@ pub fn run(Args { experiment }: Args) -> Outcome {
     let (strategy, structure) = (experiment.strategy(), experiment.structure());
     let options = sim::Options { strategy, structure, ..sim::Options::default() };
     let bar = progress_bar(&cast.scenario.name, cast.scenario.end().0 as u64);
-    let history = sim::run(&cast, &options, |now| bar.set_position(now.0 as u64));
+    let threads = sim::useful_threads(&cast).min(rayon::current_num_threads());
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build()?;
+    let history = pool.install(|| sim::run(&cast, &options, |now| bar.set_position(now.0 as u64)));
     bar.finish_and_clear();
     let remarks = format!("{}\nsimulated in {:.1?}", balance(&history.egress), started.elapsed());
     experiment.conclude("sim", &cast, history.run, &history.viewers, &remarks)

@@ -46,7 +46,7 @@ impl Dice {
         TimeDelta::secs(self.between(low_s, high_s))
     }
 
-    fn range(&mut self, low: f64, high: f64) -> Range {
+    pub fn range(&mut self, low: f64, high: f64) -> Range {
         let ends = [self.between(low, high), self.between(low, high)];
         Range { low: ends[0].min(ends[1]), high: ends[0].max(ends[1]) }
     }

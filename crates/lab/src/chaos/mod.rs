@@ -5,6 +5,7 @@
 mod crowds;
 mod draw;
 mod losses;
+mod networks;
 mod rarities;
 mod stalls;
 #[cfg(test)]
@@ -27,6 +28,10 @@ pub const FIRST_LOSS_SEED: u64 = 4_000_000_000;
 pub const FIRST_RARE_SEED: u64 = 5_000_000_000;
 /// In those from this one on, the cluster is full.
 pub const FIRST_CROWD_SEED: u64 = 6_000_000_000;
+/// Those from this one on have shared, policed, rerouted and radio links, and thin uplinks.
+pub const FIRST_ROUGH_SEED: u64 = 7_000_000_000;
+/// Those from this one on have links without loss, and either playout delay.
+pub const FIRST_LOSSLESS_SEED: u64 = 8_000_000_000;
 
 /// One seed's scenario, with all that befalls it.
 pub struct Trial {
@@ -41,7 +46,9 @@ impl Trial {
             ..FIRST_LOSS_SEED => draw::draw(seed),
             FIRST_LOSS_SEED..FIRST_RARE_SEED => losses::draw(seed),
             FIRST_RARE_SEED..FIRST_CROWD_SEED => rarities::draw(seed),
-            FIRST_CROWD_SEED.. => crowds::draw(seed),
+            FIRST_CROWD_SEED..FIRST_ROUGH_SEED => crowds::draw(seed),
+            FIRST_ROUGH_SEED..FIRST_LOSSLESS_SEED => networks::rough(seed),
+            FIRST_LOSSLESS_SEED.. => networks::lossless(seed),
         };
         Self { cast, options: Options { sabotage, ..options } }
     }
@@ -64,7 +71,8 @@ impl Trial {
     pub fn run(&self, folder: Option<&Path>) -> io::Result<Verdict> {
         let history = sim::run(&self.cast, &self.options, |_| {});
         let stalls = stalls::counts(&self.cast, &history);
-        let limit = (self.cast.scenario.seed >= FIRST_CROWD_SEED).then_some(crowds::LONGEST_PAUSE);
+        let is_crowd = (FIRST_CROWD_SEED..FIRST_ROUGH_SEED).contains(&self.cast.scenario.seed);
+        let limit = is_crowd.then_some(crowds::LONGEST_PAUSE);
         let pauses = limit.map(|limit| ("paused", stalls::pauses(&self.cast, &history, limit)));
         let report = crate::judge::judge(&self.cast, history.run, &history.viewers, folder)?;
         let counts = report.violations.counts().into_iter().chain(stalls).chain(pauses);

@@ -4,6 +4,7 @@ use panorelay_proto::quantity::{Time, TimeDelta};
 
 use crate::cast::{Cast, Party};
 use crate::history::{CameraLog, ViewerLog};
+use crate::scenario::Record;
 use crate::sim::History;
 
 /// Several times what joining or finding a new pair of holders should take.
@@ -47,7 +48,10 @@ fn is_unsaved(cast: &Cast, history: &History, log: &CameraLog) -> bool {
     };
     // The live tracks come first, and take over 1.55 times the top rate on each hop.
     let all_mbps: f64 = cast.scenario.calls.iter().map(|calls| calls.camera.top_mbps).sum();
-    let has_room = cast.uplink(log.call).rate.at(end).0.as_mbps() >= 2.0 * spec.camera.top_mbps
+    // A recording that may lower its level needs only room for the low one.
+    let needed = spec.camera.top_mbps * if spec.record == Record::Fit { 0.3 } else { 2.0 };
+    let uplink = cast.uplink(log.call).rate.steps([from, end]);
+    let has_room = uplink.iter().all(|&(_, rate)| rate.as_mbps() >= needed)
         && cluster.egress_mbps >= 8.0 * all_mbps;
     spec.record.is_on()
         && has_room

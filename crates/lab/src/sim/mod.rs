@@ -89,6 +89,14 @@ pub struct History {
     pub egress: Vec<Rate>,
 }
 
+/// The most threads that a run can keep busy. All meet every [`STEP`], and any more only spin.
+pub fn useful_threads(cast: &Cast) -> usize {
+    /// A step of so many viewers is worth a thread's waking. A camera costs about ten viewers.
+    const VIEWERS_PER_THREAD: usize = 100;
+    let viewers: usize = cast.calls.iter().map(|call| call.seats + 10).sum();
+    viewers.div_ceil(VIEWERS_PER_THREAD)
+}
+
 /// Runs a scenario, and tells `progress` how far it has come.
 pub fn run(cast: &Cast, options: &Options, mut progress: impl FnMut(Time) + Send) -> History {
     // From inside the pool, handing out work wakes nobody who has nothing to do.
