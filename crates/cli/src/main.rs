@@ -8,6 +8,7 @@ mod demo;
 mod experiment;
 mod failure;
 mod footage;
+mod ingest;
 mod logging;
 mod options;
 mod params;
@@ -46,6 +47,7 @@ enum Command {
     Demo(demo::Args),
     Up(up::Args),
     Relay(Box<relay::Args>),
+    Ingest(ingest::Args),
     Publish(publish::Args),
     Watch(watch::Args),
     Recording(recording::Args),
@@ -66,12 +68,14 @@ impl Command {
     fn run(self) -> Outcome {
         match &self {
             Self::Relay(args) => args.logs.start(),
+            Self::Ingest(args) => args.logs.start(),
             _ => logging::Args::from_environment().start(),
         }
         match self {
             Self::Demo(args) => demo::run(args),
             Self::Up(args) => up::run(args),
             Self::Relay(args) => relay::run(*args),
+            Self::Ingest(args) => ingest::run(args),
             Self::Publish(args) => publish::run(args),
             Self::Watch(args) => watch::run(args),
             Self::Recording(args) => recording::run(args),

@@ -35,13 +35,7 @@ pub struct Cluster {
 impl Cluster {
     /// Which relays to believe.
     pub fn trust(&self) -> anyhow::Result<Trust> {
-        let local = self.entries.iter().all(|entry| entry.ip().is_loopback());
-        if !local && self.pin.is_empty() && self.roots.server_name.is_none() {
-            return Err(bad_input("a relay beyond loopback needs --server-name or --pin"));
-        }
-        let trust = self.roots.trust()?;
-        trust.pin(self.pin.iter().copied());
-        Ok(trust)
+        self.roots.trust_for(&self.entries, &self.pin)
     }
 }
 
@@ -57,6 +51,17 @@ pub struct Roots {
 }
 
 impl Roots {
+    /// Which relays a client that dials `entries` believes.
+    pub fn trust_for(&self, entries: &[SocketAddr], pins: &[Fingerprint]) -> anyhow::Result<Trust> {
+        let local = entries.iter().all(|entry| entry.ip().is_loopback());
+        if !local && pins.is_empty() && self.server_name.is_none() {
+            return Err(bad_input("a relay beyond loopback needs --server-name or --pin"));
+        }
+        let trust = self.trust()?;
+        trust.pin(pins.iter().copied());
+        Ok(trust)
+    }
+
     /// Which relays to believe, before any are pinned.
     pub fn trust(&self) -> anyhow::Result<Trust> {
         let Some(name) = &self.server_name else { return Ok(Trust::loopback()) };

@@ -23,6 +23,9 @@ const POLICIES: &[Policy] = &[
 
     // Recording.
 
+    // Ingest.
+    panorelay_ingest::params::POLICY,
+
     // Encoding.
 ];
 

@@ -2,8 +2,9 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
+use panorelay_ingest::StreamKey;
 use panorelay_node::keys::{EVERY_CALL, Keys};
 use panorelay_proto::access::Right;
 use panorelay_proto::call::CallName;
@@ -22,7 +23,7 @@ pub struct Args {
     call: String,
     /// One or more, with commas: publish, watch, read (recordings), monitor (status and metrics,
     /// for '*'), administer (read, monitor, and delete recordings)
-    #[arg(long, required = true, value_delimiter = ',', value_parser = right)]
+    #[arg(long, required_unless_present = "stream_key", value_delimiter = ',', value_parser = right)]
     right: Vec<Right>,
     /// For how long it admits its bearer, as in 90s, 2h or 30days. Who is in by then may stay
     #[arg(long, value_name = "TIME", default_value = "1h")]
@@ -31,6 +32,12 @@ pub struct Args {
     /// Make it for one viewer alone, who then cannot take more room than a few viewers do
     #[arg(long, value_name = "NAME")]
     viewer: Option<String>,
+    /// Print a short stream key instead, for a camera to show to `ingest`. It lasts to a midnight
+    #[arg(long, conflicts_with_all = ["right", "viewer"])]
+    stream_key: bool,
+    /// Have the stream key's call recorded
+    #[arg(long, requires = "stream_key")]
+    record: bool,
 }
 
 fn right(word: &str) -> Result<Right, &'static str> {
@@ -40,6 +47,12 @@ fn right(word: &str) -> Result<Right, &'static str> {
 
 pub fn run(args: Args) -> Outcome {
     let keys = Keys::load(&args.keys).map_err(bad_input)?;
+    if args.stream_key {
+        let expiry = SystemTime::UNIX_EPOCH.elapsed()?.saturating_add(args.valid);
+        let key = StreamKey::new(args.call.parse().map_err(bad_input)?, args.record, expiry);
+        println!("{}", key.sign(&keys));
+        return Ok(ExitCode::SUCCESS);
+    }
     let call = (args.call != EVERY_CALL).then(|| args.call.parse::<CallName>());
     let call = call.transpose().map_err(bad_input)?;
     println!("{}", keys.issue_to(args.viewer, call.as_ref(), &args.right, args.valid));

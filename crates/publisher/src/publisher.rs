@@ -72,12 +72,18 @@ impl Publisher {
         studio: &mut Studio,
         keyframe_every: Option<Frame>,
     ) -> anyhow::Result<()> {
+        let mut last_notice = None;
         while self.wait_until(clock::now())? {
             studio.postpone_resizing(self.is_catching_up());
             match studio.step(keyframe_every)? {
                 Step::Frame(units) => self.push(units)?,
                 Step::Take(take) => self.begin(take)?,
-                Step::Notice(notice) => self.config.notice(notice),
+                Step::Notice(notice) => {
+                    // A stall is reported at every step for as long as it lasts.
+                    if last_notice.replace(notice) != Some(notice) {
+                        self.config.notice(notice);
+                    }
+                }
                 Step::End => {
                     self.config.notice("The input has ended");
                     break;

@@ -20,6 +20,7 @@ use panorelay_recorder::Redundancy;
 use panorelay_relay::admission::Floor;
 use panorelay_relay::feed::Strategy;
 
+pub use self::secrets::READ_EVERY as READ_SECRETS_EVERY;
 use crate::failure::{Outcome, bad_input};
 use crate::signals::{ASK_EVERY, Stop};
 use crate::{logging, options};

@@ -14,7 +14,7 @@ use crate::failure::bad_input;
 use crate::options::Roots;
 
 /// Reading needs no signal, so it also works where files are swapped under a container.
-const READ_EVERY: Duration = Duration::from_secs(1);
+pub const READ_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Access")]

@@ -19,8 +19,6 @@ use crate::tls::Identity;
 
 /// How long a client may take over its first byte, its handshake, or a request's headers.
 const PATIENCE: Duration = Duration::from_secs(5);
-/// How long such a connection may last at all, so that one that never reads is let go.
-const MAX_STAY: Duration = Duration::from_secs(60);
 /// Bounds a request's headers.
 const BUFFER_BYTES: usize = 32 << 10;
 /// What the kernel may hold unsent. Any more waits in the tunnel, which drops what is late.
@@ -33,14 +31,22 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 /// What is served to whom.
 #[derive(Clone)]
-pub(super) struct Routers {
+pub struct Routers {
     /// Over TLS, and on loopback.
     pub private: Router,
     /// Where anyone on the way could read tokens and pictures.
     pub exposed: Router,
 }
 
-pub(super) async fn serve(listener: TcpListener, identity: Identity, routers: Routers, room: Room) {
+/// Serves for ever. No connection but a WebSocket lasts beyond `max_stay`, so that one that never
+/// reads is let go.
+pub async fn serve(
+    listener: TcpListener,
+    identity: Identity,
+    routers: Routers,
+    room: Room,
+    max_stay: Duration,
+) {
     let tls = TlsAcceptor::from(Arc::new(identity.server_config()));
     loop {
         let Ok((stream, peer)) = listener.accept().await else {
@@ -48,7 +54,7 @@ pub(super) async fn serve(listener: TcpListener, identity: Identity, routers: Ro
             continue;
         };
         let Some(permit) = room.enter(peer.ip()) else { continue };
-        let visit = timeout(MAX_STAY, greet(stream, tls.clone(), routers.clone()));
+        let visit = timeout(max_stay, greet(stream, tls.clone(), routers.clone()));
         tokio::spawn(async move {
             if let Ok(Err(error)) = visit.await {
                 tracing::debug!(%peer, %error, "HTTP connection failed");
@@ -104,7 +110,13 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         let routers = Routers { private: Router::new(), exposed: Router::new() };
-        tokio::spawn(serve(listener, Identity::self_signed(), routers, Room::new(ROOM)));
+        tokio::spawn(serve(
+            listener,
+            Identity::self_signed(),
+            routers,
+            Room::new(ROOM),
+            PATIENCE * 10,
+        ));
         let mut dawdlers = Vec::new();
         for _ in 0..2 * ROOM {
             dawdlers.push(TcpStream::connect(address).await.unwrap());

@@ -11,6 +11,7 @@ use std::io;
 use std::net::TcpListener;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::header::{ACCESS_CONTROL_ALLOW_ORIGIN, CACHE_CONTROL, HOST};
@@ -24,8 +25,9 @@ use panorelay_proto::member::Endpoint;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 
-use self::listener::Routers;
-use self::room::Room;
+pub use self::listener::{Routers, serve};
+pub use self::operator::{OPEN_METRICS, bearer};
+pub use self::room::{Permit, Room};
 use crate::origin::require_local;
 use crate::relay::Control;
 
@@ -33,6 +35,8 @@ use crate::relay::Control;
 const MAX_ENTRIES: usize = 4;
 /// Connections that have not become WebSockets.
 const MAX_CLIENTS: usize = 1024;
+/// How long each of those may last.
+const MAX_STAY: Duration = Duration::from_secs(60);
 /// Each has a queue of under 1 MiB.
 const MAX_WEBSOCKETS: usize = 4096;
 
@@ -68,12 +72,12 @@ pub(crate) fn spawn(
     let _entered = runtime.enter();
     listener.set_nonblocking(true)?;
     let routers = Routers { private, exposed };
-    runtime.spawn(listener::serve(listener.try_into()?, identity, routers, Room::new(MAX_CLIENTS)));
+    runtime.spawn(serve(listener.try_into()?, identity, routers, Room::new(MAX_CLIENTS), MAX_STAY));
     Ok(())
 }
 
 /// Under the usual limit of 1,024, strangers' sockets could leave the recorder no file to open.
-fn allow_all_files() {
+pub fn allow_all_files() {
     let limit = getrlimit(Resource::Nofile);
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
         tracing::warn!(%error, "cannot raise the limit on open files");

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use axum::extract::{Request, State};
-use axum::http::StatusCode;
 use axum::http::header::{AUTHORIZATION, CONTENT_TYPE, WWW_AUTHENTICATE};
+use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
@@ -17,7 +17,8 @@ use crate::recording::{Testimony, read_sync_log};
 use crate::relay::Control;
 use crate::runner::Stopped;
 
-const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+/// The content type of metrics.
+pub const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 type Asked = State<Arc<Control>>;
 
@@ -41,9 +42,14 @@ async fn testify(relay: Asked, path: Option<PathBuf>) -> Result<Json<Testimony>,
     Ok(Json(Testimony { relay: relay.member().id, asked, log }))
 }
 
+/// The token that a request bears, or an empty one.
+pub fn bearer(headers: &HeaderMap) -> &str {
+    let header = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+    header.and_then(|value| value.strip_prefix("Bearer ")).unwrap_or_default()
+}
+
 async fn guard(relay: Asked, request: Request, next: Next) -> Response {
-    let header = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
-    let token = header.and_then(|value| value.strip_prefix("Bearer ")).unwrap_or_default();
+    let token = bearer(request.headers());
     if let Some(keys) = relay.keys()
         && keys.verify(token, None, Right::Peer).is_err()
         && let Err(why) = keys.verify(token, None, Right::Monitor)

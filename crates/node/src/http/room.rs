@@ -10,9 +10,9 @@ use crate::transport::network;
 /// can have as many as it likes. A browser opens six connections at most.
 const CROWDED_SHARE: usize = 8;
 
-/// Clones are the same room.
+/// A limit on connections. Clones are the same room.
 #[derive(Clone)]
-pub(super) struct Room(Arc<Mutex<Count>>);
+pub struct Room(Arc<Mutex<Count>>);
 
 struct Count {
     size: usize,
@@ -21,16 +21,18 @@ struct Count {
 }
 
 /// One connection's part of a room, until it is dropped.
-pub(super) struct Permit {
+pub struct Permit {
     room: Room,
     source: u64,
 }
 
 impl Room {
+    /// A room for so many connections.
     pub fn new(size: usize) -> Self {
         Self(Arc::new(Mutex::new(Count { size, taken: 0, by_source: HashMap::new() })))
     }
 
+    /// Counts a connection, if there is room for one from that address.
     pub fn enter(&self, from: IpAddr) -> Option<Permit> {
         let (source, mut count) = (network(from), self.count());
         let is_modest = count.by_source.get(&source).is_none_or(|&held| held < CROWDED_SHARE);

@@ -1,0 +1,150 @@
+//! `panorelay ingest`: takes cameras' RTMP and SRT, and publishes each stream as a call.
+
+use std::net::{IpAddr, SocketAddr};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::thread;
+use std::time::Instant;
+
+use panorelay_ingest::{Config, Ingest, Ports, Tiling};
+use panorelay_node::clock;
+use panorelay_node::keys::Keys;
+use panorelay_node::tls::{Fingerprint, Identity};
+use panorelay_proto::quantity::TimeDelta;
+
+use crate::failure::{Outcome, bad_input};
+use crate::options::{self, Roots};
+use crate::signals::{ASK_EVERY, Stop};
+use crate::{logging, relay};
+
+/// Take RTMP, RTMPS and SRT from cameras, and publish each stream as a call. SIGTERM drains it
+#[derive(clap::Args)]
+pub struct Args {
+    /// The address to listen on
+    #[arg(long, value_name = "IP", default_value = "127.0.0.1")]
+    listen: IpAddr,
+    /// The TCP port for health, status and metrics. 0: any
+    #[arg(long, value_name = "PORT", default_value_t = 8081)]
+    http_port: u16,
+    /// The cluster's keys, which check stream keys. Edits take effect at once
+    #[arg(long, value_name = "FILE", env = "PANORELAY_KEYS")]
+    keys: PathBuf,
+    /// The certificate chain for RTMPS, as PEM. A renewal takes effect at once [default: a
+    /// self-signed one]
+    #[arg(long, value_name = "FILE")]
+    certificate: Option<PathBuf>,
+    /// The certificate's private key, as PEM [default: in the certificate's file]
+    #[arg(long, value_name = "FILE", requires = "certificate")]
+    certificate_key: Option<PathBuf>,
+    /// How long calls may go on after SIGTERM, before their cameras are cut off to reconnect elsewhere
+    #[arg(long, value_name = "SECONDS", default_value = "20", value_parser = options::seconds)]
+    drain_s: TimeDelta,
+    /// The UDP address of any relay. Give several, with commas, in case one is down
+    #[arg(long, value_name = "HOST:PORT", env = "PANORELAY_RELAY", value_delimiter = ',')]
+    #[arg(required = true, value_parser = options::address)]
+    relay: Vec<SocketAddr>,
+    /// Believe the relays' self-signed certificates with these SHA-256 hashes
+    #[arg(long, value_name = "HASH", env = "PANORELAY_PIN", value_delimiter = ',')]
+    pin: Vec<Fingerprint>,
+    #[command(flatten)]
+    roots: Roots,
+    #[command(flatten)]
+    cameras: Cameras,
+    #[command(flatten)]
+    pub logs: logging::Args,
+}
+
+/// The flags that `serve` has too.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Cameras")]
+pub struct Cameras {
+    /// The TCP port for RTMP. 0: any
+    #[arg(long, value_name = "PORT", default_value_t = 1935)]
+    rtmp_port: u16,
+    /// The TCP port for RTMPS. 0: any
+    #[arg(long, value_name = "PORT", default_value_t = 1936)]
+    rtmps_port: u16,
+    /// The UDP port for SRT. 0: any
+    #[arg(long, value_name = "PORT", default_value_t = 9000)]
+    srt_port: u16,
+    /// How many cores all calls together may keep busy [default: all]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    cores: Option<u16>,
+    /// The most pixels around the horizon [default: the camera's, if the cores allow]
+    #[arg(long, value_name = "PIXELS", value_parser = clap::value_parser!(u16).range(768..))]
+    width: Option<u16>,
+    /// Never lower a running call's size, even if the machine cannot keep up
+    #[arg(long)]
+    keep_size: bool,
+    /// Stitch streams that are dual fisheye: each lens sees this much [default: refuse them]
+    #[arg(long, value_name = "DEGREES", value_parser = options::lens_fov)]
+    fisheye_fov: Option<f32>,
+}
+
+impl Cameras {
+    pub fn ports(&self, http: Option<u16>) -> Ports {
+        Ports { rtmp: self.rtmp_port, rtmps: self.rtmps_port, srt: self.srt_port, http }
+    }
+
+    pub fn tiling(&self) -> Tiling {
+        let all = thread::available_parallelism().map_or(1, |cores| cores.get());
+        Tiling {
+            cores: self.cores.map_or(all as f64, f64::from),
+            max_width: self.width.map_or(usize::MAX, usize::from),
+            keep_size: self.keep_size,
+            fisheye_fov_deg: self.fisheye_fov,
+        }
+    }
+}
+
+impl Args {
+    fn identity(&self) -> anyhow::Result<Option<Identity>> {
+        let load = |chain| Identity::load(chain, self.certificate_key.as_deref().unwrap_or(chain));
+        self.certificate.as_deref().map(load).transpose().map_err(bad_input)
+    }
+}
+
+pub fn run(args: Args) -> Outcome {
+    let stop = Stop::listen()?;
+    panorelay_media::Export::check().map_err(bad_input)?;
+    let keys = Arc::new(Keys::load(&args.keys).map_err(bad_input)?);
+    let identity = args.identity()?.unwrap_or_else(Identity::self_signed);
+    let ingest = Ingest::start(Config {
+        listen: args.listen,
+        ports: args.cameras.ports(Some(args.http_port)),
+        identity: identity.clone(),
+        keys: keys.clone(),
+        is_revoked: Box::new(|_| false),
+        entries: args.relay.clone(),
+        trust: args.roots.trust_for(&args.relay, &args.pin)?,
+        tiling: args.cameras.tiling(),
+    })?;
+    println!("{}", serde_json::to_string(&ingest.ports())?);
+
+    let mut read = Instant::now();
+    while !stop.is_asked() {
+        thread::sleep(ASK_EVERY);
+        if read.elapsed() > relay::READ_SECRETS_EVERY {
+            read = Instant::now();
+            // While a file is broken, what it last held stands.
+            if Keys::load(&args.keys).is_ok_and(|latest| keys.replace(latest)) {
+                tracing::info!("keys reloaded");
+            }
+            if let Ok(Some(latest)) = args.identity() {
+                identity.replace(&latest);
+            }
+        }
+    }
+    tracing::info!("draining; a second signal ends the ingest at once");
+    ingest.drain();
+    let deadline = clock::now() + args.drain_s;
+    while !ingest.is_idle() && clock::now() < deadline {
+        thread::sleep(ASK_EVERY);
+    }
+    ingest.hand_over();
+    while !ingest.is_idle() {
+        thread::sleep(ASK_EVERY);
+    }
+    Ok(ExitCode::SUCCESS)
+}

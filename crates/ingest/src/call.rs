@@ -1,0 +1,114 @@
+//! One call's thread, which tiles its camera's pictures on threads of its own and publishes them.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+use std::{io, thread};
+
+use panorelay_media::{Format, Studio};
+use panorelay_node::clock;
+use panorelay_proto::access::Right;
+use panorelay_proto::call::CallName;
+use panorelay_proto::sphere::Layout;
+use panorelay_publisher::{Config, Publisher, Report, new_take_id};
+
+use crate::feed::{Feed, Stream};
+use crate::registry::{Registry, Stop};
+
+/// Longer than any call. The token never leaves the ingest, except to relays.
+const TOKEN_LIFE: Duration = Duration::from_secs(365 * 86_400);
+
+/// Starts the thread. It ends with the call, and a panic ends only this call.
+pub fn spawn(registry: Arc<Registry>, call: CallName) -> io::Result<()> {
+    let run = move || {
+        loop {
+            let outcome = catch_unwind(AssertUnwindSafe(|| publish(&registry, &call)));
+            if let Err(error) = outcome.unwrap_or_else(|_| Err(anyhow::anyhow!("internal error"))) {
+                tracing::warn!(%call, why = %error, "call failed");
+                registry.update(&call, |status| status.problem = Some(error.to_string()));
+            }
+            if registry.retire(&call) {
+                return;
+            }
+        }
+    };
+    thread::Builder::new().name("call".into()).spawn(run).map(drop)
+}
+
+fn publish(registry: &Arc<Registry>, call: &CallName) -> anyhow::Result<()> {
+    let connection = registry.next_connection(call, Duration::ZERO);
+    let Some(stream) = connection.and_then(|it| Stream::open(registry, call, it, None)) else {
+        return Ok(());
+    };
+    let mut publisher = None;
+    let outcome = publish_streams(registry, call, stream, &mut publisher);
+    // Whatever happened, what was sent must still be saved.
+    let ending = match publisher {
+        Some(publisher) if registry.stop_of(call) == Some(Stop::HandOver) => publisher.hand_over(),
+        Some(publisher) => publisher.finish(),
+        None => Ok(()),
+    };
+    outcome.and(ending)
+}
+
+/// Publishes a take for each kind of stream that the camera sends.
+fn publish_streams(
+    registry: &Arc<Registry>,
+    call: &CallName,
+    first: Stream,
+    publisher: &mut Option<Publisher>,
+) -> anyhow::Result<()> {
+    let (successor, streams) = mpsc::channel();
+    for stream in [first].into_iter().chain(streams.try_iter()) {
+        let grant = stream.grant;
+        let format =
+            Format { layout: Layout::DEFAULT, width: grant.width, fps: grant.fps, top_rate: None };
+        let feed = Feed::new(registry.clone(), call.clone(), stream, successor.clone());
+        // However hard its pictures are to encode, a call cannot take the cores of the others.
+        let pool =
+            rayon::ThreadPoolBuilder::new().num_threads(grant.cores.ceil() as usize).build()?;
+        pool.install(|| {
+            let mut studio = Studio::new(Box::new(feed), format, new_take_id(), clock::now);
+            if registry.config.tiling.keep_size {
+                studio.keep_size();
+            }
+            let take = studio.begin_take()?;
+            let publisher = match publisher {
+                Some(publisher) => publisher.begin(take).map(|()| publisher)?,
+                None => publisher.insert(Publisher::start(config(registry, call), take)?),
+            };
+            publisher.run(&mut studio, None)
+        })?;
+    }
+    Ok(())
+}
+
+fn config(registry: &Arc<Registry>, call: &CallName) -> Config {
+    let (stopping, reporting) =
+        ((registry.clone(), call.clone()), (registry.clone(), call.clone()));
+    Config {
+        entries: registry.config.entries.clone(),
+        trust: registry.config.trust.clone(),
+        call: call.clone(),
+        token: registry.config.keys.issue(Some(call), &[Right::Publish], TOKEN_LIFE),
+        record: registry.is_recorded(call),
+        should_stop: Box::new(move || stopping.0.stop_of(&stopping.1).is_some()),
+        report: Box::new(move |news| report(&reporting.0, &reporting.1, news)),
+    }
+}
+
+fn report(registry: &Registry, call: &CallName, report: Report) {
+    match report {
+        Report::Notice(text) => tracing::info!(%call, "{text}"),
+        Report::Warning(text) => {
+            tracing::warn!(%call, "{text}");
+            registry.update(call, |status| status.problem = Some(text));
+        }
+        Report::Progress(progress) => registry.update(call, |status| {
+            if progress.saved > status.saved && progress.frames > status.frames {
+                status.problem = None;
+            }
+            (status.frames, status.saved) = (progress.frames, progress.saved);
+        }),
+    }
+}

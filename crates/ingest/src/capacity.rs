@@ -1,0 +1,59 @@
+//! How large a stream can be tiled on the cores that are free.
+
+use panorelay_media::Size;
+
+use crate::params::params;
+
+/// Narrowed widths are multiples of this, which the usual layouts divide evenly.
+const WIDTH_STEP: usize = 96;
+
+/// What a stream is given.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Grant {
+    /// Pixels around the horizon.
+    pub width: usize,
+    /// Frames a second.
+    pub fps: f64,
+    /// The cores that decoding and tiling it take.
+    pub cores: f64,
+}
+
+/// The largest grant, up to `max_width`, that fits `free_cores`. The error is for people.
+pub fn grant(
+    input: Size,
+    input_fps: f64,
+    max_width: usize,
+    free_cores: f64,
+) -> Result<Grant, String> {
+    let fps = input_fps / (input_fps / params().max_fps).ceil();
+    let decoding = input.area() as f64 * input_fps / params().decoded_pixel_rate;
+    let cost =
+        |width: usize| decoding + (width * width / 2) as f64 * fps / params().tiled_pixel_rate;
+    let widest = input.width.min(max_width);
+    let narrowest = widest.min(params().min_width as usize);
+    let between = (narrowest..widest).rev().filter(|width| width.is_multiple_of(WIDTH_STEP));
+    let mut widths = [widest].into_iter().chain(between).chain([narrowest]);
+    match widths.find(|&width| cost(width) <= free_cores) {
+        Some(width) => Ok(Grant { width, fps, cores: cost(width) }),
+        None => Err(format!(
+            "the server is too busy: {input} at {input_fps:.0} frames/s needs at least {:.1} cores, \
+             and {:.1} are free",
+            cost(narrowest),
+            free_cores.max(0.0)
+        )),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stream_is_narrowed_to_the_free_cores_and_then_refused() {
+        let given = |fps, free| grant(Size { width: 3840, height: 1920 }, fps, usize::MAX, free);
+        assert!(matches!(given(30.0, 32.0), Ok(Grant { width: 3840, fps: 30.0, .. })));
+        assert!(matches!(given(60.0, 32.0), Ok(Grant { width: 3840, fps: 30.0, .. })));
+        assert!(matches!(given(30.0, 6.0), Ok(Grant { width: 1281..3840, cores: 5.0..=6.0, .. })));
+        assert!(given(30.0, 1.0).unwrap_err().contains("and 1.0 are free"));
+    }
+}

@@ -1,0 +1,98 @@
+//! An admitted camera's bytes, on their way from its network task to its call's thread.
+
+use std::io::{self, Read};
+use std::sync::Arc;
+
+use bytes::{Buf, Bytes};
+use panorelay_media::Container;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
+
+/// What may wait for the decoder: seconds of the fastest camera. Beyond it the camera is held up.
+const MAX_QUEUED_BYTES: usize = 64 << 20;
+/// What each piece counts for at least, so that tiny pieces cannot use up memory either.
+const MIN_PIECE_BYTES: usize = 256;
+
+/// The network task's end. Dropping it ends the stream.
+pub struct Writer {
+    pieces: mpsc::UnboundedSender<(Bytes, OwnedSemaphorePermit)>,
+    room: Arc<Semaphore>,
+    closer: Closer,
+}
+
+/// The call's end.
+pub struct Connection {
+    /// What the bytes are wrapped in.
+    pub container: Container,
+    /// The bytes.
+    pub reader: Reader,
+    /// Cuts the camera off.
+    pub closer: Closer,
+}
+
+/// Blocks its thread until the camera sends more.
+pub struct Reader {
+    pieces: mpsc::UnboundedReceiver<(Bytes, OwnedSemaphorePermit)>,
+    piece: Bytes,
+}
+
+/// Cuts one connection off. Clones cut the same one.
+#[derive(Clone)]
+pub struct Closer(watch::Sender<Option<String>>);
+
+/// The two ends of a new connection.
+pub fn pair(container: Container) -> (Writer, Connection) {
+    let ((sender, pieces), closer) = (mpsc::unbounded_channel(), Closer(watch::Sender::new(None)));
+    let room = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
+    let reader = Reader { pieces, piece: Bytes::new() };
+    (
+        Writer { pieces: sender, room, closer: closer.clone() },
+        Connection { container, reader, closer },
+    )
+}
+
+impl Writer {
+    /// Queues bytes, waiting for room, unless the connection is closed first.
+    pub async fn write(&self, bytes: Bytes) {
+        let size = bytes.len().clamp(MIN_PIECE_BYTES, MAX_QUEUED_BYTES) as u32;
+        tokio::select! {
+            Ok(permit) = self.room.clone().acquire_many_owned(size) => {
+                // If the decoder has gone, the call is about to close the connection.
+                let _ = self.pieces.send((bytes, permit));
+            }
+            _ = self.closed() => {}
+        }
+    }
+
+    /// Waits until the call closes the connection, and returns why.
+    pub async fn closed(&self) -> String {
+        let mut reasons = self.closer.0.subscribe();
+        let reason = reasons.wait_for(Option::is_some).await.expect("this end has a sender");
+        reason.clone().unwrap_or_default()
+    }
+}
+
+impl Closer {
+    /// Closes the connection. The first reason given is the one that the camera is told.
+    pub fn close(&self, reason: &str) {
+        self.0.send_modify(|first| *first = first.take().or_else(|| Some(reason.into())));
+    }
+
+    /// Whether `close` has been called.
+    pub fn is_closed(&self) -> bool {
+        self.0.borrow().is_some()
+    }
+}
+
+impl Read for Reader {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        while self.piece.is_empty() {
+            match self.pieces.blocking_recv() {
+                Some((piece, _permit)) => self.piece = piece,
+                None => return Ok(0),
+            }
+        }
+        let len = buffer.len().min(self.piece.len());
+        self.piece.copy_to_slice(&mut buffer[..len]);
+        Ok(len)
+    }
+}

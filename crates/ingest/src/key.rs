@@ -1,0 +1,135 @@
+//! Stream keys: the right to publish one call, short enough to type.
+//!
+//! A key is the call's name and 80 bits in Crockford's base 32, as in `site-7k3m-9xq2-4hd8-tw5c`:
+//! the day of expiry (15 bits), whether to record (1), and a MAC of all that under the cluster's key
+//! (64). So any ingest can check one without a database, and a guess costs a connection.
+
+use std::time::Duration;
+
+use panorelay_proto::access::{Authority, Secret};
+use panorelay_proto::call::CallName;
+
+const ALPHABET: &[u8; 32] = b"0123456789abcdefghjkmnpqrstvwxyz";
+/// Four groups of four symbols, each after a hyphen.
+const CODE_LEN: usize = 20;
+const DAY_S: u64 = 86_400;
+/// Days count from 1970, and 15 bits of them reach 2059.
+const LAST_DAY: u64 = (1 << 15) - 1;
+
+/// What a stream key says.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StreamKey {
+    /// The one call that its bearer may publish.
+    pub call: CallName,
+    /// Whether that call is recorded.
+    pub record: bool,
+    /// The day, counted from 1970, at whose start it stops admitting cameras.
+    expiry_day: u16,
+}
+
+impl StreamKey {
+    /// A key that is good until `expiry`, a time since 1970, rounded up to a midnight of UTC.
+    pub fn new(call: CallName, record: bool, expiry: Duration) -> Self {
+        Self { call, record, expiry_day: expiry.as_secs().div_ceil(DAY_S).min(LAST_DAY) as u16 }
+    }
+
+    /// The text to give to a camera.
+    pub fn sign(&self, keys: &dyn Authority) -> String {
+        let mac = self.mac(&keys.secrets()[0]);
+        let bits = u128::from(self.claims()) << 64 | u128::from(mac);
+        let mut text = self.call.to_string();
+        for symbol in (0..16).rev() {
+            if symbol % 4 == 3 {
+                text.push('-');
+            }
+            text.push(ALPHABET[(bits >> (5 * symbol)) as usize % 32].into());
+        }
+        text
+    }
+
+    /// Checks what a camera sent. The key may stand among other words, as in `live/KEY?a=b` or in
+    /// SRT's access control syntax, `#!::r=KEY,m=publish`. The error is for its bearer to read.
+    pub fn verify(text: &str, keys: &dyn Authority) -> Result<Self, &'static str> {
+        let is_separator = |c: char| !c.is_ascii_alphanumeric() && c != '-' && c != '_';
+        let word = text.split(is_separator).find(|word| Self::parse(word).is_some());
+        let word =
+            word.ok_or("that is not a stream key: one looks like site-7k3m-9xq2-4hd8-tw5c")?;
+        // A phone's keyboard capitalises the first letter.
+        let readings = [word, &word.to_ascii_lowercase()].map(Self::parse);
+        let is_genuine =
+            |(key, mac): &(Self, u64)| keys.secrets().iter().any(|it| key.mac(it) == *mac);
+        match readings.into_iter().flatten().find(is_genuine) {
+            None => Err("the stream key is wrong"),
+            Some((key, _)) if keys.calendar_s() >= u64::from(key.expiry_day) * DAY_S => {
+                Err("the stream key has expired")
+            }
+            Some((key, _)) => Ok(key),
+        }
+    }
+
+    /// What a word of ASCII claims, and its MAC.
+    fn parse(word: &str) -> Option<(Self, u64)> {
+        let (call, code) = word.split_at(word.len().checked_sub(CODE_LEN)?);
+        let mut bits = 0u128;
+        for group in code.as_bytes().chunks(5) {
+            for symbol in group.strip_prefix(b"-")? {
+                let symbol = match symbol.to_ascii_lowercase() {
+                    b'o' => b'0',
+                    b'i' | b'l' => b'1',
+                    other => other,
+                };
+                bits = bits << 5 | ALPHABET.iter().position(|&it| it == symbol)? as u128;
+            }
+        }
+        let (record, expiry_day) = (bits >> 64 & 1 == 1, (bits >> 65) as u16);
+        Some((Self { call: call.parse().ok()?, record, expiry_day }, bits as u64))
+    }
+
+    fn claims(&self) -> u16 {
+        self.expiry_day << 1 | u16::from(self.record)
+    }
+
+    fn mac(&self, secret: &Secret) -> u64 {
+        let key = blake3::derive_key("panorelay 1 stream keys", secret);
+        let hash = blake3::keyed_hash(&key, format!("{} {}", self.call, self.claims()).as_bytes());
+        u64::from_be_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use panorelay_node::keys::Keys;
+
+    use super::*;
+
+    fn key(keys: &Keys, valid_s: i64) -> StreamKey {
+        let expiry = Duration::from_secs(keys.calendar_s().saturating_add_signed(valid_s));
+        StreamKey::new("site-2".parse().unwrap(), true, expiry)
+    }
+
+    #[test]
+    fn a_key_is_read_however_a_camera_wraps_it_or_a_person_types_it() {
+        let keys = Keys::parse(&Keys::generate()).unwrap();
+        let (key, text) = (key(&keys, 60), key(&keys, 60).sign(&keys));
+        let misread = text.to_uppercase().replace('0', "O").replace('1', "l");
+        for sent in
+            [&text, &misread, &format!("live/{text}?a=b"), &format!("#!::m=publish,r={text}")]
+        {
+            assert_eq!(StreamKey::verify(sent, &keys), Ok(key.clone()), "{sent}");
+        }
+    }
+
+    #[test]
+    fn an_altered_foreign_or_expired_key_is_refused() {
+        let [keys, others] = [(); 2].map(|()| Keys::parse(&Keys::generate()).unwrap());
+        let text = key(&keys, 60).sign(&keys);
+        for at in 0..text.len() {
+            let mut altered = text.clone();
+            altered.replace_range(at..=at, if &text[at..=at] == "7" { "8" } else { "7" });
+            assert!(StreamKey::verify(&altered, &keys).is_err(), "{altered}");
+        }
+        assert_eq!(StreamKey::verify(&text, &others), Err("the stream key is wrong"));
+        let expired = key(&keys, -86_400).sign(&keys);
+        assert_eq!(StreamKey::verify(&expired, &keys), Err("the stream key has expired"));
+    }
+}

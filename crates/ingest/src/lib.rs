@@ -1,0 +1,168 @@
+//! Takes one ordinary stream from each camera, and publishes it as a call of tiles.
+//!
+//! A stream passes through, in order:
+//!
+//! - [`rtmp`] or `srt`, on a task for each connection, which learns the [`StreamKey`];
+//! - `registry`, which admits it and shares out the cores (`capacity`);
+//! - `connection`, a bounded queue of its bytes;
+//! - `feed`, which has ffmpeg decode it, and goes on with the next connection when it drops;
+//! - `call`, a thread that tiles and publishes as `panorelay publish` does.
+
+mod call;
+mod capacity;
+mod connection;
+mod feed;
+mod http;
+mod key;
+pub mod params;
+mod registry;
+pub mod rtmp;
+mod srt;
+mod status;
+
+use std::io;
+use std::net::{IpAddr, SocketAddr, TcpListener, UdpSocket};
+use std::sync::Arc;
+
+use panorelay_node::http::Room;
+use panorelay_node::keys::Keys;
+use panorelay_node::tls::{Identity, Trust};
+use panorelay_proto::call::CallName;
+use serde::Serialize;
+use tokio::runtime::Runtime;
+
+pub use self::key::StreamKey;
+use self::registry::Registry;
+pub use self::status::{CallState, CallStatus, Status};
+
+/// Connections of each protocol that have not yet shown a stream key.
+const MAX_UNAUTHENTICATED: usize = 256;
+
+/// Says whether a call's stream keys have been withdrawn.
+pub type IsRevoked = Box<dyn Fn(&CallName) -> bool + Send + Sync>;
+
+/// What an ingest is started with.
+pub struct Config {
+    /// The address that its ports are bound to.
+    pub listen: IpAddr,
+    /// Its ports. 0 stands for any that is free.
+    pub ports: Ports,
+    /// Its certificate, for RTMPS and HTTPS.
+    pub identity: Identity,
+    /// The cluster's keys, which check stream keys and sign the cameras' tokens.
+    pub keys: Arc<Keys>,
+    /// Asked of every valid stream key.
+    pub is_revoked: IsRevoked,
+    /// Addresses of any relays of the cluster. There must be one.
+    pub entries: Vec<SocketAddr>,
+    /// Which relays to believe.
+    pub trust: Trust,
+    /// How streams are tiled.
+    pub tiling: Tiling,
+}
+
+/// Where an ingest listens.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Ports {
+    /// RTMP, on TCP.
+    pub rtmp: u16,
+    /// RTMP inside TLS, on TCP.
+    pub rtmps: u16,
+    /// SRT, on UDP.
+    pub srt: u16,
+    /// Status and metrics, on TCP.
+    pub http: Option<u16>,
+}
+
+/// How streams are tiled.
+#[derive(Clone, Copy, Debug)]
+pub struct Tiling {
+    /// The cores that all calls together may keep busy.
+    pub cores: f64,
+    /// The most pixels around the horizon.
+    pub max_width: usize,
+    /// Whether a call keeps its size even if frames are then late.
+    pub keep_size: bool,
+    /// With the field of view of each lens, dual fisheye is stitched. Without, it is refused.
+    pub fisheye_fov_deg: Option<f32>,
+}
+
+/// A running ingest. Dropping it cuts every camera off.
+pub struct Ingest {
+    registry: Arc<Registry>,
+    ports: Ports,
+    _runtime: Runtime,
+}
+
+impl Ingest {
+    /// Binds the ports and starts serving.
+    pub fn start(config: Config) -> io::Result<Self> {
+        panorelay_node::http::allow_all_files();
+        let at = |port| SocketAddr::new(config.listen, port);
+        let (rtmp, rtmps) = (bind_tcp(at(config.ports.rtmp))?, bind_tcp(at(config.ports.rtmps))?);
+        let srt = UdpSocket::bind(at(config.ports.srt));
+        let srt = srt.map_err(|error| cannot_listen("UDP", at(config.ports.srt), &error))?;
+        let http = config.ports.http.map(|port| bind_tcp(at(port))).transpose()?;
+        let ports = Ports {
+            rtmp: rtmp.local_addr()?.port(),
+            rtmps: rtmps.local_addr()?.port(),
+            srt: srt.local_addr()?.port(),
+            http: http.as_ref().map(TcpListener::local_addr).transpose()?.map(|it| it.port()),
+        };
+
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let runtime = builder.worker_threads(2).thread_name("ingest").enable_all().build()?;
+        let _entered = runtime.enter();
+        let tls = rtmp::tls_acceptor(config.identity.clone());
+        let (registry, room) = (Arc::new(Registry::new(config)), || Room::new(MAX_UNAUTHENTICATED));
+        tokio::spawn(rtmp::listen(rtmp.try_into()?, None, registry.clone(), room()));
+        tokio::spawn(rtmp::listen(rtmps.try_into()?, Some(tls), registry.clone(), room()));
+        tokio::spawn(srt::listen(srt::prepare(srt)?, registry.clone(), room()));
+        if let Some(listener) = http {
+            tokio::spawn(http::serve(listener.try_into()?, registry.clone()));
+        }
+        Ok(Self { registry, ports, _runtime: runtime })
+    }
+
+    /// The ports that it has bound.
+    pub fn ports(&self) -> Ports {
+        self.ports
+    }
+
+    /// What it is doing.
+    pub fn status(&self) -> Status {
+        self.registry.status()
+    }
+
+    /// Ends a call now, and cuts its camera off.
+    pub fn end(&self, call: &CallName) {
+        self.registry.end(call);
+    }
+
+    /// Refuses new calls from now on. The cameras of running calls may still reconnect.
+    pub fn drain(&self) {
+        self.registry.drain();
+    }
+
+    /// Cuts every camera off, so that it reconnects to another ingest, and has what it sent saved.
+    pub fn hand_over(&self) {
+        self.registry.hand_over();
+    }
+
+    /// Whether no call is running.
+    pub fn is_idle(&self) -> bool {
+        self.status().calls.values().all(|call| call.state == CallState::Ended)
+    }
+}
+
+/// Binds a TCP port for tokio, with an error that names it.
+pub fn bind_tcp(address: SocketAddr) -> io::Result<TcpListener> {
+    let listener =
+        TcpListener::bind(address).map_err(|error| cannot_listen("TCP", address, &error))?;
+    listener.set_nonblocking(true)?;
+    Ok(listener)
+}
+
+fn cannot_listen(protocol: &str, address: SocketAddr, error: &io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("cannot listen on {protocol} {address}: {error}"))
+}

@@ -1,0 +1,22 @@
+//! The constants of the ingest's policies.
+
+use panorelay_proto::quantity::TimeDelta;
+
+panorelay_proto::params! {
+    /// Whom an ingest admits, and how long it waits for them.
+    "ingest" {
+        /// A call ends when its camera has given no picture for this long: a minute, and the time
+        /// that a camera takes to notice and to connect again.
+        reconnect_timeout: TimeDelta = TimeDelta::secs(75.0),
+        /// Pixels a second that one core tiles, with room for busy footage.
+        tiled_pixel_rate: f64 = 16e6,
+        /// Pixels a second that one core decodes.
+        decoded_pixel_rate: f64 = 200e6,
+        /// A stream is narrowed to fit the free cores, but is refused rather than go below this width.
+        min_width: u32 = 1280,
+        /// A faster stream is thinned to a whole fraction of its frame rate.
+        max_fps: f64 = 40.0,
+        /// How long SRT may take to repair a loss, unless the camera asks for longer. libsrt's default.
+        srt_latency: TimeDelta = TimeDelta::ms(120),
+    }
+}

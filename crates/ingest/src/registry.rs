@@ -1,0 +1,253 @@
+//! The calls of one ingest: whom to admit, which call a connection joins, and how many cores it gets.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use panorelay_media::{Container, Probe};
+use panorelay_proto::call::CallName;
+use parking_lot::{Condvar, Mutex};
+
+use crate::capacity::{self, Grant};
+use crate::connection::{self, Closer, Connection, Writer};
+use crate::{CallState, CallStatus, Config, Status, StreamKey, call};
+
+/// How long an ended call stays in the status, so that its owner can read what went wrong.
+const KEEP_ENDED: Duration = Duration::from_secs(3600);
+/// With fewer free cores than this, no stream is worth probing.
+const MIN_FREE_CORES: f64 = 0.25;
+
+/// How a camera connects.
+#[derive(Clone, Copy, Debug)]
+pub enum Protocol {
+    Rtmp,
+    Rtmps,
+    Srt,
+}
+
+/// Why a connection is refused at its start.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub enum Refusal {
+    #[error("{0}")]
+    Key(&'static str),
+    #[error("the server is shutting down")]
+    Draining,
+    #[error("the server is too busy: all its cores are taken by other calls")]
+    Busy,
+}
+
+/// What a call has been told to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stop {
+    /// To tell its viewers that it is over.
+    End,
+    /// To leave them waiting for another ingest.
+    HandOver,
+}
+
+pub struct Registry {
+    pub config: Config,
+    state: Mutex<State>,
+    /// Signalled when a call has a new connection, or is to stop.
+    changed: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    status: Status,
+    running: BTreeMap<CallName, Running>,
+    ended: BTreeMap<CallName, Instant>,
+}
+
+/// A call that has a thread.
+struct Running {
+    /// The newest connection, until the thread takes it.
+    pending: Option<Connection>,
+    /// Closes the newest connection.
+    closer: Closer,
+    record: bool,
+    stop: Option<Stop>,
+}
+
+impl Registry {
+    pub fn new(config: Config) -> Self {
+        let status = Status { cores: config.tiling.cores, ..Status::default() };
+        Self {
+            config,
+            state: Mutex::new(State { status, ..State::default() }),
+            changed: Condvar::new(),
+        }
+    }
+
+    /// Admits a camera that shows a stream key. It takes the place of the call's last connection,
+    /// which may be a dead one that nobody has closed.
+    pub fn admit(
+        self: &Arc<Self>,
+        key: &str,
+        protocol: Protocol,
+        peer: SocketAddr,
+    ) -> Result<Writer, Refusal> {
+        let (label, container) = match protocol {
+            Protocol::Rtmp => ("rtmp", Container::Flv),
+            Protocol::Rtmps => ("rtmps", Container::Flv),
+            Protocol::Srt => ("srt", Container::MpegTs),
+        };
+        let key = match StreamKey::verify(key, &*self.config.keys) {
+            Ok(key) if (self.config.is_revoked)(&key.call) => Err("the call has been deleted"),
+            verdict => verdict,
+        };
+        let (writer, connection) = connection::pair(container);
+        let mut state = self.state.lock();
+        match key.map_err(Refusal::Key).and_then(|key| self.join(&mut state, key, connection)) {
+            Ok(call) => {
+                tracing::info!(%call, %peer, protocol = label, "camera connected");
+                *state.status.connections.entry(label).or_default() += 1;
+                state.status.calls.entry(call).or_default().protocol = label;
+                Ok(writer)
+            }
+            Err(refusal) => {
+                tracing::info!(%peer, protocol = label, why = %refusal, "camera refused");
+                let cause = match refusal {
+                    Refusal::Key(_) => "key",
+                    Refusal::Draining => "draining",
+                    Refusal::Busy => "busy",
+                };
+                *state.status.refusals.entry(cause).or_default() += 1;
+                Err(refusal)
+            }
+        }
+    }
+
+    fn join(
+        self: &Arc<Self>,
+        state: &mut State,
+        key: StreamKey,
+        connection: Connection,
+    ) -> Result<CallName, Refusal> {
+        let StreamKey { call, record, .. } = key;
+        let closer = connection.closer.clone();
+        let running = Running { pending: Some(connection), closer, record, stop: None };
+        match state.running.get_mut(&call) {
+            Some(old) if old.stop == Some(Stop::HandOver) => return Err(Refusal::Draining),
+            Some(old) => {
+                old.closer.close("a newer connection has taken over the call");
+                *old = Running { stop: old.stop, ..running };
+                state.status.calls.entry(call.clone()).or_default().reconnects += 1;
+                self.changed.notify_all();
+            }
+            None if state.status.draining => return Err(Refusal::Draining),
+            None => {
+                for (old, _) in state.ended.extract_if(.., |_, at| at.elapsed() > KEEP_ENDED) {
+                    state.status.calls.remove(&old);
+                }
+                let has_room = state.status.cores - state.status.busy_cores() >= MIN_FREE_CORES;
+                if !has_room || call::spawn(self.clone(), call.clone()).is_err() {
+                    let problem = Some(Refusal::Busy.to_string());
+                    state
+                        .status
+                        .calls
+                        .insert(call.clone(), CallStatus { problem, ..CallStatus::default() });
+                    state.ended.insert(call, Instant::now());
+                    return Err(Refusal::Busy);
+                }
+                let status = CallStatus { state: CallState::Starting, ..CallStatus::default() };
+                state.status.calls.insert(call.clone(), status);
+                state.ended.remove(&call);
+                state.running.insert(call.clone(), running);
+            }
+        }
+        Ok(call)
+    }
+
+    /// The call's newest connection, if it has one that it has not taken or gets one within `wait`.
+    pub fn next_connection(&self, call: &CallName, wait: Duration) -> Option<Connection> {
+        let mut state = self.state.lock();
+        let is_quiet = |state: &mut State| {
+            state.running.get(call).is_some_and(|it| it.pending.is_none() && it.stop.is_none())
+        };
+        self.changed.wait_while_for(&mut state, is_quiet, wait);
+        state.running.get_mut(call).filter(|it| it.stop.is_none())?.pending.take()
+    }
+
+    /// Sets cores aside for a call's stream, in place of any that it had.
+    pub fn reserve(&self, call: &CallName, probe: &Probe) -> Result<Grant, String> {
+        let status = &mut self.state.lock().status;
+        let free = status.cores - status.busy_cores();
+        let own = status.calls.entry(call.clone()).or_default();
+        own.input = Some(format!("{} at {:.0} frames/s", probe.size, probe.fps));
+        let grant =
+            capacity::grant(probe.size, probe.fps, self.config.tiling.max_width, free + own.cores)?;
+        (own.cores, own.width) = (grant.cores, grant.width);
+        Ok(grant)
+    }
+
+    /// Changes what is said of a call.
+    pub fn update(&self, call: &CallName, change: impl FnOnce(&mut CallStatus)) {
+        change(self.state.lock().status.calls.entry(call.clone()).or_default());
+    }
+
+    /// Closes a connection that cannot be used, and says why to its camera and in the status.
+    pub fn give_up(&self, call: &CallName, closer: &Closer, cause: &'static str, why: &str) {
+        // A connection that we cut off ourselves ends in the middle of a frame.
+        if !closer.is_closed() {
+            tracing::warn!(%call, why, "stream given up");
+            closer.close(why);
+            self.update(call, |status| status.problem = Some(why.into()));
+            *self.state.lock().status.refusals.entry(cause).or_default() += 1;
+        }
+    }
+
+    /// Whether the call's newest stream key asks for a recording.
+    pub fn is_recorded(&self, call: &CallName) -> bool {
+        self.state.lock().running.get(call).is_some_and(|running| running.record)
+    }
+
+    /// Whether the call has been told to stop, and how.
+    pub fn stop_of(&self, call: &CallName) -> Option<Stop> {
+        self.state.lock().running.get(call)?.stop
+    }
+
+    /// Notes that a call's thread is done, unless a new connection is waiting for it. Returns which.
+    pub fn retire(&self, call: &CallName) -> bool {
+        let state = &mut *self.state.lock();
+        let status = state.status.calls.entry(call.clone()).or_default();
+        status.cores = 0.0;
+        if let Some(running) = state.running.get_mut(call) {
+            if running.pending.is_some() && !running.closer.is_closed() {
+                (running.stop, status.state) = (None, CallState::Starting);
+                return false;
+            }
+            running.closer.close(status.problem.as_deref().unwrap_or("the call has ended"));
+        }
+        status.state = CallState::Ended;
+        state.running.remove(call);
+        state.ended.insert(call.clone(), Instant::now());
+        true
+    }
+
+    pub fn end(&self, call: &CallName) {
+        if let Some(running) = self.state.lock().running.get_mut(call) {
+            running.stop.get_or_insert(Stop::End);
+            running.closer.close("the call has been ended");
+        }
+        self.changed.notify_all();
+    }
+
+    pub fn drain(&self) {
+        self.state.lock().status.draining = true;
+    }
+
+    pub fn hand_over(&self) {
+        self.drain();
+        for running in self.state.lock().running.values_mut() {
+            running.stop = Some(Stop::HandOver);
+            running.closer.close(&Refusal::Draining.to_string());
+        }
+        self.changed.notify_all();
+    }
+
+    pub fn status(&self) -> Status {
+        self.state.lock().status.clone()
+    }
+}

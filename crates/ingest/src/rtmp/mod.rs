@@ -1,0 +1,140 @@
+//! RTMP and RTMPS: a task for each connection, around a [`Session`].
+
+mod session;
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use panorelay_node::http::{Permit, Room};
+use panorelay_node::tls::Identity;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+
+pub use self::session::{Event, Session};
+use crate::registry::{Protocol, Registry};
+
+/// How long a client may take over TLS, over showing its stream key, or over reading an answer.
+const TIMEOUT: Duration = Duration::from_secs(10);
+/// The pause after running out of file descriptors.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+
+/// Unlike the relays, it allows TLS 1.2, which is the newest that many cameras have.
+pub(crate) fn tls_acceptor(identity: Identity) -> TlsAcceptor {
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let config = rustls::ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .expect("the provider has the default versions")
+        .with_no_client_auth()
+        .with_cert_resolver(Arc::new(identity));
+    TlsAcceptor::from(Arc::new(config))
+}
+
+pub(crate) async fn listen(
+    listener: TcpListener,
+    tls: Option<TlsAcceptor>,
+    registry: Arc<Registry>,
+    room: Room,
+) {
+    loop {
+        let Ok((stream, peer)) = listener.accept().await else {
+            sleep(ACCEPT_PAUSE).await;
+            continue;
+        };
+        let Some(permit) = room.enter(peer.ip()) else { continue };
+        let (client, tls) = (Client { registry: registry.clone(), peer, permit }, tls.clone());
+        tokio::spawn(async move {
+            if let Err(error) = client.serve(stream, tls).await {
+                tracing::debug!(%peer, %error, "RTMP connection failed");
+            }
+        });
+    }
+}
+
+struct Client {
+    registry: Arc<Registry>,
+    peer: SocketAddr,
+    /// Its share of the limit on unauthenticated connections.
+    permit: Permit,
+}
+
+impl Client {
+    async fn serve(self, stream: TcpStream, tls: Option<TlsAcceptor>) -> io::Result<()> {
+        stream.set_nodelay(true)?;
+        match tls {
+            Some(tls) => {
+                self.receive(timeout(TIMEOUT, tls.accept(stream)).await??, Protocol::Rtmps).await
+            }
+            None => self.receive(stream, Protocol::Rtmp).await,
+        }
+    }
+
+    async fn receive(
+        self,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
+        protocol: Protocol,
+    ) -> io::Result<()> {
+        let mut wire = Wire { stream, session: Session::default(), buffer: vec![0; 64 << 10] };
+        let Event::Publish(key) = timeout(TIMEOUT, wire.next()).await?? else { return Ok(()) };
+        let writer = match self.registry.admit(&key, protocol, self.peer) {
+            Ok(writer) => writer,
+            Err(refusal) => return wire.refuse(&refusal.to_string()).await,
+        };
+        drop(self.permit);
+        writer.write(wire.session.accept()).await;
+        let reason = loop {
+            tokio::select! {
+                biased;
+                reason = writer.closed() => break reason,
+                event = wire.next() => match event? {
+                    Event::Flv(tag) => writer.write(tag).await,
+                    Event::Publish(_) | Event::End => return Ok(()),
+                },
+            }
+        };
+        drop(writer);
+        wire.refuse(&reason).await
+    }
+}
+
+/// A session on its socket.
+struct Wire<S> {
+    stream: S,
+    session: Session,
+    buffer: Vec<u8>,
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> Wire<S> {
+    async fn next(&mut self) -> io::Result<Event> {
+        loop {
+            if let Some(event) = self.session.poll().map_err(io::Error::other)? {
+                return Ok(event);
+            }
+            self.flush().await?;
+            match self.stream.read(&mut self.buffer).await? {
+                0 => return Ok(Event::End),
+                len => self.session.receive(&self.buffer[..len]),
+            }
+        }
+    }
+
+    async fn flush(&mut self) -> io::Result<()> {
+        self.stream.write_all_buf(self.session.output()).await?;
+        self.stream.flush().await
+    }
+
+    async fn refuse(mut self, reason: &str) -> io::Result<()> {
+        self.session.refuse(reason);
+        let say = async {
+            self.flush().await?;
+            self.stream.shutdown().await?;
+            // Closing with unread bytes would reset the connection before the reason is read.
+            while self.stream.read(&mut self.buffer).await? > 0 {}
+            Ok(())
+        };
+        timeout(TIMEOUT / 5, say).await?
+    }
+}

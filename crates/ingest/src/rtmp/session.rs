@@ -1,0 +1,258 @@
+//! The server's side of one RTMP publisher, without I/O: bytes in, a stream key and FLV out.
+//!
+//! `rtmp-rs` does the handshake and the chunk stream. Its AMF decoder is never given a client's
+//! objects: it copies what a reference points to, so a few hundred bytes can expand without limit.
+
+use std::collections::BTreeSet;
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use rtmp_rs::amf::AmfValue;
+use rtmp_rs::protocol::chunk::RtmpChunk;
+use rtmp_rs::protocol::constants::{
+    MSG_ABORT, MSG_AUDIO, MSG_COMMAND_AMF0, MSG_DATA_AMF0, MSG_SET_CHUNK_SIZE, MSG_VIDEO,
+    MSG_WINDOW_ACK_SIZE,
+};
+use rtmp_rs::protocol::message::{Command, UserControlEvent};
+use rtmp_rs::protocol::{
+    ChunkDecoder, ChunkEncoder, ConnectResponseBuilder, Handshake, HandshakeRole, RtmpMessage,
+};
+
+/// What a client may send before it is accepted, and so the largest message that it may announce.
+const MAX_UNAUTHENTICATED_BYTES: usize = 64 << 10;
+/// The decoder keeps a partial message for each chunk stream. Encoders use a handful.
+const MAX_CHUNK_STREAMS: usize = 16;
+/// How many bytes are acknowledged at a time, unless the client asks for another number.
+const WINDOW_BYTES: u32 = 2_500_000;
+/// The one message stream that a client is given.
+const STREAM_ID: u32 = 1;
+/// An FLV file's header, for sound and video.
+const FLV_HEADER: &[u8] = b"FLV\x01\x05\0\0\0\x09\0\0\0\0";
+/// An AMF0 string that precedes the metadata in RTMP, and not in FLV.
+const SET_DATA_FRAME: &[u8] = b"\x02\0\x0d@setDataFrame";
+
+/// What a client has done.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Event {
+    /// It asks to publish with this stream key. Answer with `accept` or `refuse`.
+    Publish(String),
+    /// It has sent one FLV tag.
+    Flv(Bytes),
+    /// It has finished.
+    End,
+}
+
+/// One connection.
+pub struct Session {
+    handshake: Handshake,
+    decoder: ChunkDecoder,
+    encoder: ChunkEncoder,
+    input: BytesMut,
+    output: BytesMut,
+    chunk_streams: BTreeSet<[u8; 3]>,
+    is_accepted: bool,
+    received: u64,
+    acknowledged: u64,
+    window_bytes: u32,
+}
+
+impl Default for Session {
+    fn default() -> Self {
+        let mut handshake = Handshake::new(HandshakeRole::Server);
+        handshake.generate_initial();
+        Self {
+            handshake,
+            decoder: ChunkDecoder::new(),
+            encoder: ChunkEncoder::new(),
+            input: BytesMut::new(),
+            output: BytesMut::new(),
+            chunk_streams: BTreeSet::new(),
+            is_accepted: false,
+            received: 0,
+            acknowledged: 0,
+            window_bytes: WINDOW_BYTES,
+        }
+    }
+}
+
+impl Session {
+    /// Takes bytes from the client. Call `poll` until it gives nothing before giving more.
+    pub fn receive(&mut self, bytes: &[u8]) {
+        self.input.extend_from_slice(bytes);
+        self.received += bytes.len() as u64;
+        if self.received - self.acknowledged >= self.window_bytes.into() {
+            self.acknowledged = self.received;
+            self.send(0, RtmpMessage::Acknowledgement { sequence: self.received as u32 });
+        }
+    }
+
+    /// The bytes for the client. Take out what is sent.
+    pub fn output(&mut self) -> &mut BytesMut {
+        &mut self.output
+    }
+
+    /// The next thing that the client has done. After an error the connection must be closed.
+    pub fn poll(&mut self) -> Result<Option<Event>, &'static str> {
+        while !self.handshake.is_done() {
+            if self.input.len() < self.handshake.bytes_needed() {
+                return Ok(None);
+            }
+            let mut packet = self.input.split_to(self.handshake.bytes_needed()).freeze();
+            let answer = self.handshake.process(&mut packet).map_err(|_| "not RTMP")?;
+            self.output.extend(answer);
+        }
+        loop {
+            self.check_limits()?;
+            let before = self.input.len();
+            match self.decoder.decode(&mut self.input).map_err(|_| "a chunk is malformed")? {
+                Some(message) => {
+                    if let Some(event) = self.handle(message)? {
+                        return Ok(Some(event));
+                    }
+                }
+                None if self.input.len() == before => return Ok(None),
+                None => {}
+            }
+        }
+    }
+
+    /// Lets the client publish. Returns the header that goes before its FLV tags.
+    pub fn accept(&mut self) -> Bytes {
+        self.is_accepted = true;
+        self.send(0, RtmpMessage::UserControl(UserControlEvent::StreamBegin(STREAM_ID)));
+        let status = Command::on_status(STREAM_ID, "status", "NetStream.Publish.Start", "Live");
+        self.send(STREAM_ID, RtmpMessage::Command(status));
+        Bytes::from_static(FLV_HEADER)
+    }
+
+    /// Tells the client why it may not publish, or not any longer.
+    pub fn refuse(&mut self, reason: &str) {
+        let status = Command::on_status(STREAM_ID, "error", "NetStream.Publish.Denied", reason);
+        self.send(STREAM_ID, RtmpMessage::Command(status));
+    }
+
+    /// Looks at the next chunk's header (RTMP 5.3.1) before the decoder sets memory aside for it.
+    fn check_limits(&mut self) -> Result<(), &'static str> {
+        let (id, rest) = match self.input[..] {
+            [first, second, ref rest @ ..] if first & 63 == 0 => ([0, second, 0], rest),
+            [first, second, third, ref rest @ ..] if first & 63 == 1 => ([1, second, third], rest),
+            [first, ref rest @ ..] if first & 63 > 1 => ([first & 63, 0, 0], rest),
+            _ => return Ok(()),
+        };
+        self.chunk_streams.insert(id);
+        let has_length = self.input[0] >> 6 < 2;
+        let length = rest.get(3..6).filter(|_| has_length).map_or(0, |mut it| it.get_uint(3));
+        let parsed = self.received - self.input.len() as u64;
+        if self.chunk_streams.len() > MAX_CHUNK_STREAMS {
+            Err("too many chunk streams")
+        } else if !self.is_accepted && parsed + length > MAX_UNAUTHENTICATED_BYTES as u64 {
+            Err("too much data before the stream key")
+        } else {
+            Ok(())
+        }
+    }
+
+    fn handle(&mut self, message: RtmpChunk) -> Result<Option<Event>, &'static str> {
+        let mut payload = &message.payload[..];
+        match message.message_type {
+            MSG_SET_CHUNK_SIZE => match payload.try_get_u32() {
+                Ok(size @ 1..) => self.decoder.set_chunk_size(size),
+                _ => return Err("the chunk size is malformed"),
+            },
+            MSG_ABORT => self.decoder.abort(payload.try_get_u32().unwrap_or(0)),
+            MSG_WINDOW_ACK_SIZE => {
+                self.window_bytes = payload.try_get_u32().unwrap_or(WINDOW_BYTES)
+            }
+            MSG_COMMAND_AMF0 => return Ok(self.command(payload)),
+            kind @ (MSG_AUDIO | MSG_VIDEO | MSG_DATA_AMF0) if self.is_accepted => {
+                let body = payload.strip_prefix(SET_DATA_FRAME).unwrap_or(payload);
+                return Ok(Some(Event::Flv(flv_tag(kind, message.timestamp, body))));
+            }
+            _ => {}
+        }
+        Ok(None)
+    }
+
+    /// Answers a command (RTMP 7.2). Those that publishing does not need are ignored.
+    fn command(&mut self, mut payload: &[u8]) -> Option<Event> {
+        let name = amf_string(&mut payload)?;
+        let transaction = payload.strip_prefix(&[0]).and_then(|rest| rest.split_first_chunk());
+        let (transaction, rest) = transaction.map(|(id, rest)| (f64::from_be_bytes(*id), rest))?;
+        let result =
+            |value| RtmpMessage::Command(Command::result(transaction, AmfValue::Null, value));
+        match name {
+            b"connect" => {
+                self.send(0, RtmpMessage::WindowAckSize(WINDOW_BYTES));
+                self.send(0, RtmpMessage::SetPeerBandwidth { size: WINDOW_BYTES, limit_type: 2 });
+                self.send(
+                    0,
+                    RtmpMessage::Command(ConnectResponseBuilder::new().build(transaction)),
+                );
+            }
+            b"releaseStream" | b"FCPublish" => self.send(0, result(AmfValue::Undefined)),
+            b"createStream" => self.send(0, result(AmfValue::Number(STREAM_ID.into()))),
+            b"publish" => {
+                // A null stands between the transaction and the key.
+                let key = amf_string(&mut rest.get(1..)?)?;
+                return Some(Event::Publish(String::from_utf8_lossy(key).into()));
+            }
+            b"play" => {
+                self.refuse("this address is for cameras: viewers open the call's link");
+                return Some(Event::End);
+            }
+            b"deleteStream" | b"closeStream" if self.is_accepted => return Some(Event::End),
+            _ => {}
+        }
+        None
+    }
+
+    fn send(&mut self, stream_id: u32, message: RtmpMessage) {
+        let csid = if matches!(message, RtmpMessage::Command(_)) { 3 } else { 2 };
+        let (message_type, payload) = message.encode();
+        let chunk = RtmpChunk { csid, timestamp: 0, message_type, stream_id, payload };
+        self.encoder.encode(&chunk, &mut self.output);
+    }
+}
+
+/// Takes an AMF0 string from the start of `bytes`.
+fn amf_string<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+    *bytes = bytes.strip_prefix(&[2])?;
+    let len = bytes.try_get_u16().ok()?;
+    bytes.split_off(..usize::from(len))
+}
+
+/// An RTMP message as an FLV tag (FLV 10.1, E.4.1), with the tag's size after it.
+fn flv_tag(kind: u8, timestamp_ms: u32, body: &[u8]) -> Bytes {
+    let mut tag = BytesMut::with_capacity(body.len() + 15);
+    tag.put_u8(kind);
+    tag.put_uint(body.len() as u64, 3);
+    tag.put_u32(timestamp_ms.rotate_left(8));
+    tag.put_uint(0, 3);
+    tag.put_slice(body);
+    tag.put_u32(tag.len() as u32);
+    tag.freeze()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn after_handshake(bytes: &[u8]) -> Result<Option<Event>, &'static str> {
+        let mut session = Session::default();
+        session.receive(&[&[3; 1 + 2 * 1536], bytes].concat());
+        session.poll()
+    }
+
+    #[test]
+    fn a_stranger_can_neither_send_pictures_nor_make_the_server_keep_memory() {
+        let video = |id, length: [u8; 3]| {
+            [&[id, 0, 0, 0], &length[..], &[MSG_VIDEO, 1, 0, 0, 0, 7]].concat()
+        };
+        assert_eq!(after_handshake(&video(6, [0, 0, 1])), Ok(None));
+        assert_eq!(
+            after_handshake(&video(6, [255; 3])),
+            Err("too much data before the stream key")
+        );
+        let many: Vec<_> = (2..40).flat_map(|id| video(id, [0, 0, 1])).collect();
+        assert_eq!(after_handshake(&many), Err("too many chunk streams"));
+    }
+}
