@@ -10,6 +10,7 @@ use crate::failure::{Outcome, bad_input};
 #[rustfmt::skip]
 const POLICIES: &[Policy] = &[
     // The viewer.
+    panorelay_client::viewer::params::POLICY,
     panorelay_client::playout::params::POLICY,
 
     // The camera.
@@ -20,6 +21,10 @@ const POLICIES: &[Policy] = &[
     // What a relay sends to a viewer.
 
     // The rest of a relay.
+    panorelay_relay::admission::params::POLICY,
+    panorelay_relay::params::egress::POLICY,
+    panorelay_relay::params::peers::POLICY,
+    panorelay_relay::params::session::POLICY,
 
     // Recording.
 

@@ -4,14 +4,7 @@ use panorelay_proto::quantity::Rate;
 
 use super::copying::Grant;
 use super::egress::{MaxLevel, Usage};
-
-/// An idle shard's claim on spare egress, as a share of an even split.
-const IDLE_WEIGHT: f64 = 0.1;
-/// Budgets lag behind a failure, so an idle shard keeps this much of an even share of the pace.
-const LEAST_SHARE: f64 = 0.4;
-/// A shard whose bases are queueing counts this many times, or as the whole relay, at the cost of
-/// others' tiles.
-const BEHIND_WEIGHT: f64 = 4.0;
+use crate::params::egress::params;
 
 /// What one shard may send.
 #[derive(Clone, Copy, Debug, Default)]
@@ -59,7 +52,7 @@ fn divide_among_viewers(shards: &[Usage], max_level: MaxLevel, total: Rate) -> V
     let share = |shard: &Usage| shard.demand.min(level * shard.viewers.into());
     let left = (total - shards.iter().map(share).sum()).max(Rate::ZERO);
     // The busy need room for their bursts, and the idle for whatever comes next.
-    let idle = total * (IDLE_WEIGHT / shards.len() as f64);
+    let idle = total * (params().idle_shard_weight / shards.len() as f64);
     let weight = |shard: &Usage| share(shard) + shard.trunks_under(max_level) + idle;
     let weights = divisor(shards.iter().map(weight));
     shards.iter().map(|shard| share(shard) + left * (weight(shard) / weights)).collect()
@@ -75,7 +68,8 @@ fn need(shard: &Usage, max_level: MaxLevel, mean: Rate) -> Rate {
 /// Divides `pace` in proportion to the shards' `needs`, once those that are behind have gained.
 fn divide_pace(shards: &[Usage], mut needs: Vec<Rate>, pace: Rate) -> Vec<Rate> {
     let is_calm = !shards.iter().any(|shard| shard.behind);
-    let least = if is_calm { pace * (LEAST_SHARE / shards.len() as f64) } else { Rate::ZERO };
+    let least =
+        if is_calm { pace * (params().idle_shard_share / shards.len() as f64) } else { Rate::ZERO };
     favour_those_behind(shards, &mut needs, pace);
     let scale = pace / divisor(needs.iter().copied());
     needs.into_iter().map(|need| least.max(need * scale)).collect()
@@ -84,7 +78,7 @@ fn divide_pace(shards: &[Usage], mut needs: Vec<Rate>, pace: Rate) -> Vec<Rate> 
 /// Raises the needs of the shards that are behind. They send only bases, and so divide what they
 /// gain by those alone.
 fn favour_those_behind(shards: &[Usage], needs: &mut [Rate], pace: Rate) {
-    let urged = |need: Rate| (need * BEHIND_WEIGHT).max(pace);
+    let urged = |need: Rate| (need * params().behind_shard_weight).max(pace);
     let bases = |shard: &Usage| urged(shard.claims + shard.trunks_under(MaxLevel::Base));
     let behind: Vec<_> = shards.iter().zip(needs).filter(|(shard, _)| shard.behind).collect();
     let together: Rate = behind.iter().map(|(_, need)| urged(**need)).sum();

@@ -16,8 +16,8 @@ use super::egress::Summary;
 use super::limits::RateLimit;
 use super::mail::{ShardEnvelope, ShardMessage};
 use super::pacer::Pacer;
-use super::session::MOVE_BURST;
 use super::{Config, Counters};
+use crate::params::session::params;
 
 /// The part of a shard that belongs to no one call.
 pub(super) struct ShardState {
@@ -57,7 +57,7 @@ impl ShardState {
             members: Arc::new([config.member.clone()]),
             summary: Arc::new(Summary { work: vec![0; shards], budgets, ..Summary::default() }),
             pacer: Pacer::new(now, share),
-            moves: RateLimit::new(now, MOVE_BURST),
+            moves: RateLimit::new(now, params().move_burst),
             gap: TimeDelta::ZERO,
             random: fastrand::Rng::with_seed(config.seed),
             counters: Counters::default(),

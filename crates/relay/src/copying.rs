@@ -4,29 +4,10 @@
 //! the shards lend it its rate beforehand, and each takes its part back for as long as its bases
 //! queue ([`super::pacer`]).
 
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::quantity::{Rate, Time};
 use panorelay_recorder::Need;
 
-/// It may always have this share of what nobody wants.
-const IDLE_SHARE: f64 = 0.7;
-/// However full the relay, recordings can be read and copied with this share of the limit.
-const LEAST_SHARE: f64 = 0.03;
-/// From one settling to the next it may grow by this factor, and by this share of the limit, which
-/// the network card can queue. So nothing is set aside for a copy that its disk holds back.
-const GROWTH: f64 = 1.5;
-const STEP_SHARE: f64 = 0.1;
-/// What it has sent is remembered by this much at each settling, so through a keyframe's burst.
-const FADE: f64 = 0.8;
-/// Headers of tiny units, notes and resends may make it send up to this many times what it counts.
-/// It is then given so much less, and that is forgotten by this much at each settling: soon, or
-/// one burst of resends after an outage would cost a rescue seconds.
-const MAX_EXCESS: f64 = 2.5;
-const EXCESS_FADE: f64 = 0.8;
-/// A rescue of this length ends before the next failure. What would make it longer is copied
-/// beforehand, within the second of these. One as long as the third would fail regardless.
-const RESCUABLE: TimeDelta = TimeDelta::ms(7000);
-const RESTORED_WITHIN: TimeDelta = TimeDelta::ms(2000);
-const HOPELESS: TimeDelta = TimeDelta::ms(40_000);
+use crate::params::egress::params;
 
 /// What the recorder is given.
 #[derive(Debug)]
@@ -86,9 +67,10 @@ impl Copying {
     /// rescue with all the `room` could not copy after the next loss, and only if that can be put right.
     pub fn weigh_exposure(&mut self, room: Rate) {
         let (exposed, room) = (self.need.exposed_bytes, room.max(Rate::ZERO));
-        let excess = exposed.saturating_sub(room.bytes_in(RESCUABLE));
-        let is_hopeless = exposed > room.bytes_in(HOPELESS);
-        self.restoring = if is_hopeless { Rate::ZERO } else { Rate::of(excess, RESTORED_WITHIN) };
+        let excess = exposed.saturating_sub(room.bytes_in(params().repair_time));
+        let is_hopeless = exposed > room.bytes_in(params().hopeless_repair_time);
+        self.restoring =
+            if is_hopeless { Rate::ZERO } else { Rate::of(excess, params().precopy_time) };
     }
 
     /// What even the recorded tracks to a second home must leave it.
@@ -104,11 +86,11 @@ impl Copying {
     /// Grants it some of the `room` that bases and trunks leave, of which viewers want `tiles`.
     pub fn settle(&mut self, now: Time, limit: Rate, room: Rate, tiles: Rate) -> Grant {
         let sent = self.measure(now);
-        let (least, step) = (limit * LEAST_SHARE, limit * STEP_SHARE);
+        let (least, step) = (limit * params().copy_least_share, limit * params().copy_step_share);
         let wanted = self.need.urgent + self.need.steady.max(self.restoring);
         let claimed = wanted.min(self.reach(limit)).min(room).max(Rate::ZERO);
         let idle = (room - claimed - tiles).max(Rate::ZERO);
-        let rate = (claimed + idle * IDLE_SHARE).clamp(least, self.reach(limit));
+        let rate = (claimed + idle * params().copy_idle_share).clamp(least, self.reach(limit));
         self.given = (rate * self.excess.recip()).max(least).max(Rate(1));
         Grant {
             rate: self.given,
@@ -134,19 +116,23 @@ impl Copying {
     fn measure(&mut self, now: Time) -> Rate {
         let sent = self.sent(now);
         (self.settled_bytes, self.settled_at) = (self.sent_bytes, now);
-        self.rate = sent.max(self.rate * FADE);
-        self.excess = (sent / self.given).max(self.excess * EXCESS_FADE).clamp(1.0, MAX_EXCESS);
+        self.rate = sent.max(self.rate * params().copy_decay);
+        self.excess = (sent / self.given)
+            .max(self.excess * params().copy_overhead_decay)
+            .clamp(1.0, params().copy_max_overhead);
         sent
     }
 
     /// The most that it can be sending by the next settling.
     fn reach(&self, limit: Rate) -> Rate {
-        self.rate * GROWTH + limit * STEP_SHARE
+        self.rate * params().copy_growth + limit * params().copy_step_share
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use panorelay_proto::quantity::TimeDelta;
+
     use super::*;
 
     const LIMIT: Rate = Rate::mbps(100.0);
@@ -168,7 +154,9 @@ mod tests {
     fn a_rescue_takes_all_the_room_and_the_shards_know_beforehand() {
         let grants = grants(Need { urgent: Rate::UNLIMITED, ..Need::default() }, Rate::UNLIMITED);
         assert_eq!(grants[9].rate, ROOM);
-        assert!(grants.iter().all(|grant| grant.rate - grant.lent <= LIMIT * STEP_SHARE));
+        assert!(
+            grants.iter().all(|grant| grant.rate - grant.lent <= LIMIT * params().copy_step_share)
+        );
     }
 
     #[test]

@@ -7,27 +7,13 @@ use std::collections::BTreeMap;
 
 use panorelay_cc::outlet::Selection;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::quantity::{Rate, Time};
 use panorelay_proto::unit::Level;
 use panorelay_proto::wire::Want;
 
 use super::budget::{self, Budget};
 use super::copying::Copying;
-
-/// The share of the limit that is planned for. The rest is for headers, resends and newcomers.
-const USABLE: f64 = 0.9;
-/// The share of the limit that bursts may fill. The rest is for shards that were idle.
-const PACED: f64 = 0.97;
-/// Beyond this share of the limit the network card drops packets. The recorder's are sent again
-/// whatever its grant, which would keep the card full, so it is given no room for a tick.
-const OVERFLOWING: f64 = 1.1;
-/// When egress is short, tiles to other relays get at most this share of what the bases leave.
-const TRUNK_SHARE: f64 = 0.5;
-/// About how much of their demand viewers spend.
-const SPENT_SHARE: f64 = 0.75;
-/// Raising the level cap costs a chain for every tile, so it needs this much slack, for this long.
-const RAISE_SLACK: f64 = 0.85;
-const RAISE_AFTER: TimeDelta = TimeDelta::ms(2000);
+use crate::params::egress::params;
 
 /// The most that a relay sends to each other relay. Each step includes those before.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -132,16 +118,18 @@ impl Accounts {
     /// Shares out `limit`, by what the shards and the recorder have last said.
     pub fn settle(&mut self, now: Time, limit: Rate) -> Summary {
         let firm_trunks = self.trunks(MaxLevel::Recording);
-        self.copying.weigh_exposure(limit * USABLE - self.sum(|shard| shard.bases) - firm_trunks);
+        self.copying.weigh_exposure(
+            limit * params().usable_share - self.sum(|shard| shard.bases) - firm_trunks,
+        );
         self.move_max_level(now, limit);
         let any = |flag: fn(&Usage) -> bool| self.shards.iter().any(flag);
         self.alone = (self.alone || any(|shard| shard.unheard)) && !any(|shard| shard.hears);
 
         let (bases, demand) = (self.sum(|shard| shard.bases), self.sum(|shard| shard.demand));
         let (trunks, all_trunks) = (self.trunks(self.max_level), self.trunks(MaxLevel::Top));
-        let after_trunks = limit * USABLE - trunks;
+        let after_trunks = limit * params().usable_share - trunks;
         let wanted_tiles = (demand - bases) + (all_trunks - trunks);
-        let spare = limit * OVERFLOWING - self.sum(|shard| shard.sent);
+        let spare = limit * params().overflow_share - self.sum(|shard| shard.sent);
         let room =
             if self.copying.has_exceeded(now, spare) { Rate::ZERO } else { after_trunks - bases };
         let copies = self.copying.settle(now, limit, room, wanted_tiles);
@@ -150,13 +138,14 @@ impl Accounts {
         let claims = self.sum(|shard| shard.claims);
         let firm = claims + firm_trunks + copies.steady;
         let handover = self.worst_handover();
-        let pace = limit * PACED - if self.is_swamped() { copies.unbidden } else { Rate::ZERO };
+        let pace = limit * params().paced_share
+            - if self.is_swamped() { copies.unbidden } else { Rate::ZERO };
         Summary {
             committed: firm.max(claims + trunks),
             firm,
             reserved: handover.map_or(Rate::ZERO, |(_, rate)| rate),
             reserved_for: handover.map(|(edge, _)| edge),
-            demand: demand * SPENT_SHARE + all_trunks,
+            demand: demand * params().spent_share + all_trunks,
             strained: 2 * self.shards.iter().filter(|it| it.strained).count() > self.shards.len(),
             alone: self.alone,
             work: self.shards.iter().map(|shard| shard.work).collect(),
@@ -183,12 +172,12 @@ impl Accounts {
 
     /// Lowers the level cap at once if it must, and raises it once that has long been possible.
     fn move_max_level(&mut self, now: Time, limit: Rate) {
-        let usable = limit * USABLE;
-        let with_slack = self.highest_max_level(limit, usable * RAISE_SLACK);
+        let usable = limit * params().usable_share;
+        let with_slack = self.highest_max_level(limit, usable * params().raise_share);
         if with_slack <= self.max_level {
             self.max_level = self.max_level.min(self.highest_max_level(limit, usable));
             self.held_at = now;
-        } else if now - self.held_at > RAISE_AFTER {
+        } else if now - self.held_at > params().raise_after {
             self.max_level = with_slack;
         }
     }
@@ -205,8 +194,8 @@ impl Accounts {
     fn is_fair_to_viewers(&self, max_level: MaxLevel, usable: Rate) -> bool {
         let (trunks, recording) = (self.trunks(max_level), self.trunks(MaxLevel::Recording));
         let for_tiles = usable - self.sum(|shard| shard.bases) - recording;
-        self.sum(|shard| shard.demand) * SPENT_SHARE + trunks <= usable
-            || trunks - recording <= for_tiles * TRUNK_SHARE
+        self.sum(|shard| shard.demand) * params().spent_share + trunks <= usable
+            || trunks - recording <= for_tiles * params().trunk_share
     }
 
     /// Whether the bases and the copies that outrank these trunks fit, or no lower level cap would help.
@@ -231,6 +220,8 @@ impl Accounts {
 
 #[cfg(test)]
 mod tests {
+    use panorelay_proto::quantity::TimeDelta;
+
     use super::*;
 
     fn usage(viewers: u32, each_mbps: f64, trunks: f64) -> Usage {
@@ -306,7 +297,10 @@ mod tests {
         accounts.shards[0] = usage(390, 15.0, 4.0);
         assert_eq!(accounts.settle(Time(0), limit).max_level, MaxLevel::Recording);
         accounts.shards[0] = usage(1, 15.0, 1.0);
-        assert_eq!(accounts.settle(Time(0) + RAISE_AFTER, limit).max_level, MaxLevel::Recording);
-        assert_eq!(accounts.settle(Time(1) + RAISE_AFTER, limit).max_level, MaxLevel::Top);
+        assert_eq!(
+            accounts.settle(Time(0) + params().raise_after, limit).max_level,
+            MaxLevel::Recording
+        );
+        assert_eq!(accounts.settle(Time(1) + params().raise_after, limit).max_level, MaxLevel::Top);
     }
 }

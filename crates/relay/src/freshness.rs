@@ -5,11 +5,7 @@
 
 use panorelay_proto::quantity::{Time, TimeDelta};
 
-/// A report is stale if it took this much longer to come than the one before.
-const STALE_AFTER: TimeDelta = TimeDelta::ms(300);
-/// A socket's backlog is read within this long. If late reports go on coming, it is the path or the
-/// viewer's clock that has changed.
-const BACKLOG_FOR: TimeDelta = TimeDelta::ms(150);
+use crate::params::session::params;
 
 #[derive(Debug, Default)]
 pub(super) struct Freshness {
@@ -21,8 +17,10 @@ pub(super) struct Freshness {
 impl Freshness {
     /// Whether a report that was `sent` then shows that the viewer is there now.
     pub fn is_fresh(&mut self, now: Time, sent: Time) -> bool {
-        let is_late = self.delay.is_some_and(|usual| now - sent > usual + STALE_AFTER);
-        let is_stale = is_late && now - *self.stale_since.get_or_insert(now) < BACKLOG_FOR;
+        let is_late =
+            self.delay.is_some_and(|usual| now - sent > usual + params().stale_report_delay);
+        let is_stale =
+            is_late && now - *self.stale_since.get_or_insert(now) < params().backlog_time;
         if !is_stale {
             *self = Self { delay: Some(now - sent), stale_since: None };
         }

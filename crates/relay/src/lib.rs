@@ -16,6 +16,7 @@ mod greeting;
 mod limits;
 mod mail;
 mod pacer;
+pub mod params;
 mod router;
 mod session;
 mod status;

@@ -12,45 +12,18 @@ use panorelay_proto::machine::ConnId;
 use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 
 use super::budget::Budget;
+use crate::params::egress::params;
 
 // What goes first is decided by depths: each kind of traffic is sent only while the shard has less
 // than its depth queued in the network card. They are listed from the first to the last.
 
-/// A base to another relay, where many may be waiting for it.
-const TRUNK_DEPTH: TimeDelta = TimeDelta::ms(26);
-/// A base to a viewer.
-const BASE_DEPTH: TimeDelta = TimeDelta::ms(18);
-/// A base to another relay that has it from elsewhere too, as the second home's copy.
-const SPARE_DEPTH: TimeDelta = TimeDelta::ms(16);
-/// The recorder's copies.
-const COPIES_DEPTH: TimeDelta = TimeDelta::ms(14);
-/// Tiles to another relay, which are for many.
-const TRUNK_TILES_DEPTH: TimeDelta = TimeDelta::ms(12);
-/// Tiles to a viewer.
-const TILES_DEPTH: TimeDelta = TimeDelta::ms(10);
-
-/// A base to a relay without viewers ranks as a spare too, once one of the shard's own viewers is
-/// this long past its turn.
-const STARVING_AFTER: TimeDelta = TimeDelta::ms(120);
 /// A trunk sends at least a packet's worth, or waits.
 const LEAST_BURST_BYTES: usize = 1200;
 /// Headers, as a share of a burst's units and for its last, short packet.
 const HEADER_SHARE: f64 = 0.06;
 const BURST_OVERHEAD_BYTES: usize = 90;
-/// A shard whose bases have left no room for tiles for this long is behind.
-const BEHIND_AFTER: TimeDelta = TimeDelta::ms(50);
-/// It counts as that for this long, or it would be behind again as soon as it had been helped.
-const BEHIND_FOR: TimeDelta = TimeDelta::ms(250);
-/// What goes round the pacer holds up the bases for no longer than this. A network card has dropped
-/// the rest, as when a stream sends all again that it had queued during an outage.
-const LONGEST_DEBT: TimeDelta = TimeDelta::ms(100);
 /// No budget stops a shard altogether.
 const SLOWEST: Rate = Rate::mbps(0.01);
-/// Viewers spend less than their caps, so caps may add up to this many times the budget.
-const MAX_OVERBOOKING: f64 = 1.5;
-/// The share of the budget that overbooking aims to spend, and how fast it moves toward that.
-const AIM: f64 = 0.92;
-const GAIN: f64 = 0.15;
 
 /// How much the far end of a trunk depends on its base.
 #[derive(Clone, Copy, Debug)]
@@ -118,7 +91,9 @@ impl Pacer {
         let before = std::mem::replace(&mut self.budgeted_bytes, self.counted_bytes);
         self.sent = Rate::of(self.counted_bytes.saturating_sub(before) as usize, now - since);
         let spent = Rate::of(bytes, now - since) / budget.max(Rate(1));
-        self.overbooking = (self.overbooking + GAIN * (AIM - spent)).clamp(1.0, MAX_OVERBOOKING);
+        self.overbooking = (self.overbooking
+            + params().overbooking_gain * (params().overbooking_target - spent))
+            .clamp(1.0, params().max_overbooking);
         budget * self.overbooking
     }
 
@@ -130,16 +105,16 @@ impl Pacer {
     }
 
     pub fn has_room(&self, now: Time) -> bool {
-        self.queue(now) <= BASE_DEPTH
+        self.queue(now) <= params().base_depth
     }
 
     pub fn has_room_for_tiles(&self, now: Time) -> bool {
-        self.queue(now) <= TILES_DEPTH
+        self.queue(now) <= params().tiles_depth
     }
 
     /// What the recorder must do without at this moment.
     pub fn recalled(&self, now: Time) -> Rate {
-        if self.queue(now) > COPIES_DEPTH { self.recalled } else { Rate::ZERO }
+        if self.queue(now) > params().copies_depth { self.recalled } else { Rate::ZERO }
     }
 
     /// Whether a burst of keyframes needs more than this shard's share of the egress.
@@ -149,7 +124,7 @@ impl Pacer {
 
     /// Whether bases have filled its queue, and so recalled the recorder's part, ever `since` then.
     pub fn is_swamped(&self, now: Time, since: Time) -> bool {
-        self.eased_at <= since && self.queue(now) > COPIES_DEPTH
+        self.eased_at <= since && self.queue(now) > params().copies_depth
     }
 
     /// Has a viewer wait, behind those whose turn is earlier.
@@ -165,13 +140,19 @@ impl Pacer {
 
     /// The most that a trunk may send now.
     pub fn trunk_limits(&self, now: Time, role: TrunkRole) -> Limits {
-        let is_starving = |&Reverse((turn, _)): &Reverse<(Time, _)>| now - turn > STARVING_AFTER;
+        let is_starving =
+            |&Reverse((turn, _)): &Reverse<(Time, _)>| now - turn > params().starving_after;
         let depth = match role {
-            TrunkRole::Spare => SPARE_DEPTH,
-            TrunkRole::Unwatched if self.waiting.peek().is_some_and(is_starving) => SPARE_DEPTH,
-            TrunkRole::Unwatched | TrunkRole::Watched => TRUNK_DEPTH,
+            TrunkRole::Spare => params().spare_base_depth,
+            TrunkRole::Unwatched if self.waiting.peek().is_some_and(is_starving) => {
+                params().spare_base_depth
+            }
+            TrunkRole::Unwatched | TrunkRole::Watched => params().trunk_base_depth,
         };
-        Limits { bytes: self.room(now, depth), bytes_with_tiles: self.room(now, TRUNK_TILES_DEPTH) }
+        Limits {
+            bytes: self.room(now, depth),
+            bytes_with_tiles: self.room(now, params().trunk_tiles_depth),
+        }
     }
 
     /// The bytes that would fill the queue to `depth`.
@@ -194,27 +175,28 @@ impl Pacer {
     /// Given all that the socket has ever sent, counts what went round the pacer: messages,
     /// answers to reports, handshakes.
     pub fn reconcile(&mut self, now: Time, sent_bytes: u64) {
-        let deepest = self.queue(now).max(LONGEST_DEBT);
+        let deepest = self.queue(now).max(params().max_unpaced_delay);
         self.count(now, sent_bytes.saturating_sub(self.counted_bytes) as usize);
         self.queue = self.queue.min(deepest);
         // A burst may be counted a moment before it leaves. Any more is an error of the estimate.
         self.counted_bytes =
-            self.counted_bytes.min(sent_bytes + self.rate.bytes_in(BASE_DEPTH) as u64);
+            self.counted_bytes.min(sent_bytes + self.rate.bytes_in(params().base_depth) as u64);
     }
 
     /// A deep queue drains at the full rate, and a shallow one at what the recorder leaves.
     fn queue(&self, now: Time) -> TimeDelta {
         let since = now - self.queued_at;
-        let alone = (self.queue - COPIES_DEPTH).clamp(TimeDelta::ZERO, since.max(TimeDelta::ZERO));
+        let alone =
+            (self.queue - params().copies_depth).clamp(TimeDelta::ZERO, since.max(TimeDelta::ZERO));
         (self.queue - alone - (since - alone) * self.kept).max(TimeDelta::ZERO)
     }
 
     fn count(&mut self, now: Time, bytes: usize) {
         let queue = self.queue(now);
-        if queue <= TRUNK_TILES_DEPTH {
+        if queue <= params().trunk_tiles_depth {
             self.eased_at = now;
-        } else if now - self.eased_at > BEHIND_AFTER {
-            self.behind_until = now + BEHIND_FOR;
+        } else if now - self.eased_at > params().behind_after {
+            self.behind_until = now + params().behind_time;
         }
         self.counted_bytes += bytes as u64;
         (self.queue, self.queued_at) = (queue + self.rate.time_for(bytes), now);
@@ -222,7 +204,11 @@ impl Pacer {
 
     /// When the next waiting viewer may be served.
     pub fn deadline(&self) -> Time {
-        if self.waiting.is_empty() { Time::NEVER } else { self.queued_at + self.queue - BASE_DEPTH }
+        if self.waiting.is_empty() {
+            Time::NEVER
+        } else {
+            self.queued_at + self.queue - params().base_depth
+        }
     }
 }
 
@@ -268,7 +254,9 @@ mod tests {
     fn one_flood_round_the_pacer_does_not_stop_the_bases_for_long() {
         let mut pacer = Pacer::new(Time(0), BUDGET);
         pacer.reconcile(Time(0), BUDGET.bytes_in(TimeDelta::ms(700)) as u64);
-        assert!(!pacer.has_room(Time(50_000)) && pacer.has_room(Time(0) + LONGEST_DEBT));
+        assert!(
+            !pacer.has_room(Time(50_000)) && pacer.has_room(Time(0) + params().max_unpaced_delay)
+        );
     }
 
     #[test]

@@ -18,43 +18,8 @@ use super::subscribers::Subscribers;
 use super::timers::Alarm;
 use crate::admission::base_reservation;
 use crate::feed::Feed;
+use crate::params::session::params;
 
-/// A viewer that has not reported for this long is no longer fed, nor counted as load.
-const REPORT_TIMEOUT: TimeDelta = TimeDelta::ms(1000);
-/// After this long without a heartbeat, its connection is closed.
-const GONE_AFTER: TimeDelta = TimeDelta::ms(30_000);
-/// A viewer that has been sent nothing for this long has its next report answered.
-const HEARTBEAT_AFTER: TimeDelta = TimeDelta::ms(45);
-/// A relay that is alone says so this often, even while it sends media.
-const ALONE_EVERY: TimeDelta = TimeDelta::ms(250);
-/// A viewer moves up the pacer's queue only by this much or more, as it does when it has lost something.
-const WORTH_MOVING: TimeDelta = TimeDelta::ms(200);
-/// Reports are used at up to 250 a second, and the rest dropped.
-const REPORT_COST: TimeDelta = TimeDelta::ms(4);
-const REPORT_BURST: TimeDelta = TimeDelta::ms(200);
-/// A start makes the feed begin afresh, which is dear. Beyond five a second, reports that would
-/// cause one are dropped.
-const START_COST: TimeDelta = TimeDelta::ms(200);
-const START_BURST: TimeDelta = TimeDelta::ms(1000);
-/// The base is sent whatever the cap, and again if it is said to be lost. So that a liar gains
-/// little, no viewer keeps up more than this many times its cap, or its claim if that is more.
-const CAP_EXCESS: f64 = 1.2;
-const CLAIM_EXCESS: f64 = 3.0;
-const BYTES_BURST: TimeDelta = TimeDelta::ms(1000);
-/// More than 10 messages a second, for 3 seconds, end the connection.
-const MESSAGE_COST: TimeDelta = TimeDelta::ms(100);
-const MESSAGE_BURST: TimeDelta = TimeDelta::ms(3000);
-/// A shard finds new standbys for 250 of its viewers a second, or half as many while it is short of
-/// CPU, and the rest ask again. After a death half of a crowd needs one, and all their handshakes
-/// at once would hold up its media.
-const MOVE_COST: TimeDelta = TimeDelta::ms(4);
-pub(super) const MOVE_BURST: TimeDelta = TimeDelta::ms(200);
-/// A newcomer that is refused for lack of room is told to wait between one and two times this.
-const RETRY_MS: u32 = 5000;
-/// A viewer is asked to move only if its link carries this many times its claim, since for a round
-/// trip two relays send to it; and not within this long of arriving or of being asked.
-const SHIFT_HEADROOM: f64 = 8.0;
-const SHIFT_REST: TimeDelta = TimeDelta::ms(3000);
 /// The most turns kept until they are collected.
 const MAX_TURNS_KEPT: usize = 1 << 16;
 
@@ -138,36 +103,39 @@ impl ViewerSession {
             asking: false,
             unsettled: now,
             start: 0,
-            starts: RateLimit::new(now, START_BURST),
-            bytes: RateLimit::new(now, BYTES_BURST),
-            reports: RateLimit::new(now, REPORT_BURST),
-            messages: RateLimit::new(now, MESSAGE_BURST),
+            starts: RateLimit::new(now, params().start_burst),
+            bytes: RateLimit::new(now, params().bytes_burst),
+            reports: RateLimit::new(now, params().report_burst),
+            messages: RateLimit::new(now, params().message_burst),
         }
     }
 
     /// Its feed, if it is being sent media.
     pub fn active_feed(&self, now: Time) -> Option<&Feed> {
-        self.feed.as_deref().filter(|feed| feed.is_active() && now - self.heard < REPORT_TIMEOUT)
+        self.feed
+            .as_deref()
+            .filter(|feed| feed.is_active() && now - self.heard < params().report_timeout)
     }
 
     pub fn is_gone(&self, now: Time) -> bool {
-        now - self.heard > GONE_AFTER
+        now - self.heard > params().idle_timeout
     }
 
     /// Whether it still seems to be there, and so would notice this relay stopping.
     pub fn is_present(&self, now: Time) -> bool {
-        now - self.heard < REPORT_TIMEOUT * 3.0
+        now - self.heard < params().report_timeout * 3.0
     }
 
     /// Whether it can be asked to move now: as the standby `beside` an edge, or else as the edge.
     /// If so, it is not asked again for a while.
     pub fn agrees_to_shift(&mut self, now: Time, beside: Option<RelayId>, cache: &Cache) -> bool {
-        let is_fast = |feed: &Feed| feed.rate() >= base_reservation(cache) * SHIFT_HEADROOM;
+        let is_fast =
+            |feed: &Feed| feed.rate() >= base_reservation(cache) * params().migration_headroom;
         let fits = match self.active_feed(now) {
             Some(feed) => beside.is_none() && is_fast(feed),
             None => beside.is_some() && beside == self.beside && self.is_present(now),
         };
-        let agrees = fits && now - self.unsettled > SHIFT_REST;
+        let agrees = fits && now - self.unsettled > params().migration_rest;
         if agrees {
             self.unsettled = now;
         }
@@ -195,8 +163,8 @@ impl ViewerSession {
         let was_fed = self.feed.as_ref().is_some_and(|feed| feed.is_active());
         let start = report.start.as_ref().map_or(self.start, |start| start.count);
         let restarts = start != self.start || (report.active && !was_fed);
-        if !self.reports.allows(cx.now, REPORT_COST)
-            || (restarts && !self.starts.allows(cx.now, START_COST))
+        if !self.reports.allows(cx.now, params().report_interval)
+            || (restarts && !self.starts.allows(cx.now, params().start_interval))
         {
             cx.shard.counters.reports_dropped += 1;
             return;
@@ -229,11 +197,11 @@ impl ViewerSession {
         cx: &mut Context<'_>,
     ) {
         let alone = subscribers.is_alone(cx);
-        let timeout = HEARTBEAT_AFTER.max(cx.shard.gap * 1.5);
+        let timeout = params().heartbeat_interval.max(cx.shard.gap * 1.5);
         let is_news = std::mem::replace(&mut self.told_alone, alone) != alone;
         let is_due = is_news
             || cx.now - self.spoke >= timeout
-            || (alone && cx.now - self.signed >= ALONE_EVERY);
+            || (alone && cx.now - self.signed >= params().partitioned_interval);
         if is_due || !report.active || report.start.is_some() {
             (self.spoke, self.signed) = (cx.now, cx.now);
             let (live, dry) = (subscribers.is_live(), subscribers.is_dry());
@@ -255,12 +223,16 @@ impl ViewerSession {
         message: Message,
         cx: &mut Context<'_>,
     ) -> Result<(), Refusal> {
-        if !self.messages.allows(cx.now, MESSAGE_COST) {
+        if !self.messages.allows(cx.now, params().message_interval) {
             return Err(misbehaved("too many messages"));
         }
         match message {
             Message::Move(wish) if wish.avoid.len() <= Constraints::MAX_AVOIDED => {
-                let cost = if cx.shard.gap > TimeDelta::ZERO { MOVE_COST * 2.0 } else { MOVE_COST };
+                let cost = if cx.shard.gap > TimeDelta::ZERO {
+                    params().move_interval * 2.0
+                } else {
+                    params().move_interval
+                };
                 if cx.shard.moves.allows(cx.now, cost) {
                     self.ask(conn, wish, cx);
                 }
@@ -297,7 +269,7 @@ impl ViewerSession {
         self.asking = false;
         match answer {
             AssignResponse::Seats(places, _) if places.is_empty() && !self.admitted => {
-                let retry_ms = Some(cx.shard.random.u32(RETRY_MS..2 * RETRY_MS));
+                let retry_ms = Some(cx.shard.random.u32(params().retry_ms..2 * params().retry_ms));
                 let refusal = Refusal::new(Reason::Full, "the call is full");
                 cx.refuse(conn, Refusal { retry_ms, ..refusal });
             }
@@ -329,7 +301,7 @@ impl ViewerSession {
         let feed =
             self.feed.as_ref().zip(subscribers.and_then(|subscribers| subscribers.cache.as_ref()));
         let turn = feed.map_or(cx.now, |(feed, cache)| feed.queue_place(cx.now, cache));
-        if self.turn.is_none_or(|old| turn + WORTH_MOVING < old) {
+        if self.turn.is_none_or(|old| turn + params().requeue_margin < old) {
             self.turn = Some(turn);
             cx.shard.pacer.enqueue(conn, turn);
         }
@@ -356,7 +328,8 @@ impl ViewerSession {
         let sent = feed.wake(cx.now, cache, cap, conn, cx.net);
 
         if sent > 0 {
-            let most = (cap * CAP_EXCESS).max(base_reservation(cache) * CLAIM_EXCESS);
+            let most =
+                (cap * params().cap_excess).max(base_reservation(cache) * params().base_excess);
             self.bytes.spend(cx.now, most.time_for(sent));
             self.spoke = cx.now;
             cx.shard.counters.bytes_to_viewers += sent as u64;

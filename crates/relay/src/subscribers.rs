@@ -16,11 +16,7 @@ use panorelay_proto::wire::Message;
 
 use super::context::Context;
 use super::mail::Interest;
-
-/// With no new base for this long, and two frames, the call is taken to have no camera.
-const STALE_AFTER: TimeDelta = TimeDelta::ms(600);
-/// A frame that is this late has not merely met jitter, or followed a keyframe.
-const STARVED_AFTER: TimeDelta = TimeDelta::ms(100);
+use crate::params::session::params;
 
 /// A new subscriber list has heard from its router within this time, if the call is on this relay.
 const ROUTER_WAIT: TimeDelta = TimeDelta::ms(30);
@@ -81,7 +77,9 @@ impl Subscribers {
     /// Whether the base has been coming, and its next frame is overdue.
     pub fn is_starved(&self, now: Time) -> bool {
         let cache = self.cache.as_ref().filter(|cache| cache.newest().is_some());
-        cache.is_some_and(|it| now - self.advanced > STARVED_AFTER + it.take().frame_interval())
+        cache.is_some_and(|it| {
+            now - self.advanced > params().late_base_after + it.take().frame_interval()
+        })
     }
 
     /// Whether it has stopped expecting more of the take.
@@ -166,7 +164,8 @@ impl Subscribers {
     pub fn tick(&mut self, cx: &mut Context<'_>) {
         let frames =
             self.cache.as_ref().map_or(TimeDelta::ZERO, |it| it.take().frame_interval() * 2.0);
-        if self.notice == Notice::Live && cx.now - self.advanced > STALE_AFTER + frames {
+        if self.notice == Notice::Live && cx.now - self.advanced > params().camera_timeout + frames
+        {
             self.announce(Notice::Waiting, cx);
         }
         self.send_uplink_summary(cx);

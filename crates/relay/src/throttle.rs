@@ -3,21 +3,13 @@
 use panorelay_proto::quantity::{Rate, TimeDelta};
 
 use super::egress::Usage;
+use crate::params::egress::params;
 
-/// A shard sheds tiles above the first of these loads, and takes them back below the second.
-const CPU_HIGH: f64 = 0.92;
-const CPU_LOW: f64 = 0.8;
 /// Before that it sends fewer and larger bursts, as a burst costs more than its bytes do: one for
 /// each report, every second, or every third. With one burst lost, a viewer would take any longer
 /// silence for a failure. A gap just short of a frame would fall in step with the camera, and age
 /// the picture.
 const GAPS: [TimeDelta; 3] = [TimeDelta::ZERO, TimeDelta::ms(20), TimeDelta::ms(45)];
-/// The gap widens above the first of these loads, and narrows below the second.
-const WIDEN_ABOVE: f64 = 0.78;
-const NARROW_BELOW: f64 = 0.62;
-/// It takes so many ticks to narrow by one step, and a tick of high load undoes so many of those.
-const TICKS_A_GAP: usize = 20;
-const TICKS_UNDONE: usize = 10;
 
 /// What a shard's core can send, once it has been found short.
 #[derive(Debug, Default)]
@@ -32,9 +24,9 @@ impl Throttle {
     /// Takes one step toward the rate that keeps the core busy but not late, and returns it.
     pub fn step(&mut self, usage: &Usage) -> Rate {
         let present = self.budget.unwrap_or(usage.demand).min(usage.demand);
-        if self.busy > CPU_HIGH {
+        if self.busy > params().shed_above_cpu {
             self.budget = Some((present * 0.95).max(usage.bases));
-        } else if self.busy < CPU_LOW {
+        } else if self.busy < params().restore_below_cpu {
             let raised = self.budget.map(|_| present + usage.demand * 0.02);
             self.budget = raised.filter(|&raised| raised < usage.demand);
         }
@@ -43,12 +35,13 @@ impl Throttle {
 
     /// Takes one step toward the gap between a viewer's bursts that the core affords, and returns it.
     pub fn step_gap(&mut self) -> TimeDelta {
-        if self.busy > WIDEN_ABOVE {
-            self.pressure = (self.pressure + TICKS_UNDONE).min(TICKS_A_GAP * (GAPS.len() - 1));
-        } else if self.busy < NARROW_BELOW {
+        if self.busy > params().widen_above_cpu {
+            self.pressure = (self.pressure + params().widen_ticks)
+                .min(params().narrow_ticks * (GAPS.len() - 1));
+        } else if self.busy < params().narrow_below_cpu {
             self.pressure = self.pressure.saturating_sub(1);
         }
-        GAPS[self.pressure.div_ceil(TICKS_A_GAP)]
+        GAPS[self.pressure.div_ceil(params().narrow_ticks)]
     }
 
     /// Whether so little is left for tiles that more bases might not fit.

@@ -17,7 +17,7 @@ use super::session::{Credentials, ViewerSession};
 use super::subscribers::Subscribers;
 use super::throttle::Throttle;
 use super::timers::{Batch, Timers};
-use crate::admission::SEAT_KEPT;
+use crate::admission::params::params;
 use crate::feed::Feed;
 
 /// A ticket that is passed around gains next to nothing. One seat would be too few: after an outage
@@ -64,7 +64,7 @@ impl Viewers {
         let key = (call.clone(), pass.viewer);
         if self.knocked.contains_key(&key) {
             let refusal = Refusal::new(Reason::Full, "this viewer has only just been let in");
-            let retry_ms = Some(SEAT_KEPT.as_ms() as u32);
+            let retry_ms = Some(params().assignment_timeout.as_ms() as u32);
             return cx.refuse(conn, Refusal { retry_ms, ..refusal });
         }
         self.knocked.insert(key, cx.now);
@@ -224,7 +224,7 @@ impl Viewers {
 
     /// Counts the viewers, shares the shard's budget among them, and tells the routers.
     pub fn tick(&mut self, cx: &mut Context<'_>) -> Usage {
-        self.knocked.retain(|_, &mut at| cx.now - at < SEAT_KEPT);
+        self.knocked.retain(|_, &mut at| cx.now - at < params().assignment_timeout);
         let (mut usage, demands) = self.count(cx);
         let egress = cx.shard.summary.budgets[cx.shard.config.shard].viewers;
         let budget = cx.shard.pacer.set_budget(cx.now, egress).min(self.throttle.step(&usage));

@@ -6,40 +6,11 @@
 
 use panorelay_proto::machine::Net;
 use panorelay_proto::quantity::{Rate, Time, TimeDelta};
-use panorelay_proto::unit::Frame;
 use panorelay_proto::wire::Message;
 
 use super::path::Path;
 use super::{Output, Viewer};
-
-/// An edge is doubted when nothing at all has come for this long. One that is merely idle answers.
-const SILENCE: TimeDelta = TimeDelta::ms(120);
-/// With the next picture overdue it gets only a little more than the time between two answers.
-const SILENCE_IF_OVERDUE: TimeDelta = TimeDelta::ms(85);
-/// Or when packets come, but for this long no base is finished, or none that can be decoded.
-/// An edge that cannot hear the viewer goes on sending, and repairs nothing.
-const STALL: TimeDelta = TimeDelta::ms(270);
-/// Or when the picture has stood still for this long beyond a frame, whatever has come.
-const FROZEN: TimeDelta = TimeDelta::ms(170);
-/// But the base is not late while anything comes at this many times its rate, nor the picture
-/// while the base does. That is a queue after a fall, or a keyframe on a thin link, and a second
-/// copy would only slow it.
-const CATCHING_UP: f64 = 1.3;
-/// Once a frame is this late, the standby is asked whether it lacks it too. If so the camera is
-/// late, and when it comes back two relays sending at once would overflow the link.
-const INQUIRE_AFTER: TimeDelta = TimeDelta::ms(100);
-/// An edge that is busy sending keyframes gets this much longer: its standby is busy with the same.
-const WORKING_GRACE: TimeDelta = TimeDelta::ms(300);
-/// A relay that has only just been asked may have to fetch the call, and gets this much longer.
-const START_GRACE: TimeDelta = TimeDelta::ms(200);
-/// An edge that has not answered this long after the standby did is doubted.
-const WELCOME_GAP: TimeDelta = TimeDelta::ms(150);
-/// When the link comes back both relays answer together, and the edge is given this long to.
-const EDGE_FIRST: TimeDelta = TimeDelta::ms(8);
-/// A standby's word counts against the edge's once it has been answering for this long.
-const STEADY_AFTER: TimeDelta = TimeDelta::ms(700);
-/// The standby takes over when it has sent this many more frames of the base than the edge.
-const LEAD_FRAMES: Frame = 3;
+use crate::viewer::params::params;
 
 impl Viewer {
     /// Asks the standby, stops asking it, or makes it the edge.
@@ -58,7 +29,7 @@ impl Viewer {
             self.paths[1].deactivate(now);
             self.paths[0].reprieve(now);
         } else if edge.troubled.is_some_and(|since| standby.heartbeat.answers < since)
-            || edge.is_late(now, INQUIRE_AFTER + self.frame_interval())
+            || edge.is_late(now, params().inquire_after + self.frame_interval())
             || (!edge.has_camera && edge.is_unanswered(now, self.seats.rtt()))
         {
             self.paths[1].poll(now);
@@ -83,7 +54,7 @@ impl Viewer {
                 standby.offer(now, self.starts);
             }
             standby.poll(edge.deadline());
-        } else if standby.has_camera && now - standby.recovered >= EDGE_FIRST {
+        } else if standby.has_camera && now - standby.recovered >= params().edge_head_start {
             self.turn_to(now, 1);
         }
     }
@@ -106,12 +77,14 @@ impl Viewer {
     fn doubts(&self, now: Time, edge: &Path, standby: &Path) -> bool {
         let Some(welcomed) = edge.welcomed else {
             let is_overdue = edge.is_unanswered(now, self.seats.rtt());
-            return standby.welcomed.is_some_and(|at| is_overdue || now - at > WELCOME_GAP);
+            return standby
+                .welcomed
+                .is_some_and(|at| is_overdue || now - at > params().welcome_timeout);
         };
         if !edge.has_camera || edge.is_stranded(now) {
             return standby.has_camera || standby.is_mute(now);
         }
-        let grace = if edge.has_delivered() { TimeDelta::ZERO } else { START_GRACE };
+        let grace = if edge.has_delivered() { TimeDelta::ZERO } else { params().start_grace };
         let started = edge.active_since.unwrap_or(now).max(welcomed) + grace;
         // The edge is not to blame for a base that the standby lacked too.
         let blamed_from = started.max(standby.starved);
@@ -122,9 +95,9 @@ impl Viewer {
 
     fn longest_silence(&self, now: Time) -> TimeDelta {
         if self.playout.due().is_some_and(|due| due.at < now) {
-            SILENCE_IF_OVERDUE
+            params().overdue_silence_timeout
         } else {
-            SILENCE
+            params().silence_timeout
         }
     }
 
@@ -136,23 +109,25 @@ impl Viewer {
         let since = edge.vouched.min(last_base_at).max(blamed_from);
         // What an offer brings is no excuse for the edge.
         let is_queued = self.meter.flow(now) >= self.catching_up_rate() && !standby.is_offering();
-        now - since > STALL + self.timeout(now, edge) && !is_queued
+        now - since > params().base_timeout + self.timeout(now, edge) && !is_queued
     }
 
     /// Whether the picture has stood still for too long, and the edge's base is not catching up.
     fn has_frozen(&self, now: Time, edge: &Path, blamed_from: Time) -> bool {
         let Some(shown) = self.shown_at else { return false };
-        now - shown.max(edge.restarted).max(blamed_from) > FROZEN + self.timeout(now, edge)
+        now - shown.max(edge.restarted).max(blamed_from)
+            > params().picture_timeout + self.timeout(now, edge)
             && edge.base_rate(now) < self.catching_up_rate()
     }
 
     /// What is added to the limits on a stall and a freeze.
     fn timeout(&self, now: Time, edge: &Path) -> TimeDelta {
-        self.frame_interval() + if edge.is_working(now) { WORKING_GRACE } else { TimeDelta::ZERO }
+        self.frame_interval()
+            + if edge.is_working(now) { params().keyframe_grace } else { TimeDelta::ZERO }
     }
 
     fn catching_up_rate(&self) -> Rate {
-        self.playout.take().map_or(Rate::ZERO, |take| take.base_rate * CATCHING_UP)
+        self.playout.take().map_or(Rate::ZERO, |take| take.base_rate * params().catch_up_rate)
     }
 }
 
@@ -188,7 +163,7 @@ fn is_steady(now: Time, edge: &Path, standby: &Path) -> bool {
     let is_new = edge.troubled.is_some_and(|since| standby.dialled > since);
     let welcomed = standby.welcomed.filter(|_| is_new);
     let back = welcomed.map_or(standby.recovered, |at| at.max(standby.recovered));
-    now - back > STEADY_AFTER
+    now - back > params().standby_trust_after
 }
 
 /// Whether the standby is being asked though the edge has kept up with it.
@@ -200,8 +175,11 @@ fn was_false_alarm(now: Time, edge: &Path, standby: &Path) -> bool {
 
 /// Whether the base that is coming on one path is well ahead of that on another.
 fn leads(now: Time, one: &Path, other: &Path) -> bool {
-    let mark = other.newest.map(|(take, frame)| (take, frame + LEAD_FRAMES));
-    one.has_started() && now - one.vouched < STALL && one.newest.is_some() && one.newest >= mark
+    let mark = other.newest.map(|(take, frame)| (take, frame + params().lead_frames));
+    one.has_started()
+        && now - one.vouched < params().base_timeout
+        && one.newest.is_some()
+        && one.newest >= mark
 }
 
 #[cfg(test)]
@@ -209,7 +187,7 @@ mod tests {
     use panorelay_proto::machine::ConnId;
     use panorelay_proto::member::RelayId;
     use panorelay_proto::sample;
-    use panorelay_proto::unit::Track;
+    use panorelay_proto::unit::{Frame, Track};
     use panorelay_proto::wire::{Fragment, Media, RelayHeartbeat};
 
     use super::*;

@@ -5,6 +5,7 @@
 //! a lighter relay. When both have failed, `rejoin` dials afresh and `scouts` picks among those found.
 
 mod failover;
+pub mod params;
 mod path;
 mod rejoin;
 mod scouts;

@@ -7,21 +7,8 @@ use panorelay_proto::machine::Net;
 use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 
 use super::Viewer;
-use super::path::{ANSWER_SLACK, Path};
-
-/// During an outage, handshakes get this share of the link, which carries at least so many bases.
-const TRIES_SHARE: f64 = 0.25;
-const LEAST_LINK: f64 = 4.0;
-/// They get less while the outage is too brief for one relay to have failed after the other, and
-/// if there is no other relay to find.
-const BRIEF_OUTAGE: TimeDelta = TimeDelta::ms(3000);
-const SMALL_SHARE: f64 = 0.05;
-/// Two paths that fell silent further apart than this and a round trip did so for different reasons.
-const APART: TimeDelta = TimeDelta::ms(250);
-/// If entering afresh brings no picture, it waits this long before the next time, and then twice as
-/// long each time, up to the second.
-const FIRST_WAIT: TimeDelta = TimeDelta::ms(50);
-const LONGEST_WAIT: TimeDelta = TimeDelta::ms(5000);
+use super::path::Path;
+use crate::viewer::params::params;
 
 /// What says when to enter afresh.
 pub(super) struct Rejoining {
@@ -35,19 +22,19 @@ pub(super) struct Rejoining {
 
 impl Rejoining {
     pub fn new(now: Time) -> Self {
-        Self { has_choice: false, allowed_at: now, wait: FIRST_WAIT }
+        Self { has_choice: false, allowed_at: now, wait: params().initial_backoff }
     }
 
     /// A picture has been shown.
     pub fn on_picture(&mut self) {
-        self.wait = FIRST_WAIT;
+        self.wait = params().initial_backoff;
     }
 
     /// It has reached a relay.
     pub fn back_off(&mut self, now: Time) {
         if now >= self.allowed_at {
             self.allowed_at = now + self.wait;
-            self.wait = (self.wait * 2.0).min(LONGEST_WAIT);
+            self.wait = (self.wait * 2.0).min(params().max_backoff);
         }
     }
 }
@@ -57,7 +44,7 @@ impl Viewer {
     pub(super) fn note_outage(&mut self, now: Time) {
         let rtt = self.seats.rtt();
         let is_silent = |path: &Path| path.is_unanswered(now, rtt);
-        if now - self.heard > rtt + ANSWER_SLACK
+        if now - self.heard > rtt + params().answer_margin
             && self.paths.iter().any(is_silent)
             && self.paths.iter().all(|path| is_silent(path) || path.welcomed.is_none())
         {
@@ -85,11 +72,12 @@ impl Viewer {
     fn rate_for_tries(&self, now: Time) -> Rate {
         let is_out = !self.paths.is_empty() && self.paths.iter().all(|path| path.is_cut);
         let Some(take) = self.playout.take().filter(|_| is_out) else { return Rate::UNLIMITED };
-        let is_recent = |path: &&Path| path.welcomed.is_some() && path.owing(now) < BRIEF_OUTAGE;
+        let is_recent =
+            |path: &&Path| path.welcomed.is_some() && path.owing(now) < params().brief_outage;
         let is_brief = self.paths.iter().filter(is_recent).count() >= 2;
         let is_only = self.seats.dialer.knows_one() && !self.seats.rejoining.has_choice;
-        let link = self.meter.rate().max(take.base_rate * LEAST_LINK);
-        link * if is_brief || is_only { SMALL_SHARE } else { TRIES_SHARE }
+        let link = self.meter.rate().max(take.base_rate * params().least_link);
+        link * if is_brief || is_only { params().brief_dial_share } else { params().dial_share }
     }
 
     /// Whether neither relay is of any use. Two that fall silent together get longer, since the
@@ -115,7 +103,7 @@ impl Viewer {
 /// Whether one path is in trouble, and the other cannot stand in for it.
 fn is_unaided(now: Time, one: &Path, other: &Path, rtt: TimeDelta) -> bool {
     let [one_is_useless, other_is_useless] = [one, other].map(|it| it.is_useless(now, rtt));
-    let died_first = other.owing(now) > one.owing(now) + rtt + APART;
+    let died_first = other.owing(now) > one.owing(now) + rtt + params().separate_failures;
     let shares_fate = other.relay == one.relay && !one_is_useless;
     (one_is_useless || one.is_unanswered(now, rtt))
         && (other_is_useless || died_first || shares_fate)

@@ -5,17 +5,16 @@
 //! try need not be blind. A scout replaces an old path only once it has shown that it has the base.
 
 use panorelay_proto::machine::{ConnId, Net};
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::quantity::Time;
 
 use super::path::Path;
 use super::{Output, Viewer};
+use crate::viewer::params::params;
 
 /// Where scouts begin among the paths, after the edge and the standby.
 const SCOUTS: usize = 2;
 /// Enough to find a good relay beside two that have failed.
 const MAX_SCOUTS: usize = 3;
-/// A scout that has been of no use for this long is closed.
-const SCOUT_LIFE: TimeDelta = TimeDelta::ms(1000);
 
 impl Viewer {
     pub(super) fn has_scouts(&self) -> bool {
@@ -62,7 +61,7 @@ impl Viewer {
             let is_vain = scout.is_useless(now, self.seats.rtt() * 0.5);
             if is_needless
                 || is_vain
-                || now - scout.dialled > SCOUT_LIFE
+                || now - scout.dialled > params().candidate_timeout
                 || self.is_twin(now, index)
             {
                 self.dismiss(now, index, net);

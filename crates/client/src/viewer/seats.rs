@@ -13,21 +13,10 @@ use super::path::{Path, WelcomeTimeout};
 use super::rejoin::Rejoining;
 use super::{Config, Discovery, Output, Viewer};
 use crate::dialer::Dialer;
+use crate::viewer::params::params;
 
-/// The edge is doing well if its base has advanced this recently, beyond a frame.
-const EDGE_WELL: TimeDelta = TimeDelta::ms(300);
-/// A new standby is asked for within this long, at random, so that a failure starts no rush.
-const MOVE_SPREAD: TimeDelta = TimeDelta::ms(400);
-/// If there is none to be had, it asks again after one to two times this.
-const MOVE_RETRY: TimeDelta = TimeDelta::ms(700);
-/// A relay that has not shaken hands is dialled afresh after this long.
-const REDIAL_AFTER: TimeDelta = TimeDelta::ms(1500);
-/// A relay that has failed is avoided for this long, which is longer than a home takes to notice.
-const AVOID_FOR: TimeDelta = TimeDelta::ms(2500);
 /// How long the least round trip is remembered.
 const RTT_MEMORY: TimeDelta = TimeDelta::ms(30_000);
-/// The round trip assumed until it has been measured.
-const FIRST_RTT: TimeDelta = TimeDelta::ms(150);
 /// A path that has been silent for this long is about to time out at the relay's end.
 const DEAD_AFTER: TimeDelta = TimeDelta::ms(29_000);
 
@@ -68,7 +57,7 @@ impl Seats {
     }
 
     pub fn rtt(&self) -> TimeDelta {
-        self.rtt.get().unwrap_or(FIRST_RTT)
+        self.rtt.get().unwrap_or(params().initial_rtt)
     }
 
     fn avoid(&mut self, now: Time, relay: RelayId) {
@@ -78,7 +67,7 @@ impl Seats {
     }
 
     fn wish(&self, now: Time, edge: Option<RelayId>) -> Message {
-        let recent = self.avoided.iter().filter(|&&(_, at)| now - at < AVOID_FOR);
+        let recent = self.avoided.iter().filter(|&&(_, at)| now - at < params().avoid_time);
         Message::Move(Constraints { edge, avoid: recent.map(|&(relay, _)| relay).collect() })
     }
 
@@ -151,8 +140,9 @@ impl Viewer {
         // A new connection to a relay that answers, or has only just been dialled, would gain nothing.
         let has = |place: &Endpoint| {
             self.paths.iter().any(|it| {
-                let is_fresh =
-                    it.welcomed.map_or(now - it.dialled < REDIAL_AFTER, |_| !it.is_mute(now));
+                let is_fresh = it
+                    .welcomed
+                    .map_or(now - it.dialled < params().redial_after, |_| !it.is_mute(now));
                 it.relay == place.relay && is_fresh && !it.leaving
             })
         };
@@ -206,9 +196,9 @@ impl Viewer {
             .paths
             .get(1)
             .is_none_or(|it| it.welcomed.is_none() || it.relay == self.paths[0].relay);
-        let spread = if is_untaken { TimeDelta::ZERO } else { MOVE_SPREAD };
+        let spread = if is_untaken { TimeDelta::ZERO } else { params().standby_jitter };
         if *seats.move_at.get_or_insert_with(|| now + spread * seats.random.f64()) <= now {
-            seats.move_at = Some(now + MOVE_RETRY * (1.0 + seats.random.f64()));
+            seats.move_at = Some(now + params().standby_retry * (1.0 + seats.random.f64()));
             net.send(self.paths[0].conn, seats.wish(now, Some(self.paths[0].relay)));
         }
     }
@@ -256,6 +246,6 @@ impl Viewer {
     }
 
     fn is_well(&self, now: Time, edge: &Path) -> bool {
-        edge.has_camera && now - edge.vouched < EDGE_WELL + self.frame_interval()
+        edge.has_camera && now - edge.vouched < params().healthy_edge_time + self.frame_interval()
     }
 }

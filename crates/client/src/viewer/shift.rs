@@ -5,14 +5,12 @@
 //! it was the standby that asked, the new path simply takes its place.
 
 use panorelay_proto::machine::{Event, Net};
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::quantity::Time;
 use panorelay_proto::wire::{Datagram, Message, Shift};
 
 use super::path::Path;
 use super::{Output, Viewer};
-
-/// A move that has not come about by now is given up. Nothing is lost by staying.
-const SHIFT_TIMEOUT: TimeDelta = TimeDelta::ms(2000);
+use crate::viewer::params::params;
 
 /// A move that is under way.
 pub(super) struct Shifting {
@@ -62,7 +60,7 @@ impl Viewer {
     /// Moves once the new path has answered, unless the viewer is in trouble just then.
     pub(super) fn shift(&mut self, now: Time, net: &mut dyn Net) {
         let Some(Shifting { path, .. }) = &self.shifting else { return };
-        if now - path.dialled > SHIFT_TIMEOUT {
+        if now - path.dialled > params().migration_timeout {
             return self.give_up_shift(net);
         }
         let is_time = self.can_move_to(now, path);

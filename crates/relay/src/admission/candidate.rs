@@ -9,22 +9,12 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::load::Load;
 use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::placement::router_shard;
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::quantity::{Rate, Time};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::Level;
 
-use super::{AdmissionContext, OVERFULL_SHARE, PROMISED_SHARE, TAKEOVER_SHARE};
-
-/// A call's viewers on one relay stay on one shard up to this many, and gain one for each more.
-const VIEWERS_PER_SHARD: u32 = 48;
-/// A seat that nobody has taken by now is forgotten.
-pub const SEAT_KEPT: TimeDelta = TimeDelta::ms(1500);
-/// A standby shows in its relay's load about this long after it was named.
-const STANDBY_LAG: TimeDelta = TimeDelta::ms(600);
-/// How long one viewer's failure to reach a relay is held against it.
-const SHUNNED_FOR: TimeDelta = TimeDelta::ms(10_000);
-/// About how much of the top level's rate one viewer draws.
-const VIEWER_SHARE: f64 = 0.2;
+use super::AdmissionContext;
+use crate::admission::params::params;
 
 #[derive(Debug)]
 pub(super) struct Candidate {
@@ -48,16 +38,16 @@ impl Candidate {
     pub fn new(now: Time, load: Load, earlier: Option<Self>) -> Self {
         let (mut promised, mut named, mut stands_by) = (VecDeque::new(), VecDeque::new(), false);
         let avoided =
-            earlier.as_ref().and_then(|it| it.avoided).filter(|&at| now - at < SHUNNED_FOR);
+            earlier.as_ref().and_then(|it| it.avoided).filter(|&at| now - at < params().avoid_time);
         if let Some(earlier) = earlier.filter(|old| old.work.len() == load.work.len()) {
             let counts = load.viewers.iter().zip(&earlier.load.viewers);
             let mut came: Vec<_> = counts.map(|(new, old)| new.saturating_sub(*old)).collect();
             (promised, named, stands_by) = (earlier.promised, earlier.named, earlier.stands_by);
-            named.retain(|&at| now - at < STANDBY_LAG);
+            named.retain(|&at| now - at < params().standby_lag);
             promised.retain(|&(given, shard)| {
                 let taken = came[shard] > 0;
                 came[shard] -= u32::from(taken);
-                !taken && now - given < SEAT_KEPT
+                !taken && now - given < params().assignment_timeout
             });
         }
         let mut work = load.work.clone();
@@ -96,7 +86,7 @@ impl Candidate {
 
     /// What one viewer adds to its usage.
     pub fn seat(&self, take: &Take) -> f64 {
-        take.level_rates[Level::Top.index()] * VIEWER_SHARE / self.load.member.capacity
+        take.level_rates[Level::Top.index()] * params().viewer_share / self.load.member.capacity
     }
 
     /// Its viewers of the call that have come.
@@ -114,18 +104,19 @@ impl Candidate {
     }
 
     fn can_take_over(&self, claim: Rate) -> bool {
-        self.committed(claim) + self.load.reserved < self.load.member.capacity * TAKEOVER_SHARE
+        self.committed(claim) + self.load.reserved
+            < self.load.member.capacity * params().takeover_share
     }
 
     /// Whether it carries more bases than any relay is ever given but by a failure.
     pub fn is_overfull(&self) -> bool {
-        self.load.firm > self.load.member.capacity * OVERFULL_SHARE
+        self.load.firm > self.load.member.capacity * params().overfull_share
     }
 
     /// Whether it can take a viewer from a relay that is overfull, and not become so itself.
     pub fn can_relieve(&self, claim: Rate) -> bool {
         !self.load.strained
-            && self.fullness(claim) + claim / self.load.member.capacity < PROMISED_SHARE
+            && self.fullness(claim) + claim / self.load.member.capacity < params().committed_share
     }
 
     /// What its fullness would be after the worst failure of another relay.
@@ -142,7 +133,10 @@ impl Candidate {
     /// How ill it would take over one more viewer: 0 with ease, 1 at a pinch, and 2 not at all.
     pub fn strain_as_standby(&self, claim: Rate) -> usize {
         let exposure = self.exposure(claim);
-        [PROMISED_SHARE, TAKEOVER_SHARE].into_iter().filter(|&share| exposure >= share).count()
+        [params().committed_share, params().takeover_share]
+            .into_iter()
+            .filter(|&share| exposure >= share)
+            .count()
     }
 
     /// Gives a standby's seat, on the shards that the call would use if its edge's `viewers` came.
@@ -165,14 +159,14 @@ impl Candidate {
     ) -> bool {
         !self.load.strained
             && self.committed(claim) < self.load.member.capacity * threshold
-            && self.committed(claim) + claim < self.load.member.capacity * TAKEOVER_SHARE
+            && self.committed(claim) + claim < self.load.member.capacity * params().takeover_share
             && self.can_take_over(claim)
     }
 
     /// The shards for so many of a call's viewers. Each must be sent every unit, so they are few.
     fn shards(&self, call: &CallName, viewers: u32) -> Vec<usize> {
         let (first, all) = (router_shard(call, &self.load.member), self.work.len());
-        let count = (1 + (viewers / VIEWERS_PER_SHARD) as usize).min(all);
+        let count = (1 + (viewers / params().viewers_per_shard) as usize).min(all);
         (first..first + count).map(|shard| shard % all).collect()
     }
 
@@ -181,7 +175,7 @@ impl Candidate {
         let usual = self.shards(call, self.viewers);
         let cost = |&shard: &usize| {
             let is_new = !usual.contains(&shard) && self.load.viewers[shard] == 0;
-            self.work[shard] + u32::from(is_new) * VIEWERS_PER_SHARD
+            self.work[shard] + u32::from(is_new) * params().viewers_per_shard
         };
         let shard = usual.iter().copied().chain(0..self.work.len()).min_by_key(cost).unwrap_or(0);
         self.promised.push_back((now, shard));

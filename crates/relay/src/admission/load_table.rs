@@ -11,23 +11,7 @@ use panorelay_proto::take::Take;
 use panorelay_proto::wire::Constraints;
 
 use super::candidate::{Candidate, by_usage};
-
-/// Pulling a call costs about so many viewers' worth.
-const PULL_VIEWERS: u32 = 8;
-/// A call gains an edge for each so many viewers.
-const VIEWERS_PER_EDGE: u32 = 64;
-/// A call spreads no wider unless its edges are crowded: one core of its ingest feeds them all.
-const MAX_SPREAD: u32 = 32;
-/// With so many relays to choose from in a region, more would gain little.
-const ENOUGH_CHOICES: usize = 100;
-/// Beyond this share of its egress, a relay passes a call's viewers on.
-pub(super) const CROWDED: f64 = 0.5;
-/// While they are too few to pay for another pull, it keeps them up to this share.
-const SHORT: f64 = 0.9;
-/// A call's base goes to no more relays than take this share of one home's egress.
-const FEEDING_SHARE: f64 = 0.4;
-/// An idle relay is drawn as if it had this share of the mean load.
-const LIGHTNESS_LIMIT: f64 = 0.3;
+use crate::admission::params::params;
 
 /// What the choice of seats depends on, besides the loads.
 #[derive(Clone, Copy, Debug)]
@@ -72,7 +56,7 @@ impl LoadTable {
     pub fn has_use_for(&self, load: &Load) -> bool {
         self.relays.contains_key(&load.member.id)
             || load.viewers.iter().any(|&viewers| viewers > 0)
-            || self.within(&load.member.region).nth(ENOUGH_CHOICES - 1).is_none()
+            || self.within(&load.member.region).nth(params().enough_choices - 1).is_none()
     }
 
     /// Forgets the relays that are no longer `alive`.
@@ -94,12 +78,12 @@ impl LoadTable {
     pub fn spread(&self, region: &str) -> usize {
         let all: u32 = self.relays.values().map(|relay| relay.viewers).sum();
         let near: u32 = self.within(region).map(|relay| relay.viewers).sum();
-        1 + (near / VIEWERS_PER_EDGE.max(all.div_ceil(MAX_SPREAD - 1))) as usize
+        1 + (near / params().viewers_per_edge.max(all.div_ceil(params().max_edges - 1))) as usize
     }
 
     /// Whether its relays in a region are so busy that it is worth asking others.
     pub fn is_crowded(&self, take: &Take, region: &str) -> bool {
-        self.within(region).all(|relay| relay.usage(take) > CROWDED)
+        self.within(region).all(|relay| relay.usage(take) > params().crowded_share)
     }
 
     /// Seats for one viewer: an edge unless it has one, then a standby if there is another relay.
@@ -176,13 +160,13 @@ impl LoadTable {
         let pull = take.full_rate() / old.load.member.capacity;
         // The ingest must keep room for the pulls of the edges that will relieve it.
         let usage = old.usage(take) + if old.id() == *ingest { 2.0 * pull } else { 0.0 };
-        new.retain(|new| usage > CROWDED && new.usage(take) < usage - pull);
+        new.retain(|new| usage > params().crowded_share && new.usage(take) < usage - pull);
         // A recorded call's second home is sent most of it anyway.
         let is_cheap = |it: &&Candidate| *record && *second == Some(it.id());
         let edges = || self.within(old.region()).filter(|it| it.is_edge(outlook));
-        let is_small =
-            edges().map(|it| it.viewers).sum::<u32>() < PULL_VIEWERS * edges().count() as u32;
-        if new.iter().any(is_cheap) || (is_small && old.usage(take) < SHORT) {
+        let is_small = edges().map(|it| it.viewers).sum::<u32>()
+            < params().pull_viewers * edges().count() as u32;
+        if new.iter().any(is_cheap) || (is_small && old.usage(take) < params().small_call_share) {
             new.retain(is_cheap);
         }
     }
@@ -226,7 +210,7 @@ impl LoadTable {
     /// Whether a home could send the base to one more relay, if the other home failed under a keyframe.
     pub(super) fn can_feed_another(&self, outlook: AdmissionContext<'_>) -> bool {
         let Some(ingest) = self.relays.get(&outlook.homes.ingest) else { return true };
-        let most = ingest.load.member.capacity * FEEDING_SHARE / outlook.claim;
+        let most = ingest.load.member.capacity * params().fanout_share / outlook.claim;
         self.relays.len() as f64 <= most
             || self.relays.values().filter(|it| it.carries(outlook)).count() as f64 <= most
     }
@@ -251,7 +235,8 @@ impl LoadTable {
 /// One of some relays at random, and mostly a light one.
 fn draw(pool: &[&Candidate], take: &Take, random: &mut Rng) -> Option<RelayId> {
     let mean = pool.iter().map(|relay| relay.usage(take)).sum::<f64>() / pool.len() as f64;
-    let weight = |relay: &Candidate| (relay.usage(take) + mean * LIGHTNESS_LIMIT + 1e-9).powi(-2);
+    let weight =
+        |relay: &Candidate| (relay.usage(take) + mean * params().idle_load_share + 1e-9).powi(-2);
     let mut left = random.f64() * pool.iter().map(|relay| weight(relay)).sum::<f64>();
     let drawn = pool.iter().find(|relay| {
         left -= weight(relay);

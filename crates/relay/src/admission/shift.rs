@@ -9,27 +9,8 @@ use panorelay_proto::quantity::{Rate, Time};
 use panorelay_proto::wire::Shift;
 
 use super::candidate::{Candidate, by_usage};
-use super::load_table::CROWDED;
-use super::{AdmissionContext, LoadTable, OVERFULL_SHARE};
-
-/// Viewers move only to a relay with less than this share of their own relay's usage, and lighter
-/// by so many viewers besides. Swinging links alone make smaller differences than that.
-const LIGHTER_SHARE: f64 = 0.85;
-const LIGHTER_BY_VIEWERS: f64 = 16.0;
-/// A tour that has all the edges it should have takes one more for each so many, from relays with
-/// less than this share of its edges' mean usage. Otherwise a new relay would get nothing from it.
-const EDGES_PER_SPARE: usize = 6;
-const IDLE_SHARE: f64 = 0.5;
-/// But not while more than this share of its viewers are arriving: many relays look idle then.
-const ARRIVING_SHARE: f64 = 0.02;
-/// The most viewers that move in one round in a region. Each costs a handshake and its chains.
-const MAX_SHIFTS: u32 = 256;
-
-/// A relay that is too full sheds one in this many of a call's viewers in each round.
-const RELIEF_ROUNDS: u32 = 4;
-/// Standbys move twice as fast, and only to a relay that a failure would leave this much less full.
-const STANDBY_ROUNDS: u32 = 2;
-const SAFER_BY: f64 = 0.05;
+use super::{AdmissionContext, LoadTable};
+use crate::admission::params::params;
 
 /// Moves, each with the relay that should ask a viewer to make it.
 type Migrations = Vec<(RelayId, Shift)>;
@@ -64,7 +45,8 @@ impl LoadTable {
         for region in toured {
             shifts.extend(self.even_out(now, outlook, &region));
         }
-        for from in self.ids_where(|relay| relay.exposure(outlook.claim) > OVERFULL_SHARE) {
+        for from in self.ids_where(|relay| relay.exposure(outlook.claim) > params().overfull_share)
+        {
             shifts.extend(self.spread_standbys(now, outlook, from, random));
         }
         shifts
@@ -93,7 +75,7 @@ impl LoadTable {
         let (claim, full) = (outlook.claim, &self.relays[&from]);
         let (viewers, region) = (full.seated(), full.region().to_owned());
         let mut shifts = Vec::new();
-        for _ in 0..viewers.div_ceil(RELIEF_ROUNDS).min(MAX_SHIFTS) {
+        for _ in 0..viewers.div_ceil(params().relief_rounds).min(params().max_migrations) {
             let to = self.lightest(
                 outlook,
                 &region,
@@ -122,13 +104,13 @@ impl LoadTable {
         let (beside, viewers, region) = (edge.id(), edge.seated(), exposed.region().to_owned());
         let (mut exposure, step) = (exposed.exposure(claim), claim / exposed.load.member.capacity);
         let is_third = |relay: &Candidate| ![from, beside].contains(&relay.id());
-        for _ in 0..viewers.div_ceil(STANDBY_ROUNDS).min(MAX_SHIFTS) {
+        for _ in 0..viewers.div_ceil(params().standby_rounds).min(params().max_migrations) {
             let Some(to) = self.lightest(outlook, &region, is_third, |it| it.exposure(claim))
             else {
                 break;
             };
             exposure -= step;
-            if to.exposure(claim) + step + SAFER_BY > exposure {
+            if to.exposure(claim) + step + params().standby_margin > exposure {
                 break;
             }
             let place = to.name_as_standby(now, outlook.call, viewers, random);
@@ -141,7 +123,7 @@ impl LoadTable {
     fn even_out(&mut self, now: Time, outlook: AdmissionContext<'_>, region: &str) -> Migrations {
         let mut shifts = Vec::new();
         let mut pans = self.pans(outlook, region);
-        for _ in 0..MAX_SHIFTS {
+        for _ in 0..params().max_migrations {
             pans.sort_by(|a, b| a.usage.total_cmp(&b.usage));
             let from = pans.iter().rposition(|pan| pan.viewers > 0);
             let to = pans.iter().position(|pan| self.relays[&pan.relay].has_room(outlook));
@@ -149,7 +131,9 @@ impl LoadTable {
             else {
                 break;
             };
-            if to.usage + to.margin + to.step > CROWDED.min(from.usage * LIGHTER_SHARE) {
+            if to.usage + to.margin + to.step
+                > params().crowded_share.min(from.usage * params().migrate_below_share)
+            {
                 break;
             }
             (from.usage, from.viewers) = (from.usage - from.step, from.viewers - 1);
@@ -172,7 +156,7 @@ impl LoadTable {
             relay: relay.id(),
             usage: relay.usage(take),
             step: each / relay.load.member.capacity,
-            margin: relay.seat(take) * LIGHTER_BY_VIEWERS,
+            margin: relay.seat(take) * params().migrate_margin_viewers,
             viewers: relay.seated(),
         };
         edges.into_iter().map(pan).collect()
@@ -189,14 +173,14 @@ impl LoadTable {
         let mean = edges.iter().map(|edge| edge.usage(take)).sum::<f64>() / edges.len() as f64;
         let seated: u32 = edges.iter().map(|edge| edge.seated()).sum();
         let arriving = edges.iter().map(|edge| edge.viewers).sum::<u32>() - seated;
-        let is_settled = f64::from(arriving) <= f64::from(seated) * ARRIVING_SHARE;
+        let is_settled = f64::from(arriving) <= f64::from(seated) * params().arriving_share;
         let others = self.within(region).filter(|it| !it.is_edge(outlook) && it.has_room(outlook));
         let mut others: Vec<_> = others.collect();
         others.sort_by(by_usage(take));
         let spread = self.spread(region);
         for other in others {
-            let is_idle = is_settled && other.usage(take) < mean * IDLE_SHARE;
-            let spares = if is_idle { spread / EDGES_PER_SPARE } else { 0 };
+            let is_idle = is_settled && other.usage(take) < mean * params().idle_share;
+            let spares = if is_idle { spread / params().edges_per_spare } else { 0 };
             if edges.len() < spread + spares {
                 edges.push(other);
             }

@@ -7,6 +7,7 @@ use panorelay_proto::quantity::Time;
 use panorelay_proto::wire::Constraints;
 
 use super::*;
+use crate::admission::params::params;
 
 /// A home, with relays 0 and 1 as the call's homes.
 struct Home {
@@ -152,9 +153,9 @@ fn a_new_standby_is_neither_the_edge_nor_a_relay_to_avoid() {
 #[test]
 fn room_is_kept_for_the_next_failure_too() {
     let members: Vec<_> = Home::new(3, 450.0).loads.into_iter().map(|load| load.member).collect();
-    assert!((threshold(&members, Rate::ZERO) - PROMISED_SHARE * 2.0 / 3.0).abs() < 1e-9);
-    assert_eq!(threshold(&members, Rate::mbps(450.0)), PROMISED_SHARE / 2.0);
-    assert_eq!(threshold(&members, Rate::mbps(900.0)), PROMISED_SHARE);
+    assert!((threshold(&members, Rate::ZERO) - params().committed_share * 2.0 / 3.0).abs() < 1e-9);
+    assert_eq!(threshold(&members, Rate::mbps(450.0)), params().committed_share / 2.0);
+    assert_eq!(threshold(&members, Rate::mbps(900.0)), params().committed_share);
 }
 
 #[test]

@@ -12,33 +12,15 @@ use panorelay_proto::wire::{Constraints, Message};
 
 use super::CallRouter;
 use super::links::MAX_WIDTH;
+use crate::admission::params::params;
 use crate::admission::{AdmissionContext, LoadTable, Party, threshold};
 use crate::context::Context;
 use crate::mail::{AssignRequest, AssignResponse, ShardMessage};
 
-/// Waiting requests are looked at this often.
-const REVIEW_EVERY: TimeDelta = TimeDelta::ms(20);
-/// A request that one home has not answered by now goes to the other as well.
-const HOME_WAIT: TimeDelta = TimeDelta::ms(140);
-/// A home holds a request at most this long for relays that it has just dialled.
-const SETTLE_WAIT: TimeDelta = TimeDelta::ms(100);
-/// A mover that no home has answered by now is seated on the relays that this one knows.
-const MOVER_WAIT: TimeDelta = TimeDelta::ms(400);
-/// A newcomer that no home has answered by now is told that it is waiting for the camera.
-const NEWCOMER_WAIT: TimeDelta = TimeDelta::ms(400);
 /// Links that were dialled for a request are kept this long for the next.
 const LINGER: TimeDelta = TimeDelta::ms(2000);
 /// How many members hold a call's homes for whoever asks: its two homes, usually, and one more.
 pub(super) const DIRECTORY_WIDTH: usize = 3;
-/// How many members a home considers once those are all busy, and for how long.
-const CROWDED_WIDTH: usize = 8;
-const WIDENED_FOR: TimeDelta = TimeDelta::ms(10_000);
-/// A crowd that has waited for the camera asks before the first keyframe has come. Until then each
-/// counts for this many bases, as it would for the stillest picture.
-const UNKNOWN_CLAIM: f64 = 4.0;
-/// The second home does not see the seats that the ingest is giving at the same moment. So while the
-/// ingest lives, each of its own counts for this many.
-const SECONDARY_CLAIMS: f64 = 8.0;
 /// The most requests waiting for one call. Beyond it, those from other relays are dropped.
 const MAX_WAITING: usize = 1 << 16;
 
@@ -84,7 +66,10 @@ impl AdmissionQueue {
 
     /// Whether a request has waited longer than a healthy home takes.
     pub fn is_kept_waiting(&self, now: Time) -> bool {
-        self.waiting.values().next().is_some_and(|oldest| now - oldest.since > HOME_WAIT)
+        self.waiting
+            .values()
+            .next()
+            .is_some_and(|oldest| now - oldest.since > params().home_timeout)
     }
 
     /// How many members a home should be linked with in each region that has viewers. Twice the
@@ -97,7 +82,9 @@ impl AdmissionQueue {
 
     /// How many it has lately needed to find room.
     pub fn widened(&self, now: Time) -> usize {
-        self.widened.filter(|&(_, at)| now - at < WIDENED_FOR).map_or(0, |(width, _)| width)
+        self.widened
+            .filter(|&(_, at)| now - at < params().widened_time)
+            .map_or(0, |(width, _)| width)
     }
 
     pub fn deadline(&self) -> Time {
@@ -173,13 +160,13 @@ impl CallRouter {
                 places.extend(edge.and_then(|edge| self.guess(edge, wish, cx)));
                 return self.answer(&request, Some(places), cx);
             }
-        } else if cx.now - request.since >= NEWCOMER_WAIT {
+        } else if cx.now - request.since >= params().newcomer_timeout {
             return self.answer(&request, None, cx);
         } else if request.is_local() {
             self.pass_on(number, &mut request, cx);
         }
         self.admissions.waiting.insert(number, request);
-        self.admissions.review_at.get_or_insert(cx.now + REVIEW_EVERY);
+        self.admissions.review_at.get_or_insert(cx.now + params().review_interval);
     }
 
     /// Whether it is for this relay to give the seats: as a home, or for want of one that answers.
@@ -188,21 +175,23 @@ impl CallRouter {
         let ingest = self.homes.as_ref().map(|homes| homes.ingest);
         // Neither home sees the other's seats until they are taken, so the second gives few.
         let hears_ingest = || ingest.is_some_and(|it| self.links.is_alive(cx.now, it));
-        let defers = request.is_local() && age < HOME_WAIT && hears_ingest();
+        let defers = request.is_local() && age < params().home_timeout && hears_ingest();
         // A home without the camera may have been replaced while it was cut off.
         // One that is alone soon will be, unless the camera finds none better.
         let is_sure = self.has_camera()
-            && (!cx.shard.summary.alone || ingest == Some(cx.shard.id()) || age >= NEWCOMER_WAIT);
+            && (!cx.shard.summary.alone
+                || ingest == Some(cx.shard.id())
+                || age >= params().newcomer_timeout);
         (self.is_home(cx) && !defers && (is_sure || is_mover))
-            || (request.is_local() && is_mover && age >= MOVER_WAIT)
+            || (request.is_local() && is_mover && age >= params().move_timeout)
     }
 
     /// Seats from the load table, unless it is worth waiting for the load table to grow.
     fn choose(&mut self, request: &Request, cx: &mut Context<'_>) -> Option<Vec<Endpoint>> {
         let Some(homes) = self.homes.clone() else { return Some(Vec::new()) };
-        let may_wait = cx.now - request.since < SETTLE_WAIT;
+        let may_wait = cx.now - request.since < params().dial_wait;
         if self.admissions.load_table.is_crowded(&homes.take, &request.party.region) {
-            self.widen(CROWDED_WIDTH, cx);
+            self.widen(params().crowded_width, cx);
         }
         let too_few = self.admissions.load_table.choices()
             <= self.admissions.load_table.spread(&request.party.region);
@@ -215,14 +204,14 @@ impl CallRouter {
         let call = self.call.clone();
         let mut outlook = self.outlook(&call, &homes, cx);
         let is_secondary = request.party.newcomer && self.links.is_alive(cx.now, homes.ingest);
-        outlook.claim = outlook.claim * if is_secondary { SECONDARY_CLAIMS } else { 1.0 };
+        outlook.claim = outlook.claim * if is_secondary { params().secondary_weight } else { 1.0 };
         let places =
             self.admissions.load_table.seat(cx.now, outlook, &request.party, &mut cx.shard.random);
         if places.is_empty() && request.party.newcomer {
             // Nobody is refused before every member in reach has had its say, nor on a guess.
             self.widen(MAX_WIDTH, cx);
             let is_guess = is_secondary || self.known_claim(cx).is_none();
-            let may_shrink = is_guess && cx.now - request.since < NEWCOMER_WAIT;
+            let may_shrink = is_guess && cx.now - request.since < params().newcomer_timeout;
             return (!may_shrink && !self.links.is_settling(cx.now)).then_some(places);
         }
         Some(places)
@@ -237,7 +226,7 @@ impl CallRouter {
         let threshold = threshold(&cx.shard.members, self.links.lost_capacity(cx.now));
         let claim = self.known_claim(cx).unwrap_or_else(|| {
             let tiles = cx.shard.config.floor.tile_reservation(&Catalog::nominal(&homes.take));
-            homes.take.base_rate * UNKNOWN_CLAIM + tiles
+            homes.take.base_rate * params().unknown_bases + tiles
         });
         AdmissionContext { call, homes, claim, threshold }
     }
@@ -269,7 +258,7 @@ impl CallRouter {
 
     /// Sends a request to the ingest, and if that is slow or dead, to the other home.
     fn pass_on(&mut self, ask: u64, request: &mut Request, cx: &mut Context<'_>) {
-        if request.passes > 0 && cx.now - request.passed_at < HOME_WAIT {
+        if request.passes > 0 && cx.now - request.passed_at < params().home_timeout {
             return;
         }
         let mut homes: Vec<_> = self.homes.iter().flat_map(|homes| homes.relays()).collect();

@@ -10,13 +10,7 @@ use panorelay_proto::wire::Message;
 use super::CallRouter;
 use crate::context::Context;
 use crate::mail::ShardMessage;
-
-/// With no feedback on any trunk for this long, the links are pinged.
-const PING_AFTER: TimeDelta = TimeDelta::ms(80);
-/// An answer is awaited this long beyond a round trip: enough for a lost packet to be sent again.
-const PONG_SLACK: TimeDelta = TimeDelta::ms(100);
-/// The round trip assumed until a trunk has measured one.
-const FIRST_RTT: TimeDelta = TimeDelta::ms(200);
+use crate::params::peers::params;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum PartitionDetector {
@@ -45,14 +39,14 @@ impl PartitionDetector {
     /// What it becomes with a ping. The wait counts from the ping, so a relay that
     /// was paused does not take its own silence for the others'.
     fn pinged(self, now: Time, rtt: TimeDelta) -> Self {
-        let due = now + rtt + PONG_SLACK;
+        let due = now + rtt + params().pong_margin;
         if matches!(self, Self::Owed(_)) { Self::Pinged(due) } else { Self::Lost(due) }
     }
 
     pub fn deadline(self) -> Time {
         match self {
             Self::Answered => Time::NEVER,
-            Self::Owed(since) => since + PING_AFTER,
+            Self::Owed(since) => since + params().ping_after,
             Self::Pinged(due) | Self::Lost(due) => due,
         }
     }
@@ -69,7 +63,7 @@ impl CallRouter {
         if cx.now >= self.contact.deadline() {
             let outlets = self.links.open.values().filter_map(|link| link.outlet.as_ref());
             let rtt = outlets.filter_map(|outlet| outlet.trunk.rtt()).min();
-            let pinged = self.contact.pinged(cx.now, rtt.unwrap_or(FIRST_RTT));
+            let pinged = self.contact.pinged(cx.now, rtt.unwrap_or(params().initial_rtt));
             self.links.open.keys().for_each(|&conn| cx.net.send(conn, Message::Ping));
             self.set_contact(pinged, cx);
         }
@@ -99,7 +93,7 @@ mod tests {
     fn a_relay_that_wakes_from_a_pause_asks_before_it_believes_itself_alone() {
         let woken = Time(5_000_000);
         let pinged = PartitionDetector::Owed(Time(0)).pinged(woken, TimeDelta::ZERO);
-        assert!(!pinged.is_lost() && pinged.deadline() == woken + PONG_SLACK);
+        assert!(!pinged.is_lost() && pinged.deadline() == woken + params().pong_margin);
         assert!(pinged.pinged(pinged.deadline(), TimeDelta::ZERO).is_lost());
     }
 }

@@ -8,20 +8,15 @@ use panorelay_proto::catalog::Catalog;
 use panorelay_proto::load::Load;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::quantity::{Rate, Time};
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::wire::{Holds, Message, Want};
 
 use crate::context::Context;
 use crate::egress::MaxLevel;
 use crate::pacer::TrunkRole;
+use crate::params::peers::params;
 
-/// Each end sends its load this often, which also shows it to be alive.
-const HEARTBEAT: TimeDelta = TimeDelta::ms(300);
-/// A relay that has been silent for this long is given no more work.
-const SUSPECT_AFTER: TimeDelta = TimeDelta::ms(750);
-/// After this long the link is closed, and dialled afresh if it is still needed.
-const CLOSE_AFTER: TimeDelta = TimeDelta::ms(1500);
 /// A new trunk between relays takes its link to carry this many times the whole call.
 const FIRST_RATE: f64 = 3.0;
 /// It always takes it to carry this many times the base, so that a keyframe never crawls.
@@ -82,11 +77,11 @@ impl Link {
     }
 
     pub fn is_alive(&self, now: Time) -> bool {
-        self.heard.is_some_and(|heard| now - heard < SUSPECT_AFTER)
+        self.heard.is_some_and(|heard| now - heard < params().suspect_after)
     }
 
     pub fn is_dead(&self, now: Time) -> bool {
-        now - self.heard.unwrap_or(self.since) > CLOSE_AFTER
+        now - self.heard.unwrap_or(self.since) > params().close_after
     }
 
     /// Whether media is going along it, or has been.
@@ -97,7 +92,10 @@ impl Link {
     /// Sends a load, if it is time.
     pub fn beat(&mut self, conn: ConnId, load: &Load, cx: &mut Context<'_>) {
         // A relay that is not heard gets no heartbeat, and so learns of a cut that goes one way.
-        if self.load_sent.is_none_or(|sent| cx.now - sent >= HEARTBEAT && self.is_alive(cx.now)) {
+        if self
+            .load_sent
+            .is_none_or(|sent| cx.now - sent >= params().load_interval && self.is_alive(cx.now))
+        {
             self.load_sent = Some(cx.now);
             cx.net.send(conn, Message::Load(load.clone()));
         }

@@ -8,20 +8,15 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::placement;
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::quantity::{Rate, Time};
 use panorelay_proto::wire::{Hello, Message};
 
 use super::link::Link;
 use crate::context::Context;
+use crate::params::peers::params;
 
 /// The most members that one call ever considers, however large the cluster.
 pub(super) const MAX_WIDTH: usize = 64;
-/// A relay that has not answered a dial by now is passed over, though the dial goes on.
-const ANSWER_WAIT: TimeDelta = TimeDelta::ms(250);
-/// Enough for a handshake and a greeting on the longest path.
-const ALONE_AFTER: TimeDelta = TimeDelta::ms(750);
-/// A relay is dialled at most this often, even if it hangs up at once.
-const REDIAL_AFTER: TimeDelta = TimeDelta::ms(500);
 
 /// While a tour fills, every relay of the cluster may be linked with its ingest to ask for seats.
 /// So nothing that is done for each packet or each request looks at all links.
@@ -103,13 +98,14 @@ impl Links {
 
     /// Whether a relay has had time to answer, and has not.
     pub fn is_missing(&self, now: Time, relay: RelayId) -> bool {
-        let overdue = self.sought.get(&relay).is_some_and(|it| now - it.since >= ANSWER_WAIT);
+        let overdue =
+            self.sought.get(&relay).is_some_and(|it| now - it.since >= params().dial_timeout);
         overdue && !self.is_alive(now, relay)
     }
 
     /// Whether it has been trying some relay for long enough to expect an answer.
     pub fn has_tried(&self, now: Time) -> bool {
-        self.sought.values().any(|sought| now - sought.since > ALONE_AFTER)
+        self.sought.values().any(|sought| now - sought.since > params().partition_after)
     }
 
     /// Whether it hears from any relay.
@@ -128,7 +124,7 @@ impl Links {
 
     /// Whether some relay that has just been dialled may yet answer.
     pub fn is_settling(&self, now: Time) -> bool {
-        let mut fresh = self.sought.iter().filter(|(_, it)| now - it.since < ANSWER_WAIT);
+        let mut fresh = self.sought.iter().filter(|(_, it)| now - it.since < params().dial_timeout);
         fresh.any(|(&relay, _)| !self.is_alive(now, relay))
     }
 
@@ -212,7 +208,7 @@ impl Links {
             let linked = self.to(relay).is_some();
             let sought =
                 self.sought.entry(relay).or_insert(Sought { since: cx.now, dialled: None });
-            if !linked && sought.dialled.is_none_or(|at| cx.now - at >= REDIAL_AFTER) {
+            if !linked && sought.dialled.is_none_or(|at| cx.now - at >= params().redial_interval) {
                 self.dial(call, relay, cx);
             }
         }

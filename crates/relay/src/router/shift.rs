@@ -1,17 +1,11 @@
 //! The ingest evens out a call's seats, and the relays that have them ask the viewers to move.
 
-use panorelay_proto::quantity::TimeDelta;
 use panorelay_proto::wire::{Message, Shift};
 
 use super::CallRouter;
+use crate::admission::params::params;
 use crate::context::Context;
 use crate::mail::{Interest, ShardMessage};
-
-/// Rounds are one to two times this apart: long enough for the loads to show the last one, and at
-/// random so that tours do not act in step.
-const SHIFT_EVERY: TimeDelta = TimeDelta::ms(1500);
-/// The same after a round in which nobody had to move.
-const LOOK_EVERY: TimeDelta = TimeDelta::ms(500);
 
 impl CallRouter {
     /// Starts a round of moves, if this is the ingest and one is due.
@@ -25,7 +19,11 @@ impl CallRouter {
         let call = self.call.clone();
         let outlook = self.outlook(&call, &homes, cx);
         let shifts = self.admissions.load_table.shifts(cx.now, outlook, &mut cx.shard.random);
-        let pause = if shifts.is_empty() { LOOK_EVERY } else { SHIFT_EVERY };
+        let pause = if shifts.is_empty() {
+            params().migration_check_interval
+        } else {
+            params().migration_interval
+        };
         self.admissions.shift_at = cx.now + pause * (1.0 + cx.shard.random.f64());
         for (from, shift) in shifts {
             if from == cx.shard.id() {

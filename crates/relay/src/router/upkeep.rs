@@ -16,11 +16,8 @@ use crate::admission::base_reservation;
 use crate::context::Context;
 use crate::egress::{MaxLevel, Usage};
 use crate::mail::ShardMessage;
+use crate::params::peers::params;
 
-/// Tiles are still pulled this long after the last viewer: starting again costs every chain.
-const TILES_LINGER: TimeDelta = TimeDelta::ms(3000);
-/// With no new base for this long, the call may have moved, so the directory is asked.
-const DOUBT_AFTER: TimeDelta = TimeDelta::ms(300);
 /// What is watched and what is held go upstream this often.
 const WATCHED_EVERY: TimeDelta = TimeDelta::ms(200);
 /// Sending or receiving all of a call's tiles takes about as much CPU as this many viewers.
@@ -98,7 +95,7 @@ impl CallRouter {
         let mut wanted: Vec<_> = self.homes.iter().flat_map(|homes| homes.relays()).collect();
         let frame =
             self.homes.as_ref().map_or(TimeDelta::ZERO, |homes| homes.take.frame_interval());
-        let stalled = has_subscribers && cx.now - self.advanced > DOUBT_AFTER + frame;
+        let stalled = has_subscribers && cx.now - self.advanced > params().lookup_after + frame;
         let missing = wanted.iter().any(|&home| self.links.is_missing(cx.now, home));
         let width = if self.is_home(cx) {
             DIRECTORY_WIDTH.max(self.admissions.widened(cx.now))
@@ -127,7 +124,7 @@ impl CallRouter {
         let base = if is_home || !self.by_call.is_empty() { Want::Base } else { Want::Nothing };
         // A camera's uplink is slow to carry every chain, so the next ingest gets them from the last.
         let is_heir = is_home && self.links.is_draining(homes.ingest);
-        if is_heir || self.watched_at.is_some_and(|at| cx.now - at < TILES_LINGER) {
+        if is_heir || self.watched_at.is_some_and(|at| cx.now - at < params().tiles_linger) {
             (Want::All, base)
         } else if is_home && homes.record {
             (Want::Recorded, base)

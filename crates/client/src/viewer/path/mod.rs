@@ -9,35 +9,12 @@ use panorelay_proto::windowed_min::WindowedMin;
 use panorelay_proto::wire::{Datagram, Media, RelayHeartbeat, Report, Start, TransportFeedback};
 
 use crate::playout::Playout;
+use crate::viewer::params::params;
 
-/// An edge gets a report with each look, but no more often than relays take them.
-const REPORT_GAP: TimeDelta = TimeDelta::ms(5);
-/// It gets one this soon after a packet, or after this many, and this often in any case.
-const CONFIRM_AFTER: TimeDelta = TimeDelta::ms(20);
 const CONFIRM_PACKETS: usize = TransportFeedback::MAX_PACKETS / 3;
-const EDGE_EVERY: TimeDelta = TimeDelta::ms(33);
-/// A standby that is being waited for gets one no more often than this.
-const POLL_GAP: TimeDelta = TimeDelta::ms(25);
-/// Any other gets one this often, and again sooner if it has not answered.
-const STANDBY_EVERY: TimeDelta = TimeDelta::ms(1000);
-const STANDBY_RETRY: TimeDelta = TimeDelta::ms(250);
 
 /// How long the base's rate is averaged over.
 const BASE_MEMORY: TimeDelta = TimeDelta::ms(100);
-/// Part of a unit of the base, or a heartbeat that it is queued, shows for this long that more will come.
-const WORKING_FOR: TimeDelta = TimeDelta::ms(120);
-/// After this much silence, a new start is a round trip quicker than finding out what was lost.
-const RESTART_AFTER: TimeDelta = TimeDelta::ms(300);
-/// A relay fetches the base from another of its region well within this time.
-const FETCH_WAIT: TimeDelta = TimeDelta::ms(100);
-/// An answer is overdue when it is this much later than a round trip.
-pub(super) const ANSWER_SLACK: TimeDelta = TimeDelta::ms(60);
-/// With a report unanswered for the first of these a path is mute, and for the second, gone.
-const MUTE_AFTER: TimeDelta = TimeDelta::ms(400);
-const GONE_AFTER: TimeDelta = TimeDelta::ms(800);
-/// After this long it is silent, unless packets are coming. When a link comes back, they are ahead of
-/// the answer, and a third relay would only get in its way.
-const SILENT_AFTER: TimeDelta = TimeDelta::ms(1000);
 /// How long the least round trip is remembered.
 const RTT_MEMORY: TimeDelta = TimeDelta::ms(10_000);
 /// Stands for a relay that has yet to say which it is.
@@ -189,7 +166,7 @@ impl Path {
     /// Whether any of the base has come since it last started, or in answer to an offer.
     pub fn has_delivered(&self) -> bool {
         self.base_at > self.restarted
-            && self.active_since.is_some_and(|at| at - self.base_at < WORKING_FOR)
+            && self.active_since.is_some_and(|at| at - self.base_at < params().progress_time)
     }
 
     /// Whether it could take over: it answers, has the base, and is not about to go.
@@ -199,7 +176,7 @@ impl Path {
 
     /// Whether more of the base is on its way.
     pub fn is_working(&self, now: Time) -> bool {
-        self.working.is_some_and(|at| now - at < WORKING_FOR)
+        self.working.is_some_and(|at| now - at < params().progress_time)
     }
 
     /// Whether its next frame of the base is late `by` so much, and not even on its way.
@@ -212,7 +189,8 @@ impl Path {
     pub fn is_stranded(&self, now: Time) -> bool {
         let is_fetching = self.has_started() && self.has_camera && self.newest.is_none();
         !self.heartbeat.live
-            && (self.heartbeat.alone || (is_fetching && now - self.restarted > FETCH_WAIT))
+            && (self.heartbeat.alone
+                || (is_fetching && now - self.restarted > params().pull_timeout))
     }
 
     /// Whether it has not been welcomed in the time that this takes on a path of `rtt`.
@@ -233,27 +211,27 @@ impl Path {
 
     /// Whether that is longer than any round trip, or has an outage to explain it.
     pub fn is_mute(&self, now: Time) -> bool {
-        self.is_cut || self.owing(now) > MUTE_AFTER
+        self.is_cut || self.owing(now) > params().suspect_after
     }
 
     /// Whether an answer is overdue on a path of `rtt`.
     pub fn is_unanswered(&self, now: Time, rtt: TimeDelta) -> bool {
-        self.owing(now) > rtt + ANSWER_SLACK
+        self.owing(now) > rtt + params().answer_margin
     }
 
     /// Whether it is so long that its relay must be dead or out of reach.
     pub fn is_gone(&self, now: Time) -> bool {
-        self.owing(now) > GONE_AFTER
+        self.owing(now) > params().failed_after
     }
 
     /// Whether nothing at all has come for so long that the cluster is worth entering afresh.
     pub fn is_silent(&self, now: Time) -> bool {
-        self.owing(now) > SILENT_AFTER && now - self.stirred > WORKING_FOR
+        self.owing(now) > params().rejoin_after && now - self.stirred > params().progress_time
     }
 
     /// Has it report `at` this time without asking for media, unless it has only just done so.
     pub fn poll(&mut self, at: Time) {
-        if self.reports.is_some_and(|reports| at - reports.last >= POLL_GAP) {
+        if self.reports.is_some_and(|reports| at - reports.last >= params().poll_interval) {
             self.report_by(at);
         }
     }
@@ -282,7 +260,7 @@ impl Path {
     /// Whether media is wanted from it, and has stopped for so long that its relay's idea of the
     /// viewer is of no more use.
     pub fn needs_restart(&self, now: Time) -> bool {
-        self.has_started() && now - self.heard > RESTART_AFTER
+        self.has_started() && now - self.heard > params().restart_after
     }
 
     /// Asks for media, as the viewer's `count`th start.
@@ -311,7 +289,7 @@ impl Path {
     }
 
     pub fn on_opened(&mut self, now: Time) {
-        self.reports = Some(Reporting { last: now - REPORT_GAP, next: now });
+        self.reports = Some(Reporting { last: now - params().min_report_interval, next: now });
     }
 
     pub fn on_welcome(&mut self, now: Time) {
@@ -346,14 +324,19 @@ impl Path {
             self.starved = now;
         }
         self.on_camera(now, !heartbeat.dry);
-        self.rtt.push(now, (now - heartbeat.answers).clamp(TimeDelta::ZERO, MUTE_AFTER));
+        self.rtt
+            .push(now, (now - heartbeat.answers).clamp(TimeDelta::ZERO, params().suspect_after));
         self.working = heartbeat.queued.then_some(now).or(self.working);
         (self.heartbeat, self.heard, self.owing_since, self.is_cut) = (heartbeat, now, None, false);
         if !self.is_active()
             && let Some(Reporting { last, next }) = &mut self.reports
         {
-            *next =
-                *last + if heartbeat.live || heartbeat.dry { STANDBY_EVERY } else { STANDBY_RETRY };
+            *next = *last
+                + if heartbeat.live || heartbeat.dry {
+                    params().keepalive_interval
+                } else {
+                    params().keepalive_retry
+                };
         }
     }
 
@@ -386,7 +369,7 @@ impl Path {
         }
         // Media on a standby means that it has missed being told to stop.
         let many = self.receiver.untold() >= CONFIRM_PACKETS;
-        self.report_by(if many { now } else { now + CONFIRM_AFTER });
+        self.report_by(if many { now } else { now + params().max_feedback_delay });
     }
 
     /// Sends a report if one is due. `rate` is the link's, as seen on any path.
@@ -399,7 +382,7 @@ impl Path {
     /// The same, due or not.
     pub fn report_now(&mut self, now: Time, playout: &Playout, rate: Rate, net: &mut dyn Net) {
         let active = self.is_active();
-        let every = if active { EDGE_EVERY } else { STANDBY_RETRY };
+        let every = if active { params().max_report_interval } else { params().keepalive_retry };
         self.reports = Some(Reporting { last: now, next: now + every });
         self.owing_since.get_or_insert(now);
         let start = self.start.map(|Unanswered { count, .. }| Start {
@@ -424,7 +407,7 @@ impl Path {
 
     fn report_by(&mut self, at: Time) {
         if let Some(Reporting { last, next }) = &mut self.reports {
-            *next = (*next).min(at.max(*last + REPORT_GAP));
+            *next = (*next).min(at.max(*last + params().min_report_interval));
         }
     }
 }

@@ -2,6 +2,7 @@ use panorelay_proto::sample;
 use panorelay_proto::wire::Fragment;
 
 use super::*;
+use crate::viewer::params::params;
 
 #[test]
 fn a_relay_whose_camera_is_back_has_a_fresh_start_and_is_not_stranded_during_a_keyframe() {
@@ -33,5 +34,8 @@ fn a_relay_that_is_slow_to_fetch_its_first_base_is_stranded() {
     let mut path = Path::new(Time(0), ConnId(0), RelayId(0));
     path.activate(Time(0), 1);
     path.on_heartbeat(Time(0), RelayHeartbeat::default());
-    assert!(!path.is_stranded(Time(0) + FETCH_WAIT) && path.is_stranded(Time(1) + FETCH_WAIT));
+    assert!(
+        !path.is_stranded(Time(0) + params().pull_timeout)
+            && path.is_stranded(Time(1) + params().pull_timeout)
+    );
 }

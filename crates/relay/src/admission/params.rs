@@ -1,0 +1,113 @@
+//! The constants of the policy `admission`.
+
+use panorelay_proto::quantity::TimeDelta;
+
+panorelay_proto::params! {
+    /// Whom a call's home admits, and to which relays it assigns and migrates viewers.
+    "admission" {
+        /// The share of the egress, with the largest relay lost, that admission may commit. All
+        /// viewers of a call get the base's keyframe at once, and much above this share that burst
+        /// outlasts their playout delay.
+        committed_share: f64 = 0.63,
+        /// A viewer's reservation carries one keyframe of the base in this time.
+        keyframe_time: TimeDelta = TimeDelta::ms(450),
+        /// The part of a keyframe that the base's own bitrate does not carry in `keyframe_time` is
+        /// reserved to go in this time, since one keyframe may be half as large again as the mean.
+        keyframe_excess_time: TimeDelta = TimeDelta::ms(200),
+        /// The packet overhead, as a share of the base's bitrate, that `committed_share` already
+        /// leaves room for.
+        allowed_overhead: f64 = 0.12,
+        /// Viewers migrate off a relay that has committed this share of its egress. It is a little
+        /// above `committed_share`, so that a full cluster which has lost a relay stays still.
+        overfull_share: f64 = 0.7,
+        /// The share of its egress that a relay may come to commit by taking over a failed relay's
+        /// viewers.
+        takeover_share: f64 = 0.9,
+        /// The share of the sphere's tiles that a viewport of 90 degrees touches, with their entry
+        /// chains.
+        viewport_share: f64 = 0.35,
+        /// A call uses one more shard of a relay for each so many viewers there.
+        viewers_per_shard: u32 = 48,
+        /// An assignment that its viewer has not taken up within this time is forgotten.
+        assignment_timeout: TimeDelta = TimeDelta::ms(1500),
+        /// How long a newly assigned standby takes to show in its relay's load report.
+        standby_lag: TimeDelta = TimeDelta::ms(600),
+        /// How long one viewer's failure to reach a relay counts against that relay.
+        avoid_time: TimeDelta = TimeDelta::ms(10_000),
+        /// About what share of the top level's bitrate one viewer draws.
+        viewer_share: f64 = 0.2,
+        /// Pulling a call to one more relay costs about as much as so many viewers.
+        pull_viewers: u32 = 8,
+        /// A call gains an edge for each so many viewers.
+        viewers_per_edge: u32 = 64,
+        /// The most edges that a call uses unless they are crowded: one core of its ingest feeds
+        /// them all.
+        max_edges: u32 = 32,
+        /// The most relays of one region whose loads a home keeps track of.
+        enough_choices: usize = 100,
+        /// Above this share of its egress in use, a relay is crowded, and a call's next viewers go
+        /// elsewhere.
+        crowded_share: f64 = 0.5,
+        /// A call with too few viewers to pay for another pull stays on its edge up to this share
+        /// of that relay's egress.
+        small_call_share: f64 = 0.9,
+        /// A call's base goes to no more relays than one home can feed with this share of its
+        /// egress.
+        fanout_share: f64 = 0.4,
+        /// When a relay is drawn at random by its load, an idle one counts as having this share of
+        /// the mean load.
+        idle_load_share: f64 = 0.3,
+        /// Viewers migrate only to a relay with less than this share of their own relay's usage.
+        migrate_below_share: f64 = 0.85,
+        /// Viewers migrate only to a relay that is lighter by so many viewers. Swinging links alone
+        /// make smaller differences.
+        migrate_margin_viewers: f64 = 16.0,
+        /// A large call that has enough edges still takes one idle relay for each so many, or a new
+        /// relay would get none of it.
+        edges_per_spare: usize = 6,
+        /// A relay is idle below this share of the mean usage of a call's edges.
+        idle_share: f64 = 0.5,
+        /// A call takes no idle relays while more than this share of its viewers are arriving,
+        /// since many relays look idle then.
+        arriving_share: f64 = 0.02,
+        /// The most viewers of a region that migrate in one round. Each costs a handshake and its
+        /// chains.
+        max_migrations: u32 = 256,
+        /// An overfull relay sheds one in so many of a call's viewers in each round.
+        relief_rounds: u32 = 4,
+        /// One in so many of a relay's standbys may migrate in each round.
+        standby_rounds: u32 = 2,
+        /// A standby migrates only to a relay that a failure would leave less full by this share of
+        /// its egress.
+        standby_margin: f64 = 0.05,
+        /// Rounds of migration are one to two times this apart: long enough for load reports to
+        /// show the last one, and at random so that calls do not act in step.
+        migration_interval: TimeDelta = TimeDelta::ms(1500),
+        /// The same interval as `migration_interval`, after a round in which nobody migrated.
+        migration_check_interval: TimeDelta = TimeDelta::ms(500),
+        /// How often a home looks again at requests that wait for admission.
+        review_interval: TimeDelta = TimeDelta::ms(20),
+        /// A request for admission that one home has not answered within this time goes to the
+        /// other as well.
+        home_timeout: TimeDelta = TimeDelta::ms(140),
+        /// The longest that a home holds a request for admission while relays that it has just
+        /// dialled answer.
+        dial_wait: TimeDelta = TimeDelta::ms(100),
+        /// An admitted viewer that no home has answered within this time is assigned by the relay
+        /// that it asked.
+        move_timeout: TimeDelta = TimeDelta::ms(400),
+        /// A newcomer that no home has answered within this time is told that the call has no
+        /// camera yet.
+        newcomer_timeout: TimeDelta = TimeDelta::ms(400),
+        /// How many members a home considers once its usual ones are all crowded.
+        crowded_width: usize = 8,
+        /// How long a home goes on considering more members than usual.
+        widened_time: TimeDelta = TimeDelta::ms(10_000),
+        /// Until a keyframe of the base has come, each viewer is reserved this many times the
+        /// base's bitrate, as for the stillest picture.
+        unknown_bases: f64 = 4.0,
+        /// While the ingest lives, each viewer that the second home admits counts this many times,
+        /// because the second home does not see whom the ingest admits at the same moment.
+        secondary_weight: f64 = 8.0,
+    }
+}

@@ -1,0 +1,5 @@
+//! The constants of a relay's policies, apart from those of `admission` and `feed`.
+
+pub mod egress;
+pub mod peers;
+pub mod session;

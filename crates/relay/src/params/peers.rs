@@ -1,0 +1,36 @@
+//! The constants of the policy `peers`.
+
+use panorelay_proto::quantity::TimeDelta;
+
+panorelay_proto::params! {
+    /// How relays that share a call watch each other.
+    "peers" {
+        /// With no feedback on any trunk for this long, a relay pings its peers.
+        ping_after: TimeDelta = TimeDelta::ms(80),
+        /// How long beyond one RTT the answer to a ping is awaited: enough for one retransmission.
+        pong_margin: TimeDelta = TimeDelta::ms(100),
+        /// The RTT between relays that is assumed until a trunk has measured one.
+        initial_rtt: TimeDelta = TimeDelta::ms(200),
+        /// How often each relay sends its load to a peer, which also shows it to be alive.
+        load_interval: TimeDelta = TimeDelta::ms(300),
+        /// A relay that has been silent for this long is given no more work.
+        suspect_after: TimeDelta = TimeDelta::ms(750),
+        /// A connection to a relay that has been silent for this long is closed, and dialled afresh
+        /// if it is still needed.
+        close_after: TimeDelta = TimeDelta::ms(1500),
+        /// A relay that has not answered a dial within this time is passed over, though the dial
+        /// goes on.
+        dial_timeout: TimeDelta = TimeDelta::ms(250),
+        /// A relay is partitioned once no other has answered it for this long, which allows a
+        /// handshake and a first message on the longest path.
+        partition_after: TimeDelta = TimeDelta::ms(750),
+        /// A relay is dialled at most this often, even if it hangs up at once.
+        redial_interval: TimeDelta = TimeDelta::ms(500),
+        /// A relay pulls a call's tiles for this long after its last viewer has gone, since
+        /// starting again costs every chain.
+        tiles_linger: TimeDelta = TimeDelta::ms(3000),
+        /// With no new base for this long a call may have moved, and a relay asks where its homes
+        /// are.
+        lookup_after: TimeDelta = TimeDelta::ms(300),
+    }
+}
