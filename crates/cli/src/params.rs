@@ -32,6 +32,7 @@ const POLICIES: &[Policy] = &[
     panorelay_ingest::params::POLICY,
 
     // Encoding.
+    panorelay_media::params::POLICY,
 ];
 
 /// Applies the overrides of `--set` to this process.

@@ -244,7 +244,8 @@ impl Footage {
         let unit = |frame| self.unit(track, frame, Some(bytes));
         let chain: Vec<_> =
             std::iter::successors(unit(frame), |child| unit(child.header.parent?)).collect();
-        let (mut decoder, mut picture) = (Decoder::new()?, None);
+        let (mut decoder, mut picture) =
+            (Decoder::new(panorelay_media::Codec::of(&self.manifest.take)?)?, None);
         for unit in chain.iter().rev() {
             picture = Some(decoder.decode(&unit.bytes)?);
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use cpu_time::ProcessTime;
 use panorelay_media::sound::Sample;
-use panorelay_media::{Advance, Decoder, Encoder, Format, Picture, Source};
+use panorelay_media::{Advance, Codec, Decoder, Format, Picture, Settings, Source, SphereEncoder};
 use panorelay_proto::catalog::Catalog;
 use panorelay_proto::quantity::{Rate, Time};
 use panorelay_proto::sphere::{Layout, Projection, Tile};
@@ -32,7 +32,7 @@ pub fn prepare(
     mut progress: impl FnMut(Frame, Frame),
 ) -> Result<Footage, Error> {
     let mut source = ClipSource { clip, layout: format.layout, frame: 0 };
-    let mut encoder = Encoder::new(TakeId(1), format, &mut source, false)?;
+    let mut encoder = SphereEncoder::new(TakeId(1), format, &mut source, Settings::default())?;
     let take = encoder.take().clone();
     let mut scorer = Scorer::new(&take)?;
     let settling = clip.settling_frames() as Frame;
@@ -52,8 +52,7 @@ pub fn prepare(
         progress(frame, end);
         source.frame = frame as usize;
         let began = ProcessTime::now();
-        let units =
-            encoder.encode(&source, Time(0) + take.frame_interval() * frame.into(), None)?;
+        let units = encoder.encode(&source, Time(0) + take.frame_interval() * frame.into())?;
         cpu += began.elapsed();
         let mut stored = vec![None; take.track_count()];
         for Unit { header, bytes } in &units {
@@ -65,8 +64,7 @@ pub fn prepare(
             payloads.extend_from_slice(bytes);
         }
         let errors = scorer.score(source.picture(), &units)?;
-        scorer.describe(&take, &units, &errors);
-        let Catalog { tracks, base_mse, .. } = scorer.catalog.clone();
+        let Catalog { tracks, base_mse, .. } = encoder.catalog().clone();
         frames.push(StoredFrame { units: stored, errors, tracks, base_mse });
     }
 
@@ -141,38 +139,16 @@ struct Scorer {
     layout: Layout,
     /// Where each of the cells' points lies.
     spots: Vec<Spot>,
-    catalog: Catalog,
 }
 
 impl Scorer {
     fn new(take: &Take) -> Result<Self, Error> {
-        let decoders = (0..take.track_count()).map(|_| Decoder::new()).collect::<Result<_, _>>()?;
+        let codec = Codec::of(take)?;
+        let decoders =
+            (0..take.track_count()).map(|_| Decoder::new(codec)).collect::<Result<_, _>>()?;
         let spot = |&place: &[f32; 2]| Spot::of(take.layout, Projection::Erp.direction(place));
-        let (spots, catalog) = (POINTS.par_iter().map(spot).collect(), Catalog::nominal(take));
-        Ok(Self { decoders, layout: take.layout, spots, catalog })
-    }
-
-    /// Brings the catalog's running means up to date with a frame.
-    fn describe(&mut self, take: &Take, units: &[Unit], errors: &[Errors; 4]) {
-        let weight = 1.0 / (units[0].header.frame + 1).min(64) as f32;
-        self.catalog.base_mse.resize(self.layout.tile_count(), 0.0);
-        let mean = |errors: &Errors, tile: Tile| {
-            let spots = self.spots.iter().step_by(self.spots.len() / errors.0.len());
-            let cells = spots.zip(&errors.0).filter(|(spot, _)| spot.tile == tile);
-            cells.clone().map(|(_, error)| error).sum::<f32>() / cells.count().max(1) as f32
-        };
-        for (tile, mse) in self.layout.tiles().zip(&mut self.catalog.base_mse) {
-            *mse += (mean(&errors[0], tile) - *mse) * weight;
-        }
-        for Unit { header, .. } in units {
-            let info = &mut self.catalog.tracks[header.track.index()];
-            let rate = Rate::of(header.size as usize, take.frame_interval());
-            info.bitrate = info.bitrate * f64::from(1.0 - weight) + rate * weight.into();
-            if let Some((tile, level)) = header.track.tile() {
-                let mse = info.mse.get_or_insert(0.0);
-                *mse += (mean(&errors[1 + level.index()], tile) - *mse) * weight;
-            }
-        }
+        let spots = POINTS.par_iter().map(spot).collect();
+        Ok(Self { decoders, layout: take.layout, spots })
     }
 
     /// The errors of the base, and of the whole sphere at each level. A tile that has no unit at a

@@ -5,7 +5,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use std::{io, thread};
 
-use panorelay_media::{Format, Studio};
+use panorelay_media::{Format, LiveEncoder, Settings};
 use panorelay_node::clock;
 use panorelay_proto::access::Right;
 use panorelay_proto::call::CallName;
@@ -68,16 +68,16 @@ fn publish_streams(
         let pool =
             rayon::ThreadPoolBuilder::new().num_threads(grant.cores.ceil() as usize).build()?;
         pool.install(|| {
-            let mut studio = Studio::new(Box::new(feed), format, new_take_id(), clock::now);
-            if registry.config.tiling.keep_size {
-                studio.keep_size();
-            }
-            let take = studio.begin_take()?;
+            let settings =
+                Settings { keep_size: registry.config.tiling.keep_size, ..Settings::default() };
+            let mut live =
+                LiveEncoder::new(Box::new(feed), format, new_take_id(), settings, clock::now)?;
+            let take = live.encoder().take().clone();
             let publisher = match publisher {
                 Some(publisher) => publisher.begin(take).map(|()| publisher)?,
                 None => publisher.insert(Publisher::start(config(registry, call), take)?),
             };
-            publisher.run(&mut studio, None)
+            publisher.run(&mut live)
         })?;
     }
     Ok(())

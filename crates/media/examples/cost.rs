@@ -1,95 +1,85 @@
-//! Measures the encoder: its CPU time, its units' sizes by kind, and the top level's quality.
+//! Measures the encoder: its CPU time, and each level's bitrate, error, pixels and keyframe interval.
 //!
-//! `cargo run --release -p panorelay-media --example cost -- scene|FILE WIDTH GRID MBPS SPACING FRAMES`
+//! `cargo run --release -p panorelay-media --example cost -- scene|FILE WIDTH CODEC FRAMES [encoder.NAME=VALUE]...`
 //!
-//! The first half of the frames lets the rates settle, and is left out of the sizes and the PSNR.
+//! The first half of the frames lets the rates settle, and is left out of all but the CPU time.
 
+use std::f64::consts::PI;
 use std::time::{Duration, Instant};
 
 use cpu_time::ProcessTime;
-use panorelay_media::{Advance, Decoder, Encoder, Error, Format, Input, Picture, Scene, Source};
-use panorelay_proto::quantity::{Rate, Time};
-use panorelay_proto::sphere::{Layout, Projection, Tile};
-use panorelay_proto::take::Take;
+use panorelay_media::{Advance, Format, Input, Scene, Settings, Source, SphereEncoder, params};
+use panorelay_proto::catalog::Catalog;
+use panorelay_proto::quantity::Time;
+use panorelay_proto::sphere::Layout;
 use panorelay_proto::unit::{Header, Level, TakeId, Track};
-use rayon::prelude::*;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let args: Vec<String> = std::env::args().skip(1).collect();
-    let [name, width, grid, mbps, spacing, frames] = &args[..] else {
-        return Err("usage: cost scene|FILE WIDTH GRID MBPS SPACING FRAMES".into());
+    let [name, width, codec, frames, overrides @ ..] = &args[..] else {
+        return Err("usage: cost scene|FILE WIDTH CODEC FRAMES [encoder.NAME=VALUE]...".into());
     };
+    panorelay_proto::params::apply(&[params::POLICY], overrides)?;
     let mut source: Box<dyn Source> = match name.as_str() {
         "scene" => Box::new(Scene::new(30.0)),
         _ => Box::new(Input::open(name, &[], None, Duration::from_secs(30))?),
     };
-    let (columns, rows) = grid.split_once('x').ok_or("a grid is like 8x4")?;
-    let layout = Layout::grid(Projection::Erp, columns.parse()?, rows.parse()?);
-    let (top_rate, frames) = (Some(Rate::mbps(mbps.parse()?)), frames.parse::<u32>()?);
-    let format = Format { layout, width: width.parse()?, fps: source.fps(), top_rate };
-    let mut encoder = Encoder::new(TakeId(1), &format, &mut *source, false)?;
-    let mut decoders = layout.tiles().map(|_| Decoder::new()).collect::<Result<Vec<_>, _>>()?;
-    let mut originals =
-        layout.tiles().map(|tile| Picture::new(format.tile(tile))).collect::<Vec<_>>();
-    let (mut headers, mut noise) = (Vec::new(), Vec::new());
-    let [mut cpu, mut wall, mut painting] = [Duration::ZERO; 3];
+    let (layout, fps, frames) = (Layout::DEFAULT, source.fps(), frames.parse::<u32>()?);
+    let format = Format { layout, width: width.parse()?, fps, top_rate: None };
+    let settings = Settings { codec: codec.parse()?, ..Settings::default() };
+    let mut encoder = SphereEncoder::new(TakeId(1), &format, &mut *source, settings)?;
+    let (mut headers, mut cpu, mut wall) = (Vec::new(), Duration::ZERO, Duration::ZERO);
+    let mut catalogs = Vec::new();
     for frame in 0..frames {
         if source.advance()? != Advance::Frame {
             return Err("the input is too short".into());
         }
         let began = (ProcessTime::now(), Instant::now());
-        let units = encoder.encode(&*source, Time(0), spacing.parse::<u32>()?)?;
+        let units = encoder.encode(&*source, Time(0))?;
         (cpu, wall) = (cpu + began.0.elapsed(), wall + began.1.elapsed());
-
-        let (began, tiles) = (ProcessTime::now(), originals.par_iter_mut().enumerate());
-        tiles.for_each(|(tile, original)| source.paint(Tile(tile as u8), original));
-        painting += began.elapsed();
-        let tops: Vec<_> =
-            units.iter().filter(|it| level_of(&it.header) == Some(Level::Top)).collect();
-        let tiles = (tops, &mut decoders, &originals).into_par_iter();
-        let scores =
-            tiles.map(|(unit, decoder, original)| Ok(decoder.decode(&unit.bytes)?.psnr(original)));
-        let scores: Vec<f64> = scores.collect::<Result<_, Error>>()?;
         if frame >= frames / 2 {
-            noise.extend(scores.iter().map(|psnr| 10f64.powf(-psnr / 10.0)));
+            catalogs.push(encoder.catalog().clone());
             headers.extend(units.iter().map(|unit| unit.header));
         }
     }
-    let [cpu, wall, painting] = [cpu, wall, painting].map(|time| (time / frames).as_secs_f64());
-    println!("cores {:.1}, of which the source {:.1}", cpu * format.fps, painting * format.fps);
-    println!("{:.1} ms a frame, psnr {:.2}", wall * 1000.0, -10.0 * mean(noise).log10());
-    print_sizes(encoder.take(), &headers);
+    let [cpu, wall] = [cpu, wall].map(|time| (time / frames).as_secs_f64());
+    println!("{:.1} cores, painting included; {:.1} ms for a frame alone", cpu * fps, wall * 1e3);
+    for level in [None, Some(Level::Low), Some(Level::Middle), Some(Level::Top)] {
+        let psnr = psnr(&catalogs, level);
+        let track = |tile| level.map_or(Track::BASE, |level| Track::of(tile, level));
+        let mut tracks: Vec<_> = layout.tiles().map(track).collect();
+        tracks.dedup();
+        print!("{}: {psnr:.2} dB, ", level.map_or("Base".into(), |level| format!("{level:?}")));
+        describe(&tracks, &headers, encoder.catalog(), f64::from(frames - frames / 2) / fps);
+    }
     Ok(())
 }
 
-/// For each level: its rate, and each kind of unit's mean size over that of all its units.
-fn print_sizes(take: &Take, headers: &[Header]) {
-    for level in [None, Some(Level::Low), Some(Level::Middle), Some(Level::Top)] {
-        let of_level = |it: &&Header| it.track != Track::SOUND && level_of(it) == level;
-        let units = || headers.iter().filter(of_level);
-        let all = mean(units().map(|unit| unit.size.into()));
-        let [key, layer0, layer1, layer2] = [None, Some(4), Some(2), Some(1)].map(|reach| {
-            let kind =
-                units().filter(|unit| unit.parent.map(|parent| unit.frame - parent) == reach);
-            mean(kind.map(|unit| unit.size.into())) / all
-        });
-        let tracks = level.map_or(1, |_| take.layout.tile_count()) as f64;
-        let nominal = level.map_or(take.base_rate, |level| take.level_rates[level.index()]);
-        println!(
-            "{} {:.3} of {:.3} Mbit/s: key {key:.2}, layers {layer0:.2} {layer1:.2} {layer2:.2}",
-            level.map_or("Base".into(), |level| format!("{level:?}")),
-            all * tracks * take.fps * 8e-6,
-            nominal.as_mbps(),
-        );
+/// A level's PSNR by the catalogs, with each tile weighted by its solid angle.
+fn psnr(catalogs: &[Catalog], level: Option<Level>) -> f64 {
+    let mut mse = 0.0;
+    for tile in Layout::DEFAULT.tiles() {
+        let [left, top, right, bottom] = Layout::DEFAULT.rect(tile);
+        let weight = (right - left) * ((top * PI).cos() - (bottom * PI).cos()) / 2.0;
+        let errors = catalogs.iter().filter_map(|catalog| catalog.mse(tile, level));
+        mse += weight * f64::from(errors.sum::<f32>()) / catalogs.len() as f64;
     }
+    10.0 * (255.0 * 255.0 / mse).log10()
 }
 
-fn level_of(header: &Header) -> Option<Level> {
-    header.track.tile().map(|(_, level)| level)
-}
-
-fn mean(values: impl IntoIterator<Item = f64>) -> f64 {
-    let (sum, count) =
-        values.into_iter().fold((0.0, 0.0), |(sum, n), value| (sum + value, n + 1.0));
-    sum / count
+/// Prints what some tracks came to over so many seconds.
+fn describe(tracks: &[Track], headers: &[Header], catalog: &Catalog, seconds: f64) {
+    let units: Vec<_> = headers.iter().filter(|unit| tracks.contains(&unit.track)).collect();
+    let mbps = units.iter().map(|unit| f64::from(unit.size)).sum::<f64>() * 8e-6 / seconds;
+    let keyframes = units.iter().filter(|unit| unit.parent.is_none()).count();
+    let (mut declared, mut sizes) = (0.0, String::new());
+    for info in tracks.iter().map(|&track| catalog.track(track)) {
+        let [width, height] = info.size.unwrap_or_default();
+        declared += info.bitrate.as_mbps();
+        sizes += &format!(" {width}x{height}");
+    }
+    println!(
+        "{mbps:.3} Mbit/s (catalog {declared:.3}), a keyframe in {} units;{sizes}",
+        units.len() / keyframes.max(1),
+    );
 }

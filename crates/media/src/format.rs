@@ -3,33 +3,28 @@
 use panorelay_proto::quantity::Rate;
 use panorelay_proto::sphere::{Layout, Projection, Tile};
 use panorelay_proto::take::{Pictures, Take};
-use panorelay_proto::unit::{Level, TakeId};
+use panorelay_proto::unit::TakeId;
 
-use crate::{Error, Size};
+use crate::encode::params::params;
+use crate::{Codec, Error, Size};
 
-/// Each level's resolution, lowest first, and the base's, as a share of the top level's.
-const LEVEL_SCALES: [f64; 3] = [1.0 / 3.0, 2.0 / 3.0, 1.0];
-const BASE_SCALE: f64 = 1.0 / 6.0;
-/// Each level's rate, lowest first, and the base's, as a share of the top level's.
-const LEVEL_SHARES: [f64; 3] = [0.16, 0.373, 1.0];
-const BASE_SHARE: f64 = 1.0 / 60.0;
-/// What 8K at 30 frames/s is given.
-const RATE_AT_8K: Rate = Rate::mbps(60.0);
+/// The base's largest resolution, as a share of the source's.
+const BASE_SCALE: f64 = 1.0 / 4.0;
+/// The base has at least this many bytes a frame: about what its packet's headers take anyway.
+const MIN_BASE_BYTES: f64 = 100.0;
 /// Smaller pictures have more detail in each pixel: rate grows as this power of pixels a second.
 const RATE_EXPONENT: f64 = 0.75;
-/// The low level must still hold one macroblock.
+/// A smaller tile would be mostly headers.
 const MIN_TILE_SIDE: usize = 48;
 /// H.264's level 5.2, beyond which neither OpenH264 nor most decoders go.
 const MAX_PICTURE: Size = Size { width: 4096, height: 2304 };
-/// High profile, level 5.2. Each keyframe states the lower level that its own track needs.
-const CODEC: &str = "avc1.640034";
 
 /// What a camera sends.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Format {
     /// How the sphere is tiled.
     pub layout: Layout,
-    /// Pixels around the horizon at the top level: 3840 for 4K.
+    /// Pixels around the horizon at the source: 3840 for 4K.
     pub width: usize,
     /// Frames a second.
     pub fps: f64,
@@ -53,20 +48,9 @@ impl Format {
         self.size().scaled([right - left, bottom - top])
     }
 
-    /// One tile at a level.
-    pub(crate) fn tile_at(&self, tile: Tile, level: Level) -> Size {
-        self.tile(tile).scaled([LEVEL_SCALES[level.index()]; 2])
-    }
-
-    /// The base.
+    /// The base at its largest.
     pub(crate) fn base(&self) -> Size {
         mosaic_size(self.layout, self.size().scaled([BASE_SCALE; 2]))
-    }
-
-    /// The same at a smaller width, with a rate to suit.
-    pub(crate) fn narrowed(&self, width: usize) -> Self {
-        let share = (width as f64 / self.width as f64).powf(2.0 * RATE_EXPONENT);
-        Self { width, top_rate: self.top_rate.map(|rate| rate * share), ..*self }
     }
 
     /// Whether every track has a size that can be encoded.
@@ -84,17 +68,20 @@ impl Format {
     }
 
     /// What a camera with this format declares.
-    pub fn take(&self, id: TakeId, sound: bool) -> Take {
+    pub fn take(&self, id: TakeId, codec: Codec, sound: bool) -> Take {
         let pixel_rate = self.size().area() as f64 * self.fps;
-        let usual = RATE_AT_8K * (pixel_rate / (7680.0 * 3840.0 * 30.0)).powf(RATE_EXPONENT);
+        let params = params();
+        let usual =
+            params.top_bitrate * (pixel_rate / (7680.0 * 3840.0 * 30.0)).powf(RATE_EXPONENT);
         let top_rate = self.top_rate.unwrap_or(usual);
-        let pictures = Pictures { codec: CODEC.into(), width: self.width as u16 };
+        let pictures = Pictures { codec: codec.webcodecs_name().into(), width: self.width as u16 };
         Take {
             id,
             layout: self.layout,
             fps: self.fps,
-            base_rate: top_rate * BASE_SHARE,
-            level_rates: LEVEL_SHARES.map(|share| top_rate * share),
+            base_rate: (top_rate * params.base_share)
+                .max(Rate((MIN_BASE_BYTES * 8.0 * self.fps) as i64)),
+            level_rates: [params.low_share, params.middle_share, 1.0].map(|share| top_rate * share),
             pictures: Some(pictures),
             sound,
         }

@@ -15,10 +15,10 @@ use panorelay_proto::quantity::Time;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Header, TakeId, Track, Unit, UnitId, checksum};
 
-use crate::{Encoder, Error, Format, Scene, Source, sound};
+use crate::{Codec, Error, Format, Scene, Settings, Source, SphereEncoder, sound};
 
 /// Frames from one keyframe to the next. It divides a lap at any whole frame rate.
-const SPACING: Frame = Scene::LAP_S;
+const KEYFRAME_INTERVAL: Frame = Scene::LAP_S;
 
 /// One lap of the scene, and enough more that every track has a whole lap from a keyframe on.
 pub struct Reel {
@@ -29,18 +29,20 @@ pub struct Reel {
 impl Reel {
     /// How many frames a reel of this format holds.
     pub fn frames(format: &Format) -> Frame {
-        Scene::LAP_S * format.fps as Frame + SPACING
+        Scene::LAP_S * format.fps as Frame + KEYFRAME_INTERVAL
     }
 
     /// Encodes the scene, calling `progress` for each of [`Self::frames`].
     pub fn shoot(format: &Format, mut progress: impl FnMut()) -> Result<Self, Error> {
         let mut scene = Scene::new(format.fps);
-        let mut encoder = Encoder::new(TakeId(1), format, &mut scene, false)?;
+        let settings =
+            Settings { keyframe_interval: Some(KEYFRAME_INTERVAL), ..Settings::default() };
+        let mut encoder = SphereEncoder::new(TakeId(1), format, &mut scene, settings)?;
         let take = encoder.take().clone();
         let frames = (0..Self::frames(format)).map(|frame| {
             scene.advance()?;
             progress();
-            encoder.encode(&scene, Time(0) + take.frame_interval() * frame.into(), SPACING)
+            encoder.encode(&scene, Time(0) + take.frame_interval() * frame.into())
         });
         Ok(Self { frames: frames.collect::<Result<_, _>>()?, take })
     }
@@ -66,7 +68,7 @@ impl Reel {
             let len = rest.try_get_u32().ok()? as usize;
             (len <= rest.len()).then(|| rest.split_to(len))
         };
-        let take = format.take(TakeId(1), true);
+        let take = format.take(TakeId(1), Codec::H264, true);
         (piece()? == serde_json::to_vec(&take).ok()?).then_some(())?;
         let mut unit = |id| {
             let (header, bytes): (Header, _) = (serde_json::from_slice(&piece()?).ok()?, piece()?);
@@ -92,11 +94,11 @@ impl Reel {
     /// Any frame of the endless replay. Each track loops at a keyframe of its own, so that every
     /// unit still follows the very parent that it was predicted from.
     pub fn replay(&self, take: TakeId, frame: Frame, captured: Time) -> Vec<Unit> {
-        let lap = self.frames.len() as Frame - SPACING;
+        let lap = self.frames.len() as Frame - KEYFRAME_INTERVAL;
         let unit = |track: Track| {
             let stored = |frame: Frame| &self.frames[frame as usize][track.index()];
-            let start = (1..SPACING).find(|&at| stored(at).header.parent.is_none());
-            let laps = frame.saturating_sub(start.unwrap_or(SPACING)) / lap;
+            let start = (1..KEYFRAME_INTERVAL).find(|&at| stored(at).header.parent.is_none());
+            let laps = frame.saturating_sub(start.unwrap_or(KEYFRAME_INTERVAL)) / lap;
             let Unit { header, bytes } = stored(frame - laps * lap);
             let parent = header.parent.map(|parent| parent + laps * lap);
             let bytes = match track {

@@ -10,6 +10,7 @@ use std::os::unix::fs::FileExt;
 
 use bytes::{Buf, BufMut, Bytes};
 use opus_rs::{Application, OpusDecoder, OpusEncoder};
+use panorelay_proto::quantity::Rate;
 
 use crate::Error;
 
@@ -21,7 +22,7 @@ pub const SAMPLE_RATE: u32 = 48_000;
 /// Samples in a packet: 20 ms.
 const PACKET_SAMPLES: usize = 960;
 /// Clear speech and fair music. Sound is never sacrificed, so it must stay small beside the base.
-const BITS_A_SECOND: i32 = 64_000;
+pub(crate) const BITRATE: Rate = Rate(64_000);
 /// The most that Opus makes of 20 ms.
 const MAX_PACKET_BYTES: usize = 1276;
 
@@ -58,7 +59,7 @@ impl Encoder {
     pub fn new() -> Self {
         let opus = OpusEncoder::new(SAMPLE_RATE as i32, 2, Application::Audio);
         let mut opus = opus.expect("Opus has 48 kHz stereo");
-        opus.bitrate_bps = BITS_A_SECOND;
+        opus.bitrate_bps = BITRATE.0 as i32;
         Self { opus, waiting: Vec::new(), packets: 0 }
     }
 

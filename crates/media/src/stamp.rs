@@ -4,24 +4,38 @@
 //! white for 1. Bits 0 to 11 are the frame modulo 4096. Bits 12 and 13 are 0 in the base, and 1 to
 //! 3 from the low level to the top. Bit 14 is always white and bit 15 always black.
 
-use panorelay_proto::unit::{Frame, Level};
+use panorelay_proto::sphere::Layout;
+use panorelay_proto::unit::{Frame, Level, Track};
 
 use crate::Picture;
 
 const SHADES: [u8; 2] = [16, 235];
 const NO_COLOUR: u8 = 128;
 
-/// Stamps a tile at a level, or its cell of the base.
-pub(crate) fn burn(picture: &mut Picture, frame: Frame, level: Option<Level>) {
-    let bits = (frame % 4096) | level.map_or(0, |level| level as u32 + 1) << 12 | 1 << 14;
+/// Stamps the picture of a track: a tile, or every tile's cell of the base.
+pub(crate) fn burn(picture: &mut Picture, layout: Layout, track: Track, frame: Frame) {
+    let bits = (frame % 4096) | 1 << 14;
+    if let Some((_, level)) = track.tile() {
+        burn_cell(picture, [0.0, 0.0, 1.0, 1.0], bits | (level as u32 + 1) << 12);
+    } else {
+        for tile in layout.tiles() {
+            burn_cell(picture, layout.rect(tile), bits);
+        }
+    }
+}
+
+fn burn_cell(picture: &mut Picture, [left, top, right, bottom]: [f64; 4], bits: u32) {
     let size = picture.size();
     for (plane, samples) in picture.planes_mut().into_iter().enumerate() {
         let size = size.of_plane(plane);
-        let span = |square: usize, of: usize| (square + 2) * of / 8..(square + 3) * of / 8;
+        let span = |square: usize, from: f64, to: f64, of: usize| {
+            let edge = |nth| ((from + (to - from) * nth as f64 / 8.0) * of as f64).round() as usize;
+            edge(square + 2)..edge(square + 3)
+        };
         for bit in 0..16 {
             let shade = if plane == 0 { SHADES[(bits >> bit) as usize & 1] } else { NO_COLOUR };
-            for row in span(bit / 4, size.height) {
-                samples[row * size.width..][span(bit % 4, size.width)].fill(shade);
+            for row in span(bit / 4, top, bottom, size.height) {
+                samples[row * size.width..][span(bit % 4, left, right, size.width)].fill(shade);
             }
         }
     }

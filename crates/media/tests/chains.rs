@@ -1,29 +1,91 @@
-//! What the relays rely on: each unit names its true parent, so a chain alone decodes exactly.
+//! What the relays rely on: each unit names its true parent, so a chain alone decodes exactly; chains
+//! are bounded; and bitrates are as the catalog and the budget say.
 
-use panorelay_media::{Decoder, Encoder, Format, Picture, Reel, Scene, Source, stamp};
+use std::ops::Range;
+
+use panorelay_media::sound::Sample;
+use panorelay_media::{
+    Advance, Codec, Decoder, Error, Format, Picture, Reel, Scene, Settings, Size, Source,
+    SphereEncoder, stamp,
+};
 use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::sphere::{Layout, Projection, Tile};
-use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Level, MAX_CHAIN_FRAMES, TakeId, Track, Unit};
 
-fn format(projection: Projection, [columns, rows]: [u16; 2], width: usize) -> Format {
-    Format { layout: Layout::grid(projection, columns, rows), width, fps: 30.0, top_rate: None }
+const CODECS: [Codec; 1] = [Codec::H264];
+
+/// The scene, with a camera that can stand still.
+struct Walker {
+    scene: Scene,
+    is_walking: bool,
 }
 
-/// The scene's units by frame and track, with one frame for each of `spacings`.
-fn shoot(format: &Format, stamped: bool, spacings: &[Frame]) -> (Take, Vec<Vec<Unit>>) {
-    let mut scene = Scene::new(format.fps);
-    let mut encoder = Encoder::new(TakeId(1), format, &mut scene, stamped).unwrap();
-    let frames = spacings.iter().map(|&spacing| {
-        scene.advance().unwrap();
-        encoder.encode(&scene, Time(0), spacing).unwrap()
-    });
-    let frames = frames.collect();
-    (encoder.take().clone(), frames)
+impl Source for Walker {
+    fn fps(&self) -> f64 {
+        self.scene.fps()
+    }
+
+    fn has_sound(&self) -> bool {
+        false
+    }
+
+    fn prepare(&mut self, format: &Format) {
+        self.scene.prepare(format);
+    }
+
+    fn advance(&mut self) -> Result<Advance, Error> {
+        if self.is_walking { self.scene.advance() } else { Ok(Advance::Frame) }
+    }
+
+    fn paint(&self, tile: Tile, picture: &mut Picture) {
+        self.scene.paint(tile, picture);
+    }
+
+    fn sound(&self) -> &[Sample] {
+        &[]
+    }
 }
 
-fn track(frames: &[Vec<Unit>], track: Track) -> Vec<&Unit> {
-    frames.iter().map(|units| &units[track.index()]).collect()
+/// An encoder, and every frame that it has made.
+struct Shoot {
+    walker: Walker,
+    encoder: SphereEncoder,
+    frames: Vec<Vec<Unit>>,
+}
+
+impl Shoot {
+    fn new(format: &Format, settings: Settings) -> Self {
+        let mut walker = Walker { scene: Scene::new(format.fps), is_walking: true };
+        let encoder = SphereEncoder::new(TakeId(1), format, &mut walker, settings).unwrap();
+        Self { walker, encoder, frames: Vec::new() }
+    }
+
+    fn go(&mut self, is_walking: bool, frames: usize) -> &mut Self {
+        self.walker.is_walking = is_walking;
+        for _ in 0..frames {
+            self.walker.advance().unwrap();
+            self.frames.push(self.encoder.encode(&self.walker, Time(0)).unwrap());
+        }
+        self
+    }
+
+    fn track(&self, track: Track) -> Vec<&Unit> {
+        self.frames.iter().flatten().filter(|unit| unit.header.track == track).collect()
+    }
+
+    fn rate(&self, frames: Range<usize>, counts: impl Fn(Track) -> bool) -> Rate {
+        let span = TimeDelta::secs(frames.len() as f64 / 30.0);
+        let units = self.frames[frames].iter().flatten().filter(|unit| counts(unit.header.track));
+        Rate::of(units.map(|unit| unit.bytes.len()).sum(), span)
+    }
+}
+
+fn format(grid: &str, width: usize) -> Format {
+    Format { layout: grid.parse().unwrap(), width, fps: 30.0, top_rate: None }
+}
+
+fn is_at(level: Level) -> impl Fn(Track) -> bool {
+    move |track| track.tile().is_some_and(|(_, its)| its == level)
 }
 
 /// A frame's unit after its ancestors.
@@ -38,71 +100,85 @@ fn decode(decoder: &mut Decoder, units: &[&Unit]) -> Vec<Picture> {
     units.iter().map(|unit| decoder.decode(&unit.bytes).unwrap()).collect()
 }
 
-fn watch(units: &[&Unit]) -> Vec<Picture> {
-    decode(&mut Decoder::new().unwrap(), units)
+fn watch(codec: Codec, units: &[&Unit]) -> Vec<Picture> {
+    decode(&mut Decoder::new(codec).unwrap(), units)
 }
 
 #[test]
-fn a_tile_entered_by_chain_at_any_frame_shows_the_same_pixels_as_one_watched_throughout() {
-    let spacings = [vec![32; 70], vec![8; 20], vec![128; 140], vec![7; 15]].concat();
-    // A generous rate, so that no two frames are alike and a wrong parent would show.
-    let format =
-        Format { top_rate: Some(Rate::mbps(10.0)), ..format(Projection::Erp, [4, 2], 600) };
-    let (_, frames) = shoot(&format, false, &spacings);
-    let tracks = Level::ALL.map(|level| Track::of(Tile(level as u8 + 1), level));
-    for name in tracks.into_iter().chain([Track::BASE]) {
-        let units = track(&frames, name);
-        let watched = watch(&units);
-        assert!(watched.windows(2).all(|pair| pair[0] != pair[1]), "the scene moves");
-        for frame in 0..units.len() - 5 {
-            let (mut decoder, mut held) = (Decoder::new().unwrap(), Vec::new());
-            // Enter, then go on watching: each later frame needs only what is not yet held.
-            for (frame, watched) in watched.iter().enumerate().skip(frame).take(5) {
-                let mut lacking = chain(&units, frame);
-                lacking.retain(|unit| !held.contains(&unit.header.frame));
-                held.extend(lacking.iter().map(|unit| unit.header.frame));
-                let shown = decode(&mut decoder, &lacking).pop().unwrap();
-                assert_eq!(shown, *watched, "{name:?} at frame {frame}");
+fn a_track_entered_by_chain_at_any_frame_shows_the_same_pixels_as_one_watched_throughout() {
+    for codec in CODECS {
+        // A generous rate, so that no two moving frames are alike and a wrong parent would show.
+        let format = Format { top_rate: Some(Rate::mbps(3.0)), ..format("4x2", 480) };
+        let mut shoot = Shoot::new(&format, Settings { codec, ..Settings::default() });
+        // Standing still brings the deepest hierarchy, in which the walk then goes on.
+        shoot.go(false, 70).go(true, 90);
+        let tracks = Level::ALL.map(|level| Track::of(Tile(level as u8 + 1), level));
+        let mut farthest = 0;
+        for name in tracks.into_iter().chain([Track::BASE]) {
+            let units = shoot.track(name);
+            let watched = watch(codec, &units);
+            let changes = watched[70..].windows(2).filter(|pair| pair[0] != pair[1]).count();
+            assert!(changes > 60, "the scene moves: {changes}");
+            let distance = |unit: &&Unit| Some(unit.header.frame - unit.header.parent?);
+            farthest = units[70..].iter().filter_map(distance).fold(farthest, Frame::max);
+            for frame in 0..units.len() - 5 {
+                let (mut decoder, mut held) = (Decoder::new(codec).unwrap(), Vec::new());
+                // Enter, then go on watching: each later frame needs only what is not yet held.
+                for (frame, watched) in watched.iter().enumerate().skip(frame).take(5) {
+                    let mut lacking = chain(&units, frame);
+                    lacking.retain(|unit| !held.contains(&unit.header.frame));
+                    held.extend(lacking.iter().map(|unit| unit.header.frame));
+                    let shown = decode(&mut decoder, &lacking).pop().unwrap();
+                    assert_eq!(shown, *watched, "{codec} {name:?} at frame {frame}");
+                }
             }
         }
+        assert!(farthest >= 8, "{codec}: {farthest}");
     }
 }
 
 #[test]
-fn keyframes_keep_their_spacing_and_no_two_tiles_have_theirs_bunched() {
-    let (take, frames) = shoot(&format(Projection::Erp, [8, 4], 384), false, &[32; 97]);
-    let is_keyframe = |unit: &&Unit| unit.header.parent.is_none();
-    for name in take.tracks().filter(|&name| name != Track::SOUND) {
-        let units = track(&frames, name);
-        let keyframes: Vec<_> = (1..97).filter(|&frame| is_keyframe(&units[frame])).collect();
-        assert_eq!(keyframes, [0, 32, 64].map(|later| keyframes[0] + later));
-        assert!((0..97).all(|frame| chain(&units, frame).len() <= 10));
+fn keyframes_sizes_and_quality_follow_a_camera_that_walks_stops_and_walks_on() {
+    let mut shoot = Shoot::new(&format("6,12,6", 768), Settings::default());
+    let mut errors = Vec::new();
+    for (is_walking, frames) in [(true, 200), (false, 500), (true, 200)] {
+        shoot.go(is_walking, frames);
+        errors.push(shoot.encoder.catalog().mse(Tile(9), Some(Level::Low)).unwrap());
     }
-    for units in &frames[1..] {
-        let top = |unit: &&Unit| matches!(unit.header.track.tile(), Some((_, Level::Top)));
-        assert!(units.iter().filter(top).filter(is_keyframe).count() <= 2);
-    }
-}
+    assert!(errors[1] < errors[0].min(errors[2]) / 4.0, "{errors:?}");
 
-#[test]
-fn no_chain_outgrows_the_limit_however_the_spacing_changes() {
-    let spacings: Vec<_> = (0..400).map(|frame| if frame % 2 == 0 { 1000 } else { 126 }).collect();
-    let (take, frames) = shoot(&format(Projection::Erp, [4, 2], 192), false, &spacings);
-    for units in take.tracks().map(|name| track(&frames, name)) {
+    let is_tile_keyframe = |unit: &&Unit| unit.header.parent.is_none() && unit.header.track.0 > 1;
+    let keyframes = |frames: &[Vec<Unit>]| frames.iter().flatten().filter(is_tile_keyframe).count();
+    let [walking, still] = [100..200, 600..700].map(|frames| keyframes(&shoot.frames[frames]));
+    assert!(3 * still < 2 * walking, "{still} keyframes against {walking}");
+    assert!(shoot.frames[1..].chunks(1).all(|frame| keyframes(frame) <= 9), "they are staggered");
+
+    let take = shoot.encoder.take().clone();
+    let starting = shoot.rate(700..730, |_| true) / take.full_rate();
+    assert!(starting < 3.0, "{starting} times the bitrate in the second in which it walks on");
+    for units in take.tracks().map(|name| shoot.track(name)) {
         let reach = |frame: usize| frame as Frame - chain(&units, frame)[0].header.frame;
-        assert!((0..400).all(|frame| reach(frame) < MAX_CHAIN_FRAMES));
+        assert!((0..900).all(|frame| reach(frame) < MAX_CHAIN_FRAMES));
     }
+    let base = shoot.track(Track::BASE);
+    let seconds = |units: &[&Unit]| {
+        units.iter().map(|unit| unit.bytes.len() as f64 * 8.0 / take.base_rate.0 as f64).sum()
+    };
+    let largest: f64 = base.chunks(1).map(seconds).fold(0.0, f64::max);
+    let longest: f64 = (0..900).map(|frame| seconds(&chain(&base, frame))).fold(0.0, f64::max);
+    assert!(largest < 1.0 && longest < 3.0, "the base's unit {largest} s, its chain {longest} s");
 }
 
 #[test]
 fn every_track_of_any_layout_has_its_stamp() {
-    for (projection, grid) in
-        [(Projection::Erp, [5, 3]), (Projection::Eac, [6, 4]), (Projection::Erp, [1, 1])]
-    {
-        let (take, frames) = shoot(&format(projection, grid, 1000), true, &[32; 6]);
+    let cube = Layout::grid(Projection::Eac, 6, 4);
+    for layout in [format("5x3", 0).layout, cube, format("1x1", 0).layout, Layout::DEFAULT] {
+        let format = Format { layout, top_rate: Some(Rate::mbps(8.0)), ..format("1x1", 1000) };
+        let mut shoot = Shoot::new(&format, Settings { stamped: true, ..Settings::default() });
+        let take = shoot.go(true, 6).encoder.take();
         assert!(take.is_valid());
         for (name, (_, level)) in take.tracks().filter_map(|name| Some((name, name.tile()?))) {
-            for (frame, picture) in watch(&track(&frames, name)).iter().enumerate() {
+            for (frame, picture) in watch(Codec::H264, &shoot.track(name)).iter().enumerate() {
                 assert_eq!(stamp::read(picture), (frame as Frame, Some(level)));
             }
         }
@@ -110,35 +186,88 @@ fn every_track_of_any_layout_has_its_stamp() {
 }
 
 #[test]
-fn each_level_settles_near_its_declared_rate() {
-    for mbps in [1.0, 2.0] {
-        let format =
-            Format { top_rate: Some(Rate::mbps(mbps)), ..format(Projection::Erp, [4, 2], 768) };
-        let (take, frames) = shoot(&format, false, &[32; 256]);
+fn each_level_settles_at_its_bitrate_and_the_catalog_tells_the_truth() {
+    for codec in CODECS {
+        let format = Format { top_rate: Some(Rate::mbps(2.0)), ..format("4x2", 768) };
+        let mut shoot = Shoot::new(&format, Settings { codec, ..Settings::default() });
+        let (take, catalog) = (shoot.go(true, 256).encoder.take().clone(), shoot.encoder.catalog());
+        assert!(catalog.is_valid_for(&take));
         for level in Level::ALL {
-            let units = frames[128..].iter().flatten();
-            let units =
-                units.filter(|unit| unit.header.track.tile().is_some_and(|it| it.1 == level));
-            let rate =
-                Rate::of(units.map(|unit| unit.bytes.len()).sum(), TimeDelta::secs(128.0 / 30.0));
-            let share = rate / take.level_rates[level.index()];
-            assert!((0.8..1.15).contains(&share), "{level:?} at {mbps} Mbit/s: {share}");
+            let rate = shoot.rate(128..256, is_at(level));
+            let declared: Rate = catalog.level(level).map(|info| info.bitrate).sum();
+            for share in [rate / take.level_rates[level.index()], rate / declared] {
+                assert!((0.8..1.2).contains(&share), "{codec} {level:?}: {share}");
+            }
+        }
+        let mut source = Picture::new(format.tile(Tile(5)));
+        shoot.walker.paint(Tile(5), &mut source);
+        let mut before = f32::MAX;
+        for level in [None, Some(Level::Low), Some(Level::Middle), Some(Level::Top)] {
+            let track = level.map_or(Track::BASE, |level| Track::of(Tile(5), level));
+            let last = watch(codec, &shoot.track(track)).pop().unwrap();
+            let size = catalog.track(track).size.unwrap();
+            assert_eq!(last.size(), size.into());
+            let [left, top, right, bottom] =
+                if level.is_some() { [0.0, 0.0, 1.0, 1.0] } else { take.layout.rect(Tile(5)) };
+            let mut drawn = Picture::new(source.size());
+            drawn.cut_from(&last, [left, top], [right, bottom]);
+            let (real, declared) =
+                (drawn.mse(&source) as f32, catalog.mse(Tile(5), level).unwrap());
+            assert!(
+                (0.6..1.6).contains(&(real / declared)),
+                "{codec} {level:?}: {real} {declared}"
+            );
+            assert!(declared < before);
+            before = declared;
         }
     }
 }
 
 #[test]
+fn a_budget_lowers_and_raises_bitrates_and_sizes_within_the_take() {
+    let mut shoot = Shoot::new(&format("4x2", 1536), Settings::default());
+    let (full, low) = (shoot.encoder.take().full_rate(), Track::of(Tile(1), Level::Low));
+    let mut pixels = Vec::new();
+    for (nth, share) in [1.0, 0.03, 0.25, 1.0].into_iter().enumerate() {
+        shoot.encoder.set_budget(full * share, |track| track != Track::of(Tile(0), Level::Middle));
+        shoot.go(true, 90);
+        let used = shoot.rate(90 * nth + 15..90 * nth + 90, |_| true) / (full * share);
+        assert!((0.6..1.15).contains(&used), "{used} of a budget of {share}");
+        assert_eq!(shoot.frames[90 * nth + 89].len(), [24, 9, 16, 24][nth]);
+        let sizes = shoot.encoder.catalog().level(Level::Low).filter_map(|info| info.size);
+        pixels.push(sizes.map(|size| Size::from(size).area()).sum::<usize>());
+    }
+    assert!(pixels[1] < pixels[0].min(pixels[3]), "{pixels:?}");
+    assert_eq!(
+        [Track::BASE, low].map(|name| watch(Codec::H264, &shoot.track(name)).len()),
+        [360; 2]
+    );
+    let top = shoot.track(Track::of(Tile(1), Level::Top));
+    assert!(top[90].header.frame >= 270 && top[90].header.parent.is_none(), "it resumes cleanly");
+}
+
+#[test]
 fn a_reel_loops_without_a_seam_and_is_not_loaded_if_damaged_or_of_another_format() {
-    let format = Format { fps: 2.0, ..format(Projection::Erp, [4, 2], 384) };
+    let format = Format { fps: 2.0, top_rate: Some(Rate::mbps(0.5)), ..format("4x2", 384) };
     let file = tempfile::NamedTempFile::new().unwrap();
     Reel::shoot(&format, || {}).unwrap().write(&file).unwrap();
     let reel = Reel::load(file.path(), &format).unwrap();
     let replayed: Vec<_> = (0..250).map(|frame| reel.replay(TakeId(9), frame, Time(0))).collect();
-    let (take, live) = shoot(&format, false, &[32; 250]);
-    for name in take.layout.tiles().map(|tile| Track::of(tile, Level::Top)) {
-        let [replayed, live] = [&replayed, &live].map(|frames| track(frames, name));
-        assert!(replayed.iter().zip(&live).all(|(a, b)| a.header.parent == b.header.parent));
-        assert!(watch(&replayed).iter().zip(watch(&live)).all(|(a, b)| a.psnr(&b) > 24.0));
+    let mut scene = Scene::new(format.fps);
+    let settings = Settings { keyframe_interval: Some(32), ..Settings::default() };
+    let mut encoder = SphereEncoder::new(TakeId(1), &format, &mut scene, settings).unwrap();
+    let frame = |_| scene.advance().and_then(|_| encoder.encode(&scene, Time(0))).unwrap();
+    let live: Vec<_> = (0..250).map(frame).collect();
+    for name in format.layout.tiles().map(|tile| Track::of(tile, Level::Top)) {
+        let [replayed, live] = [&replayed, &live].map(|frames| {
+            watch(Codec::H264, &frames.iter().map(|units| &units[name.index()]).collect::<Vec<_>>())
+        });
+        let alike = |(a, b): (&Picture, Picture)| {
+            let mut scaled = Picture::new(b.size());
+            scaled.scale_from(a);
+            scaled.psnr(&b) > 24.0
+        };
+        assert!(replayed.iter().zip(live).all(alike));
     }
     let first_packet = |units: &Vec<Unit>| units[Track::SOUND.index()].bytes.slice(..4);
     assert!(replayed.iter().map(first_packet).eq(live.iter().map(first_packet)));
@@ -146,17 +275,4 @@ fn a_reel_loops_without_a_seam_and_is_not_loaded_if_damaged_or_of_another_format
     assert!(Reel::load(file.path(), &Format { width: 768, ..format }).is_none());
     file.as_file().set_len(file.as_file().metadata().unwrap().len() - 1).unwrap();
     assert!(Reel::load(file.path(), &format).is_none());
-}
-
-#[test]
-fn a_large_keyframe_of_the_base_is_cut_and_its_chains_still_decode_exactly() {
-    // A take starts at a middling quality, which at this rate makes its first keyframe huge.
-    let format = Format { top_rate: Some(Rate::mbps(0.6)), ..format(Projection::Erp, [4, 2], 768) };
-    let [(_, whole), (_, cut)] = [8, 32].map(|spacing| shoot(&format, false, &[spacing; 40]));
-    assert!(cut[0][0].bytes.len() <= whole[0][0].bytes.len().div_ceil(2));
-    assert!(cut[0][1..].iter().zip(&whole[0][1..]).all(|(a, b)| a.bytes == b.bytes));
-    let units = track(&cut, Track::BASE);
-    for (frame, watched) in watch(&units).iter().enumerate() {
-        assert_eq!(watch(&chain(&units, frame)).last(), Some(watched), "frame {frame}");
-    }
 }

@@ -4,7 +4,9 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
-use panorelay_media::{Advance, Encoder, Export, Exported, Format, Input, Picture, Size, Source};
+use panorelay_media::{
+    Advance, Export, Exported, Format, Input, Picture, Settings, Size, Source, SphereEncoder,
+};
 use panorelay_proto::quantity::Time;
 use panorelay_proto::sphere::{Layout, Projection};
 use panorelay_proto::take::Take;
@@ -34,11 +36,12 @@ fn footage(dir: &Path, fps: &str) -> String {
 fn encode(name: &str, layout: Layout, width: usize) -> (Take, Vec<Vec<Unit>>) {
     let mut input = Input::open(name, &[], None, Duration::from_secs(120)).unwrap();
     let format = Format { layout, width, fps: input.fps(), top_rate: None };
-    let mut encoder = Encoder::new(TakeId(1), &format, &mut input, false).unwrap();
+    let settings = Settings { keyframe_interval: Some(16), ..Settings::default() };
+    let mut encoder = SphereEncoder::new(TakeId(1), &format, &mut input, settings).unwrap();
     let mut frames = Vec::new();
     loop {
         match input.advance().unwrap() {
-            Advance::Frame => frames.push(encoder.encode(&input, Time(0), 16).unwrap()),
+            Advance::Frame => frames.push(encoder.encode(&input, Time(0)).unwrap()),
             Advance::Stalled => {}
             Advance::Ended => return (encoder.take().clone(), frames),
         }

@@ -7,12 +7,12 @@ use std::time::Duration;
 use anyhow::{bail, ensure};
 use panorelay_client::camera;
 use panorelay_client::camera::{Camera, Output};
-use panorelay_media::{Step, Studio};
+use panorelay_media::{LiveEncoder, Step};
 use panorelay_node::clock;
 use panorelay_node::runner::{Runner, Running};
 use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::{Frame, Track, Unit};
+use panorelay_proto::unit::{Track, Unit};
 
 use crate::{Config, Progress, Report};
 
@@ -22,8 +22,6 @@ const MAX_OUTPUTS: usize = 1 << 16;
 const PATIENCE: TimeDelta = TimeDelta::secs(10.0);
 /// Short, because between two takes the viewers are waiting too.
 const END_POLL: Duration = Duration::from_millis(10);
-/// More unsaved frames than a healthy path has under way.
-const CATCHING_UP_FRAMES: u64 = 60;
 const PROGRESS_EVERY: TimeDelta = TimeDelta::secs(1.0);
 /// How often it asks whether to stop, while it waits.
 const STOP_POLL: Duration = Duration::from_millis(50);
@@ -65,19 +63,16 @@ impl Publisher {
         })
     }
 
-    /// Publishes what `studio` makes, until its source ends or the publisher is to stop. Each track
-    /// has a keyframe every `keyframe_every` frames, or as the footage calls for.
-    pub fn run(
-        &mut self,
-        studio: &mut Studio,
-        keyframe_every: Option<Frame>,
-    ) -> anyhow::Result<()> {
+    /// Publishes what `live` makes, until its source ends or the publisher is to stop.
+    pub fn run(&mut self, live: &mut LiveEncoder) -> anyhow::Result<()> {
         let mut last_notice = None;
         while self.wait_until(clock::now())? {
-            studio.postpone_resizing(self.is_catching_up());
-            match studio.step(keyframe_every)? {
-                Step::Frame(units) => self.push(units)?,
-                Step::Take(take) => self.begin(take)?,
+            match live.step()? {
+                Step::Frame(units) => {
+                    let catalog = live.encoder().catalog().clone();
+                    self.camera.act(move |_, camera, _| camera.describe(&catalog))?;
+                    self.push(units)?;
+                }
                 Step::Notice(notice) => {
                     // A stall is reported at every step for as long as it lasts.
                     if last_notice.replace(notice) != Some(notice) {
@@ -99,11 +94,6 @@ impl Publisher {
         self.see_out()?;
         (self.camera, self.outputs) = dial(&self.config, take)?;
         Ok(())
-    }
-
-    /// Whether so much is waiting to be saved that [`Self::begin`] would freeze the call.
-    fn is_catching_up(&self) -> bool {
-        self.config.record && self.frames > self.saved + self.lost + CATCHING_UP_FRAMES
     }
 
     /// Keeps the user informed until `time`, and says whether the take should go on.

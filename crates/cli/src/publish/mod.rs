@@ -46,10 +46,13 @@ pub struct Args {
     /// the polar rows are 37 degrees high [default: 6,12,6:45; 6x4 for a cube; 8x4 if synthetic]
     #[arg(long)]
     grid: Option<Layout>,
+    /// The codec: h264, which every browser decodes
+    #[arg(long, default_value = "h264", conflicts_with_all = ["reel", "synthetic"])]
+    codec: panorelay_media::Codec,
     /// Frames a second [default: the input's, or 30]
     #[arg(long)]
     fps: Option<f64>,
-    /// The whole sphere's rate at the top level [default: to suit the size; 60 for 8K]
+    /// The whole sphere's rate at the top level [default: to suit the size; 45 for 8K]
     #[arg(long, value_name = "MBPS", value_parser = options::mbps)]
     top_mbps: Option<Rate>,
     /// The most pixels around the horizon [default: the input's, or 3840]

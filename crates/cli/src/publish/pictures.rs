@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
-use panorelay_media::{Error, Format, Input, Pace, Reel, Scene, Source, Studio};
+use panorelay_media::{Error, Format, Input, LiveEncoder, Pace, Reel, Scene, Settings, Source};
 use panorelay_node::clock;
 use panorelay_publisher::new_take_id;
 
@@ -57,15 +57,15 @@ pub fn scene(args: &Args) -> anyhow::Result<()> {
 }
 
 fn live(args: &Args, format: Format, source: Box<dyn Source>) -> anyhow::Result<()> {
-    let mut studio = Studio::new(source, format, new_take_id(), clock::now);
-    if args.keep_size {
-        studio.keep_size();
-    }
-    if args.stamp {
-        studio.stamp();
-    }
-    let mut publisher = args.start(studio.begin_take()?)?;
-    let outcome = publisher.run(&mut studio, args.keyframe_every);
+    let settings = Settings {
+        codec: args.codec,
+        keyframe_interval: args.keyframe_every,
+        stamped: args.stamp,
+        keep_size: args.keep_size,
+    };
+    let mut live = LiveEncoder::new(source, format, new_take_id(), settings, clock::now)?;
+    let mut publisher = args.start(live.encoder().take().clone())?;
+    let outcome = publisher.run(&mut live);
     // Whatever happened, what was sent must still be saved, and the viewers told.
     outcome.and(publisher.finish())
 }

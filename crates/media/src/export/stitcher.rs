@@ -1,19 +1,21 @@
 //! One take's top tiles, decoded and joined into an equirectangular picture.
 
+use std::collections::VecDeque;
+
 use panorelay_proto::sphere::Projection;
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::{Frame, Level, Track, Unit};
+use panorelay_proto::unit::{Frame, Level, MAX_CHAIN_FRAMES, Track, Unit};
 use rayon::prelude::*;
 
 use crate::format::mosaic_size;
 use crate::remap::Remap;
-use crate::{Decoder, Error, Picture, Size};
+use crate::{Codec, Decoder, Error, Picture, Size};
 
 struct TileDecoder {
     track: Track,
     decoder: Decoder,
-    /// The last frames decoded, which are all that a unit can be predicted from.
-    recent: [Option<Frame>; 4],
+    /// The frames decoded since the last keyframe, as far back as a parent can lie.
+    decoded: VecDeque<Frame>,
     /// The tile at the size that it has in the whole picture, and where it lies there.
     cell: Picture,
     corner: [usize; 2],
@@ -41,6 +43,7 @@ impl Stitcher {
     /// For pictures of `size`, whose height must be a multiple of 4.
     pub fn new(take: &Take, size: Size) -> Result<Self, Error> {
         let (layout, projection) = (take.layout, take.layout.projection);
+        let codec = Codec::of(take)?;
         let across = if projection == Projection::Eac { 0.75 } else { 1.0 };
         let whole = mosaic_size(layout, size.scaled([across, 1.0]));
         let tiles = layout.tiles().map(|tile| {
@@ -49,7 +52,13 @@ impl Stitcher {
                 return Err(Error::TileSize(size, "small"));
             }
             let (track, cell) = (Track::of(tile, Level::Top), Picture::new(size));
-            Ok(TileDecoder { track, decoder: Decoder::new()?, recent: [None; 4], cell, corner })
+            Ok(TileDecoder {
+                track,
+                decoder: Decoder::new(codec)?,
+                decoded: VecDeque::new(),
+                cell,
+                corner,
+            })
         });
         let band = Size { height: 4, ..size };
         let bands = if projection == Projection::Eac { size.height / band.height } else { 0 };
@@ -89,11 +98,12 @@ impl TileDecoder {
     /// Whether the units hold a decodable one of this tile. If so, it is now in the cell.
     fn decode(&mut self, units: &[&Unit]) -> Result<bool, Error> {
         let has_parent =
-            |unit: &Unit| unit.header.parent.is_none() || self.recent.contains(&unit.header.parent);
+            |unit: &Unit| unit.header.parent.is_none_or(|parent| self.decoded.contains(&parent));
         let unit = units.iter().find(|unit| unit.header.track == self.track && has_parent(unit));
         let Some(unit) = unit else { return Ok(false) };
-        self.recent.rotate_right(1);
-        self.recent[0] = Some(unit.header.frame);
+        let kept = if unit.header.parent.is_some() { MAX_CHAIN_FRAMES as usize } else { 0 };
+        self.decoded.truncate(kept);
+        self.decoded.push_front(unit.header.frame);
         self.cell.scale_from(&self.decoder.decode(&unit.bytes)?);
         Ok(true)
     }

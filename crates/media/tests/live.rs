@@ -1,11 +1,13 @@
-//! The studio on a clock that its source puts forward, so that any machine seems slow.
+//! Live encoding on a clock that its source puts forward, so that any machine seems slow.
 
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Instant;
 
 use panorelay_media::sound::Sample;
-use panorelay_media::{Advance, Error, Format, Notice, Picture, Source, Step, Studio};
+use panorelay_media::{
+    Advance, Codec, Decoder, Error, Format, LiveEncoder, Notice, Picture, Settings, Source, Step,
+};
 use panorelay_proto::quantity::Time;
 use panorelay_proto::sphere::{Layout, Projection, Tile};
 use panorelay_proto::unit::TakeId;
@@ -36,6 +38,9 @@ impl Source for Laborious {
     }
 
     fn paint(&self, _: Tile, picture: &mut Picture) {
+        for (at, value) in picture.bytes_mut().iter_mut().enumerate() {
+            *value = 64 + 128 * (at / 2 % 2) as u8;
+        }
         LABOUR_US.fetch_add(picture.size().area() as i64 / 3, Ordering::Relaxed);
     }
 
@@ -45,27 +50,31 @@ impl Source for Laborious {
 }
 
 #[test]
-fn a_machine_that_is_too_slow_says_so_and_goes_on_in_a_smaller_take() {
+fn a_machine_that_is_too_slow_says_so_and_goes_on_in_the_same_take_at_a_smaller_size() {
     let layout = Layout::grid(Projection::Erp, 2, 1);
     let format = Format { layout, width: 960, fps: 30.0, top_rate: None };
     let clock = || Time(START.elapsed().as_micros() as i64 + LABOUR_US.load(Ordering::Relaxed));
-    let mut studio = Studio::new(Box::new(Laborious), format, TakeId(7), clock);
-    let (mut takes, mut notices, mut frames) = (Vec::new(), Vec::new(), Vec::new());
-    for step in 0..60 {
-        studio.postpone_resizing(step < 20);
-        match studio.step(32).unwrap() {
-            Step::Take(take) => takes.push((take.id.0, take.pictures.unwrap().width)),
+    let (source, settings) = (Box::new(Laborious), Settings::default());
+    let mut live = LiveEncoder::new(source, format, TakeId(7), settings, clock).unwrap();
+    let (mut notices, mut frames) = (Vec::new(), Vec::new());
+    while frames.len() < 60 {
+        match live.step().unwrap() {
             Step::Notice(notice) => notices.push(notice),
-            Step::Frame(units) => frames.push(units[0].header),
+            Step::Frame(units) => frames.push(units),
             Step::End => unreachable!(),
         }
     }
-    assert_eq!(takes, [(7, 960), (8, 192)]);
     assert!(matches!(notices[..], [Notice::Capacity { load: 4.0.., .. }, Notice::Resized { .. }]));
     assert!(notices[1].to_string().contains("960x480: lowering to 192x96"));
-    assert!(frames.iter().filter(|header| header.take == TakeId(7)).count() > 20);
-    for take in frames.chunk_by(|a, b| a.take == b.take) {
-        assert!(take.iter().map(|header| header.frame).eq(0..take.len() as u32));
-        assert!(take.windows(2).all(|pair| pair[0].captured <= pair[1].captured));
+    let mut decoder = Decoder::new(Codec::H264).unwrap();
+    let mut widths = Vec::new();
+    for (frame, units) in frames.iter().enumerate() {
+        assert_eq!(units.len(), 7);
+        assert!(units.iter().all(|unit| unit.header.take == TakeId(7)));
+        assert!(units.iter().all(|unit| unit.header.frame == frame as u32));
+        widths.push(decoder.decode(&units[6].bytes).unwrap().size().width);
     }
+    widths.dedup();
+    assert_eq!(widths, [480, 96]);
+    assert!(frames.windows(2).all(|pair| pair[0][0].header.captured <= pair[1][0].header.captured));
 }

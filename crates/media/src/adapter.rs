@@ -1,4 +1,5 @@
-//! Chooses the width of the sphere from how long frames take to encode.
+//! Chooses the width at which the source is painted from how long frames take to encode, as WebRTC's
+//! CPU overuse detector does.
 
 use panorelay_proto::quantity::TimeDelta;
 
@@ -10,7 +11,7 @@ const WINDOW: TimeDelta = TimeDelta::ms(1500);
 const OVERLOADED: f64 = 0.9;
 /// The share of a frame's time that a new size should take. The rest is for busier footage.
 const COMFORTABLE: f64 = 0.7;
-/// Every change costs each viewer a moment, so the size grows only by at least this factor...
+/// Every change costs each track a keyframe, so the size grows only by at least this factor...
 const WORTH_GROWING: f64 = 1.25;
 /// ...and, once it has had to shrink, only after so many windows on end with room.
 const CALM_WINDOWS: u32 = 20;
@@ -21,16 +22,16 @@ const PIXELS_A_CORE: f64 = 16e6;
 
 /// What a window of frames showed.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) struct Verdict {
+pub(crate) struct Assessment {
     /// The share of its time that the median frame took.
     pub load: f64,
     /// The format that this machine would be comfortable with.
     pub capacity: Format,
-    /// Whether [`Sizer::format`] has changed.
+    /// Whether [`ResolutionAdapter::format`] has changed.
     pub changed: bool,
 }
 
-pub(crate) struct Sizer {
+pub(crate) struct ResolutionAdapter {
     wanted: Format,
     format: Format,
     fixed: bool,
@@ -40,11 +41,11 @@ pub(crate) struct Sizer {
     wary: u32,
 }
 
-impl Sizer {
+impl ResolutionAdapter {
     /// Never goes above `wanted`.
     pub fn new(wanted: Format, cores: usize) -> Self {
         let guess = (2.0 * PIXELS_A_CORE * cores as f64 / wanted.fps).sqrt();
-        let mut sizer = Self {
+        let mut adapter = Self {
             wanted,
             format: wanted,
             fixed: false,
@@ -52,8 +53,8 @@ impl Sizer {
             elapsed: TimeDelta::ZERO,
             wary: 0,
         };
-        sizer.format = sizer.allowed(guess);
-        sizer
+        adapter.format = adapter.allowed(guess);
+        adapter
     }
 
     /// Keeps to the wanted format from now on.
@@ -67,7 +68,7 @@ impl Sizer {
     }
 
     /// Notes how long a frame took. At the end of each window, decides.
-    pub fn note(&mut self, work: TimeDelta) -> Option<Verdict> {
+    pub fn note(&mut self, work: TimeDelta) -> Option<Assessment> {
         let span = TimeDelta::secs(1.0 / self.format.fps);
         self.loads.push(work / span);
         self.elapsed += work.max(span);
@@ -89,13 +90,13 @@ impl Sizer {
             self.wary = self.wary.saturating_sub(1);
         }
         let capacity = Format { width: round(comfortable), ..self.wanted };
-        Some(Verdict { load, capacity, changed: self.format != before })
+        Some(Assessment { load, capacity, changed: self.format != before })
     }
 
     /// The widest format within `width` and the wanted one, or else the narrowest that works.
     fn allowed(&self, width: f64) -> Format {
         let narrower = (round(width)..self.wanted.width).step_by(WIDTH_STEP);
-        let mut formats = narrower.map(|width| self.wanted.narrowed(width));
+        let mut formats = narrower.map(|width| Format { width, ..self.wanted });
         formats.find(|format| !self.fixed && format.check().is_ok()).unwrap_or(self.wanted)
     }
 }
@@ -114,42 +115,42 @@ mod tests {
     const WANTED: Format = Format { layout: LAYOUT, width: 3840, fps: 30.0, top_rate: None };
 
     /// Runs frames on a machine that needs `ms_at_4k` for one of 4K. Returns each new width.
-    fn run(sizer: &mut Sizer, frames: usize, ms_at_4k: f64) -> Vec<usize> {
+    fn run(adapter: &mut ResolutionAdapter, frames: usize, ms_at_4k: f64) -> Vec<usize> {
         let frame = |_| {
-            let share = (sizer.format().width as f64 / 3840.0).powi(2);
-            let verdict = sizer.note(TimeDelta::secs(ms_at_4k * share / 1000.0))?;
-            verdict.changed.then(|| sizer.format().width)
+            let share = (adapter.format().width as f64 / 3840.0).powi(2);
+            let assessment = adapter.note(TimeDelta::secs(ms_at_4k * share / 1000.0))?;
+            assessment.changed.then(|| adapter.format().width)
         };
         (0..frames).filter_map(frame).collect()
     }
 
     #[test]
     fn a_slow_machine_shrinks_once_and_grows_back_only_after_a_long_calm() {
-        let mut sizer = Sizer::new(WANTED, 64);
-        assert_eq!(run(&mut sizer, 3000, 90.0), [1920]);
-        assert_eq!(run(&mut sizer, 600, 10.0), [0; 0]);
-        assert_eq!(run(&mut sizer, 600, 10.0), [3840]);
+        let mut adapter = ResolutionAdapter::new(WANTED, 64);
+        assert_eq!(run(&mut adapter, 3000, 90.0), [1920]);
+        assert_eq!(run(&mut adapter, 600, 10.0), [0; 0]);
+        assert_eq!(run(&mut adapter, 600, 10.0), [3840]);
     }
 
     #[test]
     fn a_first_guess_that_was_too_low_is_put_right_at_once() {
-        let mut sizer = Sizer::new(WANTED, 2);
-        assert_eq!(sizer.format().width, 1344);
-        assert_eq!(run(&mut sizer, 50, 10.0), [3840]);
+        let mut adapter = ResolutionAdapter::new(WANTED, 2);
+        assert_eq!(adapter.format().width, 1344);
+        assert_eq!(run(&mut adapter, 50, 10.0), [3840]);
     }
 
     #[test]
     fn a_hiccup_changes_nothing() {
-        let mut sizer = Sizer::new(WANTED, 64);
+        let mut adapter = ResolutionAdapter::new(WANTED, 64);
         for (frames, ms) in [(20, 20.0), (1, 2000.0), (100, 20.0)] {
-            assert_eq!(run(&mut sizer, frames, ms), [0; 0]);
+            assert_eq!(run(&mut adapter, frames, ms), [0; 0]);
         }
     }
 
     #[test]
     fn it_stops_at_the_smallest_tiles_and_a_fixed_size_stays() {
-        assert_eq!(run(&mut Sizer::new(WANTED, 64), 100, 1e5), [384]);
-        let mut fixed = Sizer::new(WANTED, 1);
+        assert_eq!(run(&mut ResolutionAdapter::new(WANTED, 64), 100, 1e5), [384]);
+        let mut fixed = ResolutionAdapter::new(WANTED, 1);
         fixed.fix();
         assert_eq!((run(&mut fixed, 100, 1e5), fixed.format()), (vec![], WANTED));
     }

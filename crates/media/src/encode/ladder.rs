@@ -1,0 +1,64 @@
+//! The bitrate ladder: how the uplink is divided among the base and the levels.
+
+use panorelay_proto::quantity::Rate;
+
+use super::params::params;
+
+/// The base never takes more than this share of the uplink, so that tiles have room.
+const MAX_BASE_SHARE: f64 = 0.25;
+/// A level that is being sent stays until it has this much less than it needed to start.
+const HYSTERESIS: f64 = 0.8;
+
+/// The whole sphere's bitrate for the base and then each level, lowest first. A level that is left
+/// out has 0.
+pub(crate) type Ladder = [Rate; 4];
+
+/// The ladder that fits `available`, given the `nominal` one and the one in force `before`.
+///
+/// Levels are filled from the lowest up, so that viewers on thin links lose nothing to an uplink that
+/// cannot serve those on wide ones.
+pub(crate) fn fit(nominal: Ladder, available: Rate, before: Ladder) -> Ladder {
+    let step = params().level_step;
+    let mut ladder = [Rate::ZERO; 4];
+    ladder[0] = nominal[0].min(available * MAX_BASE_SHARE).max(nominal[0] * MAX_BASE_SHARE);
+    let mut left = available - ladder[0];
+    for level in 1..ladder.len() {
+        let margin = if before[level] > Rate::ZERO { HYSTERESIS } else { 1.0 };
+        if left < ladder[level - 1] * (step * margin) {
+            if level > 1 {
+                ladder[level - 1] = (ladder[level - 1] + left).min(nominal[level - 1] * step);
+            }
+            break;
+        }
+        ladder[level] = nominal[level].min(left);
+        left -= ladder[level];
+    }
+    ladder
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOMINAL: Ladder = [Rate::mbps(0.2), Rate::mbps(5.0), Rate::mbps(15.0), Rate::mbps(45.0)];
+
+    #[test]
+    fn more_uplink_never_lowers_the_best_level_and_is_never_exceeded() {
+        let mut best = Rate::ZERO;
+        for available in (1..800).map(|tenths| Rate(tenths * 100_000)) {
+            let ladder = fit(NOMINAL, available, [Rate::ZERO; 4]);
+            assert!(ladder.into_iter().sum::<Rate>() <= available, "{available:?}: {ladder:?}");
+            let highest = ladder.into_iter().max().unwrap();
+            assert!(highest >= best, "{available:?}: {ladder:?}");
+            best = highest;
+        }
+        assert_eq!(fit(NOMINAL, Rate::UNLIMITED, NOMINAL), NOMINAL);
+    }
+
+    #[test]
+    fn a_level_at_the_edge_neither_starts_nor_stops() {
+        let off = fit(NOMINAL, Rate::mbps(12.0), [Rate::ZERO; 4]);
+        let on = fit(NOMINAL, Rate::mbps(12.0), NOMINAL);
+        assert_eq!((off[2], on[2]), (Rate::ZERO, Rate::mbps(6.8)));
+    }
+}

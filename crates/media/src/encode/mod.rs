@@ -1,0 +1,342 @@
+//! A frame of a source, as one unit for every track of a take.
+//!
+//! [`ladder`] divides the uplink among the levels, [`rate`] gives each level the quantiser that meets
+//! its share, and each [`track`] places its own keyframes and picks its [`resolution`] at each. Tracks
+//! are encoded by [`worker`]s, so that a slow one delays its frame but not the next.
+
+mod ladder;
+pub mod params;
+mod rate;
+mod resolution;
+mod track;
+mod worker;
+
+use std::collections::VecDeque;
+use std::f64::consts::PI;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use panorelay_proto::catalog::{Catalog, TrackInfo};
+use panorelay_proto::quantity::{Rate, Time};
+use panorelay_proto::sphere::{Layout, Projection, Tile};
+use panorelay_proto::take::Take;
+use panorelay_proto::unit::{Frame, Level, TakeId, Track, Unit, UnitId};
+use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
+
+use self::ladder::Ladder;
+use self::rate::{Mean, RateController};
+use self::track::Order;
+use self::worker::{Context, Done, Job, RawFrame, Worker};
+use crate::{Codec, Error, Format, Picture, Source, sound};
+
+/// Multiples of this spread evenly from 0 to 1, and so do those of any few neighbouring tiles.
+const GOLDEN_RATIO: f64 = 0.618_033_988_749_895;
+/// The quantisers at which a walk has the usual bitrate of the base and of each level: a first guess.
+const USUAL_QP: [f64; 4] = [50.0, 44.0, 38.0, 32.0];
+/// A keyframe of the base may exceed what rate control aims at by this factor before it is redone.
+const KEYFRAME_TOLERANCE: f64 = 1.25;
+/// Frames over which each track's time is averaged, and measurements of the base's error in a tile.
+const WORK_FRAMES: f64 = 16.0;
+const BASE_MEASUREMENTS: f64 = 3.0;
+
+/// How a take is encoded, beside its [`Format`].
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Settings {
+    /// The codec of every track of pictures.
+    pub codec: Codec,
+    /// Frames from one keyframe of a track to its next, unless that follows the footage.
+    pub keyframe_interval: Option<Frame>,
+    /// Whether every picture carries a [`stamp`](crate::stamp).
+    pub stamped: bool,
+    /// Whether a [`LiveEncoder`](crate::LiveEncoder) keeps to its format even if frames are then late.
+    pub keep_size: bool,
+}
+
+/// One track of pictures.
+struct TrackSlot {
+    track: Track,
+    /// Its place in a [`Ladder`].
+    rung: usize,
+    worker: Arc<Worker>,
+    is_allowed: bool,
+    /// Its share of its level's bytes, when last known.
+    share: f64,
+    /// Seconds that a frame takes it.
+    work_s: Mean,
+}
+
+/// A frame whose tracks are being encoded.
+struct Pending {
+    raw: Arc<RawFrame>,
+    results: Receiver<Result<Done, Error>>,
+    done: Vec<Done>,
+    sound: Option<Unit>,
+}
+
+/// Encodes one take, on as many threads as the rayon pool has in which it is made.
+pub struct SphereEncoder {
+    take: Take,
+    format: Format,
+    pool: ThreadPool,
+    slots: Vec<TrackSlot>,
+    ladder: Ladder,
+    controllers: [RateController; 4],
+    sound: Option<sound::Encoder>,
+    catalog: Catalog,
+    base_mse: Vec<Mean>,
+    pending: VecDeque<Pending>,
+    /// Pictures to paint again, as fresh memory of this size is slow to touch.
+    spares: Vec<RawFrame>,
+    next: Frame,
+}
+
+impl SphereEncoder {
+    /// Begins a take of `source`.
+    pub fn new(
+        id: TakeId,
+        format: &Format,
+        source: &mut dyn Source,
+        settings: Settings,
+    ) -> Result<Self, Error> {
+        Self::at_width(id, format, format.width, source, settings)
+    }
+
+    /// The same, with the source painted at a smaller `width` for a start.
+    pub(crate) fn at_width(
+        id: TakeId,
+        format: &Format,
+        width: usize,
+        source: &mut dyn Source,
+        settings: Settings,
+    ) -> Result<Self, Error> {
+        format.check()?;
+        source.prepare(&Format { width, ..*format });
+        let take = format.take(id, settings.codec, source.has_sound());
+        let context = Context { take: id, layout: take.layout, stamped: settings.stamped };
+        let slot = |track: Track| {
+            let (tile, rung) =
+                track.tile().map_or((None, 0), |(t, level)| (Some(t), level.index() + 1));
+            let config = track::Config {
+                codec: settings.codec,
+                fps: format.fps,
+                is_base: tile.is_none(),
+                density: tile.map_or(1.0, |tile| density(take.layout, tile)),
+                phase: tile.map_or(0.0, |tile| ((tile.index() + 1) as f64 * GOLDEN_RATIO).fract()),
+                keyframe_interval: settings.keyframe_interval,
+                keeps_size: settings.stamped && tile.is_none(),
+            };
+            let share = tile.map_or(1.0, |_| 1.0 / take.layout.tile_count() as f64);
+            let worker = Worker::new(context, track, config)?;
+            Ok(TrackSlot { track, rung, worker, is_allowed: true, share, work_s: Mean::default() })
+        };
+        let slots = take.tracks().filter(|&track| track != Track::SOUND).map(slot);
+        let usual = nominal(&Format { top_rate: None, ..*format }.take(id, settings.codec, false));
+        let guess = |rung: usize| rate::complexity(frame_bytes(usual[rung], &take), USUAL_QP[rung]);
+        let pool = ThreadPoolBuilder::new()
+            .num_threads(rayon::current_num_threads())
+            .thread_name(|_| "encode".into());
+        Ok(Self {
+            format: Format { width, ..*format },
+            pool: pool.build().map_err(std::io::Error::other)?,
+            slots: slots.collect::<Result<_, Error>>()?,
+            ladder: nominal(&take),
+            controllers: std::array::from_fn(|rung| RateController::new(guess(rung))),
+            sound: take.sound.then(sound::Encoder::new),
+            catalog: Catalog::nominal(&take),
+            base_mse: vec![Mean::default(); take.layout.tile_count()],
+            pending: VecDeque::new(),
+            spares: Vec::new(),
+            next: 0,
+            take,
+        })
+    }
+
+    /// What the camera declares.
+    pub fn take(&self) -> &Take {
+        &self.take
+    }
+
+    /// Each track's bitrate, error and size, as of the last frame that was finished.
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    /// From the next frame on, keeps all units together within `bitrate`, and encodes only the tracks
+    /// that fit into it and that are `allowed`. The base and the sound always are.
+    pub fn set_budget(&mut self, bitrate: Rate, allowed: impl Fn(Track) -> bool) {
+        let sound = if self.take.sound { sound::BITRATE } else { Rate::ZERO };
+        self.ladder = ladder::fit(nominal(&self.take), bitrate - sound, self.ladder);
+        for slot in &mut self.slots {
+            slot.is_allowed = slot.track == Track::BASE || allowed(slot.track);
+        }
+    }
+
+    /// From the next frame on, has the source painted at another width. Each track follows at its
+    /// next keyframe.
+    pub(crate) fn set_width(&mut self, width: usize, source: &mut dyn Source) {
+        self.format.width = width;
+        source.prepare(&self.format);
+    }
+
+    /// Encodes the source's present frame, and returns its units in the order of their tracks. The
+    /// same frames always give the same units.
+    pub fn encode(&mut self, source: &dyn Source, captured: Time) -> Result<Vec<Unit>, Error> {
+        self.submit(source, captured)?;
+        Ok(self.finish(None)?.expect("a frame is pending"))
+    }
+
+    /// Paints the source's present frame, and starts to encode it.
+    pub(crate) fn submit(&mut self, source: &dyn Source, captured: Time) -> Result<(), Error> {
+        let (raw, frame) = (Arc::new(self.paint(source, captured)), self.next);
+        let (done, results) = mpsc::channel();
+        let mut orders = [None; 4];
+        for (rung, controller) in self.controllers.iter_mut().enumerate() {
+            let bytes = frame_bytes(self.ladder[rung], &self.take);
+            let frames =
+                if rung == 0 { track::base_keyframe_frames(self.take.fps) } else { f64::MAX };
+            let max_keyframe_bytes = bytes * frames * KEYFRAME_TOLERANCE;
+            if bytes > 0.0 {
+                orders[rung] =
+                    Some(Order { frame, qp: controller.next_qp(bytes), max_keyframe_bytes });
+            }
+        }
+        // The slowest go first, so that no thread is left alone with a long job at the end.
+        let mut slots: Vec<_> = self.slots.iter().filter(|slot| slot.is_allowed).collect();
+        slots.sort_by(|a, b| b.work_s.value.total_cmp(&a.work_s.value));
+        for slot in slots {
+            if let Some(order) = orders[slot.rung] {
+                slot.worker.submit(Job { raw: raw.clone(), order, done: done.clone() }, &self.pool);
+            }
+        }
+        let id = UnitId { track: Track::SOUND, frame };
+        let sound = self.sound.as_mut().map(|sound| sound.encode(source.sound())).transpose()?;
+        let sound = sound.map(|bytes| Unit::seal(self.take.id, id, None, captured, bytes));
+        self.pending.push_back(Pending { raw, results, done: Vec::new(), sound });
+        self.next += 1;
+        Ok(())
+    }
+
+    /// How many frames have been submitted and not finished.
+    pub(crate) fn pending(&self) -> usize {
+        self.pending.len()
+    }
+
+    /// The units of the oldest pending frame, if there is one and it is finished within `timeout`.
+    pub(crate) fn finish(&mut self, timeout: Option<Duration>) -> Result<Option<Vec<Unit>>, Error> {
+        let Some(oldest) = self.pending.front_mut() else { return Ok(None) };
+        let began = Instant::now();
+        loop {
+            let left = timeout.unwrap_or(Duration::MAX).saturating_sub(began.elapsed());
+            match oldest.results.recv_timeout(left) {
+                Ok(done) => oldest.done.push(done?),
+                Err(RecvTimeoutError::Timeout) => return Ok(None),
+                Err(RecvTimeoutError::Disconnected) => break,
+            }
+        }
+        let Pending { raw, mut done, sound, .. } = self.pending.pop_front().expect("the oldest");
+        self.spares.extend(Arc::into_inner(raw));
+        done.sort_by_key(|done| done.unit.header.track);
+        self.learn(&done);
+        let mut units: Vec<_> = done.into_iter().map(|done| done.unit).collect();
+        units.splice(1..1, sound);
+        Ok(Some(units))
+    }
+
+    /// The seconds between frames at which its threads could just keep up: all tracks share them,
+    /// and each track has one at a time.
+    pub(crate) fn work_s(&self) -> f64 {
+        let times = self.slots.iter().map(|slot| slot.work_s.value);
+        let shared = times.clone().sum::<f64>() / self.pool.current_num_threads() as f64;
+        times.fold(shared, f64::max)
+    }
+
+    fn paint(&mut self, source: &dyn Source, captured: Time) -> RawFrame {
+        let (format, layout) = (self.format, self.take.layout);
+        self.spares.retain(|spare| spare.tiles[0].size() == format.tile(Tile(0)));
+        let mut raw = self.spares.pop().unwrap_or_else(|| RawFrame {
+            captured,
+            tiles: layout.tiles().map(|tile| Picture::new(format.tile(tile))).collect(),
+            whole: Picture::new(format.base()),
+        });
+        raw.captured = captured;
+        let whole = raw.whole.size();
+        let cells = raw.tiles.par_iter_mut().with_max_len(1).enumerate().map(|(index, picture)| {
+            let tile = Tile(index as u8);
+            source.paint(tile, picture);
+            let (corner, size) = whole.cell(layout.rect(tile));
+            let mut cell = Picture::new(size);
+            cell.scale_from(picture);
+            (cell, corner)
+        });
+        for (cell, corner) in cells.collect::<Vec<_>>() {
+            raw.whole.paste(&cell, corner);
+        }
+        raw
+    }
+
+    /// Brings rate control and the catalog up to date with a frame's tracks, given in order.
+    fn learn(&mut self, done: &[Done]) {
+        // For each rung: its tracks' complexity, their mean bytes, and their share of the sphere's.
+        let mut sums = [[0.0; 3]; 4];
+        let find = |track| done.binary_search_by_key(&track, |it| it.unit.header.track).ok();
+        for slot in &self.slots {
+            if let Some(done) = find(slot.track).map(|index| &done[index]) {
+                let [complexity, bytes, share] = &mut sums[slot.rung];
+                *complexity += done.complexity;
+                *bytes += done.mean_bytes;
+                *share += slot.share;
+            }
+        }
+        for (controller, [complexity, _, share]) in self.controllers.iter_mut().zip(sums) {
+            if share > 0.0 {
+                controller.observe(complexity / share);
+            }
+        }
+
+        let (frame, nominal) = (done[0].unit.header.frame, nominal(&self.take));
+        for slot in &mut self.slots {
+            let info = &mut self.catalog.tracks[slot.track.index()];
+            let Some(done) = find(slot.track).map(|index| &done[index]) else {
+                let rate = Some(self.ladder[slot.rung]).filter(|&rate| rate > Rate::ZERO);
+                info.bitrate = rate.unwrap_or(nominal[slot.rung]) * slot.share;
+                info.frames.end = info.frames.end.min(frame);
+                slot.work_s = Mean::default();
+                continue;
+            };
+            let [_, bytes, share] = sums[slot.rung];
+            slot.share = share * done.mean_bytes / bytes;
+            slot.work_s.add(done.work.as_secs_f64(), WORK_FRAMES);
+            *info = TrackInfo {
+                frames: if info.is_sent() { info.frames.clone() } else { frame..Frame::MAX },
+                bitrate: Rate((done.mean_bytes * 8.0 * self.take.fps) as i64),
+                mse: Some(done.mse as f32),
+                size: Some([done.size.width as u16, done.size.height as u16]),
+            };
+        }
+        for &(tile, mse) in &done[0].tile_mse {
+            self.base_mse[tile.index()].add(mse, BASE_MEASUREMENTS);
+        }
+        self.catalog.base_mse = self.base_mse.iter().map(|mean| mean.value as f32).collect();
+    }
+}
+
+/// The ladder that a take declares.
+fn nominal(take: &Take) -> Ladder {
+    let [low, middle, top] = Level::ALL.map(|level| take.level_rates[level.index()]);
+    [take.base_rate, low, middle, top]
+}
+
+fn frame_bytes(rate: Rate, take: &Take) -> f64 {
+    rate.0 as f64 / 8.0 / take.fps
+}
+
+/// The solid angle of a tile's mean pixel, relative to that of a pixel on the horizon.
+fn density(layout: Layout, tile: Tile) -> f64 {
+    let [_, top, _, bottom] = layout.rect(tile);
+    match layout.projection {
+        Projection::Erp => ((top * PI).cos() - (bottom * PI).cos()) / ((bottom - top) * PI),
+        Projection::Eac => 1.0,
+    }
+}

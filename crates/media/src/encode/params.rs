@@ -1,0 +1,45 @@
+//! The encoder's constants. Quantisers are on H.264's scale, where 6 more doubles the step.
+
+use panorelay_proto::quantity::{Rate, TimeDelta};
+use panorelay_proto::unit::Frame;
+
+panorelay_proto::params! {
+    /// Rates, sizes, quantisers and keyframes of real pictures.
+    "encoder" {
+        /// The whole sphere's bitrate at the top level, for 8K at 30 frames/s.
+        top_bitrate: Rate = Rate::mbps(45.0),
+        /// The middle level's bitrate as a share of the top level's.
+        middle_share: f64 = 1.0 / 3.0,
+        /// The low level's bitrate as a share of the top level's.
+        low_share: f64 = 1.0 / 9.0,
+        /// The base's bitrate as a share of the top level's.
+        base_share: f64 = 1.0 / 200.0,
+        /// A level is sent only if the uplink leaves it this many times the bitrate of the level
+        /// below. What a level that is left out does not use raises the one below by as much at most.
+        level_step: f64 = 1.5,
+        /// The finest quantiser of a frame that no other is predicted from.
+        min_qp: f64 = 16.0,
+        /// How much finer a frame is quantised for each temporal layer above its own.
+        layer_qp: f64 = 2.0,
+        /// How much finer again the lowest temporal layer is quantised.
+        lowest_layer_qp: f64 = 1.0,
+        /// How much finer again a tile's keyframe is quantised on still footage, where it lasts.
+        still_keyframe_qp: f64 = 4.0,
+        /// The mean squared error that may be lost in scaling to save all of a track's pixels, when
+        /// its keyframe has a quantiser of 33. Higher makes pictures smaller and less blocky.
+        pixel_price: f64 = 24.0,
+        /// A tile gets a keyframe once the rest of its chain is this many keyframes' worth of bytes.
+        chain_keyframes: f64 = 4.0,
+        /// The same for the base, whose chain every joining viewer waits for.
+        base_chain_keyframes: f64 = 3.0,
+        /// The most frames from one keyframe of a tile to its next.
+        max_keyframe_interval: Frame = 128,
+        /// The same for the base.
+        base_max_keyframe_interval: Frame = 128,
+        /// A track counts as still if its chain would last this many frames.
+        still_interval: Frame = 128,
+        /// A keyframe of the base has at most this much of the base's bitrate, since no viewer sees
+        /// a new picture while it is on its way.
+        base_keyframe: TimeDelta = TimeDelta::ms(700),
+    }
+}

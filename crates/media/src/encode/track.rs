@@ -1,0 +1,291 @@
+//! One track of pictures: where its keyframes fall, and each frame's size, parent and quantiser.
+
+use panorelay_proto::unit::{Frame, MAX_CHAIN_FRAMES};
+
+use super::params::params;
+use super::rate::{self, Mean};
+use super::resolution::{self, Resolution};
+use crate::codec::{Codec, Coded, Encoder, Layers, MAX_QP};
+use crate::{Error, Picture, Size};
+
+/// A track may have a keyframe only at every so many frames, in turn with the others, so that tiles
+/// which all need one do not send them at once.
+const TURN_FRAMES: Frame = 16;
+/// A track's first keyframe is made blind, so its second follows after this many frames, or up to
+/// three times as many.
+const FIRST_INTERVAL: Frame = 16;
+/// Temporal layers on moving footage. Deeper hierarchies cost more than their shorter chains save.
+const MOVING_LAYERS: Layers = Layers(3);
+/// A track's size is chosen anew, with a keyframe, once its quantiser has moved by this much.
+const RESIZING_QP: f64 = 6.0;
+/// Frames over which sizes and errors are averaged.
+const MEMORY_FRAMES: f64 = 32.0;
+/// Until a track has predicted frames, they are taken to be this share of its keyframe.
+const USUAL_INTER_SHARE: f64 = 1.0 / 8.0;
+/// Drawing a scaled picture smooths the codec's error, so this share of that and of the loss in
+/// scaling make up the error that a viewer sees, to within about 8%.
+const DRAWN_SHARE: f64 = 0.85;
+/// How fast, in each frame, the quantiser returns after a keyframe that had to be coarser.
+const RECOVERY_QP: f64 = 0.5;
+
+/// What stays the same for a track.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Config {
+    pub codec: Codec,
+    pub fps: f64,
+    /// Whether it is the base.
+    pub is_base: bool,
+    /// The solid angle of its mean pixel, relative to one on the horizon.
+    pub density: f64,
+    /// Where its turns for keyframes fall among those of other tracks, from 0 to 1.
+    pub phase: f64,
+    /// Frames between keyframes, unless that follows the footage.
+    pub keyframe_interval: Option<Frame>,
+    /// Whether it is always encoded at the size that it is given.
+    pub keeps_size: bool,
+}
+
+/// What a track is to make of one frame.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Order {
+    pub frame: Frame,
+    /// The level's quantiser: that of a frame from which no other is predicted.
+    pub qp: f64,
+    /// The most bytes that a keyframe may have.
+    pub max_keyframe_bytes: f64,
+}
+
+/// One frame of a track.
+pub(crate) struct Encoded {
+    pub parent: Option<Frame>,
+    pub bytes: Vec<u8>,
+    /// This frame's complexity, with the keyframe's spread over the frames that follow it.
+    pub complexity: f64,
+    /// The track's recent bytes a frame, likewise.
+    pub mean_bytes: f64,
+    /// The track's recent mean squared error against the source, as a player draws it.
+    pub mse: f64,
+    pub size: Size,
+}
+
+/// A group of pictures: a keyframe, and the frames up to the next.
+struct Gop {
+    encoder: Box<dyn Encoder>,
+    layers: Layers,
+    source_size: Size,
+    resolution: Resolution,
+    /// The picture at that resolution.
+    scaled: Picture,
+    keyframe: Frame,
+    keyframe_bytes: f64,
+    /// The level's quantiser at the keyframe.
+    keyframe_qp: f64,
+    /// The bytes of the lowest layer since the keyframe, which are in every later chain.
+    chain_bytes: f64,
+    /// Whether the track started or resumed with this group.
+    is_first: bool,
+    next: Frame,
+}
+
+/// Encodes one track.
+pub(crate) struct TrackEncoder {
+    config: Config,
+    gop: Option<Gop>,
+    /// The finest quantiser for the next frame.
+    min_qp: f64,
+    inter_bytes: Mean,
+    coded_mse: Mean,
+}
+
+impl TrackEncoder {
+    pub fn new(config: Config) -> Self {
+        let (inter_bytes, coded_mse) = Default::default();
+        Self { config, gop: None, min_qp: 0.0, inter_bytes, coded_mse }
+    }
+
+    /// Encodes a frame. After frames that were left out, it is a keyframe. `mark` may draw on the
+    /// picture once that has its final size.
+    pub fn encode(
+        &mut self,
+        source: &Picture,
+        order: Order,
+        mark: Option<&dyn Fn(&mut Picture)>,
+    ) -> Result<Encoded, Error> {
+        let mut qp = order.qp.max(self.min_qp);
+        let mut keyframe_offset = 0.0;
+        let mut gop = match self.gop.take().filter(|gop| gop.next == order.frame) {
+            Some(gop) if !self.needs_keyframe(&gop, source, order) => gop,
+            last => {
+                let is_still = last.as_ref().is_some_and(|gop| self.is_still(gop));
+                if is_still && !self.config.is_base {
+                    keyframe_offset = params().still_keyframe_qp;
+                }
+                self.begin(last, source, order.frame, is_still, [qp, keyframe_offset])?
+            }
+        };
+
+        let mut picture = source;
+        if gop.resolution.size != source.size() || mark.is_some() {
+            gop.scaled.shrink_from(source);
+            if let Some(mark) = mark {
+                mark(&mut gop.scaled);
+            }
+            picture = &gop.scaled;
+        }
+        let nth = order.frame - gop.keyframe;
+        let offset = layer_offset(gop.layers, nth) + keyframe_offset;
+        let mut coded = gop.encoder.encode(picture, nth, qp - offset)?;
+        while nth == 0
+            && coded.bytes.len() as f64 > order.max_keyframe_bytes
+            && qp - offset < MAX_QP
+        {
+            qp += rate::steps_between(coded.bytes.len() as f64, order.max_keyframe_bytes).ceil();
+            self.min_qp = qp;
+            coded = gop.encoder.encode(picture, 0, qp - offset)?;
+        }
+        self.min_qp -= RECOVERY_QP;
+        let encoded = self.account(&mut gop, coded, order, qp);
+        self.gop = Some(gop);
+        Ok(encoded)
+    }
+
+    fn needs_keyframe(&self, gop: &Gop, source: &Picture, order: Order) -> bool {
+        let age = order.frame - gop.keyframe;
+        let is_turn = |of: Frame| order.frame % of == (self.config.phase * f64::from(of)) as Frame;
+        if let Some(interval) = self.config.keyframe_interval {
+            return is_turn(interval.clamp(1, MAX_CHAIN_FRAMES));
+        }
+        if gop.is_first {
+            return age >= FIRST_INTERVAL && is_turn(2 * FIRST_INTERVAL);
+        }
+        is_turn(TURN_FRAMES)
+            && (gop.chain_bytes >= self.chain_limit(gop)
+                || age + TURN_FRAMES > self.max_interval()
+                || (order.qp - gop.keyframe_qp).abs() >= RESIZING_QP
+                || source.size() != gop.source_size)
+    }
+
+    /// The bytes after its keyframe at which a chain ends. Everyone who enters the track pays for
+    /// them, and everyone who is in it pays for a keyframe.
+    fn chain_limit(&self, gop: &Gop) -> f64 {
+        let params = params();
+        let is_base = self.config.is_base;
+        gop.keyframe_bytes
+            * if is_base { params.base_chain_keyframes } else { params.chain_keyframes }
+    }
+
+    fn max_interval(&self) -> Frame {
+        let (params, is_base) = (params(), self.config.is_base);
+        let frames =
+            if is_base { params.base_max_keyframe_interval } else { params.max_keyframe_interval };
+        frames.clamp(TURN_FRAMES, MAX_CHAIN_FRAMES)
+    }
+
+    /// How many frames a group would last if its chain went on growing as it has.
+    fn natural_interval(&self, gop: &Gop) -> f64 {
+        let age = gop.next - 1 - gop.keyframe;
+        let measured_frames = f64::from(age - age % gop.layers.period());
+        measured_frames * self.chain_limit(gop) / gop.chain_bytes.max(1.0)
+    }
+
+    fn is_still(&self, gop: &Gop) -> bool {
+        self.natural_interval(gop) >= f64::from(params().still_interval)
+    }
+
+    /// Starts a group at `frame`, with the encoder of the `last` if that suits.
+    fn begin(
+        &mut self,
+        last: Option<Gop>,
+        source: &Picture,
+        frame: Frame,
+        is_still: bool,
+        [qp, keyframe_offset]: [f64; 2],
+    ) -> Result<Gop, Error> {
+        let Config { codec, fps, density, .. } = self.config;
+        let layers = if is_still { codec.max_layers() } else { MOVING_LAYERS };
+        let resolution = if self.config.keeps_size {
+            Resolution { size: source.size(), loss: 0.0 }
+        } else {
+            resolution::choose(source, qp - layer_offset(layers, 0) - keyframe_offset, density)
+        };
+        let is_first = last.is_none();
+        if is_first {
+            (self.inter_bytes, self.coded_mse) = Default::default();
+        }
+        let suits = |gop: &Gop| (gop.layers, gop.resolution.size) == (layers, resolution.size);
+        let (encoder, scaled) = match last.filter(suits) {
+            Some(gop) => (gop.encoder, gop.scaled),
+            None => (codec.encoder(resolution.size, fps, layers)?, Picture::new(resolution.size)),
+        };
+        Ok(Gop {
+            encoder,
+            layers,
+            source_size: source.size(),
+            resolution,
+            scaled,
+            keyframe: frame,
+            keyframe_bytes: 0.0,
+            keyframe_qp: qp,
+            chain_bytes: 0.0,
+            is_first,
+            next: frame,
+        })
+    }
+
+    /// Takes stock of a frame that was encoded when the level's quantiser was in effect `qp`.
+    fn account(&mut self, gop: &mut Gop, coded: Coded, order: Order, qp: f64) -> Encoded {
+        let (nth, bytes) = (order.frame - gop.keyframe, coded.bytes.len() as f64);
+        gop.next = order.frame + 1;
+        self.coded_mse.add(coded.mse, MEMORY_FRAMES);
+        let mut inter_bytes = bytes;
+        if nth == 0 {
+            (gop.keyframe_bytes, gop.keyframe_qp) = (bytes, qp);
+            if gop.is_first {
+                self.inter_bytes.value = bytes * USUAL_INTER_SHARE;
+            }
+            inter_bytes = self.inter_bytes.value;
+        } else {
+            self.inter_bytes.add(bytes, MEMORY_FRAMES);
+            if gop.layers.of(nth) == 0 {
+                gop.chain_bytes += bytes;
+            }
+        }
+
+        // About half of the predicted frames' bytes are in the chain.
+        let natural = 2.0 * self.chain_limit(gop) / self.inter_bytes.value;
+        let interval = match self.config.keyframe_interval {
+            Some(frames) => f64::from(frames),
+            None => natural.clamp(TURN_FRAMES.into(), self.max_interval().into()),
+        };
+        let keyframe_share = (gop.keyframe_bytes - self.inter_bytes.value).max(0.0) / interval;
+        let (Resolution { size, loss }, mse) = (gop.resolution, self.coded_mse.value);
+        let mut complexity =
+            rate::complexity(inter_bytes, qp) + rate::complexity(keyframe_share, gop.keyframe_qp);
+        if self.config.is_base {
+            // On still footage the keyframe's limit binds before the bitrate does.
+            let bytes = gop.keyframe_bytes / base_keyframe_frames(self.config.fps);
+            complexity = complexity.max(rate::complexity(bytes, gop.keyframe_qp));
+        }
+        Encoded {
+            parent: (nth > 0).then(|| order.frame - gop.layers.distance(nth)),
+            bytes: coded.bytes,
+            complexity,
+            mean_bytes: self.inter_bytes.value + keyframe_share,
+            mse: if size == gop.source_size { mse } else { DRAWN_SHARE * (mse + loss) },
+            size,
+        }
+    }
+}
+
+/// How many frames' worth of its bitrate a keyframe of the base should have at most.
+pub(crate) fn base_keyframe_frames(fps: f64) -> f64 {
+    (params().base_keyframe.as_secs() * fps).max(1.0 / USUAL_INTER_SHARE)
+}
+
+/// How much finer than its level the `nth` frame after a keyframe is quantised: the more frames are
+/// predicted from it, the finer.
+fn layer_offset(layers: Layers, nth: Frame) -> f64 {
+    let (params, layer) = (params(), layers.of(nth));
+    let lowest = if layer == 0 { params.lowest_layer_qp } else { 0.0 };
+    params.layer_qp * f64::from(layers.0 - 1 - layer) + lowest
+}

@@ -1,0 +1,227 @@
+//! Encoding in real time: when each frame is taken, and at what size.
+
+use std::collections::VecDeque;
+use std::fmt;
+use std::time::Duration;
+
+use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::unit::{TakeId, Unit};
+
+use crate::adapter::ResolutionAdapter;
+use crate::{Advance, Error, Format, Settings, Source, SphereEncoder};
+
+/// The most frames that are encoded at once. With more, the oldest would be too late to show.
+const MAX_PENDING: usize = 3;
+/// A frame later than this is not worth catching up with: the clock slips instead.
+const MAX_LAG: TimeDelta = TimeDelta::ms(100);
+/// If the clock slips by this much within [`SLIP_WINDOW`], the user should hear of it.
+const NOTABLE_SLIP: TimeDelta = TimeDelta::ms(1000);
+const SLIP_WINDOW: TimeDelta = TimeDelta::ms(10_000);
+
+/// Gives frames their capture times, and waits for each.
+pub struct Pace {
+    clock: fn() -> Time,
+    interval: TimeDelta,
+    due: Option<Time>,
+    slipped: TimeDelta,
+}
+
+impl Pace {
+    /// One frame every `interval` of `clock`, from the first that is asked for.
+    pub fn new(clock: fn() -> Time, interval: TimeDelta) -> Self {
+        Self { clock, interval, due: None, slipped: TimeDelta::ZERO }
+    }
+
+    /// Waits until the next frame is due, and returns that moment.
+    pub fn wait(&mut self) -> Time {
+        let now = (self.clock)();
+        let mut due = self.due.unwrap_or(now);
+        if now - due > MAX_LAG {
+            self.slipped += now - due;
+            due = now;
+        }
+        std::thread::sleep(Duration::from_micros((due - now).0.max(0) as u64));
+        self.due = Some(due + self.interval);
+        due
+    }
+}
+
+/// What a [`LiveEncoder`] has for the camera.
+#[derive(Debug)]
+pub enum Step {
+    /// The take's next frame, whole.
+    Frame(Vec<Unit>),
+    /// Something to tell the user.
+    Notice(Notice),
+    /// The source has ended.
+    End,
+}
+
+/// Something to tell the user.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Notice {
+    /// Said once, when the first frames have been timed.
+    Capacity {
+        /// The share of each frame's time that encoding takes.
+        load: f64,
+        /// What this machine would be comfortable with.
+        format: Format,
+    },
+    /// The size changes. The take goes on.
+    Resized {
+        /// The size until now.
+        from: Format,
+        /// The size from now.
+        to: Format,
+    },
+    /// The source gives no pictures.
+    Stalled,
+    /// It gives them again, in the same take.
+    Resumed,
+    /// Frames leave more slowly than they should play, and no smaller size would help.
+    Slow,
+}
+
+impl fmt::Display for Notice {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let size = |format: &Format| format.size();
+        match self {
+            Self::Capacity { load, format } => write!(
+                out,
+                "Encoding takes {:.0}% of each frame's time; this machine can keep up with about {}",
+                load * 100.0,
+                size(format)
+            ),
+            Self::Resized { from, to } if to.width < from.width => {
+                write!(out, "Cannot keep up with {}: lowering to {}", size(from), size(to))
+            }
+            Self::Resized { to, .. } => {
+                write!(out, "There is CPU to spare: raising to {}", size(to))
+            }
+            Self::Stalled => write!(out, "The input has stalled: waiting for it"),
+            Self::Resumed => write!(out, "The input is back"),
+            Self::Slow => {
+                write!(out, "Playing slower than real time: the machine or the input is too slow")
+            }
+        }
+    }
+}
+
+/// Turns a source into the frames of one take, in real time.
+pub struct LiveEncoder {
+    source: Box<dyn Source>,
+    encoder: SphereEncoder,
+    adapter: ResolutionAdapter,
+    pace: Pace,
+    /// When the next frame is expected. Until then, the frames before it are waited for.
+    next_due: Time,
+    notices: VecDeque<Notice>,
+    measured: bool,
+    stalled: bool,
+    /// How the source ended, once it has. The frames that are pending still go out.
+    ending: Option<Result<(), Error>>,
+    /// When slipping is next judged; never again, once it has been reported.
+    slip_check: Time,
+}
+
+impl LiveEncoder {
+    /// Begins a take of at most the size of `format`.
+    pub fn new(
+        mut source: Box<dyn Source>,
+        format: Format,
+        id: TakeId,
+        settings: Settings,
+        clock: fn() -> Time,
+    ) -> Result<Self, Error> {
+        let mut adapter = ResolutionAdapter::new(format, rayon::current_num_threads());
+        if settings.keep_size {
+            adapter.fix();
+        }
+        let width = adapter.format().width;
+        Ok(Self {
+            encoder: SphereEncoder::at_width(id, &format, width, &mut *source, settings)?,
+            source,
+            adapter,
+            pace: Pace::new(clock, TimeDelta::secs(1.0 / format.fps)),
+            next_due: clock(),
+            notices: VecDeque::new(),
+            measured: false,
+            stalled: false,
+            ending: None,
+            slip_check: clock() + SLIP_WINDOW,
+        })
+    }
+
+    /// Its take, its catalog and its budget.
+    pub fn encoder(&mut self) -> &mut SphereEncoder {
+        &mut self.encoder
+    }
+
+    /// Waits for whatever comes next, for a few seconds at most.
+    pub fn step(&mut self) -> Result<Step, Error> {
+        loop {
+            if let Some(notice) = self.notices.pop_front() {
+                return Ok(Step::Notice(notice));
+            }
+            let may_submit = self.ending.is_none() && self.encoder.pending() < MAX_PENDING;
+            let until_due = (self.next_due - (self.pace.clock)()).as_secs().max(0.0);
+            let timeout = may_submit.then(|| Duration::from_secs_f64(until_due));
+            if let Some(units) = self.encoder.finish(timeout)? {
+                return Ok(Step::Frame(units));
+            }
+            if let Some(ending) = &mut self.ending {
+                return std::mem::replace(ending, Ok(())).map(|()| Step::End);
+            }
+            match self.source.advance() {
+                Ok(Advance::Frame) => self.submit()?,
+                Ok(Advance::Stalled) => {
+                    self.stalled = true;
+                    self.notices.push_back(Notice::Stalled);
+                }
+                Ok(Advance::Ended) => self.ending = Some(Ok(())),
+                Err(error) => self.ending = Some(Err(error)),
+            }
+        }
+    }
+
+    /// Starts to encode the source's present frame, once it is due.
+    fn submit(&mut self) -> Result<(), Error> {
+        let clock = self.pace.clock;
+        let captured = match self.source.due() {
+            Some(due) => clock() - TimeDelta::secs(due.elapsed().as_secs_f64()),
+            None => self.pace.wait(),
+        };
+        self.next_due = captured + self.pace.interval;
+        if std::mem::take(&mut self.stalled) {
+            self.notices.push_back(Notice::Resumed);
+        }
+        let began = clock();
+        self.encoder.submit(&*self.source, captured)?;
+        self.review(clock() - began);
+        Ok(())
+    }
+
+    /// Takes stock after a frame that took so long to paint.
+    fn review(&mut self, painting: TimeDelta) {
+        let from = self.adapter.format();
+        // Painting and encoding overlap, and each slows the other when they compete for cores.
+        let work = painting.max(TimeDelta::secs(self.encoder.work_s()));
+        if let Some(assessment) = self.adapter.note(work) {
+            if !std::mem::replace(&mut self.measured, true) {
+                let (load, format) = (assessment.load, assessment.capacity);
+                self.notices.push_back(Notice::Capacity { load, format });
+            }
+            if assessment.changed {
+                let to = self.adapter.format();
+                self.encoder.set_width(to.width, &mut *self.source);
+                self.notices.push_back(Notice::Resized { from, to });
+            }
+        }
+        let now = (self.pace.clock)();
+        if now >= self.slip_check {
+            let slow = std::mem::take(&mut self.pace.slipped) > NOTABLE_SLIP;
+            self.notices.extend(slow.then_some(Notice::Slow));
+            self.slip_check = if slow { Time::NEVER } else { now + SLIP_WINDOW };
+        }
+    }
+}
