@@ -11,6 +11,7 @@ use panorelay_proto::access::Open;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::recording::RecordMode;
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::unit::{Frame, Unit, UnitId};
 use panorelay_proto::wire::{Datagram, Message};
@@ -182,7 +183,7 @@ impl World {
         });
         let entries: Vec<_> = members.iter().map(|member| member.place(0).address).collect();
         let (call, token) = ("hall".parse().unwrap(), String::new());
-        let camera = camera::Config { entries, call, token, take: take(), record: true };
+        let camera = camera::Config { entries, call, token, take: take(), record: RecordMode::Fit };
         let camera::Config { entries, call, token, .. } = camera.clone();
         let viewer = Viewer::new(now, viewer::Config::new(entries, call, token, 1));
         let camera = Camera::new(now, camera);

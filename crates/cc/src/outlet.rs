@@ -5,8 +5,7 @@ use std::sync::Arc;
 
 use panorelay_proto::cache::Cache;
 use panorelay_proto::quantity::{Rate, Time, TimeDelta};
-use panorelay_proto::take::Take;
-use panorelay_proto::unit::{Frame, Header, Level, Track, Unit};
+use panorelay_proto::unit::{Frame, Header, Level, Track, Tracks, Unit};
 use panorelay_proto::wire::{Holds, TransportFeedback};
 
 use crate::trunk::{Priority, TrunkSender};
@@ -19,40 +18,6 @@ const VIEWERS_LAG: TimeDelta = TimeDelta::ms(250);
 
 /// No viewer can still show a frame that is this much older than the newest.
 const OLD_CHAIN: TimeDelta = TimeDelta::ms(1000);
-
-/// A set of tracks.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Tracks([u64; 13]);
-
-impl Tracks {
-    /// Whether a track is in it.
-    pub fn contains(&self, track: Track) -> bool {
-        self.0.get(track.index() / 64).is_some_and(|word| word >> (track.0 % 64) & 1 == 1)
-    }
-
-    /// Adds all of another.
-    pub fn merge(&mut self, other: &Self) {
-        self.0.iter_mut().zip(other.0).for_each(|(word, more)| *word |= more);
-    }
-
-    /// Its tracks, in ascending order.
-    pub fn to_vec(self) -> Vec<Track> {
-        (0..64 * self.0.len() as u16).map(Track).filter(|&track| self.contains(track)).collect()
-    }
-}
-
-/// Tracks that no take can have are left out.
-impl FromIterator<Track> for Tracks {
-    fn from_iter<I: IntoIterator<Item = Track>>(tracks: I) -> Self {
-        let mut set = Self::default();
-        for track in tracks {
-            if let Some(word) = set.0.get_mut(track.index() / 64) {
-                *word |= 1 << (track.0 % 64);
-            }
-        }
-        set
-    }
-}
 
 /// Which parts of a take flow.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -74,11 +39,16 @@ impl Selection {
         track.tile().map_or(self.essentials, |(_, level)| self.levels[level.index()])
     }
 
-    /// Its nominal rate.
-    pub fn rate(self, take: &Take) -> Rate {
-        let base = if self.essentials { take.base_rate } else { Rate::ZERO };
-        let levels = Level::ALL.into_iter().filter(|level| self.levels[level.index()]);
-        levels.fold(base, |sum, level| sum + take.level_rates[level.index()])
+    /// Its nominal bitrate, less the tracks that the camera leaves out.
+    pub fn bitrate(self, cache: &Cache) -> Rate {
+        let take = cache.take();
+        let mut sum = if self.essentials { take.base_rate } else { Rate::ZERO };
+        for level in Level::ALL.into_iter().filter(|level| self.levels[level.index()]) {
+            let sent = cache.catalog().level(level).filter(|info| info.is_sent()).count();
+            sum +=
+                take.level_rates[level.index()] * (sent as f64 / take.layout.tile_count() as f64);
+        }
+        sum
     }
 }
 
@@ -92,15 +62,15 @@ pub struct TrunkFilter {
     selection: Selection,
     /// The tracks that viewers beyond it are being sent.
     watched: Tracks,
-    /// Tracks that are selected and yet held back, to leave room for a recording.
-    spared: Tracks,
+    /// Tracks that are selected, but that the link has no room for.
+    left_out: Tracks,
 }
 
 impl TrunkFilter {
     /// An outlet through which nothing flows yet, on a link of about `rate`.
     pub fn new(now: Time, rate: Rate) -> Self {
-        let (watched, holds, selection, spared) = Default::default();
-        Self { trunk: TrunkSender::new(now, rate), watched, holds, selection, spared }
+        let (watched, holds, selection, left_out) = Default::default();
+        Self { trunk: TrunkSender::new(now, rate), watched, holds, selection, left_out }
     }
 
     /// What flows.
@@ -127,7 +97,8 @@ impl TrunkFilter {
         let lag = (VIEWERS_LAG / cache.take().frame_interval()) as Frame;
         let seen = cache.newest().and_then(|newest| newest.checked_sub(lag));
         let mut ancestors = Vec::new();
-        for track in cache.take().tracks().filter(is_new) {
+        let left_out = self.left_out;
+        for track in cache.take().tracks().filter(is_new).filter(|&it| !left_out.contains(it)) {
             let mut chain = self.lacking(track, cache);
             if self.watched.contains(track) && !track.is_essential() {
                 ancestors.extend(chain.extract_if(.., |unit| Some(unit.header.frame) < seen));
@@ -144,22 +115,20 @@ impl TrunkFilter {
         }
     }
 
-    /// Holds back the tiles of these levels that nobody is watching, and no others.
-    pub fn spare(&mut self, now: Time, levels: &[Level], cache: &Cache) {
-        let is_spared = |&track: &Track| {
-            !self.watched.contains(track)
-                && track.tile().is_some_and(|(_, it)| levels.contains(&it))
-        };
-        let spared = cache.take().tracks().filter(is_spared).collect();
-        let before = std::mem::replace(&mut self.spared, spared);
-        if before != spared {
-            self.trunk.retain(|unit| !spared.contains(unit.header.track));
-        }
-        for track in cache.take().tracks().filter(|&track| before.contains(track)) {
-            if !spared.contains(track) {
+    /// Stops sending these tracks, and no others. A track that resumes starts with its chain.
+    pub fn leave_out(&mut self, now: Time, left_out: Tracks, cache: &Cache) {
+        let before = std::mem::replace(&mut self.left_out, left_out);
+        if before != left_out {
+            self.trunk.retain(|unit| !left_out.contains(unit.header.track));
+            for track in before.without(&left_out).to_vec() {
                 self.open(now, track, cache);
             }
         }
+    }
+
+    /// The size of the chain with which a track would start.
+    pub fn chain_bytes(&self, track: Track, cache: &Cache) -> usize {
+        self.lacking(track, cache).iter().map(|unit| unit.header.size as usize).sum()
     }
 
     /// Takes in what the far end holds, and sends no more of the base up to there.
@@ -171,7 +140,9 @@ impl TrunkFilter {
     /// Takes in the far end's feedback.
     pub fn on_arrivals(&mut self, now: Time, arrivals: &TransportFeedback) {
         self.trunk.on_arrivals(now, arrivals, |Unit { header, .. }| {
-            self.selection.includes(header.track) && !is_spent(&self.holds, header)
+            self.selection.includes(header.track)
+                && !self.left_out.contains(header.track)
+                && !is_spent(&self.holds, header)
         });
     }
 
@@ -221,7 +192,7 @@ impl TrunkFilter {
     /// Queues a unit, if its track flows.
     pub fn offer(&mut self, now: Time, unit: &Arc<Unit>) {
         let track = unit.header.track;
-        let flows = self.selection.includes(track) && !self.spared.contains(track);
+        let flows = self.selection.includes(track) && !self.left_out.contains(track);
         if !flows || is_spent(&self.holds, &unit.header) {
             return;
         }

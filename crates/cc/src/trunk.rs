@@ -259,6 +259,24 @@ impl TrunkSender {
         self.sender.rate()
     }
 
+    /// The part of [`Self::rate`] that is left for units' own bytes.
+    pub fn payload_rate(&self) -> Rate {
+        self.sender.payload_rate()
+    }
+
+    /// How long the live units that wait will take to send.
+    pub fn live_queue(&self) -> TimeDelta {
+        let live = &self.queues[..Priority::Backlog as usize];
+        self.payload_rate().time_for(live.iter().map(|queue| queue.bytes).sum())
+    }
+
+    /// The oldest frame of which a live unit waits, among the tracks that `matter`.
+    pub fn oldest_waiting(&self, matter: impl Fn(Track) -> bool) -> Option<Frame> {
+        let live = self.queues[..Priority::Backlog as usize].iter().flat_map(|queue| &queue.runs);
+        let headers = live.map(|run| &run.unit.unit.header);
+        headers.filter(|header| matter(header.track)).map(|header| header.frame).min()
+    }
+
     /// The least recent round trip, once one has been measured.
     pub fn rtt(&self) -> Option<TimeDelta> {
         self.sender.rtt()

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::quantity::Rate;
 use crate::sphere::Tile;
 use crate::take::Take;
-use crate::unit::{Frame, Level, TakeId, Track};
+use crate::unit::{Frame, Level, TakeId, Track, Tracks};
 
 /// The largest mean squared error that 8-bit samples can have.
 const MAX_MSE: f32 = 255.0 * 255.0;
@@ -160,6 +160,15 @@ impl Catalog {
         };
         UplinkSummary { bandwidth: self.uplink, levels: Level::ALL.map(coverage) }
     }
+}
+
+/// What a camera asks of its encoder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Budget {
+    /// The target bitrate of all tracks together. Headroom has been taken off already.
+    pub bitrate: Rate,
+    /// The tracks worth encoding. One that the camera has had to drop is missing for a moment.
+    pub tracks: Tracks,
 }
 
 /// What the camera's uplink carries, and what is left out.

@@ -80,6 +80,50 @@ impl Track {
     }
 }
 
+/// A set of tracks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Tracks([u64; 13]);
+
+impl Tracks {
+    /// Whether a track is in it.
+    pub fn contains(&self, track: Track) -> bool {
+        self.0.get(track.index() / 64).is_some_and(|word| word >> (track.0 % 64) & 1 == 1)
+    }
+
+    /// Adds a track, unless no take can have it.
+    pub fn insert(&mut self, track: Track) {
+        if let Some(word) = self.0.get_mut(track.index() / 64) {
+            *word |= 1 << (track.0 % 64);
+        }
+    }
+
+    /// The tracks that are not in `other`.
+    pub fn without(&self, other: &Self) -> Self {
+        Self(std::array::from_fn(|index| self.0[index] & !other.0[index]))
+    }
+
+    /// Adds all of another.
+    pub fn merge(&mut self, other: &Self) {
+        self.0.iter_mut().zip(other.0).for_each(|(word, more)| *word |= more);
+    }
+
+    /// Its tracks, in ascending order.
+    pub fn to_vec(self) -> Vec<Track> {
+        (0..64 * self.0.len() as u16).map(Track).filter(|&track| self.contains(track)).collect()
+    }
+}
+
+/// Tracks that no take can have are left out.
+impl FromIterator<Track> for Tracks {
+    fn from_iter<I: IntoIterator<Item = Track>>(tracks: I) -> Self {
+        let mut set = Self::default();
+        for track in tracks {
+            set.insert(track);
+        }
+        set
+    }
+}
+
 /// Names a unit within its take.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct UnitId {

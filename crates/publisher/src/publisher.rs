@@ -11,6 +11,7 @@ use panorelay_media::{LiveEncoder, Step};
 use panorelay_node::clock;
 use panorelay_node::runner::{Runner, Running};
 use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::recording::RecordMode;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Track, Unit};
 
@@ -177,6 +178,7 @@ impl Publisher {
                         None => format!("Live through relay {ingest} alone"),
                     });
                 }
+                Output::Uplink(uplink) => self.config.notice(format!("Uplink: {uplink}")),
                 Output::Saved { .. } => self.saved += 1,
                 Output::GaveUp(frames) => {
                     self.lost += frames.len() as u64;
@@ -223,8 +225,8 @@ fn dial(args: &Config, take: Take) -> anyhow::Result<(Running<Camera>, Receiver<
         (take.fps * 100.0).round() / 100.0
     ));
     let (entries, token) = (args.entries.clone(), args.token.clone());
-    let config =
-        camera::Config { entries, call: args.call.clone(), token, take, record: args.record };
+    let record = if args.record { RecordMode::Top } else { RecordMode::Off };
+    let config = camera::Config { entries, call: args.call.clone(), token, take, record };
     let runner = Runner::client(args.entries[0], trust, Camera::new(clock::now(), config))?;
     let (sender, outputs) = mpsc::sync_channel(MAX_OUTPUTS);
     let camera = runner.spawn("camera", move |_, camera, _| {

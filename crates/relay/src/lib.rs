@@ -24,6 +24,7 @@ mod subscribers;
 mod throttle;
 mod timers;
 mod viewers;
+mod watched;
 
 use std::sync::Arc;
 

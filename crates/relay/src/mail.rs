@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use panorelay_cc::outlet::Tracks;
 use panorelay_proto::call::{CallName, Homes};
 use panorelay_proto::catalog::Catalog;
 use panorelay_proto::machine::ConnId;
@@ -12,6 +11,7 @@ use panorelay_proto::unit::Unit;
 use panorelay_proto::wire::{Constraints, Shift};
 
 use super::egress::{Summary, Usage};
+use super::watched::Watched;
 
 /// What one shard of a relay says to another. The driver carries it, reliably and in order.
 #[derive(Debug)]
@@ -44,10 +44,10 @@ pub(super) enum ShardMessage {
 }
 
 /// One shard's subscriber list for one call.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct Interest {
     pub viewers: u32,
-    pub watched: Tracks,
+    pub watched: Watched,
 }
 
 /// A viewer's request for seats, and where to send the answer.

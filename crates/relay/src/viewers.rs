@@ -242,7 +242,8 @@ impl Viewers {
                 cx.shard.post_to_router(call, gone);
                 return false;
             }
-            if std::mem::replace(&mut subscribers.told, counted) != counted {
+            if subscribers.told != counted {
+                subscribers.told = counted;
                 tell(call, subscribers, cx);
             }
             subscribers.tick(cx);
@@ -275,7 +276,7 @@ impl Viewers {
                 usage.claims += claim;
                 usage.demand += demand;
                 subscribers.counted.viewers += 1;
-                subscribers.counted.watched.merge(&feed.watched().collect());
+                subscribers.counted.watched.add_viewer(feed.watched());
             } else if let Some(edge) = session.beside.filter(|_| session.is_present(cx.now)) {
                 *usage.handovers.entry(edge).or_default() += claim;
             }
@@ -286,7 +287,7 @@ impl Viewers {
 }
 
 fn tell(call: &CallName, subscribers: &Subscribers, cx: &mut Context<'_>) {
-    let interest = Some(Box::new(subscribers.told));
+    let interest = Some(Box::new(subscribers.told.clone()));
     cx.shard.post_to_router(
         call,
         ShardMessage::Interest(call.clone(), cx.shard.config.shard, interest),

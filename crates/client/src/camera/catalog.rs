@@ -3,7 +3,7 @@
 use panorelay_proto::catalog::{Catalog, TrackInfo};
 use panorelay_proto::quantity::{Rate, Time};
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::{Frame, Header};
+use panorelay_proto::unit::{Frame, Header, Track};
 
 use super::params::params;
 
@@ -56,6 +56,16 @@ impl CatalogWriter {
         let sample = Rate((f64::from(header.size) * 8.0 * self.fps) as i64);
         let mean = &mut self.current.tracks[index].bitrate;
         *mean += (sample - *mean) * (1.0 / f64::from(self.samples[index]));
+    }
+
+    /// Notes that a track is sent, or left out, from frame `next` on.
+    pub fn set_sent(&mut self, track: Track, is_sent: bool, next: Frame) {
+        let info = &mut self.current.tracks[track.index()];
+        match (info.is_sent(), is_sent) {
+            (false, true) => info.frames = next..Frame::MAX,
+            (true, false) => info.frames.end = next.max(info.frames.start),
+            _ => {}
+        }
     }
 
     /// Makes a new version if enough has changed since the last, and says whether it did.

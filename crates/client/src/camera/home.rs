@@ -33,7 +33,7 @@ enum Standing {
 pub(super) struct Home {
     pub conn: ConnId,
     pub place: Endpoint,
-    pub outlet: TrunkFilter,
+    pub filter: TrunkFilter,
     /// Whether it has said that it is cut off from the other relays.
     pub alone: bool,
     /// Until then it keeps its place, even if it is to leave.
@@ -51,7 +51,7 @@ impl Home {
         Self {
             conn,
             place,
-            outlet: TrunkFilter::new(now, rate),
+            filter: TrunkFilter::new(now, rate),
             alone: false,
             kept_until: now,
             adopted: now,
@@ -62,15 +62,15 @@ impl Home {
     }
 
     pub fn offer(&mut self, now: Time, unit: &Arc<Unit>) {
-        if self.outlet.selection().includes(unit.header.track) {
+        if self.filter.selection().includes(unit.header.track) {
             self.owing_since.get_or_insert(now);
-            self.outlet.offer(now, unit);
+            self.filter.offer(now, unit);
         }
     }
 
     pub fn on_arrivals(&mut self, now: Time, arrivals: &TransportFeedback) {
         self.owing_since = None;
-        self.outlet.on_arrivals(now, arrivals);
+        self.filter.on_arrivals(now, arrivals);
     }
 
     /// Counts its silence from now.
@@ -88,7 +88,7 @@ impl Home {
 
     /// For how long an answer has been overdue.
     pub fn overdue(&self, now: Time) -> TimeDelta {
-        let rtt = self.outlet.trunk.rtt().unwrap_or(FIRST_RTT);
+        let rtt = self.filter.trunk.rtt().unwrap_or(FIRST_RTT);
         self.owing_since.map_or(TimeDelta::ZERO, |since| now - since - rtt)
     }
 
@@ -98,6 +98,11 @@ impl Home {
 
     pub fn is_silent(&self, now: Time) -> bool {
         self.silence(now) > SILENT_AFTER
+    }
+
+    /// Whether its feedback is coming on time, so that its trunk's estimate is up to date.
+    pub fn is_answering(&self, now: Time) -> bool {
+        self.filter.trunk.rtt().is_some() && self.overdue(now) <= SILENT_AFTER
     }
 
     /// Whether it should be the ingest in place of `ingest`.
@@ -133,6 +138,6 @@ impl Home {
 
     /// Whether nothing is queued for it or unconfirmed.
     pub fn has_everything(&self) -> bool {
-        self.owing_since.is_none() && self.outlet.trunk.deadline() == Time::NEVER
+        self.owing_since.is_none() && self.filter.trunk.deadline() == Time::NEVER
     }
 }

@@ -4,31 +4,37 @@
 //! It sends every track to the ingest and the base to the second home as well. When the ingest
 //! falls silent the two change places, and a new second is sought.
 
+mod allocator;
 mod catalog;
 mod home;
 pub mod params;
 mod saving;
 mod search;
+mod tracks;
+mod uplink;
 mod uploader;
 
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
 
-use panorelay_cc::outlet::{Selection, Tracks};
+use panorelay_cc::outlet::Selection;
 use panorelay_proto::cache::Cache;
 use panorelay_proto::call::{CallName, Homes};
-use panorelay_proto::catalog::Catalog;
+use panorelay_proto::catalog::{Catalog, UplinkSummary};
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::recording::RecordMode;
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::{Frame, Unit};
+use panorelay_proto::unit::{Frame, Tracks, Unit};
 use panorelay_proto::wire::{Datagram, Message, Reason, Refusal};
 
 use self::catalog::CatalogWriter;
 use self::home::Home;
+use self::params::params;
 use self::search::{Found, Search};
+use self::uplink::{Bandwidth, Popularity};
 pub use self::uploader::{MAX_UNSAVED, Uploader};
 
 /// How often it looks at the health of its homes.
@@ -57,8 +63,8 @@ pub struct Config {
     pub token: String,
     /// What it will send. The take's number must exceed that of the call's earlier takes.
     pub take: Take,
-    /// Whether the take is to be recorded.
-    pub record: bool,
+    /// Whether the take is to be recorded, and at which level.
+    pub record: RecordMode,
 }
 
 /// What a camera tells the program around it.
@@ -71,6 +77,8 @@ pub enum Output {
         /// The other: the recorder, if the take is recorded.
         second: Option<RelayId>,
     },
+    /// What the uplink carries, or what is left out, has changed.
+    Uplink(UplinkSummary),
     /// Two relays have synced this frame and all that is needed to decode it.
     Saved {
         /// The frame.
@@ -95,9 +103,23 @@ pub enum Output {
 pub struct Camera {
     /// None unless the take is recorded.
     uploader: Option<Uploader>,
-    /// Whether unwatched tiles are making way for new frames of the recording, and for saved ones.
-    sparing: bool,
+    record: RecordMode,
+    /// Since when units of the recording have been waiting to be sent again.
+    backlog_since: Option<Time>,
+    /// Whether tiles are making way for saved frames that are short of replicas.
     rescuing: bool,
+    bandwidth: Bandwidth,
+    popularity: Popularity,
+    /// The tile tracks that the encoder is making.
+    encoded: Tracks,
+    /// The tile tracks that make way for the recording, whether or not they would fit.
+    spared: Tracks,
+    /// The tile tracks that are not being sent, for whatever reason.
+    left_out: Tracks,
+    /// By track, until when the encoder is asked not to make it.
+    vetoed_until: Vec<Time>,
+    /// The last [`Output::Uplink`].
+    reported: Option<UplinkSummary>,
     /// From which a new home gets the chains that it lacks.
     cache: Cache,
     catalog: CatalogWriter,
@@ -121,9 +143,17 @@ impl Camera {
     pub fn new(now: Time, config: Config) -> Self {
         let Config { call, token, take, .. } = config.clone();
         Self {
-            uploader: config.record.then(|| Uploader::new(now, call, token, take)),
-            sparing: false,
+            uploader: config.record.is_on().then(|| Uploader::new(now, call, token, take)),
+            record: config.record,
+            backlog_since: None,
             rescuing: false,
+            bandwidth: Bandwidth::new(now),
+            popularity: Popularity::new(now, config.take.layout),
+            encoded: Tracks::default(),
+            spared: Tracks::default(),
+            left_out: Tracks::default(),
+            vetoed_until: vec![now; config.take.track_count()],
+            reported: None,
             search: Search::new(now, &config),
             catalog: CatalogWriter::new(now, &config.take),
             cache: Cache::new(config.take),
@@ -139,14 +169,20 @@ impl Camera {
         }
     }
 
-    /// Takes units of one frame, as the encoder finishes them. They leave at the next wake.
+    /// Takes all the units of one frame. They leave at the next wake. A tile track that has no unit
+    /// among them is left out until it has one again, which must then be a keyframe.
     pub fn push(&mut self, now: Time, units: impl IntoIterator<Item = Arc<Unit>>) {
+        let mut encoded = Tracks::default();
         for unit in units {
+            if (2..self.cache.take().track_count()).contains(&unit.header.track.index()) {
+                encoded.insert(unit.header.track);
+            }
             self.homes.iter_mut().for_each(|home| home.offer(now, &unit));
             self.uploader.iter_mut().for_each(|uploader| uploader.push(now, &unit));
             self.catalog.measure(&unit.header);
             self.cache.insert(unit);
         }
+        self.on_encoded(now, encoded);
     }
 
     /// Takes the encoder's account of its tracks: their bitrates, errors and sizes. The camera
@@ -198,13 +234,14 @@ impl Camera {
         };
         self.uploader.iter_mut().for_each(|uploader| uploader.redial(now, place.relay, net));
         // A second path starts at the rate last measured on the first.
-        let measured = self.homes.first().map(|home| home.outlet.trunk.rate());
-        let mut home =
-            Home::new(now, conn, place, measured.unwrap_or(self.cache.take().full_rate()));
+        let measured = self.homes.first().map(|home| home.filter.trunk.rate());
+        let guess = self.cache.take().full_rate() * params().first_guess;
+        let mut home = Home::new(now, conn, place, measured.unwrap_or(guess));
         if measured.is_none() {
-            home.outlet.trunk.feel_its_way();
+            home.filter.trunk.feel_its_way();
         }
-        home.outlet.watch(self.watched);
+        home.filter.watch(self.watched);
+        home.filter.leave_out(now, self.left_out, &self.cache);
         home.alone = alone;
         match self.homes.get_mut(index) {
             Some(old) => net.close(std::mem::replace(old, home).conn),
@@ -216,10 +253,10 @@ impl Camera {
     fn review(&mut self, now: Time, net: &mut dyn Net) {
         self.review_at = now + REVIEW_EVERY;
         if let [ingest, second] = &mut self.homes[..] {
-            let uplink = ingest.outlet.trunk.rate();
-            second.outlet.trunk.assume(uplink * SECOND_SHARE..=uplink);
+            let uplink = ingest.filter.trunk.rate();
+            second.filter.trunk.assume(uplink * SECOND_SHARE..=uplink);
             if second.outranks(now, ingest) {
-                second.outlet.trunk.assume(uplink..=uplink);
+                second.filter.trunk.assume(uplink..=uplink);
                 std::mem::swap(ingest, second);
             }
             if !ingest.is_silent(now) && second.is_spent(now) {
@@ -227,15 +264,12 @@ impl Camera {
                 self.homes.pop();
             }
         }
-        if let Some(ingest) = self.homes.first().filter(|it| it.outlet.trunk.rtt().is_some()) {
-            self.catalog.current.uplink = ingest.outlet.trunk.rate();
-        }
         let have_homes_changed =
             !self.homes.iter().map(|home| home.conn).eq(self.announced.iter().copied());
         if have_homes_changed {
             self.announce(false, net);
             for (home, selection) in self.homes.iter_mut().zip([Selection::ALL, Selection::BASE]) {
-                home.outlet.select(now, selection, &self.cache);
+                home.filter.select(now, selection, &self.cache);
             }
             if let Some(uploader) = &mut self.uploader {
                 uploader.set_homes(now, self.homes.iter().map(|home| &home.place), net);
@@ -245,6 +279,13 @@ impl Camera {
         if is_new_version || (have_homes_changed && self.catalog().version > 0) {
             for home in &self.homes {
                 net.send(home.conn, Message::Catalog(Box::new(self.catalog().clone())));
+            }
+        }
+        if is_new_version {
+            let summary = self.catalog().summary();
+            if self.reported.is_none_or(|before| summary.is_news_since(&before)) {
+                self.reported = Some(summary);
+                self.outputs.push(Output::Uplink(summary));
             }
         }
         self.search.seek(now, &self.homes, self.epoch > 0, net);
@@ -268,7 +309,7 @@ impl Camera {
         match event {
             Event::Datagram(Datagram::Feedback(arrivals)) => {
                 if self.homes[index].overdue(now) > LONG_OUTAGE {
-                    self.homes[index].outlet.resume(now, &self.cache);
+                    self.homes[index].filter.resume(now, &self.cache);
                 }
                 // If all were silent, the fault was ours, and the others get a fresh chance.
                 if self.homes.iter().all(|home| home.is_silent(now)) {
@@ -276,11 +317,12 @@ impl Camera {
                 }
                 self.homes[index].on_arrivals(now, &arrivals);
             }
-            Event::Message(Message::Watched { tracks }) => {
+            Event::Message(Message::Watched { tracks, viewers }) => {
+                self.popularity.viewers = viewers;
                 self.watched = tracks.into_iter().collect();
-                self.homes.iter_mut().for_each(|home| home.outlet.watch(self.watched));
+                self.homes.iter_mut().for_each(|home| home.filter.watch(self.watched));
             }
-            Event::Message(Message::Holds(holds)) => self.homes[index].outlet.on_holds(holds),
+            Event::Message(Message::Holds(holds)) => self.homes[index].filter.on_holds(holds),
             Event::Message(Message::Alone { alone }) => self.homes[index].alone = alone,
             Event::Message(Message::Leave) => {
                 self.homes[index].told_to_leave(now);
@@ -347,12 +389,13 @@ impl Machine for Camera {
             return;
         }
         if now >= self.review_at {
+            self.fit_tracks(now);
             self.review(now, net);
             self.tend_recording(now, net);
         }
         // The second carries only the base, which should not queue behind the tiles.
-        for home in self.homes.iter_mut().rev().filter(|it| it.outlet.trunk.deadline() <= now) {
-            home.outlet.trunk.wake(now, home.conn, net);
+        for home in self.homes.iter_mut().rev().filter(|it| it.filter.trunk.deadline() <= now) {
+            home.filter.trunk.wake(now, home.conn, net);
         }
         let delivered = self.homes.first().is_some_and(Home::has_everything);
         let settled = self.uploader.as_ref().is_none_or(Uploader::is_done);
@@ -365,7 +408,7 @@ impl Machine for Camera {
     }
 
     fn deadline(&self) -> Time {
-        let trunks = self.homes.iter().map(|home| home.outlet.trunk.deadline());
+        let trunks = self.homes.iter().map(|home| home.filter.trunk.deadline());
         if self.done { Time::NEVER } else { trunks.fold(self.review_at, Time::min) }
     }
 }

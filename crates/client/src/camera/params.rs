@@ -5,6 +5,36 @@ use panorelay_proto::quantity::TimeDelta;
 panorelay_proto::params! {
     /// How a camera fits its tracks into its uplink, and chooses its homes.
     "camera" {
+        /// A track is added only if all that is then sent fills at most this share of the uplink.
+        add_load: f64 = 0.9,
+        /// Tracks are dropped until what is sent fills at most this share of the uplink.
+        keep_load: f64 = 0.95,
+        /// The share of the uplink that the encoder is told to fill.
+        encoder_load: f64 = 0.85,
+        /// The uplink is taken to be this many times the take's nominal bitrate until it is measured.
+        first_guess: f64 = 1.25,
+        /// How long a rise of the bandwidth estimate must last before it is used.
+        rise_after: TimeDelta = TimeDelta::ms(500),
+        /// Tracks are started only while the trunk's queue, with their chains, is shorter than this.
+        start_queue: TimeDelta = TimeDelta::ms(40),
+        /// A queue that stays longer than this for a whole `queue_interval` is standing.
+        queue_target: TimeDelta = TimeDelta::ms(60),
+        /// The time over which the shortest queue is taken: two rounds of the temporal layers.
+        queue_interval: TimeDelta = TimeDelta::ms(300),
+        /// What each interval with a standing queue multiplies the usable bandwidth by.
+        efficiency_cut: f64 = 0.85,
+        /// What each interval without one gives back, as a share of the estimate.
+        efficiency_gain: f64 = 0.01,
+        /// How long the encoder is asked not to make a track that had to be dropped.
+        veto_for: TimeDelta = TimeDelta::ms(1000),
+        /// The time constant with which a tile's popularity fades once viewers have turned away.
+        popularity_memory: TimeDelta = TimeDelta::ms(2000),
+        /// How many viewers a tile on the horizon counts for while nobody looks there.
+        unwatched_popularity: f32 = 0.25,
+        /// A tile takes a level from another only if it is this many times as popular.
+        incumbent_bonus: f32 = 1.5,
+        /// How long a recording's backlog may wait before levels that are not whole make way for it.
+        backlog_grace: TimeDelta = TimeDelta::ms(200),
         /// Minimum time between two versions of the catalog.
         catalog_interval: TimeDelta = TimeDelta::ms(200),
         /// Minimum time before a version of the catalog in which only bitrates and errors differ.

@@ -6,11 +6,13 @@ use panorelay_client::camera::{Camera, Config, Output};
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::Member;
 use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::recording::RecordMode;
 use panorelay_proto::unit::TakeId;
 
 use super::{CameraSource, Clock, call_name, entries};
 use crate::cast::{Cast, stream};
 use crate::history::{CameraLog, Saved};
+use crate::scenario::Record;
 use crate::source::{Payload, Source, Structure};
 
 /// One take of one call, from its start to the end of the run.
@@ -53,7 +55,11 @@ impl CameraActor {
             call: call_name(call),
             token: String::new(),
             take: source.take().clone(),
-            record: cast.spec(call).record.is_on(),
+            record: match cast.spec(call).record {
+                Record::Off => RecordMode::Off,
+                Record::Top => RecordMode::Top,
+                Record::Fit => RecordMode::Fit,
+            },
         }
     }
 
@@ -118,7 +124,10 @@ impl CameraActor {
                     frames: frame..frame + 1,
                     holders: holders.map(|holder| holder.0 as usize),
                 }),
-                Output::GaveUp(_) | Output::NotSaving { .. } | Output::Refused(_) => {}
+                Output::Uplink(_)
+                | Output::GaveUp(_)
+                | Output::NotSaving { .. }
+                | Output::Refused(_) => {}
             }
         }
     }

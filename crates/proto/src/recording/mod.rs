@@ -1,11 +1,13 @@
 //! What cameras, recorders and their clients say about recordings.
 
 mod intake;
+mod levels;
 mod manifest;
 mod message;
 mod set;
 
 pub use intake::{Intake, RecordedFrame, Unfinished, is_recorded};
+pub use levels::RecordMode;
 pub use manifest::{Key, Manifest, Pair};
 pub use message::{RecorderHello, RecorderMessage, ReplicaStatus, Wanted};
 pub use set::FrameSet;

@@ -154,6 +154,8 @@ pub enum Message {
     Watched {
         /// In ascending order.
         tracks: Vec<Track>,
+        /// By tile, how many viewers are being sent it at any level. Zeros at the end are left out.
+        viewers: Vec<u32>,
     },
 
     /// From a relay that is about to pull, and from the second home to the camera: what it

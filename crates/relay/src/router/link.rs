@@ -1,6 +1,6 @@
 //! One call's connection between two relays. Media flows toward the one that dialled.
 
-use panorelay_cc::outlet::{Selection, Tracks, TrunkFilter, holds};
+use panorelay_cc::outlet::{Selection, TrunkFilter, holds};
 use panorelay_cc::trunk::TrunkReceiver;
 use panorelay_proto::cache::Cache;
 use panorelay_proto::call::Homes;
@@ -16,6 +16,7 @@ use crate::context::Context;
 use crate::egress::MaxLevel;
 use crate::pacer::TrunkRole;
 use crate::params::peers::params;
+use crate::watched::Watched;
 
 /// A new trunk between relays takes its link to carry this many times the whole call.
 const FIRST_RATE: f64 = 3.0;
@@ -38,7 +39,7 @@ pub(super) struct Link {
     /// The last pull, whichever end sent it.
     pub pull: Pull,
     /// The last watched tracks, likewise.
-    pub watched: Tracks,
+    pub watched: Watched,
     /// What the far end has said it holds, until there is an outlet to tell.
     pub holds: Option<Holds>,
     /// The far end's, once it has said.
@@ -67,7 +68,7 @@ impl Link {
             catalog_sent: Default::default(),
             load_sent: None,
             pull: Default::default(),
-            watched: Tracks::default(),
+            watched: Watched::default(),
             holds: None,
             region: None,
             detour_ms: 0,
@@ -124,7 +125,7 @@ impl Link {
             self.outlet = Some(TrunkFilter::new(cx.now, first_rate(homes, cx)));
         }
         if let Some(outlet) = &mut self.outlet {
-            outlet.watch(self.watched);
+            outlet.watch(self.watched.tracks);
             outlet.trunk.assume(homes.take.base_rate * LEAST_RATE..=Rate::UNLIMITED);
             self.holds.take().into_iter().for_each(|holds| outlet.on_holds(holds));
             outlet.select(cx.now, selection, cache);

@@ -36,6 +36,7 @@ use super::limits::RateLimit;
 use super::mail::{Interest, ShardMessage};
 use super::session::Credentials;
 use super::timers::Alarm;
+use super::watched::Watched;
 
 /// A camera that reconnects leaves a dead connection behind. Beyond this many, one that has
 /// declared no take goes, or else the oldest.
@@ -259,8 +260,8 @@ impl CallRouter {
                 link.pull = link::Pull { take, want };
                 self.reconcile(cx);
             }
-            Message::Watched { tracks } if !link.dialled => {
-                link.watched = tracks.into_iter().collect();
+            Message::Watched { tracks, viewers } if !link.dialled => {
+                link.watched = Watched::new(tracks, viewers);
             }
             Message::Holds(holds) if !link.dialled => link.on_holds(holds),
             Message::Seat { ask, newcomer, wish } => self.on_seat((conn, ask), newcomer, wish, cx),

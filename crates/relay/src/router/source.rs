@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use panorelay_cc::outlet::Tracks;
 use panorelay_cc::trunk::TrunkReceiver;
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::ConnId;
@@ -15,6 +14,7 @@ use panorelay_proto::wire::Message;
 use crate::context::{Context, ShardState};
 use crate::limits::RateLimit;
 use crate::session::Credentials;
+use crate::watched::Watched;
 
 /// How many places a camera is offered. It needs two that are alive.
 const CANDIDATES: usize = 8;
@@ -30,7 +30,7 @@ pub(super) struct Source {
     pub take: Option<TakeId>,
     pub heard: Time,
     /// What it was last told is being watched.
-    pub watched: Tracks,
+    pub watched: Watched,
     /// Whether it was last told that this relay is cut off.
     alone: bool,
     pass: Credentials,
@@ -45,7 +45,7 @@ impl Source {
             inlet: TrunkReceiver::default(),
             take: None,
             heard: cx.now,
-            watched: Tracks::default(),
+            watched: Watched::default(),
             alone: false,
             pass,
             members: cx.shard.members.clone(),

@@ -3,11 +3,11 @@
 //! Nothing here remembers how things came to be. Each time, it works out what should be so from
 //! the homes, the members and the subscriber list, and changes what is not.
 
-use panorelay_cc::outlet::{Tracks, holds};
+use panorelay_cc::outlet::holds;
 use panorelay_proto::call::Homes;
 use panorelay_proto::load::Load;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::quantity::{Rate, TimeDelta};
+use panorelay_proto::quantity::TimeDelta;
 use panorelay_proto::wire::{Message, Want};
 
 use super::CallRouter;
@@ -17,6 +17,7 @@ use crate::context::Context;
 use crate::egress::{MaxLevel, Usage};
 use crate::mail::ShardMessage;
 use crate::params::peers::params;
+use crate::watched::Watched;
 
 /// What is watched and what is held go upstream this often.
 const WATCHED_EVERY: TimeDelta = TimeDelta::ms(200);
@@ -44,10 +45,9 @@ impl CallRouter {
     }
 
     fn count_trunks(&self, usage: &mut Usage, cx: &Context<'_>) {
-        let Some(homes) = &self.homes else { return };
+        let (Some(homes), Some(cache)) = (&self.homes, &self.cache) else { return };
         // The base's keyframes need as much room on a trunk as on their way to a viewer.
-        let keyframes =
-            self.cache.as_ref().map_or(Rate::ZERO, |it| base_reservation(it) - it.take().base_rate);
+        let keyframes = base_reservation(cache) - cache.take().base_rate;
         usage.work += TRUNK_WORK * u32::from(homes.ingest == cx.shard.id());
         for link in self.links.open.values().filter(|link| link.is_alive(cx.now)) {
             usage.work += TRUNK_WORK * u32::from(link.pull.want > Want::Base);
@@ -55,7 +55,7 @@ impl CallRouter {
                 usage.claims += keyframes;
             }
             for (sum, max_level) in usage.trunks.iter_mut().zip(MaxLevel::ALL) {
-                *sum += link.selection(homes, max_level).rate(&homes.take);
+                *sum += link.selection(homes, max_level).bitrate(cache);
             }
         }
     }
@@ -182,7 +182,7 @@ impl CallRouter {
 
     /// Tells the camera, or the ingest, what is watched here and beyond.
     fn send_watched(&mut self, cx: &mut Context<'_>) {
-        let mut watched = Tracks::default();
+        let mut watched = Watched::default();
         self.by_call.values().for_each(|subscribers| watched.merge(&subscribers.watched));
         let beyond = self.links.open.values().filter(|it| !it.dialled && it.pull.want == Want::All);
         beyond.for_each(|link| watched.merge(&link.watched));
@@ -192,8 +192,9 @@ impl CallRouter {
         let pulls =
             self.links.open.iter_mut().filter(|(_, it)| it.dialled && it.pull.want == Want::All);
         for (&conn, told) in cameras.chain(pulls.map(|(conn, link)| (conn, &mut link.watched))) {
-            if std::mem::replace(told, watched) != watched {
-                cx.net.send(conn, Message::Watched { tracks: watched.to_vec() });
+            if *told != watched {
+                told.clone_from(&watched);
+                cx.net.send(conn, watched.to_message());
             }
         }
     }

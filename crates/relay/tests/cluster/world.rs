@@ -14,6 +14,7 @@ use panorelay_proto::catalog::UplinkSummary;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::recording::RecordMode;
 use panorelay_proto::sphere::{Gaze, Layout, Projection};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, TakeId, Track, Unit, UnitId};
@@ -245,7 +246,8 @@ impl World {
 
     pub fn add_camera(&mut self, entry: usize, take: Take) -> usize {
         let (entries, call, token) = (self.entries(entry), "hall".parse().unwrap(), TOKEN.into());
-        let config = camera::Config { entries, call, token, take: take.clone(), record: false };
+        let config =
+            camera::Config { entries, call, token, take: take.clone(), record: RecordMode::Off };
         self.add(Party::Camera(Box::new(Camera::new(self.now(), config)), take, 0, Vec::new()))
     }
 

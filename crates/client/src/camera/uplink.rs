@@ -1,0 +1,112 @@
+//! What the camera takes its uplink to carry, and where its viewers look.
+
+use panorelay_cc::trunk::TrunkSender;
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::sphere::Layout;
+use panorelay_proto::windowed_min::WindowedMin;
+
+use super::params::params;
+
+/// The bandwidth to plan with. It falls with the estimate at once, and rises only to what has lasted.
+pub(super) struct Bandwidth {
+    recent: WindowedMin<Rate>,
+    /// The share of the estimate that has proved usable. Retransmissions and other traffic lower it.
+    efficiency: f64,
+    /// When the present interval began, the trunk's shortest queue in it, and that of the one before.
+    interval_start: Time,
+    shortest_queue: TimeDelta,
+    shortest_queue_before: TimeDelta,
+}
+
+impl Bandwidth {
+    pub fn new(now: Time) -> Self {
+        Self {
+            recent: WindowedMin::new(params().rise_after),
+            efficiency: 1.0,
+            interval_start: now,
+            shortest_queue: TimeDelta::ZERO,
+            shortest_queue_before: TimeDelta::ZERO,
+        }
+    }
+
+    /// What the uplink carries of units' own bytes, once that has been measured.
+    pub fn get(&self) -> Option<Rate> {
+        self.recent.get().map(|rate| rate * self.efficiency)
+    }
+
+    /// Takes a sample of the trunk to the ingest.
+    pub fn update(&mut self, now: Time, trunk: &TrunkSender) {
+        self.recent.push(now, trunk.payload_rate());
+        self.watch_queue(now, trunk.live_queue());
+    }
+
+    /// A queue that never empties and does not shrink shows that the estimate promises too much
+    /// (a standing queue, as in CoDel, RFC 8289). The efficiency follows by AIMD.
+    fn watch_queue(&mut self, now: Time, queue: TimeDelta) {
+        self.shortest_queue = self.shortest_queue.min(queue);
+        if now - self.interval_start < params().queue_interval {
+            return;
+        }
+        let is_standing = self.shortest_queue_before > params().queue_target
+            && self.shortest_queue >= self.shortest_queue_before;
+        if is_standing {
+            self.efficiency *= params().efficiency_cut;
+        } else if self.shortest_queue <= params().queue_target {
+            self.efficiency = (self.efficiency + params().efficiency_gain).min(1.0);
+        }
+        self.shortest_queue_before = std::mem::replace(&mut self.shortest_queue, queue);
+        self.interval_start = now;
+    }
+}
+
+/// By tile, about how many viewers look there. It rises at once and fades slowly, since heads
+/// come back to where they have been.
+pub(super) struct Popularity {
+    pub by_tile: Vec<f32>,
+    /// What the ingest last reported.
+    pub viewers: Vec<u32>,
+    /// Each tile's popularity without viewers: less than one viewer's, and highest on the horizon.
+    prior: Vec<f32>,
+    updated: Time,
+}
+
+impl Popularity {
+    pub fn new(now: Time, layout: Layout) -> Self {
+        let prior = layout.tiles().map(|tile| {
+            let [left, top, right, bottom] = layout.rect(tile).map(|edge| edge as f32);
+            let centre = layout.projection.direction([(left + right) / 2.0, (top + bottom) / 2.0]);
+            params().unwatched_popularity * (1.0 - centre.y.abs())
+        });
+        let prior: Vec<_> = prior.collect();
+        Self { by_tile: prior.clone(), viewers: Vec::new(), prior, updated: now }
+    }
+
+    pub fn update(&mut self, now: Time) {
+        let elapsed = now - std::mem::replace(&mut self.updated, now);
+        let kept = (-(elapsed / params().popularity_memory)).exp() as f32;
+        for (index, popularity) in self.by_tile.iter_mut().enumerate() {
+            let present = self.prior[index] + self.viewers.get(index).copied().unwrap_or(0) as f32;
+            *popularity = present + (*popularity - present).max(0.0) * kept;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn efficiency_after(queue_ms: impl Fn(i64) -> i64) -> f64 {
+        let mut bandwidth = Bandwidth::new(Time(0));
+        for ms in (0..2000).step_by(20) {
+            bandwidth.watch_queue(Time(ms * 1000), TimeDelta::ms(queue_ms(ms)));
+        }
+        bandwidth.efficiency
+    }
+
+    #[test]
+    fn only_a_queue_that_stands_lowers_the_bandwidth() {
+        let (bursts, draining) = (|ms| if ms % 200 < 100 { 300 } else { 0 }, |ms| 900 - ms / 4);
+        assert_eq!([efficiency_after(bursts), efficiency_after(draining)], [1.0, 1.0]);
+        assert!(efficiency_after(|ms| 100 + ms / 10) < 0.8);
+    }
+}

@@ -1,0 +1,52 @@
+//! What a call's viewers are being sent, summed from shards and relays on its way to the camera.
+
+use panorelay_proto::sphere::Layout;
+use panorelay_proto::unit::{Track, Tracks};
+use panorelay_proto::wire::Message;
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Watched {
+    /// The tracks that any viewer is being sent.
+    pub tracks: Tracks,
+    /// By tile, how many viewers are being sent it at any level. Zeros at the end are left out.
+    viewers: Vec<u32>,
+}
+
+impl Watched {
+    /// From the fields of a [`Message::Watched`].
+    pub fn new(tracks: Vec<Track>, mut viewers: Vec<u32>) -> Self {
+        viewers.truncate(Layout::MAX_TILES);
+        Self { tracks: tracks.into_iter().collect(), viewers }
+    }
+
+    /// Counts one viewer, which is being sent `tracks`.
+    pub fn add_viewer(&mut self, tracks: impl Iterator<Item = Track>) {
+        let mut is_counted = [false; Layout::MAX_TILES];
+        for track in tracks {
+            self.tracks.insert(track);
+            if let Some((tile, _)) = track.tile()
+                && !std::mem::replace(&mut is_counted[tile.index()], true)
+            {
+                self.add(tile.index(), 1);
+            }
+        }
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.tracks.merge(&other.tracks);
+        for (tile, &viewers) in other.viewers.iter().enumerate() {
+            self.add(tile, viewers);
+        }
+    }
+
+    pub fn to_message(&self) -> Message {
+        Message::Watched { tracks: self.tracks.to_vec(), viewers: self.viewers.clone() }
+    }
+
+    fn add(&mut self, tile: usize, viewers: u32) {
+        if self.viewers.len() <= tile {
+            self.viewers.resize(tile + 1, 0);
+        }
+        self.viewers[tile] = self.viewers[tile].saturating_add(viewers);
+    }
+}
