@@ -10,4 +10,5 @@ mod operation;
 mod pictures;
 mod pki;
 mod recording;
+mod restarts;
 mod stage;

@@ -12,6 +12,9 @@ enum Standing {
     Stranger,
     /// The machine has the message, and closes the connection if it gives no right.
     Heard,
+    /// Its first message was a viewer's. A viewer has nothing long to say, and parsing a long
+    /// message would hold up the shard, so it keeps a stranger's limits.
+    Viewer,
     #[default]
     Known,
 }
@@ -78,8 +81,8 @@ impl Stream {
     ) -> Result<Option<Message>, Malformed> {
         let len = self.unread.first_chunk().map_or(0, |len| u32::from_be_bytes(*len));
         match self.standing {
-            Standing::Stranger if len > MAX_GREETING_BYTES => {
-                return Err(Malformed("length of first message"));
+            Standing::Stranger | Standing::Viewer if len > MAX_GREETING_BYTES => {
+                return Err(Malformed("length of message"));
             }
             Standing::Heard => {
                 quic.set_receive_window(self.terms.window_bytes.into());
@@ -90,7 +93,8 @@ impl Stream {
         let Some((message, len)) = Message::decode(&self.unread)? else { return Ok(None) };
         consume(&mut self.unread, len);
         if self.standing == Standing::Stranger {
-            self.standing = Standing::Heard;
+            let is_viewer = matches!(message, Message::Join { .. });
+            self.standing = if is_viewer { Standing::Viewer } else { Standing::Heard };
         }
         Ok(Some(message))
     }

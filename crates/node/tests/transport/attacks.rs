@@ -1,5 +1,6 @@
 //! What someone on the path, or a peer that lies about its address, cannot do.
 
+use panorelay_proto::wire::Hello;
 use std::cell::RefCell;
 use std::rc::Rc;
 
@@ -113,4 +114,17 @@ fn a_stranger_cannot_start_with_a_long_message() {
     world.run(SECOND);
     assert_eq!(world.probe(SERVER).closed, [down]);
     assert!(world.parties[CLIENT].packets - before < 20);
+}
+
+#[test]
+fn a_viewer_cannot_send_a_long_message_later_either() {
+    let (mut world, up, down) = World::connected();
+    let hello = Hello::new(&"hall".parse().unwrap(), "");
+    world.act(CLIENT, |net| net.send(up, Message::Join { hello, ticket: None }));
+    world.act(CLIENT, |net| net.send(up, message_of(1000)));
+    world.run(SECOND);
+    assert_eq!(world.probe(SERVER).closed, []);
+    world.act(CLIENT, |net| net.send(up, message_of(20_000)));
+    world.run(SECOND);
+    assert_eq!(world.probe(SERVER).closed, [down]);
 }
