@@ -8,7 +8,7 @@ use panorelay_footage::rival::{self, Kind, Rival};
 use panorelay_footage::{Footage, Manifest};
 use panorelay_lab::judge;
 use panorelay_lab::scenario::Scenario;
-use panorelay_media::Format;
+use panorelay_media::{Codec, Format};
 use panorelay_proto::sphere::Layout;
 use panorelay_proto::unit::Level;
 
@@ -85,6 +85,12 @@ struct Prepare {
     /// Add sensor noise with this standard deviation
     #[arg(long, default_value = "0")]
     noise: f64,
+    /// The codec, as for `publish`
+    #[arg(long, default_value_t)]
+    codec: Codec,
+    /// The tiles, as for `publish`
+    #[arg(long, default_value_t = Layout::DEFAULT)]
+    grid: Layout,
 }
 
 pub fn run(Args { footage: root, command }: Args) -> Outcome {
@@ -98,7 +104,18 @@ pub fn run(Args { footage: root, command }: Args) -> Outcome {
 }
 
 fn prepare(root: &Path, args: Prepare) -> anyhow::Result<()> {
-    let Prepare { name, input, filter, width, stop_s, frames, turn_deg, noise } = args;
+    let Prepare {
+        name,
+        input,
+        filter,
+        width,
+        stop_s,
+        frames,
+        turn_deg,
+        noise,
+        codec,
+        grid: layout,
+    } = args;
     let origin = match input {
         Some(path) => Origin::File { path: std::path::absolute(path)?, filter },
         None => Origin::Hall {
@@ -108,15 +125,19 @@ fn prepare(root: &Path, args: Prepare) -> anyhow::Result<()> {
     };
     let clip = Clip::load(&Recipe { origin, frames: frames.into(), turn_deg, noise })
         .map_err(bad_input)?;
-    let layout = Layout::DEFAULT;
     let format = Format { layout, width: clip.size().width, fps: clip.fps, top_rate: None };
     format.check().map_err(bad_input)?;
     let bar = progress_bar(name.as_str(), 0);
-    let footage =
-        panorelay_footage::prepare(&clip, &format, &root.join(name.as_str()), |done, all| {
+    let footage = panorelay_footage::prepare(
+        &clip,
+        &format,
+        codec,
+        &root.join(name.as_str()),
+        |done, all| {
             bar.set_length(all.into());
             bar.set_position(done.into());
-        })?;
+        },
+    )?;
     bar.finish_and_clear();
 
     let Manifest { base_rate, level_rates, loop_frames, encoder_cores, .. } = footage.manifest;
@@ -172,6 +193,7 @@ fn tracks(folder: &Path, out: &Path) -> anyhow::Result<()> {
     let (payloads, manifest) = (footage.payloads().map_err(bad_input)?, &footage.manifest);
     // Every track then loops back at least once.
     let frames = manifest.loop_starts.iter().max().unwrap_or(&0) + 2 * manifest.loop_frames;
+    let extension = if Codec::of(&manifest.take)? == Codec::H264 { "h264" } else { "obu" };
     std::fs::create_dir_all(out)?;
     for track in manifest.take.tracks() {
         let name = match track.tile() {
@@ -179,7 +201,7 @@ fn tracks(folder: &Path, out: &Path) -> anyhow::Result<()> {
             None => level_name(None),
         };
         std::fs::write(
-            out.join(name).with_extension("h264"),
+            out.join(name).with_extension(extension),
             footage.stream(track, frames, &payloads),
         )?;
     }

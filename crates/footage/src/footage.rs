@@ -8,7 +8,7 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use panorelay_media::{Decoder, Picture};
+use panorelay_media::{Codec, Decoder, Picture};
 use panorelay_proto::catalog::{Catalog, TrackInfo};
 use panorelay_proto::quantity::{Rate, Time};
 use panorelay_proto::sphere::{Projection, Tile};
@@ -244,8 +244,7 @@ impl Footage {
         let unit = |frame| self.unit(track, frame, Some(bytes));
         let chain: Vec<_> =
             std::iter::successors(unit(frame), |child| unit(child.header.parent?)).collect();
-        let (mut decoder, mut picture) =
-            (Decoder::new(panorelay_media::Codec::of(&self.manifest.take)?)?, None);
+        let (mut decoder, mut picture) = (Decoder::new(Codec::of(&self.manifest.take)?)?, None);
         for unit in chain.iter().rev() {
             picture = Some(decoder.decode(&unit.bytes)?);
         }

@@ -23,16 +23,22 @@ use crate::{Error, Footage, Manifest};
 /// camera would not send.
 const SHORTEST_LOOP_S: f64 = 8.0;
 
-/// Encodes a clip as a camera with this format would, and stores it in a folder. `progress` hears
+/// Encodes a clip as a camera with this format and codec would, and stores it in a folder. `progress` hears
 /// how many frames are done, and how many there will be at least.
 pub fn prepare(
     clip: &Clip,
     format: &Format,
+    codec: Codec,
     folder: &Path,
     mut progress: impl FnMut(Frame, Frame),
 ) -> Result<Footage, Error> {
     let mut source = ClipSource { clip, layout: format.layout, frame: 0 };
-    let mut encoder = SphereEncoder::new(TakeId(1), format, &mut source, Settings::default())?;
+    let mut encoder = SphereEncoder::new(
+        TakeId(1),
+        format,
+        &mut source,
+        Settings { codec, ..Settings::default() },
+    )?;
     let take = encoder.take().clone();
     let mut scorer = Scorer::new(&take)?;
     let settling = clip.settling_frames() as Frame;
