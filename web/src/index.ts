@@ -7,8 +7,8 @@
 
 import { ViewerElement } from "./ui/element";
 
-export type { Delay, Invitation, Link, Transport } from "./mail";
-export type { Take } from "./media";
+export type { Delay, Invitation, Link, Transport, Uplink } from "./mail";
+export type { Level, Limits, Take } from "./media";
 export type { Fov, Gaze } from "./sphere";
 export type { Status } from "./status";
 export { Viewer, type ViewerEvents } from "./viewer";

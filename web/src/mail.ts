@@ -1,9 +1,9 @@
 /** What the three threads tell each other: the network's, the decoders' and the page's. */
 
-import type { Decoded } from "./decode/pool";
+import type { Decoded } from "./decode/pipeline";
 import type { Limits, Picture, Take, Unit } from "./media";
 import type { Fov, Gaze } from "./sphere";
-import type { Status } from "./status";
+import type { NetStatus } from "./status";
 
 /** How a connection reaches its relay. */
 export type Transport = "webtransport" | "websocket";
@@ -34,6 +34,20 @@ export interface Relay {
   readonly address: string;
 }
 
+/** The camera's uplink. */
+export interface Uplink {
+  /** In bits a second; 0 until it has been measured. */
+  readonly bandwidth: number;
+  /** How much of the sphere the camera sends at each level, lowest first. */
+  readonly levels: readonly ("none" | "partial" | "whole")[];
+}
+
+/** Where and when a movement that the viewer itself animates will end. */
+export interface Stop {
+  readonly gaze: Gaze;
+  readonly inMs: number;
+}
+
 /** The state of the network. */
 export interface Link {
   /** The relay that sends the picture. */
@@ -43,6 +57,8 @@ export interface Link {
   readonly transport: Transport | undefined;
   /** What the relay reckons that the link can carry, in bits a second. */
   readonly rate: number;
+  /** What the camera's uplink carries, once the camera has said. */
+  readonly uplink: Uplink | null;
 }
 
 /** A head and a screen, as the page has them now. */
@@ -55,16 +71,28 @@ export interface Sight {
 export type NetOrder =
   | { type: "join"; module: WebAssembly.Module; invitation: Invitation; port: MessagePort }
   /** Its times are on the page's clock. */
-  | ({ type: "look"; limits: Limits; sampledMs: number; sentMs: number } & Sight)
+  | ({
+      type: "look";
+      limits: Limits;
+      stop: Stop | undefined;
+      sampledMs: number;
+      sentMs: number;
+    } & Sight)
+  /** For when the present one is refused, or at once if it has been. */
+  | { type: "token"; token: string }
+  /** Download nothing for as long as the call is in this take. */
+  | { type: "suspend"; take: number }
+  | { type: "resume" }
   | { type: "turned"; sharpMs: number }
   | { type: "throttle"; rate: number; delayMs: number };
 
 /** From the network's thread to the page. */
 export type NetNews =
-  | { type: "status"; status: Status }
+  | { type: "status"; status: NetStatus }
   | { type: "link"; link: Link }
-  /** A frame is due now, and these units of sound have come since the last was. */
-  | { type: "sound"; frame: number; units: Unit[] };
+  | { type: "sound"; unit: Unit }
+  /** A frame is due now, by the playout clock. */
+  | { type: "due"; frame: number };
 
 /** From the network's thread to the decoders', by the port that the page gave each. */
 export type Feed =
@@ -77,10 +105,12 @@ export type Feed =
 export type DecodeOrder =
   | Feed
   | { type: "listen"; port: MessagePort }
-  | ({ type: "look" } & Sight)
+  /** A hidden page needs no pictures. */
+  | ({ type: "look"; isHidden: boolean } & Sight)
   /** The page is done with one picture of this take. */
   | { type: "taken"; take: number | undefined };
 
 /** From the decoders' thread to the page. A take comes this way to stay ahead of its pictures. */
 export type DecodeNews =
-  { type: "take"; take: Take } | { type: "decoded"; decoded: Decoded; affordable: number };
+  | { type: "take"; take: Take }
+  | { type: "decoded"; decoded: Decoded; limits: Omit<Limits, "pixelsPerDeg"> };

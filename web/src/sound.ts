@@ -1,15 +1,26 @@
-/** Plays a take's sound in step with its pictures. */
+/** Plays a take's sound by the playout clock, which may run a little slow or fast. */
 
 import type { Take, Unit } from "./media";
+import { stretch } from "./stretch";
 
 const RATE_HZ = 48_000;
 const CHANNELS = 2;
 const PACKET_S = 0.02;
-/** Sound may drift this far from the picture before it is moved, which clicks. */
-const SLACK_S = 0.06;
+/** Sound that has drifted this far from the picture is stretched toward it. */
+const DRIFT_S = 0.015;
+/** Sound that is this far from the picture, as after an outage, jumps to it. */
+const JUMP_S = 0.25;
+/** Sound is brought forward only if it comes this long before it plays. Else it would run dry. */
+const HEADROOM_S = 0.06;
+/** Sound that has run dry starts again after this long, which the audio thread needs. */
+const RESTART_S = 0.01;
+/** The weight of each frame's due time in the clock. A busy page hears of them unevenly. */
+const SMOOTHING = 0.1;
+/** The most units that wait for an earlier one. */
+const MAX_WAITING = 256;
 /** A frame that is due reaches the screen about this much later. */
 const DRAW_S = 0.03;
-/** Units come about twice this long before they are due, so sound may be sent ahead by this. */
+/** The most that sound is sent ahead, to make up for a loudspeaker's latency. */
 const MAX_LEAD_S = 0.12;
 
 /** An Opus packet. Packet `number` starts that many times 20 ms after the take's frame 0. */
@@ -36,34 +47,36 @@ export const canPlaySound = () => "AudioDecoder" in globalThis;
 export class Speaker {
   private readonly context = new AudioContext({ sampleRate: RATE_HZ });
   private decoder: AudioDecoder | undefined;
-  /** When each packet that is in the decoder is to start, on the context's clock. */
-  private starts: number[] = [];
-  /** When the take's frame 0 would have been played. */
-  private originS = Number.NEGATIVE_INFINITY;
-  private take: Take | undefined;
+  /** The numbers of the packets that are in the decoder. */
+  private numbers: number[] = [];
+  /** When the take's frame 0 would have been shown, on the context's clock, and when heard. */
+  private pictureOriginS = Number.NaN;
+  private originS = Number.NaN;
   /** By frame: the units that wait for an earlier one, since Opus is decoded in order. */
   private readonly waiting = new Map<number, Unit>();
   /** The first frame whose sound has not been decoded. */
   private next = 0;
+  private take: Take | undefined;
 
-  /** Notes that a frame is due now, and queues the sound that has come for those after it. */
-  follow(take: Take, frame: number, units: readonly Unit[]): void {
+  /** Notes that a frame is due now. The sound of earlier frames is no longer waited for. */
+  onDue(take: Take, frame: number): void {
     const { state, currentTime, outputLatency = 0 } = this.context;
     if (state !== "running") return;
+    if (take !== this.take) this.begin(take, frame);
     // Behind wireless headphones, sound cannot be early enough: it is late rather than lost.
     const originS = currentTime + DRAW_S - Math.min(outputLatency, MAX_LEAD_S) - frame / take.fps;
-    if (Math.abs(originS - this.originS) > SLACK_S) {
-      // On a whole sample, so that one packet joins the next exactly.
-      this.originS = Math.round(originS * RATE_HZ) / RATE_HZ;
-    }
-    if (take !== this.take) this.waiting.clear();
-    this.next = take === this.take ? Math.max(this.next, frame + 1) : frame + 1;
-    this.take = take;
-    for (const unit of units) this.waiting.set(unit.frame, unit);
-    for (let unit = this.waiting.get(this.next); unit; unit = this.waiting.get(++this.next)) {
-      this.decode(unit.bytes);
-    }
-    for (const old of this.waiting.keys()) if (old < this.next) this.waiting.delete(old);
+    const offS = originS - this.pictureOriginS;
+    this.pictureOriginS =
+      Math.abs(offS) < JUMP_S ? this.pictureOriginS + offS * SMOOTHING : originS;
+    this.next = Math.max(this.next, frame);
+    this.decodeWaiting();
+  }
+
+  /** Takes a unit of sound, as soon as it has arrived. */
+  push(unit: Unit): void {
+    if (!this.take || this.waiting.size >= MAX_WAITING) return;
+    this.waiting.set(unit.frame, unit);
+    this.decodeWaiting();
   }
 
   close(): void {
@@ -71,32 +84,65 @@ export class Speaker {
     void this.context.close();
   }
 
+  private begin(take: Take, frame: number): void {
+    if (this.take) this.waiting.clear();
+    this.take = take;
+    this.next = frame;
+  }
+
+  private decodeWaiting(): void {
+    for (let unit = this.waiting.get(this.next); unit; unit = this.waiting.get(++this.next)) {
+      this.decode(unit.bytes);
+    }
+    for (const old of this.waiting.keys()) if (old < this.next) this.waiting.delete(old);
+  }
+
   private decode(unit: Uint8Array): void {
     if (this.decoder?.state !== "configured") {
       // An error closes a decoder. It costs what was queued, and the next unit opens another.
       this.decoder = new AudioDecoder({ output: (data) => this.play(data), error: () => {} });
       this.decoder.configure({ codec: "opus", sampleRate: RATE_HZ, numberOfChannels: CHANNELS });
-      this.starts = [];
+      this.numbers = [];
     }
     for (const { number, bytes } of packetsOf(unit)) {
       const timestamp = Math.round(number * PACKET_S * 1e6);
       this.decoder.decode(new EncodedAudioChunk({ type: "key", timestamp, data: bytes }));
-      this.starts.push(this.originS + number * PACKET_S);
+      this.numbers.push(number);
     }
   }
 
+  /** Plays a packet straight after the last, stretched if that keeps it with the picture. */
   private play(data: AudioData): void {
-    const startS = this.starts.shift() ?? 0;
-    if (startS >= this.context.currentTime) {
-      const { numberOfChannels, numberOfFrames, sampleRate } = data;
-      const buffer = new AudioBuffer({ numberOfChannels, length: numberOfFrames, sampleRate });
-      for (let planeIndex = 0; planeIndex < numberOfChannels; planeIndex++) {
-        data.copyTo(buffer.getChannelData(planeIndex), { planeIndex, format: "f32-planar" });
-      }
-      const source = new AudioBufferSourceNode(this.context, { buffer });
-      source.connect(this.context.destination);
-      source.start(startS);
-    }
+    const packetS = (this.numbers.shift() ?? 0) * PACKET_S;
+    let channels = Array.from({ length: data.numberOfChannels }, (_, planeIndex) => {
+      const samples = new Float32Array(data.numberOfFrames);
+      data.copyTo(samples, { planeIndex, format: "f32-planar" });
+      return samples;
+    });
+    const { numberOfFrames } = data;
     data.close();
+
+    const { currentTime } = this.context;
+    if (!(Math.abs(this.originS - this.pictureOriginS) < JUMP_S))
+      this.originS = this.pictureOriginS;
+    if (this.originS + packetS < currentTime) this.originS = currentTime + RESTART_S - packetS;
+    // On a whole sample, so that one packet joins the next exactly.
+    this.originS = Math.round(this.originS * RATE_HZ) / RATE_HZ;
+    const [startS, lateS] = [this.originS + packetS, this.originS - this.pictureOriginS];
+    if (lateS < -DRIFT_S) channels = stretch(channels, "longer");
+    else if (lateS > DRIFT_S && startS - currentTime > HEADROOM_S)
+      channels = stretch(channels, "shorter");
+    const length = channels[0]?.length ?? 0;
+    this.originS += (length - numberOfFrames) / RATE_HZ;
+
+    const buffer = new AudioBuffer({
+      numberOfChannels: channels.length,
+      length,
+      sampleRate: RATE_HZ,
+    });
+    for (const [index, samples] of channels.entries()) buffer.copyToChannel(samples, index);
+    const source = new AudioBufferSourceNode(this.context, { buffer });
+    source.connect(this.context.destination);
+    source.start(startS);
   }
 }

@@ -1,5 +1,7 @@
-/** How a viewer stands with its call. */
-export type Status =
+/** How a viewer stands with its call, from what its relays say and from what is drawn. */
+
+/** What the Rust viewer knows. */
+export type NetStatus =
   | "connecting"
   /** In the call, which has no camera yet. */
   | "waiting"
@@ -13,10 +15,43 @@ export type Status =
   /** The token is missing, wrong or expired. */
   | "denied"
   /** The relay speaks another version of the protocol. */
-  | "outdated"
+  | "outdated";
+
+/** Why a call cannot be shown here, however well it arrives. Nothing is downloaded meanwhile. */
+export type Obstacle =
   /** The camera sends no pictures, as the synthetic source does. */
   | "undecodable"
+  /** The browser has no decoder for the camera's codec. */
+  | "codec"
+  /** Pictures arrive, but decoding or drawing them fails. */
+  | "broken"
   /** The page is not on HTTPS or localhost, and browsers decode video only there. */
   | "insecure"
-  /** The browser lacks WebCodecs, H.264 or WebGL2. */
+  /** The browser lacks WebCodecs, WebAssembly or WebGL2. */
   | "unsupported";
+
+/** It is `live` only while new frames are being drawn. */
+export type Status = NetStatus | Obstacle;
+
+/** A picture that has stood this long beyond a frame interval is no longer live. */
+const STALE_MS = 2500;
+/** After this long, the device has had time to replace any decoder, and is given up on. */
+const BROKEN_MS = 8000;
+
+/** All that the status depends on. */
+export interface Standing {
+  readonly net: NetStatus;
+  readonly obstacle: Obstacle | undefined;
+  /** Whether any frame has been drawn since the network last became live. */
+  readonly hasDrawn: boolean;
+  /** How late the next frame is, counting only time in which it could have been drawn. */
+  readonly lateMs: number;
+}
+
+export function statusOf({ net, obstacle, hasDrawn, lateMs }: Standing): Status {
+  if (net !== "live" && net !== "connecting" && net !== "lost") return net;
+  if (obstacle) return obstacle;
+  if (net !== "live") return net;
+  if (lateMs > BROKEN_MS) return "broken";
+  return hasDrawn && lateMs < STALE_MS ? "live" : "connecting";
+}

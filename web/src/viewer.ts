@@ -1,16 +1,16 @@
 /** Shows a call on a canvas. It has no buttons and no words: those are the element's. */
 
 import { release } from "./decode/image";
-import { type Decoded, imagesOf } from "./decode/pool";
+import { type Decoded, imagesOf } from "./decode/pipeline";
 import DecodeWorker from "./decode/worker?worker&inline";
 import { Surface } from "./draw/surface";
 import { bindControls } from "./input/controls";
 import { Eye } from "./input/eye";
 import type { DecodeNews, DecodeOrder, Invitation, Link, NetNews, NetOrder } from "./mail";
-import type { Take } from "./media";
+import type { Level, Limits, Take } from "./media";
 import NetWorker from "./net/worker?worker&inline";
 import { Speaker } from "./sound";
-import type { Status } from "./status";
+import { type NetStatus, type Obstacle, type Status, statusOf } from "./status";
 import { TurnMeter } from "./turns";
 
 /** The Rust viewer, which lies beside this script. */
@@ -20,6 +20,8 @@ const RELOAD_MS = 2000;
 
 /** A picture that has stood for a frame and this long is frozen, and so not sharp. */
 const FROZEN_MS = 150;
+/** A longer gap between two redraws means that the page was hidden or asleep. */
+const MAX_TICK_MS = 500;
 
 /** What a viewer tells its listeners. */
 export interface ViewerEvents {
@@ -40,23 +42,28 @@ interface Thread<Order> {
 export class Viewer {
   /** Where it looks. Set `eye.gaze`, or call `eye.turn` and `eye.zoom`, to steer it. */
   readonly eye = new Eye();
-  link: Link = { relay: null, standby: null, transport: undefined, rate: 0 };
+  link: Link = { relay: null, standby: null, transport: undefined, rate: 0, uplink: null };
   /** What the camera sends. */
   take: Take | undefined;
   /** Whether to draw the tiles' outlines, coloured by level. */
   grid = false;
+  /** Limits to report in place of those that it has learned, such as a lower detail to save data. */
+  fixedLimits: Partial<Limits> = {};
 
   private readonly events = new EventTarget();
   private readonly life = new AbortController();
   private readonly surface: Surface | undefined;
-  private standing: Status = "connecting";
-  /** Why the take cannot be shown here, however well it arrives. */
-  private obstacle: Status | undefined;
+  private netStatus: NetStatus = "connecting";
+  private obstacle: Obstacle | undefined;
+  /** The latest frame drawn since the network became live, and how long ago, while it was. */
+  private drawn: { frame: number | undefined; agoMs: number } = { frame: undefined, agoMs: 0 };
+  /** What listeners were last told. */
+  private toldStatus: Status | undefined;
   private net: Thread<NetOrder> | undefined;
   private decoder: Thread<DecodeOrder> | undefined;
   /** The pictures that have been decoded since the last redraw. */
   private readonly decoded: Decoded[] = [];
-  private affordable = 0;
+  private learned = { decoders: 0, pixelRate: 0 };
   private meter: TurnMeter | undefined;
   private speaker: Speaker | undefined;
   private limit: number | undefined;
@@ -68,18 +75,39 @@ export class Viewer {
     invitation: Invitation,
   ) {
     this.surface = Surface.open(canvas, this.life.signal);
-    if (!isSecureContext) this.standing = "insecure";
-    else if (!this.surface || !("VideoDecoder" in window)) this.standing = "unsupported";
+    if (!isSecureContext) this.obstacle = "insecure";
+    else if (!this.surface || !("VideoDecoder" in window && "WebAssembly" in window))
+      this.obstacle = "unsupported";
     else this.start(invitation, this.surface);
   }
 
   get status(): Status {
-    return (this.standing === "live" && this.obstacle) || this.standing;
+    const { netStatus: net, obstacle, drawn } = this;
+    const lateMs = drawn.agoMs - 1000 / (this.take?.fps ?? 30);
+    // A hidden page draws nothing, and still plays the sound.
+    return statusOf({
+      net,
+      obstacle,
+      hasDrawn: drawn.frame !== undefined || document.hidden,
+      lateMs,
+    });
   }
 
-  /** How many tiles are being decoded, and how many this device can afford. */
-  get decoders(): { readonly used: number; readonly affordable: number } {
-    return { used: this.surface?.levels.size ?? 0, affordable: this.affordable };
+  /** The level of each tile of the picture on the canvas. Elsewhere it shows the base. */
+  get levels(): ReadonlyMap<number, Level> {
+    return this.surface?.levels ?? new Map();
+  }
+
+  /** What it tells its relay that this device and this canvas can use. */
+  get limits(): Limits {
+    const pixelsPerDeg = this.surface?.pixelsPerDeg(this.eye.fov) ?? 0;
+    const limits = { ...this.learned, pixelsPerDeg, ...this.fixedLimits };
+    return document.hidden ? { ...limits, decoders: 1 } : limits;
+  }
+
+  /** A fresh token. It is used at once if the status is `denied`, and else when it would be. */
+  set token(token: string) {
+    this.net?.postMessage({ type: "token", token });
   }
 
   /** Off at first. Browsers let only a click or a tap turn it on. */
@@ -128,7 +156,9 @@ export class Viewer {
     void this.join({ ...invitation, relay: relay.href }, port1);
     this.decoder.postMessage({ type: "listen", port: port2 }, [port2]);
     bindControls(this.canvas, this.eye, signal);
-    document.addEventListener("visibilitychange", () => this.look(), { signal });
+    document.addEventListener("visibilitychange", () => this.retry(), { signal });
+    this.canvas.addEventListener("webglcontextrestored", () => this.retry(), { signal });
+    this.look();
     const tick = () => {
       if (signal.aborted) return;
       requestAnimationFrame(tick);
@@ -152,16 +182,28 @@ export class Viewer {
   }
 
   private hear(news: NetNews | DecodeNews): void {
-    if (news.type === "decoded") {
-      this.decoded.push(news.decoded);
-      this.affordable = news.affordable;
-    } else if (news.type === "sound") {
-      if (this.take) this.speaker?.follow(this.take, news.frame, news.units);
-    } else {
-      if (news.type === "take") this.begin(news.take);
-      else if (news.type === "link") this.link = news.link;
-      else this.standing = news.status;
-      this.emit("change", undefined);
+    switch (news.type) {
+      case "decoded":
+        this.decoded.push(news.decoded);
+        this.learned = news.limits;
+        break;
+      case "sound":
+        this.speaker?.push(news.unit);
+        break;
+      case "due":
+        if (this.take) this.speaker?.onDue(this.take, news.frame);
+        break;
+      case "status":
+        this.netStatus = news.status;
+        this.drawn = { frame: undefined, agoMs: 0 };
+        this.tellChange();
+        break;
+      case "link":
+        this.link = news.link;
+        this.tellChange();
+        break;
+      case "take":
+        this.begin(news.take);
     }
   }
 
@@ -170,18 +212,39 @@ export class Viewer {
     this.take = take;
     this.surface?.begin(take.layout);
     this.meter = new TurnMeter(take);
-    this.obstacle = take.codec ? undefined : "undecodable";
-    if (!take.codec) return;
-    void VideoDecoder.isConfigSupported({ codec: take.codec }).then(({ supported }) => {
-      if (!supported) this.obstacle = "unsupported";
+    this.obstacle = undefined;
+    this.tellChange();
+    if (!take.codec) {
+      this.suspend("undecodable");
+      return;
+    }
+    const support = VideoDecoder.isConfigSupported({ codec: take.codec }).catch(() => undefined);
+    void support.then((answer) => {
+      if (!answer?.supported && take === this.take) this.suspend("codec");
     });
+  }
+
+  /** Stops downloading the take, and says why. */
+  private suspend(obstacle: Obstacle): void {
+    this.obstacle = obstacle;
+    if (this.take) this.net?.postMessage({ type: "suspend", take: this.take.id });
+    this.tellChange();
+  }
+
+  /** Decoders or a context that were lost may be back, with the page or after it. */
+  private retry(): void {
+    this.look();
+    if (this.obstacle !== "broken" || document.hidden) return;
+    this.obstacle = undefined;
+    this.net?.postMessage({ type: "resume" });
   }
 
   private tick(surface: Surface): void {
     const [{ eye, canvas }, atMs] = [this, performance.now()];
-    eye.glide((atMs - this.tickedMs) / 1000);
-    eye.aspect = (canvas.clientWidth || 1) / (canvas.clientHeight || 1);
+    const spanMs = atMs - this.tickedMs;
     this.tickedMs = atMs;
+    eye.glide(spanMs / 1000);
+    eye.aspect = (canvas.clientWidth || 1) / (canvas.clientHeight || 1);
     this.look();
     const newest = this.decoded.at(-1);
     if (newest) {
@@ -191,7 +254,17 @@ export class Viewer {
     }
     const frame = surface.draw(eye, this.grid);
     if (frame !== undefined) this.emit("draw", { frame });
+    if (frame !== undefined && frame !== this.drawn.frame) this.drawn = { frame, agoMs: 0 };
+    else if (this.netStatus === "live") this.drawn.agoMs += Math.min(spanMs, MAX_TICK_MS);
+    const { status } = this;
+    if (status === "broken" && !this.obstacle) this.suspend(status);
+    else if (status !== this.toldStatus) this.tellChange();
     this.timeTurns(atMs, surface);
+  }
+
+  private tellChange(): void {
+    this.toldStatus = this.status;
+    this.emit("change", undefined);
   }
 
   private timeTurns(atMs: number, surface: Surface): void {
@@ -213,14 +286,10 @@ export class Viewer {
   }
 
   private look(): void {
-    // A hidden page decodes nothing, and asks for as little as a report can.
-    const decoders = document.hidden ? 1 : this.affordable && this.affordable + 1;
-    const limits = { decoders, pixelRate: 0, pixelsPerDeg: 0 };
-    const [{ gaze, fov }, sentMs] = [this.eye, performance.now()];
+    const [{ gaze, fov, stop }, { limits }, sentMs] = [this.eye, this, performance.now()];
     const sampledMs = this.eye.sampledMs(sentMs);
-    const look = { type: "look", gaze, fov, limits, sampledMs, sentMs } as const;
-    this.net?.postMessage(look);
-    this.decoder?.postMessage(look);
+    this.net?.postMessage({ type: "look", gaze, fov, limits, stop, sampledMs, sentMs });
+    this.decoder?.postMessage({ type: "look", gaze, fov, isHidden: document.hidden });
   }
 
   private emit<Type extends keyof ViewerEvents>(type: Type, detail: ViewerEvents[Type]): void {

@@ -1,142 +1,261 @@
-/** The decoders, against a stand-in for WebCodecs that is slow or broken where a test says. */
+/** The decoders, against a stand-in for WebCodecs that is slow, broken or scarce as a test says. */
 
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
-import { Budget } from "../src/decode/budget";
-import { Pool } from "../src/decode/pool";
-import { Shelf } from "../src/decode/shelf";
-import { BASE, type Level, type Take, trackOf } from "../src/media";
+import { type Device, NO_DECODER_LIMIT, NO_PIXEL_LIMIT } from "../src/decode/limits";
+import { imagesOf, Pipeline } from "../src/decode/pipeline";
+import { UnitBuffer } from "../src/decode/units";
+import { BASE, type Level, trackOf } from "../src/media";
 import { TAKE } from "./take";
 
-const TILES = [0, 1, 2, 3, 4, 5, 6, 7];
+const TILES = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11];
 const ALL_TOP: Level[] = TILES.map(() => 2);
 const TOP_OF_1 = trackOf(1, 2);
+const FRAME_MS = 1000 / TAKE.fps;
+const REFUSALS = ["QuotaExceededError", "EncodingError", "silence"] as const;
 
-/** Each unit that any decoder was fed, as "track/frame". */
-let fed: string[];
-let broken: Set<string>;
-let slow: Set<string>;
-let open: number;
-let lastConfig: VideoDecoderConfig;
+/** The device that the stand-in plays. Units are named "track/frame". */
+class Platform {
+  fed: string[] = [];
+  broken = new Set<string>();
+  slow = new Set<string>();
+  /** Those that have got one of the device's slots. */
+  open = new Set<FakeDecoder>();
+  slots = Number.POSITIVE_INFINITY;
+  refusal: (typeof REFUSALS)[number] = "QuotaExceededError";
+  software: "works" | "absent" | "fails" = "absent";
+  keptBack = 0;
+  /** All decoders share one core, on which a frame takes this long. */
+  frameMs = 1;
+  freeMs = 0;
+}
+
+let platform: Platform;
 
 class FakeDecoder {
-  state = "configured";
+  state = "unconfigured";
+  config: VideoDecoderConfig | undefined;
+  private kept: object[] = [];
   private queue = Promise.resolve();
 
-  constructor(private readonly init: { output(frame: object): void; error(error: Error): void }) {
-    open++;
-  }
+  constructor(private readonly init: { output(frame: object): void; error(error: Error): void }) {}
 
-  static isConfigSupported = async () => ({ supported: true });
+  static isConfigSupported = async () => ({ supported: platform.software !== "absent" });
 
   configure(config: VideoDecoderConfig) {
-    lastConfig = config;
+    this.config = config;
+    this.state = "configured";
+    const inSoftware = config.hardwareAcceleration === "prefer-software";
+    if (inSoftware ? platform.software === "works" : platform.open.size < platform.slots) {
+      platform.open.add(this);
+    } else if (platform.refusal !== "silence") {
+      setTimeout(() => this.fail(platform.refusal));
+    }
   }
 
-  decode({ timestamp, data }: { timestamp: number; data: Uint8Array }) {
+  decode({ timestamp, data }: { timestamp: number; data: Uint16Array }) {
     const name = data.join("/");
-    fed.push(name);
+    if (!platform.open.has(this)) return;
+    platform.fed.push(name);
+    platform.freeMs = Math.max(platform.freeMs, performance.now()) + platform.frameMs;
+    const doneMs = platform.freeMs + (platform.slow.has(name) ? 500 : 0);
     this.queue = this.queue.then(async () => {
-      await new Promise((resolve) => setTimeout(resolve, slow.has(name) ? 500 : 1));
+      await new Promise((resolve) => setTimeout(resolve, doneMs - performance.now()));
       if (this.state === "closed") return;
-      if (broken.has(name)) this.init.error(new Error("bad slice"));
-      else this.init.output({ timestamp, name, close() {} });
+      if (platform.broken.has(name)) return this.fail("EncodingError");
+      this.kept.push({ timestamp, name, displayWidth: 1000, displayHeight: 1000, close() {} });
+      if (this.kept.length > platform.keptBack) this.init.output(this.kept.shift() as object);
     });
   }
 
   close() {
     this.state = "closed";
-    open--;
+    platform.open.delete(this);
+  }
+
+  fail(name: string) {
+    if (this.state === "closed") return;
+    this.close();
+    this.init.error(new DOMException("", name));
   }
 }
 
 beforeEach(() => {
-  [fed, broken, slow, open] = [[], new Set(), new Set(), 0];
+  platform = new Platform();
   vi.useFakeTimers();
   vi.stubGlobal("VideoDecoder", FakeDecoder);
   vi.stubGlobal("EncodedVideoChunk", Object);
 });
 afterEach(() => vi.useRealTimers());
 
-/** Every track has three temporal layers, and a keyframe every 16 frames. */
-function stocked(take: Take): Shelf {
-  const shelf = new Shelf(take.maxChainFrames);
-  for (let frame = 0; frame < 40; frame++) {
-    for (const track of [BASE, ...TILES.map((tile) => trackOf(tile, 2))]) {
-      const parent = frame % 16 ? frame - ([4, 1, 2, 1][frame % 4] as number) : null;
-      shelf.add({ track, frame, parent, bytes: Uint8Array.of(track, frame) });
-    }
+/** Adds one frame. Every track has three temporal layers, and a keyframe every 16 frames. */
+function stock(units: UnitBuffer, frame: number): void {
+  for (const track of [BASE, ...TILES.map((tile) => trackOf(tile, 2))]) {
+    const parent = frame % 16 ? frame - ([4, 1, 2, 1][frame % 4] as number) : null;
+    units.add({ track, frame, parent, bytes: Uint16Array.of(track, frame) as never });
   }
-  return shelf;
 }
 
-/** Returns a function that decodes a frame, and names the unit behind each image, the base first. */
-function pool(cores = 8) {
-  const pool = new Pool(TAKE, "avc1.42c01f", stocked(TAKE), new Budget(cores));
-  return async (frame: number, wanted: number[]) => {
-    const decoding = pool.decode({ frame, levels: ALL_TOP }, wanted);
-    await vi.advanceTimersByTimeAsync(250);
-    const decoded = await decoding;
-    const images = [decoded?.base, ...[...(decoded?.tiles.values() ?? [])].map((it) => it.image)];
-    return images.map((image) => (image as { name?: string } | undefined)?.name);
-  };
+/** Plays a call through a pipeline. */
+class Player {
+  readonly device: Device = { decoders: NO_DECODER_LIMIT, pixels: NO_PIXEL_LIMIT };
+  /** For each picture delivered, the unit behind each image, the base first. */
+  readonly shown: string[][] = [];
+  private wanted: number[] = [];
+  private frame = 0;
+  private readonly pipeline = new Pipeline(
+    TAKE,
+    "avc1",
+    this.device,
+    () => this.wanted,
+    (decoded) => {
+      this.shown.push(imagesOf(decoded).map((image) => (image as { name?: string }).name ?? ""));
+      queueMicrotask(() => this.pipeline.onTaken());
+    },
+  );
+
+  /** The tiles of the last picture delivered. */
+  get tiles(): number[] {
+    const tracks = this.shown.at(-1)?.map((name) => Number.parseInt(name, 10)) ?? [];
+    return tracks
+      .slice(1)
+      .map((track) => Math.floor((track - 2) / 3))
+      .sort((a, b) => a - b);
+  }
+
+  /** Lets so many frames go by unseen. */
+  skip(frames: number): void {
+    for (let i = 0; i < frames; i++) stock(this.pipeline.units, this.frame++);
+  }
+
+  /** Offers so many frames, and returns the pictures delivered meanwhile. */
+  async play(frames: number, wanted: number[]): Promise<string[][]> {
+    const before = this.shown.length;
+    this.wanted = wanted;
+    for (let i = 0; i < frames; i++) {
+      this.skip(1);
+      this.pipeline.offer({ frame: this.frame - 1, levels: ALL_TOP });
+      await vi.advanceTimersByTimeAsync(FRAME_MS);
+    }
+    for (const names of this.shown.slice(before)) {
+      expect(new Set(names.map((name) => name.split("/")[1])).size, `${names}`).toBe(1);
+    }
+    return this.shown.slice(before);
+  }
 }
 
 const fedOf = (track: number) =>
-  fed.filter((name) => name.startsWith(`${track}/`)).map((name) => Number(name.split("/")[1]));
+  platform.fed
+    .filter((name) => name.startsWith(`${track}/`))
+    .map((name) => Number(name.split("/")[1]));
 
 test("a tile is entered by its chain, and then costs only the units that its decoder lacks", async () => {
-  const decode = pool();
-  await decode(6, []);
-  for (const frame of [7, 8, 11]) {
-    expect(await decode(frame, [1])).toEqual([`0/${frame}`, `${TOP_OF_1}/${frame}`]);
-  }
+  const player = new Player();
+  await player.play(7, []);
+  expect(await player.play(2, [1])).toEqual([7, 8].map((it) => [`0/${it}`, `${TOP_OF_1}/${it}`]));
+  player.skip(2);
+  await player.play(1, [1]);
   expect(fedOf(TOP_OF_1)).toEqual([0, 4, 6, 7, 8, 10, 11]);
   expect(fedOf(trackOf(2, 2))).toEqual([]);
 });
 
 test("a decoder error costs one tile until its next keyframe, which is decoded in software", async () => {
-  const decode = pool();
-  broken.add(`${TOP_OF_1}/12`);
-  const other = (frame: number) => [`0/${frame}`, `${trackOf(2, 2)}/${frame}`];
-  expect(await decode(12, [1, 2])).toEqual(other(12));
-  expect(await decode(13, [1, 2])).toEqual(other(13));
-  expect(await decode(16, [1, 2])).toContain(`${TOP_OF_1}/16`);
-  expect(lastConfig.hardwareAcceleration).toBe("prefer-software");
+  platform.software = "works";
+  platform.broken.add(`${TOP_OF_1}/12`);
+  const player = new Player();
+  await player.play(14, [1, 2]);
+  expect(player.tiles).toEqual([2]);
+  await player.play(3, [1, 2]);
+  expect(player.tiles).toEqual([1, 2]);
+  expect([...platform.open].at(-1)?.config?.hardwareAcceleration).toBe("prefer-software");
+  expect(player.device.decoders).toEqual(NO_DECODER_LIMIT);
 });
 
-test("a tile that is decoded too late appears neither in its picture nor in the next", async () => {
-  const decode = pool();
-  await decode(0, [1]);
-  slow.add(`${TOP_OF_1}/1`);
-  expect(await decode(1, [1])).toEqual(["0/1"]);
-  expect(await decode(2, [1])).toEqual(["0/2"]);
-  await vi.advanceTimersByTimeAsync(100);
-  expect(await decode(3, [1])).toEqual(["0/3", `${TOP_OF_1}/3`]);
+test("a tile that is decoded too late is left out of its picture, and appears in no later one", async () => {
+  const player = new Player();
+  await player.play(1, [1]);
+  platform.slow.add(`${TOP_OF_1}/1`);
+  expect((await player.play(6, [1]))[0]).toEqual(["0/1"]);
+  await player.play(15, [1]);
+  expect(player.tiles).toEqual([1]);
 });
 
-test("no more decoders are open than the budget allows, and the first tiles wanted get them", async () => {
-  const decode = pool(1);
-  await decode(0, TILES);
-  const shown = await decode(1, TILES.toReversed());
-  expect(shown.slice(1).sort()).toEqual([2, 3, 4, 5, 6, 7].map((it) => `${trackOf(it, 2)}/1`));
-  expect(open).toBe(1 + 6);
+test.each(REFUSALS.flatMap((it) => [[it, "absent"] as const, [it, "fails"] as const]))(
+  "eight decoders, a ninth refused by %s, and software that is %s, serve the seven tiles most needed",
+  async (refusal, software) => {
+    Object.assign(platform, { slots: 8, refusal, software });
+    const player = new Player();
+    await player.play(90, TILES);
+    expect([player.device.decoders.most, player.tiles]).toEqual([8, TILES.slice(0, 7)]);
+    // Tiles that have left the view give up their decoders.
+    expect((await player.play(10, TILES.toReversed())).length).toBeGreaterThan(7);
+    expect(player.tiles).toEqual(TILES.slice(5));
+  },
+);
+
+test.each(REFUSALS)(
+  "with one decoder, and a second refused by %s, the base plays",
+  async (refusal) => {
+    Object.assign(platform, { slots: 1, refusal });
+    const player = new Player();
+    expect((await player.play(90, TILES)).length).toBeGreaterThan(87);
+    expect(player.device.decoders.most).toBe(1);
+  },
+);
+
+test("decoders beyond the hardware's are had in software, where there is such", async () => {
+  Object.assign(platform, { slots: 4, software: "works" });
+  const player = new Player();
+  await player.play(10, TILES);
+  expect([player.device.decoders, player.tiles]).toEqual([NO_DECODER_LIMIT, TILES]);
 });
 
-test("the budget falls on a slow device and comes back, but not past the browser's limit", () => {
-  const budget = new Budget(4);
-  const after = (pictures: number, load: number) => {
-    for (let i = 0; i < pictures; i++) budget.note(12, load);
-    return budget.decoders;
-  };
-  expect([after(30, 1), after(60, 2), after(600, 2), after(60, 0.3)]).toEqual([16, 10, 6, 10]);
-  budget.refused(13);
-  expect(after(600, 0.3)).toBe(12);
+test("a base whose decoder was taken away takes that of the tile least needed", async () => {
+  platform.slots = 4;
+  const player = new Player();
+  await player.play(10, TILES);
+  platform.slots = 3;
+  [...platform.open][0]?.fail("QuotaExceededError");
+  expect((await player.play(10, TILES)).length).toBe(10);
+  expect(player.tiles).toEqual([0, 1]);
 });
 
-test("the shelf keeps a chain for as long as it can be needed, and no longer", () => {
-  const shelf = stocked(TAKE);
-  shelf.advance(128);
-  expect(shelf.chain(BASE, 7)?.map((unit) => unit.frame)).toEqual([0, 4, 6, 7]);
-  shelf.advance(129);
-  expect(shelf.chain(BASE, 7)).toBeUndefined();
+test("the number of decoders comes back when the device has them again", async () => {
+  platform.slots = 2;
+  const player = new Player();
+  await player.play(30, TILES);
+  platform.slots = 20;
+  await player.play(330, TILES);
+  expect(player.tiles).toEqual(TILES);
+});
+
+test.each([1, 3])(
+  "decoders that keep %i frames back give every picture, and are not slow",
+  async (count) => {
+    platform.keptBack = count;
+    const player = new Player();
+    await player.play(30, [1, 2]);
+    expect((await player.play(90, [1, 2])).map((names) => names.length)).toEqual(Array(90).fill(3));
+    // The last frame of a tile that leaves the view never comes out.
+    expect((await player.play(30, [2, 3])).length).toBeGreaterThanOrEqual(25);
+    expect([player.tiles, player.device.pixels.rate]).toEqual([[2, 3], 0]);
+  },
+);
+
+test("a device that takes too long over its pictures is held to what it decodes in less time", async () => {
+  platform.frameMs = 5;
+  const player = new Player();
+  await player.play(90, [0, 1, 2]);
+  expect(player.device.pixels.rate).toBe(0);
+  await player.play(45, TILES);
+  // It decodes 200 frames of a megapixel in a second.
+  expect(player.device.pixels.rate / 200e6).toBeCloseTo(0.75, 1);
+});
+
+test("the buffer keeps a chain for as long as it can be needed, and no longer", () => {
+  const units = new UnitBuffer(128);
+  for (let frame = 0; frame < 8; frame++) stock(units, frame);
+  units.advance(128);
+  expect(units.chain(BASE, 7)?.map((unit) => unit.frame)).toEqual([0, 4, 6, 7]);
+  units.advance(129);
+  expect(units.chain(BASE, 7)).toBeUndefined();
 });

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
+use panorelay_proto::catalog::UplinkSummary;
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::quantity::{Rate, Time};
-use panorelay_proto::sphere::Projection;
+use panorelay_proto::sphere::{self, Projection};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, MAX_CHAIN_FRAMES, TakeId, Track};
 use panorelay_proto::wire::{Datagram, Message};
@@ -38,8 +39,6 @@ pub enum Input {
     Look(Look),
     /// A turn became sharp after so many milliseconds.
     Turned(f64),
-    /// Close all connections, for good.
-    Leave,
     /// The deadline has come.
     Wake,
 }
@@ -63,14 +62,38 @@ pub struct Invitation {
 pub struct Look {
     /// When the gaze was sampled.
     pub at: Time,
-    /// The gaze's yaw.
-    pub yaw_deg: f32,
-    /// The gaze's pitch.
-    pub pitch_deg: f32,
-    /// The width and height of the viewport.
-    pub fov_deg: [f32; 2],
+    /// Where the head pointed then.
+    pub gaze: Gaze,
+    /// The width and height of the viewport, in degrees.
+    pub fov: [f32; 2],
     /// What the device can use.
     pub limits: Limits,
+    /// Where a fling will end.
+    pub stop: Option<Stop>,
+}
+
+/// Where a head points.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Gaze {
+    yaw_deg: f32,
+    pitch_deg: f32,
+}
+
+impl From<Gaze> for sphere::Gaze {
+    fn from(gaze: Gaze) -> Self {
+        Self::new(gaze.yaw_deg, gaze.pitch_deg)
+    }
+}
+
+/// The end of a movement that the page itself animates.
+#[derive(Debug, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Stop {
+    /// Where the view will come to rest.
+    pub gaze: Gaze,
+    /// How long after the sample.
+    pub in_ms: f64,
 }
 
 /// [`panorelay_proto::wire::Limits`] in JavaScript's numbers, which are rounded to fit.
@@ -131,6 +154,8 @@ pub enum Output<'a> {
         standby: Option<Relay>,
         /// The relay's estimate of the link's bandwidth.
         rate: Rate,
+        /// What the camera's uplink carries, once the camera has said.
+        uplink: Option<&'a UplinkSummary>,
     },
     /// A take begins.
     Take(TakeInfo<'a>),

@@ -1,12 +1,13 @@
 //! Runs a viewer on what a browser hands in.
 
 use panorelay_client::viewer::{self, Config, Discovery, Viewer};
+use panorelay_proto::catalog::UplinkSummary;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::Endpoint;
 use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::unit::{Header, Level};
-use panorelay_proto::wire::{Datagram, Limits, Message};
+use panorelay_proto::wire::{Datagram, Limits, Message, Stop};
 use serde::Deserialize;
 
 use crate::boundary::{Input, Invitation, Look, Outbox, Output, Relay, Status};
@@ -35,6 +36,7 @@ pub struct Session {
     link_at: Time,
     /// The edge's latest bandwidth estimate.
     estimate: Rate,
+    uplink: Option<UplinkSummary>,
     gauge_at: Time,
     /// The connection on which an estimate has been asked for, and has not come.
     gauging: Option<ConnId>,
@@ -62,10 +64,6 @@ impl Session {
             }
             (Input::Turned(sharp_ms), Some(viewer)) => {
                 viewer.turned(TimeDelta::secs(sharp_ms / 1e3))
-            }
-            (Input::Leave, Some(viewer)) => {
-                viewer.leave(&mut self.outbox);
-                self.viewer = None;
             }
             (_, None) => {}
         }
@@ -124,9 +122,13 @@ impl Session {
             pixel_rate: look.limits.pixel_rate as u32,
             pixels_per_deg: look.limits.pixels_per_deg,
         };
-        viewer.set_view(look.fov_deg.map(|fov| fov.ceil().clamp(1.0, 179.0) as u8), limits);
-        self.gaze = Gaze::new(look.yaw_deg, look.pitch_deg);
+        viewer.set_view(look.fov.map(|fov| fov.ceil().clamp(1.0, 179.0) as u8), limits);
+        self.gaze = look.gaze.into();
         self.gaze_at = look.at.clamp(self.gaze_at, self.now);
+        viewer.expect_stop(look.stop.as_ref().map(|stop| Stop {
+            gaze: stop.gaze.into(),
+            at: self.gaze_at + TimeDelta::secs(stop.in_ms / 1e3),
+        }));
         viewer.look(self.gaze_at, self.gaze);
     }
 
@@ -134,6 +136,7 @@ impl Session {
         let Some(viewer) = &mut self.viewer else { return };
         if self.now - self.gaze_at > LOOK_TIMEOUT {
             self.gaze_at = self.now;
+            viewer.expect_stop(None);
             viewer.look(self.now, self.gaze);
         }
         viewer.wake(self.now, &mut self.outbox);
@@ -179,7 +182,7 @@ impl Session {
             Some(Relay { id, address: self.outbox.connections.get(&conn)?.address })
         });
         let rate = if relay.is_some() { self.estimate } else { Rate::ZERO };
-        self.outbox.push(&Output::Link { relay, standby, rate }, &[]);
+        self.outbox.push(&Output::Link { relay, standby, rate, uplink: self.uplink.as_ref() }, &[]);
     }
 
     /// Passes the viewer's outputs on.
@@ -197,6 +200,7 @@ impl Session {
                     let levels = picture.levels.iter().map(|it| it.map(Level::index)).collect();
                     self.outbox.push(&Output::Picture { frame: picture.frame, levels }, &[]);
                 }
+                viewer::Output::Uplink(uplink) => self.uplink = Some(uplink),
                 _ => {}
             }
         }

@@ -3,9 +3,6 @@
 import type { Unit } from "../media";
 import { type Image, imageOf } from "./image";
 
-/** A decoder that gives nothing back for this long is taken to be broken. */
-const STALL_MS = 2000;
-
 /** The units of `chain` that a decoder still has to be fed, after those it has had. */
 function missing(chain: readonly Unit[], fed: readonly Unit[]): readonly Unit[] {
   const shared = chain.findLastIndex((unit) => fed.includes(unit));
@@ -16,41 +13,60 @@ function missing(chain: readonly Unit[], fed: readonly Unit[]): readonly Unit[] 
   return goesOn ? chain.slice(shared + 1) : chain;
 }
 
+/** Browsers take back a decoder that has long been idle with this error, which is nobody's fault. */
+const isQuota = (error: unknown) =>
+  error instanceof DOMException && error.name === "QuotaExceededError";
+
 interface Job {
   /** The timestamp of the chunk whose frame is wanted. */
   readonly stamp: number;
   readonly finish: (image: Image | undefined) => void;
 }
 
-/** Decodes one chain at a time. After an error it starts afresh with the next. */
+/** What a decoder tells its owner. */
+export interface DecoderEvents {
+  /** It has decoded a frame of so many pixels, wanted or only an ancestor. */
+  decoded(pixels: number): void;
+  /** It has failed, and is closed. */
+  failed(decoder: Decoder): void;
+}
+
+/** Decodes chains in the order given. Each keyframe states its own size, so any track will do. */
 export class Decoder {
+  /** Whether it has ever given a frame. */
+  isWorking = false;
+  /** Whether it has failed on a chain after having worked. */
+  isBroken = false;
+  private isClosed = false;
   private decoder: VideoDecoder | undefined;
   /** What it has been fed since its last keyframe. */
   private fed: Unit[] = [];
   private stamp = 0;
-  private job: Job | undefined;
+  private readonly jobs: Job[] = [];
+  /** When it was last fed, or gave a frame. */
+  private activeMs = performance.now();
 
   constructor(
-    private readonly config: VideoDecoderConfig,
-    private readonly onError: (error: unknown) => void,
+    readonly config: VideoDecoderConfig,
+    private readonly events: DecoderEvents,
   ) {}
 
-  /** Whether it is still at its last chain. It takes no other until then. */
-  get busy(): boolean {
-    return this.job !== undefined;
+  /** How many chains it has yet to finish. Some decoders give a frame only when fed the next. */
+  get pending(): number {
+    return this.jobs.length;
+  }
+
+  /** For how long it has neither been fed nor given a frame. */
+  get silentMs(): number {
+    return performance.now() - this.activeMs;
   }
 
   /** The image of a chain's last unit, or nothing if it could not be decoded. */
   decode(chain: readonly Unit[]): Promise<Image | undefined> {
     const units = missing(chain, this.fed);
-    return new Promise((resolve) => {
-      const stall = setTimeout(() => this.fail(new Error("the decoder stalled")), STALL_MS);
-      const finish = (image: Image | undefined) => {
-        clearTimeout(stall);
-        if (this.job?.finish === finish) this.job = undefined;
-        resolve(image);
-      };
-      this.job = { stamp: this.stamp + units.length, finish };
+    this.activeMs = performance.now();
+    return new Promise((finish) => {
+      this.jobs.push({ stamp: this.stamp + units.length, finish });
       try {
         for (const unit of units) this.feed(unit);
       } catch (error) {
@@ -59,12 +75,19 @@ export class Decoder {
     });
   }
 
-  /** Frees what the browser holds for it. It may be used again. */
+  /** Closes it, and tells its owner why. */
+  fail(error: unknown): void {
+    if (this.isClosed) return;
+    this.isBroken = this.isWorking && !isQuota(error);
+    this.close();
+    this.events.failed(this);
+  }
+
+  /** Frees what the browser holds for it, for good. */
   close(): void {
+    this.isClosed = true;
     if (this.decoder?.state !== "closed") this.decoder?.close();
-    this.decoder = undefined;
-    this.fed = [];
-    this.job?.finish(undefined);
+    for (const job of this.jobs.splice(0)) job.finish(undefined);
   }
 
   private feed(unit: Unit): void {
@@ -82,13 +105,20 @@ export class Decoder {
   }
 
   private onFrame(frame: VideoFrame): void {
-    if (frame.timestamp !== this.job?.stamp) frame.close();
-    else imageOf(frame).then(this.job.finish, (error) => this.fail(error));
-  }
-
-  private fail(error: unknown): void {
-    // Browsers also take back a decoder that has long been idle, which is nobody's fault.
-    if (this.busy) this.onError(error);
-    this.close();
+    this.isWorking = true;
+    this.activeMs = performance.now();
+    this.events.decoded(frame.displayWidth * frame.displayHeight);
+    // Frames come out in the order fed, so one that has been passed over never will.
+    while (this.jobs[0] && this.jobs[0].stamp < frame.timestamp)
+      this.jobs.shift()?.finish(undefined);
+    const job = this.jobs[0]?.stamp === frame.timestamp ? this.jobs.shift() : undefined;
+    if (!job) {
+      frame.close();
+      return;
+    }
+    imageOf(frame).then(job.finish, (error) => {
+      job.finish(undefined);
+      this.fail(error);
+    });
   }
 }

@@ -4,19 +4,38 @@
  */
 
 import type { DecodeNews, DecodeOrder, Sight } from "../mail";
+import type { Take } from "../media";
 import { gaze } from "../sphere";
-import { Budget } from "./budget";
 import { transferable } from "./image";
-import { type Decoded, imagesOf } from "./pool";
-import { Stage } from "./stage";
+import { type Device, NO_DECODER_LIMIT, NO_PIXEL_LIMIT } from "./limits";
+import { type Decoded, imagesOf, Pipeline } from "./pipeline";
+import { wantedTiles } from "./wanted";
 
-const budget = new Budget(navigator.hardwareConcurrency ?? 4);
+const device: Device = { decoders: NO_DECODER_LIMIT, pixels: NO_PIXEL_LIMIT };
 let sight: Sight = { gaze: gaze(0, 0), fov: [90, 90] };
-let stage: Stage | undefined;
+/** The gaze when tiles were last chosen. */
+let chosen = { gaze: sight.gaze, atMs: Number.NEGATIVE_INFINITY };
+let isHidden = false;
+let pipeline: Pipeline | undefined;
+
+function wanted({ layout }: Take): Set<number> {
+  const before = chosen;
+  chosen = { gaze: sight.gaze, atMs: performance.now() };
+  return wantedTiles(layout, sight, before.gaze, chosen.atMs - before.atMs);
+}
 
 function deliver(decoded: Decoded): void {
-  const news: DecodeNews = { type: "decoded", decoded, affordable: budget.decoders };
+  const limits = { decoders: device.decoders.most, pixelRate: device.pixels.rate };
+  const news: DecodeNews = { type: "decoded", decoded, limits };
   postMessage(news, { transfer: imagesOf(decoded).map(transferable) });
+}
+
+function begin(take: Take): void {
+  pipeline?.rest();
+  pipeline = take.codec
+    ? new Pipeline(take, take.codec, device, () => wanted(take), deliver)
+    : undefined;
+  postMessage({ type: "take", take } satisfies DecodeNews);
 }
 
 function obey({ data: order }: MessageEvent<DecodeOrder>): void {
@@ -26,22 +45,21 @@ function obey({ data: order }: MessageEvent<DecodeOrder>): void {
       break;
     case "look":
       sight = order;
+      if (order.isHidden && !isHidden) pipeline?.rest();
+      isHidden = order.isHidden;
       break;
-    case "take": {
-      const { take } = order;
-      stage?.close();
-      stage = take.codec ? new Stage(take, take.codec, budget, () => sight, deliver) : undefined;
-      postMessage(order satisfies DecodeNews);
+    case "take":
+      begin(order.take);
       break;
-    }
     case "units":
-      for (const unit of order.units) stage?.shelf.add(unit);
+      for (const unit of order.units) pipeline?.units.add(unit);
       break;
     case "picture":
-      stage?.offer(order.picture);
+      pipeline?.units.advance(order.picture.frame);
+      if (!isHidden) pipeline?.offer(order.picture);
       break;
     case "taken":
-      if (order.take === stage?.take.id) stage?.onTaken();
+      if (order.take === pipeline?.take.id) pipeline?.onTaken();
   }
 }
 

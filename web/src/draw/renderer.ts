@@ -1,6 +1,6 @@
 /** Draws the latest picture as it is seen along a gaze. */
 
-import type { Decoded } from "../decode/pool";
+import type { Decoded } from "../decode/pipeline";
 import type { Level } from "../media";
 import { axesOf, type Fov, type Gaze, type Layout, type Rect, radians } from "../sphere";
 import { tileMesh } from "./mesh";

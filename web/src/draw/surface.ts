@@ -1,9 +1,9 @@
 /** The canvas: its context, its size in pixels, and when it needs drawing. */
 
-import type { Decoded } from "../decode/pool";
+import type { Decoded } from "../decode/pipeline";
 import type { Sight } from "../mail";
 import type { Level } from "../media";
-import type { Layout } from "../sphere";
+import type { Fov, Layout } from "../sphere";
 import { Renderer } from "./renderer";
 
 /** Finer pixels than this cost a phone its battery and show nothing more. */
@@ -43,6 +43,12 @@ export class Surface {
   /** The level of each tile of the picture. */
   get levels(): ReadonlyMap<number, Level> {
     return this.renderer?.levels ?? new Map();
+  }
+
+  /** The detail that the canvas can show, across the longer side of a view. */
+  pixelsPerDeg(fov: Fov): number {
+    const side = Math.max(this.canvas.clientWidth, this.canvas.clientHeight, 1);
+    return (side * Math.min(devicePixelRatio, MAX_PIXEL_RATIO)) / Math.max(...fov);
   }
 
   /** Gets ready for a new take. The canvas keeps what it shows until that has a picture. */

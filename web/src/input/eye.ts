@@ -1,5 +1,6 @@
 /** Where the viewer looks, and how widely. */
 
+import type { Stop } from "../mail";
 import { clamp, degrees, type Fov, type Gaze, gaze, radians } from "../sphere";
 
 /** The angle across the longer side of the screen. */
@@ -8,6 +9,8 @@ const SPAN_DEG = { least: 25, first: 90, most: 110 };
 const GLIDE_S = 0.25;
 /** Slower than this, a glide has ended. */
 const REST_DEG_S = 1;
+/** Slower than this, a glide has only a few degrees to go, and the eye sees detail. */
+const SETTLED_DEG_S = 20;
 /** An input that says nothing for this long has stopped, and not just missed a redraw. */
 const STILL_MS = 50;
 
@@ -49,6 +52,17 @@ export class Eye {
       : [shorter(this.aspect), this.spanDeg];
   }
 
+  /** Where a fling's inertia will leave the view, so that a relay can send those tiles first. */
+  get stop(): Stop | undefined {
+    const speed = Math.hypot(...this.spin);
+    if (speed < SETTLED_DEG_S || Math.hypot(...this.push) > 0) return undefined;
+    const { yawDeg, pitchDeg } = this.gaze;
+    return {
+      gaze: gaze(yawDeg + this.spin[0] * GLIDE_S, pitchDeg + this.spin[1] * GLIDE_S),
+      inMs: 1000 * GLIDE_S * Math.log(speed / SETTLED_DEG_S),
+    };
+  }
+
   /** `atMs` is when it happened, such as an event's `timeStamp`. */
   turn(yawDeg: number, pitchDeg: number, atMs = performance.now()): void {
     this.latest = { gaze: gaze(this.gaze.yawDeg + yawDeg, this.gaze.pitchDeg + pitchDeg), atMs };
@@ -63,8 +77,11 @@ export class Eye {
   glide(spanS: number): void {
     const kept = Math.exp(-spanS / GLIDE_S);
     const ease = (axis: 0 | 1) => this.push[axis] + (this.spin[axis] - this.push[axis]) * kept;
+    const [before, { push }] = [this.spin, this];
+    const moved = (axis: 0 | 1) =>
+      push[axis] * spanS + (before[axis] - push[axis]) * GLIDE_S * (1 - kept);
     this.spin = [ease(0), ease(1)];
     if (Math.hypot(...this.spin) < REST_DEG_S && Math.hypot(...this.push) === 0) this.spin = [0, 0];
-    else this.turn(this.spin[0] * spanS, this.spin[1] * spanS);
+    else this.turn(moved(0), moved(1));
   }
 }

@@ -1,9 +1,9 @@
 /** The Rust viewer, as WebAssembly. `crates/wasm/src/boundary.rs` is the other side of this file. */
 
-import type { Delay, Link } from "../mail";
+import type { Delay, Link, Stop } from "../mail";
 import type { Limits, Picture, Take, Unit } from "../media";
-import type { Fov } from "../sphere";
-import type { Status } from "../status";
+import type { Fov, Gaze } from "../sphere";
+import type { NetStatus } from "../status";
 
 /** A moment on this thread's monotonic clock, or a span of time, in microseconds. */
 export type Micros = number;
@@ -29,9 +29,8 @@ export type Input =
   | { closed: number }
   /** What `/entry` answered: nothing, if the request failed. */
   | { probed: { probe: number; body: string } }
-  | { look: { at: Micros; yawDeg: number; pitchDeg: number; fovDeg: Fov; limits: Limits } }
+  | { look: { at: Micros; gaze: Gaze; fov: Fov; limits: Limits; stop: Stop | undefined } }
   | { turned: number }
-  | "leave"
   | "wake";
 
 /** What the viewer has the browser do, or tells it. */
@@ -40,7 +39,7 @@ export type Output = { readonly bytes: Uint8Array<ArrayBuffer> } & (
   | { type: "close" | "send" | "datagram"; conn: number }
   /** Get `/entry` from a relay, or else from the host that the page named. */
   | { type: "probe"; probe: number; endpoint: Endpoint | null }
-  | { type: "status"; status: Status }
+  | { type: "status"; status: NetStatus }
   | ({ type: "link" } & Omit<Link, "transport">)
   | ({ type: "take" } & Take)
   | ({ type: "unit" } & Unit)

@@ -2,6 +2,7 @@
 
 import type { Feed, Invitation, NetNews, NetOrder } from "../mail";
 import { SOUND, type Unit } from "../media";
+import type { NetStatus } from "../status";
 import { Client, type Endpoint, type Input, type Micros, type Output } from "./client";
 import { type Connection, Dialer } from "./dialer";
 import { Throttle } from "./throttle";
@@ -12,6 +13,8 @@ const LAG_MEMORY: Micros = 4e6;
 const MAX_UNSENT = 256;
 /** A viewer that has panicked is replaced after this long. */
 const RESTART_MS = 1000;
+/** A viewer that cannot show a take asks this often whether another has begun. */
+const SUSPEND_MS = 15_000;
 
 const clock = (): Micros => Math.round(performance.now() * 1000);
 
@@ -24,7 +27,14 @@ export class Driver {
   /** This thread's clock less the page's, by the quickest of its recent messages. */
   private pageLag = { span: 0, until: 0 };
   private units: Unit[] = [];
-  private sound: Unit[] = [];
+  private status: NetStatus = "connecting";
+  /** The token in use, and the latest that the page has given. */
+  private token = "";
+  private nextToken: string;
+  private suspendedTake: number | undefined;
+  /** The latest, for a new viewer to start from. A hidden page sends no other. */
+  private look: Input | undefined;
+  private joinTimer: ReturnType<typeof setTimeout> | undefined;
   private timer: ReturnType<typeof setTimeout> | undefined;
   private timerAt = Number.POSITIVE_INFINITY;
 
@@ -35,37 +45,73 @@ export class Driver {
     private readonly decoders: { postMessage(feed: Feed, transfer?: Transferable[]): void },
   ) {
     this.dialer = new Dialer(invitation);
+    this.nextToken = invitation.token ?? "";
     this.join();
   }
 
   /** Carries out what the page says. */
   obey(order: NetOrder): void {
-    this.turn((now) => {
-      if (order.type === "look") {
-        const { gaze, fov: fovDeg, limits } = order;
-        const at = Math.round(order.sampledMs * 1000) + this.lag(now, order.sentMs);
-        this.input(now, { look: { at, ...gaze, fovDeg, limits } });
-      } else if (order.type === "turned") {
-        this.input(now, { turned: Math.min(order.sharpMs, Number.MAX_SAFE_INTEGER) });
-      } else if (order.type === "throttle") {
+    switch (order.type) {
+      case "look":
+        this.turn((now) => {
+          const { gaze, fov, limits, stop } = order;
+          const at = Math.round(order.sampledMs * 1000) + this.lag(now, order.sentMs);
+          this.look = { look: { at, gaze, fov, limits, stop } };
+          this.input(now, this.look);
+        });
+        break;
+      case "turned":
+        this.turn((now) => this.input(now, { turned: Math.min(order.sharpMs, 2 ** 31) }));
+        break;
+      case "throttle":
         this.throttle.rate = order.rate;
         this.throttle.delay = order.delayMs * 1000;
-      }
-    });
+        break;
+      case "token":
+        this.nextToken = order.token;
+        this.renewToken();
+        break;
+      case "suspend":
+        this.suspendedTake = order.take;
+        this.leave(SUSPEND_MS);
+        break;
+      case "resume":
+        this.suspendedTake = undefined;
+        if (!this.client) this.leave(0);
+    }
   }
 
   /** Starts a new viewer. */
   private join(): void {
-    const { call, token = "", relay, delay = "auto" } = this.invitation;
+    const { call, relay, delay = "auto" } = this.invitation;
     const [secure, seed] = [relay.startsWith("https:"), Math.floor(Math.random() * 2 ** 32)];
+    this.token = this.nextToken;
     this.client = new Client(this.module);
-    this.turn((now) => this.input(now, { join: { call, token, secure, delay, seed } }));
+    this.turn((now) => {
+      this.input(now, { join: { call, token: this.token, secure, delay, seed } });
+      if (this.look) this.input(now, this.look);
+    });
   }
 
-  private leave(): void {
+  /** Ends the viewer, and starts another after so long. */
+  private leave(forMs: number): void {
     for (const connection of this.connections.values()) connection.close();
     this.connections.clear();
     this.client = undefined;
+    this.setStatus("connecting");
+    clearTimeout(this.joinTimer);
+    this.joinTimer = setTimeout(() => this.join(), forMs);
+  }
+
+  /** A ticket is tied to the token that got it, so a viewer that is in keeps its old token. */
+  private renewToken(): void {
+    if (this.status === "denied" && this.nextToken !== this.token) this.leave(0);
+  }
+
+  private setStatus(status: NetStatus): void {
+    this.status = status;
+    this.renewToken();
+    this.post({ type: "status", status: this.status });
   }
 
   private lag(now: Micros, sentMs: number): Micros {
@@ -81,13 +127,16 @@ export class Driver {
   }
 
   private call(act: (client: Client) => Output[]): void {
-    if (!this.client) return;
+    const { client } = this;
     try {
-      for (const output of act(this.client)) this.carryOut(output);
+      const outputs = client ? act(client) : [];
+      if (outputs.some((it) => it.type === "take" && it.id === this.suspendedTake)) {
+        this.leave(SUSPEND_MS);
+      }
+      for (const output of outputs) if (client === this.client) this.carryOut(output);
     } catch (error) {
       console.error("panorelay: starting again after", error);
-      this.leave();
-      setTimeout(() => this.join(), RESTART_MS);
+      this.leave(RESTART_MS);
     }
   }
 
@@ -110,7 +159,7 @@ export class Driver {
         void this.probe(output.probe, output.endpoint);
         break;
       case "status":
-        this.post({ type: "status", status: output.status });
+        this.setStatus(output.status);
         break;
       case "link": {
         const { type, bytes, ...link } = output;
@@ -119,18 +168,18 @@ export class Driver {
       }
       case "take": {
         const { type, bytes, ...take } = output;
-        [this.units, this.sound] = [[], []];
+        this.units = [];
         this.decoders.postMessage({ type, take });
         break;
       }
       case "unit":
-        if (output.track === SOUND) this.sound = [...this.sound.slice(-MAX_UNSENT), output];
+        if (output.track === SOUND) this.post({ type: "sound", unit: output });
         else if (this.units.push(output) >= MAX_UNSENT) this.postUnits();
         break;
       case "picture":
         this.postUnits();
         this.decoders.postMessage({ type: "picture", picture: output });
-        this.post({ type: "sound", frame: output.frame, units: this.sound.splice(0) });
+        this.post({ type: "due", frame: output.frame });
     }
   }
 

@@ -1,7 +1,7 @@
 /** The overlay's panel: what the viewer is getting, and from where. */
 
 import { TINTS } from "../draw/renderer";
-import type { Relay } from "../mail";
+import type { Relay, Uplink } from "../mail";
 import type { Viewer } from "../viewer";
 
 const LEVEL_NAMES = ["Base", "Low", "Middle", "Top"];
@@ -25,14 +25,17 @@ export function bindDetails(panel: HTMLElement, viewer: Viewer): void {
     write("turn", Number.isFinite(sharpMs) ? `${Math.round(sharpMs)} ms` : "over 2 s");
   });
   viewer.on("change", () => {
-    const { link, decoders } = viewer;
+    const { link, levels, limits } = viewer;
     rates = [...rates.slice(1), link.rate];
     shownAtMs = shownAtMs.filter((atMs) => atMs > performance.now() - 2000);
     write("rate", `${(link.rate / 1e6).toFixed(link.rate < 1e8 ? 1 : 0)} Mbit/s`);
     write("relay", describe(link.relay));
     write("standby", describe(link.standby));
     write("transport", link.transport && TRANSPORT_NAMES[link.transport]);
-    write("picture", `${decoders.used} tiles, ${Math.round(shownAtMs.length / 2)} frames/s`);
+    write("picture", `${levels.size} tiles, ${Math.round(shownAtMs.length / 2)} frames/s`);
+    write("uplink", link.uplink ? describeUplink(link.uplink) : "–");
+    const pixelRate = limits.pixelRate ? `, ${Math.round(limits.pixelRate / 1e6)} Mpx/s` : "";
+    write("device", `up to ${limits.decoders} decoders${pixelRate}`);
     const top = Math.max(1, ...rates);
     const bars = rates.map((rate, bar) => `M${bar + 0.5} 1V${0.97 - (0.97 * rate) / top}`);
     panel.querySelector("path")?.setAttribute("d", bars.join(""));
@@ -40,6 +43,24 @@ export function bindDetails(panel: HTMLElement, viewer: Viewer): void {
 }
 
 const describe = (relay: Relay | null) => (relay ? `${relay.id} at ${relay.address}` : undefined);
+
+/** What the camera's uplink carries, and which levels the camera leaves out for that reason. */
+export function describeUplink({ bandwidth, levels }: Uplink): string {
+  const named = (coverage: string) =>
+    LEVEL_NAMES.slice(1)
+      .filter((_, level) => levels[level] === coverage)
+      .join(", ")
+      .toLowerCase();
+  const [partial, none] = [named("partial"), named("none")];
+  return [
+    bandwidth > 0 && `${(bandwidth / 1e6).toFixed(1)} Mbit/s up`,
+    partial && `${partial} in part`,
+    none && `${none} left out`,
+    !partial && !none && "all levels",
+  ]
+    .filter(Boolean)
+    .join("; ");
+}
 
 function swatch(name: string, index: number): HTMLElement {
   const item = document.createElement("li");

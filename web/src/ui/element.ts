@@ -16,9 +16,11 @@ const SHORTCUTS: Record<string, string> = { m: "sound", i: "details", f: "fullsc
 
 /**
  * Attributes: `call`; `relay`, the page's own origin if absent; `token`; `transport`; `delay`; and
- * `details`, which opens the overlay. They are read when the element joins a document.
+ * `details`, which opens the overlay. They are read when the element joins a document, and `token`
+ * whenever it changes.
  */
 export class ViewerElement extends HTMLElement {
+  static readonly observedAttributes = ["token"];
   /** The picture, while the element is in a document. */
   viewer: Viewer | undefined;
   private readonly root = this.attachShadow({ mode: "open" });
@@ -44,6 +46,10 @@ export class ViewerElement extends HTMLElement {
     viewer.on("draw", () => this.showHeading(viewer));
     this.showStatus(viewer);
     if (this.hasAttribute("details")) this.find("#details").click();
+  }
+
+  attributeChangedCallback(): void {
+    if (this.viewer) this.viewer.token = this.getAttribute("token") ?? "";
   }
 
   disconnectedCallback(): void {

@@ -24,6 +24,14 @@ export const NOTICES: Record<Exclude<Status, "live">, Notice> = {
   denied: stopped("This link does not work", "It may have expired. Ask your host for a new one."),
   outdated: stopped("This player is out of date", "Reload the page to get the new one."),
   undecodable: stopped("Nothing to show", "This camera sends no video that a browser can play."),
+  codec: stopped(
+    "This browser cannot play this video",
+    "It has no decoder for the camera's codec. Try a recent Chrome or Firefox.",
+  ),
+  broken: stopped(
+    "This device cannot show the call",
+    "Its video decoder or graphics keep failing. Close other apps that play video, and reload.",
+  ),
   insecure: stopped("This page is not secure", "Browsers play the call only on an https address."),
   unsupported: stopped(
     "This browser is not supported",

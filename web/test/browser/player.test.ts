@@ -25,7 +25,7 @@ test("it says when it waits for the camera and when the call has ended, and foll
   await page.getByText("Waiting for the camera").waitFor();
   for (const grid of ["8x4", "4x2"]) {
     const camera = cluster.publish("later", "--grid", grid, ...SMALL);
-    await page.waitForFunction(() => viewer.status === "live" && viewer.decoders.used > 0);
+    await page.waitForFunction(() => viewer.status === "live" && viewer.levels.size > 0);
     await page.getByRole("status").waitFor({ state: "hidden" });
     await camera.stop();
     await page.getByText("The call has ended").waitFor();
@@ -162,5 +162,5 @@ test("the lines in docs/embedding.md work on another site", async () => {
   onTestFinished(() => void site.close());
   await once(site.listen(0, "127.0.0.1"), "listening");
   const page = await openPage(browser, `http://localhost:${(site.address() as AddressInfo).port}/`);
-  await page.waitForFunction(() => viewer.decoders.used > 0);
+  await page.waitForFunction(() => viewer.levels.size > 0);
 });

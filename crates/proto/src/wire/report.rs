@@ -130,7 +130,7 @@ pub struct Limits {
     /// The most pixels that it can decode in a second, counting the base, and the chains by which
     /// it enters tiles.
     pub pixel_rate: u32,
-    /// The most detail that its window can show, in pixels for each degree at the middle of the
+    /// The most detail that its window can show, in pixels for each degree, averaged across the
     /// view. Sent to a hundredth.
     pub pixels_per_deg: f32,
 }

@@ -9,7 +9,7 @@ const MAX_BYTES = 160 << 20;
  * Keeps one take's units for as long as a chain can need them, on tracks out of view too: a relay
  * never sends a viewer the same unit twice.
  */
-export class Shelf {
+export class UnitBuffer {
   private readonly frames = new Map<number, Map<number, Unit>>();
   private bytes = 0;
 

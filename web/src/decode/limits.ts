@@ -1,0 +1,109 @@
+/**
+ * Learns what this device can decode: how many decoders it has, and how many pixels a second.
+ *
+ * A limit falls at once and is raised again after a wait, which grows each time that raising it
+ * has failed. WebRTC's overuse detector backs off in the same way.
+ */
+
+/** How many video decoders may be open at once, the base's included. */
+export interface DecoderLimit {
+  readonly most: number;
+  /** When one more may be tried. */
+  readonly retryAtMs: number;
+  /** How long that was after the last refusal. */
+  readonly waitMs: number;
+}
+
+/** Enough for a wide view of a fine grid, or of a pole. */
+const MAX_DECODERS = 33;
+/** The wait after a first refusal, and the longest. A failed try hides one tile for a second. */
+const DECODER_WAIT_MS = { first: 10_000, longest: 300_000 };
+/** A wait grows by this factor when what followed it has failed. */
+const BACKOFF = 3;
+
+export const NO_DECODER_LIMIT: DecoderLimit = { most: MAX_DECODERS, retryAtMs: 0, waitMs: 0 };
+
+/** The limit after the platform has refused a decoder, with `open` others still open. */
+export function afterRefusal(limit: DecoderLimit, open: number, nowMs: number): DecoderLimit {
+  const { first, longest } = DECODER_WAIT_MS;
+  // Decoders that were opened together are refused together, and count as one failure.
+  const grown = nowMs < limit.retryAtMs ? limit.waitMs : limit.waitMs * BACKOFF;
+  const waitMs = Math.min(Math.max(grown, first), longest);
+  return { most: Math.max(1, Math.min(limit.most, open)), retryAtMs: nowMs + waitMs, waitMs };
+}
+
+/** The limit when `working` decoders have given frames: one more, if all do and it is time to try. */
+export function withWorking(limit: DecoderLimit, working: number, nowMs: number): DecoderLimit {
+  if (working < limit.most || nowMs < limit.retryAtMs) return limit;
+  return { ...limit, most: Math.min(limit.most + 1, MAX_DECODERS) };
+}
+
+/** What decoding cost during a fraction of a second. */
+export interface LoadSample {
+  readonly spanMs: number;
+  /** The time to decode a picture, over the time between two frames. Above 1, frames are skipped. */
+  readonly load: number;
+  /** Pixels decoded for each second that was spent decoding. */
+  readonly throughput: number;
+}
+
+/** How many pixels may be decoded in a second. */
+export interface PixelLimit {
+  /** 0 for no limit. */
+  readonly rate: number;
+  /** For how long the load has been above {@link OVERUSE}, and below {@link UNDERUSE}. */
+  readonly overusedMs: number;
+  readonly underusedMs: number;
+  /** How long underuse must last before the rate is raised. */
+  readonly waitMs: number;
+  /** How long ago the rate was raised, unless it has been cut since. */
+  readonly raisedMs: number | undefined;
+}
+
+/** The load that the rate is set for. The rest is for drawing, and for the chains of a turn. */
+const TARGET_LOAD = 0.75;
+const OVERUSE = 0.95;
+const UNDERUSE = 0.6;
+/** Overuse must last this long. The first picture, or a turn, overloads any device for a moment. */
+const OVERUSE_MS = 1000;
+/** A cut leaves at most this share of the rate, so that overuse that goes on is cut further. */
+const CUT = 0.8;
+/** A rise smaller than this factor is not worth the risk of a change of level. */
+const LEAST_RISE = 1.15;
+/** The wait before a first rise, and the longest. A rise that lasts the longest has succeeded. */
+const PIXEL_WAIT_MS = { first: 1000, longest: 60_000 };
+
+export const NO_PIXEL_LIMIT: PixelLimit = {
+  rate: 0,
+  overusedMs: 0,
+  underusedMs: 0,
+  waitMs: PIXEL_WAIT_MS.first,
+  raisedMs: undefined,
+};
+
+/** The limit after one more sample. */
+export function afterLoad(limit: PixelLimit, { spanMs, load, throughput }: LoadSample): PixelLimit {
+  const { first, longest } = PIXEL_WAIT_MS;
+  const overusedMs = load > OVERUSE ? limit.overusedMs + spanMs : 0;
+  const underusedMs = load < UNDERUSE ? limit.underusedMs + spanMs : 0;
+  const raisedMs = limit.raisedMs === undefined ? undefined : limit.raisedMs + spanMs;
+  const waitMs = raisedMs !== undefined && raisedMs > longest ? first : limit.waitMs;
+  const fitting = Math.ceil(throughput * TARGET_LOAD);
+  if (overusedMs >= OVERUSE_MS) {
+    return {
+      ...NO_PIXEL_LIMIT,
+      rate: limit.rate ? Math.min(fitting, Math.ceil(limit.rate * CUT)) : fitting,
+      waitMs: raisedMs === undefined ? waitMs : Math.min(waitMs * BACKOFF, longest),
+    };
+  }
+  if (underusedMs >= waitMs && limit.rate > 0 && fitting > limit.rate * LEAST_RISE) {
+    return { ...NO_PIXEL_LIMIT, rate: fitting, waitMs, raisedMs: 0 };
+  }
+  return { rate: limit.rate, overusedMs, underusedMs, waitMs, raisedMs };
+}
+
+/** What has been learned of this device. It outlasts takes. */
+export interface Device {
+  decoders: DecoderLimit;
+  pixels: PixelLimit;
+}

@@ -1,0 +1,56 @@
+/** Measures how much of the time between frames goes to decoding. */
+
+import type { LoadSample } from "./limits";
+
+/** A sample is taken this often. */
+const SAMPLE_MS = 500;
+
+/** Follows a pipeline of pictures. */
+export class LoadMeter {
+  /** For each number of pictures in the pipeline, how long it has held that many. */
+  private heldMs: number[] = [];
+  private held = 0;
+  private changedMs: number;
+  private pictures = 0;
+  /** The fewest frames that the base's decoder has kept to itself. */
+  private keptBack = Number.POSITIVE_INFINITY;
+
+  /** `pixels` counts those decoded so far. */
+  constructor(
+    private readonly frameMs: number,
+    private sinceMs: number,
+    private pixels: number,
+  ) {
+    this.changedMs = sinceMs;
+  }
+
+  /** Notes that the pipeline now holds so many pictures. */
+  onHeld(nowMs: number, held: number): void {
+    this.heldMs[this.held] = (this.heldMs[this.held] ?? 0) + nowMs - this.changedMs;
+    if (held < this.held) this.pictures += this.held - held;
+    this.held = held;
+    this.changedMs = nowMs;
+  }
+
+  /** Notes that the base's decoder has given a frame, and still has so many to give. */
+  onBase(pending: number): void {
+    this.keptBack = Math.min(this.keptBack, pending);
+  }
+
+  /** The next sample, if it is time for one and anything has been decoded. */
+  sample(nowMs: number, pixels: number): LoadSample | undefined {
+    const spanMs = nowMs - this.sinceMs;
+    if (spanMs < SAMPLE_MS) return undefined;
+    this.onHeld(nowMs, this.held);
+    // A picture that a decoder keeps back until it is fed the next is not being worked on.
+    const busyMs = this.heldMs.slice(this.keptBack + 1).reduce((sum, span) => sum + span, 0);
+    const load = busyMs / (this.pictures * this.frameMs);
+    const throughput = ((pixels - this.pixels) * 1000) / busyMs;
+    this.heldMs = [];
+    this.pictures = 0;
+    this.keptBack = Number.POSITIVE_INFINITY;
+    this.sinceMs = nowMs;
+    this.pixels = pixels;
+    return Number.isFinite(load) && load > 0 ? { spanMs, load, throughput } : undefined;
+  }
+}

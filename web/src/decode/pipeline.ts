@@ -1,0 +1,193 @@
+/** Decodes whole pictures: the base and the tiles in sight, all of one frame. */
+
+import { BASE, type Level, type Picture, type Take, trackOf, type Unit } from "../media";
+import type { Decoder } from "./decoder";
+import { type Image, release } from "./image";
+import { afterLoad, type Device } from "./limits";
+import { LoadMeter } from "./load";
+import { Pool } from "./pool";
+import { UnitBuffer } from "./units";
+
+/** How long after its base a picture waits for a tile that is showing, which would else flicker. */
+const TILE_TIMEOUT_MS = 150;
+/** A tile's first chain is long, and a picture waits for it only this share of a frame interval. */
+const ENTRY_TIMEOUT_FRAMES = 0.5;
+/**
+ * How many pictures are decoded at once. The least serves a decoder that gives each frame only when
+ * it has been fed the next. Some keep back more.
+ */
+const DEPTH = { least: 2, most: 6 };
+/** The base's decoder is fed one more picture when it has given nothing for this long. */
+const KEPT_BACK_MS = 150;
+/** A decoder that has been fed all that it may be, and gives nothing for this long, has failed. */
+const SILENCE_MS = 1000;
+/** The most pictures on their way to the canvas. A page that is busy gets no more. */
+const MAX_UNDRAWN = 2;
+
+/** A picture that is ready to draw. Every image in it is of the same source frame. */
+export interface Decoded {
+  readonly frame: number;
+  readonly base: Image;
+  readonly tiles: ReadonlyMap<number, { readonly level: Level; readonly image: Image }>;
+}
+
+/** All of a picture's images. */
+export const imagesOf = ({ base, tiles }: Decoded) => [
+  base,
+  ...[...tiles.values()].map((it) => it.image),
+];
+
+/** A picture that is being decoded. */
+interface Job {
+  readonly frame: number;
+  /** Null if it could not be decoded. */
+  base?: Image | null;
+  readonly tiles: Map<number, { level: Level; image: Image }>;
+  /** The tiles that it still waits for. */
+  readonly awaited: Set<number>;
+  /** Whether it has stopped waiting for tiles that are being entered. */
+  isHurried: boolean;
+}
+
+/** Takes the newest picture whenever it has room, so a slow device skips frames. */
+export class Pipeline {
+  readonly units: UnitBuffer;
+  readonly pool: Pool;
+  private meter: LoadMeter;
+  private waiting: Picture | undefined;
+  private jobs: Job[] = [];
+  private depth = DEPTH.least;
+  private undrawn = 0;
+  /** The tiles of the newest picture whose decoders have finished a chain of theirs. */
+  private readonly entered = new Set<number>();
+  /** For each track, the keyframe of the last chain that would not decode. */
+  private readonly spoiled = new Map<number, Unit>();
+
+  /** `wanted` lists the tiles to decode, the most needed first. */
+  constructor(
+    readonly take: Take,
+    codec: string,
+    private readonly device: Device,
+    private readonly wanted: () => Iterable<number>,
+    private readonly deliver: (decoded: Decoded) => void,
+  ) {
+    this.units = new UnitBuffer(take.maxChainFrames);
+    this.pool = new Pool(codec, device);
+    this.meter = new LoadMeter(1000 / take.fps, performance.now(), 0);
+  }
+
+  /** Takes in a picture that is due. Its units are in the buffer. */
+  offer(picture: Picture): void {
+    this.waiting = picture;
+    const sample = this.meter.sample(performance.now(), this.pool.pixels);
+    if (sample) this.device.pixels = afterLoad(this.device.pixels, sample);
+    this.watchBase();
+    this.advance();
+  }
+
+  /** Notes that the page is done with a picture. */
+  onTaken(): void {
+    this.undrawn--;
+    this.advance();
+  }
+
+  /** Drops the pictures under way and closes the decoders, until the next offer. */
+  rest(): void {
+    for (const { base, tiles } of this.jobs.splice(0)) {
+      release(base ?? undefined);
+      for (const { image } of tiles.values()) release(image);
+    }
+    this.waiting = undefined;
+    this.entered.clear();
+    this.pool.close();
+    this.meter = new LoadMeter(1000 / this.take.fps, performance.now(), this.pool.pixels);
+  }
+
+  /** Feeds a silent decoder of the base further ahead, and in the end gives it up. */
+  private watchBase(): void {
+    const { base } = this.pool;
+    if (this.jobs.length < this.depth || this.jobs[0]?.base !== undefined) return;
+    if (this.depth < DEPTH.most && base.silentMs > KEPT_BACK_MS) this.depth++;
+    else if (base.silentMs > SILENCE_MS) base.fail(new Error("the decoder is silent"));
+  }
+
+  /** Delivers the pictures that are done, in order, and begins the next if there is room. */
+  private advance(): void {
+    for (let job = this.jobs[0]; job && this.isDone(job); job = this.jobs[0]) {
+      const { frame, base, tiles } = job;
+      this.jobs.shift();
+      if (base) {
+        this.undrawn++;
+        this.deliver({ frame, base, tiles });
+      } else {
+        for (const { image } of tiles.values()) release(image);
+      }
+    }
+    this.meter.onHeld(performance.now(), this.jobs.length);
+    if (this.waiting && this.jobs.length < this.depth && this.undrawn < MAX_UNDRAWN) {
+      this.begin(this.waiting);
+      this.waiting = undefined;
+      this.meter.onHeld(performance.now(), this.jobs.length);
+    }
+  }
+
+  private isDone({ base, awaited, isHurried }: Job): boolean {
+    if (!base) return base === null;
+    return [...awaited].every((tile) => isHurried && !this.entered.has(tile));
+  }
+
+  private begin({ frame, levels }: Picture): void {
+    const chain = this.units.chain(BASE, frame);
+    if (!chain) return;
+    const job: Job = { frame, tiles: new Map(), awaited: new Set(), isHurried: false };
+    this.jobs.push(job);
+    const { base } = this.pool;
+    void base.decode(chain).then((image) => this.onBase(job, base, image));
+    const assigned = this.pool.assign([...this.wanted()].filter((tile) => levels[tile] != null));
+    for (const tile of this.entered) if (!assigned.has(tile)) this.entered.delete(tile);
+    for (const [tile, decoder] of assigned) this.beginTile(job, tile, levels[tile] ?? 0, decoder);
+  }
+
+  /** A tile that is slow or broken is left out, so that the base shows there. */
+  private beginTile(job: Job, tile: number, level: Level, decoder: Decoder): void {
+    const track = trackOf(tile, level);
+    const chain = this.units.chain(track, job.frame);
+    const keyframe = chain?.[0];
+    if (!keyframe || this.spoiled.get(track) === keyframe) return;
+    if (decoder.pending >= this.depth) {
+      if (decoder.silentMs > SILENCE_MS) decoder.fail(new Error("the decoder is silent"));
+      return;
+    }
+    job.awaited.add(tile);
+    void decoder.decode(chain).then((image) => {
+      if (image) this.entered.add(tile);
+      else if (decoder.isBroken) this.spoiled.set(track, keyframe);
+      if (image && this.jobs.includes(job)) job.tiles.set(tile, { level, image });
+      else release(image);
+      job.awaited.delete(tile);
+      this.advance();
+    });
+  }
+
+  private onBase(job: Job, decoder: Decoder, image: Image | undefined): void {
+    if (!this.jobs.includes(job)) {
+      release(image);
+      return;
+    }
+    job.base = image ?? null;
+    if (image) this.meter.onBase(decoder.pending);
+    if (decoder.pending === 0) this.depth = DEPTH.least;
+    this.advance();
+    if (!this.jobs.includes(job)) return;
+    const hurry = () => {
+      job.isHurried = true;
+      this.advance();
+    };
+    const giveUp = () => {
+      job.awaited.clear();
+      this.advance();
+    };
+    setTimeout(hurry, (1000 / this.take.fps) * ENTRY_TIMEOUT_FRAMES);
+    setTimeout(giveUp, TILE_TIMEOUT_MS);
+  }
+}

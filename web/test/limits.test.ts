@@ -1,0 +1,67 @@
+/** How a device's limits fall and rise, against a relay that sends the highest level that fits. */
+
+import { expect, test } from "vitest";
+import {
+  afterLoad,
+  afterRefusal,
+  NO_DECODER_LIMIT,
+  NO_PIXEL_LIMIT,
+  withWorking,
+} from "../src/decode/limits";
+
+/** A view's pixels a second at each level. */
+const LEVELS = [60e6, 140e6, 220e6];
+
+/** The level in each half second, on a device whose throughput depends on the time and the level. */
+function levelsOver(spanS: number, throughputAt: (atS: number, level: number) => number): number[] {
+  let limit = NO_PIXEL_LIMIT;
+  return Array.from({ length: 2 * spanS }, (_, step) => {
+    const level = Math.max(
+      0,
+      LEVELS.findLastIndex((rate) => !limit.rate || rate <= limit.rate),
+    );
+    const throughput = throughputAt(step / 2, level);
+    limit = afterLoad(limit, { spanMs: 500, load: Number(LEVELS[level]) / throughput, throughput });
+    return level;
+  });
+}
+
+const changes = (levels: number[]) =>
+  levels.filter((level, step) => step && level !== levels[step - 1]).length;
+
+test("a slow device is at the highest level that fits after a second, and stays there", () => {
+  for (const [throughput, level] of [
+    [240e6, 2],
+    [200e6, 1],
+    [100e6, 0],
+  ] as const) {
+    expect(new Set(levelsOver(300, () => throughput).slice(2))).toEqual(new Set([level]));
+  }
+});
+
+test("a moment of overload changes nothing", () => {
+  expect(changes(levelsOver(30, (atS) => (atS % 2 === 0 ? 50e6 : 400e6)))).toBe(0);
+});
+
+test("the level comes back within two seconds of the device", () => {
+  const levels = levelsOver(20, (atS) => (atS < 10 ? 100e6 : 400e6));
+  expect([levels[19], levels[24]]).toEqual([0, 2]);
+});
+
+test("a level that seems to fit and never does is tried ever more rarely", () => {
+  const levels = levelsOver(600, (_, level) => (level === 0 ? 200e6 : 120e6));
+  expect(changes(levels.slice(-600))).toBeLessThanOrEqual(10);
+  expect(changes(levels.slice(-600))).toBeGreaterThan(0);
+});
+
+test("one more decoder is tried after a wait that grows with each refusal", () => {
+  let limit = [11, 10, 8, 9].reduce((it, open) => afterRefusal(it, open, 0), NO_DECODER_LIMIT);
+  const triedAtS = [];
+  for (let atS = 0; atS < 1000; atS++) {
+    limit = withWorking(limit, 8, atS * 1000);
+    if (limit.most === 8) continue;
+    triedAtS.push(atS);
+    limit = afterRefusal(limit, 8, atS * 1000);
+  }
+  expect(triedAtS).toEqual([10, 40, 130, 400, 700]);
+});
