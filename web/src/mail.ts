@@ -61,6 +61,14 @@ export interface Link {
   readonly uplink: Uplink | null;
 }
 
+export const NO_LINK: Link = {
+  relay: null,
+  standby: null,
+  transport: undefined,
+  rate: 0,
+  uplink: null,
+};
+
 /** A head and a screen, as the page has them now. */
 export interface Sight {
   readonly gaze: Gaze;

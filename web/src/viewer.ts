@@ -6,7 +6,15 @@ import DecodeWorker from "./decode/worker?worker&inline";
 import { Surface } from "./draw/surface";
 import { bindControls } from "./input/controls";
 import { Eye } from "./input/eye";
-import type { DecodeNews, DecodeOrder, Invitation, Link, NetNews, NetOrder } from "./mail";
+import {
+  type DecodeNews,
+  type DecodeOrder,
+  type Invitation,
+  type Link,
+  type NetNews,
+  type NetOrder,
+  NO_LINK,
+} from "./mail";
 import type { Level, Limits, Take } from "./media";
 import NetWorker from "./net/worker?worker&inline";
 import { Speaker } from "./sound";
@@ -42,7 +50,7 @@ interface Thread<Order> {
 export class Viewer {
   /** Where it looks. Set `eye.gaze`, or call `eye.turn` and `eye.zoom`, to steer it. */
   readonly eye = new Eye();
-  link: Link = { relay: null, standby: null, transport: undefined, rate: 0, uplink: null };
+  link: Link = NO_LINK;
   /** What the camera sends. */
   take: Take | undefined;
   /** Whether to draw the tiles' outlines, coloured by level. */

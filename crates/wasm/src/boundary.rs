@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
+use panorelay_client::playout::Delay;
 use panorelay_proto::catalog::UplinkSummary;
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::member::{Endpoint, RelayId};
@@ -52,6 +53,8 @@ pub struct Invitation {
     pub token: String,
     /// Whether relays are reached by HTTPS.
     pub secure: bool,
+    /// How far behind the camera to play.
+    pub delay: Delay,
     /// A random number.
     pub seed: u64,
 }

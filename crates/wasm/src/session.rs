@@ -111,6 +111,7 @@ impl Session {
         };
         let mut config = Config::new(Vec::new(), call, invitation.token.clone(), invitation.seed);
         config.discovery = Discovery::Probe { secure: invitation.secure };
+        config.delay = invitation.delay;
         self.viewer = Some(Viewer::new(self.now, config));
         self.tracker = StatusTracker::new(self.now);
     }

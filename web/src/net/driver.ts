@@ -1,6 +1,6 @@
 /** Runs the Rust viewer on the browser's clock and connections. */
 
-import type { Feed, Invitation, NetNews, NetOrder } from "../mail";
+import { type Feed, type Invitation, type NetNews, type NetOrder, NO_LINK } from "../mail";
 import { SOUND, type Unit } from "../media";
 import type { NetStatus } from "../status";
 import { Client, type Endpoint, type Input, type Micros, type Output } from "./client";
@@ -99,6 +99,7 @@ export class Driver {
     this.connections.clear();
     this.client = undefined;
     this.setStatus("connecting");
+    this.post({ type: "link", link: NO_LINK });
     clearTimeout(this.joinTimer);
     this.joinTimer = setTimeout(() => this.join(), forMs);
   }

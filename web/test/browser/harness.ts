@@ -104,6 +104,9 @@ export function launch(): Promise<Browser> {
   return chromium.launch({ executablePath, args: ["--enable-unsafe-swiftshader"] });
 }
 
+/** A function to run in a page or a worker, or its source. */
+type Script = string | (() => void);
+
 /**
  * Opens a link in a window of its own. First of all `prepare` runs in the page, and
  * `prepareWorkers` in each of its workers.
@@ -112,8 +115,8 @@ export async function openPage(
   browser: Browser,
   link: string,
   {
-    prepare = () => {},
-    prepareWorkers = () => {},
+    prepare = (() => {}) as Script,
+    prepareWorkers = (() => {}) as Script,
     hasTouch = false,
     viewport = { width: 560, height: 420 },
   } = {},
@@ -127,7 +130,7 @@ export async function openPage(
     const get = () => document.querySelector<ViewerElement>("panorelay-viewer")?.viewer;
     Object.defineProperty(globalThis, "viewer", { get });
   });
-  await page.addInitScript(prepare);
+  await page.addInitScript(`(${prepare})();`);
   await page.addInitScript((script) => {
     // Workers are made from blobs.
     globalThis.Blob = class extends Blob {

@@ -129,28 +129,36 @@ test("on a phone, two fingers zoom, and the sensors steer it once they are turne
 });
 
 declare global {
-  /** For each packet of sound that was played: its loudest sample, and when it starts. */
-  var played: { peak: number; startS: number }[];
+  /** For each packet of sound that was played: its loudest sample, when it starts and how long it is. */
+  var played: { peak: number; startS: number; spanS: number }[];
 }
 
-test("it plays sound, each packet joined to the last", async () => {
-  const prepare = () => {
-    globalThis.played = [];
-    const { start } = AudioBufferSourceNode.prototype;
-    AudioBufferSourceNode.prototype.start = function (startS = 0) {
-      played.push({ peak: Math.max(...(this.buffer?.getChannelData(0) ?? [])), startS });
-      start.call(this, startS);
+test.each(["auto", "shortest"])(
+  "with the delay %s it plays sound, each packet joined to the last",
+  async (delay) => {
+    const prepare = () => {
+      globalThis.played = [];
+      const { start } = AudioBufferSourceNode.prototype;
+      AudioBufferSourceNode.prototype.start = function (startS = 0) {
+        played.push({
+          peak: Math.max(...(this.buffer?.getChannelData(0) ?? [])),
+          startS,
+          spanS: this.buffer?.duration ?? 0,
+        });
+        start.call(this, startS);
+      };
     };
-  };
-  const page = await openPage(browser, cluster.link("hall"), { prepare });
-  await page.getByTitle("Sound").click();
-  await page.waitForFunction(() => {
-    const joined = played.filter(
-      (it, i) => Math.abs(it.startS - 0.02 - (played[i - 1]?.startS ?? 0)) < 1e-6,
-    );
-    return joined.length > 100 && joined.some(({ peak }) => peak > 0.01);
-  });
-});
+    const page = await openPage(browser, cluster.link("hall", `delay=${delay}`), { prepare });
+    await page.getByTitle("Sound").click();
+    await page.waitForFunction(() => {
+      const joined = played.filter(
+        (it, i) =>
+          Math.abs(it.startS - (played[i - 1]?.startS ?? 0) - (played[i - 1]?.spanS ?? 0)) < 1e-6,
+      );
+      return joined.length > 100 && joined.some(({ peak }) => peak > 0.01);
+    });
+  },
+);
 
 test("the lines in docs/embedding.md work on another site", async () => {
   const guide = readFileSync(new URL("../../../docs/embedding.md", import.meta.url), "utf8");
