@@ -48,7 +48,7 @@ impl Piece {
                 })
             });
         let mut head = Vec::new();
-        record.encode(self.synced_bytes.into(), &mut head);
+        record::write_parts(&mut head, &record.encode(self.synced_bytes.into())).unwrap();
         let mut body = head.split_off(HEAD_BYTES);
         self.before.iter().for_each(|splice| splice.apply(&mut body));
         head[8..12].copy_from_slice(&(body.len() as u32).to_be_bytes());
@@ -67,11 +67,11 @@ libfuzzer_sys::fuzz_target!(|pieces: Vec<Piece>| {
 
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, bytes).unwrap();
-    let found = log::recover(file.path(), &manifest().key()).unwrap();
-    let again = log::recover(file.path(), &manifest().key()).unwrap();
-    assert_eq!((&found.offsets, found.bytes), (&again.offsets, again.bytes));
+    let recover = || log::recover(file.path(), &manifest().key(), &mut None, log::LIVE_TAIL_BYTES);
+    let (found, again) = (recover().unwrap(), recover().unwrap());
+    assert_eq!((&found.frames, found.bytes), (&again.frames, again.bytes));
     let file = File::open(&file).unwrap();
-    for (&listed, &offset) in &found.offsets {
+    for &(listed, offset) in &found.frames {
         if let Some((record, _)) = log::read(&file, offset) {
             assert!(matches!(record, Record::Frame(frame) if frame.frame == listed));
         }

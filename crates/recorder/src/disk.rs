@@ -12,6 +12,9 @@ pub enum DiskRequest {
     WriteManifest(Box<Manifest>),
     /// Keeps a frame of a take that has been noted. Answered only by [`DiskEvent::Refused`].
     Write(Key, RecordedFrame),
+    /// Keeps this manifest, and forgets these frames of its take, which the archive has. Some may
+    /// be found again after a restart.
+    Trim(Box<Manifest>, FrameSet),
     /// Makes every earlier note and write survive a loss of power. Answered by
     /// [`DiskEvent::Synced`]. Only one is under way at a time.
     Sync,
@@ -78,7 +81,7 @@ impl MemoryDisk {
             DiskRequest::Write(key, frame) if self.full => {
                 Some(DiskEvent::Refused(key, frame.frame, "the disk is full".into()))
             }
-            DiskRequest::WriteManifest(_) | DiskRequest::Write(..) => {
+            DiskRequest::WriteManifest(_) | DiskRequest::Write(..) | DiskRequest::Trim(..) => {
                 self.unsynced.push(request);
                 None
             }
@@ -105,6 +108,11 @@ impl MemoryDisk {
             }
             DiskRequest::Write(key, frame) => {
                 self.frames.entry(key).or_default().insert(frame.frame, frame);
+            }
+            DiskRequest::Trim(manifest, trimmed) => {
+                let frames = self.frames.entry(manifest.key()).or_default();
+                frames.retain(|&frame, _| !trimmed.contains(frame));
+                self.manifests.insert(manifest.key(), *manifest);
             }
             DiskRequest::Sync | DiskRequest::Read(..) => {}
         }

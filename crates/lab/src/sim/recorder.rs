@@ -48,7 +48,7 @@ impl Recording {
         for request in self.recorder.disk_requests() {
             let (queue, takes) = match &request {
                 DiskRequest::Read(..) => (0, TimeDelta(250)),
-                DiskRequest::WriteManifest(_) => (1, TimeDelta::ZERO),
+                DiskRequest::WriteManifest(_) | DiskRequest::Trim(..) => (1, TimeDelta::ZERO),
                 DiskRequest::Write(_, frame) => (1, RATE.time_for(frame.bytes())),
                 DiskRequest::Sync => (1, TimeDelta(self.rng.i64(1000..=SLOWEST_SYNC.0))),
             };

@@ -10,7 +10,8 @@ use panorelay_proto::recording::Key;
 use panorelay_proto::unit::Frame;
 use panorelay_recorder::{DiskEvent, DiskRequest};
 
-use super::store::{Index, Store};
+use super::index::Index;
+use super::store::Store;
 use crate::clock;
 
 /// Every frame is read and checked after each start, and again after this long.
@@ -81,6 +82,7 @@ fn write(
     for request in requests {
         match request {
             DiskRequest::WriteManifest(manifest) => store.note(manifest),
+            DiskRequest::Trim(manifest, frames) => store.trim(manifest, &frames),
             DiskRequest::Write(key, whole) => {
                 let frame = whole.frame;
                 if let Err(error) = store.write(&key, whole) {

@@ -2,24 +2,22 @@
 
 use std::io::{self, BufRead, Write};
 
-use super::record::{HEAD_BYTES, Head, Record};
+use super::record::{HEAD_BYTES, Head, Record, write_parts};
 
 /// Writes a fetched recording.
 pub struct FetchedWriter<W> {
     out: W,
-    buffer: Vec<u8>,
 }
 
 impl<W: Write> FetchedWriter<W> {
     /// A writer that has written nothing.
     pub fn new(out: W) -> Self {
-        Self { out, buffer: Vec::new() }
+        Self { out }
     }
 
     /// Appends a record.
     pub fn write(&mut self, record: &Record) -> io::Result<()> {
-        record.encode(0, &mut self.buffer);
-        self.out.write_all(&self.buffer)
+        write_parts(&mut self.out, &record.encode(0))
     }
 }
 

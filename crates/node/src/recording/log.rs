@@ -1,6 +1,6 @@
-//! One take's file on a relay's disk: records in the order in which they came, never changed.
+//! One take's log on a relay's disk: records in the order in which they came, never changed. It is
+//! cut into numbered segment files, so that what has been archived can be removed.
 
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -13,31 +13,31 @@ use super::record::{HEAD_BYTES, Head, MAGIC, Record};
 
 /// A take that may still be running has this much of its end checked before the relay speaks of
 /// it, because the camera may count on those frames at once. The rest is checked in the background.
-const LIVE_TAIL_BYTES: u64 = 64 << 20;
+pub(super) const LIVE_TAIL_BYTES: u64 = 64 << 20;
 /// How much is read at a time in the search for the next record after damage.
 const SEARCH_BYTES: usize = 256 << 10;
 
-/// Where each frame's record starts.
-pub(super) type Offsets = BTreeMap<Frame, u64>;
-
-/// What a log held at the start.
+/// What a segment held at the start.
 pub(super) struct Recovered {
-    /// Its intact manifests, merged. Without one, its frames cannot be spoken of.
-    pub manifest: Option<Manifest>,
-    pub offsets: Offsets,
+    /// Each frame, and where its record starts.
+    pub frames: Vec<(Frame, u64)>,
     pub bytes: u64,
 }
 
-/// A call's name is safe in a path, and has no dot.
-pub(super) fn path_of(directory: &Path, key: &Key) -> PathBuf {
-    directory.join(format!("{}.{}.log", key.call, key.take.0))
+/// The file of one segment. A call's name is safe in a path, and has no dot.
+pub(super) fn path_of(directory: &Path, Key { call, take }: &Key, segment: u32) -> PathBuf {
+    directory.join(match segment {
+        0 => format!("{call}.{}.log", take.0),
+        _ => format!("{call}.{}.{segment}.log", take.0),
+    })
 }
 
 /// Undoes [`path_of`].
-pub(super) fn key_of(path: &Path) -> Option<Key> {
-    let (call, take) = path.file_name()?.to_str()?.strip_suffix(".log")?.split_once('.')?;
-    let key = Key { call: call.parse().ok()?, take: TakeId(take.parse().ok()?) };
-    (path_of(path.parent()?, &key) == path).then_some(key)
+pub(super) fn segment_of(path: &Path) -> Option<(Key, u32)> {
+    let mut parts = path.file_name()?.to_str()?.strip_suffix(".log")?.split('.');
+    let key = Key { call: parts.next()?.parse().ok()?, take: TakeId(parts.next()?.parse().ok()?) };
+    let segment = parts.next().unwrap_or("0").parse().ok()?;
+    (path_of(path.parent()?, &key, segment) == path).then_some((key, segment))
 }
 
 /// The record at `offset`, with its size. None if it is damaged or the disk cannot read it.
@@ -48,12 +48,19 @@ pub(super) fn read(file: &File, offset: u64) -> Option<(Record, u64)> {
     Some((Record::decode(&head, body.into())?, head.record_bytes()))
 }
 
-/// Finds what is intact in a log, cuts off a torn end, and syncs the rest: after a crash of the
+/// Finds what is intact in a segment, cuts off a torn end, and syncs the rest: after a crash of the
 /// process alone, some of it may be only in the kernel's memory.
-pub(super) fn recover(path: &Path, key: &Key) -> io::Result<Recovered> {
+///
+/// Its intact manifests are merged into `manifest`. Unless that has then ended, the segment's last
+/// `tail_bytes` are checked even though they had been synced.
+pub(super) fn recover(
+    path: &Path,
+    key: &Key,
+    manifest: &mut Option<Manifest>,
+    tail_bytes: u64,
+) -> io::Result<Recovered> {
     let file = File::options().read(true).write(true).open(path)?;
     let heads = walk(&file, file.metadata()?.len());
-    let mut manifest: Option<Manifest> = None;
     for &(offset, _) in heads.iter().filter(|(_, head)| head.frame.is_none()) {
         if let Some((Record::Manifest(found), _)) = read(&file, offset)
             && found.key() == *key
@@ -63,14 +70,14 @@ pub(super) fn recover(path: &Path, key: &Key) -> io::Result<Recovered> {
     }
     let mut trusted = heads.last().map_or(0, |(_, head)| head.synced_bytes);
     if !manifest.as_ref().is_some_and(Manifest::is_closed) {
-        trusted = trusted.saturating_sub(LIVE_TAIL_BYTES);
+        trusted = trusted.saturating_sub(tail_bytes);
     }
     let intact = heads.iter().filter(|(at, _)| *at < trusted || read(&file, *at).is_some());
-    let offsets = intact.filter_map(|&(offset, head)| Some((head.frame?, offset))).collect();
+    let frames = intact.filter_map(|&(offset, head)| Some((head.frame?, offset))).collect();
     let bytes = heads.last().map_or(0, |(offset, head)| offset + head.record_bytes());
     file.set_len(bytes)?;
     file.sync_data()?;
-    Ok(Recovered { manifest, offsets, bytes })
+    Ok(Recovered { frames, bytes })
 }
 
 fn read_head(file: &File, offset: u64) -> Option<Head> {

@@ -3,6 +3,7 @@
 mod client;
 mod disk;
 mod fetched;
+mod index;
 mod log;
 mod record;
 mod service;

@@ -2,11 +2,13 @@
 //!
 //! A relay's logs and a fetched recording are the same in this. `docs/recording.md` has the bytes.
 
+use std::io::{self, IoSlice, Write};
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
+use crc_fast::{CrcAlgorithm, Digest};
 use panorelay_proto::recording::{Manifest, RecordedFrame};
-use panorelay_proto::unit::{Frame, Unit, checksum};
+use panorelay_proto::unit::{Frame, Header, Unit, checksum};
 
 /// Starts every record, so that a reader can find its way again after damage.
 pub(super) const MAGIC: [u8; 4] = *b"Pan1";
@@ -60,30 +62,40 @@ impl Head {
 }
 
 impl Record {
-    /// Replaces `out` with its bytes.
-    pub(super) fn encode(&self, synced_bytes: u64, out: &mut Vec<u8>) {
-        out.clear();
-        out.resize(HEAD_BYTES, 0);
+    /// Its bytes, in parts that share the units' memory: a head, and then the body.
+    pub(super) fn encode(&self, synced_bytes: u64) -> Vec<Bytes> {
+        let mut parts = vec![Bytes::new()];
         let frame = match self {
             Self::Manifest(manifest) => {
-                serde_json::to_writer(&mut *out, manifest)
-                    .expect("a manifest has only string keys");
+                let json = serde_json::to_vec(manifest).expect("a manifest has only string keys");
+                parts.push(json.into());
                 MANIFEST
             }
             Self::Frame(frame) => {
-                frame.units.iter().for_each(|unit| unit.encode(out));
+                let mut headers = Vec::with_capacity(frame.units.len() * Header::BYTES);
+                for unit in frame.units.iter() {
+                    unit.header.encode(&mut headers);
+                }
+                let mut headers = Bytes::from(headers);
+                for unit in frame.units.iter() {
+                    parts.extend([headers.split_to(Header::BYTES), unit.bytes.clone()]);
+                }
                 frame.frame
             }
         };
-        let (head, body) = out.split_at_mut(HEAD_BYTES);
-        let (covered, sum) = head.split_at_mut(HEAD_BYTES - 4);
-        let mut fields = &mut *covered;
-        fields.put_slice(&MAGIC);
-        fields.put_u32(frame);
-        fields.put_u32(body.len() as u32);
-        fields.put_u64(synced_bytes);
-        fields.put_u32(checksum(body));
-        sum.copy_from_slice(&checksum(covered).to_be_bytes());
+        let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
+        for part in &parts {
+            digest.update(part);
+        }
+        let mut head = Vec::with_capacity(HEAD_BYTES);
+        head.put_slice(&MAGIC);
+        head.put_u32(frame);
+        head.put_u32(digest.get_amount() as u32);
+        head.put_u64(synced_bytes);
+        head.put_u32(digest.finalize() as u32);
+        head.put_u32(checksum(&head));
+        parts[0] = head.into();
+        parts
     }
 
     /// None unless `body` is intact and is what `head` says.
@@ -102,4 +114,19 @@ impl Record {
         }
         Some(Self::Frame(RecordedFrame { frame, units: units.into() }))
     }
+}
+
+/// Writes all of some parts, in as few system calls as it can.
+pub(super) fn write_parts(mut out: impl Write, parts: &[Bytes]) -> io::Result<()> {
+    let mut slices: Vec<_> = parts.iter().map(|part| IoSlice::new(part)).collect();
+    let mut rest = &mut slices[..];
+    while !rest.is_empty() {
+        match out.write_vectored(rest) {
+            Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
+            Ok(written) => IoSlice::advance_slices(&mut rest, written),
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
 }

@@ -1,20 +1,24 @@
 //! A relay's recordings on its disk: a directory with one log for each take.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
-use std::io;
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::io::{self, Seek, SeekFrom};
+use std::path::PathBuf;
+use std::sync::Mutex;
 
+use bytes::Bytes;
 use panorelay_proto::recording::{FrameSet, Key, Manifest, RecordedFrame};
 use panorelay_proto::unit::Frame;
-use panorelay_recorder::DiskEvent;
 
-use super::log::{self, Offsets};
-use super::record::Record;
+use super::index::{Index, Offsets};
+use super::log;
+use super::record::{Record, write_parts};
 use super::sync_log::SyncLog;
 
+/// A log goes on in a new file once its last has this size. Whole files are removed.
+pub(super) const SEGMENT_BYTES: u64 = 32 << 20;
+/// The most logs that are written and synced at once. A disk merges syncs that overlap.
+const MAX_WRITERS: usize = 8;
 /// Frames are refused when less than this is free, so that manifests and tombstones still fit.
 const RESERVE_BYTES: u64 = 64 << 20;
 
@@ -29,60 +33,57 @@ pub struct StoreConfig {
     pub sync_log: Option<PathBuf>,
 }
 
-/// Where the synced frames are. Any thread may read frames through it.
-#[derive(Clone)]
-pub(super) struct Index {
-    directory: Arc<Path>,
-    offsets: Arc<Mutex<BTreeMap<Key, Offsets>>>,
-}
-
-impl Index {
-    fn lock(&self) -> MutexGuard<'_, BTreeMap<Key, Offsets>> {
-        self.offsets.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    /// Reads and checks a frame.
-    pub fn read(&self, key: Key, frame: Frame) -> DiskEvent {
-        let offset = self.lock().get(&key).and_then(|offsets| offsets.get(&frame).copied());
-        let file = File::open(log::path_of(&self.directory, &key)).ok();
-        match file.zip(offset).and_then(|(file, offset)| log::read(&file, offset)) {
-            Some((Record::Frame(found), _)) if found.frame == frame => DiskEvent::Read(key, found),
-            _ => DiskEvent::Damaged(key, frame),
-        }
-    }
-
-    /// The frame that follows `after` in the order of takes and frames; the first, after none.
-    pub fn next(&self, after: Option<&(Key, Frame)>) -> Option<(Key, Frame)> {
-        let takes = self.lock();
-        let rest = after.map_or_else(|| takes.range::<Key, _>(..), |(key, _)| takes.range(key..));
-        rest.into_iter().find_map(|(key, offsets)| {
-            let from = after.filter(|(last, _)| last == key).map_or(0, |(_, frame)| frame + 1);
-            Some((key.clone(), *offsets.range(from..).next()?.0))
-        })
-    }
-}
-
-/// A log that has been written to since the last sync.
+/// The segment of a log that has been added to since the last sync.
 struct Dirty {
+    segment: u32,
     file: File,
     synced_bytes: u64,
     bytes: u64,
-    frames: Vec<(Frame, u64)>,
+    /// The frames that the next sync writes, and where each was then put.
+    frames: Vec<RecordedFrame>,
+    offsets: Vec<(Frame, u64)>,
+    /// Whether segments may have lost their last frames to the archive.
+    trimmed: bool,
 }
 
-/// The directory of a relay's recordings. One thread writes to it.
+impl Dirty {
+    fn append(&mut self, parts: &[Bytes]) -> io::Result<()> {
+        self.file.seek(SeekFrom::Start(self.bytes))?;
+        write_parts(&self.file, parts)?;
+        self.bytes += size(parts);
+        Ok(())
+    }
+
+    fn write_and_sync(&mut self) -> io::Result<()> {
+        let (mut parts, mut offset) = (Vec::new(), self.bytes);
+        for frame in std::mem::take(&mut self.frames) {
+            self.offsets.push((frame.frame, offset));
+            let record = Record::Frame(frame).encode(self.synced_bytes);
+            offset += size(&record);
+            parts.extend(record);
+        }
+        self.append(&parts)?;
+        self.file.sync_data()
+    }
+}
+
+/// The directory of a relay's recordings. One thread gives it work.
 pub struct Store {
     index: Index,
     /// The directory itself, locked: two relays on one directory would be one copy, not two.
     directory: File,
     limit_bytes: u64,
+    /// The size of all segments as of the last sync, and of the frames that wait for the next.
     used_bytes: u64,
-    sizes: BTreeMap<Key, u64>,
+    waiting_bytes: u64,
+    /// What the file system had free at the first write since the last sync.
+    free_bytes: Option<u64>,
+    /// The size of each segment of each take.
+    segments: BTreeMap<Key, BTreeMap<u32, u64>>,
     dirty: BTreeMap<Key, Dirty>,
     /// Why the next sync cannot vouch for all that came before it.
     failure: Option<io::Error>,
     sync_log: Option<SyncLog>,
-    buffer: Vec<u8>,
 }
 
 impl Store {
@@ -97,15 +98,16 @@ impl Store {
             parent.sync_all().ok();
         }
         Ok(Self {
-            index: Index { directory: path.into(), offsets: Arc::default() },
+            index: Index::new(&path),
             directory,
             limit_bytes: config.limit_bytes.unwrap_or(u64::MAX),
             used_bytes: 0,
-            sizes: BTreeMap::new(),
+            waiting_bytes: 0,
+            free_bytes: None,
+            segments: BTreeMap::new(),
             dirty: BTreeMap::new(),
             failure: None,
             sync_log: config.sync_log.as_deref().map(SyncLog::open).transpose()?,
-            buffer: Vec::new(),
         })
     }
 
@@ -113,54 +115,101 @@ impl Store {
         self.index.clone()
     }
 
-    /// Finds every take. A log that cannot be read is left as it is, and counts as empty.
+    /// Finds every take. A segment that cannot be read is left as it is, and counts as empty.
     pub(super) fn load(&mut self) -> Vec<(Manifest, FrameSet)> {
-        let entries = fs::read_dir(&self.index.directory).into_iter().flatten().flatten();
-        let mut takes = Vec::new();
-        for path in entries.map(|entry| entry.path()) {
-            let Some(key) = log::key_of(&path) else { continue };
-            match log::recover(&path, &key).and_then(|log| self.directory.sync_all().map(|()| log))
-            {
-                Ok(log::Recovered { manifest, offsets, bytes }) => {
-                    let held: FrameSet = offsets.keys().copied().collect();
-                    if let Some(sync_log) = &mut self.sync_log {
-                        sync_log.add(&key, &held);
+        let mut found = BTreeMap::<Key, BTreeSet<u32>>::new();
+        for entry in fs::read_dir(&self.index.directory).into_iter().flatten().flatten() {
+            if let Some((key, segment)) = log::segment_of(&entry.path()) {
+                found.entry(key).or_default().insert(segment);
+            }
+        }
+        if let Err(error) = self.directory.sync_all() {
+            tracing::error!("cannot sync {}: {error}", self.index.directory.display());
+            return Vec::new();
+        }
+        found.into_iter().filter_map(|(key, segments)| self.load_take(key, segments)).collect()
+    }
+
+    /// Without a manifest, a take's frames cannot be spoken of.
+    fn load_take(&mut self, key: Key, segments: BTreeSet<u32>) -> Option<(Manifest, FrameSet)> {
+        let (mut manifest, mut offsets, mut tail_bytes) =
+            (None, Offsets::new(), log::LIVE_TAIL_BYTES);
+        for segment in segments.into_iter().rev() {
+            let path = self.path(&key, segment);
+            match log::recover(&path, &key, &mut manifest, tail_bytes) {
+                Ok(log::Recovered { frames, bytes }) => {
+                    // Of two copies of a frame, the later one replaced a damaged one.
+                    for (frame, offset) in frames.into_iter().rev() {
+                        offsets.entry(frame).or_insert((segment, offset));
                     }
-                    takes.extend(manifest.map(|manifest| (manifest, held)));
-                    self.used_bytes += bytes;
-                    self.sizes.insert(key.clone(), bytes);
-                    self.index.lock().insert(key, offsets);
+                    tail_bytes = tail_bytes.saturating_sub(bytes);
+                    self.set_size(&key, segment, bytes);
                 }
                 Err(error) => tracing::error!("cannot read {}: {error}", path.display()),
             }
         }
-        takes
+        let manifest = manifest?;
+        if manifest.deleted && !offsets.is_empty() {
+            // The power failed in the middle of erasing it.
+            self.note(Box::new(manifest.clone()));
+            return Some((manifest, FrameSet::default()));
+        }
+        let held: FrameSet = offsets.keys().copied().collect();
+        if let Some(sync_log) = &mut self.sync_log {
+            sync_log.add(&key, &held);
+        }
+        self.index.lock().insert(key, offsets);
+        Some((manifest, held))
     }
 
     /// Appends a manifest, or replaces the log with it if it is a tombstone.
     pub(super) fn note(&mut self, manifest: Box<Manifest>) {
-        let (key, deleted, record) = (manifest.key(), manifest.deleted, Record::Manifest(manifest));
-        let outcome = if deleted { self.erase(&key, &record) } else { self.append(&key, record) };
+        let outcome = if manifest.deleted { self.replace(manifest) } else { self.append(manifest) };
         self.failure = self.failure.take().or(outcome.err());
     }
 
-    /// Appends a frame, or says why not.
-    pub(super) fn write(&mut self, key: &Key, frame: RecordedFrame) -> io::Result<()> {
-        let needed = frame.bytes() as u64;
-        let space = rustix::fs::fstatvfs(&self.directory)?;
-        let free = space.f_bavail.saturating_mul(space.f_frsize);
-        if free < RESERVE_BYTES + needed || self.used_bytes + needed > self.limit_bytes {
-            return Err(io::Error::new(io::ErrorKind::StorageFull, "the disk is full"));
+    /// Forgets frames that the archive has, as `manifest` says. Their room is freed by the next sync.
+    pub(super) fn trim(&mut self, manifest: Box<Manifest>, frames: &FrameSet) {
+        let key = manifest.key();
+        let mut index = self.index.lock();
+        let offsets = index.entry(key.clone()).or_default();
+        for frame in frames.iter() {
+            offsets.remove(&frame);
         }
-        self.append(key, Record::Frame(frame))
+        let is_empty =
+            offsets.is_empty() && self.dirty.get(&key).is_none_or(|it| it.frames.is_empty());
+        drop(index);
+        let outcome = if is_empty { self.replace(manifest) } else { self.append(manifest) };
+        if let Some(dirty) = self.dirty.get_mut(&key) {
+            dirty.trimmed = true;
+        }
+        self.failure = self.failure.take().or(outcome.err());
     }
 
-    /// Syncs every log that was written to. If any fails, all are put back as they were: after a
-    /// failed sync the kernel may still show data that it will never write.
+    /// Has the next sync write a frame, or says why not.
+    pub(super) fn write(&mut self, key: &Key, frame: RecordedFrame) -> io::Result<()> {
+        let needed = self.waiting_bytes + frame.bytes() as u64;
+        if self.free_bytes.is_none() {
+            let space = rustix::fs::fstatvfs(&self.directory)?;
+            self.free_bytes = Some(space.f_bavail.saturating_mul(space.f_frsize));
+        }
+        if self.free_bytes < Some(RESERVE_BYTES + needed)
+            || self.used_bytes + needed > self.limit_bytes
+        {
+            self.free_bytes = None;
+            return Err(io::Error::new(io::ErrorKind::StorageFull, "the disk is full"));
+        }
+        self.open_log(key)?.frames.push(frame);
+        self.waiting_bytes = needed;
+        Ok(())
+    }
+
+    /// Writes and syncs every log that was added to. If any fails, all are put back as they were:
+    /// after a failed sync the kernel may still show data that it will never write.
     pub(super) fn sync(&mut self) -> io::Result<()> {
-        let dirty = std::mem::take(&mut self.dirty);
-        let mut outcome = self.failure.take().map_or(Ok(()), Err);
-        outcome = outcome.and_then(|()| dirty.values().try_for_each(|log| log.file.sync_data()));
+        let mut dirty = std::mem::take(&mut self.dirty);
+        (self.waiting_bytes, self.free_bytes) = (0, None);
+        let mut outcome = self.failure.take().map_or_else(|| sync_side_by_side(&mut dirty), Err);
         if dirty.values().any(|log| log.synced_bytes == 0) {
             outcome = outcome.and_then(|()| self.directory.sync_all());
         }
@@ -168,54 +217,120 @@ impl Store {
             if outcome.is_err() {
                 // If even this fails, the next records overwrite what is there.
                 log.file.set_len(log.synced_bytes).ok();
-                self.used_bytes -= log.bytes - log.synced_bytes;
+                self.set_size(&key, log.segment, log.synced_bytes);
                 continue;
             }
             if let Some(sync_log) = &mut self.sync_log {
-                sync_log.add(&key, &log.frames.iter().map(|&(frame, _)| frame).collect());
+                sync_log.add(&key, &log.offsets.iter().map(|&(frame, _)| frame).collect());
             }
-            self.sizes.insert(key.clone(), log.bytes);
-            self.index.lock().entry(key).or_default().extend(log.frames);
+            self.set_size(&key, log.segment, log.bytes);
+            let mut index = self.index.lock();
+            let offsets = index.entry(key.clone()).or_default();
+            offsets.extend(log.offsets.iter().map(|&(frame, at)| (frame, (log.segment, at))));
+            if log.trimmed {
+                // The last segment has just been given the manifest.
+                let kept =
+                    offsets.values().map(|&(segment, _)| segment).chain([log.segment]).collect();
+                drop(index);
+                self.remove_segments(&key, &kept);
+            }
         }
         outcome
     }
 
-    fn append(&mut self, key: &Key, record: Record) -> io::Result<()> {
+    fn append(&mut self, manifest: Box<Manifest>) -> io::Result<()> {
+        let log = self.open_log(&manifest.key())?;
+        log.append(&Record::Manifest(manifest).encode(log.synced_bytes))
+    }
+
+    fn open_log(&mut self, key: &Key) -> io::Result<&mut Dirty> {
         if !self.dirty.contains_key(key) {
-            let path = log::path_of(&self.index.directory, key);
-            let file = File::options().write(true).create(true).truncate(false).open(path)?;
-            // A log that could not be recovered is added to, never overwritten.
-            let bytes = self.sizes.get(key).copied().map_or_else(|| length(&file), Ok)?;
-            self.dirty
-                .insert(key.clone(), Dirty { file, synced_bytes: bytes, bytes, frames: vec![] });
+            let (segment, known_bytes) =
+                match self.segments.get(key).and_then(BTreeMap::last_key_value) {
+                    Some((&last, &bytes)) if bytes < SEGMENT_BYTES => (last, Some(bytes)),
+                    Some((&last, _)) => (last + 1, None),
+                    None => (0, None),
+                };
+            let file = File::options()
+                .write(true)
+                .create(true)
+                .truncate(false)
+                .open(self.path(key, segment))?;
+            // A segment that could not be recovered is added to, never overwritten.
+            let bytes = known_bytes.map_or_else(|| file.metadata().map(|it| it.len()), Ok)?;
+            let (frames, offsets) = Default::default();
+            let log = Dirty {
+                segment,
+                file,
+                synced_bytes: bytes,
+                bytes,
+                frames,
+                offsets,
+                trimmed: false,
+            };
+            self.dirty.insert(key.clone(), log);
         }
-        let log = self.dirty.get_mut(key).expect("it was just opened");
-        record.encode(log.synced_bytes, &mut self.buffer);
-        log.file.write_all_at(&self.buffer, log.bytes)?;
-        if let Record::Frame(frame) = record {
-            log.frames.push((frame.frame, log.bytes));
+        Ok(self.dirty.get_mut(key).expect("it was just opened"))
+    }
+
+    /// Leaves nothing of a take's log but a manifest. Whenever the power fails, a manifest is there.
+    fn replace(&mut self, manifest: Box<Manifest>) -> io::Result<()> {
+        let (key, fresh) = (manifest.key(), self.index.directory.join("manifest.new"));
+        let (parts, file) = (Record::Manifest(manifest).encode(0), File::create(&fresh)?);
+        write_parts(&file, &parts)?;
+        file.sync_data()?;
+        fs::rename(fresh, self.path(&key, 0))?;
+        self.index.lock().remove(&key);
+        if let Some(log) = self.dirty.remove(&key) {
+            self.set_size(&key, log.segment, log.bytes);
         }
-        log.bytes += self.buffer.len() as u64;
-        self.used_bytes += self.buffer.len() as u64;
+        self.set_size(&key, 0, size(&parts));
+        self.directory.sync_all()?;
+        self.remove_segments(&key, &[0].into());
         Ok(())
     }
 
-    /// Whatever moment the power fails, either the whole log or the tombstone is there.
-    fn erase(&mut self, key: &Key, tombstone: &Record) -> io::Result<()> {
-        let fresh = self.index.directory.join("tombstone.new");
-        tombstone.encode(0, &mut self.buffer);
-        let file = File::create(&fresh)?;
-        file.write_all_at(&self.buffer, 0)?;
-        file.sync_data()?;
-        fs::rename(fresh, log::path_of(&self.index.directory, key))?;
-        self.index.lock().remove(key);
-        let before = self.sizes.insert(key.clone(), self.buffer.len() as u64);
-        let before = self.dirty.remove(key).map(|log| log.bytes).or(before).unwrap_or(0);
-        self.used_bytes = self.used_bytes.saturating_sub(before) + self.buffer.len() as u64;
-        self.directory.sync_all()
+    /// A file that cannot be removed is tried again with the next.
+    fn remove_segments(&mut self, key: &Key, kept: &BTreeSet<u32>) {
+        let Some(segments) = self.segments.get_mut(key) else { return };
+        let is_removed = |&segment: &u32, _: &mut u64| {
+            !kept.contains(&segment)
+                && fs::remove_file(log::path_of(&self.index.directory, key, segment)).is_ok()
+        };
+        self.used_bytes -= segments.extract_if(.., is_removed).map(|(_, bytes)| bytes).sum::<u64>();
+    }
+
+    fn set_size(&mut self, key: &Key, segment: u32, bytes: u64) {
+        let before = self.segments.entry(key.clone()).or_default().insert(segment, bytes);
+        self.used_bytes = self.used_bytes + bytes - before.unwrap_or(0);
+    }
+
+    fn path(&self, key: &Key, segment: u32) -> PathBuf {
+        log::path_of(&self.index.directory, key, segment)
     }
 }
 
-fn length(file: &File) -> io::Result<u64> {
-    Ok(file.metadata()?.len())
+/// Checksumming and copying into the page cache take CPU, and syncs wait: both go side by side.
+fn sync_side_by_side(logs: &mut BTreeMap<Key, Dirty>) -> io::Result<()> {
+    let writers = logs.len().min(MAX_WRITERS);
+    let queue = Mutex::new(logs.values_mut());
+    let write = || -> io::Result<()> {
+        let next = || queue.lock().expect("taking the next cannot panic").next();
+        while let Some(log) = next() {
+            log.write_and_sync()?;
+        }
+        Ok(())
+    };
+    std::thread::scope(|scope| {
+        let others: Vec<_> = (1..writers).map(|_| scope.spawn(write)).collect();
+        let mut outcome = write();
+        for other in others {
+            outcome = outcome.and(other.join().expect("writing does not panic"));
+        }
+        outcome
+    })
+}
+
+fn size(parts: &[Bytes]) -> u64 {
+    parts.iter().map(|part| part.len() as u64).sum()
 }

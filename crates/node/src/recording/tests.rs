@@ -3,6 +3,7 @@
 use std::fs;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use panorelay_proto::quantity::{Rate, Time};
 use panorelay_proto::recording::{FrameSet, Key, Manifest, RecordedFrame};
 use panorelay_proto::sphere::{Layout, Projection};
@@ -11,6 +12,7 @@ use panorelay_proto::unit::{Frame, TakeId, Track, Unit, UnitId};
 use panorelay_recorder::DiskEvent;
 use tempfile::TempDir;
 
+use super::store::SEGMENT_BYTES;
 use super::{FetchedWriter, Record, Store, StoreConfig, log, read_fetched};
 
 const FRAMES: Frame = 4;
@@ -58,7 +60,7 @@ fn reopen(config: &StoreConfig) -> (Store, FrameSet) {
 /// A log with a manifest before each frame, and where each frame's record starts and ends.
 fn written(folder: &TempDir) -> (Vec<u8>, Vec<[usize; 2]>) {
     let (mut store, _) = reopen(&config(folder));
-    let path = log::path_of(folder.path(), &key());
+    let path = log::path_of(folder.path(), &key(), 0);
     let len = || fs::metadata(&path).unwrap().len() as usize;
     let write = |number| {
         store.note(manifest());
@@ -82,7 +84,7 @@ fn a_log_torn_anywhere_keeps_its_whole_frames_and_can_be_added_to() {
     for cut in extents[1][1]..extents[2][1] + 2 {
         // The file may have grown although the bytes never reached the disk.
         let torn = [&bytes[..cut], &vec![0xff; cut % 2 * 500]].concat();
-        fs::write(log::path_of(folder.path(), &key()), torn).unwrap();
+        fs::write(log::path_of(folder.path(), &key(), 0), torn).unwrap();
         let (mut store, mut held) = reopen(&config(&folder));
         assert_eq!(held, frames_where(&extents, |[_, end]| end <= cut), "cut at {cut}");
 
@@ -101,7 +103,7 @@ fn a_changed_byte_costs_the_frame_that_it_is_in_and_no_other() {
     for at in 0..extents[0][1] + 40 {
         let mut damaged = bytes.clone();
         damaged[at] ^= 0x10;
-        fs::write(log::path_of(folder.path(), &key()), damaged).unwrap();
+        fs::write(log::path_of(folder.path(), &key(), 0), damaged).unwrap();
         let intact = frames_where(&extents, |[start, end]| !(start..end).contains(&at));
         assert_eq!(reopen(&config(&folder)).1, intact, "byte {at}");
     }
@@ -113,7 +115,7 @@ fn damage_while_running_is_found_by_a_read() {
     let (mut bytes, extents) = written(&folder);
     let (store, _) = reopen(&config(&folder));
     bytes[extents[2][1] - 1] ^= 1;
-    fs::write(log::path_of(folder.path(), &key()), bytes).unwrap();
+    fs::write(log::path_of(folder.path(), &key(), 0), bytes).unwrap();
     assert!(matches!(store.index().read(key(), 2), DiskEvent::Damaged(_, 2)));
 }
 
@@ -139,12 +141,46 @@ fn a_sync_vouches_for_nothing_if_a_manifest_could_not_be_written() {
     written(&folder);
     let (mut store, held) = reopen(&config(&folder));
     let blocked = Manifest { call: "blocked".parse().unwrap(), ..*manifest() };
-    fs::create_dir(log::path_of(folder.path(), &blocked.key())).unwrap();
+    fs::create_dir(log::path_of(folder.path(), &blocked.key(), 0)).unwrap();
     store.write(&key(), frame(9)).unwrap();
     store.note(Box::new(blocked));
     assert!(store.sync().is_err());
     drop(store);
     assert_eq!(reopen(&config(&folder)).1, held);
+}
+
+#[test]
+fn trimming_removes_whole_segments_and_keeps_the_manifest_and_the_other_frames() {
+    let folder = TempDir::new().unwrap();
+    let (mut store, _) = reopen(&config(&folder));
+    let filler = Bytes::from(vec![0; SEGMENT_BYTES as usize / 8]);
+    store.note(manifest());
+    // Frames 0, 1 and 2 each end a segment, behind a large frame that is numbered from 100.
+    for number in 0..4 {
+        let id = UnitId { track: Track::BASE, frame: 100 + number };
+        let large = Arc::new(Unit::seal(key().take, id, None, Time(5), filler.clone()));
+        let units = vec![large; if number < 3 { 8 } else { 1 }].into();
+        store.write(&key(), RecordedFrame { frame: id.frame, units }).unwrap();
+        store.write(&key(), frame(number)).unwrap();
+        store.sync().unwrap();
+    }
+    let files = || fs::read_dir(folder.path()).unwrap().count();
+    assert_eq!(files(), 4);
+
+    store.trim(manifest(), &[0, 2, 100, 101, 102].into_iter().collect());
+    store.sync().unwrap();
+    assert_eq!(files(), 2);
+    drop(store);
+    let mut store = Store::open(&config(&folder)).unwrap();
+    let held = FrameSet::from_iter([1, 3, 101, 103]);
+    assert_eq!(store.load(), [(*manifest(), held.clone())]);
+    assert!(matches!(store.index().read(key(), 1), DiskEvent::Read(_, read) if read == frame(1)));
+
+    store.trim(manifest(), &held);
+    store.sync().unwrap();
+    drop(store);
+    assert_eq!(Store::open(&config(&folder)).unwrap().load(), [(*manifest(), FrameSet::default())]);
+    assert_eq!(files(), 1);
 }
 
 #[test]

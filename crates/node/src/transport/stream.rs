@@ -1,10 +1,15 @@
 //! A connection's one stream of messages.
 
-use bytes::{Buf, BytesMut};
+use std::collections::VecDeque;
+
+use bytes::{Buf, Bytes, BytesMut};
 use panorelay_proto::wire::{Malformed, Message};
 use quinn_proto::{ReadError, Side, StreamId};
 
 use super::config::{MAX_GREETING_BYTES, Terms};
+
+/// Enough for all of a piece but its payload.
+const HEAD_ROOM_BYTES: usize = 40;
 
 /// How far a peer has come with its first message.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -30,7 +35,9 @@ pub(super) struct Stream {
     pub ended: bool,
     /// Whether a message was ever queued.
     pub used: bool,
-    unsent: BytesMut,
+    /// What QUIC has yet to take, and its size. Recorded units are shared with QUIC, not copied.
+    unsent: VecDeque<Bytes>,
+    unsent_bytes: usize,
     pub terms: Terms,
     standing: Standing,
 }
@@ -42,12 +49,14 @@ impl Stream {
     }
 
     pub fn queue(&mut self, message: &Message) -> Result<(), Malformed> {
-        let mut bytes = Vec::new();
-        message.encode(&mut bytes);
-        if self.unsent.len() + bytes.len() > self.terms.unsent_bytes {
+        let mut head = Vec::with_capacity(HEAD_ROOM_BYTES);
+        let payload = message.encode_head(&mut head);
+        let unsent_bytes = self.unsent_bytes + head.len() + payload.len();
+        if unsent_bytes > self.terms.unsent_bytes {
             return Err(Malformed("reading: messages are piling up"));
         }
-        self.unsent.extend_from_slice(&bytes);
+        self.unsent_bytes = unsent_bytes;
+        self.unsent.extend([head.into(), payload].into_iter().filter(|part| !part.is_empty()));
         self.used = true;
         Ok(())
     }
@@ -57,9 +66,13 @@ impl Stream {
         let Some(id) = self.id else { return };
         // quinn says when there is room again only after it has refused a write outright.
         while !self.unsent.is_empty()
-            && let Ok(written) = quic.send_stream(id).write(&self.unsent)
+            && let Ok(written) = quic.send_stream(id).write_chunks(self.unsent.as_mut_slices().0)
         {
-            consume(&mut self.unsent, written);
+            self.unsent.drain(..written.chunks);
+            self.unsent_bytes -= written.bytes;
+        }
+        if self.unsent.is_empty() {
+            self.unsent = VecDeque::new();
         }
         if last && self.unsent.is_empty() {
             // It fails only if the stream has ended already.

@@ -23,6 +23,14 @@ pub struct Key {
     pub take: TakeId,
 }
 
+impl Key {
+    /// The keys of every take of a call.
+    pub fn of_call(call: &CallName) -> std::ops::RangeInclusive<Self> {
+        let key = |take| Self { call: call.clone(), take: TakeId(take) };
+        key(0)..=key(u64::MAX)
+    }
+}
+
 impl fmt::Display for Key {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(out, "{} take {}", self.call, self.take.0)

@@ -8,9 +8,10 @@ use crate::unit::{Header, MAX_UNIT_BYTES, TakeId, Track, Unit, checksum};
 
 impl Header {
     /// The length of its encoding.
-    const BYTES: usize = 31;
+    pub const BYTES: usize = 31;
 
-    fn encode(&self, out: &mut Vec<u8>) {
+    /// Appends it, in network order.
+    pub fn encode(&self, out: &mut Vec<u8>) {
         let Self { take, track, frame, parent, captured, size, checksum } = *self;
         out.put_u64(take.0);
         out.put_u16(track.0);
@@ -84,10 +85,11 @@ impl Piece {
         Header::BYTES + size_of::<u32>() + self.len as usize
     }
 
-    pub(super) fn encode(&self, out: &mut Vec<u8>) {
+    /// Appends all of it but the unit's bytes, which it returns.
+    pub(super) fn encode_head(&self, out: &mut Vec<u8>) -> Bytes {
         self.header.encode(out);
         out.put_u32(self.offset);
-        out.put_slice(&self.bytes);
+        self.bytes.clone()
     }
 
     pub(super) fn decode(mut bytes: &[u8]) -> Result<Self, Malformed> {

@@ -280,9 +280,13 @@ impl Recorder {
     ) -> Result<(), Refusal> {
         self.authorise(conn, Right::Read, call.as_ref().unwrap_or(&any_call()))?;
         let mut last: Option<(&CallName, bool)> = None;
-        for (key, tape) in &self.tapes {
+        let takes = match &call {
+            Some(call) => self.tapes.range(Key::of_call(call)),
+            None => self.tapes.range::<Key, _>(..),
+        };
+        for (key, tape) in takes {
             let shown = match (&call, last) {
-                (Some(call), _) => *call == key.call,
+                (Some(_), _) => true,
                 (None, Some((checked, shown))) if *checked == key.call => shown,
                 (None, _) => self.check(conn, Right::Read, &key.call).is_ok(),
             };

@@ -257,8 +257,8 @@ impl Recorder {
 
     /// Orders a frame of each replication job in turn, until none has a frame and room for it.
     fn run_in_turn(&mut self, now: Time, mut jobs: Vec<ReplicationJob>, pace: &Pace) {
-        // A different one begins each time, as there may be room for only one.
-        let first = now.0.unsigned_abs() as usize / 1000 % jobs.len().max(1);
+        // A different one begins at each tick, as there may be room for only one.
+        let first = self.ticks % jobs.len().max(1);
         jobs.rotate_left(first);
         while !jobs.is_empty() {
             jobs.retain(|job| self.run(now, job, pace));
@@ -278,7 +278,12 @@ impl Recorder {
         }
         let newest = frames.iter().rev().take_while(|&frame| frame >= newest_from);
         let next = newest.chain(frames.iter()).find(|&frame| peer.launch(now, key, frame, bytes));
-        self.requests.extend(next.and_then(|frame| self.outbox.order(conn, (key, frame), bytes)));
-        next.is_some()
+        let Some(frame) = next else { return false };
+        let read = self.outbox.order(conn, (key, frame), bytes);
+        match self.tapes.get(key).and_then(|tape| tape.recent(frame)) {
+            Some(whole) => self.outbox.on_read(key, whole),
+            None => self.requests.extend(read),
+        }
+        true
     }
 }

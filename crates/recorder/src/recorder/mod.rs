@@ -85,6 +85,7 @@ pub struct Recorder {
     need: Need,
     requests: Vec<DiskRequest>,
     damaged_frames: u64,
+    ticks: usize,
     ticked: Time,
     heartbeat: Time,
 }
@@ -111,6 +112,7 @@ impl Recorder {
             need: Need::default(),
             requests: Vec::new(),
             damaged_frames: 0,
+            ticks: 0,
             ticked: now,
             heartbeat: now,
         }
@@ -244,6 +246,7 @@ impl Recorder {
 
     fn tick(&mut self, now: Time, net: &mut dyn Net) {
         self.ticked = now;
+        self.ticks += 1;
         if now >= self.heartbeat {
             self.heartbeat = now + HEARTBEAT;
             self.commit.expire_refusal(now);

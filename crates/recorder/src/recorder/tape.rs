@@ -17,6 +17,8 @@ use super::rescue::Rescue;
 const NOTE_EVERY: TimeDelta = TimeDelta::ms(2000);
 /// A frame that came this lately is most likely reaching the other holder by the live path.
 const FRESH: TimeDelta = TimeDelta::ms(250);
+/// Frames stay in memory this long, by when most have been copied to a third relay.
+const RECENT: TimeDelta = TimeDelta::ms(750);
 /// About how many frames their mean size is taken over.
 const MEAN_OF: usize = 32;
 /// A camera that has said nothing for this long may have died, and its unsaved frames with it.
@@ -74,7 +76,8 @@ pub(super) struct TakeState {
     /// Whether it knows that it has the end of the take. A disk cannot tell that it is an old one,
     /// so this takes the camera's word, or that of the other relay of the pair.
     pub has_tail: bool,
-    fresh: VecDeque<(Time, Frame)>,
+    /// The frames that came within [`RECENT`] while it had the camera, oldest first.
+    recent: VecDeque<(Time, RecordedFrame)>,
     pub session: Option<Session>,
     /// What it asks of the camera.
     pub wanted: Wanted,
@@ -103,7 +106,7 @@ impl TakeState {
             coming: FrameSet::default(),
             erased: false,
             has_tail: false,
-            fresh: VecDeque::new(),
+            recent: VecDeque::new(),
             session: None,
             wanted: Wanted::default(),
             followers: BTreeMap::new(),
@@ -184,15 +187,14 @@ impl TakeState {
         self.coming.insert(frame);
         if let Some(session) = &mut self.session {
             session.intake.remove(frame);
-            while self.fresh.pop_front_if(|&mut (came, _)| now - came >= FRESH).is_some() {}
-            self.fresh.push_back((now, frame));
+            self.recent.push_back((now, whole.clone()));
         }
     }
 
     /// The frames held for long enough that a peer which lacks them will go on lacking them.
     pub fn ripe(&self, now: Time) -> FrameSet {
-        let fresh = self.fresh.iter().filter(|&&(came, _)| now - came < FRESH);
-        self.held.without(&fresh.map(|&(_, frame)| frame).collect())
+        let fresh = self.recent.iter().filter(|(came, _)| now - *came < FRESH);
+        self.held.without(&fresh.map(|(_, whole)| whole.frame).collect())
     }
 
     /// Takes in which frames no peer is known to hold, and returns the saved ones and the rest.
@@ -247,16 +249,19 @@ impl TakeState {
     /// Whether the next tick has something to do even if nothing happens.
     pub fn is_busy(&self, me: RelayId) -> bool {
         let unnoted = self.noted.as_ref().is_none_or(|(old, _)| self.manifest != *old);
-        let writing = unnoted || !self.coming.is_empty() || !self.fresh.is_empty();
+        let writing = unnoted || !self.coming.is_empty() || !self.recent.is_empty();
         let owing = self.followers.values().any(|follower| follower.is_owed);
         writing || owing || self.session.is_some() || self.copying || self.could_close(me)
     }
 
-    /// Forgets which frames were fresh, once none is.
+    /// A frame, if it came so lately that it need not be read from the disk.
+    pub fn recent(&self, frame: Frame) -> Option<&RecordedFrame> {
+        self.recent.iter().map(|(_, whole)| whole).find(|whole| whole.frame == frame)
+    }
+
+    /// Forgets the frames that are no longer recent.
     pub fn age(&mut self, now: Time) {
-        if self.fresh.back().is_some_and(|&(came, _)| now - came >= FRESH) {
-            self.fresh.clear();
-        }
+        while self.recent.pop_front_if(|(came, _)| now - *came >= RECENT).is_some() {}
     }
 
     /// What to tell one follower, while the relay's rescues are late or not.
