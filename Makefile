@@ -5,11 +5,16 @@ WEB_SOURCES := $(shell find web -type f -not -path 'web/node_modules/*' -not -pa
 WASM := web/generated/panorelay.wasm
 WASM_SOURCES := Cargo.lock $(shell find $(addprefix crates/,proto cc client wasm) -type f)
 
-.PHONY: build page demo measure-browser measure-outages test lint test-rust test-web tools
+.PHONY: build serve measure-latency page demo measure-browser measure-outages test lint test-rust test-web tools
 
 ## The binary, with the viewer's page inside it.
 build: tools web/dist/index.html
 	cargo build --release --locked -p panorelay
+
+## Everything on this machine, for real cameras. With a name in DNS: make serve DOMAIN=calls.example.com
+serve: build
+	scripts/need.sh ffmpeg:ffmpeg
+	$(PANORELAY) serve $(if $(DOMAIN),--name $(DOMAIN))
 
 ## Three relays, the built-in scene, and a link for your browser. The scene is encoded only once.
 demo: build
@@ -25,6 +30,11 @@ measure-outages: build
 	scripts/need.sh chromium:chromium ip:iproute2
 	PANORELAY=$(abspath $(PANORELAY)) unshare -rn npm --prefix web run outages
 
+## Glass to glass, from a camera's push to Chromium's canvas: the figures in docs/ingest.md.
+measure-latency: build
+	scripts/need.sh chromium:chromium ffmpeg:ffmpeg ip:iproute2
+	PANORELAY=$(abspath $(PANORELAY)) npm --prefix web run latency
+
 ## Formatting, lints and all tests: exactly what CI runs.
 test: lint test-rust test-web
 
@@ -34,11 +44,11 @@ lint: tools web/dist/index.html
 	npm --prefix web run check
 
 test-rust: tools web/dist/index.html
-	scripts/need.sh etcd:etcd-server ffmpeg:ffmpeg
+	scripts/need.sh etcd:etcd-server ffmpeg:ffmpeg pebble:pebble curl:curl
 	cargo test --workspace --locked
 
 test-web: tools web/dist/index.html
-	scripts/need.sh chromium:chromium
+	scripts/need.sh chromium:chromium ffmpeg:ffmpeg ip:iproute2
 	cargo build --workspace --locked --bin panorelay
 	npm --prefix web test
 

@@ -6,7 +6,7 @@ export default defineConfig({
     target: "es2022",
     modulePreload: false,
     rollupOptions: {
-      input: { panorelay: "src/index.ts", page: "index.html" },
+      input: { panorelay: "src/index.ts", page: "index.html", owner: "owner.html" },
       // The page imports the very file that other sites embed, under a name that never changes.
       preserveEntrySignatures: "allow-extension",
       output: { entryFileNames: "[name].js", assetFileNames: "[name][extname]" },

@@ -6,6 +6,8 @@ export type NetStatus =
   /** In the call, which has no camera yet. */
   | "waiting"
   | "live"
+  /** The camera has dropped out without ending the call. */
+  | "reconnecting"
   /** Refused for now. The viewer tries again by itself. */
   | "full"
   /** The camera has left. The viewer stays, in case it comes back. */

@@ -15,6 +15,7 @@ mod params;
 mod publish;
 mod recording;
 mod relay;
+mod serve;
 mod signals;
 mod sim;
 mod status;
@@ -44,6 +45,7 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    Serve(serve::Args),
     Demo(demo::Args),
     Up(up::Args),
     Relay(Box<relay::Args>),
@@ -69,9 +71,11 @@ impl Command {
         match &self {
             Self::Relay(args) => args.logs.start(),
             Self::Ingest(args) => args.logs.start(),
+            Self::Serve(args) => args.logs.start(),
             _ => logging::Args::from_environment().start(),
         }
         match self {
+            Self::Serve(args) => serve::run(args),
             Self::Demo(args) => demo::run(args),
             Self::Up(args) => up::run(args),
             Self::Relay(args) => relay::run(*args),

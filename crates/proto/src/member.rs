@@ -46,6 +46,9 @@ pub struct Member {
     /// What a browser needs besides.
     #[serde(default)]
     pub web: Option<Web>,
+    /// The TCP port that browsers dial in place of its own, if a reverse proxy stands before it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub proxy_port: Option<u16>,
 }
 
 impl Member {
@@ -56,7 +59,18 @@ impl Member {
     pub fn new(id: RelayId, host: IpAddr, ports: Vec<u16>, capacity: Rate) -> Self {
         let recorder_port = ports.last().map_or(0, |last| last.wrapping_add(1));
         let (zone, region) = Default::default();
-        Self { id, host, ports, recorder_port, capacity, zone, region, draining: false, web: None }
+        Self {
+            id,
+            host,
+            ports,
+            recorder_port,
+            capacity,
+            zone,
+            region,
+            draining: false,
+            web: None,
+            proxy_port: None,
+        }
     }
 
     /// Whether its record can be used. One that comes from a file or the network may be anything.
@@ -78,12 +92,11 @@ impl Member {
     /// One of its shards, counting round. It must have one.
     pub fn place(&self, shard: usize) -> Endpoint {
         let address = SocketAddr::new(self.host, self.ports[shard % self.ports.len()]);
-        Endpoint {
-            relay: self.id,
-            address,
-            recorder_port: self.recorder_port,
-            web: self.web.clone(),
+        let mut web = self.web.clone();
+        if let (Some(web), Some(port)) = (&mut web, self.proxy_port) {
+            web.http_port = port;
         }
+        Endpoint { relay: self.id, address, recorder_port: self.recorder_port, web }
     }
 }
 

@@ -9,6 +9,8 @@ use serde::Serialize;
 const FIRST_PICTURE_TIMEOUT: TimeDelta = TimeDelta::ms(6000);
 /// The link counts as lost when the next picture is this late.
 const NEXT_PICTURE_TIMEOUT: TimeDelta = TimeDelta::ms(2000);
+/// Once a relay has said that the camera is silent, the user is told when the next picture is this late.
+const CAMERA_TIMEOUT: TimeDelta = TimeDelta::ms(1000);
 
 /// How a viewer stands with its call. `web/src/status.ts` adds what only the page can know.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -21,6 +23,8 @@ pub enum Status {
     Waiting,
     /// Pictures are coming.
     Live,
+    /// The camera has stopped sending without ending the call.
+    Reconnecting,
     /// It was refused for now, and will try again.
     Full,
     /// The camera has finished.
@@ -40,6 +44,9 @@ pub(crate) struct StatusTracker {
     /// When `Connecting` or `Live` turns into `Lost`.
     lost_at: Time,
     frame_interval: TimeDelta,
+    /// When the last picture was shown, and when a relay last said that the camera is silent.
+    picture_at: Time,
+    camera_silent_at: Option<Time>,
 }
 
 impl StatusTracker {
@@ -48,7 +55,12 @@ impl StatusTracker {
     }
 
     pub fn status(&self, now: Time) -> Status {
+        // The frames that were in the jitter buffer follow the word that the camera is silent.
+        let is_explained =
+            self.camera_silent_at.is_some_and(|at| at + CAMERA_TIMEOUT > self.picture_at);
+        let is_late = now >= self.picture_at + self.frame_interval + CAMERA_TIMEOUT;
         match self.status {
+            Status::Live if is_explained && is_late => Status::Reconnecting,
             Status::Connecting | Status::Live if now >= self.lost_at => Status::Lost,
             status => status,
         }
@@ -62,9 +74,10 @@ impl StatusTracker {
             // The frames that were in the jitter buffer follow the word that the call has ended.
             Output::Picture(_) | Output::Waiting if self.status == Status::Ended => {}
             Output::Picture(_) => {
-                self.status = Status::Live;
+                (self.status, self.picture_at) = (Status::Live, now);
                 self.lost_at = now + self.frame_interval + NEXT_PICTURE_TIMEOUT;
             }
+            Output::Waiting if self.status == Status::Live => self.camera_silent_at = Some(now),
             Output::Waiting => self.status = Status::Waiting,
             Output::Ended => self.status = Status::Ended,
             Output::Refused(refusal) | Output::Dropped(refusal) => {
@@ -105,7 +118,12 @@ mod tests {
     fn silence_is_a_lost_link_unless_a_relay_has_explained_it() {
         assert_eq!([5, 6].map(|second| after(&[], second)), [Status::Connecting, Status::Lost]);
         assert_eq!([1, 3].map(|second| after(&[picture()], second)), [Status::Live, Status::Lost]);
-        assert_eq!(after(&[picture(), Output::Waiting], 60), Status::Waiting);
+        assert_eq!(after(&[Output::Waiting], 60), Status::Waiting);
+        let silent = [picture(), Output::Waiting, picture()];
+        assert_eq!(
+            [0, 60].map(|second| after(&silent, second)),
+            [Status::Live, Status::Reconnecting]
+        );
         let full = Output::Refused(Refusal::new(Reason::Full, ""));
         assert_eq!(after(&[full], 60), Status::Full);
     }

@@ -15,6 +15,10 @@ const stopped = (title: string, text: string): Notice => ({ title, text, busy: f
 export const NOTICES: Record<Exclude<Status, "live">, Notice> = {
   connecting: trying("Connecting", "This takes only a moment."),
   waiting: trying("Waiting for the camera", "You are in. The picture starts when the camera does."),
+  reconnecting: trying(
+    "The camera is reconnecting",
+    "Stay here. The picture comes back by itself.",
+  ),
   full: trying(
     "This call is full",
     "Stay on this page, and you will be let in when there is room.",

@@ -98,9 +98,9 @@ export async function startDemo(...publish: string[]): Promise<{ demo: Program; 
 }
 
 /** The system's Chromium. Its one flag lets it draw without a GPU, and concerns no certificate. */
-export function launch(): Promise<Browser> {
+export function launch(wrap = (path: string) => path): Promise<Browser> {
   const found = spawnSync("sh", ["-c", "command -v chromium"], { encoding: "utf8" }).stdout.trim();
-  const executablePath = process.env.CHROMIUM ?? found;
+  const executablePath = wrap(process.env.CHROMIUM ?? found);
   return chromium.launch({ executablePath, args: ["--enable-unsafe-swiftshader"] });
 }
 
@@ -118,10 +118,11 @@ export async function openPage(
     prepare = (() => {}) as Script,
     prepareWorkers = (() => {}) as Script,
     hasTouch = false,
+    ignoreHTTPSErrors = false,
     viewport = { width: 560, height: 420 },
   } = {},
 ): Promise<Page> {
-  const page = await browser.newPage({ viewport, hasTouch });
+  const page = await browser.newPage({ viewport, hasTouch, ignoreHTTPSErrors });
   page.setDefaultTimeout(PATIENCE_MS);
   page.on("pageerror", (error) => {
     throw error;

@@ -16,7 +16,7 @@ pub struct Args {
 
 pub fn run(Args { target }: Args) -> Outcome {
     let mut hidden = None;
-    for finding in target.start(Task::Delete)? {
+    for finding in target.start(Task::Delete) {
         match finding? {
             Finding::Surveyed(survey) if survey.takes.is_empty() => return Err(target.not_found()),
             Finding::Surveyed(survey) => hidden = read::hidden_takes(&survey),
@@ -27,7 +27,7 @@ pub fn run(Args { target }: Args) -> Outcome {
             _ => {}
         }
     }
-    match hidden.filter(|_| target.take.is_none()) {
+    match hidden.filter(|_| target.take.is_empty()) {
         Some(warning) => anyhow::bail!("{warning}: run this again when they are back"),
         None => Ok(ExitCode::SUCCESS),
     }

@@ -1,6 +1,7 @@
 //! `panorelay recording`: what has been recorded, through any relay.
 
 mod delete;
+mod expire;
 mod export;
 mod fetch;
 mod list;
@@ -10,7 +11,7 @@ mod verify;
 use panorelay_node::recording::{Findings, operate};
 use panorelay_proto::call::CallName;
 use panorelay_proto::unit::TakeId;
-use panorelay_recorder::{Request, Task};
+use panorelay_recorder::{Finding, Request, Task};
 
 use crate::failure::Outcome;
 use crate::options::Cluster;
@@ -29,6 +30,7 @@ enum Command {
     Export(export::Args),
     Verify(verify::Args),
     Delete(delete::Args),
+    Expire(expire::Args),
 }
 
 pub fn run(args: Args) -> Outcome {
@@ -38,6 +40,7 @@ pub fn run(args: Args) -> Outcome {
         Command::Export(args) => export::run(args),
         Command::Verify(args) => verify::run(args),
         Command::Delete(args) => delete::run(args),
+        Command::Expire(args) => expire::run(args),
     }
 }
 
@@ -46,20 +49,29 @@ pub fn run(args: Args) -> Outcome {
 struct Target {
     /// The call
     call: CallName,
-    /// Only this take, as `recording list` numbers it [default: every take of the call]
+    /// Only this take, as `recording list` numbers it. May be repeated [default: every take of the call]
     #[arg(long)]
-    take: Option<u64>,
+    take: Vec<u64>,
     #[command(flatten)]
     cluster: Cluster,
 }
 
 impl Target {
-    fn start(&self, task: Task) -> anyhow::Result<Findings> {
-        start(&self.cluster, Some(self.call.clone()), self.take.map(TakeId), task)
+    /// The findings for each take in turn, or for the whole call.
+    fn start(&self, task: Task) -> impl Iterator<Item = anyhow::Result<Finding>> {
+        let takes = self.take.iter().map(|&take| Some(TakeId(take)));
+        takes.chain(self.take.is_empty().then_some(None)).flat_map(move |take| {
+            let (findings, error) = match start(&self.cluster, Some(self.call.clone()), take, task)
+            {
+                Ok(findings) => (Some(findings), None),
+                Err(error) => (None, Some(Err(error))),
+            };
+            findings.into_iter().flatten().map(|finding| Ok(finding?)).chain(error)
+        })
     }
 
     fn not_found(&self) -> anyhow::Error {
-        let take = self.take.map_or(String::new(), |take| format!(" take {take}"));
+        let take: String = self.take.iter().map(|take| format!(" take {take}")).collect();
         anyhow::anyhow!("no relay that answered has a recording of {}{take}", self.call)
     }
 }

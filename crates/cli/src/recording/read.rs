@@ -32,7 +32,7 @@ pub fn read(
 ) -> anyhow::Result<Reading> {
     let mut reading = Reading { accounts: Vec::new(), gaps: Vec::new() };
     let progress = progress_bar()?;
-    for finding in target.start(task)? {
+    for finding in target.start(task) {
         match finding? {
             Finding::Surveyed(survey) => {
                 match (survey.kept().next(), survey.takes.is_empty()) {
@@ -41,8 +41,8 @@ pub fn read(
                     (Some(_), _) => {}
                 }
                 let frames = survey.kept().map(|copies| copies.once_and_twice().0.len() as u64);
-                progress.set_length(frames.sum());
-                reading.gaps.extend(hidden_takes(&survey).filter(|_| target.take.is_none()));
+                progress.set_length(progress.length().unwrap_or(0) + frames.sum::<u64>());
+                reading.gaps.extend(hidden_takes(&survey).filter(|_| target.take.is_empty()));
             }
             Finding::Take(manifest) => keep(Record::Manifest(Box::new(manifest)))?,
             Finding::Frame { frame, .. } => {

@@ -53,6 +53,9 @@ pub struct Args {
     /// The TCP port for the page, status and WebSockets. 0: as in the member list, or any
     #[arg(long, value_name = "PORT", default_value_t = 8080)]
     http_port: u16,
+    /// The TCP port that browsers dial instead, if a reverse proxy stands before --http-port
+    #[arg(long, value_name = "PORT")]
+    proxy_port: Option<u16>,
     /// Shards, each with a thread and a port [default: one for each core]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
     threads: Option<u16>,
@@ -124,6 +127,7 @@ impl Args {
                 zone: self.zone.clone(),
                 region: self.region.clone(),
                 recorder_port,
+                proxy_port: self.proxy_port,
                 ..member
             },
             listen: self.listen,

@@ -1,0 +1,30 @@
+//! `panorelay recording expire`: erases old recordings, for a timer to run.
+
+use std::process::ExitCode;
+use std::time::Duration;
+
+use panorelay_server::recordings::Recordings;
+
+use crate::failure::Outcome;
+use crate::options::Cluster;
+
+/// Erase every recording that ended more than a set time ago
+#[derive(clap::Args)]
+pub struct Args {
+    /// How long to keep each, as in 12h or 30days
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    keep: Duration,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+pub fn run(Args { keep, cluster }: Args) -> Outcome {
+    let recordings =
+        Recordings { trust: cluster.trust()?, entries: cluster.entries, token: cluster.token };
+    for recording in recordings.expire(keep)? {
+        for take in recording.takes {
+            println!("Deleted {} take {}", recording.call, take.0);
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,137 @@
+//! `panorelay serve`: relays, ingest and pages on one machine, with nothing to configure.
+
+use std::net::{IpAddr, Ipv4Addr, UdpSocket};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+use std::{env, io, thread};
+
+use console::style;
+use panorelay_server::{Acme, Config, Server};
+
+use crate::failure::{Outcome, bad_input};
+use crate::signals::{ASK_EVERY, Stop};
+use crate::{ingest, logging};
+
+const LETS_ENCRYPT: &str = "https://acme-v02.api.letsencrypt.org/directory";
+
+/// Serve cameras and viewers from this machine, and print the link to a page that makes calls
+#[derive(clap::Args)]
+pub struct Args {
+    /// This machine's name in DNS. It gets a certificate by ACME, and you accept the authority's
+    /// terms [default: serve the local network, with a self-signed certificate]
+    #[arg(long, value_parser = host_name)]
+    name: Option<String>,
+    /// Where keys, certificates, calls and recordings are kept [default: ~/.local/share/panorelay]
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+    /// Delete each recording this long after its end, as in 12h or 30days [default: never]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    keep_recordings: Option<Duration>,
+    /// Without a name: the address for links [default: this machine's on the local network]
+    #[arg(long, value_name = "IP", conflicts_with = "name")]
+    address: Option<IpAddr>,
+    /// The TCP port for pages. 0: any [default: 443 with a name, else 8443]
+    #[arg(long, value_name = "PORT")]
+    https_port: Option<u16>,
+    /// The first of six UDP ports for viewers. 0: any
+    #[arg(long, value_name = "PORT", default_value_t = 4433)]
+    relay_port: u16,
+    /// The directory of the ACME authority
+    #[arg(long, value_name = "URL", default_value = LETS_ENCRYPT, requires = "name")]
+    acme_directory: String,
+    /// For a private authority, its roots as PEM: first that of the directory's own certificate
+    #[arg(long, value_name = "FILE", requires = "name")]
+    acme_ca: Option<PathBuf>,
+    /// The TCP port on which the authority checks the name
+    #[arg(long, value_name = "PORT", default_value_t = 80, requires = "name")]
+    acme_port: u16,
+    #[command(flatten)]
+    cameras: ingest::Cameras,
+    #[command(flatten)]
+    pub logs: logging::Args,
+}
+
+fn host_name(text: &str) -> Result<String, &'static str> {
+    let is_label =
+        |it: &str| !it.is_empty() && it.bytes().all(|c| c.is_ascii_alphanumeric() || c == b'-');
+    if text.split('.').all(is_label) && text.parse::<IpAddr>().is_err() {
+        Ok(text.to_ascii_lowercase())
+    } else {
+        Err("expected a name such as calls.example.com")
+    }
+}
+
+impl Args {
+    fn config(&self) -> anyhow::Result<Config> {
+        let at_home = || Some(env::home_dir()?.join(".local/share/panorelay"));
+        let address = match self.name {
+            Some(_) => None,
+            None => self.address.or_else(local_address),
+        };
+        Ok(Config {
+            program: env::current_exe()?,
+            data: self.data.clone().or_else(at_home).ok_or(bad_input("give --data"))?,
+            listen: match address {
+                Some(IpAddr::V6(_)) => std::net::Ipv6Addr::UNSPECIFIED.into(),
+                _ => Ipv4Addr::UNSPECIFIED.into(),
+            },
+            address: address.unwrap_or(Ipv4Addr::LOCALHOST.into()),
+            acme: self.name.clone().map(|name| Acme {
+                name,
+                directory: self.acme_directory.clone(),
+                authorities: self.acme_ca.clone(),
+                http_port: self.acme_port,
+            }),
+            https_port: self.https_port.unwrap_or(if self.name.is_some() { 443 } else { 8443 }),
+            relay_port: self.relay_port,
+            ingest_ports: self.cameras.ports(None),
+            tiling: self.cameras.tiling(),
+            keep_recordings: self.keep_recordings,
+        })
+    }
+}
+
+/// The address that the default route leaves by. Connecting a UDP socket sends nothing.
+fn local_address() -> Option<IpAddr> {
+    let socket = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).ok()?;
+    socket.connect((Ipv4Addr::new(192, 0, 2, 1), 9)).ok()?;
+    Some(socket.local_addr().ok()?.ip())
+}
+
+pub fn run(args: Args) -> Outcome {
+    let (stop, config) = (Stop::listen()?, args.config()?);
+    panorelay_media::Export::check().map_err(bad_input)?;
+    let (data, address) = (config.data.clone(), config.address);
+    let mut server =
+        Server::start(config).map_err(|error| match error.downcast_ref::<io::Error>() {
+            Some(cause)
+                if cause.kind() == io::ErrorKind::PermissionDenied && args.name.is_some() =>
+            {
+                bad_input(format!("{error:#}. Ports 80 and 443 need root, or CAP_NET_BIND_SERVICE"))
+            }
+            _ => error,
+        })?;
+
+    println!("\n{}\n", style("Open this to make a call. Keep it to yourself:").bold());
+    println!("  {}\n", style(server.owner_link()).cyan().underlined());
+    if args.name.is_some() {
+        println!("A firewall must let in {}, and TCP {}.", server.ports(), args.acme_port);
+    } else {
+        match address.is_loopback() {
+            true => println!("Only this machine is served: give --address for a local network."),
+            false => println!("The local network is served, on {}.", server.ports()),
+        }
+        println!("Each browser will warn once that the connection is not private, because no");
+        println!("authority vouches for this machine: choose \"Advanced\", then \"Proceed\".");
+        println!("With --name and a name in DNS there is no warning.");
+    }
+    println!("Keys and recordings are in {}. Ctrl-C stops.\n", data.display());
+
+    while !stop.is_asked() {
+        server.supervise();
+        thread::sleep(ASK_EVERY);
+    }
+    server.stop();
+    Ok(ExitCode::SUCCESS)
+}

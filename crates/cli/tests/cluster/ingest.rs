@@ -1,0 +1,233 @@
+//! `panorelay ingest` before real relays, with ffmpeg as the camera.
+
+use std::io::{Read, Write};
+use std::net::{TcpStream, UdpSocket};
+use std::process::{Command, Stdio};
+
+use panorelay_node::http::Client;
+use panorelay_node::local::{self, LocalCluster, Plan};
+use panorelay_node::tls::Trust;
+use panorelay_proto::access::Right;
+use rustix::process::Signal;
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::stage::{PATIENCE, PROGRAM, Process, eventually};
+
+/// A small moving pattern, which any machine can tile.
+pub const PATTERN: &str = "testsrc2=s=768x384:r=10";
+
+/// ffmpeg, pushing a picture in real time.
+pub fn camera(picture: &str, url: &str) -> local::Process {
+    let format = if url.starts_with("srt") { "mpegts" } else { "flv" };
+    let encoding = "-c:v libx264 -preset ultrafast -tune zerolatency -g 10";
+    let arguments =
+        format!("-v error -nostdin -re -f lavfi -i {picture} {encoding} -f {format} {url}");
+    local::Process(
+        Command::new("ffmpeg").args(arguments.split(' ')).stderr(Stdio::piped()).spawn().unwrap(),
+    )
+}
+
+/// What a camera says when it is turned away.
+pub fn complaint(mut camera: local::Process) -> String {
+    eventually("the camera is cut off", || !camera.is_running());
+    let mut said = String::new();
+    camera.0.stderr.take().unwrap().read_to_string(&mut said).unwrap();
+    said
+}
+
+struct Cluster {
+    relays: LocalCluster,
+    _folder: TempDir,
+}
+
+struct Ingest {
+    process: Process,
+    ports: Value,
+    client: Client,
+}
+
+impl Cluster {
+    fn start(relays: usize) -> Self {
+        let folder = TempDir::new().unwrap();
+        let plan = Plan::new(PROGRAM.into(), folder.path().into(), relays);
+        Self {
+            relays: LocalCluster::start(Plan { keyed: true, threads: 1, ..plan }).unwrap(),
+            _folder: folder,
+        }
+    }
+
+    fn command(&self) -> Command {
+        let mut command = Command::new(PROGRAM);
+        let token = self.relays.token(&[Right::Watch, Right::Administer]).unwrap();
+        command.env("PANORELAY_KEYS", self.relays.plan().keys_file().unwrap());
+        command
+            .env("PANORELAY_RELAY", self.relays.entries()[0].to_string())
+            .env("PANORELAY_TOKEN", token);
+        command
+    }
+
+    fn run(&self, arguments: &str) -> Process {
+        Process::spawn(&mut self.command(), arguments)
+    }
+
+    fn key(&self, call: &str) -> String {
+        self.run(&format!("token --stream-key --record --call {call}")).line()
+    }
+
+    fn ingest(&self, more: &str) -> Ingest {
+        let ports = "--rtmp-port 0 --rtmps-port 0 --srt-port 0 --http-port 0";
+        let mut process = self.run(&format!("ingest {ports} --keep-size {more}"));
+        let token = self.relays.token(&[Right::Monitor]).unwrap();
+        let client = Client { trust: Trust::loopback(), token, patience: PATIENCE };
+        Ingest { ports: serde_json::from_str(&process.line()).unwrap(), process, client }
+    }
+}
+
+impl Ingest {
+    fn address(&self, protocol: &str) -> String {
+        format!("127.0.0.1:{}", self.ports[protocol])
+    }
+
+    fn url(&self, protocol: &str, key: &str) -> String {
+        let path = if protocol == "srt" { "?streamid=" } else { "/live/" };
+        format!("{protocol}://{}{path}{key}", self.address(protocol))
+    }
+
+    fn get(&self, path: &str) -> std::io::Result<String> {
+        self.client.get_blocking(self.address("http").parse().unwrap(), path)
+    }
+
+    fn status(&self) -> Value {
+        serde_json::from_str(&self.get("/status").unwrap()).unwrap()
+    }
+
+    /// Waits until more of a call's frames have been saved, and returns how many have.
+    fn saves_more(&self, call: &str) -> u64 {
+        let saved = || self.status()["calls"][call]["saved"].as_u64().unwrap_or(0);
+        let before = saved();
+        eventually("frames are saved", || saved() > before + 10);
+        saved()
+    }
+
+    fn finds_problem(&self, call: &str, words: &str) {
+        eventually(words, || self.status()["calls"][call]["problem"].to_string().contains(words));
+    }
+}
+
+#[test]
+fn wrong_keys_and_hostile_or_unusable_streams_harm_no_other_call() {
+    let cluster = Cluster::start(2);
+    let ingest = cluster.ingest("--cores 2");
+    let good_key = cluster.key("good");
+    let _good = camera(PATTERN, &ingest.url("srt", &good_key));
+    ingest.saves_more("good");
+
+    let forged = good_key.replace("good", "other");
+    for (protocol, words) in
+        [("rtmp", "key is wrong"), ("rtmps", "key is wrong"), ("srt", "failed")]
+    {
+        let said = complaint(camera(PATTERN, &ingest.url(protocol, &forged)));
+        assert!(said.contains(words), "{said}");
+    }
+    complaint(camera(PATTERN, &(ingest.url("srt", &good_key) + "&passphrase=0123456789")));
+    let status = ingest.status();
+    assert_eq!(
+        (status["calls"].as_object().unwrap().len(), status["refusals"]["key"].as_u64()),
+        (1, Some(3))
+    );
+
+    let (mut random, udp) = (fastrand::Rng::with_seed(1), UdpSocket::bind("127.0.0.1:0").unwrap());
+    for _ in 0..200 {
+        let mut bytes = vec![0; 5000];
+        random.fill(&mut bytes);
+        bytes[..2].copy_from_slice(&[0x80, 0]);
+        udp.send_to(&bytes[..random.usize(2..1500)], ingest.address("srt")).unwrap();
+        let _ = TcpStream::connect(ingest.address("rtmp")).unwrap().write_all(&bytes);
+    }
+
+    let circles =
+        "color=gray:s=768x384:r=10,geq=lum='if(lt(hypot(mod(X,H)-H/2,Y-H/2),H/2),128,16)':cb=128";
+    for (call, picture, words) in [
+        ("flat", "testsrc2=s=640x360:r=10", "twice as wide as it is high"),
+        ("lenses", circles, "dual fisheye"),
+        ("large", "color=s=3840x1920:r=30", "needs at least"),
+        ("mute", "sine", "no H.264 or HEVC"),
+    ] {
+        let url = ingest.url("rtmp", &cluster.key(call));
+        // Sound alone is given up after ten seconds of it, which need not take as long.
+        let url = if call == "mute" { format!("-af asetpts=PTS*8 {url}") } else { url };
+        complaint(camera(picture, &url));
+        ingest.finds_problem(call, words);
+    }
+    let noise = format!("-bsf:v noise=amount=30 {}", ingest.url("rtmp", &cluster.key("noise")));
+    let _noise = camera(PATTERN, &noise);
+    eventually("the noise is taken in", || ingest.status()["calls"]["noise"].is_object());
+
+    ingest.saves_more("good");
+    let good = &ingest.status()["calls"]["good"];
+    assert_eq!((good["reconnects"].as_u64(), &good["problem"]), (Some(0), &Value::Null));
+    assert!(
+        ingest
+            .get("/metrics")
+            .unwrap()
+            .contains("panorelay_ingest_refusals_total{cause=\"busy\"} 1")
+    );
+    let stranger = Client { token: String::new(), ..ingest.client.clone() };
+    assert!(stranger.get_blocking(ingest.address("http").parse().unwrap(), "/status").is_err());
+}
+
+#[test]
+fn a_call_moves_to_another_ingest_when_one_is_killed_or_drained_and_keeps_what_was_saved() {
+    let cluster = Cluster::start(3);
+    let [mut killed, mut drained, last] =
+        ["--cores 2", "--drain-s 3", "--set ingest.reconnect_timeout=10000ms"]
+            .map(|more| cluster.ingest(more));
+    let (key, mut viewer) = (cluster.key("hall"), cluster.run("watch --call hall --json"));
+    let mut sees_more = || {
+        let before = viewer.sees_now()["frames"].as_u64().unwrap();
+        viewer.sees("more frames come", |seen| seen["frames"].as_u64() > Some(before + 10));
+    };
+
+    let pushing = camera(PATTERN, &killed.url("rtmp", &key));
+    sees_more();
+    let mut saved = killed.saves_more("hall");
+    killed.process.child.kill().unwrap();
+    complaint(pushing);
+
+    let pushing = camera(PATTERN, &drained.url("srt", &key));
+    sees_more();
+    saved += drained.saves_more("hall");
+    drained.process.signal(Signal::TERM);
+    eventually("it drains", || drained.get("/ready").is_err());
+    complaint(pushing);
+    assert!(drained.process.succeeds());
+
+    // A camera that comes back with another size needs another take, and one that stays away ends the call.
+    for picture in [PATTERN, "testsrc2=s=960x480:r=10"] {
+        let _pushing = camera(picture, &last.url("rtmps", &key));
+        sees_more();
+        last.saves_more("hall");
+    }
+    eventually("the call ends", || last.status()["calls"]["hall"]["state"] == "ended");
+    viewer.sees("the viewer is told", |seen| seen["state"] == "ended");
+
+    let verified = cluster.command().args(["recording", "verify", "hall"]).output().unwrap();
+    let said = String::from_utf8(verified.stdout).unwrap();
+    let frames = said
+        .lines()
+        .filter_map(|line| line.split_once(": ")?.1.split_once(" frames")?.0.parse().ok());
+    let frames: Vec<u64> = frames.collect();
+    assert!(
+        verified.status.success() && frames.len() == 4 && frames[0] + frames[1] >= saved,
+        "{said}"
+    );
+}
+
+#[test]
+fn a_recorded_call_says_at_once_that_one_relay_cannot_save_it() {
+    let cluster = Cluster::start(1);
+    let ingest = cluster.ingest("--cores 2");
+    let _camera = camera(PATTERN, &ingest.url("rtmp", &cluster.key("hall")));
+    ingest.finds_problem("hall", "nothing is being saved");
+}

@@ -1,0 +1,232 @@
+//! `panorelay serve` and its API, with curl as the owner and Pebble as the certificate authority.
+
+use std::fs;
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use panorelay_node::local;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::ingest::{PATTERN, camera, complaint};
+use crate::stage::{Process, eventually};
+
+struct Server {
+    process: Process,
+    origin: String,
+    token: String,
+    /// How curl is to trust it.
+    trust: String,
+}
+
+impl Server {
+    fn start(folder: &Path, trust: &str, more: &str) -> Self {
+        let ports = "--https-port 0 --relay-port 0 --rtmp-port 0 --rtmps-port 0 --srt-port 0";
+        let data = folder.join("data");
+        let mut process =
+            Process::start(&format!("serve --data {} {ports} --keep-size {more}", data.display()));
+        loop {
+            if let Some((origin, token)) = process.line().trim().split_once("/owner#token=") {
+                return Self {
+                    origin: origin.into(),
+                    token: token.into(),
+                    process,
+                    trust: trust.into(),
+                };
+            }
+        }
+    }
+
+    /// The status and the body of the answer.
+    fn request(&self, token: &str, method: &str, path: &str, body: &Value) -> (u16, Value) {
+        let mut curl = Command::new("curl");
+        curl.args([
+            "-s",
+            "--noproxy",
+            "*",
+            "-w",
+            "%{http_code}",
+            "-X",
+            method,
+            "--oauth2-bearer",
+            token,
+        ]);
+        curl.args(self.trust.split(' ')).arg(format!("{}{path}", self.origin));
+        if !body.is_null() {
+            curl.args(["-H", "Content-Type: application/json", "-d", &body.to_string()]);
+        }
+        let answer = String::from_utf8(curl.output().unwrap().stdout).unwrap();
+        let (body, status) = answer.split_at(answer.len() - 3);
+        (status.parse().unwrap(), serde_json::from_str(body).unwrap_or_default())
+    }
+
+    fn ask(&self, method: &str, path: &str) -> Value {
+        let (status, answer) = self.request(&self.token, method, path, &Value::Null);
+        assert!((200..300).contains(&status), "{method} {path}: {status} {answer}");
+        answer
+    }
+
+    fn make_call(&self) -> Value {
+        self.request(&self.token, "POST", "/api/calls", &json!({ "title": "Site", "record": true }))
+            .1
+    }
+
+    fn push(&self, key: &Value) -> local::Process {
+        let url = &self.ask("GET", "/api/calls")["calls"][0]["rtmp_url"];
+        camera(PATTERN, &format!("{}/{}", text(url), text(key)))
+    }
+
+    fn saves_more(&self) -> u64 {
+        let saved = || self.ask("GET", "/api/calls/site")["camera"]["saved"].as_u64().unwrap_or(0);
+        let before = saved();
+        eventually("frames are saved", || saved() > before + 20);
+        saved()
+    }
+
+    fn recordings(&self) -> Vec<Value> {
+        self.ask("GET", "/api/recordings")["recordings"].as_array().unwrap().clone()
+    }
+
+    fn stop(mut self) {
+        self.process.signal(Signal::TERM);
+        assert!(self.process.succeeds());
+    }
+}
+
+fn text(value: &Value) -> &str {
+    value.as_str().unwrap()
+}
+
+fn free_port() -> u16 {
+    TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port()
+}
+
+#[test]
+fn keys_and_recordings_outlive_a_relay_and_a_restart_until_they_are_deleted_or_expire() {
+    let folder = TempDir::new().unwrap();
+    let start = |more: &str| {
+        Server::start(folder.path(), "-k", format!("--address 127.0.0.1 {more}").trim())
+    };
+    let server = start("");
+    let (call, token) = (server.make_call(), server.token.clone());
+    let (key, (_, watch_token)) =
+        (&call["stream_key"], text(&call["viewer_link"]).split_once("token=").unwrap());
+    for stranger in ["x", watch_token, text(key)] {
+        for (method, path) in
+            [("GET", "/api/calls"), ("GET", "/api/recordings"), ("DELETE", "/api/calls/site")]
+        {
+            assert_eq!(server.request(stranger, method, path, &Value::Null).0, 401);
+        }
+    }
+    assert_eq!(server.request(watch_token, "GET", "/api/guide", &Value::Null).0, 401);
+    assert_eq!(server.request("x", "GET", "/download/..%2fkeys", &Value::Null).0, 404);
+
+    let pushing = server.push(key);
+    server.saves_more();
+    let pid = server.process.child.id();
+    let relays = fs::read_to_string(format!("/proc/{pid}/task/{pid}/children")).unwrap();
+    let relay = Pid::from_raw(relays.split(' ').next().unwrap().parse().unwrap());
+    kill_process(relay.unwrap(), Signal::KILL).unwrap();
+    let saved = server.saves_more();
+    let path = format!("/api/recordings/site/{}", server.recordings()[0]["id"]);
+    assert_eq!(server.request(&token, "DELETE", &path, &Value::Null).0, 409);
+    server.stop();
+    complaint(pushing);
+
+    let mut server = start("");
+    server.token = token;
+    assert!(text(&server.ask("GET", "/api/calls/site")["viewer_link"]).ends_with(watch_token));
+    let pushing = server.push(key);
+    let saved = saved + server.saves_more();
+    server.ask("DELETE", "/api/calls/site");
+    complaint(pushing);
+    assert_eq!(server.make_call()["name"], "site2");
+    assert!(complaint(server.push(key)).contains("the call has been deleted"));
+
+    eventually("the recording ends", || server.recordings()[0]["ended"] == true);
+    let [recording] = &server.recordings()[..] else { panic!("not one recording") };
+    assert!(
+        recording["whole"] == true && recording["seconds"].as_f64().unwrap() * 10.0 >= saved as f64
+    );
+    eventually("it is exported", || {
+        server.ask("POST", &format!("{path}/export"))["state"] == "ready"
+    });
+    let url = server.recordings()[0]["export"]["url"].clone();
+    let probe = ["-v", "error", "-show_entries", "format=duration", "-of", "csv=p=0", text(&url)];
+    let length =
+        Command::new("ffprobe").args(probe).env_remove("http_proxy").output().unwrap().stdout;
+    let length_s: f64 = String::from_utf8(length).unwrap().trim().parse().unwrap();
+    assert!((length_s - recording["seconds"].as_f64().unwrap()).abs() < 0.2);
+    server.stop();
+
+    let server = start("--keep-recordings 2s");
+    eventually("the recording expires", || server.recordings().is_empty());
+}
+
+/// Starts Pebble, which issues certificates for 12 s and checks names on `http_port`. Returns it,
+/// its directory's URL, and a file of the roots for both.
+fn pebble(folder: &Path, http_port: u16) -> (local::Process, String, PathBuf) {
+    let own = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
+    let (roots, key, config) =
+        (folder.join("roots.pem"), folder.join("key.pem"), folder.join("pebble.json"));
+    fs::write(&roots, own.cert.pem()).unwrap();
+    fs::write(&key, own.signing_key.serialize_pem()).unwrap();
+    let (port, management) = (free_port(), free_port());
+    let settings = json!({ "pebble": {
+        "listenAddress": format!("127.0.0.1:{port}"),
+        "managementListenAddress": format!("127.0.0.1:{management}"),
+        "certificate": roots,
+        "privateKey": key,
+        "httpPort": http_port,
+        "certificateValidityPeriod": 12,
+    }});
+    fs::write(&config, settings.to_string()).unwrap();
+    let mut command = Command::new("pebble");
+    command
+        .arg("-config")
+        .arg(config)
+        .env("PEBBLE_VA_NOSLEEP", "1")
+        .env("PEBBLE_WFE_NONCEREJECT", "0");
+    let process = local::Process(command.stdout(Stdio::null()).spawn().unwrap());
+    let mut root = String::new();
+    eventually("Pebble answers", || {
+        let url = format!("https://127.0.0.1:{management}/roots/0");
+        let output = Command::new("curl").args(["-sk", "--noproxy", "*", &url]).output().unwrap();
+        root = String::from_utf8(output.stdout).unwrap();
+        !root.is_empty()
+    });
+    fs::write(&roots, own.cert.pem() + &root).unwrap();
+    (process, format!("https://localhost:{port}/dir"), roots)
+}
+
+#[test]
+fn a_name_gets_a_certificate_that_is_renewed_for_the_pages_and_the_relays() {
+    let (folder, http_port) = (TempDir::new().unwrap(), free_port());
+    let (_pebble, directory, roots) = pebble(folder.path(), http_port);
+    let roots = roots.display();
+    let acme = format!(
+        "--name localhost --acme-directory {directory} --acme-ca {roots} --acme-port {http_port}"
+    );
+    let server = Server::start(folder.path(), &format!("--cacert {roots}"), &acme);
+    let call = server.make_call();
+    let _camera = server.push(&call["stream_key"]);
+    server.saves_more();
+
+    // By the time that the third is there, the first has expired.
+    let (file, mut seen) = (folder.path().join("data/acme/localhost/localhost.pem"), Vec::new());
+    eventually("it has been renewed twice", || {
+        seen.push(fs::read(&file).unwrap());
+        seen.dedup();
+        seen.len() == 3
+    });
+    let entry = server.ask("GET", "/entry");
+    let relay = text(&entry["places"][0]["address"]);
+    let (_, token) = text(&call["viewer_link"]).split_once("token=").unwrap();
+    let watch = format!(
+        "watch --call site --json --relay {relay} --server-name localhost --ca {roots} --token {token}"
+    );
+    Process::start(&watch).sees("frames come", |seen| seen["frames"].as_u64() > Some(5));
+    server.saves_more();
+}

@@ -1,0 +1,156 @@
+//! MP4s for download, made one at a time by `panorelay recording export` at a low priority.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{fs, io};
+
+use panorelay_node::keys::Keys;
+use panorelay_node::tls::Fingerprint;
+use panorelay_proto::call::CallName;
+use panorelay_proto::unit::TakeId;
+use parking_lot::Mutex;
+use rustix::process::{Pid, setpriority_process};
+use serde::Serialize;
+use tokio::task::AbortHandle;
+
+use crate::recordings::{Recording, Recordings};
+use crate::relays;
+
+/// How long an MP4 is kept, and so how long its link works.
+const KEEP: Duration = Duration::from_secs(86_400);
+/// Live calls come first.
+const NICENESS: i32 = 19;
+
+/// How an export stands.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+#[serde(tag = "state", rename_all = "lowercase")]
+pub enum Export {
+    Working,
+    /// Whoever has the URL can download the file.
+    Ready {
+        url: String,
+        bytes: u64,
+    },
+    Failed {
+        error: String,
+    },
+}
+
+struct Job {
+    /// The recording may have grown since.
+    takes: Vec<TakeId>,
+    state: Arc<Mutex<Export>>,
+    /// Its name is the secret part of the URL.
+    folder: PathBuf,
+    task: AbortHandle,
+    began: Instant,
+}
+
+impl Drop for Job {
+    fn drop(&mut self) {
+        self.task.abort();
+        let _ = fs::remove_dir_all(&self.folder);
+    }
+}
+
+pub struct Exports {
+    program: PathBuf,
+    folder: PathBuf,
+    cluster: Recordings,
+    pin: Option<Fingerprint>,
+    jobs: Mutex<BTreeMap<(CallName, u64), Job>>,
+    turn: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl Exports {
+    /// Empties `folder`.
+    pub fn new(
+        program: PathBuf,
+        folder: PathBuf,
+        cluster: Recordings,
+        pin: Option<Fingerprint>,
+    ) -> io::Result<Self> {
+        let _ = fs::remove_dir_all(&folder);
+        fs::create_dir(&folder)?;
+        Ok(Self { program, folder, cluster, pin, jobs: Mutex::default(), turn: Arc::default() })
+    }
+
+    /// What `/download/` serves.
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
+    pub fn state(&self, recording: &Recording) -> Option<Export> {
+        let jobs = self.jobs.lock();
+        let job = jobs.get(&key(recording)).filter(|job| job.takes == recording.takes)?;
+        Some(job.state.lock().clone())
+    }
+
+    /// Starts an export, unless one is under way or done.
+    pub fn start(&self, recording: &Recording, origin: &str) -> io::Result<Export> {
+        if let Some(export @ (Export::Working | Export::Ready { .. })) = self.state(recording) {
+            return Ok(export);
+        }
+        let began = std::time::UNIX_EPOCH + Duration::from_millis(recording.id);
+        let began = humantime::format_rfc3339_seconds(began).to_string().replace(':', "");
+        let (secret, name) = (Keys::generate(), format!("{}-{began}.mp4", recording.call));
+        let (folder, url) =
+            (self.folder.join(&secret), format!("{origin}/download/{secret}/{name}"));
+        fs::create_dir(&folder)?;
+        let (file, state) = (folder.join(name), Arc::new(Mutex::new(Export::Working)));
+        let (command, turn, outcome) =
+            (self.command(recording, &file), self.turn.clone(), state.clone());
+        let task = tokio::spawn(async move {
+            let _turn = turn.lock().await;
+            let made = run(command).await.and_then(|()| fs::metadata(file));
+            *outcome.lock() = match made {
+                Ok(file) => Export::Ready { url, bytes: file.len() },
+                Err(error) => Export::Failed { error: error.to_string() },
+            };
+        });
+        let (takes, task) = (recording.takes.clone(), task.abort_handle());
+        self.jobs
+            .lock()
+            .insert(key(recording), Job { takes, state, folder, task, began: Instant::now() });
+        Ok(Export::Working)
+    }
+
+    pub fn remove(&self, recording: &Recording) {
+        self.jobs.lock().remove(&key(recording));
+    }
+
+    pub fn remove_old(&self) {
+        self.jobs.lock().retain(|_, job| job.began.elapsed() < KEEP);
+    }
+
+    fn command(&self, recording: &Recording, file: &Path) -> tokio::process::Command {
+        let mut command = relays::command(&self.program);
+        command.args(["recording", "export", recording.call.as_str(), "--out"]).arg(file);
+        command.args(recording.takes.iter().map(|take| format!("--take={}", take.0)));
+        command.args(self.cluster.entries.iter().map(|entry| format!("--relay={entry}")));
+        command.args(self.pin.map(|pin| format!("--pin={pin}")));
+        command.env("PANORELAY_TOKEN", &self.cluster.token);
+        command.into()
+    }
+}
+
+fn key(recording: &Recording) -> (CallName, u64) {
+    (recording.call.clone(), recording.id)
+}
+
+async fn run(mut command: tokio::process::Command) -> io::Result<()> {
+    let child = command.kill_on_drop(true).stdout(Stdio::null()).stderr(Stdio::piped()).spawn()?;
+    if let Some(pid) = child.id().and_then(|id| Pid::from_raw(id as i32)) {
+        let _ = setpriority_process(Some(pid), NICENESS);
+    }
+    let output = child.wait_with_output().await?;
+    if output.status.success() {
+        return Ok(());
+    }
+    let said = String::from_utf8_lossy(&output.stderr);
+    let reason = said.lines().last().unwrap_or("the export was stopped");
+    Err(io::Error::other(reason.trim_start_matches("panorelay: ")))
+}

@@ -1,0 +1,209 @@
+//! Everything on one machine, as `panorelay serve` runs it.
+//!
+//! Two `relays` are child processes. The ingest, the certificate (`acme`) and one HTTPS port are in
+//! this process. That port (`front`) serves the owner's `api`, and passes all else on to a relay.
+
+mod acme;
+mod api;
+mod calls;
+mod data;
+mod exports;
+mod front;
+pub mod recordings;
+mod relays;
+
+use std::net::{IpAddr, SocketAddr};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use panorelay_ingest::{Ingest, Ports, Tiling, bind_tcp};
+use panorelay_node::keys::Keys;
+use panorelay_node::tls::{Identity, Trust, self_signed_pem};
+use panorelay_proto::access::Right;
+use tokio::runtime::Runtime;
+
+pub use self::acme::Acme;
+use self::calls::Calls;
+use self::data::Folder;
+use self::exports::Exports;
+use self::recordings::Recordings;
+use self::relays::Relays;
+
+/// The owner's page hands out the rights to publish and to watch, so its token must have them.
+const OWNER_RIGHTS: [Right; 3] = [Right::Administer, Right::Publish, Right::Watch];
+/// How long the owner's link works. Every start prints a fresh one.
+const OWNER_LINK_LIFE: Duration = Duration::from_secs(3650 * 86_400);
+/// The longest that an expired recording stays.
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(600);
+
+/// What a server is started with.
+pub struct Config {
+    /// The `panorelay` binary.
+    pub program: PathBuf,
+    /// The folder for keys, certificates, calls and recordings.
+    pub data: PathBuf,
+    /// The address that all ports are bound to.
+    pub listen: IpAddr,
+    /// The address at which the relays are listed. With a name, browsers dial that instead.
+    pub address: IpAddr,
+    /// Its name in DNS, and how to get a certificate for that. Without, it signs its own.
+    pub acme: Option<Acme>,
+    /// The TCP port of the pages and the API. 0 stands for any that is free.
+    pub https_port: u16,
+    /// The first of the relays' UDP ports, or 0.
+    pub relay_port: u16,
+    /// The ports for cameras.
+    pub ingest_ports: Ports,
+    /// How cameras' streams are tiled.
+    pub tiling: Tiling,
+    /// How long after its end a recording is deleted.
+    pub keep_recordings: Option<Duration>,
+}
+
+/// A running server. Dropping it ends everything at once.
+pub struct Server {
+    _runtime: Runtime,
+    site: Arc<Site>,
+    relays: Relays,
+}
+
+/// What the API's handlers share.
+struct Site {
+    /// The name or address in links.
+    host: String,
+    https_port: u16,
+    is_self_signed: bool,
+    keys: Arc<Keys>,
+    calls: Arc<Calls>,
+    ingest: Ingest,
+    recordings: Recordings,
+    keep_recordings: Option<Duration>,
+    exports: Exports,
+    _folder: Folder,
+}
+
+impl Server {
+    /// Gets a certificate if it needs one, and starts everything.
+    pub fn start(config: Config) -> anyhow::Result<Self> {
+        let folder = Folder::open(&config.data)?;
+        let keys_file = folder.create_once("keys", || Keys::generate() + "\n")?;
+        let keys = Arc::new(Keys::load(&keys_file)?);
+        let calls = Arc::new(Calls::load(folder.path("calls.json"))?);
+        let listener = bind_tcp(SocketAddr::new(config.listen, config.https_port))?;
+        let https_port = listener.local_addr()?.port();
+
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+        let (certificate, identity) = match &config.acme {
+            Some(acme) => runtime.block_on(acme.start(&folder, config.listen, https_port))?,
+            None => {
+                let path = folder.create_once("self-signed.pem", self_signed_pem)?;
+                (path.clone(), Identity::load(&path, &path)?)
+            }
+        };
+        let relays = Relays::start(&config, &folder, &certificate, https_port)?;
+        // Relays with a name are listed on loopback, and the others have the pinned certificate.
+        let pin = config.acme.is_none().then(|| identity.fingerprint());
+        let trust = Trust::loopback();
+        trust.pin(pin);
+
+        let known = calls.clone();
+        let ingest = Ingest::start(panorelay_ingest::Config {
+            listen: config.listen,
+            ports: config.ingest_ports,
+            identity: identity.clone(),
+            keys: keys.clone(),
+            is_revoked: Box::new(move |call| known.get(call).is_none()),
+            entries: relays.entries(),
+            trust: trust.clone(),
+            tiling: config.tiling,
+        })?;
+        let token = keys.issue(None, &[Right::Administer], OWNER_LINK_LIFE);
+        let recordings = Recordings { entries: relays.entries(), trust, token };
+        let exports = Exports::new(config.program, folder.path("exports"), recordings.clone(), pin);
+        let site = Arc::new(Site {
+            host: match (&config.acme, config.address) {
+                (Some(acme), _) => acme.name.clone(),
+                (None, IpAddr::V6(address)) => format!("[{address}]"),
+                (None, address) => address.to_string(),
+            },
+            https_port,
+            is_self_signed: config.acme.is_none(),
+            keys,
+            calls,
+            ingest,
+            recordings,
+            keep_recordings: config.keep_recordings,
+            exports: exports.context("cannot make the folder for exports")?,
+            _folder: folder,
+        });
+        let _entered = runtime.enter();
+        let upstreams = relays.upstreams(config.listen);
+        runtime.spawn(front::serve(listener.try_into()?, identity, site.clone(), upstreams));
+        runtime.spawn(clean_up(site.clone()));
+        Ok(Self { _runtime: runtime, site, relays })
+    }
+
+    /// The owner's page, with the token that opens it.
+    pub fn owner_link(&self) -> String {
+        let token = self.site.keys.issue(None, &OWNER_RIGHTS, OWNER_LINK_LIFE);
+        format!("{}/owner#token={token}", self.site.origin())
+    }
+
+    /// The TCP ports and the UDP ports that others must be able to reach, as text.
+    pub fn ports(&self) -> String {
+        let (Ports { rtmp, rtmps, srt, .. }, relays) =
+            (self.site.ingest.ports(), self.relays.ports());
+        let (https, first, last) = (self.site.https_port, relays.start(), relays.end());
+        format!("TCP {https}, {rtmp}, {rtmps} and UDP {first}-{last}, {srt}")
+    }
+
+    /// Restarts any relay that has ended. Call it several times a second.
+    pub fn supervise(&mut self) {
+        self.relays.supervise();
+    }
+
+    /// Cuts the cameras off, and waits until what they sent is saved.
+    pub fn stop(mut self) {
+        self.site.ingest.hand_over();
+        while !self.site.ingest.is_idle() {
+            self.supervise();
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    }
+}
+
+impl Site {
+    fn origin(&self) -> String {
+        origin(&self.host, self.https_port)
+    }
+}
+
+fn origin(host: &str, https_port: u16) -> String {
+    match https_port {
+        443 => format!("https://{host}"),
+        port => format!("https://{host}:{port}"),
+    }
+}
+
+/// Deletes expired recordings and old exports, for ever.
+async fn clean_up(site: Arc<Site>) {
+    let interval =
+        site.keep_recordings.map_or(EXPIRY_INTERVAL, |keep| EXPIRY_INTERVAL.min(keep / 2));
+    loop {
+        tokio::time::sleep(interval.max(Duration::from_secs(1))).await;
+        site.exports.remove_old();
+        let Some(keep) = site.keep_recordings else { continue };
+        match tokio::task::block_in_place(|| site.recordings.expire(keep)) {
+            Ok(expired) => {
+                for recording in expired {
+                    tracing::info!(call = %recording.call, id = recording.id, "recording expired");
+                    site.exports.remove(&recording);
+                }
+            }
+            Err(error) => tracing::warn!(%error, "cannot expire recordings"),
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! The server's relays: child processes, which are restarted if they end and end if it does.
+
+use std::ffi::OsString;
+use std::io::{BufRead, BufReader};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
+use std::ops::RangeInclusive;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use panorelay_node::local::{Process, VARIABLE_PREFIX};
+use panorelay_node::relay::write_members;
+use panorelay_proto::member::Member;
+
+use crate::Config;
+use crate::data::Folder;
+
+/// A frame is saved once two relays hold it. On one disk a third would add nothing.
+const RELAYS: u16 = 2;
+const SHARDS: u16 = 2;
+/// A port for each shard, and one for the recorder.
+const PORTS_EACH: u16 = SHARDS + 1;
+/// The least time from one start of a relay to the next.
+const RESTART_PAUSE: Duration = Duration::from_secs(2);
+
+pub struct Relays {
+    program: PathBuf,
+    relays: Vec<Relay>,
+    first_port: u16,
+}
+
+struct Relay {
+    arguments: Vec<OsString>,
+    process: Process,
+    member: Member,
+    started: Instant,
+}
+
+/// Where a relay's own HTTP server is, and which UDP ports are its shards'.
+#[derive(Clone)]
+pub struct Upstream {
+    pub http: SocketAddr,
+    pub shards: Vec<u16>,
+}
+
+impl Relays {
+    pub fn start(
+        config: &Config,
+        folder: &Folder,
+        certificate: &Path,
+        https_port: u16,
+    ) -> anyhow::Result<Self> {
+        let first_port = match config.relay_port {
+            0 => free_ports(config.listen).context("found no free UDP ports")?,
+            port => port.min(u16::MAX - RELAYS * PORTS_EACH),
+        };
+        let members_file = folder.path("members.jsonl");
+        write_members(&members_file, &[])?;
+        let mut relays = Vec::new();
+        for id in 0..RELAYS {
+            let flags = format!(
+                "relay --supervised --log warn --copies 2 --id {id} --threads {SHARDS} --port {} \
+                 --http-port 0 --proxy-port {https_port} --listen {} --advertise {}",
+                first_port + id * PORTS_EACH,
+                config.listen,
+                config.address
+            );
+            let mut arguments: Vec<OsString> = flags.split(' ').map(Into::into).collect();
+            let mut add = |flag: &str, value: OsString| arguments.extend([flag.into(), value]);
+            add("--members", members_file.clone().into());
+            add("--keys", folder.path("keys").into());
+            add("--certificate", certificate.into());
+            add("--recordings", folder.path(&format!("recordings-{id}")).into());
+            if let Some(acme) = &config.acme {
+                add("--name", acme.name.clone().into());
+                add("--server-name", acme.name.clone().into());
+                if let Some(authorities) = &acme.authorities {
+                    add("--ca", authorities.into());
+                }
+            }
+            let (process, member) = launch(&config.program, &arguments)?;
+            relays.push(Relay { arguments, process, member, started: Instant::now() });
+        }
+        let members: Vec<_> = relays.iter().map(|relay| relay.member.clone()).collect();
+        write_members(&members_file, &members)?;
+        Ok(Self { program: config.program.clone(), relays, first_port })
+    }
+
+    pub fn supervise(&mut self) {
+        for relay in &mut self.relays {
+            if !relay.process.is_running() && relay.started.elapsed() > RESTART_PAUSE {
+                tracing::warn!(relay = %relay.member.id, "a relay has ended: restarting it");
+                relay.started = Instant::now();
+                match launch(&self.program, &relay.arguments) {
+                    Ok((process, _)) => relay.process = process,
+                    Err(error) => tracing::error!(%error),
+                }
+            }
+        }
+    }
+
+    /// A UDP address of each relay.
+    pub fn entries(&self) -> Vec<SocketAddr> {
+        self.relays.iter().map(|relay| relay.member.place(0).address).collect()
+    }
+
+    pub fn ports(&self) -> RangeInclusive<u16> {
+        self.first_port..=self.first_port + RELAYS * PORTS_EACH - 1
+    }
+
+    pub fn upstreams(&self, listen: IpAddr) -> Vec<Upstream> {
+        let host = if listen.is_unspecified() { Ipv4Addr::LOCALHOST.into() } else { listen };
+        let upstream = |Relay { member, .. }: &Relay| Upstream {
+            http: SocketAddr::new(host, member.web.as_ref().map_or(0, |web| web.http_port)),
+            shards: member.ports.clone(),
+        };
+        self.relays.iter().map(upstream).collect()
+    }
+}
+
+/// The command, without the settings in the environment, which are meant for another cluster.
+pub fn command(program: &Path) -> Command {
+    let mut command = Command::new(program);
+    for (name, _) in std::env::vars_os() {
+        if name.to_string_lossy().starts_with(VARIABLE_PREFIX) {
+            command.env_remove(name);
+        }
+    }
+    // In a group of its own, so that Ctrl-C reaches only the server.
+    command.process_group(0);
+    command
+}
+
+fn launch(program: &Path, arguments: &[OsString]) -> anyhow::Result<(Process, Member)> {
+    let child =
+        command(program).args(arguments).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn();
+    let (mut process, mut line) = (Process(child.context("cannot run a relay")?), String::new());
+    BufReader::new(process.0.stdout.as_mut().expect("it is piped")).read_line(&mut line)?;
+    Ok((process, serde_json::from_str(&line).ok().context("a relay did not start")?))
+}
+
+/// The first of a run of UDP ports that are free now.
+fn free_ports(listen: IpAddr) -> Option<u16> {
+    (0..100).find_map(|_| {
+        let first = UdpSocket::bind((listen, 0)).ok()?.local_addr().ok()?.port();
+        let mut ports = first..first.checked_add(RELAYS * PORTS_EACH)?;
+        ports.all(|port| UdpSocket::bind((listen, port)).is_ok()).then_some(first)
+    })
+}

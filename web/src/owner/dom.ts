@@ -1,0 +1,63 @@
+/** What the parts of the owner's page share. Everything from the server is set as text, never markup. */
+
+/** How long a button says that it has copied. */
+const COPIED_MS = 1500;
+
+/** The first element under `root` that matches. */
+export function find<Kind extends HTMLElement = HTMLElement>(root: ParentNode, selector: string) {
+  const element = root.querySelector<Kind>(selector);
+  if (!element) throw new Error(`the page has no ${selector}`);
+  return element;
+}
+
+/** A copy of a template's element. */
+export function instantiate<Kind extends HTMLElement>(id: string): Kind {
+  return find(find<HTMLTemplateElement>(document, `#${id}`).content, "*").cloneNode(true) as Kind;
+}
+
+/** Sets an element's text, unless that would only clear the user's selection. */
+export function setText(root: ParentNode, selector: string, text: string): void {
+  const element = find(root, selector);
+  if (element.textContent !== text) element.textContent = text;
+}
+
+/** Has a button copy what `text` returns. */
+export function copyOnClick(button: HTMLElement, text: () => string): void {
+  const label = button.textContent;
+  button.onclick = async () => {
+    await navigator.clipboard.writeText(text());
+    button.textContent = "Copied";
+    setTimeout(() => button.replaceChildren(label), COPIED_MS);
+  };
+}
+
+/** One element that shows an item. */
+export interface View<Item> {
+  readonly element: HTMLElement;
+  show(item: Item): void;
+}
+
+/** Keeps a view for each item of a list, so that focus and selection survive a refresh. */
+export class List<Item> {
+  private readonly views = new Map<string, View<Item>>();
+
+  constructor(
+    private readonly parent: HTMLElement,
+    private readonly keyOf: (item: Item) => string,
+    private readonly create: (item: Item, index: number) => View<Item>,
+  ) {}
+
+  show(items: readonly Item[]): void {
+    const keys = new Set(items.map(this.keyOf));
+    for (const [key, view] of this.views) {
+      if (!keys.has(key) && this.views.delete(key)) view.element.remove();
+    }
+    for (const [index, item] of items.entries()) {
+      const view = this.views.get(this.keyOf(item)) ?? this.create(item, index);
+      this.views.set(this.keyOf(item), view);
+      const present = this.parent.children[index] ?? null;
+      if (present !== view.element) this.parent.insertBefore(view.element, present);
+      view.show(item);
+    }
+  }
+}

@@ -1,0 +1,45 @@
+/** One recording's row. */
+
+import { type Recording, sentence } from "./api";
+import { find, instantiate, setText, type View } from "./dom";
+
+export class RecordingRow implements View<Recording> {
+  readonly element = instantiate("recording");
+
+  constructor(actions: { makeFile(): void; remove(): void }) {
+    find(this.element, ".export").onclick = actions.makeFile;
+    find(this.element, ".delete").onclick = actions.remove;
+  }
+
+  show({ title, id, seconds, ended, whole, export: file }: Recording): void {
+    const { element } = this;
+    const began = new Date(id).toLocaleString(undefined, {
+      dateStyle: "medium",
+      timeStyle: "short",
+    });
+    setText(element, "strong", title);
+    setText(element, ".hint", `${began} · ${length(seconds)}${ended ? "" : " so far"}`);
+    const missing = whole ? "" : "Part of it is out of reach.";
+    setText(element, ".problem", file?.state === "failed" ? sentence(file.error) : missing);
+
+    const [button, link] = [
+      find<HTMLButtonElement>(element, ".export"),
+      find<HTMLAnchorElement>(element, "a"),
+    ];
+    button.disabled = file?.state === "working";
+    setText(element, ".export", button.disabled ? "Making the MP4…" : "Make an MP4");
+    button.hidden = file?.state === "ready";
+    link.hidden = !button.hidden;
+    if (file?.state === "ready") {
+      link.href = new URL(file.url).pathname;
+      setText(element, "a", `Download (${Math.ceil(file.bytes / 1e6)} MB)`);
+    }
+  }
+}
+
+/** As in `1:02:03`. */
+function length(seconds: number): string {
+  const [minutes, pad] = [Math.floor(seconds / 60), (n: number) => String(n).padStart(2, "0")];
+  const start = minutes < 60 ? minutes : `${Math.floor(minutes / 60)}:${pad(minutes % 60)}`;
+  return `${start}:${pad(Math.floor(seconds % 60))}`;
+}

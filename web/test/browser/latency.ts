@@ -1,0 +1,105 @@
+/**
+ * Measures glass to glass: a clock is painted into a camera's picture, pushed to `panorelay serve`,
+ * and read back from what Chromium draws. `make measure-latency` runs it.
+ */
+
+import type { ChildProcess } from "node:child_process";
+import type { Writable } from "node:stream";
+import { setTimeout as sleep } from "node:timers/promises";
+import { linkOf, Site } from "./site";
+
+const WIDTH = Number(process.env.WIDTH ?? 1920);
+const PROTOCOLS = (process.env.PROTOCOLS ?? "RTMP RTMPS SRT").split(" ");
+const HAS_SOUND = process.env.SOUND !== "no";
+const FPS = 30;
+/** Long enough for both jitter buffers to have forgotten the start. */
+const SETTLE_MS = 25_000;
+const MEASURE_MS = 15_000;
+/** The picture is painted at one pixel for every 2 degrees, and ffmpeg enlarges it. */
+const PAINTED = { width: 180, height: 90 };
+/** The clock is 16 bits of milliseconds: 4 by 4 squares of this size, straight ahead. */
+const SQUARE_DEG = 8;
+
+declare global {
+  /** For each new frame: when it was drawn, and how old its clock was. */
+  var ages: [number, number][];
+}
+
+const SOURCE = [
+  `-probesize 32 -f rawvideo -pix_fmt gray -s ${PAINTED.width}x${PAINTED.height} -r ${FPS} -i pipe:3`,
+  ...(HAS_SOUND ? ["-probesize 32 -f s16le -ar 48000 -ac 2 -i pipe:4 -c:a aac"] : []),
+  `-vf scale=${WIDTH}:${WIDTH / 2}:flags=fast_bilinear,format=yuv420p`,
+  "-c:v libx264 -preset ultrafast -tune zerolatency -threads 2 -g 60 -b:v 5M",
+].join(" ");
+
+function paint(frame: number, nowMs: number): Uint8Array {
+  return Uint8Array.from({ length: PAINTED.width * PAINTED.height }, (_, index) => {
+    const [x, y] = [index % PAINTED.width, Math.floor(index / PAINTED.width)];
+    const square = (at: number, of: number) => Math.floor(((at - of / 2) * 2) / SQUARE_DEG) + 2;
+    const [column, row] = [square(x, PAINTED.width), square(y, PAINTED.height)];
+    const isClock = Math.min(column, row) >= 0 && Math.max(column, row) < 4;
+    if (isClock) return ((nowMs % 65_536) >> (row * 4 + column)) & 1 ? 255 : 0;
+    return ((x + frame) ^ y) * 5;
+  });
+}
+
+/** Feeds a camera in real time. As from a microphone, sound comes after the time that it covers. */
+async function film(camera: ChildProcess): Promise<void> {
+  const [pictures, sound] = camera.stdio.slice(3) as Writable[];
+  for (const pipe of [pictures, sound]) pipe?.on("error", () => {});
+  const startMs = Date.now();
+  for (let frame = 0; !camera.killed; frame++) {
+    await sleep(Math.max(0, startMs + (frame * 1000) / FPS - Date.now()));
+    if (HAS_SOUND && frame > 0) sound?.write(new Uint8Array((48_000 / FPS) * 4));
+    pictures?.write(paint(frame, Date.now()));
+  }
+}
+
+/** Runs in the page, whose view is straight ahead. */
+function readClock(squareDeg: number): void {
+  const gl = viewer.canvas.getContext("webgl2") as WebGL2RenderingContext;
+  const tan = (degrees: number) => Math.tan((degrees * Math.PI) / 180);
+  let last = -1;
+  globalThis.ages = [];
+  viewer.on("draw", ({ frame }) => {
+    if (frame === last) return;
+    last = frame;
+    const [{ width, height }, { fov }] = [viewer.canvas, viewer.eye];
+    const pixels = new Uint8Array(width * height * 4);
+    gl.readPixels(0, 0, width, height, gl.RGBA, gl.UNSIGNED_BYTE, pixels);
+    let clock = 0;
+    for (let bit = 0; bit < 16; bit++) {
+      const x = (tan(((bit % 4) - 1.5) * squareDeg) / tan(fov[0] / 2) + 1) * (width / 2);
+      const y = (tan((1.5 - (bit >> 2)) * squareDeg) / tan(fov[1] / 2) + 1) * (height / 2);
+      if ((pixels[(Math.round(y) * width + Math.round(x)) * 4] ?? 0) > 128) clock |= 1 << bit;
+    }
+    ages.push([Date.now(), (Date.now() - clock) % 65_536]);
+  });
+}
+
+console.log(
+  "| Protocol | Frames drawn | Median, ms | 95th percentile, ms | Longest gap, ms |\n|---|---|---|---|---|",
+);
+for (const protocol of PROTOCOLS) {
+  const site = await Site.start("--keep-size");
+  try {
+    const owner = await site.makeCall("Clock");
+    const link = await linkOf(owner, "Watch");
+    void film(
+      await site.push(owner, protocol, SOURCE, { stdio: ["ignore", 1, 2, "pipe", "pipe"] }),
+    );
+    await owner.close();
+    const page = await site.open(link, { width: 400, height: 300 });
+    await page.waitForFunction(() => viewer.status === "live");
+    await sleep(SETTLE_MS);
+    await page.evaluate(readClock, SQUARE_DEG);
+    await sleep(MEASURE_MS);
+    const drawn = await page.evaluate(() => ages);
+    const sorted = drawn.map(([, ageMs]) => ageMs).sort((a, b) => a - b);
+    const at = (share: number) => sorted[Math.floor(sorted.length * share)];
+    const gap = Math.max(...drawn.map(([atMs], index) => atMs - (drawn[index - 1]?.[0] ?? atMs)));
+    console.log(`| ${protocol} | ${drawn.length} | ${at(0.5)} | ${at(0.95)} | ${gap} |`);
+  } finally {
+    await site.stop();
+  }
+}

@@ -1,0 +1,108 @@
+/** `panorelay serve` on one host, and a camera and a browser on another: two network namespaces. */
+
+import { type ChildProcess, execFileSync, type SpawnOptions, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import type { Browser, Page } from "playwright-core";
+import { launch, openPage, Program } from "./harness";
+
+/** A network namespace, which needs no privilege and lasts as long as this process. */
+class Host {
+  private constructor(readonly holder: ChildProcess) {}
+
+  /** With `beside`, it is in the same user namespace, so that the two can be linked. */
+  static async create(beside?: Host): Promise<Host> {
+    const unshare = beside ? [...beside.enter, "unshare", "-n"] : ["unshare", "-rn"];
+    const [command = "", ...rest] = [
+      ...unshare,
+      "sh",
+      "-c",
+      "ip link set lo up && echo && exec cat",
+    ];
+    const holder = spawn(command, rest, { stdio: ["pipe", "pipe", "inherit"] });
+    await once(holder.stdout, "data");
+    return new Host(holder);
+  }
+
+  /** What to put before a command. */
+  get enter(): string[] {
+    return ["nsenter", "-t", String(this.holder.pid), "-U", "-n", "--preserve-credentials"];
+  }
+
+  run(script: string): void {
+    execFileSync("nsenter", [...this.enter.slice(1), "sh", "-ec", script]);
+  }
+}
+
+export class Site {
+  private readonly cameras: ChildProcess[] = [];
+
+  private constructor(
+    private readonly hosts: { server: Host; client: Host },
+    readonly folder: string,
+    readonly server: Program,
+    readonly browser: Browser,
+  ) {}
+
+  static async start(...args: string[]): Promise<Site> {
+    const server = await Host.create();
+    const client = await Host.create(server);
+    server.run(`ip link add lan type veth peer name lan netns ${client.holder.pid}`);
+    client.run("ip addr add 10.77.0.2/24 dev lan; ip link set lan up");
+    server.run(
+      "ip addr add 10.77.0.1/24 dev lan; ip link set lan up; ip route add default via 10.77.0.2",
+    );
+
+    const folder = mkdtempSync(join(tmpdir(), "panorelay-site-"));
+    const runner = Program.runner;
+    Program.runner = server.enter;
+    const program = new Program(["serve", "--data", join(folder, "data"), ...args]);
+    Program.runner = runner;
+    const browser = await launch((chromium) => {
+      const script = `#!/bin/sh\nexec ${client.enter.join(" ")} ${chromium} "$@"\n`;
+      writeFileSync(join(folder, "chromium"), script, { mode: 0o755 });
+      return join(folder, "chromium");
+    });
+    return new Site({ server, client }, folder, program, browser);
+  }
+
+  /** Opens a link, as someone does who has accepted the self-signed certificate. */
+  open(link: string, viewport?: { width: number; height: number }): Promise<Page> {
+    return openPage(this.browser, link, { ignoreHTTPSErrors: true, viewport });
+  }
+
+  /** Opens the link that the server printed, and makes a recorded call there. */
+  async makeCall(title: string): Promise<Page> {
+    const link = String((await this.server.printed(/Ctrl-C/)).match(/https:\S+/));
+    const owner = await this.open(link, { width: 1200, height: 800 });
+    await owner.getByLabel("Title").fill(title);
+    await owner.getByRole("button", { name: "New call" }).click();
+    await owner.getByRole("heading", { name: title }).waitFor();
+    return owner;
+  }
+
+  /** Starts ffmpeg as a camera, with what the owner's page says to enter for a protocol. */
+  async push(owner: Page, protocol: string, source: string, options: SpawnOptions = {}) {
+    await owner.getByText(protocol, { exact: true }).click();
+    const [url, key] = await owner.locator(".field code").allTextContents();
+    const target = protocol === "SRT" ? `mpegts -pes_payload_size 0 ${url}` : `flv ${url}/${key}`;
+    const command = `ffmpeg -v error -nostdin ${source} -flush_packets 1 -f ${target}`.split(" ");
+    const camera = spawn("nsenter", [...this.hosts.client.enter.slice(1), ...command], options);
+    this.cameras.push(camera);
+    return camera;
+  }
+
+  async stop(): Promise<void> {
+    for (const camera of this.cameras) camera.kill("SIGKILL");
+    await Promise.all([this.browser.close(), this.server.stop()]);
+    for (const host of Object.values(this.hosts)) host.holder.kill();
+    rmSync(this.folder, { recursive: true });
+  }
+}
+
+/** The address of the link on a page that has this text. */
+export async function linkOf(page: Page, name: string): Promise<string> {
+  return String(await page.getByRole("link", { name, exact: true }).getAttribute("href"));
+}
