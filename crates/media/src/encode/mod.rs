@@ -8,6 +8,7 @@ mod ladder;
 pub mod params;
 mod rate;
 mod resolution;
+mod stillness;
 mod track;
 mod worker;
 
@@ -34,7 +35,7 @@ use crate::{Codec, Error, Format, Picture, Source, sound};
 /// Multiples of this spread evenly from 0 to 1, and so do those of any few neighbouring tiles.
 const GOLDEN_RATIO: f64 = 0.618_033_988_749_895;
 /// The quantisers at which a walk has the usual bitrate of the base and of each level: a first guess.
-const USUAL_QP: [f64; 4] = [50.0, 44.0, 38.0, 32.0];
+const USUAL_QP: [f64; 4] = [46.0, 44.0, 38.0, 32.0];
 /// A keyframe of the base may exceed what rate control aims at by this factor before it is redone.
 const KEYFRAME_TOLERANCE: f64 = 1.25;
 /// Frames over which each track's time is averaged, and measurements of the base's error in a tile.

@@ -23,11 +23,15 @@ panorelay_proto::params! {
         layer_qp: f64 = 2.0,
         /// How much finer again the lowest temporal layer is quantised.
         lowest_layer_qp: f64 = 1.0,
-        /// How much finer again a tile's keyframe is quantised on still footage, where it lasts.
-        still_keyframe_qp: f64 = 4.0,
-        /// The mean squared error that may be lost in scaling to save all of a track's pixels, when
-        /// its keyframe has a quantiser of 33. Higher makes pictures smaller and less blocky.
-        pixel_price: f64 = 24.0,
+        /// How much finer again a tile's keyframe is quantised if all of it stays in place.
+        still_keyframe_qp: f64 = 6.0,
+        /// What a picture's pixels cost, as a mean squared error, when its keyframe has a quantiser
+        /// of 33. At half the width and height it is half. Higher makes pictures smaller and less blocky.
+        pixel_price: f64 = 32.0,
+        /// How many times dearer the base's pixels are, each of which holds far more detail.
+        base_pixel_price: f64 = 4.0,
+        /// How much finer a track is quantised for each halving of its pixels per solid angle.
+        scaled_qp: f64 = 1.5,
         /// A tile gets a keyframe once the rest of its chain is this many keyframes' worth of bytes.
         chain_keyframes: f64 = 4.0,
         /// The same for the base, whose chain every joining viewer waits for.
@@ -36,8 +40,6 @@ panorelay_proto::params! {
         max_keyframe_interval: Frame = 128,
         /// The same for the base.
         base_max_keyframe_interval: Frame = 128,
-        /// A track counts as still if its chain would last this many frames.
-        still_interval: Frame = 128,
         /// A keyframe of the base has at most this much of the base's bitrate, since no viewer sees
         /// a new picture while it is on its way.
         base_keyframe: TimeDelta = TimeDelta::ms(700),

@@ -7,14 +7,14 @@ use super::params::params;
 
 /// A frame's size halves for about so many steps of the quantiser.
 const HALVING_QP: f64 = 6.0;
-/// Quantisers beyond a codec's own limit still make pictures smaller, up to this.
-const MAX_QP: f64 = 66.0;
+/// At this quantiser even the lowest temporal layer has the codec's coarsest.
+const MAX_QP: f64 = 58.0;
 /// Complexity is averaged over so many frames, so that quality does not pulse...
 const LONG_FRAMES: f64 = 48.0;
 /// ...and over so few, so that a camera that starts to move does not flood the uplink.
 const SHORT_FRAMES: f64 = 8.0;
-/// The short average takes over once it is this many times the long one.
-const BURST: f64 = 1.25;
+/// The long average is kept within this factor of the short one.
+const BAND: f64 = 1.4;
 /// The most that the quantiser falls in a frame. On still footage each step down costs a burst of
 /// bytes that the model does not foresee.
 const MAX_FALL_QP: f64 = 0.25;
@@ -59,8 +59,7 @@ impl RateController {
 
     /// The quantiser for the next frame, of which the whole sphere should have `target_bytes`.
     pub fn next_qp(&mut self, target_bytes: f64) -> f64 {
-        let complexity = self.long.value.max(self.short.value / BURST);
-        let wanted = steps_between(complexity, target_bytes);
+        let wanted = steps_between(self.long.value, target_bytes);
         // The first frames say more than the guess did, and nobody has yet settled on their quality.
         let fall = if self.short.count < SHORT_FRAMES { 1.0 } else { MAX_FALL_QP };
         self.qp = wanted.max(self.qp - fall).clamp(params().min_qp, MAX_QP);
@@ -71,6 +70,7 @@ impl RateController {
     pub fn observe(&mut self, complexity: f64) {
         self.short.add(complexity, SHORT_FRAMES);
         self.long.add(complexity, LONG_FRAMES);
+        self.long.value = self.long.value.clamp(self.short.value / BAND, self.short.value * BAND);
     }
 }
 

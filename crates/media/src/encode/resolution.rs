@@ -27,15 +27,16 @@ pub(crate) struct Resolution {
     pub loss: f64,
 }
 
-/// The best size for a picture whose keyframe has quantiser `qp`. `density` is the solid angle of its
-/// mean pixel, relative to one on the horizon.
-pub(crate) fn choose(picture: &Picture, qp: f64, density: f64) -> Resolution {
+/// The best size for a picture whose keyframe has quantiser `qp`, and whose loss counts `weight` times.
+pub(crate) fn choose(picture: &Picture, qp: f64, weight: f64) -> Resolution {
     let full = picture.size();
-    let price = params().pixel_price * ((qp - PRICED_QP) / DOUBLING_QP).exp2() / full.area() as f64;
+    let price = params().pixel_price * ((qp - PRICED_QP) / DOUBLING_QP).exp2();
     let luma = picture.planes()[0];
     let across = losses(full.width, full.height, |at, line| luma[line * full.width + at]);
     let down = losses(full.height, full.width, |at, line| luma[at * full.width + line]);
-    let cost = |it: &Resolution| density * it.loss + price * it.size.area() as f64;
+    let cost = |it: &Resolution| {
+        weight * it.loss + price * (it.size.area() as f64 / full.area() as f64).sqrt()
+    };
     let mut best = Resolution { size: full, loss: 0.0 };
     for &(width, lost_across) in &across {
         for &(height, lost_down) in &down {

@@ -5,6 +5,7 @@ use panorelay_proto::unit::{Frame, MAX_CHAIN_FRAMES};
 use super::params::params;
 use super::rate::{self, Mean};
 use super::resolution::{self, Resolution};
+use super::stillness::Sample;
 use crate::codec::{Codec, Coded, Encoder, Layers, MAX_QP};
 use crate::{Error, Picture, Size};
 
@@ -16,8 +17,10 @@ const TURN_FRAMES: Frame = 16;
 const FIRST_INTERVAL: Frame = 16;
 /// Temporal layers on moving footage. Deeper hierarchies cost more than their shorter chains save.
 const MOVING_LAYERS: Layers = Layers(3);
+/// A track gets the deepest hierarchy if this share of its detail stays in place.
+const STILL: f64 = 0.5;
 /// A track's size is chosen anew, with a keyframe, once its quantiser has moved by this much.
-const RESIZING_QP: f64 = 6.0;
+const RESIZING_QP: f64 = 4.0;
 /// Frames over which sizes and errors are averaged.
 const MEMORY_FRAMES: f64 = 32.0;
 /// Until a track has predicted frames, they are taken to be this share of its keyframe.
@@ -80,6 +83,8 @@ struct Gop {
     keyframe_bytes: f64,
     /// The level's quantiser at the keyframe.
     keyframe_qp: f64,
+    /// How much coarser than its level the track is quantised at this size.
+    qp_offset: f64,
     /// The bytes of the lowest layer since the keyframe, which are in every later chain.
     chain_bytes: f64,
     /// Whether the track started or resumed with this group.
@@ -95,12 +100,16 @@ pub(crate) struct TrackEncoder {
     min_qp: f64,
     inter_bytes: Mean,
     coded_mse: Mean,
+    /// The picture at the track's last turn, and how much of it had stayed since the turn before.
+    sample: Option<Sample>,
+    stillness: f64,
 }
 
 impl TrackEncoder {
     pub fn new(config: Config) -> Self {
-        let (inter_bytes, coded_mse) = Default::default();
-        Self { config, gop: None, min_qp: 0.0, inter_bytes, coded_mse }
+        let [inter_bytes, coded_mse] = [Mean::default(); 2];
+        let (gop, sample) = (None, None);
+        Self { config, gop, min_qp: 0.0, inter_bytes, coded_mse, sample, stillness: 0.0 }
     }
 
     /// Encodes a frame. After frames that were left out, it is a keyframe. `mark` may draw on the
@@ -112,16 +121,18 @@ impl TrackEncoder {
         mark: Option<&dyn Fn(&mut Picture)>,
     ) -> Result<Encoded, Error> {
         let mut qp = order.qp.max(self.min_qp);
-        let mut keyframe_offset = 0.0;
-        let mut gop = match self.gop.take().filter(|gop| gop.next == order.frame) {
+        let last = self.gop.take().filter(|gop| gop.next == order.frame);
+        if last.is_none() {
+            *self = Self::new(self.config);
+        }
+        if last.is_none() || self.is_turn(order.frame, TURN_FRAMES) {
+            let sample = Sample::of(source);
+            self.stillness = self.sample.as_ref().map_or(0.0, |earlier| sample.stillness(earlier));
+            self.sample = Some(sample);
+        }
+        let mut gop = match last {
             Some(gop) if !self.needs_keyframe(&gop, source, order) => gop,
-            last => {
-                let is_still = last.as_ref().is_some_and(|gop| self.is_still(gop));
-                if is_still && !self.config.is_base {
-                    keyframe_offset = params().still_keyframe_qp;
-                }
-                self.begin(last, source, order.frame, is_still, [qp, keyframe_offset])?
-            }
+            last => self.begin(last, source, order.frame, qp)?,
         };
 
         let mut picture = source;
@@ -133,7 +144,10 @@ impl TrackEncoder {
             picture = &gop.scaled;
         }
         let nth = order.frame - gop.keyframe;
-        let offset = layer_offset(gop.layers, nth) + keyframe_offset;
+        let mut offset = layer_offset(gop.layers, nth) - gop.qp_offset;
+        if nth == 0 {
+            offset += self.keyframe_offset();
+        }
         let mut coded = gop.encoder.encode(picture, nth, qp - offset)?;
         while nth == 0
             && coded.bytes.len() as f64 > order.max_keyframe_bytes
@@ -149,9 +163,14 @@ impl TrackEncoder {
         Ok(encoded)
     }
 
+    /// Whether `frame` is this track's among every so many.
+    fn is_turn(&self, frame: Frame, every: Frame) -> bool {
+        frame % every == (self.config.phase * f64::from(every)) as Frame
+    }
+
     fn needs_keyframe(&self, gop: &Gop, source: &Picture, order: Order) -> bool {
         let age = order.frame - gop.keyframe;
-        let is_turn = |of: Frame| order.frame % of == (self.config.phase * f64::from(of)) as Frame;
+        let is_turn = |every| self.is_turn(order.frame, every);
         if let Some(interval) = self.config.keyframe_interval {
             return is_turn(interval.clamp(1, MAX_CHAIN_FRAMES));
         }
@@ -181,15 +200,9 @@ impl TrackEncoder {
         frames.clamp(TURN_FRAMES, MAX_CHAIN_FRAMES)
     }
 
-    /// How many frames a group would last if its chain went on growing as it has.
-    fn natural_interval(&self, gop: &Gop) -> f64 {
-        let age = gop.next - 1 - gop.keyframe;
-        let measured_frames = f64::from(age - age % gop.layers.period());
-        measured_frames * self.chain_limit(gop) / gop.chain_bytes.max(1.0)
-    }
-
-    fn is_still(&self, gop: &Gop) -> bool {
-        self.natural_interval(gop) >= f64::from(params().still_interval)
+    /// How much finer than other frames of its layer a keyframe is quantised. The base's must be small.
+    fn keyframe_offset(&self) -> f64 {
+        if self.config.is_base { 0.0 } else { params().still_keyframe_qp * self.stillness }
     }
 
     /// Starts a group at `frame`, with the encoder of the `last` if that suits.
@@ -198,20 +211,28 @@ impl TrackEncoder {
         last: Option<Gop>,
         source: &Picture,
         frame: Frame,
-        is_still: bool,
-        [qp, keyframe_offset]: [f64; 2],
+        qp: f64,
     ) -> Result<Gop, Error> {
         let Config { codec, fps, density, .. } = self.config;
-        let layers = if is_still { codec.max_layers() } else { MOVING_LAYERS };
+        let layers = if self.stillness >= STILL { codec.max_layers() } else { MOVING_LAYERS };
         let resolution = if self.config.keeps_size {
             Resolution { size: source.size(), loss: 0.0 }
         } else {
-            resolution::choose(source, qp - layer_offset(layers, 0) - keyframe_offset, density)
+            let weight =
+                if self.config.is_base { 1.0 / params().base_pixel_price } else { density };
+            resolution::choose(
+                source,
+                qp - layer_offset(layers, 0) - self.keyframe_offset(),
+                weight,
+            )
         };
         let is_first = last.is_none();
-        if is_first {
-            (self.inter_bytes, self.coded_mse) = Default::default();
+        if let Some(last) = &last {
+            self.inter_bytes.value *=
+                resolution.size.area() as f64 / last.scaled.size().area() as f64;
         }
+        let area = resolution.size.area() as f64 / source.size().area() as f64;
+        let qp_offset = params().scaled_qp * (area / density).log2();
         let suits = |gop: &Gop| (gop.layers, gop.resolution.size) == (layers, resolution.size);
         let (encoder, scaled) = match last.filter(suits) {
             Some(gop) => (gop.encoder, gop.scaled),
@@ -226,6 +247,7 @@ impl TrackEncoder {
             keyframe: frame,
             keyframe_bytes: 0.0,
             keyframe_qp: qp,
+            qp_offset,
             chain_bytes: 0.0,
             is_first,
             next: frame,
