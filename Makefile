@@ -54,7 +54,7 @@ test-web: tools web/dist/index.html
 
 # OpenH264 is C++. Without nasm it still builds, silently, but takes twice the CPU.
 tools:
-	scripts/need.sh c++:g++ nasm:nasm
+	scripts/need.sh c++:g++ nasm:nasm cmake:cmake perl:perl
 
 ## The player and its page, in web/dist.
 page: web/dist/index.html

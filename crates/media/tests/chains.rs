@@ -12,7 +12,7 @@ use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::sphere::{Layout, Projection, Tile};
 use panorelay_proto::unit::{Frame, Level, MAX_CHAIN_FRAMES, TakeId, Track, Unit};
 
-const CODECS: [Codec; 1] = [Codec::H264];
+const CODECS: [Codec; 2] = [Codec::H264, Codec::Av1];
 
 /// The scene, with a camera that can stand still.
 struct Walker {

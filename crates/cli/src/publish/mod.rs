@@ -46,7 +46,7 @@ pub struct Args {
     /// the polar rows are 37 degrees high [default: 6,12,6:45; 6x4 for a cube; 8x4 if synthetic]
     #[arg(long)]
     grid: Option<Layout>,
-    /// The codec: h264, which every browser decodes
+    /// The codec: h264, which every browser decodes, or av1, which looks better and takes more CPU
     #[arg(long, default_value = "h264", conflicts_with_all = ["reel", "synthetic"])]
     codec: panorelay_media::Codec,
     /// Frames a second [default: the input's, or 30]

@@ -1,6 +1,7 @@
 //! Video codecs behind one interface. All policy is outside: an encoder is told each frame's place
 //! among the temporal layers and its quantiser, and makes exactly one unit of it.
 
+mod av1;
 mod h264;
 
 use std::fmt;
@@ -20,6 +21,8 @@ pub enum Codec {
     /// H.264 High profile in Annex B, by OpenH264. Every browser decodes it.
     #[default]
     H264,
+    /// AV1 Main profile as low-overhead OBUs, by libaom: a better picture, for several times the CPU.
+    Av1,
 }
 
 impl Codec {
@@ -28,6 +31,7 @@ impl Codec {
         let name = &take.pictures.as_ref().ok_or(Error::NoPictures)?.codec;
         match name.split('.').next() {
             Some("avc1") => Ok(Self::H264),
+            Some("av01") => Ok(Self::Av1),
             _ => Err(Error::Codec(format!("there is no decoder for {name}"))),
         }
     }
@@ -37,6 +41,7 @@ impl Codec {
     pub fn webcodecs_name(self) -> &'static str {
         match self {
             Self::H264 => "avc1.640034",
+            Self::Av1 => "av01.0.13M.08",
         }
     }
 
@@ -44,6 +49,7 @@ impl Codec {
     pub fn max_layers(self) -> Layers {
         match self {
             Self::H264 => Layers(4),
+            Self::Av1 => Layers(8),
         }
     }
 
@@ -51,6 +57,7 @@ impl Codec {
     pub fn encoder(self, size: Size, fps: f64, layers: Layers) -> Result<Box<dyn Encoder>, Error> {
         Ok(match self {
             Self::H264 => Box::new(h264::OpenH264::new(size, fps, layers)?),
+            Self::Av1 => Box::new(av1::Aom::new(size, fps, layers)?),
         })
     }
 }
@@ -59,6 +66,7 @@ impl fmt::Display for Codec {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         out.write_str(match self {
             Self::H264 => "h264",
+            Self::Av1 => "av1",
         })
     }
 }
@@ -67,8 +75,8 @@ impl FromStr for Codec {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let mut codecs = [Self::H264].into_iter();
-        codecs.find(|codec| codec.to_string() == text).ok_or("expected h264")
+        let mut codecs = [Self::H264, Self::Av1].into_iter();
+        codecs.find(|codec| codec.to_string() == text).ok_or("expected h264 or av1")
     }
 }
 
@@ -114,6 +122,7 @@ pub struct Decoder(Inner);
 
 enum Inner {
     H264(openh264::decoder::Decoder),
+    Av1(av1::AomDecoder),
 }
 
 impl Decoder {
@@ -121,6 +130,7 @@ impl Decoder {
     pub fn new(codec: Codec) -> Result<Self, Error> {
         Ok(Self(match codec {
             Codec::H264 => Inner::H264(openh264::decoder::Decoder::new()?),
+            Codec::Av1 => Inner::Av1(av1::AomDecoder::new()?),
         }))
     }
 
@@ -128,6 +138,7 @@ impl Decoder {
     pub fn decode(&mut self, unit: &[u8]) -> Result<Picture, Error> {
         let picture = match &mut self.0 {
             Inner::H264(decoder) => h264::decode(decoder, unit)?,
+            Inner::Av1(decoder) => decoder.decode(unit)?,
         };
         picture.ok_or(Error::Codec("a unit held no picture".into()))
     }
