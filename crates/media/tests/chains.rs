@@ -190,13 +190,17 @@ fn each_level_settles_at_its_bitrate_and_the_catalog_tells_the_truth() {
     for codec in CODECS {
         let format = Format { top_rate: Some(Rate::mbps(2.0)), ..format("4x2", 768) };
         let mut shoot = Shoot::new(&format, Settings { codec, ..Settings::default() });
-        let (take, catalog) = (shoot.go(true, 256).encoder.take().clone(), shoot.encoder.catalog());
+        let take = shoot.go(true, 128).encoder.take().clone();
+        let catalogs: Vec<_> =
+            (0..8).map(|_| shoot.go(true, 16).encoder.catalog().clone()).collect();
+        let catalog = shoot.encoder.catalog();
         assert!(catalog.is_valid_for(&take));
         for level in Level::ALL {
             let rate = shoot.rate(128..256, is_at(level));
-            let declared: Rate = catalog.level(level).map(|info| info.bitrate).sum();
+            let entries = catalogs.iter().flat_map(|catalog| catalog.level(level));
+            let declared: Rate = entries.map(|info| info.bitrate * 0.125).sum();
             for share in [rate / take.level_rates[level.index()], rate / declared] {
-                assert!((0.8..1.2).contains(&share), "{codec} {level:?}: {share}");
+                assert!((0.8..1.2).contains(&share), "{codec} {level:?}: {rate:?}, {declared:?}");
             }
         }
         let mut source = Picture::new(format.tile(Tile(5)));

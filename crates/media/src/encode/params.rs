@@ -28,6 +28,8 @@ panorelay_proto::params! {
         /// What a picture's pixels cost, as a mean squared error, when its keyframe has a quantiser
         /// of 33. At half the width and height it is half. Higher makes pictures smaller and less blocky.
         pixel_price: f64 = 32.0,
+        /// The same for AV1, whose large blocks make plain pixels cheap.
+        av1_pixel_price: f64 = 10.0,
         /// How many times dearer the base's pixels are, each of which holds far more detail.
         base_pixel_price: f64 = 4.0,
         /// How much finer a track is quantised for each halving of its pixels per solid angle.

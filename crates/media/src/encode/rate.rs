@@ -15,6 +15,8 @@ const LONG_FRAMES: f64 = 48.0;
 const SHORT_FRAMES: f64 = 8.0;
 /// The long average is kept within this factor of the short one.
 const BAND: f64 = 1.4;
+/// No frame of unchanged footage has over this many times the short average, so one that does counts at once.
+const SPIKE: f64 = 2.5;
 /// The most that the quantiser falls in a frame. On still footage each step down costs a burst of
 /// bytes that the model does not foresee.
 const MAX_FALL_QP: f64 = 0.25;
@@ -69,6 +71,7 @@ impl RateController {
     /// Learns the whole sphere's complexity in one frame.
     pub fn observe(&mut self, complexity: f64) {
         self.short.add(complexity, SHORT_FRAMES);
+        self.short.value = self.short.value.max(complexity / SPIKE);
         self.long.add(complexity, LONG_FRAMES);
         self.long.value = self.long.value.clamp(self.short.value / BAND, self.short.value * BAND);
     }

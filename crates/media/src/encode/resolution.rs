@@ -6,7 +6,7 @@
 //! get few pixels, and a still scene, which is quantised finely, keeps all of them.
 
 use super::params::params;
-use crate::{Picture, Size};
+use crate::{Codec, Picture, Size};
 
 /// The scales that are tried on each axis.
 const SCALES: [f64; 9] = [1.0, 0.875, 0.75, 0.625, 0.5, 0.375, 0.25, 0.1875, 0.125];
@@ -28,9 +28,13 @@ pub(crate) struct Resolution {
 }
 
 /// The best size for a picture whose keyframe has quantiser `qp`, and whose loss counts `weight` times.
-pub(crate) fn choose(picture: &Picture, qp: f64, weight: f64) -> Resolution {
+pub(crate) fn choose(picture: &Picture, codec: Codec, qp: f64, weight: f64) -> Resolution {
     let full = picture.size();
-    let price = params().pixel_price * ((qp - PRICED_QP) / DOUBLING_QP).exp2();
+    let stated = match codec {
+        Codec::H264 => params().pixel_price,
+        Codec::Av1 => params().av1_pixel_price,
+    };
+    let price = stated * ((qp - PRICED_QP) / DOUBLING_QP).exp2();
     let luma = picture.planes()[0];
     let across = losses(full.width, full.height, |at, line| luma[line * full.width + at]);
     let down = losses(full.height, full.width, |at, line| luma[at * full.width + line]);
@@ -89,7 +93,7 @@ mod tests {
 
     #[test]
     fn only_an_axis_with_detail_that_survives_the_quantiser_keeps_its_pixels() {
-        let size = |contrast, qp| choose(&stripes(contrast), qp, 1.0).size.to_string();
+        let size = |contrast, qp| choose(&stripes(contrast), Codec::H264, qp, 1.0).size.to_string();
         assert_eq!([size(20, 30.0), size(0, 30.0), size(20, 55.0)], ["256x32", "32x32", "32x32"]);
     }
 }

@@ -222,6 +222,7 @@ impl TrackEncoder {
                 if self.config.is_base { 1.0 / params().base_pixel_price } else { density };
             resolution::choose(
                 source,
+                codec,
                 qp - layer_offset(layers, 0) - self.keyframe_offset(),
                 weight,
             )
