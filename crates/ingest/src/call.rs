@@ -9,6 +9,7 @@ use panorelay_media::{Format, LiveEncoder, Settings};
 use panorelay_node::clock;
 use panorelay_proto::access::Right;
 use panorelay_proto::call::CallName;
+use panorelay_proto::recording::RecordMode;
 use panorelay_proto::sphere::Layout;
 use panorelay_publisher::{Config, Publisher, Report, new_take_id};
 
@@ -91,7 +92,7 @@ fn config(registry: &Arc<Registry>, call: &CallName) -> Config {
         trust: registry.config.trust.clone(),
         call: call.clone(),
         token: registry.config.keys.issue(Some(call), &[Right::Publish], TOKEN_LIFE),
-        record: registry.is_recorded(call),
+        record: if registry.is_recorded(call) { RecordMode::Fit } else { RecordMode::Off },
         should_stop: Box::new(move || stopping.0.stop_of(&stopping.1).is_some()),
         report: Box::new(move |news| report(&reporting.0, &reporting.1, news)),
     }

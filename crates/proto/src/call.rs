@@ -7,6 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::member::RelayId;
+use crate::recording::RecordMode;
 use crate::take::Take;
 use crate::unit::TakeId;
 
@@ -71,8 +72,8 @@ pub struct Homes {
     /// The home to which it sends the base alone, and the recorder of a recorded call. None while
     /// only one relay answers.
     pub second: Option<RelayId>,
-    /// Whether the take is recorded.
-    pub record: bool,
+    /// Whether the take is recorded, and at which level.
+    pub record: RecordMode,
     /// Whether the camera has finished.
     pub ended: bool,
 }

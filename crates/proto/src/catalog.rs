@@ -213,7 +213,7 @@ impl fmt::Display for UplinkSummary {
         if self.is_complete() {
             return write!(out, ", nothing left out");
         }
-        for (name, coverage) in ["low", "middle", "top"].into_iter().zip(self.levels) {
+        for (name, coverage) in Level::ALL.map(Level::name).into_iter().zip(self.levels) {
             match coverage {
                 Coverage::None => write!(out, ", {name} level left out")?,
                 Coverage::Partial => write!(out, ", {name} level for some tiles only")?,

@@ -58,8 +58,8 @@ impl Take {
         2 + 3 * self.layout.tile_count()
     }
 
-    /// Every track on which each frame has a unit.
-    pub fn tracks(&self) -> impl Iterator<Item = Track> + use<> {
+    /// Every track that it has.
+    pub fn tracks(&self) -> impl DoubleEndedIterator<Item = Track> + use<> {
         let sound = self.sound;
         (0..self.track_count() as u16).map(Track).filter(move |&t| sound || t != Track::SOUND)
     }

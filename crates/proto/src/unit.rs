@@ -37,6 +37,11 @@ impl Level {
     /// Every level, lowest first.
     pub const ALL: [Self; 3] = [Self::Low, Self::Middle, Self::Top];
 
+    /// What people call it.
+    pub fn name(self) -> &'static str {
+        ["low", "middle", "top"][self.index()]
+    }
+
     /// For tables with an entry for each level.
     #[inline]
     pub fn index(self) -> usize {

@@ -8,6 +8,7 @@ use std::time::SystemTime;
 
 use panorelay_node::tls::Trust;
 use panorelay_proto::call::CallName;
+use panorelay_proto::recording::RecordMode;
 use panorelay_proto::unit::TakeId;
 
 pub use self::publisher::Publisher;
@@ -22,8 +23,8 @@ pub struct Config {
     pub call: CallName,
     /// What gives the right to publish it.
     pub token: String,
-    /// Whether the cluster is to record it.
-    pub record: bool,
+    /// Whether the cluster is to record it, and at which level.
+    pub record: RecordMode,
     /// Asked between frames: whether to stop.
     pub should_stop: Box<dyn Fn() -> bool + Send>,
     /// Is given whatever the user should hear of.

@@ -11,9 +11,8 @@ use panorelay_media::{LiveEncoder, Step};
 use panorelay_node::clock;
 use panorelay_node::runner::{Runner, Running};
 use panorelay_proto::quantity::{Time, TimeDelta};
-use panorelay_proto::recording::RecordMode;
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::{Track, Unit};
+use panorelay_proto::unit::{Frame, Level, Track, Unit};
 
 use crate::{Config, Progress, Report};
 
@@ -40,6 +39,8 @@ pub struct Publisher {
     live: bool,
     frames: u64,
     saved: u64,
+    /// The newest saved frame, and its level.
+    newest_saved: Option<(Frame, Option<Level>)>,
     lost: u64,
     bytes: usize,
     next_progress: Time,
@@ -58,6 +59,7 @@ impl Publisher {
             live: false,
             frames: 0,
             saved: 0,
+            newest_saved: None,
             lost: 0,
             bytes: 0,
             next_progress: now + PROGRESS_EVERY,
@@ -73,6 +75,8 @@ impl Publisher {
                     let catalog = live.encoder().catalog().clone();
                     self.camera.act(move |_, camera, _| camera.describe(&catalog))?;
                     self.push(units)?;
+                    let budget = self.camera.ask(|_, camera, _| camera.budget())?;
+                    live.encoder().set_budget(budget.bitrate, |it| budget.tracks.contains(it));
                 }
                 Step::Notice(notice) => {
                     // A stall is reported at every step for as long as it lasts.
@@ -145,7 +149,7 @@ impl Publisher {
         ensure!(self.live, "no relay answered");
         self.config.notice(format!("Ended after {}", self.progress(ended)));
         let unsaved = self.frames.saturating_sub(self.saved);
-        ensure!(!self.config.record || unsaved == 0, "{unsaved} frames were not saved");
+        ensure!(!self.config.record.is_on() || unsaved == 0, "{unsaved} frames were not saved");
         Ok(())
     }
 
@@ -170,7 +174,7 @@ impl Publisher {
             match output {
                 Output::Homes { ingest, second } => {
                     self.live = true;
-                    let is_unsaved = self.config.record && second.is_none();
+                    let is_unsaved = self.config.record.is_on() && second.is_none();
                     self.warn_alone_at =
                         if is_unsaved { clock::now() + ALONE_WARNING } else { Time::NEVER };
                     self.config.notice(match second {
@@ -179,7 +183,17 @@ impl Publisher {
                     });
                 }
                 Output::Uplink(uplink) => self.config.notice(format!("Uplink: {uplink}")),
-                Output::Saved { .. } => self.saved += 1,
+                Output::Saved { frame, level, .. } => {
+                    self.saved += 1;
+                    let is_newest = self.newest_saved.is_none_or(|(newest, _)| frame > newest);
+                    let before = is_newest.then(|| self.newest_saved.replace((frame, level)));
+                    if before.is_some_and(|it| it.is_none_or(|(_, before)| before != level)) {
+                        self.config.notice(match level {
+                            Some(level) => format!("Recording at the {} level", level.name()),
+                            None => "Recording the base alone".to_owned(),
+                        });
+                    }
+                }
                 Output::GaveUp(frames) => {
                     self.lost += frames.len() as u64;
                     let (first, last) = (frames.start, frames.end - 1);
@@ -196,7 +210,7 @@ impl Publisher {
 
     fn progress(&self, now: Time) -> Progress {
         let (seconds, saved) =
-            ((now - self.started).as_secs(), self.config.record.then_some(self.saved));
+            ((now - self.started).as_secs(), self.config.record.is_on().then_some(self.saved));
         Progress { seconds, frames: self.frames, bytes: self.bytes, saved }
     }
 }
@@ -225,8 +239,8 @@ fn dial(args: &Config, take: Take) -> anyhow::Result<(Running<Camera>, Receiver<
         (take.fps * 100.0).round() / 100.0
     ));
     let (entries, token) = (args.entries.clone(), args.token.clone());
-    let record = if args.record { RecordMode::Top } else { RecordMode::Off };
-    let config = camera::Config { entries, call: args.call.clone(), token, take, record };
+    let config =
+        camera::Config { entries, call: args.call.clone(), token, take, record: args.record };
     let runner = Runner::client(args.entries[0], trust, Camera::new(clock::now(), config))?;
     let (sender, outputs) = mpsc::sync_channel(MAX_OUTPUTS);
     let camera = runner.spawn("camera", move |_, camera, _| {

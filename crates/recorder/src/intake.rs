@@ -6,31 +6,43 @@ use panorelay_cc::{Assembler, BadUnit};
 use panorelay_proto::quantity::Time;
 use panorelay_proto::recording::{Intake, RecordedFrame};
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::TakeId;
+use panorelay_proto::unit::{MAX_CHAIN_FRAMES, Unit};
 use panorelay_proto::wire::Piece;
 
 /// One frame that a recorder is sending, piece by piece.
 #[derive(Debug)]
 pub(super) struct Arrival {
-    take: TakeId,
+    take: Take,
     assembler: Assembler,
-    intake: Intake,
+    /// How many units the sender has announced, those that have come, and their size.
+    count: usize,
+    units: Vec<Arc<Unit>>,
+    bytes: usize,
 }
 
 impl Arrival {
-    pub fn new(take: &Take) -> Self {
-        let intake = Intake::for_one_frame(take);
-        Self { take: take.id, assembler: Assembler::default(), intake }
+    pub fn new(take: &Take, count: usize) -> Self {
+        let (take, assembler) = (take.clone(), Assembler::default());
+        Self { take, assembler, count, units: Vec::new(), bytes: 0 }
     }
 
     /// Takes in a piece. Returns the frame, if that finishes it.
     pub fn add(&mut self, piece: &Piece) -> Result<Option<RecordedFrame>, BadUnit> {
         let fragment = piece.fragment();
-        if fragment.header.take != self.take {
+        let is_too_large = self.bytes > Intake::MAX_BYTES
+            || self.units.len() >= self.take.track_count() * MAX_CHAIN_FRAMES as usize;
+        if fragment.header.take != self.take.id || is_too_large {
             return Err(BadUnit::Fragments);
         }
         // A stream loses nothing, so no piece is ever too old to keep.
-        let unit = self.assembler.push(Time(0), &fragment)?;
-        Ok(unit.and_then(|unit| self.intake.insert(Arc::new(unit))))
+        let Some(unit) = self.assembler.push(Time(0), &fragment)? else { return Ok(None) };
+        let frame = unit.header.frame;
+        self.bytes += unit.header.size as usize;
+        self.units.push(Arc::new(unit));
+        if self.units.len() < self.count {
+            return Ok(None);
+        }
+        let whole = RecordedFrame { frame, units: std::mem::take(&mut self.units).into() };
+        if whole.is_whole(&self.take) { Ok(Some(whole)) } else { Err(BadUnit::Fragments) }
     }
 }

@@ -184,8 +184,10 @@ impl AdminClient {
                     self.ask_all(now, at, &members, net);
                 }
             }
-            (RecorderMessage::Frame { key }, Stage::Reading(reading), _) if key == reading.key => {
-                line.arrival = Some(Arrival::new(&reading.copies.manifest.take));
+            (RecorderMessage::Frame { key, units }, Stage::Reading(reading), _)
+                if key == reading.key =>
+            {
+                line.arrival = Some(Arrival::new(&reading.copies.manifest.take, units));
             }
             (RecorderMessage::Missing { key, frame }, Stage::Reading(reading), Some(relay))
                 if key == reading.key =>

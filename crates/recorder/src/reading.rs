@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{FrameSet, Key, RecordedFrame};
-use panorelay_proto::unit::{Frame, MAX_CHAIN_FRAMES};
+use panorelay_proto::unit::{Frame, Header, MAX_CHAIN_FRAMES, Tracks};
 
 use crate::{Copies, Finding};
 
@@ -34,7 +34,7 @@ pub(super) struct Reading {
     next: Frame,
     window: BTreeMap<Frame, Wanted>,
     /// For recent frames, which units have their whole chain.
-    decodable: BTreeMap<Frame, Vec<bool>>,
+    decodable: BTreeMap<Frame, Tracks>,
     /// Frames handed on that can be decoded, and frames of which two equal copies were seen.
     pub present: FrameSet,
     pub twice: FrameSet,
@@ -132,20 +132,21 @@ impl Reading {
         holders
     }
 
+    /// Whether every unit of a frame has its whole chain, among the frames handed on so far.
     fn follow_chains(&mut self, RecordedFrame { frame, units }: &RecordedFrame) -> bool {
-        let whole = units.iter().enumerate().map(|(place, unit)| {
-            let Some(parent) = unit.header.parent else { return true };
-            self.decodable.get(&parent).is_some_and(|units| units[place])
-        });
-        let whole: Vec<bool> = whole.collect();
-        let all = !whole.contains(&false);
-        if all {
+        let mut is_whole = true;
+        for Header { track, frame, parent, .. } in units.iter().map(|unit| unit.header) {
+            let has = |parent| self.decodable.get(&parent).is_some_and(|it| it.contains(track));
+            if parent.is_none_or(has) {
+                self.decodable.entry(frame).or_default().insert(track);
+            } else {
+                is_whole = false;
+            }
+        }
+        if is_whole {
             self.present.insert(*frame);
         }
-        self.decodable.insert(*frame, whole);
-        if self.decodable.len() > MAX_CHAIN_FRAMES as usize {
-            self.decodable.pop_first();
-        }
-        all
+        self.decodable = self.decodable.split_off(&frame.saturating_sub(MAX_CHAIN_FRAMES));
+        is_whole
     }
 }

@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 use panorelay_cc::outlet::Selection;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::quantity::{Rate, Time};
-use panorelay_proto::unit::Level;
+use panorelay_proto::recording::RecordMode;
+use panorelay_proto::sphere::Tile;
+use panorelay_proto::unit::{Level, Track};
 use panorelay_proto::wire::Want;
 
 use super::budget::{self, Budget};
@@ -19,7 +21,7 @@ use crate::params::egress::params;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum MaxLevel {
     Base,
-    /// And the top level, to a call's recorder.
+    /// And the levels that may be recorded, to a call's recorder.
     Recording,
     Low,
     Middle,
@@ -30,12 +32,14 @@ pub(super) enum MaxLevel {
 impl MaxLevel {
     pub const ALL: [Self; 5] = [Self::Base, Self::Recording, Self::Low, Self::Middle, Self::Top];
 
-    /// What flows to a relay that wants `want`.
-    pub fn select(self, want: Want, is_recorder: bool) -> Selection {
-        let mut levels =
-            [Self::Low, Self::Middle, Self::Top].map(|it| want == Want::All && self >= it);
-        levels[Level::Top.index()] |=
-            is_recorder && want >= Want::Recorded && self >= Self::Recording;
+    /// What flows to a relay that wants `want`, and is the recorder of a take in mode `record`.
+    pub fn select(self, want: Want, record: RecordMode) -> Selection {
+        let records = want >= Want::Recorded && self >= Self::Recording;
+        let flows = |level: Level| {
+            (want == Want::All && self >= [Self::Low, Self::Middle, Self::Top][level.index()])
+                || (records && record.may_record(Track::of(Tile(0), level)))
+        };
+        let levels = Level::ALL.map(flows);
         Selection { essentials: want >= Want::Base, levels }
     }
 }

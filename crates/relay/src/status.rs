@@ -102,7 +102,7 @@ impl Shard {
             take: homes.map(|homes| homes.take.id),
             ingest: homes.map(|homes| homes.ingest),
             second: homes.and_then(|homes| homes.second),
-            record: homes.is_some_and(|homes| homes.record),
+            record: homes.is_some_and(|homes| homes.record.is_on()),
             camera: router.is_some_and(|router| router.has_camera()),
             uplink: catalog.filter(|it| it.version > 0).map(|it| it.summary()),
             viewers,

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use panorelay_lab::source::Motion;
 use panorelay_proto::call::CallName;
 use panorelay_proto::quantity::{Rate, TimeDelta};
+use panorelay_proto::recording::RecordMode;
 use panorelay_proto::sphere::{Layout, Projection};
 use panorelay_proto::unit::{Frame, MAX_CHAIN_FRAMES};
 
@@ -33,9 +34,11 @@ pub struct Args {
     /// The call's name
     #[arg(long)]
     call: CallName,
-    /// Have the cluster record it
-    #[arg(long)]
-    record: bool,
+    /// Have the cluster record it: at the best level that the uplink carries (`fit`, the default),
+    /// or at the `top` level however late that makes it
+    #[arg(long, value_name = "LEVEL", num_args = 0..=1, require_equals = true)]
+    #[arg(default_missing_value = "fit", value_parser = record_mode)]
+    record: Option<RecordMode>,
     /// Stop after so long [default: at Ctrl-C]
     #[arg(long, value_name = "SECONDS", value_parser = options::seconds)]
     duration_s: Option<TimeDelta>,
@@ -92,6 +95,14 @@ pub struct Args {
     cluster: Cluster,
 }
 
+fn record_mode(text: &str) -> Result<RecordMode, &'static str> {
+    match text {
+        "fit" => Ok(RecordMode::Fit),
+        "top" => Ok(RecordMode::Top),
+        _ => Err("it is `fit` or `top`"),
+    }
+}
+
 impl Args {
     fn layout(&self) -> Layout {
         let usual = match self.projection {
@@ -122,7 +133,7 @@ impl Args {
             trust: self.cluster.trust()?,
             call: self.call.clone(),
             token: self.cluster.token.clone(),
-            record: self.record,
+            record: self.record.unwrap_or_default(),
             should_stop: Box::new(move || {
                 stop.is_asked() || ends.is_some_and(|ends| clock::now() >= ends)
             }),

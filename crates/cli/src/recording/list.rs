@@ -41,15 +41,17 @@ fn print_json(survey: &Survey) {
 
 fn print_table(survey: &Survey) {
     let width = survey.kept().map(|copies| copies.manifest.call.as_str().len()).max();
-    let row = |cells: [&str; 8]| {
-        let ([call, take, state, frames, length, size, held, copies], width) =
+    let row = |cells: [&str; 9]| {
+        let ([call, take, state, frames, length, size, held, copies, level], width) =
             (cells, width.unwrap_or(0).max(4));
         println!(
-            "{call:width$}  {take:16}  {state:5}  {frames:>7}  {length:>8}  {size:>9}  {held:8}  {copies}"
+            "{call:width$}  {take:16}  {state:5}  {frames:>7}  {length:>8}  {size:>9}  {held:8}  {copies:10}  {level}"
         );
     };
     match width {
-        Some(_) => row(["CALL", "TAKE", "STATE", "FRAMES", "LENGTH", "SIZE", "RELAYS", "COPIES"]),
+        Some(_) => {
+            row(["CALL", "TAKE", "STATE", "FRAMES", "LENGTH", "SIZE", "RELAYS", "COPIES", "LEVEL"])
+        }
         None => println!("No recordings."),
     }
     for copies in survey.kept() {
@@ -65,6 +67,7 @@ fn print_table(survey: &Survey) {
             &format!("~{:.0}", indicatif::DecimalBytes(bytes)),
             &held.join(","),
             safety(&account),
+            &read::levels(manifest),
         ]);
         let notes = read::gaps(&account).into_iter().chain(read::remarks(&account));
         notes.for_each(|note| println!("  {note}"));

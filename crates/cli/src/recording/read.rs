@@ -3,6 +3,8 @@
 use anyhow::{bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use panorelay_node::recording::Record;
+use panorelay_proto::recording::Manifest;
+use panorelay_proto::unit::Level;
 use panorelay_recorder::{Account, Finding, Survey, Task};
 
 use super::{Target, relays};
@@ -101,6 +103,19 @@ pub fn remarks(Account { never_saved, single, silent, .. }: &Account) -> Vec<Str
     never.into_iter().chain(single).chain(silent).collect()
 }
 
+/// The levels that a take was saved at, as `top` or `low 12%, middle 88%`.
+pub fn levels(manifest: &Manifest) -> String {
+    let name = |level: Option<Level>| level.map_or("base", Level::name);
+    let shares: Vec<_> = manifest.level_shares().collect();
+    if let [(level, _)] = shares[..] {
+        return name(level).to_owned();
+    }
+    let percent = |share: f64| (share * 100.0).clamp(1.0, 99.0);
+    let parts =
+        shares.iter().map(|&(level, share)| format!("{} {:.0}%", name(level), percent(share)));
+    parts.collect::<Vec<_>>().join(", ")
+}
+
 /// How long the frames that are present last, as `1:02:03`.
 pub fn length(account: &Account) -> String {
     let seconds = (account.present.len() as f64 / account.manifest.take.fps).round() as u64;
@@ -113,6 +128,9 @@ pub fn print(reading: &Reading) {
         let (key, frames) = (account.manifest.key(), account.present.len());
         let running = if account.manifest.is_closed() { "" } else { " so far" };
         println!("{key}: {frames} frames{running} ({})", length(account));
+        if !account.manifest.saved.is_empty() {
+            println!("  level: {}", levels(&account.manifest));
+        }
         remarks(account).iter().for_each(|remark| println!("  {remark}"));
     }
 }

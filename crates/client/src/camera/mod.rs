@@ -27,7 +27,7 @@ use panorelay_proto::member::RelayId;
 use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::recording::RecordMode;
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::{Frame, Tracks, Unit};
+use panorelay_proto::unit::{Frame, Level, Tracks, Unit};
 use panorelay_proto::wire::{Datagram, Message, Reason, Refusal};
 
 use self::catalog::CatalogWriter;
@@ -83,6 +83,8 @@ pub enum Output {
     Saved {
         /// The frame.
         frame: Frame,
+        /// The level of its tiles; none if the uplink carried only the base and the sound.
+        level: Option<Level>,
         /// The relays.
         holders: [RelayId; 2],
     },
@@ -143,7 +145,10 @@ impl Camera {
     pub fn new(now: Time, config: Config) -> Self {
         let Config { call, token, take, .. } = config.clone();
         Self {
-            uploader: config.record.is_on().then(|| Uploader::new(now, call, token, take)),
+            uploader: config
+                .record
+                .is_on()
+                .then(|| Uploader::new(now, call, token, take, config.record)),
             record: config.record,
             backlog_since: None,
             rescuing: false,
@@ -296,8 +301,7 @@ impl Camera {
         let mut relays = self.homes.iter().map(|home| home.place.relay);
         let (Some(ingest), second) = (relays.next(), relays.next()) else { return };
         self.epoch += 1;
-        let (take, epoch, record) =
-            (self.cache.take().clone(), self.epoch, self.uploader.is_some());
+        let (take, epoch, record) = (self.cache.take().clone(), self.epoch, self.record);
         let homes = Box::new(Homes { take, epoch, ingest, second, record, ended });
         self.homes.iter().for_each(|home| net.send(home.conn, Message::Homes(homes.clone())));
         if !ended {

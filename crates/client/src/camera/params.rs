@@ -35,6 +35,12 @@ panorelay_proto::params! {
         incumbent_bonus: f32 = 1.5,
         /// How long a recording's backlog may wait before levels that are not whole make way for it.
         backlog_grace: TimeDelta = TimeDelta::ms(200),
+        /// A frame's recorded level is decided this much more than an RTT after it was sent.
+        decide_after: TimeDelta = TimeDelta::ms(100),
+        /// A frame's recorded level is decided after this long even if it has not been delivered.
+        decide_within: TimeDelta = TimeDelta::ms(1000),
+        /// Minimum time between two messages that tell the recorders of decided levels.
+        levels_interval: TimeDelta = TimeDelta::ms(60),
         /// Minimum time between two versions of the catalog.
         catalog_interval: TimeDelta = TimeDelta::ms(200),
         /// Minimum time before a version of the catalog in which only bitrates and errors differ.

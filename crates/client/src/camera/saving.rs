@@ -2,7 +2,7 @@
 
 use panorelay_cc::trunk::{Priority, TrunkSender};
 use panorelay_proto::machine::{Machine, Net};
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::recording::RecordMode;
 use panorelay_proto::unit::{Level, Track};
 
@@ -16,6 +16,7 @@ const FAR_BEHIND: TimeDelta = TimeDelta::ms(3000);
 
 impl Camera {
     pub(super) fn tend_recording(&mut self, now: Time, net: &mut dyn Net) {
+        self.decide_levels(now);
         let Some(uploader) = &mut self.uploader else { return };
         uploader.wake(now, net);
         let objection = uploader.objection(now);
@@ -26,6 +27,39 @@ impl Camera {
         }
         self.make_room();
         self.catch_up(now);
+    }
+
+    /// Gives each frame the best level that the uplink has carried whole. That is decided only once
+    /// a fall of the uplink would have shown, since a level that is dropped loses its queued units.
+    fn decide_levels(&mut self, now: Time) {
+        let Some(uploader) = &mut self.uploader else { return };
+        let catalog = &self.catalog.current;
+        let ingest = self.homes.first().filter(|home| home.is_answering(now));
+        let trunk = ingest.map(|home| &home.filter.trunk);
+        let idle = self.bandwidth.get().unwrap_or_default() - catalog.sent_bitrate();
+        while let Some((frame, pushed)) = uploader.oldest_undecided() {
+            let is_whole = |level: &Level| {
+                catalog.level(*level).all(|info| info.is_sent() && info.frames.start <= frame)
+            };
+            let best = Level::ALL.into_iter().rfind(is_whole);
+            let is_recorded = |track: Track| track.tile().is_none_or(|it| Some(it.1) == best);
+            let is_delivered = trunk.is_some_and(|trunk| {
+                now - pushed >= trunk.rtt().unwrap_or_default() + params().decide_after
+                    && trunk.oldest_waiting(is_recorded).is_none_or(|oldest| oldest > frame)
+            });
+            if is_delivered {
+                uploader.decide(best);
+            } else if now - pushed >= params().decide_within {
+                // The frame will have to be sent again, in what the live tracks leave.
+                let is_cheap = |level: &Level| {
+                    catalog.level(*level).map(|info| info.bitrate).sum::<Rate>() <= idle * 2.0
+                };
+                let mut whole = Level::ALL.into_iter().filter(is_whole);
+                uploader.decide(whole.clone().rfind(is_cheap).or(whole.next()));
+            } else {
+                return;
+            }
+        }
     }
 
     /// Whether the recording has been waiting for the uplink for more than a moment.

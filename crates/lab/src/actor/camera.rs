@@ -118,10 +118,11 @@ impl CameraActor {
                     let homes = std::iter::once(ingest).chain(second);
                     self.log.uses(now, &homes.map(|home| home.0 as usize).collect::<Vec<_>>());
                 }
-                Output::Saved { frame, holders } => self.log.saved.push(Saved {
+                Output::Saved { frame, level, holders } => self.log.saved.push(Saved {
                     at: now,
                     take: self.source.take().id,
                     frames: frame..frame + 1,
+                    level,
                     holders: holders.map(|holder| holder.0 as usize),
                 }),
                 Output::Uplink(_)

@@ -9,7 +9,6 @@ use panorelay_node::recording::{Synced, Testimony, operate};
 use panorelay_node::tls::Trust;
 use panorelay_proto::member::Member;
 use panorelay_proto::quantity::{Time, TimeDelta};
-use panorelay_proto::recording::is_recorded;
 use panorelay_proto::unit::{Track, UnitId};
 use rayon::prelude::*;
 
@@ -31,7 +30,7 @@ pub(super) fn read_back(
     };
     let recorded = cameras.par_iter_mut().filter(|camera| cast.spec(camera.call).record.is_on());
     recorded.try_for_each(|camera| {
-        let mut read = ReadBack { at: now, units: Vec::new() };
+        let mut read = ReadBack { at: now, ..ReadBack::default() };
         // A cluster that was running already may have other takes of a call of this name.
         for take in &camera.takes {
             let mut request = read_request(camera.call, members, token.clone());
@@ -68,17 +67,21 @@ pub(super) fn enter_sync_log(
 ) {
     for camera in cameras {
         let name = call_name(camera.call);
-        for Synced { at, key, frames } in log.iter().filter(|synced| synced.key.call == name) {
+        for Synced { at, key, frames, level, ancestors } in
+            log.iter().filter(|synced| synced.key.call == name)
+        {
             let at = Time(0)
                 + TimeDelta(at.duration_since(start).unwrap_or_default().as_micros() as i64);
-            let tracks = camera.take(key.take).and_then(|take| take.units.first());
-            let tracks = (0..tracks.map_or(0, Vec::len) as u16).map(Track);
-            for track in tracks.filter(|&track| is_recorded(track)) {
-                for frame in frames.iter() {
-                    let made = camera.unit(key.take, UnitId { track, frame });
-                    let kept = made.map(|made| (at, relay, Kept(key.take, track, frame, made)));
-                    camera.synced.extend(kept);
-                }
+            let units = camera.take(key.take).into_iter().flat_map(|take| &take.units);
+            let tracks = (0..units.map(Vec::len).max().unwrap_or(0) as u16).map(Track);
+            let tracks = tracks.filter(|track| track.tile().is_none_or(|it| Some(it.1) == *level));
+            let own =
+                tracks.flat_map(|track| frames.iter().map(move |frame| UnitId { track, frame }));
+            for id @ UnitId { track, frame } in own.chain(ancestors.iter().copied()) {
+                let made = camera.unit(key.take, id);
+                camera
+                    .synced
+                    .extend(made.map(|made| (at, relay, Kept(key.take, track, frame, made))));
             }
         }
     }

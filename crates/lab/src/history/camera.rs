@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::unit;
-use panorelay_proto::unit::{Frame, Header, TakeId, Track, Unit, UnitId};
+use panorelay_proto::unit::{Frame, Header, Level, TakeId, Track, Unit, UnitId};
 use panorelay_recorder::Finding;
 use serde::{Deserialize, Serialize};
 
@@ -77,8 +77,15 @@ pub struct Saved {
     pub take: TakeId,
     /// Which.
     pub frames: Range<Frame>,
+    /// The level that their tiles are said to have; none for the base and the sound alone.
+    #[serde(default = "top_level")]
+    pub level: Option<Level>,
     /// The relays said to hold them.
     pub holders: [usize; 2],
+}
+
+fn top_level() -> Option<Level> {
+    Some(Level::Top)
 }
 
 /// A unit found on a disk or in a recording.
@@ -106,13 +113,18 @@ pub struct ReadBack {
     pub at: Time,
     /// In the order in which they came.
     pub units: Vec<Kept>,
+    /// The units of earlier frames that came with frames just after a change of level.
+    #[serde(default)]
+    pub ancestors: Vec<Kept>,
 }
 
 impl ReadBack {
     /// Notes the units of a frame that was read.
     pub fn add(&mut self, finding: &Finding) {
         if let Finding::Frame { frame, .. } = finding {
-            self.units.extend(frame.units.iter().map(|unit| Kept::of(unit)));
+            let (ancestors, own) = frame.split();
+            self.ancestors.extend(ancestors.iter().map(|unit| Kept::of(unit)));
+            self.units.extend(own.iter().map(|unit| Kept::of(unit)));
         }
     }
 }

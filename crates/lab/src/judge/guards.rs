@@ -6,7 +6,7 @@ use super::recording;
 use super::tally::{CohortTally, Merge, Share, Tally};
 use super::viewer::{AGE_LIMIT, JOIN_LIMIT};
 use crate::histogram::Histogram;
-use crate::history::{Meter, Run};
+use crate::history::{CameraLog, Meter, Run};
 use crate::report::{Guard, Guards, Limit, Measure};
 use crate::scenario::{Camera, Cohort, Floor, Link};
 
@@ -47,7 +47,13 @@ pub fn of_cohort(
         ("join", "refused_with_room", refused, AtMost(0.0)),
         ("storm", "camera_peak", camera, AtMost(1.25)),
         ("storm", "egress_peak", egress, AtMost(1.5)),
-        ("saving", "saved_within_1s", saved_in_time(run, group).value(), AtLeast(0.99)),
+        ("saving", "saved_within_1s", saving(run, group, recording::saved_in_time), AtLeast(0.99)),
+        (
+            "saving",
+            "at_uplinks_level",
+            saving(run, group, recording::saved_at_uplinks_level),
+            AtLeast(0.9),
+        ),
         ("decoders", "most_tracks", tracks, AtMost(cohort.decoders.unwrap_or(0) as f64)),
     ];
     let waived_share = |name: &str| match name {
@@ -73,13 +79,13 @@ fn has_rough_links(camera: &Camera, cohort: &Cohort) -> bool {
     is_rough(&cohort.link) || is_rough(&camera.uplink) || camera.uplink.swing_s.is_some()
 }
 
-fn saved_in_time(run: &Run, group: usize) -> Share {
+fn saving(run: &Run, group: usize, of_camera: fn(&Run, &CameraLog) -> Share) -> Option<f64> {
     let mut share = Share::default();
     if run.scenario.calls[group].record.is_on() {
         let cameras = run.cameras.iter().filter(|camera| camera.group == group);
-        cameras.for_each(|camera| share.merge(&recording::saved_in_time(run, camera)));
+        cameras.for_each(|camera| share.merge(&of_camera(run, camera)));
     }
-    share
+    share.value()
 }
 
 /// The camera's and the egress's worst peak over their means, in the storms of a group's calls.

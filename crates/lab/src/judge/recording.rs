@@ -5,13 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use panorelay_proto::quantity::{Time, TimeDelta};
-use panorelay_proto::unit::{Frame, Level, TakeId, Track};
+use panorelay_proto::unit::{Frame, Level, TakeId, Track, UnitId};
 
 use super::chains::{Chains, is_genuine};
-use super::setting::{call_used, follows};
+use super::setting::{call_used, follows, lowest_uplink, uplink_grade};
 use super::tally::Share;
 use crate::history::{CameraLog, Kept, Run, Saved, Struck};
-use crate::scenario::FaultKind;
+use crate::scenario::{FaultKind, Record};
 
 /// A frame should be saved within this long of its capture.
 const SAVED_WITHIN: TimeDelta = TimeDelta::ms(1000);
@@ -20,27 +20,53 @@ const REPAIRED_AFTER: TimeDelta = TimeDelta::ms(10_000);
 /// The longest that an acknowledgement is taken to be on its way to the camera.
 const ACK_IN_FLIGHT: TimeDelta = TimeDelta::ms(500);
 
+/// A recording that fits the uplink is held to the uplink's lowest rate over this long before.
+const UPLINK_MEMORY: TimeDelta = TimeDelta::ms(5000);
+
 type FrameId = (TakeId, Frame);
 
 /// The frames that were saved in time, of those captured after the warm-up.
 pub fn saved_in_time(run: &Run, camera: &CameraLog) -> Share {
-    let mut first_saved = BTreeMap::new();
-    for (frame, saved) in saved_frames(camera) {
-        first_saved.entry(frame).or_insert(saved.at);
-    }
-    let faults: Vec<_> = run.faults.iter().filter(|fault| call_used(camera, fault)).collect();
     let mut share = Share::default();
-    for take in &camera.takes {
-        for (frame, &captured) in (0..).zip(&take.captured) {
-            let due = captured + SAVED_WITHIN;
-            let saved = first_saved.get(&(take.take, frame)).copied().unwrap_or(Time::NEVER);
-            let excused = faults.iter().any(|fault| follows(fault, [captured, saved.min(due)]));
-            if captured >= run.scenario.warm() && due <= run.scenario.end() && !excused {
-                share.count(1, saved <= due);
-            }
+    for (captured, saved) in judged_frames(run, camera) {
+        share.count(1, saved.is_some_and(|saved| saved.at <= captured + SAVED_WITHIN));
+    }
+    share
+}
+
+/// Of the saved frames of a recording that fits the uplink, those at the uplink's level or better.
+pub fn saved_at_uplinks_level(run: &Run, camera: &CameraLog) -> Share {
+    let (calls, mut share) = (&run.scenario.calls[camera.group], Share::default());
+    for (captured, saved) in judged_frames(run, camera) {
+        if let Some(saved) = saved.filter(|_| calls.record == Record::Fit) {
+            let uplink = lowest_uplink(camera, [captured - UPLINK_MEMORY, captured]);
+            let grade = saved.level.map_or(0, |level| level as u8 + 1);
+            share.count(1, grade >= uplink_grade(&calls.camera, uplink));
         }
     }
     share
+}
+
+/// The capture time and the first save of each frame that the `saving` guard applies to.
+fn judged_frames<'a>(run: &Run, camera: &'a CameraLog) -> Vec<(Time, Option<&'a Saved>)> {
+    let mut first_saved = BTreeMap::new();
+    for (frame, saved) in saved_frames(camera) {
+        first_saved.entry(frame).or_insert(saved);
+    }
+    let faults: Vec<_> = run.faults.iter().filter(|fault| call_used(camera, fault)).collect();
+    let mut frames = Vec::new();
+    for take in &camera.takes {
+        for (frame, &captured) in (0..).zip(&take.captured) {
+            let due = captured + SAVED_WITHIN;
+            let saved = first_saved.get(&(take.take, frame)).copied();
+            let until = saved.map_or(due, |saved| saved.at.min(due));
+            let excused = faults.iter().any(|fault| follows(fault, [captured, until]));
+            if captured >= run.scenario.warm() && due <= run.scenario.end() && !excused {
+                frames.push((captured, saved));
+            }
+        }
+    }
+    frames
 }
 
 /// How many frames were called saved before two relays held them at one moment, synced, chains
@@ -48,8 +74,9 @@ pub fn saved_in_time(run: &Run, camera: &CameraLog) -> Share {
 pub fn saved_early(run: &Run, camera: &CameraLog) -> u64 {
     let disks = Disk::all(run, camera);
     count_frames(camera, |frame, saved| {
+        let tiles = saved_tiles(run, camera, saved);
         let held: Vec<_> =
-            disks.iter().map(|disk| (disk.relay, disk.held(camera, frame))).collect();
+            disks.iter().map(|disk| (disk.relay, disk.held(camera, frame, &tiles))).collect();
         let is_second_copy = |(relay, during): &(usize, Range<Time>)| {
             let from = during.start;
             from <= saved.at
@@ -62,9 +89,9 @@ pub fn saved_early(run: &Run, camera: &CameraLog) -> u64 {
 
 /// How many saved frames the recording lacks, alters, misplaces or cannot decode, without excuse.
 pub fn saved_lost(run: &Run, camera: &CameraLog) -> u64 {
-    let (read_at, units) = match &camera.read_back {
-        Some(read) => (read.at, &read.units[..]),
-        None => (run.scenario.end(), &[][..]),
+    let (read_at, units, ancestors) = match &camera.read_back {
+        Some(read) => (read.at, &read.units[..], &read.ancestors[..]),
+        None => (run.scenario.end(), &[][..], &[][..]),
     };
     let (mut spoilt, mut latest) = (BTreeSet::new(), None);
     for unit @ &Kept(take, _, frame, _) in units {
@@ -73,13 +100,16 @@ pub fn saved_lost(run: &Run, camera: &CameraLog) -> u64 {
         }
         latest = latest.max(Some((take, frame)));
     }
-    let recording = Chains::new(camera, units.iter().map(|&unit| (read_at, unit)));
+    let recording = Chains::new(camera, units.iter().chain(ancestors).map(|&unit| (read_at, unit)));
     let disks = LazyCell::new(|| Disk::all(run, camera));
     count_frames(camera, |frame, saved| {
+        let tiles = saved_tiles(run, camera, saved);
         let is_held = |holder: usize, at: Time| {
-            disks.iter().any(|disk| disk.relay == holder && disk.held(camera, frame).contains(&at))
+            disks
+                .iter()
+                .any(|disk| disk.relay == holder && disk.held(camera, frame, &tiles).contains(&at))
         };
-        let lost = spoilt.contains(&frame) || whole_at(camera, &recording, frame) > read_at;
+        let lost = spoilt.contains(&frame) || whole_at(camera, &recording, frame, &tiles) > read_at;
         lost && !both_failed(&run.faults, saved, read_at, is_held)
     })
 }
@@ -141,18 +171,27 @@ impl Disk {
     }
 
     /// The period in which it held a frame whole; empty if it never did.
-    fn held(&self, camera: &CameraLog, frame: FrameId) -> Range<Time> {
-        whole_at(camera, &self.synced, frame)..self.wiped
+    fn held(&self, camera: &CameraLog, frame: FrameId, tiles: &[Track]) -> Range<Time> {
+        whole_at(camera, &self.synced, frame, tiles)..self.wiped
     }
 }
 
-/// When a holder could first decode a frame's base, sound and top level.
-fn whole_at(camera: &CameraLog, held: &Chains, (take, frame): FrameId) -> Time {
-    let made = camera.take(take).and_then(|take| take.units.get(frame as usize));
-    let tracks = (0..).map(Track).zip(made.into_iter().flatten()).filter(|(_, made)| made.1 > 0);
-    let recorded =
-        tracks.filter(|(track, _)| track.tile().is_none_or(|(_, level)| level == Level::Top));
-    recorded.map(|(track, _)| held.get(take, track, frame).ready).max().unwrap_or(Time::NEVER)
+/// The tiles that a save stands for: all at the top level, or with `record = "fit"` at the level
+/// that it names.
+fn saved_tiles(run: &Run, camera: &CameraLog, saved: &Saved) -> Vec<Track> {
+    let calls = &run.scenario.calls[camera.group];
+    let level = if calls.record == Record::Fit { saved.level } else { Some(Level::Top) };
+    calls.camera.layout().tiles().filter_map(|tile| Some(Track::of(tile, level?))).collect()
+}
+
+/// When a holder could first decode a frame's base, its sound and `tiles`.
+fn whole_at(camera: &CameraLog, held: &Chains, (take, frame): FrameId, tiles: &[Track]) -> Time {
+    let has_sound = camera.unit(take, UnitId { track: Track::SOUND, frame }).is_some();
+    let tracks = [Track::BASE]
+        .into_iter()
+        .chain(has_sound.then_some(Track::SOUND))
+        .chain(tiles.iter().copied());
+    tracks.map(|track| held.get(take, track, frame).ready).max().unwrap_or(Time::NEVER)
 }
 
 fn saved_frames(camera: &CameraLog) -> impl Iterator<Item = (FrameId, &Saved)> {

@@ -88,7 +88,7 @@ impl World<'_> {
     /// Each call's reader has the host after the viewers' that bears its number.
     fn reader(&self, call: usize) -> Client<Reader> {
         let request = read_request(call, &self.members(), String::new());
-        let read = ReadBack { at: self.now, units: Vec::new() };
+        let read = ReadBack { at: self.now, ..ReadBack::default() };
         let reader = Reader { call, operator: AdminClient::new(self.now, request), read };
         let link = Link { rtt: self.window, ..Link::default() };
         let host = self.relays.len() + self.cast.calls.len() + self.viewers.len() + call;

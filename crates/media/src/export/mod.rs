@@ -104,11 +104,12 @@ impl Export {
         Ok(())
     }
 
-    /// Adds whatever units the recording has of one frame of that take. Frames must come in order.
+    /// Adds whatever units the recording has of one frame of that take, after any ancestors that
+    /// the frame carries. Frames must come in order.
     pub fn push<'a>(&mut self, units: impl IntoIterator<Item = &'a Unit>) -> Result<(), Error> {
         let units: Vec<_> = units.into_iter().collect();
-        let (Some(part), Some(first)) = (&mut self.part, units.first()) else { return Ok(()) };
-        let (frame, fps) = (first.header.frame, part.fps);
+        let (Some(part), Some(last)) = (&mut self.part, units.last()) else { return Ok(()) };
+        let (frame, fps) = (last.header.frame, part.fps);
         let mut picture = Picture::new(self.written.size);
         if !part.stitcher.stitch(&units, &mut picture)? {
             return Ok(());

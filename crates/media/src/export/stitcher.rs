@@ -1,4 +1,4 @@
-//! One take's top tiles, decoded and joined into an equirectangular picture.
+//! One take's recorded tiles, of whatever level, decoded and joined into an equirectangular picture.
 
 use std::collections::VecDeque;
 
@@ -11,11 +11,17 @@ use crate::format::mosaic_size;
 use crate::remap::Remap;
 use crate::{Codec, Decoder, Error, Picture, Size};
 
-struct TileDecoder {
+/// Decodes the base, or one tile at whichever level each frame has it.
+struct TrackDecoder {
+    /// The track that it last decoded.
     track: Track,
     decoder: Decoder,
     /// The frames decoded since the last keyframe, as far back as a parent can lie.
     decoded: VecDeque<Frame>,
+}
+
+struct TileDecoder {
+    decoder: TrackDecoder,
     /// The tile at the size that it has in the whole picture, and where it lies there.
     cell: Picture,
     corner: [usize; 2],
@@ -23,6 +29,8 @@ struct TileDecoder {
 
 pub struct Stitcher {
     tiles: Vec<TileDecoder>,
+    /// For the frames that were recorded without tiles.
+    base: TrackDecoder,
     /// The tiles side by side, in the take's projection.
     whole: Picture,
     /// For a cube, each band of rows of the output, with the way to fill it.
@@ -51,14 +59,8 @@ impl Stitcher {
             if size.area() == 0 {
                 return Err(Error::TileSize(size, "small"));
             }
-            let (track, cell) = (Track::of(tile, Level::Top), Picture::new(size));
-            Ok(TileDecoder {
-                track,
-                decoder: Decoder::new(codec)?,
-                decoded: VecDeque::new(),
-                cell,
-                corner,
-            })
+            let decoder = TrackDecoder::new(Track::of(tile, Level::Top), codec)?;
+            Ok(TileDecoder { decoder, cell: Picture::new(size), corner })
         });
         let band = Size { height: 4, ..size };
         let bands = if projection == Projection::Eac { size.height / band.height } else { 0 };
@@ -68,20 +70,28 @@ impl Stitcher {
         };
         Ok(Self {
             tiles: tiles.collect::<Result<_, Error>>()?,
+            base: TrackDecoder::new(Track::BASE, codec)?,
             whole: Picture::new(whole),
             bands: (0..bands).into_par_iter().map(band).collect(),
         })
     }
 
-    /// Decodes those of a frame's units that can be. If that is every tile, paints `picture` and
-    /// returns true.
+    /// Decodes those of a frame's units that can be. If that is every tile, or the base of a frame
+    /// without tiles, paints `picture` and returns true.
     pub fn stitch(&mut self, units: &[&Unit], picture: &mut Picture) -> Result<bool, Error> {
-        let tiles = self.tiles.par_iter_mut().map(|tile| tile.decode(units));
-        if tiles.collect::<Result<Vec<_>, Error>>()?.contains(&false) {
-            return Ok(false);
-        }
-        for tile in &self.tiles {
-            self.whole.paste(&tile.cell, tile.corner);
+        let has_tiles = units.iter().any(|unit| !unit.header.track.is_essential());
+        let base = self.base.decode(units)?;
+        if has_tiles {
+            let tiles = self.tiles.par_iter_mut().map(|tile| tile.paint(units));
+            if tiles.collect::<Result<Vec<_>, Error>>()?.contains(&false) {
+                return Ok(false);
+            }
+            for tile in &self.tiles {
+                self.whole.paste(&tile.cell, tile.corner);
+            }
+        } else {
+            let Some(base) = base else { return Ok(false) };
+            self.whole.scale_from(&base);
         }
         if self.bands.is_empty() {
             picture.scale_from(&self.whole);
@@ -94,17 +104,38 @@ impl Stitcher {
     }
 }
 
+impl TrackDecoder {
+    fn new(track: Track, codec: Codec) -> Result<Self, Error> {
+        Ok(Self { track, decoder: Decoder::new(codec)?, decoded: VecDeque::new() })
+    }
+
+    /// Decodes those of a frame's units that are its own, any ancestors that the frame carries
+    /// first. Returns the frame's picture, if its chain is whole.
+    fn decode(&mut self, units: &[&Unit]) -> Result<Option<Picture>, Error> {
+        let area = |track: Track| track.tile().map_or(Err(track), |(tile, _)| Ok(tile));
+        let (own_area, mut picture) = (area(self.track), None);
+        for Unit { header, bytes } in units.iter().filter(|it| area(it.header.track) == own_area) {
+            if std::mem::replace(&mut self.track, header.track) != header.track {
+                self.decoded.clear();
+            }
+            picture = None;
+            let is_new = self.decoded.front().is_none_or(|&newest| header.frame > newest);
+            if is_new && header.parent.is_none_or(|parent| self.decoded.contains(&parent)) {
+                let kept = if header.parent.is_some() { MAX_CHAIN_FRAMES as usize } else { 0 };
+                self.decoded.truncate(kept);
+                self.decoded.push_front(header.frame);
+                picture = Some(self.decoder.decode(bytes)?);
+            }
+        }
+        Ok(picture)
+    }
+}
+
 impl TileDecoder {
     /// Whether the units hold a decodable one of this tile. If so, it is now in the cell.
-    fn decode(&mut self, units: &[&Unit]) -> Result<bool, Error> {
-        let has_parent =
-            |unit: &Unit| unit.header.parent.is_none_or(|parent| self.decoded.contains(&parent));
-        let unit = units.iter().find(|unit| unit.header.track == self.track && has_parent(unit));
-        let Some(unit) = unit else { return Ok(false) };
-        let kept = if unit.header.parent.is_some() { MAX_CHAIN_FRAMES as usize } else { 0 };
-        self.decoded.truncate(kept);
-        self.decoded.push_front(unit.header.frame);
-        self.cell.scale_from(&self.decoder.decode(&unit.bytes)?);
+    fn paint(&mut self, units: &[&Unit]) -> Result<bool, Error> {
+        let Some(picture) = self.decoder.decode(units)? else { return Ok(false) };
+        self.cell.scale_from(&picture);
         Ok(true)
     }
 }

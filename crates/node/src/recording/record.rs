@@ -109,7 +109,7 @@ impl Record {
         };
         let mut units = Vec::new();
         while !body.is_empty() {
-            let unit = Unit::decode(&mut body).ok().filter(|unit| unit.header.frame == frame)?;
+            let unit = Unit::decode(&mut body).ok().filter(|unit| unit.header.frame <= frame)?;
             units.push(Arc::new(unit));
         }
         Some(Self::Frame(RecordedFrame { frame, units: units.into() }))

@@ -9,11 +9,12 @@ use std::sync::Mutex;
 use bytes::Bytes;
 use panorelay_proto::recording::{FrameSet, Key, Manifest, RecordedFrame};
 use panorelay_proto::unit::Frame;
+use panorelay_recorder::DiskEvent;
 
 use super::index::{Index, Offsets};
 use super::log;
 use super::record::{Record, write_parts};
-use super::sync_log::SyncLog;
+use super::sync_log::{Contents, SyncLog};
 
 /// A log goes on in a new file once its last has this size. Whole files are removed.
 pub(super) const SEGMENT_BYTES: u64 = 32 << 20;
@@ -42,6 +43,8 @@ struct Dirty {
     /// The frames that the next sync writes, and where each was then put.
     frames: Vec<RecordedFrame>,
     offsets: Vec<(Frame, u64)>,
+    /// What the sync log is to say of the frames that have been written.
+    contents: Vec<Contents>,
     /// Whether segments may have lost their last frames to the archive.
     trimmed: bool,
 }
@@ -58,6 +61,7 @@ impl Dirty {
         let (mut parts, mut offset) = (Vec::new(), self.bytes);
         for frame in std::mem::take(&mut self.frames) {
             self.offsets.push((frame.frame, offset));
+            self.contents.push(Contents::of(&frame));
             let record = Record::Frame(frame).encode(self.synced_bytes);
             offset += size(&record);
             parts.extend(record);
@@ -155,10 +159,15 @@ impl Store {
             return Some((manifest, FrameSet::default()));
         }
         let held: FrameSet = offsets.keys().copied().collect();
+        self.index.lock().insert(key.clone(), offsets);
         if let Some(sync_log) = &mut self.sync_log {
-            sync_log.add(&key, &held);
+            sync_log.add_recovered(&key, &held, |frame| {
+                match self.index.read(key.clone(), frame) {
+                    DiskEvent::Read(_, whole) => Some(whole),
+                    _ => None,
+                }
+            });
         }
-        self.index.lock().insert(key, offsets);
         Some((manifest, held))
     }
 
@@ -221,7 +230,7 @@ impl Store {
                 continue;
             }
             if let Some(sync_log) = &mut self.sync_log {
-                sync_log.add(&key, &log.offsets.iter().map(|&(frame, _)| frame).collect());
+                sync_log.add(&key, log.contents);
             }
             self.set_size(&key, log.segment, log.bytes);
             let mut index = self.index.lock();
@@ -258,7 +267,7 @@ impl Store {
                 .open(self.path(key, segment))?;
             // A segment that could not be recovered is added to, never overwritten.
             let bytes = known_bytes.map_or_else(|| file.metadata().map(|it| it.len()), Ok)?;
-            let (frames, offsets) = Default::default();
+            let (frames, offsets, contents) = Default::default();
             let log = Dirty {
                 segment,
                 file,
@@ -266,6 +275,7 @@ impl Store {
                 bytes,
                 frames,
                 offsets,
+                contents,
                 trimmed: false,
             };
             self.dirty.insert(key.clone(), log);

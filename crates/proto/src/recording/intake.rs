@@ -1,101 +1,117 @@
 //! Gathers units, which arrive in any order, into whole recorded frames.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::{LevelRun, Levels, RecordedFrame, recorded_tracks};
 use crate::take::Take;
-use crate::unit::{Frame, Level, Track, Unit};
-
-/// Whether a recording keeps this track: the base, the sound and the top level.
-pub fn is_recorded(track: Track) -> bool {
-    track.tile().is_none_or(|(_, level)| level == Level::Top)
-}
-
-/// One frame's unit of every recorded track, by ascending track. It is stored and copied whole.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct RecordedFrame {
-    /// Its number.
-    pub frame: Frame,
-    /// Its units.
-    pub units: Arc<[Arc<Unit>]>,
-}
-
-impl RecordedFrame {
-    /// The size of its units.
-    pub fn bytes(&self) -> usize {
-        self.units.iter().map(|unit| unit.header.size as usize).sum()
-    }
-}
+use crate::unit::{Frame, MAX_CHAIN_FRAMES, Track, Unit};
 
 /// A frame of which only some units have come.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Unfinished {
     /// Its number.
     pub frame: Frame,
-    /// A bit for each recorded track, in ascending order, from the first word's lowest bit.
+    /// A bit for each track, from the first word's lowest bit.
     pub has: Vec<u32>,
 }
 
 impl Unfinished {
-    /// Whether it has the unit at this place among [`RecordedFrame::units`].
-    pub fn has(&self, place: usize) -> bool {
-        self.has.get(place / 32).is_some_and(|word| word >> (place % 32) & 1 == 1)
+    /// Whether it has a track's unit, and any ancestors that the frame must carry for it.
+    pub fn has(&self, track: Track) -> bool {
+        self.has.get(track.index() / 32).is_some_and(|word| word >> (track.0 % 32) & 1 == 1)
     }
 }
+
+/// One frame's units, by track.
+type Slots = Vec<Option<Arc<Unit>>>;
 
 /// The unfinished frames of one take.
 #[derive(Debug)]
 pub struct Intake {
-    tracks: Vec<Track>,
-    frames: BTreeMap<Frame, Vec<Option<Arc<Unit>>>>,
+    take: Take,
+    levels: Levels,
+    frames: BTreeMap<Frame, Slots>,
     bytes: usize,
-    max_frames: usize,
+    /// By track, the tiles that a frame may have to carry after a change of level.
+    ancestors: Vec<BTreeMap<Frame, Arc<Unit>>>,
+    ancestor_bytes: usize,
 }
 
 impl Intake {
     /// Eight seconds at 60 Mbit/s. On a thin uplink the newest frames make way, because the
     /// camera fills in the oldest first.
-    const MAX_BYTES: usize = 64 << 20;
+    pub const MAX_BYTES: usize = 64 << 20;
     /// Bounds the tables themselves, however small the units.
     const MAX_FRAMES: usize = 4096;
+    /// What an ancestor counts for besides its bytes, so that tiny ones are bounded too.
+    const ANCESTOR_OVERHEAD_BYTES: usize = 256;
 
     /// An intake with no frames.
-    pub fn new(take: &Take) -> Self {
-        let tracks = take.tracks().filter(|&track| is_recorded(track)).collect();
-        Self { tracks, frames: BTreeMap::new(), bytes: 0, max_frames: Self::MAX_FRAMES }
+    pub fn new(take: &Take, levels: Levels) -> Self {
+        let ancestors = vec![BTreeMap::new(); take.track_count()];
+        let take = take.clone();
+        Self { take, levels, frames: BTreeMap::new(), bytes: 0, ancestors, ancestor_bytes: 0 }
     }
 
-    /// An intake for frames that arrive one after another.
-    pub fn for_one_frame(take: &Take) -> Self {
-        Self { max_frames: 1, ..Self::new(take) }
+    /// The levels that it goes by.
+    pub fn levels(&self) -> &Levels {
+        &self.levels
     }
 
-    /// Keeps a unit, if its track is recorded. Returns the frame that it finishes.
+    /// Takes the camera's latest decisions. Returns the frames that are whole by them, oldest first.
+    pub fn set_levels(&mut self, levels: Levels) -> Vec<RecordedFrame> {
+        if levels.end() >= self.levels.end() {
+            self.levels = levels;
+        }
+        if self.levels.is_fixed() {
+            return Vec::new();
+        }
+        let decided: Vec<_> = self.frames.range(..self.levels.end()).map(|(&it, _)| it).collect();
+        decided.into_iter().filter_map(|frame| self.finish(frame)).collect()
+    }
+
+    /// Keeps a unit, if it may be recorded. Returns the frame that it finishes.
     pub fn insert(&mut self, unit: Arc<Unit>) -> Option<RecordedFrame> {
-        let place = self.tracks.binary_search(&unit.header.track).ok()?;
-        let frame = unit.header.frame;
-        let slots = self.frames.entry(frame).or_insert_with(|| vec![None; self.tracks.len()]);
-        if slots[place].is_none() {
+        let (frame, track) = (unit.header.frame, unit.header.track);
+        self.insert_ancestor(&unit);
+        let run = self.levels.run_of(frame);
+        let is_other_level = run.zip(track.tile()).is_some_and(|(run, it)| run.level != Some(it.1));
+        if is_other_level || track.index() >= self.take.track_count() {
+            return None;
+        }
+        let slots = self.frames.entry(frame).or_insert_with(|| vec![None; self.take.track_count()]);
+        if slots[track.index()].is_none() {
             self.bytes += unit.header.size as usize;
-            slots[place] = Some(unit);
+            slots[track.index()] = Some(unit);
         }
-        if slots.iter().all(Option::is_some) {
-            return Some(self.remove(frame));
-        }
-        while self.bytes > Self::MAX_BYTES || self.frames.len() > self.max_frames {
+        let whole = self.finish(frame);
+        while self.bytes > Self::MAX_BYTES || self.frames.len() > Self::MAX_FRAMES {
             self.remove(*self.frames.keys().next_back()?);
         }
-        None
+        whole
     }
 
-    /// Forgets a frame, and returns what there was of it.
-    pub fn remove(&mut self, frame: Frame) -> RecordedFrame {
-        let units = self.frames.remove(&frame).into_iter().flatten().flatten().collect();
-        let removed = RecordedFrame { frame, units };
-        self.bytes -= removed.bytes();
-        removed
+    /// Keeps a unit only in case a later frame must carry it.
+    pub fn insert_ancestor(&mut self, unit: &Arc<Unit>) {
+        let header = &unit.header;
+        if !self.levels.is_fixed()
+            && !header.track.is_essential()
+            && self.ancestor_bytes < Self::MAX_BYTES
+            && let Some(units) = self.ancestors.get_mut(header.track.index())
+            && units.insert(header.frame, unit.clone()).is_none()
+        {
+            self.ancestor_bytes += Self::weight(unit);
+        }
+    }
+
+    /// Forgets a frame's units, but as ancestors.
+    pub fn remove(&mut self, frame: Frame) {
+        let units = self.frames.remove(&frame).into_iter().flatten().flatten();
+        self.bytes -= units.map(|unit| unit.header.size as usize).sum::<usize>();
     }
 
     /// Forgets every frame below `floor`, but for those that are `wanted`.
@@ -106,15 +122,128 @@ impl Intake {
         }
     }
 
+    /// Forgets the ancestors that neither an undecided frame can need, nor one that `is_lacking`.
+    pub fn prune_ancestors(&mut self, is_lacking: impl Fn(Range<Frame>) -> bool) {
+        let chain_before = |frame: Frame| frame.saturating_sub(MAX_CHAIN_FRAMES)..frame;
+        let is_open =
+            |run: &&LevelRun| is_lacking(run.start..run.start.saturating_add(MAX_CHAIN_FRAMES));
+        let open_runs: Vec<_> = self.levels.runs().iter().filter(is_open).collect();
+        self.ancestor_bytes = 0;
+        for (track, units) in (0..).map(Track).zip(&mut self.ancestors) {
+            let recent = chain_before(self.levels.end());
+            let keyframe = units.range(recent.clone()).rfind(|it| it.1.header.parent.is_none());
+            let needed_from = keyframe.map_or(recent.start, |(&frame, _)| frame);
+            let level = track.tile().map(|(_, level)| level);
+            units.retain(|frame, _| {
+                let needs =
+                    |run: &&LevelRun| run.level == level && chain_before(run.start).contains(frame);
+                *frame >= needed_from || open_runs.iter().any(needs)
+            });
+            self.ancestor_bytes += units.values().map(|unit| Self::weight(unit)).sum::<usize>();
+        }
+    }
+
     /// The unfinished frames from `first` on, oldest first.
     pub fn unfinished(&self, first: Frame) -> impl Iterator<Item = Unfinished> + '_ {
-        let word = |slots: &[Option<Arc<Unit>>]| {
-            slots.iter().rev().fold(0, |word, slot| word << 1 | u32::from(slot.is_some()))
-        };
-        let frames = self.frames.range(first..);
-        frames.map(move |(&frame, slots)| Unfinished {
-            frame,
-            has: slots.chunks(32).map(word).collect(),
+        self.frames.range(first..).map(|(&frame, slots)| {
+            let run_start = self.levels.run_of(frame).map_or(0, |run| run.start);
+            let mut has = vec![0; slots.len().div_ceil(32)];
+            for unit in slots.iter().flatten() {
+                let index = unit.header.track.index();
+                has[index / 32] |=
+                    u32::from(self.carried(unit, run_start).is_some()) << (index % 32);
+            }
+            Unfinished { frame, has }
         })
+    }
+
+    /// Takes a frame out, if all that it is recorded with has come.
+    fn finish(&mut self, frame: Frame) -> Option<RecordedFrame> {
+        let (run, slots) = (self.levels.run_of(frame)?, self.frames.get(&frame)?);
+        let own = || recorded_tracks(&self.take, run.level).map(|it| slots[it.index()].as_ref());
+        // Units mostly come in the order of their tracks, so a missing one is found from the end.
+        if own().rev().any(|unit| unit.is_none()) {
+            return None;
+        }
+        let mut units = Vec::new();
+        for unit in own().flatten() {
+            units.extend(self.carried(unit, run.start)?.into_iter().rev().cloned());
+        }
+        units.extend(own().flatten().cloned());
+        self.remove(frame);
+        Some(RecordedFrame { frame, units: units.into() })
+    }
+
+    /// The ancestors that a unit's frame must carry for it, newest first. None if any has not come.
+    fn carried(&self, unit: &Unit, run_start: Frame) -> Option<Vec<&Arc<Unit>>> {
+        let (track, mut chain) = (unit.header.track, Vec::new());
+        let mut parent = unit.header.parent.filter(|&it| it < run_start && !track.is_essential());
+        while let Some(frame) = parent {
+            let ancestor = self.ancestors[track.index()].get(&frame)?;
+            parent = ancestor.header.parent;
+            chain.push(ancestor);
+        }
+        Some(chain)
+    }
+
+    fn weight(unit: &Unit) -> usize {
+        unit.header.size as usize + Self::ANCESTOR_OVERHEAD_BYTES
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::recording::RecordMode;
+    use crate::sample;
+    use crate::sphere::Tile;
+    use crate::unit::Level;
+
+    /// An intake that has had every unit of 48 frames but `lost`, the first 38 recorded at the top
+    /// level; and the decisions by which the rest are recorded at the low level.
+    fn before_a_fall(lost: Option<(Track, Frame)>) -> (Intake, Levels) {
+        let (take, mut levels) = (sample::take(), Levels::new(RecordMode::Fit));
+        let mut intake = Intake::new(&take, levels.clone());
+        for frame in 0..48 {
+            for track in take.tracks().filter(|&track| Some((track, frame)) != lost) {
+                assert_eq!(intake.insert(Arc::new(sample::unit(track, frame))), None);
+            }
+        }
+        levels.decide(37, Some(Level::Top));
+        assert_eq!(intake.set_levels(levels.clone()).len(), 38);
+        intake.prune_ancestors(|_| false);
+        levels.decide(47, Some(Level::Low));
+        (intake, levels)
+    }
+
+    #[test]
+    fn frames_whose_parents_lie_before_a_change_of_level_carry_their_chains() {
+        let (mut intake, levels) = before_a_fall(None);
+        let frames = intake.set_levels(levels);
+        let carried = |frame: &RecordedFrame| -> Vec<Frame> {
+            frame.split().0.iter().take(2).map(|unit| unit.header.frame).collect()
+        };
+        let expected = [vec![32, 36], vec![], vec![32, 36], vec![]];
+        assert_eq!(frames[..4].iter().map(carried).collect::<Vec<_>>(), expected);
+        assert!(frames.iter().all(|it| it.is_whole(&sample::take())));
+        assert!(frames.iter().all(|it| it.level() == Some(Level::Low)));
+    }
+
+    #[test]
+    fn such_a_frame_is_unfinished_until_its_ancestors_have_come() {
+        let track = Track::of(Tile(9), Level::Low);
+        let (mut intake, levels) = before_a_fall(Some((track, 32)));
+        assert_eq!(intake.set_levels(levels.clone()).len(), 8);
+        let lacking: Vec<_> = intake.unfinished(0).map(|it| (it.frame, it.has(track))).collect();
+        assert_eq!(lacking, [(38, false), (40, false)]);
+        intake.insert_ancestor(&Arc::new(sample::unit(track, 32)));
+        intake.prune_ancestors(|frames| frames.contains(&38));
+        assert_eq!(intake.set_levels(levels).len(), 2);
+    }
+
+    #[test]
+    fn only_the_chains_to_the_newest_decided_frame_are_kept() {
+        let (intake, _) = before_a_fall(None);
+        assert!(intake.ancestors[2..].iter().all(|units| units.keys().copied().eq(32..48)));
     }
 }

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::unit::{Frame, Level, Track};
+
 /// Whether a take is recorded, and at which level.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -19,5 +21,89 @@ impl RecordMode {
     /// Whether the take is recorded at all.
     pub fn is_on(self) -> bool {
         self != Self::Off
+    }
+
+    /// Whether a recorder may need units of this track.
+    pub fn may_record(self, track: Track) -> bool {
+        match self {
+            Self::Off => false,
+            Self::Top => track.tile().is_none_or(|(_, level)| level == Level::Top),
+            Self::Fit => true,
+        }
+    }
+}
+
+/// Frames that are recorded at one level, up to the start of the next run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LevelRun {
+    /// Its first frame.
+    pub start: Frame,
+    /// The level of its tiles; none if the uplink carried only the base and the sound.
+    pub level: Option<Level>,
+}
+
+/// The camera's decisions, for the frames that it still keeps. A decision is never changed, so every
+/// replica of a frame is the same.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Levels {
+    /// In ascending order.
+    runs: Vec<LevelRun>,
+    /// The first frame whose level has yet to be decided.
+    end: Frame,
+}
+
+impl Levels {
+    /// The most runs that a recorder accepts.
+    pub const MAX_RUNS: usize = 1024;
+
+    /// Those of a take that is only beginning.
+    pub fn new(mode: RecordMode) -> Self {
+        match mode {
+            RecordMode::Top => {
+                Self { runs: vec![LevelRun { start: 0, level: Some(Level::Top) }], end: Frame::MAX }
+            }
+            RecordMode::Fit | RecordMode::Off => Self { runs: Vec::new(), end: 0 },
+        }
+    }
+
+    /// Whether they are in order and within the limit. Checked wherever they arrive.
+    pub fn is_valid(&self) -> bool {
+        self.runs.len() <= Self::MAX_RUNS && self.runs.is_sorted_by(|a, b| a.start < b.start)
+    }
+
+    /// Whether every frame's level is known in advance.
+    pub fn is_fixed(&self) -> bool {
+        self.end == Frame::MAX
+    }
+
+    /// The first frame whose level has yet to be decided.
+    pub fn end(&self) -> Frame {
+        self.end
+    }
+
+    /// The runs, oldest first.
+    pub fn runs(&self) -> &[LevelRun] {
+        &self.runs
+    }
+
+    /// The run that a frame belongs to, if that is known.
+    pub fn run_of(&self, frame: Frame) -> Option<LevelRun> {
+        self.runs.iter().rfind(|run| run.start <= frame && frame < self.end).copied()
+    }
+
+    /// Decides the level of every frame from [`Self::end`] up to and including `frame`.
+    pub fn decide(&mut self, frame: Frame, level: Option<Level>) {
+        if frame >= self.end {
+            if self.runs.last().is_none_or(|run| run.level != level) {
+                self.runs.push(LevelRun { start: self.end, level });
+            }
+            self.end = frame + 1;
+        }
+    }
+
+    /// Forgets the runs that end at or before `frame`.
+    pub fn forget_before(&mut self, frame: Frame) {
+        let begun = self.runs.partition_point(|run| run.start <= frame);
+        self.runs.drain(..begun.saturating_sub(1));
     }
 }

@@ -9,7 +9,7 @@ use super::FrameSet;
 use crate::call::CallName;
 use crate::member::RelayId;
 use crate::take::Take;
-use crate::unit::{Frame, TakeId};
+use crate::unit::{Frame, Level, TakeId};
 
 /// More relays than will hold parts of one take in its life. It bounds a manifest's size.
 const MAX_HOLDERS: usize = 256;
@@ -59,6 +59,9 @@ pub struct Manifest {
     pub take: Take,
     /// The frames that the camera has counted as saved.
     pub saved: FrameSet,
+    /// How many of them have only the base, and how many tiles at each level, lowest first.
+    #[serde(default)]
+    pub saved_by_level: [u32; 4],
     /// Every frame below this is in `saved` or never will be.
     pub settled: Frame,
     /// How many frames the take had when it ended.
@@ -78,6 +81,7 @@ impl Manifest {
             call,
             take,
             saved: FrameSet::default(),
+            saved_by_level: [0; 4],
             settled: 0,
             ended: None,
             pair: Pair::default(),
@@ -115,6 +119,9 @@ impl Manifest {
         if saved.run_count() <= FrameSet::MAX_RUNS {
             self.saved = saved;
         }
+        for (count, other) in self.saved_by_level.iter_mut().zip(other.saved_by_level) {
+            *count = other.max(*count);
+        }
         self.settled = self.settled.max(other.settled);
         self.ended = self.ended.max(other.ended);
         if other.pair > self.pair {
@@ -124,10 +131,26 @@ impl Manifest {
         self.deleted |= other.deleted;
     }
 
-    /// The nominal size of one recorded frame.
+    /// Counts a frame as saved, with its tiles at `level`.
+    pub fn add_saved(&mut self, frame: Frame, level: Option<Level>) {
+        self.saved.insert(frame);
+        self.saved_by_level[level.map_or(0, |level| level.index() + 1)] += 1;
+    }
+
+    /// Each level at which frames were saved, lowest first, with its share of them.
+    pub fn level_shares(&self) -> impl Iterator<Item = (Option<Level>, f64)> + use<> {
+        let total: f64 = self.saved_by_level.into_iter().map(f64::from).sum();
+        let levels = std::iter::once(None).chain(Level::ALL.map(Some));
+        let counts = levels.zip(self.saved_by_level).filter(|&(_, count)| count > 0);
+        counts.map(move |(level, count)| (level, f64::from(count) / total))
+    }
+
+    /// The mean nominal size of one recorded frame; that of the top level until any is saved.
     pub fn frame_bytes(&self) -> usize {
-        let Take { base_rate, level_rates: [.., top_rate], .. } = self.take;
-        (base_rate + top_rate).bytes_in(self.take.frame_interval())
+        let rate_of = |level: Level| self.take.level_rates[level.index()];
+        let shares = self.level_shares().filter_map(|(level, share)| Some(rate_of(level?) * share));
+        let tiles = if self.saved_by_level == [0; 4] { rate_of(Level::Top) } else { shares.sum() };
+        (self.take.base_rate + tiles).bytes_in(self.take.frame_interval())
     }
 
     /// Adds a relay to those that may hold frames of the take.

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
-use super::{FrameSet, Key, Manifest, Unfinished};
+use super::{FrameSet, Key, Levels, Manifest, Unfinished};
 use crate::access::{Right, Ticket};
 use crate::call::CallName;
 use crate::machine::{ConnId, Net};
@@ -30,6 +30,13 @@ pub enum RecorderMessage {
         manifest: Manifest,
         /// The oldest frame that an unsaved or future frame needs.
         from: Frame,
+        /// At which level each frame is recorded.
+        levels: Levels,
+    },
+    /// From a camera, between two `Save`s: it has decided the level of more frames.
+    Levels {
+        /// All its decisions, as in `Save`.
+        levels: Levels,
     },
     /// From a camera: show that you are still there, in [`ReplicaStatus::confirmed`].
     Confirm {
@@ -66,6 +73,8 @@ pub enum RecorderMessage {
     Frame {
         /// The take.
         key: Key,
+        /// How many units the frame has, any ancestors that it carries included.
+        units: usize,
     },
     /// A frame that was asked for cannot be read, or one that was offered was not taken.
     Missing {

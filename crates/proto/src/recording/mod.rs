@@ -1,13 +1,15 @@
 //! What cameras, recorders and their clients say about recordings.
 
+mod frame;
 mod intake;
 mod levels;
 mod manifest;
 mod message;
 mod set;
 
-pub use intake::{Intake, RecordedFrame, Unfinished, is_recorded};
-pub use levels::RecordMode;
+pub use frame::{RecordedFrame, recorded_tracks};
+pub use intake::{Intake, Unfinished};
+pub use levels::{LevelRun, Levels, RecordMode};
 pub use manifest::{Key, Manifest, Pair};
 pub use message::{RecorderHello, RecorderMessage, ReplicaStatus, Wanted};
 pub use set::FrameSet;

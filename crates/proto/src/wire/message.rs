@@ -274,7 +274,7 @@ pub enum Want {
     Nothing,
     /// The base and the sound.
     Base,
-    /// Those, and the top level.
+    /// Those, and the levels that may be recorded.
     Recorded,
     /// Every track.
     All,

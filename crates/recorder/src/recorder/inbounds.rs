@@ -6,7 +6,7 @@ use panorelay_proto::access::{Right, ViewerId};
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event, Net};
 use panorelay_proto::quantity::{Time, TimeDelta};
-use panorelay_proto::recording::{Key, Manifest, RecorderHello, RecorderMessage};
+use panorelay_proto::recording::{Key, Levels, Manifest, RecorderHello, RecorderMessage};
 use panorelay_proto::unit::Frame;
 use panorelay_proto::wire::{Message, Piece, Reason, Refusal, VERSION, misbehaved};
 
@@ -164,7 +164,10 @@ impl Recorder {
                 self.authorise(conn, right, &call)?;
             }
             RecorderMessage::Hello(greeting) => return Err(other_version(greeting.version)),
-            RecorderMessage::Save { manifest, from } => self.on_save(now, conn, manifest, from)?,
+            RecorderMessage::Save { manifest, from, levels } => {
+                self.on_save(now, conn, manifest, from, levels)?
+            }
+            RecorderMessage::Levels { levels } => self.on_levels(now, conn, levels)?,
             RecorderMessage::Confirm { serial } => self.on_confirm(conn, serial),
             RecorderMessage::Manifest { manifest } => {
                 self.authorise(conn, Right::Peer, &any_call())?;
@@ -175,10 +178,10 @@ impl Recorder {
                 self.authorise(conn, Right::Administer, &manifest.call)?;
                 self.follow(now, conn, &Manifest { deleted: true, ..manifest })?;
             }
-            RecorderMessage::Frame { key } => {
+            RecorderMessage::Frame { key, units } => {
                 self.authorise(conn, Right::Peer, &any_call())?;
                 let tape = self.tapes.get(&key).ok_or(misbehaved("a frame before its manifest"))?;
-                self.inbound(conn).offer = Some((key, Arrival::new(&tape.manifest.take)));
+                self.inbound(conn).offer = Some((key, Arrival::new(&tape.manifest.take, units)));
             }
             RecorderMessage::Alive { .. } => {}
             RecorderMessage::Survey { call, members } => {
@@ -225,6 +228,7 @@ impl Recorder {
         conn: ConnId,
         manifest: Manifest,
         from: Frame,
+        levels: Levels,
     ) -> Result<(), Refusal> {
         self.authorise(conn, Right::Publish, &manifest.call)?;
         let key = manifest.key();
@@ -238,6 +242,19 @@ impl Recorder {
         // Relays say for themselves whether they are holders.
         self.follow(now, conn, &Manifest { holders: BTreeSet::new(), ..manifest })?;
         self.tapes.get_mut(&key).expect("it is followed").attend(now, conn, from);
+        self.on_levels(now, conn, levels)
+    }
+
+    /// Writes the frames that were waiting for the camera to decide their level.
+    fn on_levels(&mut self, now: Time, conn: ConnId, levels: Levels) -> Result<(), Refusal> {
+        if !levels.is_valid() {
+            return Err(misbehaved("those levels are not valid"));
+        }
+        let Some(key) = self.inbound(conn).follows.first().cloned() else { return Ok(()) };
+        let frames = self.tapes.get_mut(&key).map(|tape| tape.set_levels(conn, levels));
+        for frame in frames.into_iter().flatten() {
+            self.write(now, &key, frame);
+        }
         Ok(())
     }
 

@@ -56,7 +56,8 @@ fn carry(key: &Key, frame: &RecordedFrame, most: usize) -> impl Iterator<Item = 
         let offsets = (0..unit.header.size).step_by(most);
         offsets.map(move |offset| Message::Piece(Piece::of(unit, offset, most as u32)))
     });
-    std::iter::once(RecorderMessage::Frame { key: key.clone() }.into()).chain(pieces)
+    std::iter::once(RecorderMessage::Frame { key: key.clone(), units: frame.units.len() }.into())
+        .chain(pieces)
 }
 
 impl Outbox {

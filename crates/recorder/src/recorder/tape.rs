@@ -7,7 +7,7 @@ use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::recording::{
-    FrameSet, Intake, Manifest, RecordedFrame, ReplicaStatus, Wanted,
+    FrameSet, Intake, Levels, Manifest, RecordMode, RecordedFrame, ReplicaStatus, Wanted,
 };
 use panorelay_proto::unit::{Frame, Unit};
 
@@ -137,10 +137,14 @@ impl TakeState {
 
     /// Serves the take's camera, in place of any earlier connection of it.
     pub fn attend(&mut self, now: Time, conn: ConnId, from: Frame) {
-        let new = || (Intake::new(&self.manifest.take), now);
+        let new = || (Intake::new(&self.manifest.take, Levels::new(RecordMode::Fit)), now);
         let (mut intake, since) = self.session.take().map_or_else(new, |it| (it.intake, it.since));
         let wanted = self.wanted.all();
         intake.remove_below(from, |frame| wanted.contains(frame));
+        intake.prune_ancestors(|frames| {
+            let frames = FrameSet::from(frames).without(&self.held);
+            !frames.since(from).is_empty() || !frames.common(&wanted).is_empty()
+        });
         self.has_tail = true;
         self.session =
             (!self.manifest.deleted).then_some(Session { conn, from, since, intake, heard: now });
@@ -154,9 +158,17 @@ impl TakeState {
     /// Takes in a unit from the live path. Returns the frame that it finishes.
     pub fn gather(&mut self, unit: Arc<Unit>) -> Option<RecordedFrame> {
         if self.has(unit.header.frame) {
+            self.session.as_mut()?.intake.insert_ancestor(&unit);
             return None;
         }
         self.session.as_mut()?.intake.insert(unit)
+    }
+
+    /// Takes the decisions that came on `conn`, if that is the camera's. Returns the frames that
+    /// they finish.
+    pub fn set_levels(&mut self, conn: ConnId, levels: Levels) -> Vec<RecordedFrame> {
+        let session = self.session.as_mut().filter(|session| session.conn == conn);
+        session.map(|session| session.intake.set_levels(levels)).unwrap_or_default()
     }
 
     /// The rate at which it grows.

@@ -64,7 +64,7 @@ fn a_new_holder_counts_only_once_it_has_the_ancestors_and_that_is_soon() {
     while studio.outputs.len() == before {
         studio.run(0.01);
     }
-    let Output::Saved { frame, holders } = studio.outputs[before] else { panic!("not a save") };
+    let Output::Saved { frame, holders, .. } = studio.outputs[before] else { panic!("not a save") };
     assert_eq!(holders, [RelayId(0), RelayId(2)]);
     // Of three tracks with keyframes at different frames, one has a chain of at least this length.
     let ancestors = FrameSet::from(frame - KEYFRAME_EVERY / 2..frame + 1);

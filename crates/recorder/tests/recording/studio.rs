@@ -15,7 +15,7 @@ use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::recording::*;
 use panorelay_proto::sphere::{Layout, Projection};
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::{Frame, Header, TakeId, Track, Unit};
+use panorelay_proto::unit::{Frame, Header, Level, TakeId, Track, Unit};
 use panorelay_proto::wire::{Datagram, Message};
 use panorelay_recorder::*;
 
@@ -180,7 +180,7 @@ impl Studio {
     pub fn begin_call(&mut self, call: CallName, homes: &[usize]) {
         self.kill_camera();
         (self.key.call, self.frames, self.filming) = (call.clone(), 0, true);
-        self.saver = Some(Uploader::new(self.now, call, "publish".into(), take()));
+        self.saver = Some(Uploader::new(self.now, call, "publish".into(), take(), RecordMode::Top));
         self.set_homes(homes);
     }
 
@@ -297,7 +297,7 @@ impl Studio {
         for finding in self.operate(Task::Verify, "").unwrap() {
             match finding {
                 Finding::Frame { frame: RecordedFrame { frame, units }, .. } => {
-                    let tracks = take().tracks().filter(|&track| is_recorded(track));
+                    let tracks = recorded_tracks(&take(), Some(Level::Top));
                     assert_eq!(*units, tracks.map(|track| unit(track, frame)).collect::<Vec<_>>());
                     assert!(last.replace(frame) < Some(frame), "frames come in order");
                 }

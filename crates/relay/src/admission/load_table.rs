@@ -162,7 +162,7 @@ impl LoadTable {
         let usage = old.usage(take) + if old.id() == *ingest { 2.0 * pull } else { 0.0 };
         new.retain(|new| usage > params().crowded_share && new.usage(take) < usage - pull);
         // A recorded call's second home is sent most of it anyway.
-        let is_cheap = |it: &&Candidate| *record && *second == Some(it.id());
+        let is_cheap = |it: &&Candidate| record.is_on() && *second == Some(it.id());
         let edges = || self.within(old.region()).filter(|it| it.is_edge(outlook));
         let is_small = edges().map(|it| it.viewers).sum::<u32>()
             < params().pull_viewers * edges().count() as u32;

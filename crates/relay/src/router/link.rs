@@ -9,6 +9,7 @@ use panorelay_proto::load::Load;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::quantity::{Rate, Time};
+use panorelay_proto::recording::RecordMode;
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::wire::{Holds, Message, Want};
 
@@ -106,11 +107,8 @@ impl Link {
     pub fn selection(&self, homes: &Homes, max_level: MaxLevel) -> Selection {
         let Pull { take, want } = self.pull;
         let want = if self.dialled || take != homes.take.id { Want::Nothing } else { want };
-        max_level.select(want, self.is_recorder(homes))
-    }
-
-    pub fn is_recorder(&self, homes: &Homes) -> bool {
-        homes.record && homes.second == Some(self.relay)
+        let is_recorder = homes.second == Some(self.relay);
+        max_level.select(want, if is_recorder { homes.record } else { RecordMode::Off })
     }
 
     /// Passes on newer homes, and brings what flows into line with what is pulled.

@@ -6,7 +6,6 @@ use panorelay_cc::outlet::holds_of_base;
 use panorelay_proto::cache::Cache;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::quantity::{Rate, TimeDelta};
-use panorelay_proto::recording::is_recorded;
 use panorelay_proto::unit::{Header, Track, Unit};
 use panorelay_proto::wire::{Media, Message, Refusal, Want, misbehaved};
 
@@ -74,7 +73,7 @@ impl CallRouter {
         if cache.newest() > newest {
             self.advanced = cx.now;
         }
-        let records = homes.record && homes.include(cx.shard.id()) && is_recorded(header.track);
+        let records = homes.record.may_record(header.track) && homes.include(cx.shard.id());
         if records && cx.shard.recorded.len() < MAX_RECORDED {
             cx.shard.recorded.push((self.call.clone(), unit.clone()));
         }

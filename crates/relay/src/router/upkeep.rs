@@ -126,7 +126,7 @@ impl CallRouter {
         let is_heir = is_home && self.links.is_draining(homes.ingest);
         if is_heir || self.watched_at.is_some_and(|at| cx.now - at < params().tiles_linger) {
             (Want::All, base)
-        } else if is_home && homes.record {
+        } else if is_home && homes.record.is_on() {
             (Want::Recorded, base)
         } else {
             (base, base)

@@ -78,8 +78,14 @@ fn seated(world: &mut World) -> (usize, ConnId) {
 fn publish(world: &mut World, take: Take) -> (usize, ConnId) {
     let first = Message::Publish { hello: hello("other"), insist: true, ticket: None };
     let (puppet, conn) = world.add_puppet(address(world, "other"), first);
-    let homes =
-        Homes { take, epoch: 1, ingest: RelayId(0), second: None, record: false, ended: false };
+    let homes = Homes {
+        take,
+        epoch: 1,
+        ingest: RelayId(0),
+        second: None,
+        record: Default::default(),
+        ended: false,
+    };
     world.wires.send(conn, Message::Homes(Box::new(homes)));
     world.run(50);
     (puppet, conn)

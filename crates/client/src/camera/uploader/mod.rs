@@ -13,9 +13,9 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::quantity::{Time, TimeDelta};
-use panorelay_proto::recording::{Manifest, Pair, RecorderHello, RecorderMessage};
+use panorelay_proto::recording::{Manifest, Pair, RecordMode, RecorderHello, RecorderMessage};
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::{Frame, Unit};
+use panorelay_proto::unit::{Frame, Level, Unit};
 use panorelay_proto::wire::Message;
 
 use self::confirm::Confirmations;
@@ -23,6 +23,7 @@ use self::holder::Replica;
 pub use self::spool::MAX_UNSAVED;
 use self::spool::Spool;
 use crate::camera::Output;
+use crate::camera::params::params;
 
 /// How often holders hear how far saving has come.
 const TELL_EVERY: TimeDelta = TimeDelta::ms(250);
@@ -44,6 +45,8 @@ pub struct Uploader {
     holders: Vec<Replica>,
     confirmations: Confirmations,
     told: Time,
+    /// When they were last sent the levels, and up to which frame those were decided.
+    levels_told: (Time, Frame),
     /// Once the take has ended, until when it will stay for a rescue.
     stays_until: Option<Time>,
     /// Whether nothing more of this take can ever be saved.
@@ -58,14 +61,15 @@ pub struct Uploader {
 
 impl Uploader {
     /// A uploader without holders.
-    pub fn new(now: Time, call: CallName, token: String, take: Take) -> Self {
+    pub fn new(now: Time, call: CallName, token: String, take: Take, mode: RecordMode) -> Self {
         Self {
             greeting: RecorderHello::new(token, Right::Publish, Some(call.clone())),
-            spool: Spool::new(&take),
+            spool: Spool::new(&take, mode),
             manifest: Manifest::new(call, take),
             holders: Vec::new(),
             confirmations: Confirmations::default(),
             told: now,
+            levels_told: (now, 0),
             stays_until: None,
             abandoned: false,
             objected_at: now - LONGEST_PAUSE,
@@ -115,6 +119,16 @@ impl Uploader {
         }
     }
 
+    /// The oldest frame whose level has yet to be decided, and when it was pushed.
+    pub fn oldest_undecided(&self) -> Option<(Frame, Time)> {
+        self.spool.oldest_undecided()
+    }
+
+    /// Decides that frame's level, for good. It must have been pushed with every tile at that level.
+    pub fn decide(&mut self, level: Option<Level>) {
+        self.spool.decide(level);
+    }
+
     /// A home that should make way for another relay, because saving is stuck on it: its disk is
     /// full, failing or out of the camera's reach.
     pub fn objection(&mut self, now: Time) -> Option<RelayId> {
@@ -146,6 +160,9 @@ impl Uploader {
 
     /// Gives up whatever is unsaved, and hangs up.
     pub fn stop(&mut self, net: &mut dyn Net) {
+        while self.oldest_undecided().is_some() {
+            self.decide(None);
+        }
         self.give_up(Frame::MAX);
         self.holders.drain(..).for_each(|mut holder| holder.hang_up(net));
     }
@@ -174,8 +191,11 @@ impl Uploader {
         let Some(held_by_both) = self.confirmations.update([one, other], net) else { return };
         let saved = self.spool.settle(&held_by_both);
         if !saved.is_empty() {
-            self.manifest.saved.add(&saved);
-            self.outputs.extend(saved.iter().map(|frame| Output::Saved { frame, holders }));
+            for frame in saved.iter() {
+                let level = self.spool.level_of(frame);
+                self.manifest.add_saved(frame, level);
+                self.outputs.push(Output::Saved { frame, level, holders });
+            }
             if self.holders.iter().all(|holder| !holder.refusing) {
                 self.troubles.clear();
             }
@@ -196,13 +216,29 @@ impl Uploader {
         self.told = now;
         self.manifest.settled = self.spool.oldest_unsaved().unwrap_or(self.spool.end());
         let may_go = self.stays_until.is_some_and(|until| now >= until || self.rescue_bytes() == 0);
-        if may_go && self.spool.oldest_unsaved().is_none() {
+        if may_go && self.spool.oldest_unsaved().is_none() && self.oldest_undecided().is_none() {
             self.manifest.close(self.spool.end());
         }
         let from = self.spool.oldest_needed();
+        self.levels_told = (now, self.spool.levels().end());
         for holder in &mut self.holders {
             if let Some(conn) = holder.reach(now, &self.greeting, net) {
-                RecorderMessage::Save { manifest: self.manifest.clone(), from }.send(conn, net);
+                let (manifest, levels) = (self.manifest.clone(), self.spool.levels().clone());
+                RecorderMessage::Save { manifest, from, levels }.send(conn, net);
+            }
+        }
+    }
+
+    /// The holders can write no frame before they know its level.
+    fn tell_levels(&mut self, now: Time, net: &mut dyn Net) {
+        let (levels, (told_at, told_end)) = (self.spool.levels(), self.levels_told);
+        if !levels.is_fixed()
+            && levels.end() > told_end
+            && now - told_at >= params().levels_interval
+        {
+            self.levels_told = (now, levels.end());
+            for conn in self.holders.iter().filter_map(|holder| holder.conn) {
+                RecorderMessage::Levels { levels: levels.clone() }.send(conn, net);
             }
         }
     }
@@ -265,6 +301,7 @@ impl Machine for Uploader {
             self.enforce_limit(now);
             self.tell(now, net);
         }
+        self.tell_levels(now, net);
     }
 
     fn deadline(&self) -> Time {

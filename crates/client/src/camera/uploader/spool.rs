@@ -1,24 +1,29 @@
 //! The frames that a camera keeps: those that are unsaved, those that their chains need, and as many
 //! saved ones as there is then room for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use panorelay_proto::quantity::{Time, TimeDelta};
-use panorelay_proto::recording::{FrameSet, Intake, MAX_KEPT_BYTES, RecordedFrame, Unfinished};
+use panorelay_proto::recording::{
+    FrameSet, Intake, Levels, MAX_KEPT_BYTES, RecordMode, RecordedFrame, Unfinished,
+};
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::{Frame, Unit};
+use panorelay_proto::unit::{Frame, Level, Unit};
 
 /// The longest that a camera keeps an unsaved frame.
 pub const MAX_UNSAVED: TimeDelta = TimeDelta::ms(60_000);
 /// What a unit takes besides its bytes, so that tiny ones are bounded too.
 const UNIT_OVERHEAD_BYTES: usize = 128;
+/// Saved frames are kept back to at most this many changes of level, each of which the recorders
+/// must be told again and again.
+const MAX_KEPT_RUNS: usize = 32;
 
 #[derive(Debug)]
 struct Kept {
     whole: RecordedFrame,
     captured: Time,
-    /// For each unit, the keyframe that starts its chain; and the oldest of those.
+    /// For each of its own units, the oldest frame that holds part of its chain; and the oldest of those.
     roots: Vec<Frame>,
     needs_from: Frame,
     /// For each unit, when it was last given to a home.
@@ -34,6 +39,8 @@ impl Kept {
 #[derive(Debug)]
 pub(super) struct Spool {
     intake: Intake,
+    /// The frames whose level has yet to be decided, oldest first, and when each was sent.
+    undecided: VecDeque<(Frame, Time)>,
     kept: BTreeMap<Frame, Kept>,
     bytes: usize,
     /// No frame that is unsaved or yet to come needs one below this.
@@ -44,12 +51,40 @@ pub(super) struct Spool {
 }
 
 impl Spool {
-    pub fn new(take: &Take) -> Self {
-        let (kept, captured, unsaved) = Default::default();
-        Self { intake: Intake::new(take), kept, bytes: 0, floor: 0, captured, unsaved }
+    pub fn new(take: &Take, mode: RecordMode) -> Self {
+        let (undecided, kept, captured, unsaved) = Default::default();
+        let intake = Intake::new(take, Levels::new(mode));
+        Self { intake, undecided, kept, bytes: 0, floor: 0, captured, unsaved }
     }
 
-    /// One more than the newest frame.
+    /// The levels of the frames that it keeps.
+    pub fn levels(&self) -> &Levels {
+        self.intake.levels()
+    }
+
+    /// The level of a frame that it keeps.
+    pub fn level_of(&self, frame: Frame) -> Option<Level> {
+        self.kept.get(&frame)?.whole.level()
+    }
+
+    /// The oldest frame whose level has yet to be decided, and when it was sent.
+    pub fn oldest_undecided(&self) -> Option<(Frame, Time)> {
+        self.undecided.front().copied()
+    }
+
+    /// Decides the level of that frame. It must have had every tile at that level.
+    pub fn decide(&mut self, level: Option<Level>) {
+        let Some((frame, sent)) = self.undecided.pop_front() else { return };
+        let mut levels = self.levels().clone();
+        levels.decide(frame, level);
+        levels.forget_before(self.oldest_from(0));
+        for whole in self.intake.set_levels(levels) {
+            self.keep(sent, whole);
+        }
+        self.intake.prune_ancestors(|_| false);
+    }
+
+    /// One more than the newest frame whose level is decided.
     pub fn end(&self) -> Frame {
         self.captured.end()
     }
@@ -75,26 +110,42 @@ impl Spool {
 
     /// Takes in a unit that is being sent now. Each track's come in order.
     pub fn push(&mut self, now: Time, unit: &Arc<Unit>) {
-        let is_new = unit.header.frame >= self.end();
-        let Some(whole) = is_new.then(|| self.intake.insert(Arc::clone(unit))).flatten() else {
+        let frame = unit.header.frame;
+        if frame < self.end() {
             return;
-        };
-        // A chain that leads out of what is kept is taken to need the take from its start.
+        }
+        if frame >= self.levels().end() && self.undecided.back().is_none_or(|it| it.0 < frame) {
+            self.undecided.push_back((frame, now));
+        }
+        if let Some(whole) = self.intake.insert(Arc::clone(unit)) {
+            self.keep(now, whole);
+        }
+    }
+
+    fn keep(&mut self, sent: Time, whole: RecordedFrame) {
+        let (frame, (_, own)) = (whole.frame, whole.split());
+        let run_start = self.levels().run_of(frame).map_or(0, |run| run.start);
         let root = |(place, unit): (usize, &Arc<Unit>)| match unit.header.parent {
-            None => whole.frame,
+            None => frame,
+            // The frame itself carries that chain.
+            Some(parent) if parent < run_start && !unit.header.track.is_essential() => frame,
+            // A chain that leads out of what is kept is taken to need the take from its start.
             Some(parent) => self.kept.get(&parent).map_or(0, |kept| kept.roots[place]),
         };
-        let roots: Vec<_> = whole.units.iter().enumerate().map(root).collect();
+        let roots: Vec<_> = own.iter().enumerate().map(root).collect();
         let needs_from = roots.iter().copied().min().unwrap_or_default();
-        let (frame, sent) = (whole.frame, vec![now; roots.len()]);
         self.intake.remove_below(frame, |_| false);
-        let kept = Kept { whole, captured: now, roots, needs_from, sent };
+        let kept =
+            Kept { captured: sent, roots, needs_from, sent: vec![sent; whole.units.len()], whole };
         self.bytes += kept.bytes();
         self.kept.insert(frame, kept);
         self.captured.insert(frame);
         self.unsaved.insert(frame);
         while self.bytes > MAX_KEPT_BYTES && self.oldest_from(0) < self.oldest_needed() {
             self.drop_below(self.oldest_from(0) + 1);
+        }
+        if let Some(run) = self.levels().runs().iter().nth_back(MAX_KEPT_RUNS - 1) {
+            self.drop_below(run.start.min(self.oldest_needed()));
         }
     }
 
@@ -143,11 +194,12 @@ impl Spool {
         for frame in frames {
             let Some(kept) = self.kept.get_mut(&frame) else { continue };
             let begun = unfinished.iter().find(|begun| begun.frame == frame);
-            for (place, (unit, sent)) in kept.whole.units.iter().zip(&mut kept.sent).enumerate() {
+            for (unit, sent) in kept.whole.units.iter().zip(&mut kept.sent) {
                 if *room_bytes == 0 {
                     return units;
                 }
-                if *sent <= sent_before && !begun.is_some_and(|begun| begun.has(place)) {
+                if *sent <= sent_before && !begun.is_some_and(|begun| begun.has(unit.header.track))
+                {
                     *sent = now;
                     *room_bytes = room_bytes.saturating_sub(unit.header.size as usize);
                     units.push(Arc::clone(unit));
@@ -170,7 +222,7 @@ impl Spool {
 
 #[cfg(test)]
 mod tests {
-    use panorelay_proto::recording::is_recorded;
+    use panorelay_proto::recording::recorded_tracks;
     use panorelay_proto::sample;
     use panorelay_proto::unit::Header;
 
@@ -178,7 +230,7 @@ mod tests {
 
     /// Adds a frame of just under a hundredth of the limit, which needs no other.
     fn push(spool: &mut Spool, take: &Take, frame: Frame) {
-        let tracks: Vec<_> = take.tracks().filter(|&track| is_recorded(track)).collect();
+        let tracks: Vec<_> = recorded_tracks(take, Some(Level::Top)).collect();
         let size = (MAX_KEPT_BYTES / 100 / tracks.len() - UNIT_OVERHEAD_BYTES) as u32;
         for track in tracks {
             let header = Header { size, parent: None, ..sample::unit(track, frame).header };
@@ -189,7 +241,7 @@ mod tests {
     #[test]
     fn saved_frames_are_kept_until_unsaved_ones_need_their_room() {
         let take = sample::cache(0).take().clone();
-        let (mut spool, all) = (Spool::new(&take), FrameSet::from(0..1000));
+        let (mut spool, all) = (Spool::new(&take, RecordMode::Top), FrameSet::from(0..1000));
         (0..80).for_each(|frame| push(&mut spool, &take, frame));
         spool.settle(&all);
         assert_eq!(spool.among(&all), (0..80).into());

@@ -4,6 +4,7 @@
 //! judge to find that thing and no other.
 
 mod eye;
+mod fit;
 mod guards;
 mod promises;
 mod stored;
@@ -81,7 +82,7 @@ impl World {
         let mut world = Self { run: Run::new(&cast, "test"), viewer };
         world.run.cameras[0].uses(ms(0), &[0, 1]);
         world.run.cameras[0].read_back =
-            Some(ReadBack { at: ms(END_MS + 1000), units: Vec::new() });
+            Some(ReadBack { at: ms(END_MS + 1000), ..ReadBack::default() });
         (0..FRAMES).for_each(|frame| world.deliver(frame));
         world
     }
@@ -101,7 +102,8 @@ impl World {
             camera.read_back.as_mut().unwrap().units.push(unit);
         }
         let at = captured + TimeDelta::ms(200);
-        camera.saved.push(Saved { at, take: TAKE, frames: frame..frame + 1, holders: [0, 1] });
+        let (frames, level) = (frame..frame + 1, Some(Level::Top));
+        camera.saved.push(Saved { at, take: TAKE, frames, level, holders: [0, 1] });
         let units = tracks().map(|track| (track, frame)).collect();
         self.viewer.shown.push(Shown { at, take: TAKE, frame, units });
     }

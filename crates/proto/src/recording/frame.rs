@@ -1,0 +1,52 @@
+//! One frame of a recording, as it is stored and copied.
+
+use std::sync::Arc;
+
+use crate::take::Take;
+use crate::unit::{Frame, Level, Track, Unit};
+
+/// The tracks of a frame that is recorded at `level`, in ascending order: the base, the sound, and
+/// every tile at that level.
+pub fn recorded_tracks(
+    take: &Take,
+    level: Option<Level>,
+) -> impl DoubleEndedIterator<Item = Track> + use<> {
+    take.tracks().filter(move |track| track.tile().is_none_or(|(_, it)| Some(it) == level))
+}
+
+/// One frame's unit of every recorded track. It is stored and copied whole.
+///
+/// Just after a change of level, a tile's parent lies in a frame that was recorded at another
+/// level. The frame then carries that tile's whole chain, so no keyframe has to be waited for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RecordedFrame {
+    /// Its number.
+    pub frame: Frame,
+    /// Any such ancestors, parents before their children; then its own units, by ascending track.
+    pub units: Arc<[Arc<Unit>]>,
+}
+
+impl RecordedFrame {
+    /// The size of its units.
+    pub fn bytes(&self) -> usize {
+        self.units.iter().map(|unit| unit.header.size as usize).sum()
+    }
+
+    /// The level of its tiles; none if it has only the base and the sound.
+    pub fn level(&self) -> Option<Level> {
+        Some(self.units.last()?.header.track.tile()?.1)
+    }
+
+    /// The units of earlier frames that it carries, and its own.
+    pub fn split(&self) -> (&[Arc<Unit>], &[Arc<Unit>]) {
+        self.units.split_at(self.units.partition_point(|unit| unit.header.frame < self.frame))
+    }
+
+    /// Whether its own units are exactly those of one level. Checked wherever one arrives.
+    pub fn is_whole(&self, take: &Take) -> bool {
+        let (ancestors, own) = self.split();
+        let expected = recorded_tracks(take, self.level()).map(|track| (track, self.frame));
+        own.iter().map(|unit| (unit.header.track, unit.header.frame)).eq(expected)
+            && ancestors.iter().all(|unit| unit.header.frame < self.frame)
+    }
+}
