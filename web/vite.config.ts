@@ -6,7 +6,12 @@ export default defineConfig({
     target: "es2022",
     modulePreload: false,
     rollupOptions: {
-      input: { panorelay: "src/index.ts", page: "index.html", owner: "owner.html" },
+      input: {
+        panorelay: "src/index.ts",
+        page: "index.html",
+        owner: "owner.html",
+        check: "check.html",
+      },
       // The page imports the very file that other sites embed, under a name that never changes.
       preserveEntrySignatures: "allow-extension",
       output: { entryFileNames: "[name].js", assetFileNames: "[name][extname]" },

@@ -112,7 +112,7 @@ export type Feed =
 /** To the decoders' thread. */
 export type DecodeOrder =
   | Feed
-  | { type: "listen"; port: MessagePort }
+  | { type: "listen"; port: MessagePort; relay: string }
   /** A hidden page needs no pictures. */
   | ({ type: "look"; isHidden: boolean } & Sight)
   /** The page is done with one picture of this take. */

@@ -162,7 +162,7 @@ export class Viewer {
     this.net = spawn(new NetWorker());
     this.decoder = spawn(new DecodeWorker());
     void this.join({ ...invitation, relay: relay.href }, port1);
-    this.decoder.postMessage({ type: "listen", port: port2 }, [port2]);
+    this.decoder.postMessage({ type: "listen", port: port2, relay: relay.href }, [port2]);
     bindControls(this.canvas, this.eye, signal);
     document.addEventListener("visibilitychange", () => this.retry(), { signal });
     this.canvas.addEventListener("webglcontextrestored", () => this.retry(), { signal });

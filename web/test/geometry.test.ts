@@ -1,7 +1,7 @@
 import { expect, test } from "vitest";
-import { type Mesh, tileMesh } from "../src/draw/mesh";
+import { type Mesh, seamsOf, tileMesh } from "../src/draw/mesh";
 import { gazeOfDevice } from "../src/input/motion";
-import { coverage, directionOf, gaze } from "../src/sphere";
+import { coverage, directionOf, gaze, type Layout } from "../src/sphere";
 import { grid } from "./take";
 
 /** The middle of each triangle: three numbers of direction, and two of place. */
@@ -56,4 +56,14 @@ test("a view on the seam is shared by both edges of the picture, and one on a po
   expect(shares(179.9, 0.1).map(([tile]) => tile)).toEqual([8, 15, 16, 23]);
   for (const [, share] of shares(179.9, 0.1)) expect(share).toBeCloseTo(0.25, 1);
   expect(shares(33, 90).map(([tile]) => tile)).toEqual([0, 1, 2, 3, 4, 5, 6, 7]);
+});
+
+test("a tile's seams are with the tiles that it touches on the sphere", () => {
+  const neighbours = (layout: Layout, tile: number) => {
+    const { neighbours } = seamsOf(layout, tile, tileMesh(layout, tile));
+    return [...new Set([...neighbours.values()].flat())].sort((a, b) => a - b);
+  };
+  expect(neighbours(grid("erp", 8, 4), 8)).toEqual([0, 1, 7, 9, 15, 16, 17, 23]);
+  // The face that looks down touches all but the one that looks up.
+  expect(neighbours(grid("eac", 3, 2), 3)).toEqual([0, 1, 2, 4]);
 });

@@ -11,6 +11,7 @@ const DIST = new URL("../dist/", import.meta.url);
 test("the player is at most 200 kB gzipped", () => {
   const files = readdirSync(DIST).filter((name) => /^panorelay.*\.(js|wasm)$/.test(name));
   expect(files).toEqual(expect.arrayContaining(["panorelay.js", "panorelay.wasm"]));
+  expect(readFileSync(new URL("panorelay.js", DIST), "utf8")).not.toMatch(/^import/);
   const sizes = files.map((name) => gzipSync(readFileSync(new URL(name, DIST))).length);
   expect(sizes.reduce((sum, size) => sum + size)).toBeLessThanOrEqual(200_000);
 });

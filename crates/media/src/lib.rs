@@ -21,6 +21,7 @@ mod scene;
 pub mod sound;
 mod source;
 pub mod stamp;
+mod test_clip;
 
 pub use codec::{Codec, Decoder};
 pub use encode::{Settings, SphereEncoder, params};
@@ -33,3 +34,4 @@ pub use picture::{Picture, Size};
 pub use reel::Reel;
 pub use scene::Scene;
 pub use source::{Advance, Source};
+pub use test_clip::test_clip;

@@ -3,6 +3,7 @@
  * page's own thread each could wait for a whole redraw.
  */
 
+import { isHardwareWrong } from "../check/clip";
 import type { DecodeNews, DecodeOrder, Sight } from "../mail";
 import type { Take } from "../media";
 import { gaze } from "../sphere";
@@ -15,6 +16,9 @@ const device: Device = { decoders: NO_DECODER_LIMIT, pixels: NO_PIXEL_LIMIT };
 let sight: Sight = { gaze: gaze(0, 0), fov: [90, 90] };
 /** The gaze when tiles were last chosen. */
 let chosen = { gaze: sight.gaze, atMs: Number.NEGATIVE_INFINITY };
+let relay = "";
+/** By codec: whether the hardware has been found to decode a chain wrongly. */
+const checks = new Map<string, Promise<boolean>>();
 let isHidden = false;
 let pipeline: Pipeline | undefined;
 
@@ -32,16 +36,23 @@ function deliver(decoded: Decoded): void {
 
 function begin(take: Take): void {
   pipeline?.rest();
-  pipeline = take.codec
-    ? new Pipeline(take, take.codec, device, () => wanted(take), deliver)
-    : undefined;
+  pipeline = undefined;
   postMessage({ type: "take", take } satisfies DecodeNews);
+  if (!take.codec) return;
+  pipeline = new Pipeline(take, take.codec, device, () => wanted(take), deliver);
+  const [{ pool }, check] = [
+    pipeline,
+    checks.get(take.codec) ?? isHardwareWrong(relay, take.codec),
+  ];
+  checks.set(take.codec, check);
+  void check.then((isWrong) => (isWrong ? pool.avoidHardware() : undefined));
 }
 
 function obey({ data: order }: MessageEvent<DecodeOrder>): void {
   switch (order.type) {
     case "listen":
       order.port.onmessage = obey;
+      relay = order.relay;
       break;
     case "look":
       sight = order;

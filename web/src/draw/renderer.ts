@@ -3,9 +3,9 @@
 import type { Decoded } from "../decode/pipeline";
 import type { Level } from "../media";
 import { axesOf, type Fov, type Gaze, type Layout, type Rect, radians } from "../sphere";
-import { tileMesh } from "./mesh";
+import { seamsOf, tileMesh } from "./mesh";
 import { Patch } from "./patch";
-import { type Paint, Program } from "./shaders";
+import { type Pass, Program } from "./shaders";
 import { Textures } from "./textures";
 
 /** The grid's colours, as red, green and blue: the base, then each level from the lowest. */
@@ -17,6 +17,17 @@ export const TINTS = [
 ] as const;
 
 const WHOLE: Rect = [0, 0, 1, 1];
+/** A step in detail by less than this factor cannot be seen. */
+const LEAST_STEP = 1.1;
+/** Bilinear magnification blurs by about this many pixels, as a standard deviation. */
+const BLUR_PIXELS = 0.5;
+
+interface Tile {
+  readonly patch: Patch;
+  readonly textures: Textures;
+  /** Its part of the whole picture. */
+  readonly cell: Rect;
+}
 
 /** Holds one picture of one layout. */
 export class Renderer {
@@ -24,9 +35,9 @@ export class Renderer {
   frame: number | undefined;
   /** The level of each tile that the picture has. */
   levels: ReadonlyMap<number, Level> = new Map();
-  private readonly programs: Record<Paint, Program>;
+  private readonly programs = new Map<string, Program>();
   private readonly base: Textures;
-  private readonly tiles: { patch: Patch; textures: Textures; cell: Rect }[];
+  private readonly tiles: Tile[];
 
   constructor(
     private readonly gl: WebGL2RenderingContext,
@@ -34,14 +45,12 @@ export class Renderer {
   ) {
     gl.pixelStorei(gl.UNPACK_ALIGNMENT, 1);
     gl.blendFunc(gl.SRC_ALPHA, gl.ONE_MINUS_SRC_ALPHA);
-    const program = (paint: Paint) => new Program(gl, paint);
-    this.programs = { planes: program("planes"), frame: program("frame"), tint: program("tint") };
     this.base = new Textures(gl);
-    this.tiles = layout.tiles.map((cell, tile) => ({
-      patch: new Patch(gl, tileMesh(layout, tile)),
-      textures: new Textures(gl),
-      cell,
-    }));
+    this.tiles = layout.tiles.map((cell, tile) => {
+      const mesh = tileMesh(layout, tile);
+      const patch = new Patch(gl, mesh, seamsOf(layout, tile, mesh));
+      return { patch, textures: new Textures(gl), cell };
+    });
   }
 
   /** Replaces the whole picture at once. A tile that it lacks is not drawn from an older one. */
@@ -67,12 +76,17 @@ export class Renderer {
     gl.disable(gl.BLEND);
     for (const [tile, { patch, textures, cell }] of seen) {
       const [source, crop] = this.levels.has(tile) ? [textures, WHOLE] : [this.base, cell];
-      source.bind(this.aim(source.paint, camera, crop));
+      this.use("opaque", source, camera, crop);
       patch.draw();
     }
-    if (!grid) return;
     gl.enable(gl.BLEND);
-    const program = this.aim("tint", camera, WHOLE);
+    const isSeen = new Set(seen.map(([tile]) => tile));
+    for (const [tile, parts] of seen) {
+      const beside = parts.patch.neighbours.filter((other) => isSeen.has(other));
+      if (this.levels.has(tile)) this.blendSeams(tile, parts, beside, camera);
+    }
+    if (!grid) return;
+    const program = this.use("outline", this.base, camera, WHOLE);
     for (const [tile, { patch }] of seen) {
       const [red, green, blue] = TINTS[(this.levels.get(tile) ?? -1) + 1] ?? TINTS[0];
       gl.uniform3f(program.uniform("tint"), red / 255, green / 255, blue / 255);
@@ -82,14 +96,51 @@ export class Renderer {
 
   free(): void {
     const tiles = this.tiles.flatMap(({ patch, textures }) => [patch, textures]);
-    for (const part of [this.base, ...tiles, ...Object.values(this.programs)]) part.free();
+    for (const part of [this.base, ...tiles, ...this.programs.values()]) part.free();
   }
 
-  private aim(paint: Paint, camera: number[], crop: Rect): Program {
-    const program = this.programs[paint];
+  /**
+   * Softens a tile toward each neighbour that shows less, so that sharpness has no step. Beside the
+   * base it fades into the base. Beside a lower level, which this tile lacks, into a blur of itself.
+   */
+  private blendSeams(tile: number, parts: Tile, neighbours: number[], camera: number[]): void {
+    const { patch, textures, cell } = parts;
+    const level = this.levels.get(tile) ?? 0;
+    const lower = neighbours.filter((other) => (this.levels.get(other) ?? level) < level);
+    // A lower level may have as many pixels, and only be quantised more coarsely.
+    const coarser = Math.max(1, ...lower.map((other) => this.detail(tile) / this.detail(other)));
+    if (coarser > LEAST_STEP) {
+      // The blur that takes a pixel of this tile to one of the neighbour's.
+      const pixels = BLUR_PIXELS * Math.sqrt(coarser ** 2 - 1);
+      const program = this.use("blurredSeam", textures, camera, WHOLE);
+      this.gl.uniform2f(
+        program.uniform("blur"),
+        pixels / textures.size[0],
+        pixels / textures.size[1],
+      );
+      patch.drawSeams(lower);
+    }
+    const bare = neighbours.filter((other) => !this.levels.has(other));
+    if (bare.length > 0) {
+      this.use("seam", this.base, camera, cell);
+      patch.drawSeams(bare);
+    }
+  }
+
+  /** How many pixels the whole picture would have from top to bottom, at a tile's present size. */
+  private detail(tile: number): number {
+    const parts = this.tiles[tile];
+    return parts ? parts.textures.size[1] / parts.cell[3] : 1;
+  }
+
+  private use(pass: Pass, source: Textures, camera: number[], crop: Rect): Program {
+    const key = `${source.paint} ${pass}`;
+    const program = this.programs.get(key) ?? new Program(this.gl, source.paint, pass);
+    this.programs.set(key, program);
     program.use();
     this.gl.uniformMatrix3fv(program.uniform("camera"), false, camera);
     this.gl.uniform4fv(program.uniform("crop"), [...crop]);
+    source.bind(program);
     return program;
   }
 }

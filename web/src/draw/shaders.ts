@@ -4,28 +4,47 @@
 const VERTEX = `#version 300 es
 layout(location = 0) in vec3 direction;
 layout(location = 1) in vec2 corner;
+layout(location = 2) in float seam;
 uniform mat3 camera;
 uniform vec4 crop;
 out vec2 place;
+out float opacity;
 void main() {
   vec3 seen = direction * camera;
   gl_Position = vec4(seen.xy, seen.z - 0.2, seen.z);
   place = crop.xy + crop.zw * corner;
+  opacity = seam;
 }`;
 
-/** What a patch is drawn from: planes of luma and chroma, a frame of colours, or one tint. */
-export type Paint = "planes" | "frame" | "tint";
+/** What a patch is drawn from: planes of luma and chroma, or a frame of colours. */
+export type Paint = "planes" | "frame";
 
 const PAINTS: Record<Paint, string> = {
   planes: `uniform sampler2D plane0, plane1, plane2;
     uniform mat4 colours;
-    void main() {
-      colour = colours * vec4(
-        texture(plane0, place).r, texture(plane1, place).r, texture(plane2, place).r, 1.0);
+    vec4 paint(vec2 at) {
+      return colours * vec4(texture(plane0, at).r, texture(plane1, at).r, texture(plane2, at).r, 1.0);
     }`,
   frame: `uniform sampler2D plane0;
-    void main() { colour = texture(plane0, place); }`,
-  tint: `uniform vec3 tint;
+    vec4 paint(vec2 at) { return texture(plane0, at); }`,
+};
+
+/**
+ * How a patch is drawn: opaque; along its seams, fading inward; the same but blurred, by the mean
+ * of four samples that lie `blur` away; or as an outline of one tint.
+ */
+export type Pass = "opaque" | "seam" | "blurredSeam" | "outline";
+
+const PASSES: Record<Pass, string> = {
+  opaque: "void main() { colour = paint(place); }",
+  seam: "void main() { colour = vec4(paint(place).rgb, opacity); }",
+  blurredSeam: `uniform vec2 blur;
+    void main() {
+      vec2 turned = vec2(blur.x, -blur.y);
+      vec4 sum = paint(place + blur) + paint(place - blur) + paint(place + turned) + paint(place - turned);
+      colour = vec4(sum.rgb / 4.0, opacity);
+    }`,
+  outline: `uniform vec3 tint;
     void main() {
       vec2 pixelsFromEdge = min(place, 1.0 - place) / fwidth(place);
       float inward = min(pixelsFromEdge.x, pixelsFromEdge.y);
@@ -33,6 +52,13 @@ const PAINTS: Record<Paint, string> = {
       colour = vec4(tint, mix(0.95, glow, smoothstep(1.0, 2.2, inward)));
     }`,
 };
+
+const HEAD = `#version 300 es
+precision highp float;
+in vec2 place;
+in float opacity;
+out vec4 colour;
+`;
 
 /** A linked program, and the places of its uniforms. */
 export class Program {
@@ -42,11 +68,11 @@ export class Program {
   constructor(
     private readonly gl: WebGL2RenderingContext,
     paint: Paint,
+    pass: Pass,
   ) {
     this.program = gl.createProgram();
-    const head = "#version 300 es\nprecision highp float;\nin vec2 place;\nout vec4 colour;\n";
     this.attach(gl.VERTEX_SHADER, VERTEX);
-    this.attach(gl.FRAGMENT_SHADER, head + PAINTS[paint]);
+    this.attach(gl.FRAGMENT_SHADER, HEAD + PAINTS[paint] + PASSES[pass]);
     gl.linkProgram(this.program);
     this.use();
     for (const plane of [0, 1, 2]) gl.uniform1i(this.uniform(`plane${plane}`), plane);

@@ -7,6 +7,8 @@ import { colourMatrix, type Paint, type Program } from "./shaders";
 export class Textures {
   /** What they hold. */
   paint: Paint = "frame";
+  /** The image's width and height in pixels. */
+  size: readonly [number, number] = [1, 1];
   /** For planes, the matrix that makes colours of them. */
   private colours: number[] = [];
   private textures: WebGLTexture[] = [];
@@ -18,6 +20,7 @@ export class Textures {
   upload(image: Image): void {
     const { gl } = this;
     if (!("planes" in image)) {
+      this.size = [image.displayWidth, image.displayHeight];
       this.reshape("frame", 1, "");
       this.select(0);
       gl.texImage2D(gl.TEXTURE_2D, 0, gl.RGBA, gl.RGBA, gl.UNSIGNED_BYTE, image);
@@ -27,6 +30,7 @@ export class Textures {
     this.colours = colourMatrix(image.colours);
     for (const [index, { offset, width, height }] of image.planes.entries()) {
       const bytes = new Uint8Array(image.buffer, offset);
+      if (index === 0) this.size = [width, height];
       this.select(index);
       if (fresh) gl.texStorage2D(gl.TEXTURE_2D, 1, gl.R8, width, height);
       gl.texSubImage2D(gl.TEXTURE_2D, 0, 0, 0, width, height, gl.RED, gl.UNSIGNED_BYTE, bytes);

@@ -126,3 +126,30 @@ test("a page that is refused can supply a fresh token", async () => {
   );
   await settled(page);
 });
+
+test("the check page finds the decoders that a device has, and a chain that comes out wrong", async () => {
+  const check = async (prepare: string) => {
+    const page = await openPage(browser, `${cluster.relays[0]?.url}check.html`, { prepare });
+    await page.getByRole("button", { name: "Copy the result" }).waitFor();
+    return page.locator("pre").textContent();
+  };
+  const [plain, odd, wrong] = await Promise.all(
+    [
+      "() => {}",
+      withHardware({ slots: 8, keepsBack: true }),
+      withHardware({ slots: 8, isWrong: true }),
+    ].map(check),
+  );
+  expect(plain).toMatch(
+    /H.264 in software\s+a chain: right picture\s.*\s+frames kept back: 0\s+speed: [1-9]/,
+  );
+  expect(odd).toMatch(/H.264 in hardware\s.*\s+decoders at once: 8\s+frames kept back: 1/);
+  expect(wrong).toMatch(/H.264 in hardware\s+a chain: wrong picture/);
+});
+
+test("the player turns to software where the hardware gets a chain wrong", async () => {
+  const prepareWorkers = withHardware({ slots: 30, isWrong: true, hasSoftware: true });
+  const page = await openPage(browser, cluster.link("hall"), { prepareWorkers });
+  await page.waitForEvent("console", (message) => message.text() === "prefer-software");
+  await turnUntilSharp(page, 180, 0);
+});

@@ -7,43 +7,81 @@ import { coverage, type Layout } from "../../src/sphere";
 export const PHONE = { width: 390, height: 844 };
 export const LAPTOP = { width: 1440, height: 900 };
 
-/** The decoders of a device that has none in software. */
+/** A device's hardware decoders. Chromium's own, in software, stand in for them. */
 export interface Hardware {
   readonly slots: number;
   /** How one more is refused. */
   readonly refusal?: "QuotaExceededError" | "EncodingError" | "silence";
   /** Whether each gives a frame only when it has been fed the next. */
   readonly keepsBack?: boolean;
+  /** Whether each gives the frame before the one that it should. */
+  readonly isWrong?: boolean;
+  /** Whether there are good decoders in software too. Each that is opened says so on the console. */
+  readonly hasSoftware?: boolean;
 }
 
-/** Runs in a worker. */
-function limitDecoders({ slots, refusal = "EncodingError", keepsBack }: Hardware): void {
+/** Runs in a worker, or in a page. */
+function limitDecoders(hardware: Hardware): void {
+  const { slots, refusal = "EncodingError", keepsBack, isWrong, hasSoftware } = hardware;
   const Real = VideoDecoder;
-  const open = new Set<VideoDecoder>();
-  globalThis.VideoDecoder = class extends Real {
-    static override isConfigSupported = async (config: VideoDecoderConfig) =>
-      config.hardwareAcceleration === "prefer-software"
-        ? { supported: false }
-        : Real.isConfigSupported(config);
+  const inSoftware = (config: VideoDecoderConfig) =>
+    config.hardwareAcceleration === "prefer-software";
+  const open = new Set<object>();
+  class Limited {
+    private readonly real: VideoDecoder;
+    private kind: "hardware" | "software" | "refused" = "refused";
+    private kept: VideoFrame | undefined;
 
-    constructor({ output, error }: VideoDecoderInit) {
-      const kept: VideoFrame[] = [];
-      const keep = (frame: VideoFrame) =>
-        kept.push(frame) > 1 && output(kept.shift() as VideoFrame);
-      super({ output: keepsBack ? keep : output, error });
-      if (open.size < slots) open.add(this);
-      else if (refusal !== "silence") setTimeout(() => error(new DOMException("", refusal)));
+    static isConfigSupported = async (config: VideoDecoderConfig) => ({
+      supported: hasSoftware || !inSoftware(config),
+    });
+
+    constructor(private readonly init: VideoDecoderInit) {
+      this.real = new Real({ error: init.error, output: (frame) => this.output(frame) });
     }
 
-    override decode(chunk: EncodedVideoChunk) {
-      if (open.has(this)) super.decode(chunk);
+    get state() {
+      return this.real.state;
     }
 
-    override close() {
+    configure(config: VideoDecoderConfig) {
+      this.real.configure({ ...config, hardwareAcceleration: "no-preference" });
+      if (inSoftware(config)) {
+        console.log("prefer-software");
+        this.kind = "software";
+      } else if (open.size < slots) {
+        open.add(this);
+        this.kind = "hardware";
+      } else if (refusal !== "silence") {
+        setTimeout(() => this.init.error(new DOMException("", refusal)));
+      }
+    }
+
+    decode(chunk: EncodedVideoChunk) {
+      if (this.kind !== "refused") this.real.decode(chunk);
+    }
+
+    flush() {
+      return this.kind === "refused" ? new Promise(() => {}) : this.real.flush();
+    }
+
+    close() {
       open.delete(this);
-      super.close();
+      this.kept?.close();
+      this.real.close();
     }
-  };
+
+    private output(frame: VideoFrame) {
+      if (this.kind === "software" || !(keepsBack || isWrong)) return this.init.output(frame);
+      const before = this.kept;
+      this.kept = frame;
+      if (isWrong)
+        this.init.output(new VideoFrame(before ?? frame, { timestamp: frame.timestamp }));
+      else if (before) this.init.output(before.clone());
+      before?.close();
+    }
+  }
+  Object.assign(globalThis, { VideoDecoder: Limited });
 }
 
 /** A `prepareWorkers` that gives a page such decoders. */

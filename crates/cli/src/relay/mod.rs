@@ -10,6 +10,7 @@ use std::process::ExitCode;
 use std::{io, thread};
 
 use anyhow::ensure;
+use panorelay_media::test_clip;
 use panorelay_node::http::Page;
 use panorelay_node::recording::{Store, StoreConfig};
 use panorelay_node::relay::{Relay, Settings};
@@ -164,8 +165,16 @@ impl Args {
     }
 
     fn page(&self) -> anyhow::Result<Page> {
-        let Some(folder) = &self.web else { return Ok(Page::embedded(PAGE)) };
-        Page::load(folder).map_err(|error| bad_input(format!("{}: {error}", folder.display())))
+        let mut page = match &self.web {
+            Some(folder) => Page::load(folder)
+                .map_err(|error| bad_input(format!("{}: {error}", folder.display())))?,
+            None => Page::embedded(PAGE),
+        };
+        for (prefix, codec) in [("avc1", "h264"), ("av01", "av1")] {
+            let clip = move || Some(test_clip(codec.parse().ok()?).ok()?.to_string().into());
+            page.generate(format!("clip-{prefix}.json"), clip);
+        }
+        Ok(page)
     }
 }
 

@@ -63,7 +63,7 @@ pub(crate) fn spawn(
         .route("/entry", get(entry))
         .route("/ws", get(websocket::upgrade).layer(Extension(websockets)))
         .merge(operator::routes(&control, sync_log))
-        .fallback(get(move |uri: Uri| async move { page.respond(uri.path()) }))
+        .fallback(get(move |uri: Uri| async move { page.respond(uri.path()).await }))
         .layer(middleware::map_response(add_headers))
         .with_state(control);
     if !has_keys {

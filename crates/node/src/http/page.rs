@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::{fs, io};
 
 use axum::http::StatusCode;
@@ -12,12 +12,19 @@ use bytes::Bytes;
 
 /// The files of the page, by name. Cheap to clone.
 #[derive(Clone, Default)]
-pub struct Page(Arc<BTreeMap<String, Bytes>>);
+pub struct Page {
+    files: Arc<BTreeMap<String, Bytes>>,
+    generated: BTreeMap<String, Arc<Generated>>,
+}
+
+/// A file that is made when it is first asked for. None if that failed.
+type Generated = LazyLock<Option<Bytes>, Box<dyn FnOnce() -> Option<Bytes> + Send>>;
 
 impl Page {
     /// Files that are part of the program.
     pub fn embedded(files: &[(&str, &'static [u8])]) -> Self {
-        Self(Arc::new(files.iter().map(|&(name, bytes)| (name.into(), bytes.into())).collect()))
+        let files = files.iter().map(|&(name, bytes)| (name.into(), bytes.into())).collect();
+        Self { files: Arc::new(files), ..Self::default() }
     }
 
     /// The files that lie directly in a folder.
@@ -30,17 +37,33 @@ impl Page {
                 files.insert(name, fs::read(entry.path())?.into());
             }
         }
-        Ok(Self(Arc::new(files)))
+        Ok(Self { files: Arc::new(files), ..Self::default() })
     }
 
-    pub(super) fn respond(&self, path: &str) -> Response {
+    /// Adds a file that `make` makes, once, when it is first asked for. That may take a while.
+    pub fn generate(
+        &mut self,
+        name: String,
+        make: impl FnOnce() -> Option<Vec<u8>> + Send + 'static,
+    ) {
+        self.generated.insert(name, Arc::new(LazyLock::new(Box::new(|| make().map(Bytes::from)))));
+    }
+
+    async fn get(&self, name: &str) -> Option<Bytes> {
+        let Some(file) = self.generated.get(name).cloned() else {
+            return self.files.get(name).cloned();
+        };
+        tokio::task::spawn_blocking(move || (**file).clone()).await.ok()?
+    }
+
+    pub(super) async fn respond(&self, path: &str) -> Response {
         let name = if path == "/" { "index.html" } else { path.trim_start_matches('/') };
-        let missing = match self.0.get(name) {
+        let missing = match self.get(name).await {
             Some(bytes) => {
                 let kind = mime_guess::from_path(name).first_or_octet_stream().to_string();
-                return ([(CONTENT_TYPE, kind)], bytes.clone()).into_response();
+                return ([(CONTENT_TYPE, kind)], bytes).into_response();
             }
-            None if self.0.is_empty() => {
+            None if self.files.is_empty() => {
                 "This relay was built without its page: run `make build`.\n"
             }
             None => "Not found.\n",
