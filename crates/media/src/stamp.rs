@@ -9,6 +9,10 @@ use panorelay_proto::unit::{Frame, Level, Track};
 
 use crate::Picture;
 
+/// The least bitrate of a stamped base, as a share of the top level's. The base has every tile's
+/// stamp, and at its usual bitrate they could not be read.
+pub(crate) const BASE_SHARE: f64 = 0.02;
+
 const SHADES: [u8; 2] = [16, 235];
 const NO_COLOUR: u8 = 128;
 

@@ -114,7 +114,10 @@ impl SphereEncoder {
     ) -> Result<Self, Error> {
         format.check()?;
         source.prepare(&Format { width, ..*format });
-        let take = format.take(id, settings.codec, source.has_sound());
+        let mut take = format.take(id, settings.codec, source.has_sound());
+        if settings.stamped {
+            take.base_rate = take.base_rate.max(take.level_rates[2] * crate::stamp::BASE_SHARE);
+        }
         let context = Context { take: id, layout: take.layout, stamped: settings.stamped };
         let slot = |track: Track| {
             let (tile, rung) =
