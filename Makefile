@@ -48,8 +48,8 @@ test-rust: tools web/dist/index.html
 	cargo test --workspace --locked
 
 test-web: tools web/dist/index.html
-	scripts/need.sh chromium:chromium ffmpeg:ffmpeg ip:iproute2
-	cargo build --workspace --locked --bin panorelay
+	scripts/need.sh chromium:chromium ffmpeg:ffmpeg ip:iproute2 firefox-esr:firefox-esr
+	cargo build --workspace --locked --bin panorelay --example chains
 	npm --prefix web test
 
 # OpenH264 is C++. Without nasm it still builds, silently, but takes twice the CPU.

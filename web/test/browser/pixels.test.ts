@@ -75,10 +75,10 @@ async function judge(page: Page) {
 }
 
 test.each([
-  ["erp", "6,12,6"],
-  ["eac", "6x4"],
-])("on %s %s each turn becomes sharp, and no screen mixes two frames", async (projection, grid) => {
-  const cluster = await startCall("--projection", projection, "--grid", grid);
+  ["erp", "h264"],
+  ["eac", "av1"],
+])("on %s in %s each turn becomes sharp, and no screen mixes two frames", async (shape, codec) => {
+  const cluster = await startCall("--projection", shape, "--codec", codec);
   const page = await watch(cluster.link("hall"));
   await sharp(page);
   await turn(page, 180);
