@@ -19,6 +19,7 @@ const POLICIES: &[Policy] = &[
     // Congestion control.
 
     // What a relay sends to a viewer.
+    panorelay_relay::feed::planner_params::POLICY,
 
     // The rest of a relay.
     panorelay_relay::admission::params::POLICY,

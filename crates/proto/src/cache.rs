@@ -203,6 +203,11 @@ impl Cache {
         [last, last.saturating_add(last - before)]
     }
 
+    /// One more than the newest frame held of a track; 0 if there has been none.
+    pub fn end_of(&self, track: Track) -> Frame {
+        self.shelves.get(track.index()).map_or(0, |shelf| shelf.first + shelf.units.len() as Frame)
+    }
+
     /// What a track has lately cost, in bytes a frame.
     pub fn mean_bytes(&self, track: Track) -> f32 {
         self.shelves.get(track.index()).map_or(0.0, |shelf| shelf.mean_bytes)

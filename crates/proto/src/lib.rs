@@ -23,6 +23,5 @@ pub mod sample;
 pub mod sphere;
 pub mod take;
 pub mod unit;
-pub mod visibility;
 pub mod windowed_min;
 pub mod wire;

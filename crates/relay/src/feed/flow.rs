@@ -1,15 +1,11 @@
 //! The sending of one take to one viewer: what it owes, and which tiles it wants.
 
-use std::sync::Arc;
-
 use panorelay_cc::{Run, Sender};
 use panorelay_proto::cache::Cache;
 use panorelay_proto::prefetch::prefetch;
 use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::{Frame, Level, TakeId, Track, UnitId};
-use panorelay_proto::visibility::VisibilityTable;
-use panorelay_proto::windowed_min::WindowedMin;
+use panorelay_proto::unit::{Frame, TakeId, Track, UnitId};
 
 use super::burst::Burst;
 use super::echo::Redundancy;
@@ -19,10 +15,6 @@ use super::rescue::Rescue;
 use super::token_bucket::TokenBucket;
 use super::{Feed, Strategy};
 
-/// A viewer may change to another visibility table this often, since making one is dear.
-const VISIBILITY_HOLD: TimeDelta = TimeDelta::ms(500);
-/// A rate is relied on once the link has kept it up for this long.
-const SURE_AFTER: TimeDelta = TimeDelta::ms(720);
 /// The head is foreseen no further ahead than this, however long the link's queue.
 const LONGEST_LEAD: TimeDelta = TimeDelta::ms(500);
 /// A link that seems to have no room may have dropped what we think it holds. So the base still
@@ -37,13 +29,10 @@ pub(super) struct Flow {
     pub take: TakeId,
     /// Whether it has taken the place of one that flooded the link.
     pub is_second_try: bool,
-    visibility: Arc<VisibilityTable>,
-    visibility_chosen: Time,
     pub history: SendHistory,
     echoes: Redundancy,
     pub rescue: Option<Rescue>,
     pub plan: Plan,
-    sure_rate: WindowedMin<Rate>,
     pub capped: TokenBucket,
     pub demand: Rate,
     /// When the last burst left, and when the gap after it ends.
@@ -61,18 +50,15 @@ pub(super) struct Settled {
 }
 
 impl Flow {
-    /// A flow that has sent nothing, to a viewer with this width and height of view.
-    pub fn new(now: Time, take: &Take, fov_deg: [u8; 2]) -> Self {
+    /// A flow that has sent nothing.
+    pub fn new(now: Time, take: &Take) -> Self {
         Self {
             take: take.id,
             is_second_try: false,
-            visibility: VisibilityTable::shared(take.layout, fov_deg),
-            visibility_chosen: now,
             history: SendHistory::new(take.track_count()),
             echoes: Redundancy::default(),
             rescue: None,
-            plan: Plan::default(),
-            sure_rate: WindowedMin::new(SURE_AFTER),
+            plan: Plan::new(now, take),
             capped: TokenBucket::full(now),
             demand: take.base_rate,
             sent_at: now,
@@ -133,42 +119,29 @@ impl Flow {
 
     /// Asks the processor for what a burst needs.
     pub fn prefetch(&self) {
-        prefetch(&self.plan.wants[..]);
+        prefetch(&self.plan.requests[..]);
         self.history.prefetch();
-        self.sure_rate.prefetch();
     }
 }
 
 impl Feed {
     /// Decides afresh which tiles are wanted.
     pub(super) fn replan(&self, now: Time, flow: &mut Flow, cache: &Cache, cap: Rate) {
-        let (take, view) = (cache.take(), self.predictor.view());
-        if !flow.visibility.suits(take.layout, view.fov_deg)
-            && now - flow.visibility_chosen > VISIBILITY_HOLD
-        {
-            (flow.visibility, flow.visibility_chosen) =
-                (VisibilityTable::shared(take.layout, view.fov_deg), now);
-        }
-        let (visibility, link) = (&flow.visibility, self.sender.rate());
-        let most = take.tile_rate(Level::Top) * (2 * visibility.widest_focus()) as f64;
-        flow.demand = link.min(take.base_rate + most).max(take.base_rate);
-        let rate = link.min(cap);
-        if self.sender.is_measured() {
-            flow.sure_rate.push(now, rate);
-        }
+        let view = self.predictor.view();
         let lead = (self.arrival(now) - view.at).clamp(TimeDelta::ZERO, LONGEST_LEAD);
         let situation = Situation {
-            take,
-            visibility,
+            now,
+            cache,
+            view,
             forecast: self.predictor.forecast(lead),
-            rate,
-            sure_rate: flow.sure_rate.get().unwrap_or(rate),
-            max_tiles: view.limits.tiles(),
+            bandwidth: self.sender.payload_rate().min(cap),
+            is_measured: self.sender.is_measured(),
         };
         match self.strategy {
             Strategy::Chain | Strategy::Keyframe => flow.plan.follow_gaze(&situation),
             Strategy::Sphere => flow.plan.cover_sphere(&situation),
         }
+        flow.demand = self.sender.rate().min(flow.plan.appetite).max(cache.take().base_rate);
     }
 }
 
@@ -180,7 +153,7 @@ mod tests {
 
     #[test]
     fn a_second_copy_waits_for_its_repair_but_not_for_the_rest_of_a_large_unit() {
-        let mut flow = Flow::new(Time(0), &sample::take(), [90; 2]);
+        let mut flow = Flow::new(Time(0), &sample::take());
         let run = |frame| Run { unit: UnitId { track: Track::BASE, frame }, offset: 0, len: 900 };
         let (mut sender, later) = (Sender::new(Time(0), Rate::mbps(3.0)), Time(50_000));
         flow.echoes.on_loss(Time(0), run(4), Some(TimeDelta::ms(140)), false);
@@ -194,7 +167,7 @@ mod tests {
 
     #[test]
     fn the_trickle_waits_for_a_whole_packet_and_for_a_link_that_can_carry_it() {
-        let (flow, base) = (Flow::new(Time(0), &sample::take(), [90; 2]), Rate::mbps(0.1));
+        let (flow, base) = (Flow::new(Time(0), &sample::take()), Rate::mbps(0.1));
         let earned = |ms: i64, mbps| flow.trickle(Time(ms * 1000), base, Rate::mbps(mbps));
         assert_eq!([earned(60, 0.3), earned(70, 0.3), earned(900, 0.3)], [0, 1300, 1300]);
         assert_eq!(earned(900, 0.12), 0);

@@ -11,8 +11,6 @@ use crate::frames::RecentFrames;
 
 /// The most unsent or lost runs remembered. Beyond it, the oldest one's track starts over.
 const MAX_DEBTS: usize = 512;
-/// A viewer that was sent none of this many frames has left the track.
-const NEAR_FRAMES: Frame = 12;
 
 /// A unit counts as sent from its first byte on. The rest of it, and what was lost, is a debt.
 #[derive(Debug)]
@@ -41,9 +39,21 @@ impl SendHistory {
         self.sent[id.track.index()].contains(id.frame)
     }
 
-    /// Whether anything was sent on its track, from a few frames before it on.
-    pub fn has_near(&self, id: UnitId) -> bool {
-        self.window(id.track, id.frame.saturating_sub(NEAR_FRAMES)) != 0
+    /// The level at which a tile is being sent: the one whose run of consecutive frames reaches
+    /// farthest, from just before `first` on. The scattered frames of a chain are no run.
+    pub fn flowing(&self, tile: Tile, first: Frame) -> Option<Level> {
+        let reach = |level: Level| {
+            let sent = self.window(Track::of(tile, level), first.saturating_sub(3));
+            Some(((sent & sent >> 1).checked_ilog2()?, level))
+        };
+        Level::ALL.into_iter().filter_map(reach).max().map(|(_, level)| level)
+    }
+
+    /// The bytes still to be sent before a unit can be decoded.
+    pub fn lacking_bytes(&self, id: UnitId, cache: &Cache) -> usize {
+        let debts = self.debts(id.track).filter(|run| run.unit.frame <= id.frame);
+        let unsent = self.unsent(id, cache).map(|step| step.size);
+        unsent.chain(debts.map(|run| run.len)).map(|len| len as usize).sum()
     }
 
     pub fn mark(&mut self, id: UnitId) {

@@ -7,15 +7,13 @@
 
 mod burst;
 mod echo;
-mod entry;
 mod flow;
 mod history;
 mod plan;
-mod predict;
-mod rank;
 mod rescue;
 mod schedule;
 mod start;
+mod timeline;
 mod token_bucket;
 mod window;
 
@@ -30,7 +28,8 @@ use serde::{Deserialize, Serialize};
 
 use self::burst::Burst;
 use self::flow::{Flow, Settled};
-use self::predict::Predictor;
+use self::plan::Predictor;
+pub use self::plan::params as planner_params;
 use self::schedule::Scheduler;
 use self::window::PlayoutWindow;
 
@@ -220,7 +219,7 @@ impl Feed {
     /// [`Self::prefetch_for_burst`], which fetches the list of them.
     pub fn prefetch_tiles(&self) {
         let Some(Flow { plan, history, .. }) = self.flow.as_deref() else { return };
-        plan.wants.iter().for_each(|want| history.prefetch_tile(want.tile, want.level));
+        plan.requests.iter().for_each(|it| history.prefetch_tile(it.tile, it.level));
     }
 
     /// Keeps its bursts at least `gap` apart from now on, and makes them larger to match.
@@ -276,8 +275,7 @@ impl Feed {
 
     /// The tile tracks being sent.
     pub fn watched(&self) -> impl Iterator<Item = Track> {
-        let wants = self.flow.iter().flat_map(|flow| &flow.plan.wants);
-        wants.map(|want| Track::of(want.tile, want.level))
+        self.flow.iter().flat_map(|flow| flow.plan.tracks())
     }
 
     fn is_pausing(&self, now: Time) -> bool {
@@ -328,6 +326,7 @@ impl Feed {
             history: &mut flow.history,
             window,
             rate: self.sender.payload_rate().min(cap),
+            pixel_rate: self.predictor.view().limits.pixel_rate,
             strategy: self.strategy,
             burst: &mut burst,
         };
@@ -336,7 +335,7 @@ impl Feed {
         } else {
             usize::MAX
         };
-        let starved = scheduler.fill(&flow.plan.wants, room, essential_room.min(most));
+        let starved = scheduler.fill(&flow.plan.requests, room, essential_room.min(most));
         (burst, starved)
     }
 

@@ -5,27 +5,18 @@ use std::sync::Arc;
 use panorelay_cc::Run;
 use panorelay_proto::cache::{Cache, Step};
 use panorelay_proto::quantity::{Rate, TimeDelta};
-use panorelay_proto::unit::{Frame, Track, Unit, UnitId};
+use panorelay_proto::unit::{Track, Unit, UnitId};
 use smallvec::SmallVec;
 
 use super::Strategy;
 use super::burst::Burst;
-use super::entry::{Entries, EntryPoint};
 use super::history::SendHistory;
-use super::plan::{Purpose, TileRequest};
+use super::plan::TileRequest;
+use super::timeline::{Booking, Timeline};
 use super::window::PlayoutWindow;
 
 /// The base and the sound go as if they were due this much earlier than they are.
 const ESSENTIAL_HEAD_START: TimeDelta = TimeDelta::ms(235);
-/// While part of the focus waits for a chain, the rest of it gives way for this long.
-const MEANWHILE_DEADLINE_OFFSET: TimeDelta = TimeDelta::ms(75);
-/// A tile's frames from before it is needed give way for this much longer, and those from after.
-const BEFORE_DEADLINE_OFFSET: TimeDelta = TimeDelta::ms(360);
-const AFTER_DEADLINE_OFFSET: TimeDelta = TimeDelta::ms(300);
-/// So does the chain into a tile's own level, while another level stands in for it.
-const CHANGE_DEADLINE_OFFSET: TimeDelta = TimeDelta::ms(270);
-/// A fallback is not renewed when its next keyframe is less than this far beyond the newest frame.
-const FALLBACK_WAIT: TimeDelta = TimeDelta::ms(310);
 /// Before a unit of the base that takes the link this long, late frames still go if they take under
 /// the second. One lost packet would make its wait a freeze.
 const LONG_UNIT: TimeDelta = TimeDelta::ms(150);
@@ -51,6 +42,8 @@ pub(super) struct Scheduler<'a, 'c> {
     pub history: &'a mut SendHistory,
     pub window: PlayoutWindow,
     pub rate: Rate,
+    /// The pixels a second that the viewer can decode; 0 for no limit.
+    pub pixel_rate: u32,
     pub strategy: Strategy,
     pub burst: &'a mut Burst<'c>,
 }
@@ -64,7 +57,8 @@ impl<'c> Scheduler<'_, 'c> {
         for track in [Track::BASE].into_iter().chain(sound) {
             let frames = !self.history.window(track, self.window.first);
             // A keyframe may take longer than its lead on a thin link, and must then start at once.
-            let cost = self.entries().cost(UnitId { track, frame: self.window.newest });
+            let cost =
+                self.history.lacking_bytes(UnitId { track, frame: self.window.newest }, self.cache);
             let sending = self.rate.time_for(cost);
             let head_start = ESSENTIAL_HEAD_START + sending * 4.0;
             claims.extend(self.claim(track, frames, -head_start));
@@ -90,108 +84,19 @@ impl<'c> Scheduler<'_, 'c> {
         starved
     }
 
-    fn entries(&self) -> Entries<'_> {
-        Entries { cache: self.cache, history: self.history, window: &self.window, rate: self.rate }
-    }
-
-    fn claim_tiles(&self, wants: &[TileRequest], claims: &mut SendCandidates) {
-        let entries = self.entries();
-        let (focus, rest) =
-            wants.split_at(wants.partition_point(|it| it.purpose == Purpose::Focus));
-        let ways: SmallVec<[EntryPoint; 16]> = focus.iter().map(|want| entries.way(want)).collect();
-        let sharp_from = match self.strategy {
-            Strategy::Keyframe => self.window.first,
-            Strategy::Chain | Strategy::Sphere => entries.first_sharp_frame(&ways),
-        };
-        for (want, &way) in focus.iter().zip(&ways) {
-            let way = self.claim_extras(want, way, claims);
-            let entry = sharp_from.max(way.needed).min(self.window.newest);
-            // The wait for the first sharp frame does not make it any less urgent.
-            let wait = self.window.slack_of(sharp_from) - self.window.slack;
-            self.claim_from(
-                way,
-                entry,
-                [want.deadline_offset - wait, MEANWHILE_DEADLINE_OFFSET],
-                claims,
-            );
-        }
-        for want in rest {
-            if want.purpose == Purpose::Fallback {
-                self.claim_fallback(want, claims);
-            } else {
-                self.claim_view(want, self.claim_extras(want, entries.way(want), claims), claims);
+    fn claim_tiles(&self, requests: &[TileRequest], claims: &mut SendCandidates) {
+        if self.strategy == Strategy::Keyframe {
+            for &TileRequest { tile, level, deadline_offset, .. } in requests {
+                let frames = !self.history.covered(tile, level, self.window.first);
+                claims.extend(self.claim(Track::of(tile, level), frames, deadline_offset));
             }
+            return;
         }
-    }
-
-    /// Claims what may wait: the frames after a tile is needed, and the chain into its own level
-    /// while another stands in. Returns what is left of the way.
-    fn claim_extras(
-        &self,
-        want: &TileRequest,
-        way: EntryPoint,
-        claims: &mut SendCandidates,
-    ) -> EntryPoint {
-        let own = Track::of(want.tile, want.level);
-        if way.track != own {
-            let step = self.entries().last_long_step(own);
-            claims.extend(self.claim(own, step, want.deadline_offset + CHANGE_DEADLINE_OFFSET));
-        }
-        if way.frames == 0 || want.needed[1] > self.window.slack_of(self.window.newest) {
-            return way;
-        }
-        let after = way.frames & self.window.bits_from(self.window.frame_at(want.needed[1]) + 1);
-        if after != 0 {
-            claims.extend(self.claim(
-                way.track,
-                after,
-                want.deadline_offset + AFTER_DEADLINE_OFFSET,
-            ));
-        }
-        EntryPoint { frames: way.frames & !after, ..way }
-    }
-
-    /// Claims a way's frames from `entry` on, and with the second deadline offset any cheap ones before.
-    fn claim_from(
-        &self,
-        way: EntryPoint,
-        entry: Frame,
-        deadline_offset: [TimeDelta; 2],
-        claims: &mut SendCandidates,
-    ) {
-        let before = way.frames & !self.window.bits_from(entry);
-        claims.extend(self.claim(way.track, way.frames & !before, deadline_offset[0]));
-        if before != 0 && self.entries().is_warm(way.track, before) {
-            claims.extend(self.claim(way.track, before, deadline_offset[1]));
-        }
-    }
-
-    fn claim_view(&self, want: &TileRequest, way: EntryPoint, claims: &mut SendCandidates) {
-        let Some(entry) = self.entries().entry_frame(way) else { return };
-        self.claim_from(
-            way,
-            entry,
-            [want.deadline_offset, want.deadline_offset + BEFORE_DEADLINE_OFFSET],
-            claims,
-        );
-        if entry > self.window.newest {
-            // The frame that is needed has yet to be captured, but most of its chain is here.
-            let wait = self.window.slack_of(entry) - self.window.slack_of(self.window.newest);
-            let step = self.entries().last_long_step(way.track);
-            claims.extend(self.claim(way.track, step, want.deadline_offset + wait));
-        }
-    }
-
-    fn claim_fallback(&self, want: &TileRequest, claims: &mut SendCandidates) {
-        let track = Track::of(want.tile, want.level);
-        let [_, keyframe] = self.cache.keyframes(track);
-        let PlayoutWindow { newest, .. } = self.window;
-        if !(newest..newest + self.window.frames_in(FALLBACK_WAIT)).contains(&keyframe) {
-            claims.extend(self.claim(
-                track,
-                self.entries().last_long_step(track),
-                want.deadline_offset,
-            ));
+        let mut timeline =
+            Timeline::new(self.cache, self.history, self.window, self.rate, self.pixel_rate);
+        timeline.book_all(requests);
+        for &Booking { track, frames, deadline_offset } in &timeline.bookings {
+            claims.extend(self.claim(track, frames, deadline_offset));
         }
     }
 

@@ -66,7 +66,7 @@ impl Feed {
         if let Some(Reported { sent, came }) = self.reported.filter(|_| rtt > TimeDelta::ZERO) {
             self.sender.expect(now, rtt - (came - sent), queue);
         }
-        let mut flow = Box::new(Flow::new(now, take, self.predictor.view().fov_deg));
+        let mut flow = Box::new(Flow::new(now, take));
         let Some(Due { frame, at, .. }) = self.due.filter(|due| due.take == take.id) else {
             return flow;
         };

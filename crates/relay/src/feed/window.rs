@@ -57,6 +57,26 @@ impl PlayoutWindow {
         if span < self.frame_interval { 0 } else { (span / self.frame_interval) as Frame }
     }
 
+    /// How many frames it has, up to the 64 that have a bit.
+    pub fn len(&self) -> usize {
+        (self.newest - self.first).min(63) as usize + 1
+    }
+
+    /// One frame's bit, or 0 if it has none.
+    pub fn bit(&self, frame: Frame) -> u64 {
+        1u64.unbounded_shl(frame.wrapping_sub(self.first))
+    }
+
+    /// The frames that some bits stand for, in order.
+    pub fn frames_of(&self, mut bits: u64) -> impl Iterator<Item = Frame> + use<> {
+        let first = self.first;
+        std::iter::from_fn(move || {
+            let frame = (bits != 0).then(|| first + bits.trailing_zeros())?;
+            bits &= bits - 1;
+            Some(frame)
+        })
+    }
+
     /// One bit for each frame from `from` to the newest, `first` being the lowest bit.
     pub fn bits_from(&self, from: Frame) -> u64 {
         let below = |frame: Frame| !u64::MAX.unbounded_shl(frame.saturating_sub(self.first));

@@ -1,0 +1,263 @@
+//! How much of each tile a viewer will see, and how likely it is to look at it.
+//!
+//! Each tile is a few weighted points on the sphere. The viewport and the focus are laid over them
+//! with edges as soft as the forecast is unsure. That takes a few microseconds for any field of view.
+
+use std::f32::consts::PI;
+use std::ops::Range;
+use std::sync::{Arc, Mutex, PoisonError};
+
+use glam::Vec4;
+use panorelay_proto::sphere::{Gaze, Layout, Tile, Vec3};
+
+use super::params::params;
+use super::predict::{Estimate, Forecast};
+
+/// The focus is the part of the viewport within this angle of the gaze. The eyes seldom turn farther
+/// before the head follows.
+const FOCUS_RADIUS_DEG: f32 = 30.0;
+/// Sample points are at most this far apart, and an edge is never sharper than they can show.
+const SPACING_DEG: f32 = 7.5;
+const LEAST_SPREAD_DEG: f32 = 1.5;
+/// A tile that is this many spreads beyond the viewport is not sampled.
+const NEGLIGIBLE_SPREADS: f32 = 3.0;
+/// The most layouts whose points are kept for sharing.
+const MAX_SHARED: usize = 16;
+
+/// What one tile is to one viewer.
+#[derive(Clone, Copy, Debug)]
+pub struct Attention {
+    pub tile: Tile,
+    /// The chance that it is a noticeable part of the focus, at each moment of the forecast.
+    pub look: [f32; 3],
+    /// Its expected share of the viewport, at each moment of the forecast.
+    pub share: [f32; 3],
+    /// The expected share of the tile that is in the viewport, at each moment of the forecast.
+    pub seen: [f32; 3],
+}
+
+/// The sample points of one layout.
+#[derive(Debug)]
+pub struct TilePoints {
+    layout: Layout,
+    patches: Vec<Patch>,
+    /// The x, y, z and solid angle of four points at a time.
+    points: Vec<[Vec4; 4]>,
+    /// The tiles that the horizon runs through.
+    pub horizon: Vec<Tile>,
+    /// The width of those tiles.
+    tile_deg: f32,
+}
+
+/// One tile's points, and a cone that holds them.
+#[derive(Debug)]
+struct Patch {
+    points: Range<usize>,
+    solid_angle: f32,
+    centre: Vec3,
+    /// The cosine and sine of the cone's half angle.
+    cone: [f32; 2],
+}
+
+impl TilePoints {
+    /// The points of a valid layout, shared with whoever else uses it.
+    pub fn shared(layout: Layout) -> Arc<Self> {
+        static SHARED: Mutex<Vec<Arc<TilePoints>>> = Mutex::new(Vec::new());
+        let mut shared = SHARED.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(points) = shared.iter().find(|points| points.layout == layout) {
+            return points.clone();
+        }
+        shared.truncate(MAX_SHARED - 1);
+        shared.insert(0, Arc::new(Self::new(layout)));
+        shared[0].clone()
+    }
+
+    fn new(layout: Layout) -> Self {
+        let (mut patches, mut points) = (Vec::new(), Vec::new());
+        for tile in layout.tiles() {
+            let samples = sample(layout, tile);
+            let centre = samples.iter().map(|&(point, area)| point * area).sum::<Vec3>();
+            let centre = centre.normalize_or(Vec3::Y);
+            let cosine = samples.iter().map(|(point, _)| point.dot(centre)).fold(1.0, f32::min);
+            let start = points.len();
+            for four in samples.chunks(4) {
+                let lane = |index: usize| four.get(index).copied().unwrap_or((centre, 0.0));
+                let lanes = [0, 1, 2, 3].map(lane).map(|(point, area)| point.extend(area));
+                points.push([0, 1, 2, 3].map(|axis| Vec4::from_array(lanes.map(|it| it[axis]))));
+            }
+            patches.push(Patch {
+                points: start..points.len(),
+                solid_angle: samples.iter().map(|&(_, area)| area).sum(),
+                centre,
+                cone: [cosine, (1.0 - cosine * cosine).max(0.0).sqrt()],
+            });
+        }
+        let around = |pitch_deg: f32| {
+            let gazes = (0..720).map(|step| Gaze::new(step as f32 / 2.0 - 179.9, pitch_deg));
+            let mut tiles: Vec<Tile> = gazes.map(|gaze| layout.tile_at(gaze.direction())).collect();
+            tiles.dedup();
+            tiles
+        };
+        let (above, below) = (around(0.1), around(-0.1));
+        let tile_deg = 360.0 / above.len() as f32;
+        Self { layout, patches, points, horizon: [above, below].concat(), tile_deg }
+    }
+
+    /// Lists the tiles that matter to a viewer with this forecast and field of view.
+    pub fn attend(&self, forecast: &Forecast, fov_deg: [u8; 2], out: &mut Vec<Attention>) {
+        let outline = Outline::new(fov_deg);
+        let lenses = forecast.estimates.map(|estimate| Lens::new(&estimate, &outline));
+        out.clear();
+        for (tile, patch) in self.layout.tiles().zip(&self.patches) {
+            let mut it = Attention { tile, look: [0.0; 3], share: [0.0; 3], seen: [0.0; 3] };
+            for (moment, lens) in lenses.iter().enumerate().filter(|(_, it)| it.reaches(patch)) {
+                let [in_focus, in_view] = lens.weigh(&self.points[patch.points.clone()], &outline);
+                let noticeable = lens.noticeable.min(patch.solid_angle / 4.0);
+                it.look[moment] = lens.dwell * (0.5 * in_focus / noticeable).min(1.0);
+                it.share[moment] = in_view / outline.view_solid_angle;
+                it.seen[moment] = in_view / patch.solid_angle;
+            }
+            if forecast.is_jumpy {
+                // A fast turn may end anywhere, but most likely near the horizon.
+                let chance = params().x_jump * (1.0 - patch.centre.y * patch.centre.y);
+                it.seen[2] = it.seen[2].max(chance);
+                it.share[2] =
+                    it.share[2].max(0.1 * chance * patch.solid_angle / outline.view_solid_angle);
+            }
+            if it.look.iter().chain(&it.seen).any(|&chance| chance > params().least_chance / 2.0) {
+                out.push(it);
+            }
+        }
+    }
+
+    /// The most tiles that the focus overlaps as the view turns along the horizon.
+    pub fn widest_focus(&self, fov_deg: [u8; 2]) -> usize {
+        let [wide, tall] = fov_deg.map(|fov| (f32::from(fov) / 2.0).clamp(5.0, FOCUS_RADIUS_DEG));
+        let tile_at = |pitch_deg: f32| self.layout.tile_at(Gaze::new(1.0, pitch_deg).direction());
+        let across = |pitch_deg: f32| {
+            let half_chord = (FOCUS_RADIUS_DEG.powi(2) - pitch_deg.powi(2)).sqrt().min(wide);
+            (2.0 * half_chord / self.tile_deg - 0.01).ceil() as usize + 1
+        };
+        let (mut row, mut tiles) = (tile_at(0.0), across(0.0));
+        for side in [1.0, -1.0] {
+            for pitch_deg in (1..tall as u8).step_by(2).map(|deg| side * f32::from(deg)) {
+                if std::mem::replace(&mut row, tile_at(pitch_deg)) != row {
+                    tiles += across(pitch_deg);
+                }
+            }
+            row = tile_at(0.0);
+        }
+        tiles.min(self.patches.len())
+    }
+}
+
+/// A tile cut into cells: the middle and the solid angle of each.
+fn sample(layout: Layout, tile: Tile) -> Vec<(Vec3, f32)> {
+    let [left, top, right, bottom] = layout.rect(tile).map(|edge| edge as f32);
+    let at = |across: f32, down: f32| {
+        layout.projection.direction([left + (right - left) * across, top + (bottom - top) * down])
+    };
+    let cells = |ends: [Vec3; 2]| {
+        let length_deg = 4.0 * ends[0].angle_between(ends[1]).to_degrees();
+        (length_deg / SPACING_DEG - 0.1).ceil().max(1.0) as usize
+    };
+    let rows = cells([at(0.5, 0.375), at(0.5, 0.625)]);
+    let mut samples = Vec::new();
+    for down in (0..rows).map(|row| (row as f32 + 0.5) / rows as f32) {
+        let columns = cells([at(0.375, down), at(0.625, down)]);
+        // The sides of a cell, measured well inside it: a cube's picture has seams.
+        let [wide, tall] = [columns, rows].map(|count| 0.25 / count as f32);
+        for across in (0..columns).map(|column| (column as f32 + 0.5) / columns as f32) {
+            let width = at(across + wide, down) - at(across - wide, down);
+            let height = at(across, down + tall) - at(across, down - tall);
+            samples.push((at(across, down), 4.0 * width.cross(height).length()));
+        }
+    }
+    samples
+}
+
+/// The shapes of a viewport and its focus.
+struct Outline {
+    /// The sine and cosine of the angles to the viewport's side and to its top.
+    edges: [(f32, f32); 2],
+    /// The angles to the viewport's corner and to the rim of the focus, in radians.
+    corner: f32,
+    rim: f32,
+    view_solid_angle: f32,
+    focus_solid_angle: f32,
+}
+
+impl Outline {
+    fn new(fov_deg: [u8; 2]) -> Self {
+        let halves = fov_deg.map(|fov| (f32::from(fov.clamp(10, 170)) / 2.0).to_radians());
+        let [wide, tall] = halves.map(f32::sin_cos);
+        let rim = FOCUS_RADIUS_DEG.to_radians();
+        let clipped = 4.0 * halves[0].min(rim) * halves[1].min(rim);
+        Self {
+            edges: [wide, tall],
+            corner: (wide.0 / wide.1).hypot(tall.0 / tall.1).atan(),
+            rim,
+            view_solid_angle: 4.0 * (wide.0 * tall.0).asin(),
+            focus_solid_angle: clipped.min(PI * rim * rim),
+        }
+    }
+}
+
+/// An [`Outline`] at one estimate of the gaze.
+struct Lens {
+    /// Right, up and forward.
+    axes: [Vec3; 3],
+    /// The squares of the spreads, in radians.
+    variance: [f32; 2],
+    /// The cosine and sine of the angle beyond which nothing matters.
+    reach: [f32; 2],
+    /// The expected solid angle in the focus at which a tile is as likely looked at as not.
+    noticeable: f32,
+    dwell: f32,
+}
+
+impl Lens {
+    fn new(estimate: &Estimate, outline: &Outline) -> Self {
+        let Estimate { gaze, spread_deg, dwell, .. } = *estimate;
+        let (forward, right) = (gaze.direction(), Gaze::new(gaze.yaw_deg + 90.0, 0.0).direction());
+        let spread = spread_deg.map(|deg| deg.hypot(LEAST_SPREAD_DEG).to_radians());
+        let (sin, cos) = (outline.corner + NEGLIGIBLE_SPREADS * spread[0]).min(PI).sin_cos();
+        // The less sure the forecast, the more of an expected share comes from rare large ones.
+        let share = params().noticeable_share + params().x_notice * spread_deg[0];
+        Self {
+            axes: [right, forward.cross(right), forward],
+            variance: spread.map(|it| it * it),
+            reach: [cos, sin],
+            noticeable: share * outline.focus_solid_angle,
+            dwell,
+        }
+    }
+
+    fn reaches(&self, patch: &Patch) -> bool {
+        let ([cos, sin], [patch_cos, patch_sin]) = (self.reach, patch.cone);
+        let is_everywhere = cos + patch_cos <= 0.0;
+        is_everywhere || patch.centre.dot(self.axes[2]) > cos * patch_cos - sin * patch_sin
+    }
+
+    /// The solid angles of these points that are expected in the focus and in the viewport.
+    fn weigh(&self, points: &[[Vec4; 4]], outline: &Outline) -> [f32; 2] {
+        let [wide, tall] = outline.edges;
+        let (mut in_focus, mut in_view) = (Vec4::ZERO, Vec4::ZERO);
+        for &[xs, ys, zs, areas] in points {
+            let [x, y, z] = self.axes.map(|axis| xs * axis.x + ys * axis.y + zs * axis.z);
+            // The chord to the gaze, corrected to within a degree of the angle in front of the viewer.
+            let chord = (2.0 - 2.0 * z).max(Vec4::ZERO).sqrt();
+            let angle = chord + chord * chord * chord * 0.05;
+            let beyond = |aside: Vec4, (sin, cos): (f32, f32)| aside.abs() * cos - z * sin;
+            let view_gap = beyond(x, wide).max(beyond(y, tall)).max(angle - outline.corner);
+            let focus_gap = view_gap.max(angle - outline.rim);
+            let (xx, yy) = (x * x + 1e-6, y * y);
+            let variance = (xx * self.variance[0] + yy * self.variance[1]) / (xx + yy);
+            // Student's t with two degrees of freedom, since errors of prediction have heavy tails.
+            let inside = |gap: Vec4| 0.5 - 0.5 * gap / (gap * gap + variance).sqrt();
+            in_focus += areas * inside(focus_gap);
+            in_view += areas * inside(view_gap);
+        }
+        [in_focus, in_view].map(Vec4::element_sum)
+    }
+}

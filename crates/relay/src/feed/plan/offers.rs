@@ -1,0 +1,95 @@
+//! What each level of a tile would cost one viewer, and how good it would look.
+
+use panorelay_proto::cache::Cache;
+use panorelay_proto::sphere::Tile;
+use panorelay_proto::unit::{Level, Track};
+use panorelay_proto::wire::Limits;
+
+/// Where the camera gives no errors, a picture's squared error is taken to fall with this power of
+/// its bitrate: about 2 dB for each doubling, as measured on real ladders.
+const ERROR_EXPONENT: f32 = 0.7;
+
+/// One level of one tile.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Offer {
+    /// Bits a second.
+    pub bitrate: f32,
+    /// Pixels a second to decode.
+    pub pixel_rate: f32,
+    /// The mean squared error that it leaves.
+    pub error: f32,
+}
+
+/// A tile's levels that exist and that the viewer can use.
+#[derive(Clone, Copy, Debug)]
+pub struct Offers {
+    /// The error where only the base is shown.
+    pub base_error: f32,
+    pub levels: [Option<Offer>; 3],
+}
+
+impl Offers {
+    pub fn of(tile: Tile, cache: &Cache, limits: Limits) -> Self {
+        let (take, catalog) = (cache.take(), cache.catalog());
+        let info = |level| catalog.track(Track::of(tile, level));
+        let is_measured = catalog.mse(tile, None).is_some()
+            && Level::ALL.iter().all(|&level| !info(level).is_sent() || info(level).mse.is_some());
+        // A tile that takes more bits has more detail to lose.
+        let detail = info(Level::Low).bitrate.0 as f32;
+        let modelled = |rate| detail * ((take.level_rates[0] / rate) as f32).powf(ERROR_EXPONENT);
+        let error = |level: Option<Level>| match catalog.mse(tile, level) {
+            Some(mse) if is_measured => mse,
+            _ => modelled(level.map_or(take.base_rate, |it| take.level_rates[it.index()])),
+        };
+        let mut offers = Self { base_error: error(None), levels: [None; 3] };
+        let mut below: Option<Track> = None;
+        for level in Level::ALL.into_iter().filter(|&level| info(level).is_sent()) {
+            let track = Track::of(tile, level);
+            let is_useless = |below| {
+                has_stopped(track, below, cache) || is_too_fine(track, below, cache, limits)
+            };
+            if below.replace(track).is_some_and(is_useless) {
+                break;
+            }
+            offers.levels[level.index()] = Some(Offer {
+                bitrate: info(level).bitrate.0 as f32,
+                pixel_rate: pixel_rate(track, cache),
+                error: error(Some(level)),
+            });
+        }
+        offers
+    }
+
+    /// The highest level on offer up to `most`, or else the lowest above it.
+    pub fn nearest(&self, most: Level) -> Option<(Level, Offer)> {
+        let offered = |&level: &Level| Some((level, self.levels[level.index()]?));
+        let (below, above) = Level::ALL.split_at(most.index() + 1);
+        below.iter().rev().chain(above).find_map(offered)
+    }
+}
+
+/// The pixels a second that it takes to decode a track; 0 if it has no pictures.
+pub fn pixel_rate(track: Track, cache: &Cache) -> f32 {
+    let [width, height] = cache.catalog().track(track).size.unwrap_or_default();
+    f32::from(width) * f32::from(height) * cache.take().fps as f32
+}
+
+/// Whether a track no longer reaches this relay, although the one `below` it does. A relay that is
+/// short of egress passes on only the lower levels.
+fn has_stopped(track: Track, below: Track, cache: &Cache) -> bool {
+    cache.end_of(track) + cache.reach() / 3 < cache.end_of(below)
+}
+
+/// Whether the track `below` has all the detail that the viewer's window can show. Between two of
+/// one size the higher has less noise, which shows until the picture is scaled down by half.
+fn is_too_fine(track: Track, below: Track, cache: &Cache, limits: Limits) -> bool {
+    let size = |track| cache.catalog().track(track).size.filter(|_| limits.pixels_per_deg > 0.0);
+    let (Some([_, height]), Some([_, lower]), Some((tile, _))) =
+        (size(track), size(below), track.tile())
+    else {
+        return false;
+    };
+    let [_, top, _, bottom] = cache.take().layout.rect(tile);
+    let shown = limits.pixels_per_deg * 180.0 * (bottom - top) as f32;
+    f32::from(lower) >= shown * if height > lower { 1.0 } else { 2.0 }
+}

@@ -1,0 +1,175 @@
+//! Where the view will point, and how sure that is.
+//!
+//! One model serves heads, mice and fingers: the present velocity dies away exponentially. The
+//! faster the movement the sooner it does, and sooner still once the movement is seen to brake.
+
+use panorelay_proto::quantity::TimeDelta;
+use panorelay_proto::sphere::{Gaze, wrap_deg};
+use panorelay_proto::wire::{Stop, View};
+
+use super::params::params;
+
+/// A movement begins when the view exceeds this speed.
+const MOVING_DEG_S: f32 = 40.0;
+/// A change of velocity smaller than this may be a sensor's noise, and is followed gradually, as in
+/// the 1€ filter (Casiez et al., CHI 2012).
+const NOISE_DEG_S: f32 = 20.0;
+/// A movement is braking once its speed is below this share of its peak.
+const BRAKING_SHARE: f32 = 0.9;
+/// How long a viewer who has made a fast turn is expected to make more.
+const JUMP_MEMORY: TimeDelta = TimeDelta::ms(6000);
+
+/// Where the view is expected at one moment.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Estimate {
+    /// The moment, in seconds after the next burst arrives.
+    pub after_s: f32,
+    pub gaze: Gaze,
+    /// The scale of the error, sideways and up or down.
+    pub spread_deg: [f32; 2],
+    /// The chance that the view is slow enough then for detail to be seen.
+    pub dwell: f32,
+}
+
+/// Where the view is expected while what is sent now is on the screen.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Forecast {
+    /// As the next burst arrives, soon after, and by when a chain begun now is surely complete.
+    pub estimates: [Estimate; 3],
+    pub speed_deg_s: f32,
+    /// Whether this viewer has lately made a turn too fast to follow, and so may make another.
+    pub is_jumpy: bool,
+}
+
+/// One unbroken movement of the view.
+#[derive(Clone, Copy, Debug, Default)]
+struct Movement {
+    travelled_deg: f32,
+    peak_deg_s: f32,
+    /// How far it had come at its peak speed.
+    travelled_at_peak_deg: f32,
+    deceleration_deg_s2: f32,
+}
+
+/// Follows one viewer's reports.
+#[derive(Debug, Default)]
+pub struct Predictor {
+    view: View,
+    /// The reported velocity without its noise, and the speed that it amounts to.
+    velocity_deg_s: [f32; 2],
+    speed_deg_s: f32,
+    movement: Movement,
+    /// For how much longer the viewer counts as jumpy.
+    jumpy_for: TimeDelta,
+}
+
+impl Predictor {
+    /// The newest report's view.
+    pub fn view(&self) -> &View {
+        &self.view
+    }
+
+    pub fn observe(&mut self, view: View) {
+        let before = std::mem::replace(&mut self.view, view);
+        let elapsed = view.at - before.at;
+        if elapsed <= TimeDelta::ZERO {
+            return;
+        }
+        let change = [0, 1].map(|axis| view.velocity_deg_s[axis] - self.velocity_deg_s[axis]);
+        let weight = (change[0].hypot(change[1]) / NOISE_DEG_S).clamp(0.25, 1.0);
+        self.velocity_deg_s = [0, 1].map(|axis| self.velocity_deg_s[axis] + weight * change[axis]);
+        let speed_before = self.speed_deg_s;
+        self.speed_deg_s = view.gaze.length_deg(self.velocity_deg_s);
+
+        let is_jump = self.speed_deg_s > 2.0 * params().blur_deg_s;
+        self.jumpy_for =
+            if is_jump { JUMP_MEMORY } else { (self.jumpy_for - elapsed).max(TimeDelta::ZERO) };
+        if self.speed_deg_s < MOVING_DEG_S {
+            self.movement = Movement::default();
+            return;
+        }
+        let movement = &mut self.movement;
+        let step = view.gaze.length_deg(offset_deg(before.gaze, view.gaze));
+        movement.travelled_deg += step;
+        movement.deceleration_deg_s2 = (speed_before - self.speed_deg_s) / elapsed.as_secs() as f32;
+        if self.speed_deg_s > movement.peak_deg_s {
+            movement.peak_deg_s = self.speed_deg_s;
+            // A velocity is measured over the step before it.
+            movement.travelled_at_peak_deg = movement.travelled_deg - step / 2.0;
+        }
+    }
+
+    /// Whether the view moves so slowly that one forecast holds for a frame or two.
+    pub fn is_slow(&self) -> bool {
+        self.speed_deg_s < 1.5 * MOVING_DEG_S
+    }
+
+    /// The forecast for a burst that arrives `lead` after the newest sample.
+    pub fn forecast(&self, lead: TimeDelta) -> Forecast {
+        let lead_s = lead.as_secs() as f32;
+        let stop = self.view.stop.filter(|stop| stop.at > self.view.at);
+        let coast_s = self.coast_s();
+        let estimate = |after_s: f32| match stop {
+            Some(stop) => self.toward(stop, lead_s, after_s),
+            None => self.coasting(coast_s, lead_s, after_s),
+        };
+        Forecast {
+            estimates: [0.0, params().x_soon, params().x_later].map(estimate),
+            speed_deg_s: self.speed_deg_s,
+            is_jumpy: self.jumpy_for > TimeDelta::ZERO,
+        }
+    }
+
+    /// The distance that the view has left to go, in seconds at its present speed.
+    fn coast_s(&self) -> f32 {
+        let (params, speed, movement) = (params(), self.speed_deg_s, self.movement);
+        let coast_s = 1.0 / (1.0 / params.damping.as_secs() as f32 + speed / params.reach_deg);
+        let is_braking = movement.peak_deg_s > params.blur_deg_s
+            && speed < movement.peak_deg_s * BRAKING_SHARE
+            && movement.deceleration_deg_s2 > 0.0;
+        if !is_braking {
+            return coast_s;
+        }
+        let stopping_s = speed / (2.0 * movement.deceleration_deg_s2);
+        // An aimed movement takes about as far to slow down as it took to speed up (Morasso, 1981),
+        // which shows its end before the braking is at its hardest. A fling has no such first half.
+        let mirrored_deg = 2.0 * movement.travelled_at_peak_deg - movement.travelled_deg;
+        let mirrored_s =
+            if mirrored_deg > 0.0 { params.x_mirror * mirrored_deg / speed } else { coast_s };
+        coast_s.min(stopping_s).min(mirrored_s)
+    }
+
+    fn coasting(&self, coast_s: f32, lead_s: f32, after_s: f32) -> Estimate {
+        let ahead_s = lead_s + after_s;
+        let left = (-ahead_s / coast_s).exp();
+        let moved_deg = self.velocity_deg_s.map(|velocity| velocity * coast_s * (1.0 - left));
+        let error_deg = params().stray_deg_s * ahead_s
+            + params().stray_share * self.speed_deg_s * coast_s * (1.0 - left);
+        self.estimate(after_s, moved_deg, error_deg, self.speed_deg_s * left)
+    }
+
+    /// The estimate for a view that has said where it will stop, and is taken to slow down evenly.
+    fn toward(&self, stop: Stop, lead_s: f32, after_s: f32) -> Estimate {
+        let (ahead_s, takes_s) = (lead_s + after_s, (stop.at - self.view.at).as_secs() as f32);
+        let whole_deg = offset_deg(self.view.gaze, stop.gaze);
+        let left = (1.0 - ahead_s / takes_s).max(0.0);
+        let moved_deg = whole_deg.map(|whole| whole * (1.0 - left * left));
+        let speed_deg_s = 2.0 * left * self.view.gaze.length_deg(whole_deg) / takes_s;
+        self.estimate(after_s, moved_deg, params().stray_deg_s * ahead_s, speed_deg_s)
+    }
+
+    fn estimate(&self, after_s: f32, moved: [f32; 2], error_deg: f32, speed: f32) -> Estimate {
+        let from = self.view.gaze;
+        Estimate {
+            after_s,
+            gaze: Gaze::new(from.yaw_deg + moved[0], from.pitch_deg + moved[1] * 0.8),
+            spread_deg: [error_deg, error_deg * params().nod_share],
+            dwell: 1.0 / (1.0 + (speed / params().blur_deg_s).powi(4)),
+        }
+    }
+}
+
+/// The change of yaw and pitch from one gaze to another, the short way round.
+fn offset_deg(from: Gaze, to: Gaze) -> [f32; 2] {
+    [wrap_deg(to.yaw_deg - from.yaw_deg), to.pitch_deg - from.pitch_deg]
+}
