@@ -10,7 +10,7 @@ use panorelay_media::{
 use panorelay_proto::quantity::Time;
 use panorelay_proto::sphere::{Layout, Projection};
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::{TakeId, Unit};
+use panorelay_proto::unit::{Level, TakeId, Unit};
 
 const SIZE: Size = Size { width: 768, height: 384 };
 const ERP: Layout = Layout::grid(Projection::Erp, 4, 2);
@@ -41,7 +41,14 @@ fn encode(name: &str, layout: Layout, width: usize) -> (Take, Vec<Vec<Unit>>) {
     let mut frames = Vec::new();
     loop {
         match input.advance().unwrap() {
-            Advance::Frame => frames.push(encoder.encode(&input, Time(0)).unwrap()),
+            Advance::Frame => {
+                // A recorded frame has one level of tiles.
+                let mut units = encoder.encode(&input, Time(0)).unwrap();
+                units.retain(|it| {
+                    it.header.track.tile().is_none_or(|(_, level)| level == Level::Top)
+                });
+                frames.push(units);
+            }
             Advance::Stalled => {}
             Advance::Ended => return (encoder.take().clone(), frames),
         }
@@ -118,6 +125,9 @@ fn a_gap_holds_the_last_picture_and_a_smaller_take_follows_at_the_same_size() {
         };
         lost.retain(|unit| later.iter().flatten().any(|it| child_of(unit, it)));
     }
+    // The next saved frame begins with them.
+    let next: Vec<_> = frames.drain(11..=21).flatten().collect();
+    frames.insert(11, next);
     let exported = export(&mp4, &[(take, frames), encode(&input, ERP, 576)]);
     assert_eq!((exported.frames, exported.missing), (100, 10));
     let expected: Vec<_> = (0..11).chain([10; 10]).chain(21..50).chain(0..50).collect();

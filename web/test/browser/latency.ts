@@ -48,10 +48,14 @@ async function film(camera: ChildProcess): Promise<void> {
   const [pictures, sound] = camera.stdio.slice(3) as Writable[];
   for (const pipe of [pictures, sound]) pipe?.on("error", () => {});
   const startMs = Date.now();
-  for (let frame = 0; !camera.killed; frame++) {
-    await sleep(Math.max(0, startMs + (frame * 1000) / FPS - Date.now()));
-    if (HAS_SOUND && frame > 0) sound?.write(new Uint8Array((48_000 / FPS) * 4));
-    pictures?.write(paint(frame, Date.now()));
+  let [frames, samples] = [0, 0];
+  while (!camera.killed) {
+    const seconds = (Date.now() - startMs) / 1000;
+    if (seconds * FPS >= frames) pictures?.write(paint(frames++, Date.now()));
+    const heard = Math.floor(seconds * 48_000);
+    if (HAS_SOUND) sound?.write(new Uint8Array((heard - samples) * 4));
+    samples = heard;
+    await sleep(1);
   }
 }
 

@@ -40,6 +40,8 @@ const GAP: Duration = Duration::from_millis(250);
 const QUEUED_FRAMES: usize = 4;
 /// How far from 2:1 a picture may be, as some cameras round their sizes to whole macroblocks.
 const SHAPE_TOLERANCE: f64 = 0.01;
+/// What is assumed of an input whose frame rate is not known.
+const USUAL_FPS: f64 = 30.0;
 /// For an input that cannot be probed, because it can be opened only once: converts by each frame's
 /// own tags.
 const COLOURS_BY_TAGS: &str = "scale=out_color_matrix=bt709:out_range=tv";
@@ -120,6 +122,8 @@ impl Input {
             // By default ffmpeg studies a stream for five seconds before it passes anything on.
             command.args(["-analyzeduration", "1000000", "-flags", "low_delay"]);
         }
+        // A threaded sound decoder lags by seconds, and the pictures would leave without their sound.
+        command.args(["-threads:a", "1"]);
         let colours = probe.as_ref().map_or(COLOURS_BY_TAGS, |probe| &probe.colour_filter);
         output_options(command.args(options).args(["-i", name]), colours, fps);
         Self::start(name, command, |_| (), is_live(name).then(Instant::now), patience)
@@ -268,7 +272,12 @@ fn output_options(command: &mut Command, colour_filter: &str, fps: Option<f64>) 
     command.args(fps.iter().flat_map(|fps| ["-r".into(), fps.to_string()]));
     // Frames are repeated or dropped, and sound is stretched, so that counts alone tell the time.
     command.args(["-vsync", "cfr", "-c:v", "rawvideo", "-pix_fmt", "yuv420p"]);
-    command.args(["-af", "aresample=48000:async=1000:min_hard_comp=0.03:first_pts=0"]);
+    let resample = "aresample=48000:async=1000:min_hard_comp=0.03:first_pts=0";
+    // The muxer writes in the order of timestamps. With the sound's moved a frame earlier, and in
+    // small packets, a picture leaves as soon as its own sound is in, and not with the next picture.
+    let lead_s = 1.0 / fps.unwrap_or(USUAL_FPS);
+    command.args(["-af", &format!("{resample},asetnsamples=256:pad=0,asetpts=PTS-{lead_s}/TB")]);
+    command.args(["-avoid_negative_ts", "disabled"]);
     command.args(["-ac", "2", "-c:a", "pcm_f32le"]);
     // With more threads, even the raw encoder holds a frame back until it is given the next.
     command.args(["-threads", "1", "-max_interleave_delta", "1000000", "-flush_packets", "1"]);

@@ -6,10 +6,9 @@ use std::process::{Child, Command, Stdio};
 
 use serde_json::Value;
 
+use super::USUAL_FPS;
 use crate::{Error, Size};
 
-/// The frame rate of a stream that declares none and whose timestamps suggest none.
-const DEFAULT_FPS: f64 = 30.0;
 /// Converts the range, and RGB. The matrix of YUV pictures is left alone.
 const AS_BT709: &str = "scale=in_color_matrix=bt709:out_color_matrix=bt709:out_range=tv";
 /// From PQ or HLG, with the reference white of ITU-R BT.2408.
@@ -70,7 +69,7 @@ impl Probe {
         let fps = match (rate("r_frame_rate"), rate("avg_frame_rate")) {
             // The nominal rate is exact, but is a multiple of the true one if timestamps are uneven.
             (Some(nominal), Some(mean)) if nominal > 1.2 * mean => mean,
-            (nominal, mean) => nominal.or(mean).unwrap_or(DEFAULT_FPS),
+            (nominal, mean) => nominal.or(mean).unwrap_or(USUAL_FPS),
         };
         Some(Self { size, fps, colour_filter: colour_filter(stream) })
     }

@@ -75,7 +75,14 @@ impl<R: Read + Send + 'static> Push<R> {
         let Self { stream, prefix, options, probe, began } = self;
         let threads = (probe.size.area() as f64 * probe.fps / PIXELS_A_THREAD).ceil();
         let mut command = Ffmpeg::command();
-        command.args(options).args(["-threads", &threads.to_string(), "-i", "pipe:0"]);
+        command.args(options).args([
+            "-threads:a",
+            "1",
+            "-threads:v",
+            &threads.to_string(),
+            "-i",
+            "pipe:0",
+        ]);
         output_options(command.stdin(Stdio::piped()), &probe.colour_filter, Some(fps));
         let feed = |ffmpeg: &mut Ffmpeg| {
             let mut input = ffmpeg.take_stdin().expect("it is piped");
