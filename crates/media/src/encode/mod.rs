@@ -293,6 +293,9 @@ impl SphereEncoder {
                 *share += slot.share;
             }
         }
+        // The catalog says what tracks will cost from now on, which after a change of budget is not
+        // what they have cost lately.
+        let expected_bytes = self.controllers.each_ref().map(RateController::expected_bytes);
         for (controller, [complexity, _, share]) in self.controllers.iter_mut().zip(sums) {
             if share > 0.0 {
                 controller.observe(complexity / share);
@@ -312,9 +315,11 @@ impl SphereEncoder {
             let [_, bytes, share] = sums[slot.rung];
             slot.share = share * done.mean_bytes / bytes;
             slot.work_s.add(done.work.as_secs_f64(), WORK_FRAMES);
+            // Rate control keeps a still base below its bitrate, for the sake of its keyframes.
+            let bytes = if slot.rung == 0 { bytes } else { expected_bytes[slot.rung] * slot.share };
             *info = TrackInfo {
                 frames: if info.is_sent() { info.frames.clone() } else { frame..Frame::MAX },
-                bitrate: Rate((done.mean_bytes * 8.0 * self.take.fps) as i64),
+                bitrate: Rate((bytes * 8.0 * self.take.fps) as i64),
                 mse: Some(done.mse as f32),
                 size: Some([done.size.width as u16, done.size.height as u16]),
             };

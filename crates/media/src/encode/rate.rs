@@ -68,6 +68,11 @@ impl RateController {
         self.qp
     }
 
+    /// The bytes a frame that the whole sphere is expected to have at the present quantiser.
+    pub fn expected_bytes(&self) -> f64 {
+        self.long.value / complexity(1.0, self.qp)
+    }
+
     /// Learns the whole sphere's complexity in one frame.
     pub fn observe(&mut self, complexity: f64) {
         self.short.add(complexity, SHORT_FRAMES);

@@ -21,6 +21,8 @@ const MOVING_LAYERS: Layers = Layers(3);
 const STILL: f64 = 0.5;
 /// A track's size is chosen anew, with a keyframe, once its quantiser has moved by this much.
 const RESIZING_QP: f64 = 4.0;
+/// Such keyframes are spread over so many frames, since the uplink may just have fallen.
+const RESIZING_FRAMES: Frame = 64;
 /// Frames over which sizes and errors are averaged.
 const MEMORY_FRAMES: f64 = 32.0;
 /// Until a track has predicted frames, they are taken to be this share of its keyframe.
@@ -177,11 +179,10 @@ impl TrackEncoder {
         if gop.is_first {
             return age >= FIRST_INTERVAL && is_turn(2 * FIRST_INTERVAL);
         }
-        is_turn(TURN_FRAMES)
-            && (gop.chain_bytes >= self.chain_limit(gop)
-                || age + TURN_FRAMES > self.max_interval()
-                || (order.qp - gop.keyframe_qp).abs() >= RESIZING_QP
-                || source.size() != gop.source_size)
+        let is_spent =
+            gop.chain_bytes >= self.chain_limit(gop) || age + TURN_FRAMES > self.max_interval();
+        (is_turn(TURN_FRAMES) && (is_spent || source.size() != gop.source_size))
+            || (is_turn(RESIZING_FRAMES) && (order.qp - gop.keyframe_qp).abs() >= RESIZING_QP)
     }
 
     /// The bytes after its keyframe at which a chain ends. Everyone who enters the track pays for
