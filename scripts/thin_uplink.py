@@ -75,7 +75,8 @@ def main(program, schedule, *flags):
                 break
         logs = [tempfile.NamedTemporaryFile() for _ in range(VIEWERS)]
         for log in logs:
-            started.append(subprocess.Popen([program, *"watch --call hall --json".split()], stdout=log))
+            watch = [program, "watch", "--call", "hall", "--json"]
+            started.append(subprocess.Popen(watch, stdout=log, stderr=subprocess.DEVNULL))
         time.sleep(2)
         use_ports(0xC000, 0xFFFF)
         publish = [program, "publish", "--call", "hall", *flags]
