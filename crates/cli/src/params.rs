@@ -25,6 +25,7 @@ const POLICIES: &[Policy] = &[
     panorelay_relay::admission::params::POLICY,
     panorelay_relay::params::egress::POLICY,
     panorelay_relay::params::peers::POLICY,
+    panorelay_relay::params::room::POLICY,
     panorelay_relay::params::session::POLICY,
 
     // Recording.

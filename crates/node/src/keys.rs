@@ -12,6 +12,7 @@ use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use panorelay_proto::access::{Authority, Right, Secret};
 use panorelay_proto::call::CallName;
+use panorelay_proto::room::Role;
 use serde::{Deserialize, Serialize};
 
 /// What a token names in place of a call, to be good for all of them.
@@ -152,11 +153,21 @@ impl Keys {
     }
 
     fn claims(&self, token: &str, right: Right) -> Result<Claims, &'static str> {
+        self.decode(token, right, true)
+    }
+
+    fn decode(
+        &self,
+        token: &str,
+        right: Right,
+        must_be_current: bool,
+    ) -> Result<Claims, &'static str> {
         if token.is_empty() {
             return Err("this cluster asks for a token");
         }
         let mut validation = Validation::new(Algorithm::HS256);
         (validation.leeway, validation.validate_nbf, validation.validate_aud) = (0, true, false);
+        validation.validate_exp = must_be_current;
         for key in self.keys().iter() {
             let key = DecodingKey::from_secret(key.signing(right));
             let error = match key.and_then(|key| jsonwebtoken::decode(token, &key, &validation)) {
@@ -191,6 +202,14 @@ impl Authority for Keys {
 
     fn viewer(&self, token: &str) -> Option<String> {
         self.claims(token, Right::Watch).ok()?.viewer
+    }
+
+    fn role(&self, token: &str) -> Role {
+        match self.decode(token, Right::Watch, false) {
+            Ok(claims) if claims.right.give(Right::Guide) => Role::Guide,
+            Ok(claims) if claims.right.give(Right::Speak) => Role::Speaker,
+            _ => Role::Listener,
+        }
     }
 
     fn peer_token(&self) -> String {

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::call::CallName;
+use crate::room::Role;
 
 /// What a token allows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -12,6 +13,10 @@ pub enum Right {
     Publish,
     /// To be its viewer.
     Watch,
+    /// To watch it, and to speak and point in it.
+    Speak,
+    /// To speak in it, and to be its guide.
+    Guide,
     /// To read its recordings.
     Read,
     /// To see the cluster's status and metrics.
@@ -25,7 +30,12 @@ pub enum Right {
 impl Right {
     /// Whether whoever has this right has `other`.
     pub fn includes(self, other: Self) -> bool {
-        self == other || (self == Self::Administer && matches!(other, Self::Read | Self::Monitor))
+        self == other
+            || matches!(
+                (self, other),
+                (Self::Administer, Self::Read | Self::Monitor)
+                    | (Self::Speak | Self::Guide, Self::Watch | Self::Speak)
+            )
     }
 }
 
@@ -47,6 +57,11 @@ pub trait Authority: Send + Sync {
     fn viewer(&self, _token: &str) -> Option<String> {
         None
     }
+    /// The most that the bearer of a token may do in the call that it was admitted to, even if the
+    /// token has expired since.
+    fn role(&self, _token: &str) -> Role {
+        Role::Listener
+    }
     /// A token that gives this relay [`Right::Peer`] at the others.
     fn peer_token(&self) -> String;
     /// The secrets under which tickets are good. The first seals new ones. Never empty.
@@ -62,6 +77,10 @@ pub struct Open;
 impl Authority for Open {
     fn check(&self, _: &str, _: &CallName, _: Right) -> Result<(), String> {
         Ok(())
+    }
+
+    fn role(&self, _: &str) -> Role {
+        Role::Guide
     }
 
     fn peer_token(&self) -> String {

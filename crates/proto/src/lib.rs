@@ -18,6 +18,7 @@ pub mod placement;
 pub mod prefetch;
 pub mod quantity;
 pub mod recording;
+pub mod room;
 #[doc(hidden)]
 pub mod sample;
 pub mod sphere;

@@ -17,6 +17,7 @@ mod limits;
 mod mail;
 mod pacer;
 pub mod params;
+mod room;
 mod router;
 mod session;
 mod status;
@@ -45,7 +46,7 @@ use self::context::{Context, ShardState};
 use self::egress::Accounts;
 use self::greeting::Party;
 use self::mail::ShardMessage;
-use self::router::CallRouter;
+use self::router::{CallRouter, Origin};
 use self::timers::Timers;
 use self::viewers::Viewers;
 use crate::admission::{Floor, threshold};
@@ -318,6 +319,21 @@ impl Shard {
             }
             ShardMessage::CutOff(call, is_cut_off) => {
                 by_call.entry(call).and_modify(|subscribers| subscribers.is_cut_off = is_cut_off);
+            }
+            ShardMessage::RoomUp(call, shard, state) => {
+                self.calls
+                    .with(now, &call, |it| it.on_room_state(now, Origin::Shard(shard), state));
+            }
+            ShardMessage::RoomDown(call, state) => {
+                by_call.entry(call).and_modify(|subscribers| subscribers.room.on_state(&state));
+            }
+            ShardMessage::SignalUp(call, signal) => {
+                self.calls.with(now, &call, |router| router.on_signal(None, signal, cx));
+            }
+            ShardMessage::SignalDown(call, signal) => {
+                if let Some(subscribers) = by_call.get(&call) {
+                    subscribers.room.broadcast(&signal, &self.viewers.sessions, cx);
+                }
             }
             ShardMessage::Shift(call, shift) => self.viewers.shift(&call, shift, cx),
             ShardMessage::Units(call, units) => {

@@ -6,9 +6,10 @@ use panorelay_proto::call::{CallName, Homes};
 use panorelay_proto::catalog::Catalog;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::Endpoint;
+use panorelay_proto::room::RoomState;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::Unit;
-use panorelay_proto::wire::{Constraints, Shift};
+use panorelay_proto::wire::{Constraints, Shift, Signal};
 
 use super::egress::{Summary, Usage};
 use super::watched::Watched;
@@ -39,6 +40,14 @@ pub(super) enum ShardMessage {
     CutOff(CallName, bool),
     /// From a router to one such shard: one of its viewers should move.
     Shift(CallName, Shift),
+    /// To a call's router: what a shard knows of its own viewers.
+    RoomUp(CallName, usize, Arc<RoomState>),
+    /// From a router to each shard with subscribers: what it knows of everyone.
+    RoomDown(CallName, Arc<RoomState>),
+    /// To a call's router: a viewer's signal.
+    SignalUp(CallName, Signal),
+    /// From a router to each shard with subscribers: anyone's signal.
+    SignalDown(CallName, Signal),
     /// From a router to each: new units.
     Units(CallName, Arc<[Arc<Unit>]>),
 }

@@ -6,6 +6,7 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::sphere::Gaze;
 use panorelay_proto::wire::{
     Constraints, Datagram, Message, Reason, Refusal, RelayHeartbeat, Report, misbehaved,
 };
@@ -14,6 +15,7 @@ use super::context::Context;
 use super::freshness::Freshness;
 use super::limits::RateLimit;
 use super::mail::{AssignRequest, AssignResponse, ShardMessage};
+use super::room::Room;
 use super::subscribers::Subscribers;
 use super::timers::Alarm;
 use crate::admission::base_reservation;
@@ -64,6 +66,8 @@ pub(super) struct ViewerSession {
     pub turn: Option<Time>,
     /// When its last fresh report came.
     pub heard: Time,
+    /// Where it last looked.
+    pub gaze: Gaze,
     freshness: Freshness,
     /// When it last reported without a start.
     settled: Time,
@@ -95,6 +99,7 @@ impl ViewerSession {
             alarm: Alarm::OFF,
             turn: None,
             heard: now,
+            gaze: Gaze::default(),
             freshness: Freshness::default(),
             settled: now,
             spoke: now,
@@ -112,9 +117,12 @@ impl ViewerSession {
 
     /// Its feed, if it is being sent media.
     pub fn active_feed(&self, now: Time) -> Option<&Feed> {
-        self.feed
-            .as_deref()
-            .filter(|feed| feed.is_active() && now - self.heard < params().report_timeout)
+        self.feed.as_deref().filter(|feed| feed.is_active() && self.is_heard(now))
+    }
+
+    /// Whether its reports are arriving.
+    pub fn is_heard(&self, now: Time) -> bool {
+        now - self.heard < params().report_timeout
     }
 
     pub fn is_gone(&self, now: Time) -> bool {
@@ -171,6 +179,7 @@ impl ViewerSession {
         }
         cx.shard.counters.reports += 1;
         self.start = start;
+        self.gaze = report.view.gaze;
         if self.freshness.is_fresh(cx.now, report.arrivals.sent) {
             self.heard = cx.now;
         }
@@ -221,6 +230,7 @@ impl ViewerSession {
         &mut self,
         conn: ConnId,
         message: Message,
+        room: &mut Room,
         cx: &mut Context<'_>,
     ) -> Result<(), Refusal> {
         if !self.messages.allows(cx.now, params().message_interval) {
@@ -238,6 +248,8 @@ impl ViewerSession {
                 }
             }
             Message::Standby { beside } => self.beside = Some(beside),
+            Message::Presence(presence) => room.on_presence(conn, self, presence, cx),
+            Message::Rule { participant, ruling } => room.on_ruling(conn, participant, ruling),
             Message::Gauge => {
                 let rate = self.feed.as_ref().map(|feed| feed.rate()).unwrap_or_default();
                 cx.net.send(conn, Message::Estimate { rate });

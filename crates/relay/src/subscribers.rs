@@ -16,6 +16,7 @@ use panorelay_proto::wire::Message;
 
 use super::context::Context;
 use super::mail::Interest;
+use super::room::Room;
 use crate::params::session::params;
 
 /// A new subscriber list has heard from its router within this time, if the call is on this relay.
@@ -35,6 +36,7 @@ enum Notice {
 pub(super) struct Subscribers {
     pub homes: Option<Arc<Homes>>,
     pub cache: Option<Cache>,
+    pub room: Room,
     pub seats: BTreeSet<(ViewerId, ConnId)>,
     /// What the router was last told, and what is being counted for it now.
     pub told: Interest,
@@ -57,6 +59,7 @@ impl Subscribers {
         Self {
             homes: None,
             cache: None,
+            room: Room::default(),
             seats,
             told,
             counted,

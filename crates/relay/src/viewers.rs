@@ -83,6 +83,9 @@ impl Viewers {
             cx.shard.post_to_router(&call, interest);
             Subscribers::new(cx.now)
         });
+        if let Some(refusal) = subscribers.room.refusal(pass.viewer.into()) {
+            return cx.refuse(conn, refusal);
+        }
         let same =
             subscribers.seats.range((pass.viewer, ConnId(0))..=(pass.viewer, ConnId(u64::MAX)));
         if same.clone().count() >= SEATS_PER_TICKET {
@@ -123,8 +126,11 @@ impl Viewers {
                 let next = session.deadline(cx.now);
                 self.timers.set(&conn, &mut session.alarm, next);
             }
-            (Event::Message(message), Some(_)) => {
-                if let Err(refusal) = session.on_message(conn, message, cx) {
+            (Event::Datagram(Datagram::Signal(signal)), Some(subscribers)) => {
+                subscribers.room.on_signal(conn, &session.call, signal, cx);
+            }
+            (Event::Message(message), Some(subscribers)) => {
+                if let Err(refusal) = session.on_message(conn, message, &mut subscribers.room, cx) {
                     cx.refuse(conn, refusal);
                 }
             }
@@ -160,6 +166,7 @@ impl Viewers {
         };
         if let Some(subscribers) = self.by_call.get_mut(&session.call) {
             subscribers.seats.remove(&(session.pass.viewer, conn));
+            subscribers.room.forget(conn);
         }
     }
 
@@ -247,6 +254,8 @@ impl Viewers {
                 tell(call, subscribers, cx);
             }
             subscribers.tick(cx);
+            let conns = subscribers.seats.iter().map(|&(_, conn)| conn);
+            subscribers.room.tick(call, conns, &self.sessions, cx);
             true
         });
         usage

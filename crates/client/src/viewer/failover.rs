@@ -15,6 +15,9 @@ use crate::viewer::params::params;
 impl Viewer {
     /// Asks the standby, stops asking it, or makes it the edge.
     pub(super) fn choose_edge(&mut self, now: Time, net: &mut dyn Net) {
+        if !self.wants_video {
+            return self.follow_heartbeats(now);
+        }
         if !self.paths.is_empty() {
             self.turn_to(now, 0);
         }
@@ -67,7 +70,8 @@ impl Viewer {
 
     /// Makes sure that a path is being asked for media.
     pub(super) fn turn_to(&mut self, now: Time, index: usize) {
-        if !self.paths[index].is_active() || self.paths[index].needs_restart(now) {
+        let path = &self.paths[index];
+        if self.wants_video && (!path.is_active() || path.needs_restart(now)) {
             self.starts += 1;
             self.paths[index].activate(now, self.starts);
         }

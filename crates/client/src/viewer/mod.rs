@@ -8,6 +8,7 @@ mod failover;
 pub mod params;
 mod path;
 mod rejoin;
+mod room;
 mod scouts;
 mod seats;
 mod shift;
@@ -24,9 +25,11 @@ use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::Unit;
-use panorelay_proto::wire::{Datagram, Limits, Media, Message, Refusal, Stop};
+use panorelay_proto::wire::{Datagram, Limits, Media, Message, Reason, Refusal, Stop};
 
 use self::path::Path;
+use self::room::Room;
+pub use self::room::RoomEvent;
 use self::seats::Seats;
 use self::shift::Shifting;
 use crate::playout::{Delay, Picture, Playout, Settings};
@@ -55,6 +58,8 @@ pub struct Config {
     pub limits: Limits,
     /// The playout delay that its page asks for.
     pub delay: Delay,
+    /// Whether it takes the picture. A guide's phone, which shares the camera's uplink, does not.
+    pub video: bool,
     /// Whether it keeps a standby. Only tests of the judge go without.
     pub standby: bool,
     /// Should differ from viewer to viewer, so that they do not all retry at once.
@@ -84,6 +89,7 @@ impl Config {
             fov_deg: [90, 90],
             limits: Limits::default(),
             delay: Delay::Auto,
+            video: true,
             standby: true,
             seed,
         }
@@ -115,11 +121,15 @@ pub enum Output {
     Unit(Unit),
     /// A frame is shown now.
     Picture(Picture),
+    /// Another participant has done something.
+    Room(RoomEvent),
 }
 
 /// One watcher of one call.
 pub struct Viewer {
     playout: Playout,
+    wants_video: bool,
+    room: Room,
     seats: Seats,
     /// The edge, then the standby, and for a moment scouts if both seem to have failed.
     paths: Vec<Path>,
@@ -144,6 +154,8 @@ impl Viewer {
         let Config { fov_deg, limits, delay, .. } = config;
         Self {
             playout: Playout::new(Settings { fov_deg, limits, delay }),
+            wants_video: config.video,
+            room: Room::new(config.seed),
             seats: Seats::new(now, config),
             paths: Vec::new(),
             shifting: None,
@@ -232,6 +244,7 @@ impl Viewer {
                 self.seats.on_rtt(now, now - heartbeat.answers);
                 self.paths[index].on_heartbeat(now, heartbeat);
             }
+            Event::Datagram(Datagram::Signal(signal)) => self.on_signal(signal),
             Event::Datagram(_) => {}
         }
     }
@@ -264,6 +277,10 @@ impl Viewer {
             Message::Seats { places, ticket, .. } => {
                 self.seats.ticket = Some(ticket);
                 self.on_spare_seat(now, places, net);
+            }
+            Message::Room(view) => self.outputs.push(Output::Room(RoomEvent::Changed(*view))),
+            Message::Refused(refusal) if refusal.reason == Reason::Removed => {
+                self.on_refused(now, refusal, net);
             }
             Message::Refused(refusal) => {
                 self.lose(now, index, net);
@@ -361,6 +378,7 @@ impl Machine for Viewer {
         self.shift(now, net);
         self.choose_edge(now, net);
         self.keep_seats(now, net);
+        self.tend_room(now, net);
         self.send_turns(now, net);
         if let Some(edge) = self.paths.first() {
             self.playout.set_path(self.seats.rtt(), edge.detour);

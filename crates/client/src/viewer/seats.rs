@@ -236,7 +236,8 @@ impl Viewer {
         let is_cut_off = standby.heartbeat.alone && !edge.heartbeat.alone;
         let has_no_media = !standby.has_camera && edge.vouched > standby.heard;
         // One that is draining is kept until the edge has taken over from it.
-        let is_relieved = standby.leaving && edge.has_started() && !standby.is_active();
+        let is_relieved =
+            standby.leaving && (edge.has_started() || !self.wants_video) && !standby.is_active();
         // Silence and a lack of media are the standby's fault only if the edge does better.
         is_relieved
             || standby.relay == edge.relay

@@ -119,7 +119,8 @@ impl ViewerActor {
                 }
                 Output::Refused(_) => self.log.note(now, Note::Refused),
                 Output::Dropped(_) => self.log.note(now, Note::Dropped),
-                Output::Standby(_)
+                Output::Room(_)
+                | Output::Standby(_)
                 | Output::Waiting
                 | Output::Ended
                 | Output::Take(_)

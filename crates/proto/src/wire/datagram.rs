@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 
 use super::bytes::{Reader, put, put_all, width};
-use super::{Malformed, RelayHeartbeat, Report, TransportFeedback, parent_of};
+use super::{Malformed, RelayHeartbeat, Report, Signal, TransportFeedback, parent_of};
 use crate::prefetch::prefetch;
 use crate::quantity::Time;
 use crate::unit::{Frame, Header, MAX_UNIT_BYTES, TakeId, Track, Unit};
@@ -12,6 +12,7 @@ const MEDIA: u8 = 1;
 const REPORT: u8 = 2;
 const ARRIVALS: u8 = 3;
 const HEARTBEAT: u8 = 4;
+const SIGNAL: u8 = 8;
 
 /// Anything that is better lost than late.
 #[derive(Clone, Debug, PartialEq)]
@@ -24,6 +25,8 @@ pub enum Datagram<'a> {
     Feedback(TransportFeedback),
     /// A relay's answer to a report.
     Heartbeat(RelayHeartbeat),
+    /// A participant's voice or pointer, on any hop.
+    Signal(Signal),
 }
 
 /// One numbered packet of fragments, all of one take.
@@ -166,6 +169,10 @@ impl<'a> Datagram<'a> {
                 out.push(ARRIVALS);
                 arrivals.encode(out);
             }
+            Self::Signal(signal) => {
+                out.push(SIGNAL);
+                signal.encode(out);
+            }
             Self::Heartbeat(heartbeat) => {
                 out.push(HEARTBEAT);
                 heartbeat.encode(out);
@@ -181,6 +188,7 @@ impl<'a> Datagram<'a> {
             REPORT => Report::decode(reader).map(Self::Report),
             ARRIVALS => TransportFeedback::decode(reader).map(Self::Feedback),
             HEARTBEAT => RelayHeartbeat::decode(reader).map(Self::Heartbeat),
+            SIGNAL => Signal::decode(reader).map(Self::Signal),
             _ => Err(Malformed("kind of datagram")),
         }
     }

@@ -10,6 +10,7 @@ use crate::load::Load;
 use crate::member::{Endpoint, RelayId};
 use crate::quantity::Rate;
 use crate::recording::RecorderMessage;
+use crate::room::{ParticipantId, Presence, RoomState, RoomView, Ruling};
 use crate::take::Take;
 use crate::unit::{Frame, TakeId, Track};
 
@@ -129,6 +130,24 @@ pub enum Message {
         /// The relay's estimate of its link; 0 if it has sent nothing on it.
         rate: Rate,
     },
+
+    /// From a viewer, to each of its relays: how it takes part in the call.
+    #[cfg_attr(target_family = "wasm", serde(skip_deserializing))]
+    Presence(Presence),
+    /// From a guide, to each of its relays: a decision about a participant.
+    #[cfg_attr(target_family = "wasm", serde(skip_deserializing))]
+    Rule {
+        /// Whom it is about.
+        participant: ParticipantId,
+        /// What it says.
+        ruling: Ruling,
+    },
+    /// To a viewer that has sent its presence: who is in the call.
+    #[cfg_attr(target_family = "wasm", serde(skip_serializing))]
+    Room(Box<RoomView>),
+    /// To a home: the sender's own viewers. From a home: everyone in the call.
+    #[cfg_attr(target_family = "wasm", serde(skip))]
+    RoomState(Box<RoomState>),
 
     /// To a camera: where its call should live, best first. Sent again when that changes.
     #[cfg_attr(target_family = "wasm", serde(skip))]
@@ -316,6 +335,8 @@ pub enum Reason {
     Superseded,
     /// The peer broke the protocol, or sent too much.
     Misbehaved,
+    /// A guide has put the viewer out of the call.
+    Removed,
 }
 
 impl Message {

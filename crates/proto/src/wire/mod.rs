@@ -8,6 +8,7 @@ mod datagram;
 mod heartbeat;
 mod message;
 mod report;
+mod signal;
 mod whole;
 
 pub use datagram::{Datagram, Fragment, Media};
@@ -16,6 +17,7 @@ pub use message::{
     Constraints, Hello, Holds, MAX_MESSAGE_BYTES, Message, Reason, Refusal, Shift, VERSION, Want,
 };
 pub use report::{Due, Limits, Partial, Report, Start, Stop, TransportFeedback, View};
+pub use signal::{DuplicateFilter, Signal, SignalBody};
 pub use whole::Piece;
 
 use crate::unit::{Frame, MAX_CHAIN_FRAMES};

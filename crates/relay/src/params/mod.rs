@@ -2,4 +2,5 @@
 
 pub mod egress;
 pub mod peers;
+pub mod room;
 pub mod session;

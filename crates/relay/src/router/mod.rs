@@ -10,6 +10,7 @@ mod contact;
 mod link;
 mod links;
 mod media;
+mod room;
 mod shift;
 mod source;
 mod upkeep;
@@ -24,12 +25,14 @@ use panorelay_proto::member::RelayId;
 use panorelay_proto::quantity::{Rate, Time};
 use panorelay_proto::unit::Unit;
 use panorelay_proto::wire::{Datagram, Message, Reason, Refusal, TransportFeedback, misbehaved};
+pub(super) use room::Origin;
 pub(super) use source::candidates;
 
 use self::admissions::AdmissionQueue;
 use self::contact::PartitionDetector;
 use self::link::Link;
 use self::links::Links;
+use self::room::RoomRouter;
 use self::source::Source;
 use super::context::Context;
 use super::limits::RateLimit;
@@ -66,6 +69,7 @@ pub(super) struct CallRouter {
     /// What its subscriber lists were last told of the way from the ingest.
     detour_ms: u16,
     essentials: RateLimit,
+    room: RoomRouter,
 }
 
 impl CallRouter {
@@ -86,6 +90,7 @@ impl CallRouter {
             watched_at: None,
             watched_sent: now,
             detour_ms: 0,
+            room: RoomRouter::default(),
             essentials: RateLimit::new(now, media::BASE_BURST),
         }
     }
@@ -141,6 +146,10 @@ impl CallRouter {
             Event::Datagram(Datagram::Media(media)) => self.on_media(conn, &media, cx),
             Event::Datagram(Datagram::Feedback(arrivals)) => {
                 self.on_arrivals(conn, &arrivals, cx);
+                Ok(())
+            }
+            Event::Datagram(Datagram::Signal(signal)) if self.links.open.contains_key(&conn) => {
+                self.on_signal(Some(conn), signal, cx);
                 Ok(())
             }
             Event::Datagram(_) => Err(misbehaved("that passes only between a viewer and a relay")),
@@ -268,6 +277,10 @@ impl CallRouter {
             Message::Seated { ask, places } => self.on_seated(ask, places, cx),
             Message::Shift(shift) => self.on_shift(shift, cx),
             Message::Detour { ms } if link.dialled => link.detour_ms = ms,
+            Message::RoomState(state) if state.is_valid() => {
+                let origin = if link.dialled { Origin::Home(conn) } else { Origin::Edge(conn) };
+                self.on_room_state(cx.now, origin, state.into());
+            }
             Message::Refused(_) => cx.close(conn),
             _ => return Err(misbehaved("a relay may not send that")),
         }

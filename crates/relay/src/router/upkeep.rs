@@ -40,6 +40,7 @@ impl CallRouter {
             self.send_holds(cx);
             self.send_detour(cx);
         }
+        self.tick_room(cx);
         self.even_out(cx);
         self.count_trunks(usage, cx);
     }

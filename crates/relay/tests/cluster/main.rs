@@ -5,5 +5,6 @@
 mod calls;
 mod hostile;
 mod outages;
+mod room;
 mod seats;
 mod world;

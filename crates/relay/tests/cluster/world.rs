@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use panorelay_client::camera::Camera;
-use panorelay_client::viewer::{Output, Viewer};
+use panorelay_client::viewer::{Output, RoomEvent, Viewer};
 use panorelay_client::{camera, viewer};
 use panorelay_proto::access::{Authority, Right, Secret};
 use panorelay_proto::call::CallName;
@@ -15,6 +15,7 @@ use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::recording::RecordMode;
+use panorelay_proto::room::{Role, RoomView};
 use panorelay_proto::sphere::{Gaze, Layout, Projection};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, TakeId, Track, Unit, UnitId};
@@ -28,7 +29,8 @@ const FRAME: TimeDelta = TimeDelta::ms(40);
 pub const SHARDS: usize = 2;
 pub const TOKEN: &str = "good";
 
-/// Takes [`TOKEN`] for anything, until that expires. "good for NAME" names a viewer.
+/// Takes [`TOKEN`] for anything, until that expires. "good for NAME" names a viewer, and a
+/// second word "guide" or "speaker" gives that role.
 #[derive(Default)]
 pub struct Keys {
     pub expired: AtomicBool,
@@ -44,6 +46,13 @@ impl Authority for Keys {
     }
     fn viewer(&self, token: &str) -> Option<String> {
         token.split_once(" for ").map(|(_, viewer)| viewer.to_owned())
+    }
+    fn role(&self, token: &str) -> Role {
+        match token.split(' ').nth(1) {
+            Some("guide") => Role::Guide,
+            Some("speaker") => Role::Speaker,
+            _ => Role::Listener,
+        }
     }
     fn peer_token(&self) -> String {
         "peer".to_owned()
@@ -96,6 +105,9 @@ pub struct Watched {
     pub soft_pictures: usize,
     pub is_sharp: bool,
     pub uplink: Option<UplinkSummary>,
+    /// All that it has been told of the room, and what else other participants did and when.
+    pub rooms: Vec<RoomView>,
+    pub signals: Vec<(Time, RoomEvent)>,
 }
 
 enum Packet {
@@ -252,8 +264,16 @@ impl World {
     }
 
     pub fn add_viewer(&mut self, entry: usize) -> usize {
+        self.add_viewer_with(entry, |config| config)
+    }
+
+    pub fn add_viewer_with(
+        &mut self,
+        entry: usize,
+        change: impl FnOnce(viewer::Config) -> viewer::Config,
+    ) -> usize {
         let (call, seed) = ("hall".parse().unwrap(), self.parties.len() as u64);
-        let config = viewer::Config::new(self.entries(entry), call, TOKEN.into(), seed);
+        let config = change(viewer::Config::new(self.entries(entry), call, TOKEN.into(), seed));
         self.add(Party::Viewer(Box::new(Viewer::new(self.now(), config)), Watched::default()))
     }
 
@@ -403,6 +423,8 @@ impl Watched {
                 self.soft_pictures += usize::from(!self.is_sharp);
             }
             Output::Uplink(summary) => self.uplink = Some(summary),
+            Output::Room(RoomEvent::Changed(view)) => self.rooms.push(view),
+            Output::Room(event) => self.signals.push((now, event)),
             Output::Unit(_) | Output::Take(_) => {}
             Output::Admitted(relay) | Output::Moved(relay) => {
                 self.edge = Some(relay);

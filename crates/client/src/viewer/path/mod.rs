@@ -4,6 +4,7 @@ use panorelay_cc::Receiver;
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::room::Presence;
 use panorelay_proto::unit::{Frame, Header, TakeId, Track};
 use panorelay_proto::windowed_min::WindowedMin;
 use panorelay_proto::wire::{Datagram, Media, RelayHeartbeat, Report, Start, TransportFeedback};
@@ -72,6 +73,8 @@ pub(super) struct Path {
     rtt: WindowedMin<TimeDelta>,
     /// The edge that it was last told it stands by for.
     pub beside: Option<RelayId>,
+    /// The presence that its relay was last told.
+    pub presence: Option<Box<Presence>>,
     /// How long media takes to reach its relay from another region.
     pub detour: TimeDelta,
     /// When a packet of media last came, even an empty or an old one.
@@ -125,6 +128,7 @@ impl Path {
             working: None,
             rtt: WindowedMin::new(RTT_MEMORY),
             beside: None,
+            presence: None,
             detour: TimeDelta::ZERO,
             stirred: now,
             owing_since: None,

@@ -1,0 +1,255 @@
+//! Who is in a call, who may speak, and where people look.
+//!
+//! All of it is soft state. Each shard describes its own viewers, each home merges those parts, and
+//! every relay takes the union of what the two homes say. So no failure of one relay loses anybody.
+
+use std::cmp::Reverse;
+
+use serde::{Deserialize, Serialize};
+
+use crate::access::ViewerId;
+use crate::sphere::Gaze;
+
+/// In a call of up to so many viewers, each is listed and can see where the others look.
+pub const SMALL_CALL: u32 = 40;
+/// The most participants that are listed.
+pub const MAX_LISTED: usize = 64;
+/// The most rulings that a call remembers.
+pub const MAX_RULINGS: usize = 256;
+/// The longest name.
+pub const MAX_NAME_CHARS: usize = 32;
+/// The columns and rows of the heat map, which is equirectangular.
+pub const HEAT_GRID: [usize; 2] = [24, 12];
+
+/// One person in a call. It stays the same when they change relay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ParticipantId(pub u64);
+
+impl From<ViewerId> for ParticipantId {
+    /// Keeps 48 bits, which JavaScript's numbers hold exactly.
+    fn from(viewer: ViewerId) -> Self {
+        Self(viewer.0 & ((1 << 48) - 1))
+    }
+}
+
+/// What a participant may do. Each role includes those before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// Listen, and raise a hand.
+    #[default]
+    Listener,
+    /// Speak and point.
+    Speaker,
+    /// Turn everyone to a spot, see the heat map, and make [`Ruling`]s.
+    Guide,
+}
+
+/// What a viewer says of itself. One that says nothing is only counted.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Presence {
+    /// What others see it called. Plain text, cut to [`MAX_NAME_CHARS`].
+    pub name: String,
+    /// Whether it acts as the guide, if its token allows that.
+    pub guide: bool,
+    /// Whether its hand is raised.
+    pub hand: bool,
+    /// Whether its microphone is on.
+    pub microphone: bool,
+    /// Whether it wants voices on this connection although it takes no video on it.
+    pub listening: bool,
+}
+
+/// One entry of the list of participants.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Participant {
+    /// Who it is.
+    pub id: ParticipantId,
+    /// From its [`Presence`].
+    pub name: String,
+    /// What its token and the guide's rulings allow it.
+    pub role: Role,
+    /// Whether its hand is raised.
+    pub hand: bool,
+    /// Whether its microphone is on.
+    pub microphone: bool,
+    /// The yaw and pitch of its gaze in degrees, in a small call.
+    pub gaze: Option<[i16; 2]>,
+}
+
+/// What a guide has decided about one participant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Ruling {
+    /// It may speak, whatever its token says.
+    Allowed,
+    /// It may not.
+    Muted,
+    /// It is put out of the call, and not let in again.
+    Removed,
+}
+
+/// A ruling, as a last-writer-wins register: the highest version about a participant stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VersionedRuling {
+    /// Whom it is about.
+    pub participant: ParticipantId,
+    /// Higher than that of any ruling known where it was made.
+    pub version: u32,
+    /// What it says.
+    pub ruling: Ruling,
+}
+
+/// What one shard, one relay or one home knows of the people in a call.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoomState {
+    /// How many are watching.
+    pub audience: u32,
+    /// How many look at each cell of [`HEAT_GRID`], row by row. Empty in a small call.
+    pub heat: Vec<u32>,
+    /// Those who are listed: guides, then raised hands, then the rest.
+    pub participants: Vec<Participant>,
+    /// The newest ruling about each participant that has one.
+    pub rulings: Vec<VersionedRuling>,
+}
+
+impl RoomState {
+    /// Whether anybody uses the room. One that is unused causes no traffic.
+    pub fn is_in_use(&self) -> bool {
+        !self.participants.is_empty() || !self.rulings.is_empty()
+    }
+
+    /// Whether the call is too large to list everyone.
+    pub fn is_large(&self) -> bool {
+        self.audience > SMALL_CALL
+    }
+
+    /// Whether it is within the protocol's limits. Checked wherever one arrives from the network.
+    pub fn is_valid(&self) -> bool {
+        [0, HEAT_GRID[0] * HEAT_GRID[1]].contains(&self.heat.len())
+            && self.participants.len() <= MAX_LISTED
+            && self.participants.iter().all(|it| it.name.chars().count() <= MAX_NAME_CHARS)
+            && self.rulings.len() <= MAX_RULINGS
+    }
+
+    /// Counts one gaze in the heat map.
+    pub fn add_heat(&mut self, gaze: Gaze) {
+        let [columns, rows] = HEAT_GRID;
+        let cell = |share: f32, cells: usize| ((share * cells as f32) as usize).min(cells - 1);
+        let (across, down) = (0.5 + gaze.yaw_deg / 360.0, 0.5 - gaze.pitch_deg / 180.0);
+        self.heat.resize(columns * rows, 0);
+        self.heat[cell(down, rows) * columns + cell(across, columns)] += 1;
+    }
+
+    /// Adds the state of other viewers than those counted so far.
+    pub fn add(&mut self, other: &Self) {
+        self.audience = self.audience.saturating_add(other.audience);
+        self.heat.resize(self.heat.len().max(other.heat.len()), 0);
+        for (sum, count) in self.heat.iter_mut().zip(&other.heat) {
+            *sum = sum.saturating_add(*count);
+        }
+        self.list(&other.participants);
+        self.adopt(&other.rulings);
+    }
+
+    /// Takes in another account of the same viewers, such as the other home's.
+    pub fn union(&mut self, other: &Self) {
+        if other.audience > self.audience {
+            self.audience = other.audience;
+            self.heat.clone_from(&other.heat);
+        }
+        self.list(&other.participants);
+        self.adopt(&other.rulings);
+    }
+
+    /// Lists more participants, each once. A viewer is on two relays, and only its edge has its gaze.
+    pub fn list(&mut self, more: &[Participant]) {
+        let all = &mut self.participants;
+        all.extend_from_slice(more);
+        all.sort_by_key(|it| (it.id, it.gaze.is_none()));
+        all.dedup_by_key(|it| it.id);
+        all.sort_by_key(|it| Reverse((it.role == Role::Guide, it.microphone, it.hand)));
+        all.truncate(MAX_LISTED);
+    }
+
+    /// Takes in rulings. When there are too many, removals are the last to be forgotten.
+    pub fn adopt(&mut self, rulings: &[VersionedRuling]) {
+        let all = &mut self.rulings;
+        all.extend_from_slice(rulings);
+        let precedence =
+            |it: &VersionedRuling| Reverse((it.ruling == Ruling::Removed, it.version, it.ruling));
+        all.sort_by_key(|it| (it.participant, precedence(it)));
+        all.dedup_by_key(|it| it.participant);
+        all.sort_by_key(precedence);
+        all.truncate(MAX_RULINGS);
+    }
+
+    /// Makes a ruling, which replaces any about the same participant but a removal.
+    pub fn rule(&mut self, participant: ParticipantId, ruling: Ruling) {
+        let newest = self.rulings.iter().map(|it| it.version).max().unwrap_or(0);
+        self.adopt(&[VersionedRuling { participant, version: newest.saturating_add(1), ruling }]);
+    }
+
+    /// The ruling that stands about a participant.
+    pub fn ruling(&self, participant: ParticipantId) -> Option<Ruling> {
+        self.rulings.iter().find(|it| it.participant == participant).map(|it| it.ruling)
+    }
+}
+
+/// What one viewer is told of the room, whenever that has changed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoomView {
+    /// Which participant the viewer is.
+    pub you: ParticipantId,
+    /// What it may do.
+    pub role: Role,
+    /// How many are watching; to two digits in a large call, unless the viewer is a guide.
+    pub audience: u32,
+    /// Everyone in a small call. In a large one guides and open microphones, and for a guide the
+    /// raised hands too.
+    pub participants: Vec<Participant>,
+    /// [`RoomState::heat`], for a guide.
+    pub heat: Vec<u32>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn part(id: u64, gaze: Option<[i16; 2]>) -> RoomState {
+        let (id, name, role) = (ParticipantId(id), String::new(), Role::Speaker);
+        let participant = Participant { id, name, role, hand: false, microphone: false, gaze };
+        let audience = gaze.is_some().into();
+        RoomState { audience, participants: vec![participant], ..RoomState::default() }
+    }
+
+    #[test]
+    fn a_viewer_on_two_relays_is_listed_and_counted_once_with_its_edges_gaze() {
+        let mut home = part(1, None);
+        home.add(&part(1, Some([30, 0])));
+        assert_eq!(home, part(1, Some([30, 0])));
+        home.union(&home.clone());
+        assert_eq!(home, part(1, Some([30, 0])));
+    }
+
+    #[test]
+    fn the_newest_ruling_stands_in_any_order_and_a_removal_is_final() {
+        let (ann, bob) = (ParticipantId(1), ParticipantId(2));
+        let mut old = RoomState::default();
+        old.rule(ann, Ruling::Muted);
+        old.rule(bob, Ruling::Removed);
+        let mut new = old.clone();
+        new.rule(ann, Ruling::Allowed);
+        new.rule(bob, Ruling::Allowed);
+        for (mut one, other) in [(old.clone(), &new), (new.clone(), &old)] {
+            one.union(other);
+            assert_eq!(
+                [ann, bob].map(|it| one.ruling(it).unwrap()),
+                [Ruling::Allowed, Ruling::Removed]
+            );
+        }
+        (3..1000).for_each(|id| new.rule(ParticipantId(id), Ruling::Muted));
+        assert!(new.is_valid() && new.ruling(bob) == Some(Ruling::Removed));
+    }
+}

@@ -1,0 +1,158 @@
+//! What one participant sends to all others in real time: voice, a pointer, or "look here".
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+
+use super::Malformed;
+use super::bytes::{Reader, put, zigzag};
+use crate::room::ParticipantId;
+use crate::sphere::Gaze;
+
+const VOICE: u8 = 0;
+const POINTER: u8 = 1;
+const LOOK_HERE: u8 = 2;
+
+/// One datagram from a participant. It travels by two paths, and the second copy is dropped.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Signal {
+    /// Who sent it. The first relay fills this in.
+    pub from: ParticipantId,
+    /// Counts the sender's signals.
+    pub number: u32,
+    /// What it carries.
+    pub body: SignalBody,
+}
+
+/// What a [`Signal`] carries.
+#[derive(Clone, Debug, PartialEq)]
+pub enum SignalBody {
+    /// 20 ms of mono Opus.
+    Voice {
+        /// When it was spoken, in steps of 20 ms on the speaker's clock.
+        index: u32,
+        /// The Opus packet.
+        packet: Bytes,
+        /// The packet before it, as redundancy in the manner of RFC 2198; empty after a silence.
+        previous: Bytes,
+    },
+    /// The sender points at this spot.
+    Pointer(Gaze),
+    /// A guide turns everyone to a spot. It is sent several times, in case of loss.
+    LookHere {
+        /// Counts the guide's requests, and is the same in each repeat.
+        request: u32,
+        /// The spot.
+        spot: Gaze,
+    },
+}
+
+impl Signal {
+    /// The largest Opus packet, which allows 48 kbit/s.
+    pub const MAX_VOICE_BYTES: usize = 120;
+
+    pub(super) fn encode(&self, out: &mut Vec<u8>) {
+        put(out, self.from.0);
+        put(out, self.number.into());
+        match &self.body {
+            SignalBody::Voice { index, packet, previous } => {
+                out.push(VOICE);
+                put(out, (*index).into());
+                for bytes in [packet, previous] {
+                    put(out, bytes.len() as u64);
+                    out.extend_from_slice(bytes);
+                }
+            }
+            SignalBody::Pointer(spot) => {
+                out.push(POINTER);
+                put_spot(out, *spot);
+            }
+            SignalBody::LookHere { request, spot } => {
+                out.push(LOOK_HERE);
+                put(out, (*request).into());
+                put_spot(out, *spot);
+            }
+        }
+    }
+
+    pub(super) fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        let (from, number) = (ParticipantId(reader.unsigned()?), reader.unsigned()?);
+        let body = match reader.byte()? {
+            VOICE => SignalBody::Voice {
+                index: reader.unsigned()?,
+                packet: opus(reader)?,
+                previous: opus(reader)?,
+            },
+            POINTER => SignalBody::Pointer(spot(reader)?),
+            LOOK_HERE => SignalBody::LookHere { request: reader.unsigned()?, spot: spot(reader)? },
+            _ => return Err(Malformed("kind of signal")),
+        };
+        Ok(Self { from, number, body })
+    }
+}
+
+fn put_spot(out: &mut Vec<u8>, spot: Gaze) {
+    for degrees in [spot.yaw_deg, spot.pitch_deg] {
+        put(out, zigzag((degrees * 100.0).round() as i64));
+    }
+}
+
+fn spot(reader: &mut Reader<'_>) -> Result<Gaze, Malformed> {
+    let mut degrees = |limit: i64| match reader.signed()? {
+        hundredths if hundredths.abs() <= limit * 100 => Ok(hundredths as f32 / 100.0),
+        _ => Err(Malformed("spot")),
+    };
+    Ok(Gaze { yaw_deg: degrees(180)?, pitch_deg: degrees(90)? })
+}
+
+fn opus(reader: &mut Reader<'_>) -> Result<Bytes, Malformed> {
+    match reader.unsigned()? {
+        len @ ..=Signal::MAX_VOICE_BYTES => Ok(Bytes::copy_from_slice(reader.bytes(len)?)),
+        _ => Err(Malformed("length of voice")),
+    }
+}
+
+/// Tells the first copy of something that a participant has numbered from later copies.
+#[derive(Debug, Default)]
+pub struct DuplicateFilter(VecDeque<(ParticipantId, u32)>);
+
+impl DuplicateFilter {
+    /// About a second of all that relays pass on in one call.
+    const MEMORY: usize = 256;
+
+    /// Whether this number of this participant's is new. It is not from now on.
+    pub fn admit(&mut self, from: ParticipantId, number: u32) -> bool {
+        if self.0.contains(&(from, number)) {
+            return false;
+        }
+        self.0.truncate(Self::MEMORY - 1);
+        self.0.push_front((from, number));
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::Datagram;
+
+    fn round_trip(body: SignalBody) -> bool {
+        let mut bytes = Vec::new();
+        let sent = Datagram::Signal(Signal { from: ParticipantId(1 << 47), number: 7, body });
+        sent.encode(&mut bytes);
+        Datagram::decode(&bytes).is_ok_and(|received| received == sent)
+    }
+
+    #[test]
+    fn signals_survive_the_wire_and_oversized_voice_does_not() {
+        let voice = |len| SignalBody::Voice {
+            index: 9,
+            packet: vec![1; len].into(),
+            previous: Bytes::from_static(b"old"),
+        };
+        assert!(round_trip(voice(Signal::MAX_VOICE_BYTES)));
+        assert!(!round_trip(voice(Signal::MAX_VOICE_BYTES + 1)));
+        assert!(round_trip(SignalBody::Pointer(Gaze::new(-179.25, 90.0))));
+        assert!(round_trip(SignalBody::LookHere { request: 2, spot: Gaze::new(10.5, -3.0) }));
+    }
+}

@@ -1,0 +1,199 @@
+//! Voices, pointers and the list of participants, in a running cluster.
+
+use std::collections::BTreeSet;
+
+use panorelay_client::viewer::{Config, Output, RoomEvent, Viewer};
+use panorelay_proto::machine::Net;
+use panorelay_proto::member::RelayId;
+use panorelay_proto::quantity::Time;
+use panorelay_proto::room::{ParticipantId, Presence, Role, RoomView, Ruling};
+use panorelay_proto::sphere::Gaze;
+use panorelay_proto::wire::Reason;
+
+use crate::calls::running;
+use crate::world::{Party, Watched, World};
+
+/// Adds a participant whose token has this role. A guide takes no video.
+fn join(world: &mut World, role: &str, name: &str) -> usize {
+    let (token, guide) = (format!("good {role} for {name}"), role == "guide");
+    let entry = world.parties.len();
+    let party = world.add_viewer_with(entry, |config| Config { token, video: !guide, ..config });
+    let presence = Presence { name: name.into(), guide, ..Presence::default() };
+    act(world, party, |viewer, _, _| viewer.set_presence(presence));
+    party
+}
+
+fn act(world: &mut World, party: usize, action: impl FnOnce(&mut Viewer, Time, &mut dyn Net)) {
+    let now = world.now();
+    let Party::Viewer(viewer, _) = &mut world.parties[party] else { panic!("not a viewer") };
+    action(viewer, now, &mut world.wires);
+}
+
+fn watched(world: &World, party: usize) -> &Watched {
+    let Party::Viewer(_, watched) = &world.parties[party] else { panic!("not a viewer") };
+    watched
+}
+
+fn room(world: &World, party: usize) -> &RoomView {
+    watched(world, party).rooms.last().expect("it has been told of the room")
+}
+
+fn names(room: &RoomView) -> Vec<&str> {
+    let mut names: Vec<_> = room.participants.iter().map(|it| it.name.as_str()).collect();
+    names.sort_unstable();
+    names
+}
+
+/// Has these participants speak for so long, with a packet every 20 ms.
+fn talk(world: &mut World, speakers: &[usize], ms: i64) {
+    for _ in 0..ms / 20 {
+        for &speaker in speakers {
+            act(world, speaker, |viewer, now, net| {
+                viewer.speak((now.0 / 20_000) as u32, vec![7; 40].into(), net);
+            });
+        }
+        world.run(20);
+    }
+}
+
+/// Who was heard, when, and which packet it was.
+fn voices(world: &World, party: usize) -> Vec<(ParticipantId, Time, u32)> {
+    let voice = |(at, event): &(Time, RoomEvent)| match *event {
+        RoomEvent::Voice { from, index, .. } => Some((from, *at, index)),
+        _ => None,
+    };
+    watched(world, party).signals.iter().filter_map(voice).collect()
+}
+
+#[test]
+fn the_loss_of_any_relay_interrupts_voices_briefly_and_loses_nobody_from_the_list() {
+    for dead in 0..3 {
+        let mut world = running(3, 1000.0, 0);
+        let people = [("guide", "gus"), ("speaker", "ann"), ("speaker", "bob")];
+        let people = people.map(|(role, name)| join(&mut world, role, name));
+        world.run(2500);
+        let told = people.map(|party| watched(&world, party).rooms.len() - 1);
+        talk(&mut world, &people[..2], 1000);
+        world.kill(RelayId(dead));
+        talk(&mut world, &people[..2], 4000);
+
+        for (party, told) in people.into_iter().zip(told) {
+            for view in &watched(&world, party).rooms[told..] {
+                assert_eq!(names(view), ["ann", "bob", "gus"], "relay {dead} died");
+            }
+            for speaker in &people[..2] {
+                let id = room(&world, *speaker).you;
+                let heard: Vec<_> =
+                    voices(&world, party).into_iter().filter(|it| it.0 == id).collect();
+                if party == *speaker {
+                    assert_eq!(heard, [], "it heard itself");
+                    continue;
+                }
+                assert!(heard.len() > 225, "{} of 250 packets", heard.len());
+                for pair in heard.windows(2) {
+                    assert!(pair[1].2 > pair[0].2 && (pair[1].1 - pair[0].1).as_ms() < 400.0);
+                }
+            }
+        }
+        assert!(watched(&world, people[0]).last_picture.is_none(), "the guide got video");
+    }
+}
+
+#[test]
+fn four_are_heard_at_once_and_the_guide_is_always_one_of_them() {
+    let mut world = running(3, 1000.0, 0);
+    let [guide, listener] =
+        [("guide", "gus"), ("listener", "lea")].map(|it| join(&mut world, it.0, it.1));
+    let mut speakers: Vec<_> =
+        (0..6).map(|n| join(&mut world, "speaker", &n.to_string())).collect();
+    world.run(2500);
+    talk(&mut world, &speakers, 500);
+    speakers.push(guide);
+    talk(&mut world, &speakers, 500);
+    let lately =
+        voices(&world, listener).into_iter().filter(|it| (world.now() - it.1).as_ms() < 200.0);
+    let heard: BTreeSet<_> = lately.map(|it| it.0).collect();
+    assert!(
+        heard.len() <= 4 && heard.len() > 2 && heard.contains(&room(&world, guide).you),
+        "{heard:?}"
+    );
+}
+
+#[test]
+fn only_a_guide_rules_and_whoever_is_put_out_stays_out_though_every_home_changes() {
+    let mut world = running(4, 1000.0, 0);
+    let people = [("guide", "gus"), ("speaker", "ann"), ("listener", "lea")];
+    let [guide, ann, lea] = people.map(|(role, name)| join(&mut world, role, name));
+    world.run(2500);
+    let [ann_id, lea_id] = [ann, lea].map(|party| room(&world, party).you);
+    act(&mut world, ann, |viewer, _, net| viewer.rule(lea_id, Ruling::Allowed, net));
+    act(&mut world, ann, |viewer, now, net| viewer.look_here(now, Gaze::default(), net));
+    talk(&mut world, &[lea], 1500);
+    assert!([guide, ann, lea].iter().all(|&party| watched(&world, party).signals.is_empty()));
+
+    act(&mut world, guide, |viewer, _, net| viewer.rule(lea_id, Ruling::Allowed, net));
+    act(&mut world, guide, |viewer, _, net| viewer.rule(ann_id, Ruling::Muted, net));
+    world.run(1500);
+    assert_eq!([ann, lea].map(|party| room(&world, party).role), [Role::Listener, Role::Speaker]);
+    talk(&mut world, &[ann, lea], 200);
+    let heard: BTreeSet<_> = voices(&world, guide).iter().map(|it| it.0).collect();
+    assert_eq!(heard, [lea_id].into());
+
+    act(&mut world, guide, |viewer, _, net| viewer.rule(ann_id, Ruling::Removed, net));
+    for _ in 0..2 {
+        world.run(3000);
+        world.kill(crate::calls::ingest(&world));
+    }
+    world.run(3000);
+    let again = join(&mut world, "speaker", "ann");
+    world.run(3000);
+    for party in [ann, again] {
+        let last = watched(&world, party).notes.last();
+        assert!(
+            matches!(last, Some(Output::Dropped(it)) if it.reason == Reason::Removed),
+            "{last:?}"
+        );
+    }
+    assert_eq!(names(room(&world, guide)), ["gus", "lea"]);
+}
+
+#[test]
+fn a_pointer_and_a_look_here_reach_everyone_and_a_flood_reaches_nobody_faster() {
+    let mut world = running(3, 1000.0, 0);
+    let people = [("guide", "gus"), ("speaker", "ann"), ("listener", "lea")];
+    let [guide, ann, lea] = people.map(|(role, name)| join(&mut world, role, name));
+    world.run(2500);
+    let (spot, [guide_id, ann_id]) =
+        (Gaze::new(120.0, -10.0), [guide, ann].map(|it| room(&world, it).you));
+    act(&mut world, guide, |viewer, now, net| viewer.look_here(now, spot, net));
+    act(&mut world, ann, |viewer, _, net| viewer.point(spot, net));
+    world.run(500);
+    let events: Vec<_> = watched(&world, lea).signals.iter().map(|it| it.1.clone()).collect();
+    assert!(events.len() == 2 && events.contains(&RoomEvent::LookHere(guide_id, spot)));
+    assert!(events.contains(&RoomEvent::Pointer(ann_id, spot)));
+
+    for _ in 0..1000 {
+        act(&mut world, ann, |viewer, _, net| (0..10).for_each(|_| viewer.point(spot, net)));
+        world.run(1);
+    }
+    assert!(watched(&world, lea).signals.len() < 300, "of 10,000");
+}
+
+#[test]
+fn in_a_tour_the_guide_sees_hands_and_a_heat_map_and_nobody_sees_a_gaze() {
+    let mut world = running(3, 1000.0, 0);
+    let guide = join(&mut world, "guide", "gus");
+    let first = join(&mut world, "listener", "0");
+    world.run(2500);
+    assert!(room(&world, guide).participants.iter().any(|it| it.gaze == Some([45, 45])));
+
+    let crowd: Vec<_> = (1..123).map(|n| join(&mut world, "listener", &n.to_string())).collect();
+    let hand = Presence { name: "<b>\nhand</b>".into(), hand: true, ..Presence::default() };
+    act(&mut world, crowd[0], |viewer, _, _| viewer.set_presence(hand));
+    world.run(4000);
+    let (guides, others) = (room(&world, guide), room(&world, first));
+    assert_eq!((names(guides), guides.audience), (vec!["<b>hand</b>", "gus"], 123));
+    assert_eq!(guides.heat.iter().max(), Some(&123));
+    assert!(guides.participants.iter().all(|it| it.gaze.is_none()));
+    assert_eq!((names(others), others.audience, others.heat.len()), (vec!["gus"], 120, 0));
+}

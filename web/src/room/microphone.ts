@@ -1,0 +1,83 @@
+/** The microphone, with the browser's echo cancelling, as packets of Opus while somebody talks. */
+
+export const RATE_HZ = 48_000;
+export const PACKET_S = 0.02;
+/** Wideband speech. Each packet is sent twice. */
+const BITRATE = 16_000;
+/** Packets with less than this root mean square are silence: -50 dBFS. */
+const SILENCE = 0.003;
+/** So many packets are still sent after the last sound, so that words keep their ends. */
+const HANGOVER = 15;
+
+/** Runs on the audio thread, and posts each 20 ms of samples. */
+const WORKLET = `registerProcessor("packets", class extends AudioWorkletProcessor {
+  samples = new Float32Array(${RATE_HZ * PACKET_S});
+  length = 0;
+  process([[input = []]]) {
+    for (const sample of input) {
+      this.samples[this.length++] = sample;
+      if (this.length < this.samples.length) continue;
+      this.port.postMessage(this.samples);
+      this.length = 0;
+    }
+    return true;
+  }
+});`;
+
+/** Whether this browser can send a voice. */
+export const canSpeak = () => "AudioEncoder" in globalThis && navigator.mediaDevices !== undefined;
+
+/**
+ * Captures until `signal` aborts. `index` counts steps of 20 ms, silent ones included.
+ * It rejects if the user or the browser refuses the microphone.
+ */
+export async function capture(
+  send: (index: number, packet: Uint8Array) => void,
+  signal: AbortSignal,
+): Promise<void> {
+  const audio = { channelCount: 1, echoCancellation: true, noiseSuppression: true };
+  const stream = await navigator.mediaDevices.getUserMedia({ audio });
+  const context = new AudioContext({ sampleRate: RATE_HZ });
+  // An encoder needs every packet to keep its state, and gives them back in order.
+  const queued: (number | undefined)[] = [];
+  const encoder = new AudioEncoder({
+    output: (chunk) => {
+      const [index, packet] = [queued.shift(), new Uint8Array(chunk.byteLength)];
+      chunk.copyTo(packet);
+      if (index !== undefined) send(index, packet);
+    },
+    error: (error) => console.warn("panorelay: the microphone's encoder has failed", error),
+  });
+  const stop = () => {
+    for (const track of stream.getTracks()) track.stop();
+    if (encoder.state !== "closed") encoder.close();
+    void context.close();
+  };
+  if (signal.aborted) return stop();
+  signal.addEventListener("abort", stop);
+  encoder.configure({ codec: "opus", sampleRate: RATE_HZ, numberOfChannels: 1, bitrate: BITRATE });
+
+  await context.audioWorklet.addModule(`data:text/javascript,${encodeURIComponent(WORKLET)}`);
+  const node = new AudioWorkletNode(context, "packets", { numberOfOutputs: 0 });
+  // By the page's clock, so that indexes go on rising when the microphone is turned on again.
+  let index = Math.round(performance.now() / 1000 / PACKET_S);
+  let silent = HANGOVER;
+  node.port.onmessage = ({ data }: MessageEvent<Float32Array<ArrayBuffer>>) => {
+    if (encoder.state !== "configured") return;
+    const level = Math.sqrt(data.reduce((sum, sample) => sum + sample * sample, 0) / data.length);
+    silent = level < SILENCE ? silent + 1 : 0;
+    index += 1;
+    queued.push(silent < HANGOVER ? index : undefined);
+    const samples = new AudioData({
+      format: "f32",
+      sampleRate: RATE_HZ,
+      numberOfChannels: 1,
+      numberOfFrames: data.length,
+      timestamp: Math.round(index * PACKET_S * 1e6),
+      data,
+    });
+    encoder.encode(samples);
+    samples.close();
+  };
+  context.createMediaStreamSource(stream).connect(node);
+}

@@ -1,0 +1,172 @@
+/** Taking part in a call: who is there, voice, pointing and "look here". */
+
+import type { Eye } from "../input/eye";
+import type { Gaze } from "../sphere";
+import { capture } from "./microphone";
+import type { Presence, RoomInput, RoomOutput, RoomView, Ruling } from "./types";
+import { Voices } from "./voices";
+
+/** How long a pointer stays after it was last heard of. */
+const POINTER_MS = 3000;
+/** The least time between two positions of one's own pointer. */
+const POINT_INTERVAL_MS = 50;
+/** A pointer's last position is sent again after this long, in case it was lost. */
+const POINT_REPEAT_MS = 150;
+/** How long somebody counts as talking after their last packet. */
+const TALKING_MS = 400;
+/** How long "look here" takes: slow enough to follow, and for the spot's tiles to arrive first. */
+const TURN_MS = 700;
+
+/** What a room tells its listeners. */
+export interface RoomEvents {
+  /** Its `view` or its `presence` has changed. */
+  change: undefined;
+  /** Somebody points. */
+  pointer: { readonly from: number; readonly spot: Gaze };
+  /** The guide is turning everyone to a spot. The user may look away at any time. */
+  lookHere: { readonly from: number; readonly spot: Gaze };
+}
+
+/** The people in a viewer's call. Relays ignore what the viewer's role does not allow. */
+export class Room {
+  /** Undefined until a relay has said. */
+  view: RoomView | undefined;
+  private own: Presence;
+  private readonly events = new EventTarget();
+  private readonly spots = new Map<number, { spot: Gaze; atMs: number }>();
+  private readonly heardMs = new Map<number, number>();
+  private loudspeaker: Voices | undefined;
+  private microphone: AbortController | undefined;
+  private pointedMs = Number.NEGATIVE_INFINITY;
+  private pointTimer: number | undefined;
+
+  constructor(
+    { name = "", guide = false }: { name?: string | undefined; guide?: boolean | undefined },
+    private readonly eye: Eye,
+    private readonly send: (input: RoomInput) => void,
+    private readonly life: AbortSignal,
+  ) {
+    this.own = { name, guide, hand: false, microphone: false };
+    life.addEventListener("abort", () => this.microphone?.abort());
+  }
+
+  /** What this viewer says of itself. */
+  get presence(): Presence {
+    return this.own;
+  }
+
+  /** Whether its role lets it speak and point. */
+  get maySpeak(): boolean {
+    return this.view !== undefined && this.view.role !== "listener";
+  }
+
+  /** The others' voices, mixed. */
+  get voices(): AudioNode {
+    return this.speakers().output;
+  }
+
+  /** Where people point now, by their `id`. */
+  get pointers(): ReadonlyMap<number, Gaze> {
+    for (const [id, { atMs }] of this.spots) {
+      if (performance.now() - atMs > POINTER_MS) this.spots.delete(id);
+    }
+    return new Map([...this.spots].map(([id, { spot }]) => [id, spot]));
+  }
+
+  /** A participant's name, or "Guest" for one that has given none or is not listed. */
+  nameOf(id: number): string {
+    const participant = this.view?.participants.find((it) => it.id === id);
+    return participant?.name || (participant?.role === "guide" ? "Guide" : "Guest");
+  }
+
+  isTalking(id: number): boolean {
+    return performance.now() - (this.heardMs.get(id) ?? Number.NEGATIVE_INFINITY) < TALKING_MS;
+  }
+
+  setName(name: string): void {
+    this.present({ name });
+  }
+
+  raiseHand(hand: boolean): void {
+    this.present({ hand });
+  }
+
+  /** Turns the microphone on or off. It rejects if the user or the browser refuses. */
+  async setMicrophone(on: boolean): Promise<void> {
+    this.microphone?.abort();
+    this.present({ microphone: on, hand: this.own.hand && !on });
+    if (!on) return;
+    this.microphone = new AbortController();
+    const { signal } = this.microphone;
+    try {
+      await capture((index, packet) => {
+        if (this.view) this.heardMs.set(this.view.you, performance.now());
+        this.send({ voice: { index, packet: [...packet] } });
+      }, signal);
+    } catch (error) {
+      if (signal.aborted) return;
+      await this.setMicrophone(false);
+      throw error;
+    }
+  }
+
+  /** Points at a spot for a few seconds. It may be called as often as the spot moves. */
+  point(spot: Gaze): void {
+    const nowMs = performance.now();
+    if (this.view) this.hear({ type: "pointer", from: this.view.you, spot });
+    clearTimeout(this.pointTimer);
+    this.pointTimer = window.setTimeout(() => this.send({ point: spot }), POINT_REPEAT_MS);
+    if (nowMs - this.pointedMs < POINT_INTERVAL_MS) return;
+    this.pointedMs = nowMs;
+    this.send({ point: spot });
+  }
+
+  /** As the guide, turns everyone to a spot. */
+  lookHere(spot: Gaze): void {
+    if (this.view) this.spots.set(this.view.you, { spot, atMs: performance.now() });
+    this.send({ lookHere: spot });
+  }
+
+  /** As the guide, lets a participant speak, mutes them, or puts them out. */
+  rule(participant: number, ruling: Ruling): void {
+    this.send({ rule: { participant, ruling } });
+  }
+
+  /** Listens until the viewer is closed. */
+  on<Type extends keyof RoomEvents>(type: Type, listener: (detail: RoomEvents[Type]) => void) {
+    const options = { signal: this.life };
+    this.events.addEventListener(type, (e) => listener((e as CustomEvent).detail), options);
+  }
+
+  /** @internal Takes what the network's thread has heard. */
+  hear(output: RoomOutput): void {
+    if (output.type === "room") {
+      this.view = output.view;
+      if (this.own.microphone && !this.maySpeak) void this.setMicrophone(false);
+      this.emit("change", undefined);
+    } else if (output.type === "voice") {
+      this.heardMs.set(output.from, performance.now());
+      if ("AudioDecoder" in globalThis) this.speakers().play(output.from, output.index, output.bytes);
+    } else {
+      const { type, from, spot } = output;
+      this.spots.set(from, { spot, atMs: performance.now() });
+      if (type === "lookHere") this.eye.moveTo(spot, TURN_MS);
+      this.emit(type, { from, spot });
+    }
+  }
+
+  private speakers(): Voices {
+    this.loudspeaker ??= new Voices(this.life);
+    return this.loudspeaker;
+  }
+
+  private present(change: Partial<Presence>): void {
+    this.own = { ...this.own, ...change };
+    this.send({ presence: this.own });
+    this.emit("change", undefined);
+  }
+
+  private emit<Type extends keyof RoomEvents>(type: Type, detail: RoomEvents[Type]): void {
+    this.events.dispatchEvent(new CustomEvent(type, { detail }));
+  }
+}

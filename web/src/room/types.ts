@@ -1,0 +1,56 @@
+/** The people in a call, as `crates/proto/src/room.rs` describes them. */
+
+import type { Gaze } from "../sphere";
+
+/** Each role includes those before it. */
+export type Role = "listener" | "speaker" | "guide";
+
+/** What a guide may decide about a participant. */
+export type Ruling = "allowed" | "muted" | "removed";
+
+/** What a viewer says of itself. */
+export interface Presence {
+  readonly name: string;
+  readonly guide: boolean;
+  readonly hand: boolean;
+  readonly microphone: boolean;
+}
+
+/** One person in the call. */
+export interface Participant {
+  readonly id: number;
+  /** Anyone's own text: show it as text, never as markup. */
+  readonly name: string;
+  readonly role: Role;
+  readonly hand: boolean;
+  readonly microphone: boolean;
+  /** Where they look, in a call of up to 40. */
+  readonly gaze: readonly [yawDeg: number, pitchDeg: number] | null;
+}
+
+/** Who is in the call. */
+export interface RoomView {
+  /** This viewer's own `id`. */
+  readonly you: number;
+  readonly role: Role;
+  /** How many are watching. */
+  readonly audience: number;
+  /** Everyone in a call of up to 40. In a tour: guides, open microphones, and for a guide hands. */
+  readonly participants: readonly Participant[];
+  /** For the guide of a tour: how many look at each cell of a map of 24 by 12, row by row. */
+  readonly heat: readonly number[];
+}
+
+/** What the page has the Rust viewer do. */
+export type RoomInput =
+  | { presence: Presence }
+  | { voice: { index: number; packet: number[] } }
+  | { point: Gaze }
+  | { lookHere: Gaze }
+  | { rule: { participant: number; ruling: Ruling } };
+
+/** What the Rust viewer has heard of others. */
+export type RoomOutput =
+  | { type: "room"; view: RoomView }
+  | { type: "voice"; from: number; index: number; bytes: Uint8Array }
+  | { type: "pointer" | "lookHere"; from: number; spot: Gaze };

@@ -1,0 +1,93 @@
+/** Plays other participants' voices, each through a jitter buffer of its own. */
+
+import { PACKET_S, RATE_HZ } from "./microphone";
+
+/** How long the first packet of a talkspurt waits: time for jitter, and for a redundant copy. */
+const DELAY_S = 0.06;
+/** A voice that has come to be buffered for longer than this drops a packet. */
+const MAX_DELAY_S = 0.16;
+/** A voice that has been silent for this long gives up its decoder. */
+const IDLE_S = 10;
+
+/**
+ * When to play each packet of one speaker. The delay is set anew for each talkspurt, as in Ramjee
+ * et al., 1994, so that a change of delay falls into a silence.
+ */
+export class VoiceClock {
+  /** When the packet with index 0 would have been played. */
+  private originS = Number.NaN;
+  private index = Number.NaN;
+
+  /** When to play a packet that is ready at `nowS`, or undefined if it is to be dropped. */
+  schedule(index: number, nowS: number): number | undefined {
+    const step = index - this.index;
+    if (step <= 0 && step > -1 / PACKET_S) return undefined;
+    this.index = index;
+    const atS = () => this.originS + index * PACKET_S;
+    const continues = step > 0 && step * PACKET_S < MAX_DELAY_S && atS() >= nowS;
+    if (!continues) this.originS = nowS + DELAY_S - index * PACKET_S;
+    if (atS() - nowS <= MAX_DELAY_S) return atS();
+    this.originS -= PACKET_S;
+    return undefined;
+  }
+}
+
+interface Voice {
+  readonly decoder: AudioDecoder;
+  readonly clock: VoiceClock;
+  /** When to play each packet that is in the decoder. */
+  readonly times: (number | undefined)[];
+  heardS: number;
+}
+
+/** A loudspeaker for voices. It stays silent until the user has clicked, tapped or typed. */
+export class Voices {
+  private readonly context = new AudioContext({ sampleRate: RATE_HZ });
+  /** All voices, mixed. A page may connect it to a meter or a recorder too. */
+  readonly output = new GainNode(this.context);
+  private readonly voices = new Map<number, Voice>();
+
+  constructor(signal: AbortSignal) {
+    this.output.connect(this.context.destination);
+    for (const type of ["pointerup", "keydown"]) {
+      addEventListener(type, () => this.context.resume(), { signal, capture: true });
+    }
+    signal.addEventListener("abort", () => this.context.close());
+  }
+
+  play(from: number, index: number, data: Uint8Array): void {
+    const { state, currentTime } = this.context;
+    if (state !== "running") return;
+    for (const [id, { decoder, heardS }] of this.voices) {
+      if (decoder.state === "configured" && currentTime - heardS > IDLE_S) decoder.close();
+      if (decoder.state === "closed") this.voices.delete(id);
+    }
+    const voice = this.voices.get(from) ?? this.open(from);
+    voice.heardS = currentTime;
+    voice.times.push(voice.clock.schedule(index, currentTime));
+    const timestamp = Math.round(index * PACKET_S * 1e6);
+    voice.decoder.decode(new EncodedAudioChunk({ type: "key", timestamp, data }));
+  }
+
+  private open(from: number): Voice {
+    const times: Voice["times"] = [];
+    // An error closes a decoder, and the next packet opens another.
+    const output = (data: AudioData) => this.start(data, times.shift());
+    const decoder = new AudioDecoder({ output, error: () => {} });
+    decoder.configure({ codec: "opus", sampleRate: RATE_HZ, numberOfChannels: 1 });
+    const voice = { decoder, clock: new VoiceClock(), times, heardS: 0 };
+    this.voices.set(from, voice);
+    return voice;
+  }
+
+  private start(data: AudioData, atS: number | undefined): void {
+    const buffer = new AudioBuffer({ length: data.numberOfFrames, sampleRate: RATE_HZ });
+    data.copyTo(buffer.getChannelData(0), { planeIndex: 0, format: "f32-planar" });
+    data.close();
+    if (atS === undefined) return;
+    const source = new AudioBufferSourceNode(this.context, { buffer });
+    source.connect(this.output);
+    // On a whole sample, so that one packet joins the next exactly. A packet has 20 ms at most.
+    source.start(Math.round(atS * RATE_HZ) / RATE_HZ, 0, PACKET_S);
+  }
+}

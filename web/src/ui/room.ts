@@ -1,0 +1,201 @@
+/** The player's buttons, pointers and list for the people in the call. Names are only ever text. */
+
+import { markerOf, spotAt } from "../room/markers";
+import { canSpeak } from "../room/microphone";
+import type { Room } from "../room/room";
+import type { Participant, RoomView, Ruling } from "../room/types";
+import { type Gaze, gaze } from "../sphere";
+import type { Viewer } from "../viewer";
+import { describeUplink } from "./details";
+
+const TOAST_MS = 3000;
+/** How often the list shows who is talking. */
+const TALKING_INTERVAL_MS = 150;
+
+type Find = <Kind extends HTMLElement = HTMLElement>(selector: string) => Kind;
+
+/** Brings the markup of `room.html` to life. `onName` is called when the user changes their name. */
+export function bindRoom(find: Find, viewer: Viewer, onName: (name: string) => void): void {
+  const { room } = viewer;
+  let toastTimer: number | undefined;
+  const toast = (text: string) => {
+    Object.assign(find(".toast"), { textContent: text, hidden: false });
+    clearTimeout(toastTimer);
+    toastTimer = window.setTimeout(() => find(".toast").toggleAttribute("hidden", true), TOAST_MS);
+  };
+  const isPressed = (selector: string) => find(selector).ariaPressed === "true";
+  const press = (selector: string, on: boolean) => {
+    find(selector).ariaPressed = String(on);
+  };
+  const setPointing = (on: boolean) => {
+    press("#pointer", on);
+    find(".player").classList.toggle("pointing", on);
+  };
+
+  find("#people").onclick = () => {
+    press("#people", !isPressed("#people"));
+    find(".people").hidden = !isPressed("#people");
+  };
+  find("#microphone").onclick = () =>
+    room
+      .setMicrophone(!room.presence.microphone)
+      .catch(() => toast("The browser has not allowed the microphone."));
+  find("#hand").onclick = () => room.raiseHand(!room.presence.hand);
+  find("#pointer").onclick = () => setPointing(!isPressed("#pointer"));
+  find("#look-here").onclick = () => room.lookHere(viewer.eye.gaze);
+  const input = find<HTMLInputElement>(".people input");
+  input.value = room.presence.name;
+  // Typing a name must not set off the player's shortcuts.
+  input.onkeydown = (event) => event.stopPropagation();
+  input.onchange = () => {
+    room.setName(input.value.trim());
+    onName(room.presence.name);
+  };
+  find(".map").onclick = (event) => {
+    const [x, y] = pointIn(find(".map"), event);
+    if (room.view?.role === "guide") room.lookHere(gaze(x * 180, y * 90));
+    else viewer.eye.gaze = gaze(x * 180, y * 90);
+  };
+  bindPointers(find(".markers"), viewer, () => setPointing(false));
+
+  let couldSpeak: boolean | undefined;
+  const showList = listIn(find(".people ul"), room);
+  room.on("lookHere", ({ from }) => toast(`${room.nameOf(from)}: look here`));
+  room.on("change", () => {
+    const { view, presence, maySpeak } = room;
+    if (!view) return;
+    if (couldSpeak === !maySpeak) toast(maySpeak ? "You may speak now." : "The guide has muted you.");
+    couldSpeak = maySpeak;
+    find(".room-bar").hidden = false;
+    find("#microphone").hidden = !maySpeak || !canSpeak();
+    find("#pointer").hidden = !maySpeak;
+    find("#hand").hidden = maySpeak && !presence.hand;
+    find("#look-here").hidden = find(".map-help").hidden = view.role !== "guide";
+    press("#microphone", presence.microphone);
+    press("#hand", presence.hand);
+    find(".count").textContent = new Intl.NumberFormat(undefined, COMPACT).format(view.audience);
+    find(".people h2").textContent = `${view.audience.toLocaleString()} watching`;
+    showList(view);
+    showMap(find, room, view);
+  });
+  viewer.on("change", () => {
+    find(".camera").hidden = room.view?.role !== "guide";
+    find(".camera").textContent = `Camera: ${cameraState(viewer)}`;
+  });
+  const timer = setInterval(() => {
+    if (!viewer.canvas.isConnected) clearInterval(timer);
+    else if (!find(".people").hidden) showTalking(find(".people"), room);
+  }, TALKING_INTERVAL_MS);
+}
+
+const COMPACT = { notation: "compact" } as const;
+
+function cameraState({ status, link }: Viewer): string {
+  if (status === "lost") return "unknown, as this page is offline";
+  return status === "live" ? describeUplink(link.uplink) : "not sending";
+}
+
+/** Where in an element an event happened, from -1 to 1, rightward and upward. */
+function pointIn(element: HTMLElement, event: MouseEvent): [number, number] {
+  const { left, top, width, height } = element.getBoundingClientRect();
+  return [(2 * (event.clientX - left)) / width - 1, 1 - (2 * (event.clientY - top)) / height];
+}
+
+function place(element: HTMLElement, [x, y]: readonly [number, number]): void {
+  Object.assign(element.style, { left: `${50 + 50 * x}%`, top: `${50 - 50 * y}%` });
+}
+
+/** An element in a participant's own colour. */
+function tinted(tag: string, className: string, id: number): HTMLElement {
+  const element = Object.assign(document.createElement(tag), { className });
+  element.style.setProperty("--tint", `hsl(${id % 360} 85% 70%)`);
+  element.dataset.id = String(id);
+  return element;
+}
+
+function avatar(room: Room, id: number): HTMLElement {
+  const [initial = ""] = room.nameOf(id);
+  const text = { textContent: initial.toUpperCase(), title: room.nameOf(id) };
+  return Object.assign(tinted("b", "avatar", id), text);
+}
+
+/** Lets the user point while the layer takes events, and draws everyone's pointers on it. */
+function bindPointers(layer: HTMLElement, { room, eye }: Viewer, onDone: () => void): void {
+  const point = (event: PointerEvent) => {
+    if (event.buttons) room.point(spotAt(pointIn(layer, event), eye.gaze, eye.fov));
+  };
+  Object.assign(layer, { onpointerdown: point, onpointermove: point, onpointerup: onDone });
+  const marker = ([id, spot]: [number, Gaze]) => {
+    const { at, inView } = markerOf(spot, eye.gaze, eye.fov);
+    const element = tinted("div", inView ? "marker" : "marker away", id);
+    element.dataset.name = room.nameOf(id);
+    element.style.setProperty("--toward", `${Math.atan2(-at[1], at[0] * eye.aspect)}rad`);
+    place(element, at);
+    return element;
+  };
+  const draw = () => {
+    layer.replaceChildren(...[...room.pointers].map(marker));
+    if (layer.firstChild) requestAnimationFrame(draw);
+  };
+  for (const type of ["pointer", "lookHere"] as const) {
+    room.on(type, () => layer.firstChild || draw());
+  }
+}
+
+/** Returns what updates the list. A row is rebuilt only when it changes, so that taps land. */
+function listIn(list: HTMLElement, room: Room): (view: RoomView) => void {
+  let shown = "";
+  return (view) => {
+    const content = JSON.stringify([view.role, view.participants.map((it) => ({ ...it, gaze: 0 }))]);
+    if (content !== shown) list.replaceChildren(...view.participants.map((it) => row(room, it)));
+    shown = content;
+  };
+}
+
+function row(room: Room, { id, role, hand, microphone }: Participant): HTMLElement {
+  const make = (tag: string, textContent: string) =>
+    Object.assign(document.createElement(tag), { textContent });
+  const isYou = id === room.view?.you;
+  const notes = [isYou && "you", role === "guide" && "guide", hand && "hand up", microphone && "mic on"];
+  const name = make("span", `${room.nameOf(id)} `);
+  name.append(make("small", notes.filter(Boolean).join(", ")));
+  const item = make("li", "");
+  item.append(avatar(room, id), name);
+  if (room.view?.role !== "guide" || role === "guide") return item;
+  const button = (text: string, ruling: Ruling) => {
+    const onclick = () => {
+      const isSure = ruling !== "removed" || confirm(`Put ${room.nameOf(id)} out of the call?`);
+      if (isSure) room.rule(id, ruling);
+    };
+    return Object.assign(make("button", text), { onclick });
+  };
+  const voice = role === "listener" ? button("Let speak", "allowed") : button("Mute", "muted");
+  item.append(voice, button("Remove", "removed"));
+  return item;
+}
+
+/** Where people look: a dot for each in a small call, and a heat map for the guide of a tour. */
+function showMap(find: Find, room: Room, { participants, heat }: RoomView): void {
+  const dots = participants.flatMap(({ id, gaze }) => {
+    if (!gaze) return [];
+    const dot = avatar(room, id);
+    place(dot, [gaze[0] / 180, gaze[1] / 90]);
+    return [dot];
+  });
+  const most = Math.max(1, ...heat);
+  const cells = heat.map((count) => {
+    const cell = document.createElement("div");
+    cell.style.opacity = String(Math.sqrt(count / most));
+    return cell;
+  });
+  find(".dots").replaceChildren(...dots);
+  find(".heat").replaceChildren(...cells);
+  find(".map").hidden = dots.length === 0 && room.view?.role !== "guide";
+  showTalking(find(".people"), room);
+}
+
+function showTalking(panel: HTMLElement, room: Room): void {
+  for (const element of panel.querySelectorAll<HTMLElement>(".avatar")) {
+    element.classList.toggle("talking", room.isTalking(Number(element.dataset.id)));
+  }
+}
