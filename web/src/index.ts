@@ -9,6 +9,8 @@ import { ViewerElement } from "./ui/element";
 
 export type { Delay, Invitation, Link, Transport, Uplink } from "./mail";
 export type { Level, Limits, Take } from "./media";
+export type { Room, RoomEvents } from "./room/room";
+export type { Participant, Presence, Role, RoomView, Ruling } from "./room/types";
 export type { Fov, Gaze } from "./sphere";
 export type { Status } from "./status";
 export { Viewer, type ViewerEvents } from "./viewer";

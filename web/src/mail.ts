@@ -2,6 +2,7 @@
 
 import type { Decoded } from "./decode/pipeline";
 import type { Limits, Picture, Take, Unit } from "./media";
+import type { RoomInput, RoomOutput } from "./room/types";
 import type { Fov, Gaze } from "./sphere";
 import type { NetStatus } from "./status";
 
@@ -26,6 +27,12 @@ export interface Invitation {
   readonly transport?: Transport | undefined;
   /** `auto` if absent. */
   readonly delay?: Delay | undefined;
+  /** What the others in the call see this viewer called. */
+  readonly name?: string | undefined;
+  /** Whether to act as the guide. The token must give that right. */
+  readonly guide?: boolean | undefined;
+  /** With `false` it takes voices alone, as a guide does who shares the camera's uplink. */
+  readonly video?: boolean | undefined;
 }
 
 /** A relay that a viewer is connected to. */
@@ -91,6 +98,7 @@ export type NetOrder =
   /** Download nothing for as long as the call is in this take. */
   | { type: "suspend"; take: number }
   | { type: "resume" }
+  | { type: "room"; input: RoomInput }
   | { type: "turned"; sharpMs: number }
   | { type: "throttle"; rate: number; delayMs: number };
 
@@ -98,6 +106,7 @@ export type NetOrder =
 export type NetNews =
   | { type: "status"; status: NetStatus }
   | { type: "link"; link: Link }
+  | { type: "room"; output: RoomOutput }
   | { type: "sound"; unit: Unit }
   /** A frame is due now, by the playout clock. */
   | { type: "due"; frame: number };

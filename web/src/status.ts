@@ -16,6 +16,8 @@ export type NetStatus =
   | "lost"
   /** The token is missing, wrong or expired. */
   | "denied"
+  /** The guide has put this viewer out of the call. */
+  | "removed"
   /** The relay speaks another version of the protocol. */
   | "outdated";
 

@@ -17,6 +17,8 @@ import {
 } from "./mail";
 import type { Level, Limits, Take } from "./media";
 import NetWorker from "./net/worker?worker&inline";
+import { Room } from "./room/room";
+import type { RoomInput } from "./room/types";
 import { Speaker } from "./sound";
 import { type NetStatus, type Obstacle, type Status, statusOf } from "./status";
 import { TurnMeter } from "./turns";
@@ -50,6 +52,8 @@ interface Thread<Order> {
 export class Viewer {
   /** Where it looks. Set `eye.gaze`, or call `eye.turn` and `eye.zoom`, to steer it. */
   readonly eye = new Eye();
+  /** The people in the call: their list, voices and pointers. */
+  readonly room: Room;
   link: Link = NO_LINK;
   /** What the camera sends. */
   take: Take | undefined;
@@ -62,6 +66,7 @@ export class Viewer {
   private readonly life = new AbortController();
   private readonly surface: Surface | undefined;
   private netStatus: NetStatus = "connecting";
+  private readonly hasVideo: boolean;
   private obstacle: Obstacle | undefined;
   /** The latest frame drawn since the network became live, and how long ago, while it was. */
   private drawn: { frame: number | undefined; agoMs: number } = { frame: undefined, agoMs: 0 };
@@ -82,6 +87,9 @@ export class Viewer {
     readonly canvas: HTMLCanvasElement,
     invitation: Invitation,
   ) {
+    const send = (input: RoomInput) => this.net?.postMessage({ type: "room", input });
+    this.room = new Room(invitation, this.eye, send, this.life.signal);
+    this.hasVideo = invitation.video ?? true;
     this.surface = Surface.open(canvas, this.life.signal);
     if (!isSecureContext) this.obstacle = "insecure";
     else if (!this.surface || !("VideoDecoder" in window && "WebAssembly" in window))
@@ -91,6 +99,7 @@ export class Viewer {
 
   get status(): Status {
     const { netStatus: net, obstacle, drawn } = this;
+    if (!this.hasVideo) return obstacle ?? net;
     const lateMs = drawn.agoMs - 1000 / (this.take?.fps ?? 30);
     // A hidden page draws nothing, and still plays the sound.
     return statusOf({
@@ -195,6 +204,9 @@ export class Viewer {
         this.decoded.push(news.decoded);
         this.learned = news.limits;
         break;
+      case "room":
+        this.room.hear(news.output);
+        break;
       case "sound":
         this.speaker?.push(news.unit);
         break;
@@ -211,7 +223,7 @@ export class Viewer {
         this.tellChange();
         break;
       case "take":
-        this.begin(news.take);
+        if (this.hasVideo) this.begin(news.take);
     }
   }
 

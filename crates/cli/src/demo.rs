@@ -47,7 +47,7 @@ pub fn run(args: Args) -> Outcome {
     while !stop.is_asked() {
         ensure!(camera.is_running() || stop.is_asked(), "the camera has stopped");
         if !announced && has_camera(&cluster) {
-            describe(&cluster, port, &cluster.token(&[Right::Watch])?);
+            describe(&cluster, port)?;
             announced = true;
         }
         if let Ok(relay) = victims.recv_timeout(ASK_EVERY) {
@@ -100,11 +100,18 @@ fn take_orders() -> anyhow::Result<(u16, Receiver<usize>)> {
     Ok((port, victims))
 }
 
-fn describe(cluster: &LocalCluster, port: u16, token: &str) {
+fn describe(cluster: &LocalCluster, port: u16) -> std::io::Result<()> {
+    let (token, guide) = (cluster.token(&[Right::Speak])?, cluster.token(&[Right::Guide])?);
     let link = format!("http://{}/?call={CALL}&demo={port}#token={token}", cluster.http(0));
     println!("\n{}", style("Three relays and a camera are running. Open this:").bold());
     println!("\n  {}\n", style(link).cyan().underlined());
     println!("Drag to look around, and press I to see the tiles.");
     println!("The panel at the lower left slows your link, and kills the relay that you are on.");
+    println!(
+        "\nIn a second window, be the guide: talk, see where people look, and turn their heads."
+    );
+    let link = format!("http://{}/?call={CALL}&guide&video=off#token={guide}", cluster.http(0));
+    println!("\n  {}\n", style(link).cyan().underlined());
     println!("Ctrl-C stops everything.\n");
+    Ok(())
 }

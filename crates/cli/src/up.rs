@@ -47,7 +47,7 @@ pub fn run(args: Args) -> Outcome {
 }
 
 fn describe(cluster: &LocalCluster) -> io::Result<()> {
-    let token = cluster.token(&[Right::Publish, Right::Watch, Right::Administer])?;
+    let token = cluster.token(&[Right::Publish, Right::Guide, Right::Administer])?;
     let program = env::args().next().unwrap_or_else(|| "panorelay".into());
     let entries: Vec<_> = cluster.entries().iter().map(ToString::to_string).collect();
     println!("{}\n", style("The cluster is up.").bold().green());
@@ -67,7 +67,7 @@ fn describe(cluster: &LocalCluster) -> io::Result<()> {
     println!(
         "In a browser: http://{}/?call=hall#token={}\n",
         pages[0],
-        cluster.token(&[Right::Watch])?
+        cluster.token(&[Right::Speak])?
     );
     println!("Kill a relay's process, and the picture goes on.");
     println!("Logs are in {}. Ctrl-C removes everything.", cluster.plan().folder.display());

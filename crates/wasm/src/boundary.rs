@@ -8,6 +8,7 @@ use panorelay_proto::catalog::UplinkSummary;
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::quantity::{Rate, Time};
+use panorelay_proto::room::{ParticipantId, Presence, RoomView, Ruling};
 use panorelay_proto::sphere::{self, Projection};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, MAX_CHAIN_FRAMES, TakeId, Track};
@@ -40,8 +41,36 @@ pub enum Input {
     Look(Look),
     /// A turn became sharp after so many milliseconds.
     Turned(f64),
+    /// The user takes part in the call.
+    Room(RoomInput),
     /// The deadline has come.
     Wake,
+}
+
+/// What the user says or does in the call.
+#[derive(Debug, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum RoomInput {
+    /// Its entry in the list of participants.
+    Presence(Presence),
+    /// 20 ms of its voice.
+    Voice {
+        /// When it was spoken, in steps of 20 ms.
+        index: u32,
+        /// Mono Opus.
+        packet: Vec<u8>,
+    },
+    /// It points at a spot.
+    Point(Gaze),
+    /// As a guide, it turns everyone to a spot.
+    LookHere(Gaze),
+    /// As a guide, it decides about a participant.
+    Rule {
+        /// Which.
+        participant: ParticipantId,
+        /// What it decides.
+        ruling: Ruling,
+    },
 }
 
 /// Which call to watch, and how.
@@ -55,6 +84,8 @@ pub struct Invitation {
     pub secure: bool,
     /// How far behind the camera to play.
     pub delay: Delay,
+    /// Whether to take the picture.
+    pub video: bool,
     /// A random number.
     pub seed: u64,
 }
@@ -76,11 +107,17 @@ pub struct Look {
 }
 
 /// Where a head points.
-#[derive(Clone, Copy, Debug, Deserialize)]
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 #[serde(rename_all = "camelCase")]
 pub struct Gaze {
     yaw_deg: f32,
     pitch_deg: f32,
+}
+
+impl From<sphere::Gaze> for Gaze {
+    fn from(sphere::Gaze { yaw_deg, pitch_deg }: sphere::Gaze) -> Self {
+        Self { yaw_deg, pitch_deg }
+    }
 }
 
 impl From<Gaze> for sphere::Gaze {
@@ -159,6 +196,32 @@ pub enum Output<'a> {
         rate: Rate,
         /// What the camera's uplink carries, once the camera has said.
         uplink: Option<&'a UplinkSummary>,
+    },
+    /// The list of participants has changed.
+    Room {
+        /// To what.
+        view: &'a RoomView,
+    },
+    /// The bytes are 20 ms of somebody's voice.
+    Voice {
+        /// The speaker.
+        from: ParticipantId,
+        /// When it was spoken, in steps of 20 ms.
+        index: u32,
+    },
+    /// Somebody points at a spot.
+    Pointer {
+        /// Who.
+        from: ParticipantId,
+        /// Where.
+        spot: Gaze,
+    },
+    /// A guide turns everyone to a spot.
+    LookHere {
+        /// Who.
+        from: ParticipantId,
+        /// Where.
+        spot: Gaze,
     },
     /// A take begins.
     Take(TakeInfo<'a>),

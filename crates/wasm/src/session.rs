@@ -1,6 +1,6 @@
 //! Runs a viewer on what a browser hands in.
 
-use panorelay_client::viewer::{self, Config, Discovery, Viewer};
+use panorelay_client::viewer::{self, Config, Discovery, RoomEvent, Viewer};
 use panorelay_proto::catalog::UplinkSummary;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::Endpoint;
@@ -10,7 +10,7 @@ use panorelay_proto::unit::{Header, Level};
 use panorelay_proto::wire::{Datagram, Limits, Message, Stop};
 use serde::Deserialize;
 
-use crate::boundary::{Input, Invitation, Look, Outbox, Output, Relay, Status};
+use crate::boundary::{Input, Invitation, Look, Outbox, Output, Relay, RoomInput, Status};
 use crate::status::StatusTracker;
 
 /// How often the page is told about the link.
@@ -30,6 +30,7 @@ pub struct Session {
     /// The latest sample of the head, and when it was taken.
     gaze: Gaze,
     gaze_at: Time,
+    wants_video: bool,
     tracker: StatusTracker,
     /// What the page was last told.
     status: Status,
@@ -65,6 +66,17 @@ impl Session {
             (Input::Turned(sharp_ms), Some(viewer)) => {
                 viewer.turned(TimeDelta::secs(sharp_ms / 1e3))
             }
+            (Input::Room(input), Some(viewer)) => match input {
+                RoomInput::Presence(presence) => viewer.set_presence(presence),
+                RoomInput::Voice { index, packet } => {
+                    viewer.speak(index, packet.into(), &mut self.outbox)
+                }
+                RoomInput::Point(spot) => viewer.point(spot.into(), &mut self.outbox),
+                RoomInput::LookHere(spot) => viewer.look_here(now, spot.into(), &mut self.outbox),
+                RoomInput::Rule { participant, ruling } => {
+                    viewer.rule(participant, ruling, &mut self.outbox)
+                }
+            },
             (_, None) => {}
         }
         self.publish();
@@ -111,6 +123,8 @@ impl Session {
         };
         let mut config = Config::new(Vec::new(), call, invitation.token.clone(), invitation.seed);
         config.discovery = Discovery::Probe { secure: invitation.secure };
+        config.video = invitation.video;
+        self.wants_video = invitation.video;
         config.delay = invitation.delay;
         self.viewer = Some(Viewer::new(self.now, config));
         self.tracker = StatusTracker::new(self.now);
@@ -201,9 +215,24 @@ impl Session {
                     let levels = picture.levels.iter().map(|it| it.map(Level::index)).collect();
                     self.outbox.push(&Output::Picture { frame: picture.frame, levels }, &[]);
                 }
+                viewer::Output::Room(RoomEvent::Changed(view)) => {
+                    self.outbox.push(&Output::Room { view: &view }, &[])
+                }
+                viewer::Output::Room(RoomEvent::Voice { from, index, packet }) => {
+                    self.outbox.push(&Output::Voice { from, index }, &packet)
+                }
+                viewer::Output::Room(RoomEvent::Pointer(from, spot)) => {
+                    self.outbox.push(&Output::Pointer { from, spot: spot.into() }, &[])
+                }
+                viewer::Output::Room(RoomEvent::LookHere(from, spot)) => {
+                    self.outbox.push(&Output::LookHere { from, spot: spot.into() }, &[])
+                }
                 viewer::Output::Uplink(uplink) => self.uplink = Some(uplink),
                 _ => {}
             }
+        }
+        if !self.wants_video && viewer.is_connected(self.now) {
+            self.tracker.on_connected(self.now);
         }
         let status = self.tracker.status(self.now);
         if std::mem::replace(&mut self.status, status) != status {

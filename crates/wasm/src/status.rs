@@ -35,6 +35,8 @@ pub enum Status {
     Denied,
     /// The relay speaks another version of the protocol.
     Outdated,
+    /// The guide has put the viewer out of the call.
+    Removed,
 }
 
 /// Follows a viewer's outputs.
@@ -66,6 +68,13 @@ impl StatusTracker {
         }
     }
 
+    /// Notes that a viewer without video hears its edge, which is all that makes it live.
+    pub fn on_connected(&mut self, now: Time) {
+        if matches!(self.status, Status::Connecting | Status::Live | Status::Full) {
+            (self.status, self.lost_at) = (Status::Live, now + NEXT_PICTURE_TIMEOUT);
+        }
+    }
+
     pub fn note(&mut self, now: Time, output: &Output) {
         match output {
             Output::Take(take) => {
@@ -83,6 +92,7 @@ impl StatusTracker {
             Output::Refused(refusal) | Output::Dropped(refusal) => {
                 self.status = match refusal.reason {
                     Reason::Full => Status::Full,
+                    Reason::Removed => Status::Removed,
                     Reason::Version => Status::Outdated,
                     _ => Status::Denied,
                 };

@@ -1,7 +1,7 @@
 /** Where the viewer looks, and how widely. */
 
 import type { Stop } from "../mail";
-import { clamp, degrees, type Fov, type Gaze, gaze, radians } from "../sphere";
+import { clamp, degrees, type Fov, type Gaze, gaze, radians, wrapDeg } from "../sphere";
 
 /** The angle across the longer side of the screen. */
 const SPAN_DEG = { least: 25, first: 90, most: 110 };
@@ -27,12 +27,15 @@ export class Eye {
   spin: Spin = [0, 0];
   private spanDeg = SPAN_DEG.first;
   private latest = { gaze: gaze(0, 0), atMs: 0 };
+  /** The animated move under way, if any. Any other input ends it. */
+  private move: { from: Gaze; to: Gaze; spanMs: number; doneMs: number } | undefined;
 
   get gaze(): Gaze {
     return this.latest.gaze;
   }
 
   set gaze(to: Gaze) {
+    this.move = undefined;
     this.latest = { gaze: to, atMs: performance.now() };
   }
 
@@ -52,8 +55,9 @@ export class Eye {
       : [shorter(this.aspect), this.spanDeg];
   }
 
-  /** Where a fling's inertia will leave the view, so that a relay can send those tiles first. */
+  /** Where a fling or an animated move will leave the view, so that a relay can send those tiles first. */
   get stop(): Stop | undefined {
+    if (this.move) return { gaze: this.move.to, inMs: this.move.spanMs - this.move.doneMs };
     const speed = Math.hypot(...this.spin);
     if (speed < SETTLED_DEG_S || Math.hypot(...this.push) > 0) return undefined;
     const { yawDeg, pitchDeg } = this.gaze;
@@ -65,7 +69,14 @@ export class Eye {
 
   /** `atMs` is when it happened, such as an event's `timeStamp`. */
   turn(yawDeg: number, pitchDeg: number, atMs = performance.now()): void {
+    this.move = undefined;
     this.latest = { gaze: gaze(this.gaze.yawDeg + yawDeg, this.gaze.pitchDeg + pitchDeg), atMs };
+  }
+
+  /** Turns smoothly to a gaze, the shorter way round, unless the user steers meanwhile. */
+  moveTo(to: Gaze, spanMs: number): void {
+    this.spin = [0, 0];
+    this.move = { from: this.gaze, to, spanMs, doneMs: 0 };
   }
 
   /** Magnifies the view; a factor under 1 widens it. */
@@ -75,6 +86,18 @@ export class Eye {
 
   /** Lets so many seconds pass. */
   glide(spanS: number): void {
+    const { move } = this;
+    if (move && Math.hypot(...this.push) === 0) {
+      const { from, to, spanMs } = move;
+      move.doneMs = Math.min(move.doneMs + 1000 * spanS, spanMs);
+      const share = (1 - Math.cos((Math.PI * move.doneMs) / spanMs)) / 2;
+      this.gaze = gaze(
+        from.yawDeg + share * wrapDeg(to.yawDeg - from.yawDeg),
+        from.pitchDeg + share * (to.pitchDeg - from.pitchDeg),
+      );
+      if (move.doneMs < spanMs) this.move = move;
+      return;
+    }
     const kept = Math.exp(-spanS / GLIDE_S);
     const ease = (axis: 0 | 1) => this.push[axis] + (this.spin[axis] - this.push[axis]) * kept;
     const [before, { push }] = [this.spin, this];

@@ -2,6 +2,7 @@
 
 import type { Delay, Link, Stop } from "../mail";
 import type { Limits, Picture, Take, Unit } from "../media";
+import type { RoomInput, RoomOutput } from "../room/types";
 import type { Fov, Gaze } from "../sphere";
 import type { NetStatus } from "../status";
 
@@ -24,13 +25,23 @@ export interface Endpoint {
 
 /** What the browser tells the viewer, besides the bytes that arrive. */
 export type Input =
-  | { join: { call: string; token: string; secure: boolean; delay: Delay; seed: number } }
+  | {
+      join: {
+        call: string;
+        token: string;
+        secure: boolean;
+        delay: Delay;
+        video: boolean;
+        seed: number;
+      };
+    }
   | { opened: number }
   | { closed: number }
   /** What `/entry` answered: nothing, if the request failed. */
   | { probed: { probe: number; body: string } }
   | { look: { at: Micros; gaze: Gaze; fov: Fov; limits: Limits; stop: Stop | undefined } }
   | { turned: number }
+  | { room: RoomInput }
   | "wake";
 
 /** What the viewer has the browser do, or tells it. */
@@ -42,6 +53,7 @@ export type Output = { readonly bytes: Uint8Array<ArrayBuffer> } & (
   | { type: "status"; status: NetStatus }
   | ({ type: "link" } & Omit<Link, "transport">)
   | ({ type: "take" } & Take)
+  | RoomOutput
   | ({ type: "unit" } & Unit)
   | ({ type: "picture" } & Picture)
 );

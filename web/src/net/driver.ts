@@ -34,6 +34,7 @@ export class Driver {
   private suspendedTake: number | undefined;
   /** The latest, for a new viewer to start from. A hidden page sends no other. */
   private look: Input | undefined;
+  private presence: Input;
   private joinTimer: ReturnType<typeof setTimeout> | undefined;
   private timer: ReturnType<typeof setTimeout> | undefined;
   private timerAt = Number.POSITIVE_INFINITY;
@@ -46,6 +47,8 @@ export class Driver {
   ) {
     this.dialer = new Dialer(invitation);
     this.nextToken = invitation.token ?? "";
+    const { name = "", guide = false } = invitation;
+    this.presence = { room: { presence: { name, guide, hand: false, microphone: false } } };
     this.join();
   }
 
@@ -62,6 +65,10 @@ export class Driver {
         break;
       case "turned":
         this.turn((now) => this.input(now, { turned: Math.min(order.sharpMs, 2 ** 31) }));
+        break;
+      case "room":
+        if ("presence" in order.input) this.presence = { room: order.input };
+        this.turn((now) => this.input(now, { room: order.input }));
         break;
       case "throttle":
         this.throttle.rate = order.rate;
@@ -83,12 +90,13 @@ export class Driver {
 
   /** Starts a new viewer. */
   private join(): void {
-    const { call, relay, delay = "auto" } = this.invitation;
+    const { call, relay, delay = "auto", video = true } = this.invitation;
     const [secure, seed] = [relay.startsWith("https:"), Math.floor(Math.random() * 2 ** 32)];
     this.token = this.nextToken;
     this.client = new Client(this.module);
     this.turn((now) => {
-      this.input(now, { join: { call, token: this.token, secure, delay, seed } });
+      this.input(now, { join: { call, token: this.token, secure, delay, video, seed } });
+      this.input(now, this.presence);
       if (this.look) this.input(now, this.look);
     });
   }
@@ -173,6 +181,12 @@ export class Driver {
         this.decoders.postMessage({ type, take });
         break;
       }
+      case "room":
+      case "voice":
+      case "pointer":
+      case "lookHere":
+        this.post({ type: "room", output });
+        break;
       case "unit":
         if (output.track === SOUND) this.post({ type: "sound", unit: output });
         else if (this.units.push(output) >= MAX_UNSENT) this.postUnits();

@@ -13,15 +13,38 @@ else ask();
 
 function watch(): void {
   const player = new ViewerElement();
-  for (const name of ["call", "token", "transport", "delay", "details"]) {
+  for (const name of ["call", "token", "transport", "delay", "details", "name", "guide", "video"]) {
     const value = settings.get(name);
     if (value !== null) player.setAttribute(name, value);
   }
+  if (!player.hasAttribute("name")) player.setAttribute("name", remembered("name") ?? "");
+  player.addEventListener("name", (event) => remember("name", (event as CustomEvent).detail));
+  // A relay keeps out a viewer whom a token names. With a link that many share, only the page can.
+  const [removed, token] = [`removed:${settings.get("call")}`, settings.get("token")?.slice(-16)];
+  if (token && remembered(removed) === token) player.removeAttribute("token");
+  player.addEventListener("status", (event) => {
+    if ((event as CustomEvent).detail === "removed" && token) remember(removed, token);
+  });
   document.title = `${settings.get("call")} · panorelay`;
   document.body.append(player);
   player.focus();
   const demoPort = Number(settings.get("demo"));
   if (demoPort) addDemoPanel(player, demoPort);
+}
+
+// A browser may refuse storage altogether, and the page works without it.
+function remembered(key: string): string | null {
+  try {
+    return localStorage.getItem(`panorelay:${key}`);
+  } catch {
+    return null;
+  }
+}
+
+function remember(key: string, value: string): void {
+  try {
+    localStorage.setItem(`panorelay:${key}`, value);
+  } catch {}
 }
 
 function ask(): void {

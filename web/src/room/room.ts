@@ -146,7 +146,8 @@ export class Room {
       this.emit("change", undefined);
     } else if (output.type === "voice") {
       this.heardMs.set(output.from, performance.now());
-      if ("AudioDecoder" in globalThis) this.speakers().play(output.from, output.index, output.bytes);
+      if ("AudioDecoder" in globalThis)
+        this.speakers().play(output.from, output.index, output.bytes);
     } else {
       const { type, from, spot } = output;
       this.spots.set(from, { spot, atMs: performance.now() });

@@ -7,6 +7,9 @@ import { Viewer } from "../viewer";
 import { bindDetails } from "./details";
 import style from "./player.css?inline";
 import markup from "./player.html?raw";
+import { bindRoom } from "./room";
+import roomStyle from "./room.css?inline";
+import roomMarkup from "./room.html?raw";
 import { NOTICES } from "./words";
 
 /** The buttons fade when the user has done nothing for this long. */
@@ -15,8 +18,8 @@ const ZOOM_STEP = 1.3;
 const SHORTCUTS: Record<string, string> = { m: "sound", i: "details", f: "fullscreen" };
 
 /**
- * Attributes: `call`; `relay`, the page's own origin if absent; `token`; `transport`; `delay`; and
- * `details`, which opens the overlay. They are read when the element joins a document, and `token`
+ * Attributes: `call`; `relay`, the page's own origin if absent; `token`; `transport`; `delay`; `name`;
+ * `guide`; `video="off"`; and `details`, which opens the overlay. They are read when the element joins a document, and `token`
  * whenever it changes.
  */
 export class ViewerElement extends HTMLElement {
@@ -28,7 +31,11 @@ export class ViewerElement extends HTMLElement {
   private idleTimer: number | undefined;
 
   connectedCallback(): void {
-    this.root.innerHTML = `<style>${style}</style>${markup}`;
+    this.root.innerHTML = `<style>${style}${roomStyle}</style>${markup}`;
+    this.find("nav").insertAdjacentHTML("beforebegin", roomMarkup);
+    const video = this.getAttribute("video") !== "off";
+    this.find(".player").classList.toggle("no-video", !video);
+    this.find(".people").hidden = video;
     const transport = this.getAttribute("transport");
     const viewer = new Viewer(this.find("canvas"), {
       relay: this.getAttribute("relay") ?? location.origin,
@@ -36,10 +43,15 @@ export class ViewerElement extends HTMLElement {
       token: this.getAttribute("token") ?? undefined,
       transport: transport === "websocket" || transport === "webtransport" ? transport : undefined,
       delay: this.getAttribute("delay") === "shortest" ? "shortest" : "auto",
+      name: this.getAttribute("name") ?? undefined,
+      guide: this.hasAttribute("guide"),
+      video,
     });
     this.viewer = viewer;
     this.find(".name").textContent = this.getAttribute("call");
     bindDetails(this.find(".details"), viewer);
+    const onName = (detail: string) => this.dispatchEvent(new CustomEvent("name", { detail }));
+    bindRoom(this.find.bind(this), viewer, onName);
     this.bindButtons(viewer);
     this.bindPresence(viewer);
     viewer.on("change", () => this.showStatus(viewer));

@@ -64,7 +64,8 @@ export function bindRoom(find: Find, viewer: Viewer, onName: (name: string) => v
   room.on("change", () => {
     const { view, presence, maySpeak } = room;
     if (!view) return;
-    if (couldSpeak === !maySpeak) toast(maySpeak ? "You may speak now." : "The guide has muted you.");
+    if (couldSpeak === !maySpeak)
+      toast(maySpeak ? "You may speak now." : "The guide has muted you.");
     couldSpeak = maySpeak;
     find(".room-bar").hidden = false;
     find("#microphone").hidden = !maySpeak || !canSpeak();
@@ -92,7 +93,8 @@ const COMPACT = { notation: "compact" } as const;
 
 function cameraState({ status, link }: Viewer): string {
   if (status === "lost") return "unknown, as this page is offline";
-  return status === "live" ? describeUplink(link.uplink) : "not sending";
+  if (status !== "live") return "not sending";
+  return link.uplink ? describeUplink(link.uplink) : "sending";
 }
 
 /** Where in an element an event happened, from -1 to 1, rightward and upward. */
@@ -146,7 +148,10 @@ function bindPointers(layer: HTMLElement, { room, eye }: Viewer, onDone: () => v
 function listIn(list: HTMLElement, room: Room): (view: RoomView) => void {
   let shown = "";
   return (view) => {
-    const content = JSON.stringify([view.role, view.participants.map((it) => ({ ...it, gaze: 0 }))]);
+    const content = JSON.stringify([
+      view.role,
+      view.participants.map((it) => ({ ...it, gaze: 0 })),
+    ]);
     if (content !== shown) list.replaceChildren(...view.participants.map((it) => row(room, it)));
     shown = content;
   };
@@ -156,7 +161,12 @@ function row(room: Room, { id, role, hand, microphone }: Participant): HTMLEleme
   const make = (tag: string, textContent: string) =>
     Object.assign(document.createElement(tag), { textContent });
   const isYou = id === room.view?.you;
-  const notes = [isYou && "you", role === "guide" && "guide", hand && "hand up", microphone && "mic on"];
+  const notes = [
+    isYou && "you",
+    role === "guide" && "guide",
+    hand && "hand up",
+    microphone && "mic on",
+  ];
   const name = make("span", `${room.nameOf(id)} `);
   name.append(make("small", notes.filter(Boolean).join(", ")));
   const item = make("li", "");

@@ -98,10 +98,10 @@ export async function startDemo(...publish: string[]): Promise<{ demo: Program; 
 }
 
 /** The system's Chromium. Its one flag lets it draw without a GPU, and concerns no certificate. */
-export function launch(wrap = (path: string) => path): Promise<Browser> {
+export function launch(wrap = (path: string) => path, flags: string[] = []): Promise<Browser> {
   const found = spawnSync("sh", ["-c", "command -v chromium"], { encoding: "utf8" }).stdout.trim();
   const executablePath = wrap(process.env.CHROMIUM ?? found);
-  return chromium.launch({ executablePath, args: ["--enable-unsafe-swiftshader"] });
+  return chromium.launch({ executablePath, args: ["--enable-unsafe-swiftshader", ...flags] });
 }
 
 /** A function to run in a page or a worker, or its source. */

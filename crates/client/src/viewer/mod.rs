@@ -208,6 +208,11 @@ impl Viewer {
         })
     }
 
+    /// Whether its edge is answering.
+    pub fn is_connected(&self, now: Time) -> bool {
+        self.paths.first().is_some_and(|edge| edge.welcomed.is_some() && !edge.is_gone(now))
+    }
+
     /// Closes its connections, for good.
     pub fn leave(&mut self, net: &mut dyn Net) {
         self.paths.drain(..).for_each(|path| net.close(path.conn));
@@ -255,6 +260,10 @@ impl Viewer {
             Message::Welcome { relay } => self.on_welcome(now, index, relay),
             Message::Take(take) => {
                 path.on_camera(now, true);
+                // Without video, no picture will tell the program that the camera is back.
+                if !self.wants_video && self.notice.take().is_some() && take.is_valid() {
+                    self.outputs.push(Output::Take(take.clone()));
+                }
                 self.begin(take);
             }
             Message::Waiting | Message::Ended => {

@@ -1,0 +1,156 @@
+/** People in one call, each in a window of their own, on real relays. */
+
+import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import type { Browser, Page } from "playwright-core";
+import { afterAll, afterEach, beforeAll, expect, onTestFinished, test } from "vitest";
+import { Cluster, launch, openPage, settled } from "./harness";
+
+const TONE_HZ = 700;
+const folder = mkdtempSync(join(tmpdir(), "panorelay-"));
+let browser: Browser;
+
+/** A tone that swells and fades as speech does. Noise suppression would remove a steady one. */
+function toneFile(): string {
+  const [rate, path] = [48_000, join(folder, "tone.wav")];
+  const samples = Int16Array.from({ length: rate }, (_, at) => {
+    const turn = (hz: number) => Math.sin((2 * Math.PI * hz * at) / rate);
+    return 20_000 * turn(TONE_HZ) * turn(2) ** 2;
+  });
+  const words = (...values: number[]) => new Uint8Array(Uint32Array.from(values).buffer);
+  const format = words(16, 0x1_0001, rate, 2 * rate, 0x10_0002);
+  const parts = ["RIFF", words(36 + 2 * rate), "WAVEfmt ", format, "data", words(2 * rate)];
+  const header = parts.map((part) => Buffer.from(part));
+  writeFileSync(path, Buffer.concat([...header, Buffer.from(samples.buffer)]));
+  return path;
+}
+
+beforeAll(async () => {
+  browser = await launch(undefined, [
+    "--use-fake-device-for-media-stream",
+    "--use-fake-ui-for-media-stream",
+    `--use-file-for-fake-audio-capture=${toneFile()}`,
+  ]);
+});
+afterEach(() => Promise.all(browser.contexts().map((context) => context.close())));
+afterAll(async () => {
+  await browser.close();
+  rmSync(folder, { recursive: true });
+});
+
+/** A call with a guide, who takes no video, and one viewer with this name. */
+async function startCall(name: string): Promise<{ cluster: Cluster; guide: Page; other: Page }> {
+  const cluster = await Cluster.start();
+  onTestFinished(() => cluster.stop());
+  cluster.publish("hall", "--width", "768", "--keep-size", "--fps", "10");
+  const guide = await openPage(browser, cluster.link("hall", "guide&video=off&name=Gus"));
+  const other = await openPage(browser, cluster.link("hall", `name=${encodeURIComponent(name)}`));
+  for (const page of [guide, other]) {
+    await settled(page);
+    await page.waitForFunction(() => viewer.room.view?.participants.length === 2);
+  }
+  return { cluster, guide, other };
+}
+
+/** Waits until the voices that a page plays are loud, and returns their strongest frequency. */
+async function heardHz(page: Page): Promise<number> {
+  const meter = await page.evaluateHandle(() => {
+    const { voices } = viewer.room;
+    return voices.connect(new AnalyserNode(voices.context, { fftSize: 4096 })) as AnalyserNode;
+  });
+  const peak = await page.waitForFunction((meter) => {
+    const levels = new Float32Array(meter.frequencyBinCount);
+    meter.getFloatFrequencyData(levels);
+    const loudest = Math.max(...levels);
+    return loudest > -60 && (levels.indexOf(loudest) * meter.context.sampleRate) / meter.fftSize;
+  }, meter);
+  return Number(await peak.jsonValue());
+}
+
+test("a voice is heard in the other window and not in its own, across the death of relays", async () => {
+  const { cluster, guide, other } = await startCall("Ann");
+  await other.locator("canvas").click();
+  await guide.getByTitle("Microphone").click();
+  expect(Math.abs((await heardHz(other)) - TONE_HZ)).toBeLessThan(30);
+
+  for (const page of [other, guide]) {
+    const dead = await settled(page);
+    process.kill(cluster.relays[dead]?.pid ?? Number.NaN, "SIGKILL");
+    await page.waitForFunction((dead) => (viewer.link.relay?.id ?? dead) !== dead, dead);
+    await other.waitForTimeout(1000);
+    expect(Math.abs((await heardHz(other)) - TONE_HZ)).toBeLessThan(30);
+    if (page === guide) break;
+    await guide.waitForFunction(
+      (dead) => [viewer.link.relay, viewer.link.standby].every((it) => it && it.id !== dead),
+      dead,
+    );
+    await other.waitForFunction((dead) => (viewer.link.standby?.id ?? dead) !== dead, dead);
+  }
+  const silence = await guide.evaluate(async () => {
+    const { voices } = viewer.room;
+    const meter = voices.connect(new AnalyserNode(voices.context)) as AnalyserNode;
+    await new Promise((resolve) => setTimeout(resolve, 700));
+    const samples = new Float32Array(meter.fftSize);
+    meter.getFloatTimeDomainData(samples);
+    return Math.max(...samples);
+  });
+  expect(silence).toBe(0);
+});
+
+test("a pointer and a look here land on the right pixels", async () => {
+  const { cluster, guide, other } = await startCall("Ann");
+  const third = await openPage(browser, cluster.link("hall", "name=Bob"));
+  await settled(third);
+  await third.waitForFunction(() => viewer.room.view?.participants.length === 3);
+  // The window is 560 by 420 and 90 degrees wide, so this pixel is 26.57 degrees to the right.
+  const point = async () => {
+    await other.mouse.move(300, 200);
+    await other.getByTitle("Point at something").click();
+    await other.mouse.click(420, 210);
+  };
+  const marker = third.locator('.marker[data-name="Ann"]');
+  const centre = async () => {
+    const handle = await third.waitForFunction(() => {
+      const root = document.querySelector("panorelay-viewer")?.shadowRoot;
+      const box = root?.querySelector('.marker[data-name="Ann"]')?.getBoundingClientRect();
+      return box && [box.x + box.width / 2, box.y + box.height / 2].map(Math.round);
+    });
+    return handle.jsonValue();
+  };
+  await third.evaluate(() => viewer.eye.turn(2 * 26.57, 0));
+  expect((await Promise.all([centre(), point()]))[0]).toEqual([140, 210]);
+  await marker.waitFor({ state: "detached" });
+  await third.evaluate(() => viewer.eye.turn(90, 0));
+  await Promise.all([third.locator(".marker.away").waitFor(), point()]);
+
+  const map = await guide.locator(".map").boundingBox();
+  if (!map) throw new Error("the guide has no map");
+  await guide.mouse.click(map.x + map.width / 4, map.y + map.height / 3);
+  for (const page of [other, third]) {
+    await page.waitForFunction(() => {
+      const { yawDeg, pitchDeg } = viewer.eye.gaze;
+      return Math.hypot(yawDeg + 90, pitchDeg - 30) < 1.5;
+    });
+  }
+  await guide.waitForFunction(() =>
+    viewer.room.view?.participants.every(({ gaze }) => !gaze || Math.abs(gaze[0] + 90) < 2),
+  );
+});
+
+test("names are text, and the guide mutes, hears a hand, lets speak and removes", async () => {
+  const name = "<img src=x onerror=a()>";
+  const { guide, other } = await startCall(name);
+  const row = guide.getByRole("listitem").filter({ hasText: name });
+  await row.getByText("Mute").click();
+  await other.getByTitle("Ask to speak").click();
+  await row.getByText("hand up").waitFor();
+  await row.getByText("Let speak").click();
+  await other.getByTitle("Microphone").waitFor();
+  guide.on("dialog", (dialog) => dialog.accept());
+  await row.getByText("Remove").click();
+  await other.getByText("The guide has removed you").waitFor();
+  await row.waitFor({ state: "detached" });
+  await other.reload();
+  await other.getByText("This link does not work").waitFor();
+});
