@@ -61,6 +61,12 @@ impl PlayoutClock {
         }
     }
 
+    /// Notes that a unit has missed its frame. A relay does not send what would be late, so all
+    /// that is known is that the delay was too short for it.
+    pub fn on_miss(&mut self, now: Time) {
+        self.jitter.push(now, Reverse(self.delay()));
+    }
+
     /// When a frame would arrive if nothing held it up.
     pub fn earliest_arrival(&self, captured: Time) -> Time {
         captured + self.transit.get().unwrap_or_default()

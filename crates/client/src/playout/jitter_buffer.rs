@@ -31,9 +31,8 @@ struct Stamp {
 #[derive(Clone, Copy, Debug)]
 struct Watched {
     track: Track,
-    /// When it was first and last on the screen.
+    /// When it came on the screen.
     since: Time,
-    until: Time,
 }
 
 #[derive(Debug)]
@@ -200,17 +199,18 @@ impl JitterBuffer {
         }
     }
 
-    /// Follows the track under the gaze. One that has dropped out is watched a little longer,
-    /// because its late units are the ones to learn from.
+    /// Follows the track under the gaze, and notes when that tile falls to a lower level.
     fn watch(&mut self, now: Time, gaze: Gaze, picture: &Picture) {
         let tile = self.take.layout.tile_at(gaze.direction());
-        let track = picture.levels[tile.index()].map(|level| Track::of(tile, level));
-        match &mut self.watched {
-            Some(watched) if Some(watched.track) == track => watched.until = now,
-            Some(watched)
-                if watched.track.tile().is_some_and(|(same, _)| same == tile)
-                    && now - watched.until < params().max_delay => {}
-            _ => self.watched = track.map(|track| Watched { track, since: now, until: now }),
+        let level = picture.levels[tile.index()];
+        let track = level.map(|level| Track::of(tile, level));
+        if self.watched.is_some_and(|watched| Some(watched.track) == track) {
+            return;
         }
+        let before = self.watched.and_then(|watched| watched.track.tile());
+        if before.is_some_and(|(same, higher)| same == tile && Some(higher) > level) {
+            self.clock.on_miss(now);
+        }
+        self.watched = track.map(|track| Watched { track, since: now });
     }
 }

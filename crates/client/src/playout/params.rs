@@ -12,12 +12,13 @@ panorelay_proto::params! {
         start_delay: TimeDelta = TimeDelta::ms(120),
         /// The least automatic delay, beyond one RTT: time to detect a loss and retransmit.
         retransmit_margin: TimeDelta = TimeDelta::ms(80),
-        /// The automatic delay, as a multiple of the greatest recent jitter.
-        jitter_headroom: f64 = 1.5,
+        /// The automatic delay, as a multiple of the greatest recent jitter. A link that wavers a
+        /// little will sooner or later waver more.
+        jitter_headroom: f64 = 2.5,
         /// What the shortest delay adds to the greatest recent jitter.
         jitter_margin: TimeDelta = TimeDelta::ms(10),
         /// How long the greatest jitter is remembered.
-        jitter_window: TimeDelta = TimeDelta::ms(20_000),
+        jitter_window: TimeDelta = TimeDelta::ms(30_000),
         /// How long a link is observed before the delay may shorten.
         settle_time: TimeDelta = TimeDelta::ms(8000),
         /// How long the least transit time is remembered, and so how soon a longer route is followed.

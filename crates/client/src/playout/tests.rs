@@ -140,11 +140,11 @@ fn jitter_of_the_base_or_of_the_tile_under_the_gaze_lengthens_the_delay_for_a_wh
     let gazed = sample::take().layout.tile_at(Gaze::default().direction());
     let other = FOCUS.into_iter().find(|&tile| tile != gazed).unwrap();
     let [gazed, other] = [gazed, other].map(|tile| Track::of(tile, Level::Middle));
-    for (late, expected_ms) in [(Track::BASE, 110), (gazed, 110), (other, 40)] {
-        let mut units = punctual(1200);
+    for (late, expected_ms) in [(Track::BASE, 110), (gazed, 50), (other, 40)] {
+        let mut units = punctual(1450);
         units.iter_mut().find(|unit| (unit.1, unit.2) == (late, 501)).unwrap().0 += 100;
         let shown = play(&mut playout_with(Delay::Shortest), &units);
-        assert_eq!([delay_of(&shown, 700), delay_of(&shown, 1190)], [expected_ms, 40]);
+        assert_eq!([delay_of(&shown, 700), delay_of(&shown, 1440)], [expected_ms, 40]);
     }
 }
 
