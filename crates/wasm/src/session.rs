@@ -240,3 +240,76 @@ impl Session {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    /// The outputs of one call, as the browser reads them.
+    fn outputs(session: &mut Session) -> Vec<Value> {
+        let (mut rest, mut parts) = (session.outbox.bytes(), Vec::new());
+        while let Some((len, after)) = rest.split_first_chunk() {
+            let part;
+            (part, rest) = after.split_at(u32::from_le_bytes(*len) as usize);
+            parts.push(part);
+        }
+        let outputs = parts.iter().step_by(2).map(|it| serde_json::from_slice(it).unwrap());
+        let outputs = outputs.filter(|output: &Value| output["type"] != "link").collect();
+        session.outbox.clear();
+        outputs
+    }
+
+    fn tell(session: &mut Session, input: Value) -> Vec<Value> {
+        session.on_input(Time(0), serde_json::from_value(input).unwrap());
+        outputs(session)
+    }
+
+    fn invitation(call: &str) -> Value {
+        json!({ "join": { "call": call, "token": "", "secure": false, "delay": "auto", "seed": 1 } })
+    }
+
+    /// A session that has greeted a relay on connection 1.
+    fn greeted() -> Session {
+        let mut session = Session::default();
+        tell(&mut session, invitation("hall"));
+        assert_eq!(tell(&mut session, json!("wake"))[0]["type"], "probe");
+        let body = json!({ "places": [{ "relay": 7, "address": "10.0.0.7:443" }] }).to_string();
+        tell(&mut session, json!({ "probed": { "probe": 0, "body": body } }));
+        assert_eq!(tell(&mut session, json!("wake"))[0]["endpoint"]["relay"], 7);
+        assert_eq!(
+            tell(&mut session, json!({ "opened": 1 })),
+            [json!({ "type": "send", "conn": 1 })]
+        );
+        session
+    }
+
+    #[test]
+    fn a_message_may_come_in_pieces() {
+        let (mut session, mut bytes) = (greeted(), Vec::new());
+        Message::Waiting.encode(&mut bytes);
+        for byte in bytes {
+            assert!(outputs(&mut session).is_empty());
+            session.on_stream(Time(0), ConnId(1), &[byte]);
+        }
+        assert_eq!(outputs(&mut session), [json!({ "type": "status", "status": "waiting" })]);
+    }
+
+    #[test]
+    fn nonsense_closes_its_connection() {
+        let closed = [json!({ "type": "close", "conn": 1 })];
+        let mut session = greeted();
+        session.on_datagram(Time(0), ConnId(1), &[9]);
+        assert_eq!(outputs(&mut session), closed);
+        let mut session = greeted();
+        session.on_stream(Time(0), ConnId(1), b"\0\0\0\x01{and more");
+        assert_eq!(outputs(&mut session), closed);
+    }
+
+    #[test]
+    fn a_name_that_no_call_can_have_is_denied_without_asking() {
+        let denied = json!({ "type": "status", "status": "denied" });
+        assert_eq!(tell(&mut Session::default(), invitation("../hall")), [denied]);
+    }
+}

@@ -40,8 +40,10 @@ export class Dialer {
   async probe(endpoint: Endpoint | null): Promise<string> {
     const base = endpoint ? this.origin("http", endpoint) : this.invitation.relay;
     try {
-      // Requests for one URL would wait for each other at the browser's cache.
-      const options = { cache: "no-store", signal: AbortSignal.timeout(PROBE_MS) } as const;
+      // Requests for one URL would wait for each other at the browser's cache. Those without
+      // credentials have sockets of their own, so the page's own relay counts as two hosts.
+      const credentials = endpoint ? "omit" : "same-origin";
+      const options = { cache: "no-store", credentials, signal: AbortSignal.timeout(PROBE_MS) } as const;
       return await (await fetch(new URL("entry", base), options)).text();
     } catch {
       return "";

@@ -100,9 +100,9 @@ impl Dialer {
     /// Takes the answer to a probe.
     pub fn on_probe_answer(&mut self, now: Time, probe: usize, endpoints: &[Endpoint]) {
         if let Some(prober) = &mut self.prober
-            && let Some(wait) = prober.on_answer(probe, endpoints)
+            && let Some(at) = prober.on_answer(now, probe, endpoints)
         {
-            self.next_at = self.next_at.min(now + wait);
+            self.next_at = self.next_at.min(at);
         }
     }
 

@@ -9,16 +9,18 @@ use panorelay_proto::machine::Net;
 use panorelay_proto::member::Endpoint;
 use panorelay_proto::quantity::{Time, TimeDelta};
 
-/// Each host is probed this often, and half as often for each probe that it has left unanswered.
-/// A browser gives a host six sockets, and keeps one that is connecting for minutes, while TCP
-/// retransmits its SYN ever more rarely. So the six must last through a long outage.
-const ROUND: TimeDelta = TimeDelta::ms(1000);
+/// How often each host is probed, while hosts have on average no probe unanswered, one, and more.
+///
+/// A browser gives a host six sockets. One that is connecting cannot be freed: it stays for about
+/// 130 s, while TCP retransmits its SYN ever more rarely. So in a long outage a fifth of that time
+/// passes between two probes, and some socket of some host is always young.
+const ROUNDS: [TimeDelta; 3] = [TimeDelta::ms(1000), TimeDelta::ms(12_000), TimeDelta::ms(26_000)];
 /// A viewer whose picture has stopped makes its first round of probes only this far apart.
 const HURRIED_INTERVAL: TimeDelta = TimeDelta::ms(50);
 /// Probing resumes after this long without a handshake from a relay that has answered a probe.
 const HANDSHAKE_TIMEOUT: TimeDelta = TimeDelta::ms(1000);
 /// Relays that cannot be probed are dialled blindly. This is the first interval between two such
-/// dials, and also how long each gets before probing resumes.
+/// dials.
 pub(super) const BLIND_INTERVAL: TimeDelta = TimeDelta::ms(400);
 /// The interval between blind dials grows by this factor until a handshake succeeds.
 const BLIND_BACKOFF: f64 = 3.0;
@@ -36,6 +38,7 @@ pub(super) struct Prober {
     is_searching: bool,
     /// The relay that has ended the search by answering.
     found: Option<Endpoint>,
+    probe_at: Time,
     /// Whose turn it is to be probed.
     turn: usize,
     /// How many more probes follow each other at [`HURRIED_INTERVAL`].
@@ -61,6 +64,7 @@ impl Prober {
             endpoints: Vec::new(),
             is_searching: false,
             found: None,
+            probe_at: now,
             turn: 0,
             hurried_probes: 0,
             unanswered: 0,
@@ -95,8 +99,8 @@ impl Prober {
     }
 
     /// Takes the answer to a probe: endpoints, the answering relay's first, or none if it failed.
-    /// During a search, returns how soon [`Self::step`] is needed.
-    pub fn on_answer(&mut self, probe: usize, endpoints: &[Endpoint]) -> Option<TimeDelta> {
+    /// During a search, returns when [`Self::step`] is next needed.
+    pub fn on_answer(&mut self, now: Time, probe: usize, endpoints: &[Endpoint]) -> Option<Time> {
         self.unanswered = self.unanswered.saturating_sub(1);
         for endpoint in endpoints {
             self.learn(endpoint);
@@ -104,11 +108,14 @@ impl Prober {
         if !self.is_searching {
             return None;
         }
-        let Some(endpoint) = endpoints.first() else { return Some(self.interval()) };
+        let Some(endpoint) = endpoints.first() else {
+            self.probe_at = self.probe_at.min(now + self.interval());
+            return Some(self.probe_at);
+        };
         // If this relay is of no use, the next search must not begin with it.
         self.turn = probe + 1;
         self.found = Some(endpoint.clone());
-        Some(TimeDelta::ZERO)
+        Some(now)
     }
 
     /// Names a relay to dial, or else probes the next host. It begins a search if none is under way.
@@ -117,21 +124,28 @@ impl Prober {
             self.stop();
             return Step { dial: Some(endpoint), wait: HANDSHAKE_TIMEOUT };
         }
-        if let Some(endpoint) = self.blind_dial(now) {
-            self.stop();
-            return Step { dial: Some(endpoint), wait: BLIND_INTERVAL };
-        }
         if !self.is_searching {
             self.is_searching = true;
+            self.probe_at = now;
             self.hurried_probes = if is_hurried { self.hosts().count() } else { 0 };
         }
+        if now >= self.probe_at {
+            self.probe(now, net);
+        }
+        let dial = self.blind_dial(now);
+        let has_hidden = self.endpoints.iter().any(|it| !self.can_probe(it));
+        let next_at = if has_hidden { self.probe_at.min(self.blind_at) } else { self.probe_at };
+        Step { dial, wait: next_at - now }
+    }
+
+    fn probe(&mut self, now: Time, net: &mut dyn Net) {
         let probe = self.turn % self.hosts().count();
         net.probe(probe, self.hosts().nth(probe).flatten());
         self.turn += 1;
         self.unanswered += 1;
         self.hurried_probes = self.hurried_probes.saturating_sub(1);
-        let wait = if self.hurried_probes > 0 { HURRIED_INTERVAL } else { self.interval() };
-        Step { dial: None, wait }
+        self.probe_at =
+            now + if self.hurried_probes > 0 { HURRIED_INTERVAL } else { self.interval() };
     }
 
     /// The next relay that cannot be probed, if it is time to dial one.
@@ -159,7 +173,7 @@ impl Prober {
 
     /// The time from one probe to the next, whichever host that is for.
     fn interval(&self) -> TimeDelta {
-        let hosts = self.hosts().count() as f64;
-        ROUND * ((self.unanswered as f64 / hosts).exp2() / hosts)
+        let hosts = self.hosts().count();
+        ROUNDS[(self.unanswered / hosts).min(ROUNDS.len() - 1)] * (1.0 / hosts as f64)
     }
 }

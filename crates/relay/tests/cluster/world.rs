@@ -12,7 +12,7 @@ use panorelay_proto::access::{Authority, Right, Secret};
 use panorelay_proto::call::CallName;
 use panorelay_proto::catalog::UplinkSummary;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
-use panorelay_proto::member::{Member, RelayId};
+use panorelay_proto::member::{Endpoint, Member, RelayId};
 use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::recording::RecordMode;
 use panorelay_proto::room::{Role, RoomView};
@@ -25,6 +25,8 @@ use panorelay_relay::admission::Floor;
 use panorelay_relay::{CallStatus, Shard};
 
 const DELAY: TimeDelta = TimeDelta::ms(10);
+/// What packets to and from a [`Far`] party take.
+pub const FAR_DELAY: TimeDelta = TimeDelta::ms(75);
 const FRAME: TimeDelta = TimeDelta::ms(40);
 pub const SHARDS: usize = 2;
 pub const TOKEN: &str = "good";
@@ -117,11 +119,23 @@ enum Packet {
     Datagram(Vec<u8>),
 }
 
+/// The one party that may have a long link of its own, and what it has asked of that.
+#[derive(Default)]
+pub struct Far {
+    pub party: Option<usize>,
+    pub is_cut: bool,
+    pub probes: Vec<(usize, Option<RelayId>)>,
+    pub dialled: Vec<RelayId>,
+    /// Its connections whose handshakes have not finished.
+    pub unopened: Vec<ConnId>,
+}
+
 /// Connection `n` has ends `2n` and `2n + 1`.
 #[derive(Default)]
 pub struct Wires {
     now: Time,
-    sender: usize,
+    pub sender: usize,
+    pub far: Far,
     listeners: BTreeMap<SocketAddr, usize>,
     owners: Vec<Option<usize>>,
     packets: VecDeque<(Time, ConnId, Packet)>,
@@ -129,8 +143,20 @@ pub struct Wires {
 
 impl Wires {
     fn post(&mut self, from: ConnId, packet: Packet) {
+        let to = ConnId(from.0 ^ 1);
+        let is_far =
+            |end: ConnId| self.far.party.is_some_and(|it| self.owners[end.0 as usize] == Some(it));
+        let delay = match packet {
+            _ if !is_far(from) && !is_far(to) => DELAY,
+            _ if self.far.is_cut => return,
+            // A handshake takes a round trip, and what is sent meanwhile waits for it.
+            Packet::Opened if is_far(to) => FAR_DELAY * 2.0,
+            Packet::Message(_) if self.far.unopened.contains(&from) => FAR_DELAY * 3.0,
+            _ => FAR_DELAY,
+        };
         if self.owners[from.0 as usize].is_some() {
-            self.packets.push_back((self.now + DELAY, ConnId(from.0 ^ 1), packet));
+            let at = self.now + delay;
+            self.packets.insert(self.packets.partition_point(|it| it.0 <= at), (at, to, packet));
         }
     }
 }
@@ -142,6 +168,17 @@ impl Net for Wires {
         self.post(near, Packet::Opened);
         self.post(ConnId(near.0 + 1), Packet::Opened);
         near
+    }
+    fn dial_endpoint(&mut self, endpoint: &Endpoint) -> ConnId {
+        let conn = self.dial(endpoint.address);
+        if self.far.party == Some(self.sender) {
+            self.far.dialled.push(endpoint.relay);
+            self.far.unopened.push(conn);
+        }
+        conn
+    }
+    fn probe(&mut self, probe: usize, endpoint: Option<&Endpoint>) {
+        self.far.probes.push((probe, endpoint.map(|it| it.relay)));
     }
     fn close(&mut self, conn: ConnId) {
         self.post(conn, Packet::Closed);
@@ -340,6 +377,9 @@ impl World {
             && (self.is_cut)(from, to)
         {
             return;
+        }
+        if matches!(packet, Packet::Opened) {
+            self.wires.far.unopened.retain(|&it| it != conn);
         }
         let event = match &packet {
             Packet::Opened => Event::Opened,

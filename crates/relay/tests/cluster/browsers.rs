@@ -1,0 +1,229 @@
+//! A viewer as a browser runs it: far away, and probing by HTTP before it dials.
+
+use panorelay_client::viewer::{self, Discovery, Output, Viewer};
+use panorelay_proto::machine::{ConnId, Event, Machine};
+use panorelay_proto::member::{Endpoint, RelayId, Web};
+use panorelay_proto::quantity::{Time, TimeDelta};
+
+use crate::calls::ingest;
+use crate::world::{FAR_DELAY, Party, TOKEN, Watched, World, take};
+
+/// Chromium closes a connection that has been unanswered for about this long.
+const IDLE_TIMEOUT_MS: i64 = 6000;
+/// When Linux before 6.5 sends a connection's SYN, and when it gives up.
+const SYNS_MS: [i64; 7] = [0, 1000, 3000, 7000, 15_000, 31_000, 63_000];
+const CONNECT_TIMEOUT: TimeDelta = TimeDelta::ms(127_000);
+/// A browser's sockets for one host.
+const MAX_SOCKETS: usize = 6;
+
+/// A request for `/entry`.
+struct Request {
+    probe: usize,
+    /// None for the page's own origin, which has sockets of its own.
+    host: Option<RelayId>,
+    /// When it gets a socket.
+    sent: Time,
+    answer_at: Option<Time>,
+}
+
+/// A cluster of four relays, and one browser with a round trip of 150 ms to each.
+struct Browser {
+    world: World,
+    party: usize,
+    /// The relay that the page names.
+    origin: RelayId,
+    requests: Vec<Request>,
+}
+
+impl Browser {
+    /// If the page is `secure`, it can probe only its origin, since relays have no names.
+    fn new(secure: bool) -> Self {
+        let mut world = World::with(4, 1000.0, |member| member.web = Some(Web::default()));
+        let mut config = viewer::Config::new(Vec::new(), "hall".parse().unwrap(), TOKEN.into(), 1);
+        config.discovery = Discovery::Probe { secure };
+        let party = world.parties.len();
+        world
+            .parties
+            .push(Party::Viewer(Box::new(Viewer::new(Time(0), config)), Watched::default()));
+        world.wires.far.party = Some(party);
+        Self { world, party, origin: RelayId(0), requests: Vec::new() }
+    }
+
+    fn watching(secure: bool) -> Self {
+        let mut browser = Self::new(secure);
+        browser.world.add_camera(0, take(1));
+        browser.run(4000);
+        browser.world.assert_all_well(100);
+        browser
+    }
+
+    fn viewer(&mut self) -> &mut Viewer {
+        let Party::Viewer(viewer, _) = &mut self.world.parties[self.party] else { unreachable!() };
+        viewer
+    }
+
+    fn relays(&mut self) -> [RelayId; 2] {
+        self.viewer().relays().map(|path| path.expect("it has an edge and a standby").1)
+    }
+
+    fn is_live(&self) -> bool {
+        let last = self.world.viewers().next().unwrap().last_picture;
+        last.is_some_and(|(at, _)| self.world.now() - at < TimeDelta::ms(200))
+    }
+
+    /// How many handshakes have failed or been abandoned. Chromium delays later ones for each.
+    fn failed_handshakes(&self) -> usize {
+        self.world.wires.far.unopened.len()
+    }
+
+    /// Loses every packet for so long. The browser closes its connections meanwhile.
+    fn cut(&mut self, ms: i64) {
+        self.world.wires.far.is_cut = true;
+        let paths = self.viewer().relays();
+        self.run(IDLE_TIMEOUT_MS);
+        for (conn, _) in paths.into_iter().flatten() {
+            self.close(conn);
+        }
+        self.run(ms - IDLE_TIMEOUT_MS);
+        self.world.wires.far.is_cut = false;
+    }
+
+    fn close(&mut self, conn: ConnId) {
+        let (now, World { parties, wires, .. }) = (self.world.now(), &mut self.world);
+        let Party::Viewer(viewer, _) = &mut parties[self.party] else { unreachable!() };
+        wires.sender = self.party;
+        viewer.handle(now, conn, Event::Closed, wires);
+    }
+
+    /// Runs until it has a picture, and returns how many milliseconds that took.
+    fn until_live(&mut self) -> i64 {
+        let waited_ms = (0..60_000).find(|_| {
+            self.run(1);
+            self.is_live()
+        });
+        waited_ms.expect("it comes back")
+    }
+
+    fn run(&mut self, ms: i64) {
+        for _ in 0..ms {
+            self.world.run(1);
+            let now = self.world.now();
+            for (probe, host) in std::mem::take(&mut self.world.wires.far.probes) {
+                let before = self.requests.iter().rev().filter(|it| it.host == host);
+                let freed = before.map(|it| it.sent + CONNECT_TIMEOUT).nth(MAX_SOCKETS - 1);
+                let sent = freed.map_or(now, |at| at.max(now));
+                self.requests.push(Request { probe, host, sent, answer_at: None });
+            }
+            for mut request in std::mem::take(&mut self.requests) {
+                match self.answer(now, &mut request) {
+                    Some(endpoints) => {
+                        self.viewer().on_probe_answer(now, request.probe, &endpoints)
+                    }
+                    None => self.requests.push(request),
+                }
+            }
+        }
+    }
+
+    /// Moves a request on, and returns its answer if it has ended.
+    fn answer(&self, now: Time, request: &mut Request) -> Option<Vec<Endpoint>> {
+        let relay = request.host.unwrap_or(self.origin);
+        let is_alive = |it: &Party| matches!(it, Party::Shard(id, _) if *id == relay);
+        if SYNS_MS.map(TimeDelta::ms).contains(&(now - request.sent))
+            && !self.world.wires.far.is_cut
+            && self.world.parties.iter().any(is_alive)
+        {
+            request.answer_at.get_or_insert(now + FAR_DELAY * 4.0);
+        }
+        if request.answer_at == Some(now) {
+            let mut endpoints: Vec<_> = self.world.members.iter().map(|it| it.place(0)).collect();
+            endpoints.rotate_left(relay.0 as usize);
+            return Some(endpoints);
+        }
+        (now - request.sent > CONNECT_TIMEOUT).then(Vec::new)
+    }
+}
+
+#[test]
+fn one_silent_death_after_another_freezes_a_browser_for_under_500_ms() {
+    let mut browser = Browser::watching(false);
+    for _ in 0..2 {
+        let [edge, _] = browser.relays();
+        browser.world.kill(edge);
+        browser.run(3000);
+        assert!(!browser.relays().contains(&edge));
+    }
+    browser.world.assert_all_well(499);
+}
+
+#[test]
+fn an_edge_that_dies_soon_after_the_standby_is_not_waited_for_as_if_the_link_were_out() {
+    let mut browser = Browser::watching(false);
+    let [edge, standby] = browser.relays();
+    browser.world.kill(standby);
+    browser.run(1000);
+    browser.world.kill(edge);
+    browser.run(4000);
+    browser.world.assert_all_well(1400);
+}
+
+#[test]
+fn an_outage_of_any_length_costs_no_handshake_and_heals_soon_although_the_edge_has_died() {
+    // The round trips of the probe, the handshake, the greeting and the first frame take 1 s of this.
+    for (cut_s, heal_ms) in [(7, 2000), (20, 2000), (45, 6000), (105, 6000), (300, 6000)] {
+        let mut browser = Browser::watching(false);
+        let [edge, _] = browser.relays();
+        browser.world.kill(edge);
+        browser.cut(cut_s * 1000);
+        let waited_ms = browser.until_live();
+        assert!(waited_ms <= heal_ms, "{waited_ms} ms after {cut_s} s");
+        browser.run(2000);
+        assert_eq!(browser.failed_handshakes(), 0, "after {cut_s} s");
+    }
+}
+
+#[test]
+fn where_relays_cannot_be_probed_a_long_outage_costs_few_handshakes() {
+    let mut browser = Browser::watching(true);
+    browser.cut(45_000);
+    assert!(browser.until_live() <= 20_000);
+    browser.run(2000);
+    assert!(browser.failed_handshakes() <= 5, "{}", browser.failed_handshakes());
+}
+
+#[test]
+fn where_relays_cannot_be_probed_one_is_found_although_the_origin_is_dead() {
+    let mut browser = Browser::watching(true);
+    let [edge, standby] = browser.relays();
+    browser.origin = edge;
+    browser.world.kill(edge);
+    browser.world.kill(standby);
+    browser.run(5000);
+    assert!(browser.is_live());
+}
+
+#[test]
+fn a_newcomer_gets_in_although_the_relay_that_answered_its_probe_has_just_died() {
+    let mut browser = Browser::new(false);
+    browser.world.add_camera(0, take(1));
+    browser.run(100);
+    browser.origin = RelayId((ingest(&browser.world).0 + 1) % 4);
+    while browser.failed_handshakes() == 0 {
+        browser.run(1);
+    }
+    let dialled = browser.world.wires.far.dialled[0];
+    browser.world.kill(dialled);
+    assert!(browser.until_live() <= 6000);
+}
+
+#[test]
+fn a_browser_that_waits_for_a_camera_outlives_the_relay_that_it_waits_at() {
+    let mut browser = Browser::new(false);
+    while !browser.world.viewers().any(|it| it.notes.contains(&Output::Waiting)) {
+        assert!(browser.world.now() < Time(2_000_000));
+        browser.run(1);
+    }
+    browser.world.kill(browser.origin);
+    browser.world.add_camera(1, take(1));
+    assert!(browser.until_live() <= 4000);
+}
