@@ -5,7 +5,7 @@ WEB_SOURCES := $(shell find web -type f -not -path 'web/node_modules/*' -not -pa
 WASM := web/generated/panorelay.wasm
 WASM_SOURCES := Cargo.lock $(shell find $(addprefix crates/,proto cc client wasm) -type f)
 
-.PHONY: build serve measure-latency page demo measure-browser measure-outages test lint test-rust test-web tools
+.PHONY: build serve measure-latency page demo measure-browser measure-delay measure-devices measure-outages test lint test-rust test-web tools
 
 ## The binary, with the viewer's page inside it.
 build: tools web/dist/index.html
@@ -20,12 +20,22 @@ serve: build
 demo: build
 	$(PANORELAY) demo -- --reel target/hall.reel
 
-## Turn-to-sharp and the freeze at a failover, in Chromium: the table in docs/browser.md.
+## Turns by mouse, stall, flicker, bare and the freeze at a failover, in Chromium: see docs/browser.md.
 measure-browser: build
 	scripts/need.sh chromium:chromium
 	PANORELAY=$(abspath $(PANORELAY)) npm --prefix web run measure -- --reel $(abspath target/hall.reel)
 
-## How soon Chromium has its picture back after its link was cut: the other table there. Linux only.
+## Glass to glass, read from a clock in the pixels that Chromium draws, for both values of `delay`.
+measure-delay: build
+	scripts/need.sh chromium:chromium ffmpeg:ffmpeg
+	PANORELAY=$(abspath $(PANORELAY)) npm --prefix web run delay
+
+## Chromium at 8K on one core and on half of one, and what a small window takes. Linux only.
+measure-devices: build
+	scripts/need.sh chromium:chromium
+	PANORELAY=$(abspath $(PANORELAY)) npm --prefix web run devices -- --width 7680 --reel $(abspath target/hall-8k.reel)
+
+## How soon Chromium has its picture back after its link was cut. Linux only.
 measure-outages: build
 	scripts/need.sh chromium:chromium ip:iproute2
 	PANORELAY=$(abspath $(PANORELAY)) unshare -rn npm --prefix web run outages

@@ -15,9 +15,10 @@ const GIVE_UP_MS = 2000;
 /** At most this share of a sharp focus is below the owed level. */
 const SOFT_SHARE = 0.05;
 /** The focus is the part of the view this near the gaze. */
-const FOCUS_RADIUS_DEG = 30;
-/** The owed level fits this share of the link; toward a pole, with more tiles, the second. */
-const LINK_SHARES = [0.7, 0.9] as const;
+export const FOCUS_RADIUS_DEG = 30;
+
+/** The level that a turn is to reach, given how many tiles its focus touches. */
+export type Owed = (focusTiles: number) => number;
 
 /** What the screen shows at one moment. */
 export interface Moment {
@@ -26,8 +27,6 @@ export interface Moment {
   readonly fov: Fov;
   /** The level of each tile that is drawn; empty while the picture is frozen. */
   readonly levels: ReadonlyMap<number, Level>;
-  /** In bits a second. */
-  readonly linkRate: number;
 }
 
 interface Turn {
@@ -39,18 +38,18 @@ interface Turn {
 
 /** Follows one take's turns, as `docs/browser.md` defines them. */
 export class TurnMeter {
-  /** The most tiles that the focus touches on the horizon. */
-  private readonly horizonTiles: number;
+  /** The focus's level when the head last was slow, with no turn under way. */
+  private levelBefore = 0;
   private recent: Moment[] = [];
   private anchor: Gaze | undefined;
   private turned = false;
   private turns: Turn[] = [];
 
-  constructor(private readonly take: Take) {
-    const tilesAt = (yawDeg: number) =>
-      coverage(take.layout, { yawDeg, pitchDeg: 0 }, [90, 90], FOCUS_RADIUS_DEG).size;
-    this.horizonTiles = Math.max(...Array.from({ length: 24 }, (_, step) => tilesAt(step * 4)));
-  }
+  /** Unless told otherwise, a turn is sharp once the focus is as sharp as it was before. */
+  constructor(
+    private readonly take: Take,
+    private readonly owed: Owed = () => Math.max(this.levelBefore, 0),
+  ) {}
 
   /** Takes in a moment. Returns the milliseconds of each turn that it settles: infinite if late. */
   note(now: Moment): number[] {
@@ -58,19 +57,23 @@ export class TurnMeter {
     const slow = this.speedDegS(now) < FAST_DEG_S;
     this.anchor ??= now.gaze;
     this.turned ||= angleDeg(this.anchor, now.gaze) >= TURN_DEG;
-    if (!slow || (!this.turned && this.turns.length === 0)) return [];
-    const focus = [...coverage(this.take.layout, now.gaze, now.fov, FOCUS_RADIUS_DEG)];
+    if (!slow) return [];
+    const focus = coverage(this.take.layout, now.gaze, now.fov, FOCUS_RADIUS_DEG);
+    const level = levelOf(focus, now.levels);
     if (this.turned) {
-      const owed = this.owed(focus.length, now.linkRate);
-      this.turns.push({ startMs: now.atMs, owed, sharpSinceMs: undefined, heldMs: 0 });
+      this.turns.push({
+        startMs: now.atMs,
+        owed: this.owed(focus.size),
+        sharpSinceMs: undefined,
+        heldMs: 0,
+      });
       this.anchor = now.gaze;
       this.turned = false;
     }
+    if (this.turns.length === 0) this.levelBefore = level;
     const settled: number[] = [];
     this.turns = this.turns.filter((turn) => {
-      const soft = focus.filter(([tile]) => (now.levels.get(tile) ?? -1) < turn.owed);
-      const softShare = soft.reduce((sum, [, share]) => sum + share, 0);
-      const spanMs = advance(turn, now.atMs, stepMs, softShare <= SOFT_SHARE);
+      const spanMs = advance(turn, now.atMs, stepMs, level >= turn.owed);
       if (spanMs !== undefined) settled.push(spanMs);
       return spanMs === undefined;
     });
@@ -83,17 +86,16 @@ export class TurnMeter {
     const [then = now] = this.recent;
     return (angleDeg(then.gaze, now.gaze) * 1000) / Math.max(now.atMs - then.atMs, 1);
   }
+}
 
-  private owed(focusTiles: number, linkRate: number): number {
-    const { baseRate, levelRates, layout } = this.take;
-    const fits = (rate: number, tiles: number, share: number) =>
-      baseRate + (rate * tiles) / layout.tiles.length <= share * linkRate;
-    const level = levelRates.findLastIndex(
-      (rate) =>
-        fits(rate, this.horizonTiles, LINK_SHARES[0]) && fits(rate, focusTiles, LINK_SHARES[1]),
+/** The highest level that nearly all of a focus has; -1 for the base. */
+function levelOf(focus: ReadonlyMap<number, number>, levels: Moment["levels"]): number {
+  const shareBelow = (level: number) =>
+    [...focus].reduce(
+      (sum, [tile, share]) => sum + ((levels.get(tile) ?? -1) < level ? share : 0),
+      0,
     );
-    return Math.max(level, 0);
-  }
+  return [2, 1, 0].find((level) => shareBelow(level) <= SOFT_SHARE) ?? -1;
 }
 
 /** Moves a turn on by one slow moment, and returns its time to sharp once that is known. */

@@ -79,7 +79,6 @@ export class Viewer {
   private learned = { decoders: 0, pixelRate: 0 };
   private meter: TurnMeter | undefined;
   private speaker: Speaker | undefined;
-  private limit: number | undefined;
   private tickedMs = performance.now();
   private shownMs = 0;
 
@@ -139,8 +138,7 @@ export class Viewer {
 
   /** Plays a link of so many Mbit/s and a longer round trip. With no rate, ends that. */
   throttle(mbps?: number, delayMs = 0): void {
-    this.limit = mbps === undefined ? undefined : mbps * 1e6;
-    const rate = this.limit ?? Number.POSITIVE_INFINITY;
+    const rate = mbps === undefined ? Number.POSITIVE_INFINITY : mbps * 1e6;
     this.net?.postMessage({ type: "throttle", rate, delayMs });
   }
 
@@ -291,7 +289,7 @@ export class Viewer {
     if (!this.take || this.status !== "live") return;
     const frozen = atMs - this.shownMs > 1000 / this.take.fps + FROZEN_MS;
     const [{ gaze, fov }, levels] = [this.eye, frozen ? new Map() : surface.levels];
-    const moment = { atMs, gaze, fov, levels, linkRate: this.limit ?? this.link.rate };
+    const moment = { atMs, gaze, fov, levels };
     for (const sharpMs of this.meter?.note(moment) ?? []) {
       this.net?.postMessage({ type: "turned", sharpMs });
       this.emit("turn", { sharpMs });

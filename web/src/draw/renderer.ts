@@ -17,8 +17,6 @@ export const TINTS = [
 ] as const;
 
 const WHOLE: Rect = [0, 0, 1, 1];
-/** A step in detail by less than this factor cannot be seen. */
-const LEAST_STEP = 1.1;
 /** Bilinear magnification blurs by about this many pixels, as a standard deviation. */
 const BLUR_PIXELS = 0.5;
 
@@ -107,17 +105,16 @@ export class Renderer {
     const { patch, textures, cell } = parts;
     const level = this.levels.get(tile) ?? 0;
     const lower = neighbours.filter((other) => (this.levels.get(other) ?? level) < level);
-    // A lower level may have as many pixels, and only be quantised more coarsely.
-    const coarser = Math.max(1, ...lower.map((other) => this.detail(tile) / this.detail(other)));
-    if (coarser > LEAST_STEP) {
+    const blur = (axis: 0 | 1) => {
+      const steps = lower.map((other) => this.detail(tile, axis) / this.detail(other, axis));
       // The blur that takes a pixel of this tile to one of the neighbour's.
-      const pixels = BLUR_PIXELS * Math.sqrt(coarser ** 2 - 1);
+      return (BLUR_PIXELS * Math.sqrt(Math.max(1, ...steps) ** 2 - 1)) / textures.size[axis];
+    };
+    const [across, down] = [blur(0), blur(1)];
+    // A lower level may have as many pixels, and only be quantised more coarsely.
+    if (across + down > 0) {
       const program = this.use("blurredSeam", textures, camera, WHOLE);
-      this.gl.uniform2f(
-        program.uniform("blur"),
-        pixels / textures.size[0],
-        pixels / textures.size[1],
-      );
+      this.gl.uniform2f(program.uniform("blur"), across, down);
       patch.drawSeams(lower);
     }
     const bare = neighbours.filter((other) => !this.levels.has(other));
@@ -127,10 +124,10 @@ export class Renderer {
     }
   }
 
-  /** How many pixels the whole picture would have from top to bottom, at a tile's present size. */
-  private detail(tile: number): number {
+  /** How many pixels the whole picture would have, across or down, at a tile's present size. */
+  private detail(tile: number, axis: 0 | 1): number {
     const parts = this.tiles[tile];
-    return parts ? parts.textures.size[1] / parts.cell[3] : 1;
+    return parts ? parts.textures.size[axis] / parts.cell[axis ? 3 : 2] : 1;
   }
 
   private use(pass: Pass, source: Textures, camera: number[], crop: Rect): Program {

@@ -43,7 +43,11 @@ export class Dialer {
       // Requests for one URL would wait for each other at the browser's cache. Those without
       // credentials have sockets of their own, so the page's own relay counts as two hosts.
       const credentials = endpoint ? "omit" : "same-origin";
-      const options = { cache: "no-store", credentials, signal: AbortSignal.timeout(PROBE_MS) } as const;
+      const options = {
+        cache: "no-store",
+        credentials,
+        signal: AbortSignal.timeout(PROBE_MS),
+      } as const;
       return await (await fetch(new URL("entry", base), options)).text();
     } catch {
       return "";

@@ -21,6 +21,8 @@ const clock = (): Micros => Math.round(performance.now() * 1000);
 /** Everything that the network's thread holds. */
 export class Driver {
   private readonly throttle = new Throttle<(now: Micros) => void>();
+  /** The way back, which only delays. */
+  private readonly upstream = new Throttle<() => void>();
   private readonly dialer: Dialer;
   private readonly connections = new Map<number, Connection>();
   private client: Client | undefined;
@@ -72,7 +74,7 @@ export class Driver {
         break;
       case "throttle":
         this.throttle.rate = order.rate;
-        this.throttle.delay = order.delayMs * 1000;
+        this.throttle.delay = this.upstream.delay = order.delayMs * 500;
         break;
       case "token":
         this.nextToken = order.token;
@@ -161,9 +163,13 @@ export class Driver {
       case "send":
         this.connections.get(output.conn)?.send(output.bytes);
         break;
-      case "datagram":
-        this.connections.get(output.conn)?.sendDatagram(output.bytes);
+      case "datagram": {
+        const connection = this.connections.get(output.conn);
+        const send = () => connection?.sendDatagram(output.bytes);
+        if (this.upstream.isIdle()) send();
+        else this.upstream.offer(clock(), output.bytes.length, send);
         break;
+      }
       case "probe":
         void this.probe(output.probe, output.endpoint);
         break;
@@ -226,9 +232,14 @@ export class Driver {
   private turn(act: (now: Micros) => void = () => {}): void {
     const now = clock();
     for (const { at, packet } of this.throttle.crossed(now)) packet(at);
+    for (const { packet } of this.upstream.crossed(now)) packet();
     act(now);
     if (this.client && this.client.deadline <= now) this.input(now, "wake");
-    if (this.client) this.arm(now, Math.min(this.client.deadline, this.throttle.deadline()));
+    if (this.client)
+      this.arm(
+        now,
+        Math.min(this.client.deadline, this.throttle.deadline(), this.upstream.deadline()),
+      );
   }
 
   /** A timer is set again only to bring it forward: packets come too often for more. */

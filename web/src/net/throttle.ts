@@ -11,7 +11,7 @@ const BUFFER: Micros = 200_000;
 export class Throttle<Packet> {
   /** In bits a second. */
   rate = Number.POSITIVE_INFINITY;
-  /** Added to each packet's journey, and so to the round trip. */
+  /** Added to each packet's journey. */
   delay: Micros = 0;
   private readonly queue: { readonly at: Micros; readonly packet: Packet }[] = [];
 

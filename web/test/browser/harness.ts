@@ -98,11 +98,14 @@ export async function startDemo(...publish: string[]): Promise<{ demo: Program; 
 }
 
 /** The system's Chromium. Its one flag lets it draw without a GPU, and concerns no certificate. */
-export function launch(wrap = (path: string) => path, flags: string[] = []): Promise<Browser> {
+export function chromiumOptions(wrap = (path: string) => path, flags: string[] = []) {
   const found = spawnSync("sh", ["-c", "command -v chromium"], { encoding: "utf8" }).stdout.trim();
   const executablePath = wrap(process.env.CHROMIUM ?? found);
-  return chromium.launch({ executablePath, args: ["--enable-unsafe-swiftshader", ...flags] });
+  return { executablePath, args: ["--enable-unsafe-swiftshader", ...flags] };
 }
+
+export const launch = (...options: Parameters<typeof chromiumOptions>): Promise<Browser> =>
+  chromium.launch(chromiumOptions(...options));
 
 /** A function to run in a page or a worker, or its source. */
 type Script = string | (() => void);
@@ -118,11 +121,12 @@ export async function openPage(
     prepare = (() => {}) as Script,
     prepareWorkers = (() => {}) as Script,
     hasTouch = false,
+    deviceScaleFactor = 1,
     ignoreHTTPSErrors = false,
     viewport = { width: 560, height: 420 },
   } = {},
 ): Promise<Page> {
-  const page = await browser.newPage({ viewport, hasTouch, ignoreHTTPSErrors });
+  const page = await browser.newPage({ viewport, hasTouch, deviceScaleFactor, ignoreHTTPSErrors });
   page.setDefaultTimeout(PATIENCE_MS);
   page.on("pageerror", (error) => {
     throw error;
