@@ -36,6 +36,12 @@ pub(crate) fn fit(nominal: Ladder, available: Rate, before: Ladder) -> Ladder {
     ladder
 }
 
+/// The finest quantiser of the base or a level. The highest level that is sent has the finest of all.
+pub(crate) fn min_qp(ladder: &Ladder, rung: usize) -> f64 {
+    let levels_above = ladder[rung + 1..].iter().filter(|&&rate| rung > 0 && rate > Rate::ZERO);
+    params().min_qp + params().level_qp * levels_above.count() as f64
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

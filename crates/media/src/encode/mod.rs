@@ -202,8 +202,8 @@ impl SphereEncoder {
                 if rung == 0 { track::base_keyframe_frames(self.take.fps) } else { f64::MAX };
             let max_keyframe_bytes = bytes * frames * KEYFRAME_TOLERANCE;
             if bytes > 0.0 {
-                orders[rung] =
-                    Some(Order { frame, qp: controller.next_qp(bytes), max_keyframe_bytes });
+                let qp = controller.next_qp(bytes, ladder::min_qp(&self.ladder, rung));
+                orders[rung] = Some(Order { frame, qp, max_keyframe_bytes });
             }
         }
         // The slowest go first, so that no thread is left alone with a long job at the end.

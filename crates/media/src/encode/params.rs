@@ -17,14 +17,17 @@ panorelay_proto::params! {
         /// A level is sent only if the uplink leaves it this many times the bitrate of the level
         /// below. What a level that is left out does not use raises the one below by as much at most.
         level_step: f64 = 1.5,
-        /// The finest quantiser of a frame that no other is predicted from.
-        min_qp: f64 = 16.0,
+        /// The finest quantiser of the highest level, in a frame that no other is predicted from.
+        min_qp: f64 = 19.0,
+        /// How much coarser that limit is for each level further down. As with a capped CRF, easy
+        /// footage then gets a cheaper ladder, whose low level has keyframes that thin links can take.
+        level_qp: f64 = 8.0,
         /// How much finer a frame is quantised for each temporal layer above its own.
         layer_qp: f64 = 2.0,
         /// How much finer again the lowest temporal layer is quantised.
         lowest_layer_qp: f64 = 1.0,
         /// How much finer again a tile's keyframe is quantised if all of it stays in place.
-        still_keyframe_qp: f64 = 6.0,
+        still_keyframe_qp: f64 = 3.0,
         /// What a picture's pixels cost, as a mean squared error, when its keyframe has a quantiser
         /// of 33. At half the width and height it is half. Higher makes pictures smaller and less blocky.
         pixel_price: f64 = 32.0,

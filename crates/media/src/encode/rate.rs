@@ -3,8 +3,6 @@
 //! As in x264's ABR mode, footage has a *complexity*, its size at quantiser 0 under a model in which
 //! size halves every few steps. The quantiser is what brings the recent complexity to the target.
 
-use super::params::params;
-
 /// A frame's size halves for about so many steps of the quantiser.
 const HALVING_QP: f64 = 6.0;
 /// At this quantiser even the lowest temporal layer has the codec's coarsest.
@@ -60,11 +58,11 @@ impl RateController {
     }
 
     /// The quantiser for the next frame, of which the whole sphere should have `target_bytes`.
-    pub fn next_qp(&mut self, target_bytes: f64) -> f64 {
+    pub fn next_qp(&mut self, target_bytes: f64, min_qp: f64) -> f64 {
         let wanted = steps_between(self.long.value, target_bytes);
         // The first frames say more than the guess did, and nobody has yet settled on their quality.
         let fall = if self.short.count < SHORT_FRAMES { 1.0 } else { MAX_FALL_QP };
-        self.qp = wanted.max(self.qp - fall).clamp(params().min_qp, MAX_QP);
+        self.qp = wanted.max(self.qp - fall).max(min_qp).min(MAX_QP);
         self.qp
     }
 
@@ -89,7 +87,7 @@ mod tests {
     /// Each frame's size over the target, on footage whose size halves every `halving` steps.
     fn run(control: &mut RateController, complexity_at_0: f64, halving: f64) -> Vec<f64> {
         let frame = |_| {
-            let qp = control.next_qp(1000.0);
+            let qp = control.next_qp(1000.0, 0.0);
             let bytes = complexity_at_0 / (qp / halving).exp2();
             control.observe(complexity(bytes, qp));
             bytes / 1000.0

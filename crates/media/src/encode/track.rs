@@ -179,8 +179,13 @@ impl TrackEncoder {
         if gop.is_first {
             return age >= FIRST_INTERVAL && is_turn(2 * FIRST_INTERVAL);
         }
-        let is_spent =
-            gop.chain_bytes >= self.chain_limit(gop) || age + TURN_FRAMES > self.max_interval();
+        // Tracks whose chains would outlast the longest interval take turns over all of it.
+        let (longest, limit) = (self.max_interval(), self.chain_limit(gop));
+        let would_last = gop.chain_bytes * f64::from(longest) < limit * f64::from(age);
+        if age >= longest || (would_last && age >= TURN_FRAMES && is_turn(longest)) {
+            return true;
+        }
+        let is_spent = gop.chain_bytes >= limit;
         (is_turn(TURN_FRAMES) && (is_spent || source.size() != gop.source_size))
             || (is_turn(RESIZING_FRAMES) && (order.qp - gop.keyframe_qp).abs() >= RESIZING_QP)
     }
