@@ -5,7 +5,7 @@ WEB_SOURCES := $(shell find web -type f -not -path 'web/node_modules/*' -not -pa
 WASM := web/generated/panorelay.wasm
 WASM_SOURCES := Cargo.lock $(shell find $(addprefix crates/,proto cc client wasm) -type f)
 
-.PHONY: build serve measure-latency page demo measure-browser measure-delay measure-devices measure-outages test lint test-rust test-web tools
+.PHONY: build serve measure-latency page demo measure-browser measure-delay measure-devices measure-outages test lint test-rust test-web tools s3-server
 
 ## The binary, with the viewer's page inside it.
 build: tools web/dist/index.html
@@ -53,7 +53,13 @@ lint: tools web/dist/index.html
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 	npm --prefix web run check
 
-test-rust: tools web/dist/index.html
+## An S3 server for the archive's tests.
+s3-server: target/tools/bin/s3s-fs
+
+target/tools/bin/s3s-fs:
+	cargo install s3s-fs@0.14.1 --locked --debug --features binary --root target/tools
+
+test-rust: tools s3-server web/dist/index.html
 	scripts/need.sh etcd:etcd-server ffmpeg:ffmpeg pebble:pebble curl:curl
 	cargo test --workspace --locked
 

@@ -30,6 +30,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} takes no frames. `panorelay status` says why; mostly a full disk."
 
+      - alert: ArchiveBehind
+        # A relay that keeps up has a few seconds of each take waiting.
+        expr: panorelay_archive_failing == 1 or panorelay_archive_backlog_bytes > 60 * rate(panorelay_recording_synced_bytes_total[5m]) + 1e9
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "Recordings wait on {{ $labels.instance }} for the archive. Nothing is lost, but its disk is filling."
+
       - alert: DamagedFrames
         expr: increase(panorelay_recording_damaged_frames_total[1h]) > 0
         labels: { severity: warning }

@@ -20,7 +20,8 @@ pub struct Args {
     /// The first of them. From 4000000000 on, recordings lose one holder after another. From
     /// 5000000000 on, there are regions, tours, whole keyframes and very long outages. From
     /// 6000000000 on, the cluster is full. From 7000000000 on, links are rough and uplinks thin. From
-    /// 8000000000 on, links lose nothing and playout is short
+    /// 8000000000 on, links lose nothing and playout is short. From 9000000000 on, there is an
+    /// archive that fails too
     #[arg(long, value_name = "SEED", default_value_t = 0)]
     from: u64,
     /// Run this one seed, and print its scenario, its log and its report
@@ -40,7 +41,7 @@ pub fn run(Args { seeds, from, replay: seed, messages, out }: Args) -> Outcome {
     }
     let seeds = u64::from(seeds).min(u64::MAX - from);
     let bar = progress_bar("chaos", seeds);
-    let Sweep { failures, admitted, refused, faults } =
+    let Sweep { failures, admitted, refused, faults, .. } =
         Sweep::run(from..from + seeds, None, || bar.inc(1));
     bar.finish_and_clear();
     for (seed, what) in &failures {
@@ -65,7 +66,7 @@ fn replay(seed: u64, messages: bool, out: Option<&Path>) -> Outcome {
     let folder = out.map(|out| out.join("history"));
     // One thread keeps the log in the same order every time.
     let alone = rayon::ThreadPoolBuilder::new().num_threads(1).build()?;
-    let Verdict { report, wrong } =
+    let Verdict { report, wrong, .. } =
         alone.install(|| with_default(log, || trial.run(folder.as_deref())))?;
     // The log is long, and often piped into something that stops reading.
     write!(stdout(), "{}", report.summary())?;

@@ -29,6 +29,7 @@ const POLICIES: &[Policy] = &[
     panorelay_relay::params::session::POLICY,
 
     // Recording.
+    panorelay_recorder::params::POLICY,
 
     // Ingest.
     panorelay_ingest::params::POLICY,

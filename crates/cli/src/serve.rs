@@ -28,6 +28,9 @@ pub struct Args {
     /// Delete each recording this long after its end, as in 12h or 30days [default: never]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     keep_recordings: Option<Duration>,
+    /// Keep recordings in s3://BUCKET/PREFIX, gs://, az:// or this folder [default: archive, under --data]
+    #[arg(long, value_name = "URL")]
+    archive: Option<String>,
     /// Without a name: the address for links [default: this machine's on the local network]
     #[arg(long, value_name = "IP", conflicts_with = "name")]
     address: Option<IpAddr>,
@@ -88,6 +91,7 @@ impl Args {
             ingest_ports: self.cameras.ports(None),
             tiling: self.cameras.tiling(),
             keep_recordings: self.keep_recordings,
+            archive: self.archive.clone(),
         })
     }
 }

@@ -55,6 +55,8 @@ pub struct Plan {
     pub etcd: Option<String>,
     /// More arguments for every `panorelay relay`.
     pub arguments: Vec<OsString>,
+    /// More variables for the environment of each.
+    pub variables: Vec<(String, String)>,
 }
 
 impl Plan {
@@ -69,6 +71,7 @@ impl Plan {
             keyed: false,
             etcd: None,
             arguments: vec![],
+            variables: vec![],
         }
     }
 
@@ -179,7 +182,8 @@ impl LocalCluster {
             .args(["--sync-log".into(), plan.sync_log(relay)])
             .args(plan.keys_file().into_iter().flat_map(|path| ["--keys".into(), path]))
             .args(panorelay_proto::params::applied().iter().flat_map(|text| ["--set", text]))
-            .args(&plan.arguments);
+            .args(&plan.arguments)
+            .envs(plan.variables.clone());
         // Settings that are meant for another cluster must not reach this one.
         for (name, _) in std::env::vars_os() {
             if name.to_string_lossy().starts_with(VARIABLE_PREFIX) && name != "PANORELAY_LOG" {

@@ -70,6 +70,16 @@ impl MemoryDisk {
         self.frames.get(key).into_iter().flat_map(BTreeMap::values)
     }
 
+    /// Each take that it has frames of, with those that are safe.
+    pub fn takes(&self) -> impl Iterator<Item = (&Key, impl Iterator<Item = Frame>)> {
+        self.frames.iter().map(|(key, frames)| (key, frames.keys().copied()))
+    }
+
+    /// One frame that is safe.
+    pub fn frame(&self, key: &Key, frame: Frame) -> Option<&RecordedFrame> {
+        self.frames.get(key)?.get(&frame)
+    }
+
     /// Loses one frame without a word, as a bad sector does.
     pub fn damage(&mut self, key: &Key, frame: Frame) {
         self.frames.get_mut(key).map(|frames| frames.remove(&frame));
@@ -89,12 +99,10 @@ impl MemoryDisk {
                 std::mem::take(&mut self.unsynced).into_iter().for_each(|write| self.keep(write));
                 Some(DiskEvent::Synced(Ok(())))
             }
-            DiskRequest::Read(key, frame) => {
-                Some(match self.frames.get(&key).and_then(|frames| frames.get(&frame)) {
-                    Some(found) => DiskEvent::Read(key, found.clone()),
-                    None => DiskEvent::Damaged(key, frame),
-                })
-            }
+            DiskRequest::Read(key, frame) => Some(match self.frame(&key, frame) {
+                Some(found) => DiskEvent::Read(key, found.clone()),
+                None => DiskEvent::Damaged(key, frame),
+            }),
         }
     }
 

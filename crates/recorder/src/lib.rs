@@ -2,16 +2,20 @@
 //!
 //! Three machines take part. The camera's `Uploader` keeps frames until both homes hold them. Each
 //! relay's [`Recorder`] writes what its shards hand it, and copies to another relay whatever too
-//! few hold. An [`AdminClient`] lists, reads and deletes. `docs/recording.md` tells the whole story.
+//! few hold, and moves finished stretches to the archive. An [`AdminClient`] lists, reads and deletes. `docs/recording.md` tells the whole story.
 
+mod archive;
 mod disk;
 mod intake;
 mod operator;
+pub mod params;
 mod reading;
 mod recorder;
 mod survey;
 
+pub use archive::{ArchiveEvent, ArchiveMode, ArchiveRequest, MemoryArchive, Upload};
 pub use disk::{DiskEvent, DiskRequest, MemoryDisk};
 pub use operator::{AdminClient, AdminError, Finding, Request, Task};
+pub use reading::read_archive_alone;
 pub use recorder::{Need, Recorder, RecorderStatus, Redundancy};
 pub use survey::{Account, Copies, Survey};

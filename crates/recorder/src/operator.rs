@@ -11,7 +11,9 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::quantity::{Time, TimeDelta};
-use panorelay_proto::recording::{Key, Manifest, RecordedFrame, RecorderHello, RecorderMessage};
+use panorelay_proto::recording::{
+    ArchiveAnswer, Key, Manifest, RecordedFrame, RecorderHello, RecorderMessage,
+};
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::wire::{Message, Refusal};
 
@@ -24,6 +26,11 @@ use crate::{Account, Copies, Survey};
 const TIMEOUT: TimeDelta = TimeDelta::ms(3000);
 /// How often it looks for silence, and dials again a relay that was not ready.
 const TICK: TimeDelta = TimeDelta::ms(200);
+
+/// How long a deletion waits for a relay to erase the take from the archive.
+const ERASE_TIMEOUT: TimeDelta = TimeDelta::ms(20_000);
+/// How many relays are tried for a frame in the archive.
+const GATEWAYS: usize = 2;
 
 /// What to do, after the survey.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -90,6 +97,11 @@ pub enum AdminError {
     /// Too few relays synced a tombstone for it to outlast a failure.
     #[error("fewer than two relays confirmed the deletion of {0}: run it again when more are up")]
     DeletionUnsafe(Key),
+    /// The relays have deleted a take, and the archive has not.
+    #[error(
+        "{0} is deleted, but the archive did not answer: the relays erase it there when it does"
+    )]
+    ArchiveNotErased(Key),
 }
 
 /// One relay that is being talked to.
@@ -123,6 +135,8 @@ pub struct AdminClient {
     /// The takes not yet begun.
     queue: VecDeque<Copies>,
     findings: VecDeque<Result<Finding, AdminError>>,
+    /// Until when the deletion under way waits for the archive, if it still does.
+    erase_by: Option<Time>,
     next_tick: Time,
 }
 
@@ -142,6 +156,7 @@ impl AdminClient {
             survey: Survey::default(),
             queue: VecDeque::new(),
             findings: VecDeque::new(),
+            erase_by: None,
             next_tick: now,
         }
     }
@@ -172,7 +187,7 @@ impl AdminClient {
             {
                 line.found.push(Found { manifest, held, has_tail });
             }
-            (RecorderMessage::Surveyed { relay, members, in_touch }, _, None) => {
+            (RecorderMessage::Surveyed { relay, members, in_touch, archive }, _, None) => {
                 line.relay = Some(relay);
                 let wanted = self.request.take;
                 line.found.retain(|it| wanted.is_none_or(|id| id == it.manifest.take.id));
@@ -181,6 +196,7 @@ impl AdminClient {
                 self.survey.vouched |= in_touch;
                 self.survey.silent.remove(&relay);
                 if matches!(self.stage, Stage::Entering) {
+                    self.survey.archive = archive;
                     self.ask_all(now, at, &members, net);
                 }
             }
@@ -198,6 +214,11 @@ impl AdminClient {
                 if holding.erased && holding.key == *key =>
             {
                 erased.insert(relay);
+            }
+            (RecorderMessage::Manifest { manifest }, Stage::Deleting(key, _), _)
+                if manifest.archived.erased && manifest.key() == *key =>
+            {
+                self.erase_by = None;
             }
             _ => {}
         }
@@ -254,6 +275,11 @@ impl AdminClient {
                     if erased.len() < 2 && !self.survey.silent.is_empty() {
                         return self.finish(Err(AdminError::DeletionUnsafe(key)), net);
                     }
+                    match self.erase_by {
+                        Some(deadline) if now < deadline => return,
+                        Some(_) => return self.finish(Err(AdminError::ArchiveNotErased(key)), net),
+                        None => {}
+                    }
                     let holders = &self.survey.takes[&key].manifest.holders;
                     let pending = holders.difference(erased).copied().collect();
                     self.findings.push_back(Ok(Finding::Deleted { key, pending }));
@@ -273,8 +299,8 @@ impl AdminClient {
     ) -> bool {
         let conn_of = |relay| lines.iter().find(|line| line.relay == Some(relay))?.conn;
         loop {
-            for (conn, frame) in reading.asks(conn_of) {
-                RecorderMessage::Read { key: reading.key.clone(), frame }.send(conn, net);
+            for (conn, frame, archived) in reading.asks(conn_of) {
+                RecorderMessage::Read { key: reading.key.clone(), frame, archived }.send(conn, net);
             }
             if !reading.is_first_known() || !findings.is_empty() {
                 return reading.is_done();
@@ -290,11 +316,20 @@ impl AdminClient {
             for conn in self.lines.iter().filter_map(|line| line.conn) {
                 RecorderMessage::Delete { manifest: copies.manifest.clone() }.send(conn, net);
             }
+            let has_archive = self.survey.archive != ArchiveAnswer::NotAsked;
+            self.erase_by = has_archive.then(|| now + ERASE_TIMEOUT);
             self.stage = Stage::Deleting(copies.manifest.key(), BTreeSet::new());
         } else {
             self.findings.push_back(Ok(Finding::Take(copies.manifest.clone())));
             let every_copy = self.request.task == Task::Verify;
-            self.stage = Stage::Reading(Box::new(Reading::new(copies, every_copy)));
+            let has_archive = match self.survey.archive {
+                ArchiveAnswer::NotAsked => !copies.manifest.archived.is_empty(),
+                answer => answer == ArchiveAnswer::Listed,
+            };
+            // The entry is the last connection, and has just listed the archive.
+            let skipped = self.lines.len().saturating_sub(if has_archive { GATEWAYS } else { 0 });
+            let gateways = self.lines[skipped..].iter().filter_map(|line| line.relay).collect();
+            self.stage = Stage::Reading(Box::new(Reading::new(copies, every_copy, gateways)));
         }
     }
 

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::{FrameSet, Key, RecordedFrame};
+use panorelay_proto::recording::{ArchiveAnswer, FrameSet, Key, Manifest, RecordedFrame};
 use panorelay_proto::unit::{Frame, Header, MAX_CHAIN_FRAMES, Tracks};
 
-use crate::{Copies, Finding};
+use crate::{Copies, Finding, Survey, Task};
 
 /// The most frames under way at once, and their most bytes: 64 frames at 60 Mbit/s.
 pub(super) const READ_WINDOW: usize = 64;
@@ -16,11 +16,20 @@ const READ_WINDOW_BYTES: usize = 16 << 20;
 /// those that anyone claimed are asked for all the same.
 const OVERTAKEN_FRAMES: Frame = 512;
 
+/// Where a frame can be asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Source {
+    relay: RelayId,
+    /// Whether the relay is to read it from the archive.
+    archived: bool,
+}
+
 /// One frame that is under way.
 #[derive(Debug)]
 struct Wanted {
-    untried: Vec<RelayId>,
-    asked: Vec<RelayId>,
+    /// The last is tried first.
+    untried: Vec<Source>,
+    asked: Vec<Source>,
     found: Option<RecordedFrame>,
     copies: usize,
 }
@@ -30,6 +39,8 @@ pub(super) struct Reading {
     pub key: Key,
     pub copies: Copies,
     every_copy: bool,
+    /// The relays through which the archive is read. The last is tried first, and so caches.
+    gateways: Vec<RelayId>,
     to_read: FrameSet,
     next: Frame,
     window: BTreeMap<Frame, Wanted>,
@@ -41,7 +52,7 @@ pub(super) struct Reading {
 }
 
 impl Reading {
-    pub fn new(copies: Copies, every_copy: bool) -> Self {
+    pub fn new(copies: Copies, every_copy: bool, gateways: Vec<RelayId>) -> Self {
         let (mut to_read, twice) = copies.once_and_twice();
         let overtaken = to_read.end()..to_read.end().saturating_add(OVERTAKEN_FRAMES);
         to_read.add(&copies.manifest.saved.common(&overtaken.into()));
@@ -49,6 +60,7 @@ impl Reading {
             key: copies.manifest.key(),
             copies,
             every_copy,
+            gateways,
             to_read,
             next: 0,
             window: BTreeMap::new(),
@@ -64,29 +76,37 @@ impl Reading {
 
     /// Whether an answer from this relay is awaited.
     pub fn awaits(&self, relay: RelayId) -> bool {
-        self.window.values().any(|wanted| wanted.asked.contains(&relay))
+        self.window.values().any(|wanted| wanted.asked.iter().any(|it| it.relay == relay))
     }
 
-    /// The reads to send now, to the relays that still have a connection.
-    pub fn asks(&mut self, conn_of: impl Fn(RelayId) -> Option<ConnId>) -> Vec<(ConnId, Frame)> {
+    /// The reads to send now, to the relays that still have a connection, each with whether it is
+    /// of the archive.
+    pub fn asks(
+        &mut self,
+        conn_of: impl Fn(RelayId) -> Option<ConnId>,
+    ) -> Vec<(ConnId, Frame, bool)> {
         let fit = READ_WINDOW_BYTES / self.copies.manifest.frame_bytes().max(1);
         while self.window.len() < fit.clamp(2, READ_WINDOW)
             && let Some(frame) = self.to_read.next_from(self.next)
         {
             self.next = frame + 1;
-            let untried = self.holders_of(frame);
+            let untried = self.sources_of(frame);
             self.window
                 .insert(frame, Wanted { untried, asked: Vec::new(), found: None, copies: 0 });
         }
         let mut asks = Vec::new();
         for (&frame, wanted) in &mut self.window {
-            wanted.asked.retain(|&relay| conn_of(relay).is_some());
-            while (self.every_copy || (wanted.asked.is_empty() && wanted.found.is_none()))
-                && let Some(relay) = wanted.untried.pop()
-            {
-                if let Some(conn) = conn_of(relay) {
-                    wanted.asked.push(relay);
-                    asks.push((conn, frame));
+            wanted.asked.retain(|source| conn_of(source.relay).is_some());
+            loop {
+                let is_lacking = wanted.asked.is_empty() && wanted.found.is_none();
+                let awaits_archive = wanted.asked.iter().any(|source| source.archived);
+                let is_next = |source: &mut Source| {
+                    is_lacking || self.every_copy && !awaits_archive && !source.archived
+                };
+                let Some(source) = wanted.untried.pop_if(is_next) else { break };
+                if let Some(conn) = conn_of(source.relay) {
+                    wanted.asked.push(source);
+                    asks.push((conn, frame, source.archived));
                 }
             }
         }
@@ -96,11 +116,16 @@ impl Reading {
     /// A relay's answer: the frame, or that it has none.
     pub fn on_answer(&mut self, relay: RelayId, frame: Frame, answer: Option<RecordedFrame>) {
         let Some(wanted) = self.window.get_mut(&frame) else { return };
-        if let Some(at) = wanted.asked.iter().position(|&asked| asked == relay) {
-            wanted.asked.remove(at);
+        if let Some(at) = wanted.asked.iter().position(|asked| asked.relay == relay) {
+            let source = wanted.asked.remove(at);
             if let Some(copy) = answer {
                 let first = wanted.found.get_or_insert_with(|| copy.clone());
                 wanted.copies += usize::from(*first == copy);
+                if source.archived {
+                    // The archive is as good as two holders, who may have dropped theirs.
+                    wanted.copies += 1;
+                    wanted.untried.clear();
+                }
             }
         }
     }
@@ -117,6 +142,20 @@ impl Reading {
             self.twice.insert(number);
         }
         found.map(|frame| Finding::Frame { decodable: self.follow_chains(&frame), frame })
+    }
+
+    /// A holder may drop a frame at any time, so the archive is the last resort for each. To verify
+    /// a frame that it should have, it is the first.
+    fn sources_of(&self, frame: Frame) -> Vec<Source> {
+        let archive = self.gateways.iter().map(|&relay| Source { relay, archived: true });
+        let holders =
+            self.holders_of(frame).into_iter().map(|relay| Source { relay, archived: false });
+        let is_held = self.copies.held.values().any(|held| held.contains(frame));
+        if self.copies.manifest.archived.frames.contains(frame) && (self.every_copy || !is_held) {
+            holders.chain(archive).collect()
+        } else {
+            archive.chain(holders).collect()
+        }
     }
 
     /// Holders take turns, so that each carries a share of the read.
@@ -149,4 +188,28 @@ impl Reading {
         self.decodable = self.decodable.split_off(&frame.saturating_sub(MAX_CHAIN_FRAMES));
         is_whole
     }
+}
+
+/// Lists or reads the takes that the archive has listed, with no relay. `read` gets one frame from
+/// the archive. It stops at the first error of `emit`.
+pub fn read_archive_alone<E>(
+    manifests: Vec<Manifest>,
+    task: Task,
+    mut read: impl FnMut(&Key, Frame) -> Option<RecordedFrame>,
+    mut emit: impl FnMut(Finding) -> Result<(), E>,
+) -> Result<(), E> {
+    let takes = manifests.into_iter().map(|it| (it.key(), Copies::new(it))).collect();
+    let survey = Survey { takes, archive: ArchiveAnswer::Listed, ..Survey::default() };
+    emit(Finding::Surveyed(survey.clone()))?;
+    for copies in survey.kept().filter(|_| matches!(task, Task::Fetch | Task::Verify)) {
+        emit(Finding::Take(copies.manifest.clone()))?;
+        let mut reading = Reading::new(copies.clone(), false, Vec::new());
+        for number in copies.manifest.archived.frames.iter() {
+            if let Some(frame) = read(&reading.key, number) {
+                emit(Finding::Frame { decodable: reading.follow_chains(&frame), frame })?;
+            }
+        }
+        emit(Finding::Read(survey.account(copies, reading.present, &reading.twice)))?;
+    }
+    Ok(())
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::{FrameSet, Key, Manifest};
+use panorelay_proto::recording::{ArchiveAnswer, FrameSet, Key, Manifest};
 use serde::Serialize;
 
 /// The answers of every relay that gave one.
@@ -17,6 +17,8 @@ pub struct Survey {
     pub silent: BTreeSet<RelayId>,
     /// Whether some relay that answered has been in touch with another since it started.
     pub vouched: bool,
+    /// Whether the archive was listed.
+    pub archive: ArchiveAnswer,
 }
 
 /// One take, as one relay has it.
@@ -40,9 +42,15 @@ pub struct Copies {
 }
 
 impl Copies {
-    /// The frames with at least one copy, and those with at least two.
+    /// A take of which no relay has said anything yet.
+    pub(super) fn new(manifest: Manifest) -> Self {
+        Self { manifest, held: BTreeMap::new(), with_tail: BTreeSet::new() }
+    }
+
+    /// The frames with at least one copy, and those with at least two. The archive counts as two.
     pub fn once_and_twice(&self) -> (FrameSet, FrameSet) {
-        let (mut once, mut twice) = <(FrameSet, FrameSet)>::default();
+        let archived = &self.manifest.archived.frames;
+        let (mut once, mut twice) = (archived.clone(), archived.clone());
         for held in self.held.values() {
             twice.add(&once.common(held));
             once.add(held);
@@ -62,7 +70,7 @@ pub struct Account {
     pub single: FrameSet,
     /// Frames that cannot be had because they were never saved: the camera gave them up, or died.
     pub never_saved: FrameSet,
-    /// Saved frames that cannot be had now, but may be on a relay that is not answering.
+    /// Saved frames that cannot be had now, but may be in the archive, or on a relay that is not answering.
     pub unreachable: FrameSet,
     /// Saved frames that cannot be had although every holder answered.
     pub lost: FrameSet,
@@ -93,21 +101,24 @@ impl Survey {
         // A relay that came back alone cannot know whether its disk is an old one, nor can several
         // that came back with nothing to tell each other.
         let may_be_old = !self.vouched && (self.answered.len() < 2 || self.takes.is_empty());
-        self.silent.len() >= if may_be_old { 1 } else { Self::ENOUGH_TO_HIDE_A_TAKE }
+        self.archive == ArchiveAnswer::Silent
+            || self.silent.len() >= if may_be_old { 1 } else { Self::ENOUGH_TO_HIDE_A_TAKE }
     }
 
     /// A take's account if what the relays say they hold can indeed be read.
     pub fn expected(&self, copies: &Copies) -> Account {
-        let (once, twice) = copies.once_and_twice();
+        let (mut once, twice) = copies.once_and_twice();
+        if self.archive == ArchiveAnswer::Silent {
+            once = FrameSet::default();
+            for held in copies.held.values() {
+                once.add(held);
+            }
+        }
         self.account(copies, once, &twice)
     }
 
     pub(super) fn add(&mut self, relay: RelayId, Found { manifest, held, has_tail }: Found) {
-        let new = || Copies {
-            manifest: manifest.clone(),
-            held: BTreeMap::new(),
-            with_tail: BTreeSet::new(),
-        };
+        let new = || Copies::new(manifest.clone());
         let copies = self.takes.entry(manifest.key()).or_insert_with(new);
         copies.manifest.merge(&manifest);
         copies.with_tail.extend(has_tail.then_some(relay));
@@ -121,10 +132,10 @@ impl Survey {
         let is_silent = |relay: &RelayId| !self.answered.contains(relay);
         let silent: Vec<_> = manifest.holders.iter().copied().filter(is_silent).collect();
         let missing = manifest.saved.without(&present);
-        let (lost, unreachable) = match silent.is_empty() {
-            true => (missing, FrameSet::default()),
-            false => (FrameSet::default(), missing),
-        };
+        let has_heard_all = silent.is_empty() && self.archive != ArchiveAnswer::Silent;
+        let unreachable =
+            if has_heard_all { missing.common(&manifest.archived.frames) } else { missing.clone() };
+        let lost = missing.without(&unreachable);
         Account {
             single: present.common(&manifest.saved).without(twice),
             never_saved: FrameSet::from(0..manifest.settled)

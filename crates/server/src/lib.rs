@@ -60,6 +60,8 @@ pub struct Config {
     pub tiling: Tiling,
     /// How long after its end a recording is deleted.
     pub keep_recordings: Option<Duration>,
+    /// Where finished stretches of recordings go, if not to a folder beside the relays' own.
+    pub archive: Option<String>,
 }
 
 /// A running server. Dropping it ends everything at once.

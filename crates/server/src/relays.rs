@@ -62,7 +62,8 @@ impl Relays {
         for id in 0..RELAYS {
             let flags = format!(
                 "relay --supervised --log warn --copies 2 --id {id} --threads {SHARDS} --port {} \
-                 --http-port 0 --proxy-port {https_port} --listen {} --advertise {}",
+                 --http-port 0 --proxy-port {https_port} --listen {} --advertise {} \
+                 --trust-archive-disk",
                 first_port + id * PORTS_EACH,
                 config.listen,
                 config.address
@@ -73,6 +74,8 @@ impl Relays {
             add("--keys", folder.path("keys").into());
             add("--certificate", certificate.into());
             add("--recordings", folder.path(&format!("recordings-{id}")).into());
+            let default_archive = || folder.path("archive").into();
+            add("--archive", config.archive.clone().map_or_else(default_archive, Into::into));
             if let Some(acme) = &config.acme {
                 add("--name", acme.name.clone().into());
                 add("--server-name", acme.name.clone().into());

@@ -6,9 +6,8 @@ use panorelay_proto::call::CallName;
 use panorelay_recorder::{Account, Copies, Finding, Survey, Task};
 use serde_json::json;
 
-use super::{read, relays};
+use super::{Source, read, relays};
 use crate::failure::Outcome;
-use crate::options::Cluster;
 
 /// Show the recorded takes, where they are, and whether each has two copies
 #[derive(clap::Args)]
@@ -19,11 +18,11 @@ pub struct Args {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
-    cluster: Cluster,
+    source: Source,
 }
 
 pub fn run(args: Args) -> Outcome {
-    for finding in super::start(&args.cluster, args.call, None, Task::List)? {
+    for finding in super::start(&args.source, args.call, None, Task::List)? {
         match finding? {
             Finding::Surveyed(survey) if args.json => print_json(&survey),
             Finding::Surveyed(survey) => print_table(&survey),
@@ -45,18 +44,21 @@ fn print_table(survey: &Survey) {
         let ([call, take, state, frames, length, size, held, copies, level], width) =
             (cells, width.unwrap_or(0).max(4));
         println!(
-            "{call:width$}  {take:16}  {state:5}  {frames:>7}  {length:>8}  {size:>9}  {held:8}  {copies:10}  {level}"
+            "{call:width$}  {take:16}  {state:5}  {frames:>7}  {length:>8}  {size:>9}  {held:13}  {copies:10}  {level}"
         );
     };
     match width {
         Some(_) => {
-            row(["CALL", "TAKE", "STATE", "FRAMES", "LENGTH", "SIZE", "RELAYS", "COPIES", "LEVEL"])
+            row(["CALL", "TAKE", "STATE", "FRAMES", "LENGTH", "SIZE", "HELD BY", "COPIES", "LEVEL"])
         }
         None => println!("No recordings."),
     }
     for copies in survey.kept() {
         let (account, manifest) = (survey.expected(copies), &copies.manifest);
-        let held: Vec<_> = copies.held.keys().map(ToString::to_string).collect();
+        let mut held: Vec<_> = copies.held.keys().map(ToString::to_string).collect();
+        if !manifest.archived.frames.is_empty() {
+            held.push("archive".into());
+        }
         let bytes = (account.present.len() * manifest.frame_bytes()) as u64;
         row([
             manifest.call.as_str(),

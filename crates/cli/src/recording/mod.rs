@@ -8,12 +8,12 @@ mod list;
 mod read;
 mod verify;
 
-use panorelay_node::recording::{Findings, operate};
+use panorelay_node::recording::{Archive, Findings, operate, operate_on_archive};
 use panorelay_proto::call::CallName;
 use panorelay_proto::unit::TakeId;
 use panorelay_recorder::{Finding, Request, Task};
 
-use crate::failure::Outcome;
+use crate::failure::{Outcome, bad_input};
 use crate::options::Cluster;
 
 /// List, fetch, export, verify and delete recordings, during a call or after it
@@ -53,6 +53,17 @@ struct Target {
     #[arg(long)]
     take: Vec<u64>,
     #[command(flatten)]
+    source: Source,
+}
+
+/// Where recordings are looked for.
+#[derive(clap::Args)]
+#[command(mut_arg("entries", |relay| relay.required(false).required_unless_present("archive")))]
+struct Source {
+    /// Ask no relay, and use this archive alone, as when every relay is gone
+    #[arg(long, value_name = "URL")]
+    archive: Option<String>,
+    #[command(flatten)]
     cluster: Cluster,
 }
 
@@ -61,8 +72,7 @@ impl Target {
     fn start(&self, task: Task) -> impl Iterator<Item = anyhow::Result<Finding>> {
         let takes = self.take.iter().map(|&take| Some(TakeId(take)));
         takes.chain(self.take.is_empty().then_some(None)).flat_map(move |take| {
-            let (findings, error) = match start(&self.cluster, Some(self.call.clone()), take, task)
-            {
+            let (findings, error) = match start(&self.source, Some(self.call.clone()), take, task) {
                 Ok(findings) => (Some(findings), None),
                 Err(error) => (None, Some(Err(error))),
             };
@@ -72,16 +82,28 @@ impl Target {
 
     fn not_found(&self) -> anyhow::Error {
         let take: String = self.take.iter().map(|take| format!(" take {take}")).collect();
+        if let Some(archive) = &self.source.archive {
+            return anyhow::anyhow!("{archive} has no recording of {}{take}", self.call);
+        }
         anyhow::anyhow!("no relay that answered has a recording of {}{take}", self.call)
     }
 }
 
 fn start(
-    cluster: &Cluster,
+    Source { archive, cluster }: &Source,
     call: Option<CallName>,
     take: Option<TakeId>,
     task: Task,
 ) -> anyhow::Result<Findings> {
+    if let Some(location) = archive {
+        let is_folder = !location.contains("://");
+        if is_folder && !std::path::Path::new(location).is_dir() {
+            return Err(bad_input(format!("{location} is no folder")));
+        }
+        let archive =
+            Archive::open(location).map_err(|error| bad_input(format!("{location}: {error}")))?;
+        return Ok(operate_on_archive(archive, call, take, task)?);
+    }
     let (entries, token) = (cluster.entries.clone(), cluster.token.clone());
     Ok(operate(Request { entries, token, call, take, task }, cluster.trust()?)?)
 }

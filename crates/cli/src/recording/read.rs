@@ -4,6 +4,7 @@ use anyhow::{bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use panorelay_node::recording::Record;
 use panorelay_proto::recording::Manifest;
+use panorelay_proto::recording::{ArchiveAnswer, FrameSet};
 use panorelay_proto::unit::Level;
 use panorelay_recorder::{Account, Finding, Survey, Task};
 
@@ -38,6 +39,12 @@ pub fn read(
         match finding? {
             Finding::Surveyed(survey) => {
                 match (survey.kept().next(), survey.takes.is_empty()) {
+                    (None, true) if survey.archive == ArchiveAnswer::Silent => {
+                        bail!(
+                            "no relay has a recording of {}, and the archive did not answer",
+                            target.call
+                        )
+                    }
                     (None, true) => return Err(target.not_found()),
                     (None, false) => bail!("that recording of {} has been deleted", target.call),
                     (Some(_), _) => {}
@@ -71,16 +78,30 @@ pub fn progress_bar() -> anyhow::Result<ProgressBar> {
 
 /// A warning, if so many relays are silent that a take could be missed altogether.
 pub fn hidden_takes(survey: &Survey) -> Option<String> {
-    let warn = || format!("whole takes may be missing: {} did not answer", relays(&survey.silent));
-    survey.may_hide_takes().then(warn)
+    let silent = match survey.archive {
+        ArchiveAnswer::Silent => "the archive".into(),
+        _ => relays(&survey.silent),
+    };
+    survey.may_hide_takes().then(|| format!("whole takes may be missing: {silent} did not answer"))
 }
 
 /// The ways in which a take falls short of all that was saved.
 pub fn gaps(account: &Account) -> Vec<String> {
     let Account { unreachable, lost, silent, manifest, .. } = account;
     let mut gaps = Vec::new();
-    if !unreachable.is_empty() {
-        gaps.push(format!("saved frames {unreachable} are out of reach on {}", relays(silent)));
+    let on_relays = if silent.is_empty() {
+        FrameSet::default()
+    } else {
+        unreachable.without(&manifest.archived.frames)
+    };
+    let archived = unreachable.without(&on_relays);
+    if !on_relays.is_empty() {
+        gaps.push(format!("saved frames {on_relays} are out of reach on {}", relays(silent)));
+    }
+    if !archived.is_empty() {
+        gaps.push(format!(
+            "saved frames {archived} are out of reach: the archive did not supply them"
+        ));
     }
     if !lost.is_empty() {
         gaps.push(format!("saved frames {lost} are lost: no relay has them and their chains"));

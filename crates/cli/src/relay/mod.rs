@@ -12,12 +12,12 @@ use std::{io, thread};
 use anyhow::ensure;
 use panorelay_media::test_clip;
 use panorelay_node::http::Page;
-use panorelay_node::recording::{Store, StoreConfig};
+use panorelay_node::recording::{Archive, ArchiveError, Store, StoreConfig};
 use panorelay_node::relay::{Relay, Settings};
 use panorelay_node::{clock, local, socket};
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::quantity::{Rate, TimeDelta};
-use panorelay_recorder::Redundancy;
+use panorelay_recorder::{ArchiveMode, Redundancy};
 use panorelay_relay::admission::Floor;
 use panorelay_relay::feed::Strategy;
 
@@ -75,6 +75,14 @@ pub struct Args {
     /// Count the disk as full once they take this much [default: all but 64 MiB of the disk]
     #[arg(long, value_name = "GB", requires = "recordings", value_parser = options::gigabytes)]
     recordings_gb: Option<u64>,
+    /// Move finished stretches of recordings to s3://BUCKET/PREFIX, gs://, az:// or a shared folder.
+    /// Give all relays the same [default: keep them on the relays for good]
+    #[arg(long, value_name = "URL")]
+    archive: Option<String>,
+    /// Rely on an archive folder although it is on the disk of --recordings, as when all relays
+    /// share that disk anyway
+    #[arg(long, requires = "archive")]
+    trust_archive_disk: bool,
     /// How many relays keep each recorded frame: 3, or 2 to save disk. Give all relays the same
     #[arg(long, value_name = "N", default_value = "3", value_parser = redundancy)]
     copies: Redundancy,
@@ -143,7 +151,30 @@ impl Args {
             sync_log: self.sync_log.clone(),
             redundancy: self.copies,
             store: self.recordings.as_deref().map(|folder| self.store(folder)).transpose()?,
+            archive: self.archive.as_deref().map(|location| self.archive(location)).transpose()?,
         })
+    }
+
+    /// An archive that is down must not keep a relay from serving calls. One that refuses it is a mistake.
+    fn archive(&self, location: &str) -> anyhow::Result<(Archive, ArchiveMode)> {
+        let blame = |error| bad_input(format!("cannot archive to {location}: {error}"));
+        let archive = Archive::open(location).map_err(blame)?;
+        match archive.probe() {
+            Ok(()) => {}
+            Err(ArchiveError::Unreachable(why)) => {
+                tracing::error!("cannot reach {location}: {why}")
+            }
+            Err(error) => return Err(blame(error)),
+        }
+        let is_on_own_disk =
+            self.recordings.as_ref().is_some_and(|it| archive.shares_disk_with(it));
+        if is_on_own_disk && !self.trust_archive_disk {
+            tracing::warn!(
+                "{location} is on this relay's own disk, so relays keep their replicas too"
+            );
+            return Ok((archive, ArchiveMode::Mirror));
+        }
+        Ok((archive, ArchiveMode::Durable))
     }
 
     fn store(&self, folder: &Path) -> anyhow::Result<Store> {

@@ -1,6 +1,7 @@
 //! The `panorelay` command, as real processes on loopback.
 
 mod access;
+mod archive;
 mod commands;
 mod faults;
 mod hostile;

@@ -2,6 +2,7 @@
 //!
 //! A seed stands for a whole trial, so one that fails can be replayed exactly.
 
+mod archives;
 mod crowds;
 mod draw;
 mod losses;
@@ -20,7 +21,7 @@ use std::sync::Mutex;
 
 use crate::cast::Cast;
 use crate::report::Report;
-use crate::sim::{self, Options, Sabotage};
+use crate::sim::{self, ArchiveAudit, Options, Sabotage};
 
 /// Seeds from this one on stand for trials in which recordings lose one holder after another.
 pub const FIRST_LOSS_SEED: u64 = 4_000_000_000;
@@ -32,6 +33,8 @@ pub const FIRST_CROWD_SEED: u64 = 6_000_000_000;
 pub const FIRST_ROUGH_SEED: u64 = 7_000_000_000;
 /// Those from this one on have links without loss, and either playout delay.
 pub const FIRST_LOSSLESS_SEED: u64 = 8_000_000_000;
+/// Those from this one on have an archive, which has faults of its own.
+pub const FIRST_ARCHIVE_SEED: u64 = 9_000_000_000;
 
 /// One seed's scenario, with all that befalls it.
 pub struct Trial {
@@ -48,7 +51,8 @@ impl Trial {
             FIRST_RARE_SEED..FIRST_CROWD_SEED => rarities::draw(seed),
             FIRST_CROWD_SEED..FIRST_ROUGH_SEED => crowds::draw(seed),
             FIRST_ROUGH_SEED..FIRST_LOSSLESS_SEED => networks::rough(seed),
-            FIRST_LOSSLESS_SEED.. => networks::lossless(seed),
+            FIRST_LOSSLESS_SEED..FIRST_ARCHIVE_SEED => networks::lossless(seed),
+            FIRST_ARCHIVE_SEED.. => archives::draw(seed),
         };
         Self { cast, options: Options { sabotage, ..options } }
     }
@@ -56,8 +60,11 @@ impl Trial {
     /// Its scenario as a file would have it, and as comments what a file cannot say.
     pub fn describe(&self) -> String {
         let mut text = toml::to_string(&self.cast.scenario).unwrap_or_default();
-        let Options { structure, max_drift, lease, mishaps, .. } = &self.options;
+        let Options { structure, max_drift, lease, mishaps, archive, .. } = &self.options;
         writeln!(text, "\n# {structure:?}\n# drift up to {max_drift}, lease {lease:?}").ok();
+        if let Some(archive) = archive {
+            writeln!(text, "# {archive:?}").ok();
+        }
         for (at, mishap) in mishaps {
             writeln!(text, "# at {at}: {mishap:?}").ok();
         }
@@ -74,12 +81,15 @@ impl Trial {
         let is_crowd = (FIRST_CROWD_SEED..FIRST_ROUGH_SEED).contains(&self.cast.scenario.seed);
         let limit = is_crowd.then_some(crowds::LONGEST_PAUSE);
         let pauses = limit.map(|limit| ("paused", stalls::pauses(&self.cast, &history, limit)));
+        let ArchiveAudit { dropped, dropped_early, unarchived } = history.archive;
         let report = crate::judge::judge(&self.cast, history.run, &history.viewers, folder)?;
         let counts = report.violations.counts().into_iter().chain(stalls).chain(pauses);
+        let counts = counts.chain([("dropped_early", dropped_early), ("unarchived", unarchived)]);
         let wrong = counts.filter(|&(_, count)| count > 0);
         Ok(Verdict {
             wrong: wrong.map(|(name, count)| format!("{name} {count}")).collect(),
             report,
+            dropped,
         })
     }
 }
@@ -90,6 +100,8 @@ pub struct Verdict {
     pub report: Report,
     /// Each kind of violation or stall that there was, with its count.
     pub wrong: Vec<String>,
+    /// Frames that relays dropped because the archive had them.
+    pub dropped: u64,
 }
 
 /// What many trials came to.
@@ -103,6 +115,8 @@ pub struct Sweep {
     pub refused: u64,
     /// Faults that struck relays.
     pub faults: usize,
+    /// Frames that relays dropped because the archive had them.
+    pub dropped: u64,
 }
 
 impl Sweep {
@@ -131,11 +145,12 @@ impl Sweep {
     }
 
     fn add(&mut self, seed: u64, verdict: Option<Verdict>) {
-        let Some(Verdict { report, wrong }) = verdict else {
+        let Some(Verdict { report, wrong, dropped }) = verdict else {
             return self.failures.push((seed, "panic".into()));
         };
         self.admitted += report.viewers.admitted;
         self.refused += report.viewers.refused;
+        self.dropped += dropped;
         self.faults += report.faults.len();
         if !wrong.is_empty() {
             self.failures.push((seed, wrong.join(", ")));

@@ -37,6 +37,21 @@ fn a_full_cluster_outlives_one_failure_after_another() {
     assert!(sweep.failures.is_empty() && sweep.refused > 1000, "{sweep:#?}");
 }
 
+#[test]
+fn recordings_outlive_failures_of_relays_and_of_their_archive() {
+    let sweep = Sweep::run(FIRST_ARCHIVE_SEED..FIRST_ARCHIVE_SEED + 24, None, || {});
+    assert!(sweep.failures.is_empty() && sweep.faults > 24 && sweep.dropped > 10_000, "{sweep:#?}");
+}
+
+#[test]
+fn an_archive_that_confirms_what_it_does_not_keep_is_caught() {
+    let sweep =
+        Sweep::run(FIRST_ARCHIVE_SEED..FIRST_ARCHIVE_SEED + 4, Some(Sabotage::ArchiveLies), || {});
+    for kind in ["dropped_early", "saved_lost"] {
+        assert!(sweep.failures.iter().any(|(_, what)| what.contains(kind)), "{sweep:#?}");
+    }
+}
+
 /// Two viewers come out of a tunnel to find their relays gone, and one has a thin link to a full relay.
 /// The last two have relays of a few megabits.
 #[test]
@@ -79,7 +94,8 @@ fn nobody_freezes_on_coming_back_to_a_cluster_that_has_changed() {
 
 #[test]
 fn a_crowd_that_comes_before_the_first_keyframe_is_not_all_let_in() {
-    let Verdict { report, wrong } = Trial::new(FIRST_CROWD_SEED + 3220, None).run(None).unwrap();
+    let Verdict { report, wrong, .. } =
+        Trial::new(FIRST_CROWD_SEED + 3220, None).run(None).unwrap();
     assert!(wrong.is_empty() && report.viewers.admitted < 220, "{wrong:?} {:?}", report.viewers);
 }
 

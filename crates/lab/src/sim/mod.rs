@@ -3,6 +3,7 @@
 //! It uses every thread of the current `rayon` pool, and one seed gives one history however many
 //! those are. `docs/simulator.md` says what is modelled and what is not.
 
+mod archive;
 mod client;
 mod endpoint;
 #[cfg(test)]
@@ -22,6 +23,7 @@ mod world;
 use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_relay::feed::Strategy;
 
+pub use self::archive::{ArchiveAudit, ArchiveFault};
 pub use self::relay::{Cut, Peers};
 pub use self::script::Mishap;
 use self::script::Script;
@@ -44,6 +46,8 @@ pub enum Sabotage {
     OneHolder,
     /// Every relay takes its writes for synced, and never syncs.
     NoSync,
+    /// The archive confirms uploads without keeping them.
+    ArchiveLies,
     /// A tile that is late stays on the screen, in place of the base.
     StaleTile,
 }
@@ -62,8 +66,20 @@ pub struct Options {
     pub lease: Option<TimeDelta>,
     /// What happens besides the scenario's events.
     pub mishaps: Vec<(Time, Mishap)>,
+    /// The archive that relays share, if they have one.
+    pub archive: Option<ArchiveOptions>,
     /// What is broken on purpose.
     pub sabotage: Option<Sabotage>,
+}
+
+/// How a run's archive behaves.
+#[derive(Clone, Debug, Default)]
+pub struct ArchiveOptions {
+    /// What is wrong with it, and when.
+    pub faults: Vec<(std::ops::Range<Time>, ArchiveFault)>,
+    /// Whether every running relay is wiped once the archive has caught up, so that recordings are
+    /// read back from it alone. The judge is not told, so this excuses nothing.
+    pub wipe_before_reading: bool,
 }
 
 impl Default for Options {
@@ -73,6 +89,7 @@ impl Default for Options {
             max_drift: Clock::CRYSTAL_DRIFT,
             lease: None,
             mishaps: Vec::new(),
+            archive: None,
             sabotage: None,
             strategy: Strategy::default(),
         }
@@ -85,6 +102,8 @@ pub struct History {
     pub run: Run,
     /// Every viewer.
     pub viewers: Vec<ViewerLog>,
+    /// What became of the archive.
+    pub archive: ArchiveAudit,
     /// Each relay's mean egress after the warm-up, headers included.
     pub egress: Vec<Rate>,
 }

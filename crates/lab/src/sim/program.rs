@@ -7,9 +7,10 @@ use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::Member;
 use panorelay_proto::quantity::{Rate, Time};
 use panorelay_proto::unit::Unit;
+use panorelay_recorder::ArchiveEvent;
 use panorelay_relay::{Shard, ShardEnvelope};
 
-use super::recorder::{Drive, Recording};
+use super::recorder::Recording;
 use crate::actor::Clock;
 
 /// What reaches a thread other than by its socket.
@@ -22,6 +23,8 @@ pub enum Input {
     Drain,
     /// From a shard, for the recorder.
     Record(CallName, Arc<Unit>),
+    /// From the archive, for the recorder.
+    Archive(ArchiveEvent),
 }
 
 /// What a thread is for. The recorder's port follows the shards'.
@@ -55,6 +58,10 @@ impl Program {
             (Role::Recorder(it), Input::Members(members)) => it.recorder.set_members(members),
             (Role::Recorder(it), Input::Record(call, unit)) => {
                 it.recorder.record(now, call, unit);
+                it.queue_requests(now);
+            }
+            (Role::Recorder(it), Input::Archive(event)) => {
+                it.recorder.on_archive(now, event, net);
                 it.queue_requests(now);
             }
             _ => {}
@@ -108,11 +115,11 @@ impl Program {
         recorder.set_recalled_egress(recalled);
     }
 
-    /// The relay's disk, if this is its recorder.
-    pub fn drive(&mut self) -> Option<&mut Drive> {
+    /// The relay's recorder and disk, if this is their thread.
+    pub fn recording(&mut self) -> Option<&mut Recording> {
         match &mut self.role {
             Role::Shard(_) => None,
-            Role::Recorder(recording) => Some(&mut recording.drive),
+            Role::Recorder(recording) => Some(recording),
         }
     }
 }

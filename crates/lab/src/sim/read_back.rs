@@ -13,6 +13,8 @@ use crate::link::Link;
 
 /// The longest that cameras may take, after the end, to have their last frames saved.
 const LAST_WORDS: TimeDelta = TimeDelta::ms(5000);
+/// What a healthy archive still lacks after so long is counted as left behind.
+const ARCHIVED_WITHIN: TimeDelta = TimeDelta::ms(60_000);
 /// What a read has not brought by then counts as lost.
 const LONGEST_READ: TimeDelta = TimeDelta::ms(3_600_000);
 
@@ -60,6 +62,7 @@ impl World<'_> {
             recorded.iter().all(|&call| world.cameras[call].host.machine.is_done())
         });
         let mut logs: Vec<_> = self.cameras.drain(..).map(|it| it.host.machine.log).collect();
+        self.let_archive_catch_up(script);
         self.readers = recorded.into_iter().map(|call| self.reader(call)).collect();
         self.go_on(script, LONGEST_READ, |world| {
             world.readers.iter().all(|reader| reader.host.machine.operator.is_done())
@@ -75,6 +78,29 @@ impl World<'_> {
             }
         }
         logs
+    }
+
+    /// Waits until the archive is well and has all that is on running relays.
+    fn let_archive_catch_up(&mut self, script: &mut Script) {
+        let Some(options) = &self.options.archive else { return };
+        let well_at = options.faults.iter().map(|(during, _)| during.end).fold(self.now, Time::max);
+        self.go_on(script, well_at - self.now, |_| false);
+        let deadline = self.now + ARCHIVED_WITHIN;
+        while let Some(archive) = &mut self.archive {
+            archive.audit.unarchived = archive.lacks(&mut self.relays);
+            if archive.audit.unarchived == 0 || self.now >= deadline {
+                break;
+            }
+            self.go_on(script, TimeDelta::ms(1000), |_| false);
+        }
+        if options.wipe_before_reading {
+            let members = self.members();
+            for relay in self.relays.iter_mut().filter(|relay| relay.is_running()) {
+                relay.wipe();
+                relay.restart(self.now);
+                relay.set_members(&members);
+            }
+        }
     }
 
     fn go_on(&mut self, script: &mut Script, longest: TimeDelta, done: impl Fn(&Self) -> bool) {

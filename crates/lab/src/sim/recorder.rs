@@ -6,7 +6,7 @@ use fastrand::Rng;
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::quantity::{Rate, Time, TimeDelta};
-use panorelay_proto::recording::RecordedFrame;
+use panorelay_proto::recording::{FrameSet, Key, RecordedFrame};
 use panorelay_recorder::{DiskEvent, DiskRequest, MemoryDisk, Recorder};
 
 /// An ordinary NVMe drive, for writing and for reading.
@@ -21,6 +21,8 @@ pub struct Drive {
     pub disk: MemoryDisk,
     /// Every frame that it has synced, and when, by the run's clock. Wiping it leaves this.
     pub synced: Vec<(Time, CallName, RecordedFrame)>,
+    /// The frames that it has been told to drop, until the archive has checked them.
+    pub dropped: Vec<(Key, FrameSet)>,
     /// Sabotage: it says that it has synced, and has not.
     pub lies: bool,
 }
@@ -48,7 +50,11 @@ impl Recording {
         for request in self.recorder.disk_requests() {
             let (queue, takes) = match &request {
                 DiskRequest::Read(..) => (0, TimeDelta(250)),
-                DiskRequest::WriteManifest(_) | DiskRequest::Trim(..) => (1, TimeDelta::ZERO),
+                DiskRequest::WriteManifest(_) => (1, TimeDelta::ZERO),
+                DiskRequest::Trim(manifest, frames) => {
+                    self.drive.dropped.push((manifest.key(), frames.clone()));
+                    (1, TimeDelta::ZERO)
+                }
                 DiskRequest::Write(_, frame) => (1, RATE.time_for(frame.bytes())),
                 DiskRequest::Sync => (1, TimeDelta(self.rng.i64(1000..=SLOWEST_SYNC.0))),
             };
@@ -65,7 +71,7 @@ impl Recording {
 
     /// See [`Machine::wake`]. `truth` is the same moment by the run's clock.
     pub fn wake(&mut self, now: Time, truth: Time, net: &mut dyn Net) {
-        let Drive { disk, synced, lies } = &mut self.drive;
+        let Drive { disk, synced, lies, .. } = &mut self.drive;
         let boot = (!std::mem::replace(&mut self.booted, true)).then(|| disk.boot());
         let mut events: Vec<DiskEvent> = boot.into_iter().collect();
         for queue in &mut self.queues {

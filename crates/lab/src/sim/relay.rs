@@ -7,7 +7,7 @@ use fastrand::Rng;
 use panorelay_proto::access::Open;
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::quantity::{Rate, Time, TimeDelta};
-use panorelay_recorder::{MemoryDisk, Recorder};
+use panorelay_recorder::{ArchiveEvent, ArchiveMode, MemoryDisk, Recorder};
 use panorelay_relay::admission::Floor;
 use panorelay_relay::feed::Strategy;
 use panorelay_relay::{Config, Shard};
@@ -147,6 +147,9 @@ pub struct Relay {
     pub egress: Meter,
     /// The part of that which went to other relays.
     pub to_relays: Meter,
+    /// Counts its restarts.
+    pub process: u32,
+    archive: ArchiveMode,
     state: State,
     threads: Vec<Thread>,
     queued_bytes: usize,
@@ -170,6 +173,12 @@ impl Relay {
             cut: Cut::default(),
             egress: Meter::default(),
             to_relays: Meter::default(),
+            process: 0,
+            archive: if options.archive.is_some() {
+                ArchiveMode::Durable
+            } else {
+                ArchiveMode::Off
+            },
             state: State::Running,
             threads: Vec::new(),
             queued_bytes: 0,
@@ -211,15 +220,33 @@ impl Relay {
             Role::Shard(Box::new(Shard::new(clock.local(now), config)))
         };
         let mut roles: Vec<_> = (0..self.member.ports.len()).map(shard).collect();
-        let recorder = Recorder::new(clock.local(now), &self.member, Arc::new(Open));
+        let mut recorder = Recorder::new(clock.local(now), &self.member, Arc::new(Open));
+        recorder.set_archive(self.archive);
         roles.push(Role::Recorder(Box::new(Recording::new(recorder, drive, self.rng.fork()))));
         roles.into_iter().map(|role| Program::new(clock, role)).collect()
     }
 
     /// Its disk.
     pub fn drive(&mut self) -> &mut Drive {
+        &mut self.recording().drive
+    }
+
+    /// Whether its process runs.
+    pub fn is_running(&self) -> bool {
+        self.state == State::Running
+    }
+
+    /// Hands its recorder an answer of the archive's.
+    pub fn answer(&mut self, event: ArchiveEvent) {
+        if let Some(recorder) = self.threads.last_mut() {
+            recorder.inputs.push(Input::Archive(event));
+        }
+    }
+
+    /// Its recorder.
+    pub fn recording(&mut self) -> &mut Recording {
         let mut programs = self.threads.iter_mut().map(|thread| &mut thread.host.machine);
-        programs.find_map(Program::drive).expect("a relay has a recorder")
+        programs.find_map(Program::recording).expect("a relay has a recorder")
     }
 
     /// Runs from `now` for one [`STEP`]. What its threads tell each other arrives in the next.
@@ -293,6 +320,7 @@ impl Relay {
     /// Starts a new process, in place of any that is left. It has yet to be told the member list.
     pub fn restart(&mut self, now: Time) {
         self.state = State::Running;
+        self.process += 1;
         let drive = std::mem::take(self.drive());
         for (program, thread) in self.programs(now, drive).into_iter().zip(&mut self.threads) {
             thread.host.replace(now, program);

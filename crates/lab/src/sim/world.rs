@@ -7,6 +7,7 @@ use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::unit::TakeId;
 use rayon::prelude::*;
 
+use super::archive::Archive;
 use super::client::{Client, SharedLink};
 use super::post::Post;
 use super::read_back::Reader;
@@ -14,7 +15,7 @@ use super::regions::Regions;
 use super::relay::Relay;
 use super::{History, Options, STEP, Sabotage};
 use crate::actor::{CameraActor, ViewerActor};
-use crate::cast::{Cast, Party};
+use crate::cast::{Cast, Party, stream};
 use crate::history::{CameraLog, Meter, Run, Struck};
 use crate::link::{Bottleneck, Link};
 use crate::source::Payload;
@@ -34,6 +35,7 @@ pub struct World<'a> {
     pub(super) readers: Vec<Client<Reader>>,
     pub(super) faults: Vec<Struck>,
     shared_links: Vec<SharedLink>,
+    pub(super) archive: Option<Archive>,
     post: Post,
     /// The shortest round trip of any camera or viewer.
     pub(super) window: TimeDelta,
@@ -63,7 +65,12 @@ impl<'a> World<'a> {
             viewers: viewers.clone(),
         };
         let shared_links = cast.shared_links.iter().enumerate().map(shared_link).collect();
+        let archive = options.archive.as_ref().map(|archive| {
+            let lies = options.sabotage == Some(Sabotage::ArchiveLies);
+            Archive::new(archive.faults.clone(), lies, stream(cast.scenario.seed, "archive", 0))
+        });
         Self {
+            archive,
             cast,
             options,
             now,
@@ -109,6 +116,9 @@ impl<'a> World<'a> {
         while self.now < stop && self.now + STEP <= horizon + one_way {
             let now = self.now;
             self.relays.par_iter_mut().for_each(|relay| relay.step(now, post));
+            if let Some(archive) = &mut self.archive {
+                archive.step(now, &mut self.relays);
+            }
             self.now += STEP;
         }
     }
@@ -124,6 +134,7 @@ impl<'a> World<'a> {
         let (warm, end) = (run.scenario.warm(), run.scenario.end());
         History {
             run,
+            archive: self.archive.map(|archive| archive.audit).unwrap_or_default(),
             viewers: self.viewers.into_par_iter().map(|viewer| viewer.host.machine.log).collect(),
             egress: self.relays.iter().map(|relay| relay.egress.rate(warm, end - warm)).collect(),
         }

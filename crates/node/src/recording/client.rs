@@ -3,9 +3,13 @@
 use std::io;
 
 use crossbeam_channel::Receiver;
+use panorelay_proto::call::CallName;
 use panorelay_proto::quantity::TimeDelta;
-use panorelay_recorder::{AdminClient, AdminError, Finding, Request};
+use panorelay_proto::recording::{Key, Manifest};
+use panorelay_proto::unit::TakeId;
+use panorelay_recorder::{AdminClient, AdminError, Finding, Request, Task, read_archive_alone};
 
+use super::archive::{self, Archive, ArchiveReader};
 use crate::clock;
 use crate::runner::{Runner, Running};
 use crate::socket::Socket;
@@ -16,7 +20,18 @@ use crate::transport::{Config, Host};
 const MAX_WAITING: usize = 32;
 
 /// The findings of one request. Dropping it abandons the request.
-pub struct Findings {
+pub struct Findings(Box<dyn Iterator<Item = io::Result<Finding>> + Send>);
+
+impl Iterator for Findings {
+    type Item = io::Result<Finding>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.0.next()
+    }
+}
+
+/// What an [`AdminClient`] finds, on its own thread.
+struct ClusterFindings {
     findings: Receiver<Result<Finding, AdminError>>,
     operator: Running<AdminClient>,
     ended: bool,
@@ -37,10 +52,45 @@ pub fn operate(request: Request, trust: Trust) -> io::Result<Findings> {
         }
         sender.take_if(|_| operator.is_done());
     })?;
-    Ok(Findings { findings, operator, ended: false })
+    Ok(Findings(Box::new(ClusterFindings { findings, operator, ended: false })))
 }
 
-impl Iterator for Findings {
+/// Carries out a task on the archive alone, as when every relay is gone.
+pub fn operate_on_archive(
+    archive: Archive,
+    call: Option<CallName>,
+    take: Option<TakeId>,
+    task: Task,
+) -> io::Result<Findings> {
+    let runtime = archive::runtime()?;
+    let mut manifests = runtime.block_on(archive.list(call.as_ref())).map_err(io::Error::other)?;
+    manifests.retain(|manifest| take.is_none_or(|take| take == manifest.take.id));
+    let (sender, findings) = crossbeam_channel::bounded(MAX_WAITING);
+    let worker = std::thread::spawn(move || -> io::Result<()> {
+        let mut reader: Option<ArchiveReader> = None;
+        let read = |key: &Key, frame| {
+            reader.take_if(|reader| reader.key() != key);
+            let new = || ArchiveReader::new(archive.clone(), key.clone());
+            runtime.block_on(reader.get_or_insert_with(new).read(frame))
+        };
+        let emit = |finding| sender.send(finding).map_err(|_| io::Error::other("abandoned"));
+        read_archive_alone(manifests.clone(), task, read, emit)?;
+        for manifest in manifests.into_iter().filter(|_| task == Task::Delete) {
+            let tombstone = Manifest { deleted: true, ..manifest };
+            runtime.block_on(archive.erase(&tombstone)).map_err(io::Error::other)?;
+            emit(Finding::Deleted { key: tombstone.key(), pending: Vec::new() })?;
+        }
+        Ok(())
+    });
+    // A thread that has failed must not pass for one that has finished.
+    let failure = std::iter::once_with(|| match worker.join() {
+        Ok(outcome) => outcome.err(),
+        Err(_) => Some(io::Error::other("reading the archive failed")),
+    });
+    Ok(Findings(Box::new(findings.into_iter().map(Ok).chain(failure.flatten().map(Err)))))
+}
+
+impl Iterator for ClusterFindings {
     type Item = io::Result<Finding>;
 
     fn next(&mut self) -> Option<Self::Item> {

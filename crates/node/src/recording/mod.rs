@@ -1,5 +1,6 @@
 //! Recordings on real disks and sockets: a relay's recorder, and the client that reads from it.
 
+mod archive;
 mod client;
 mod disk;
 mod fetched;
@@ -12,7 +13,8 @@ mod sync_log;
 #[cfg(test)]
 mod tests;
 
-pub use client::{Findings, operate};
+pub use archive::{Archive, ArchiveError};
+pub use client::{Findings, operate, operate_on_archive};
 pub use fetched::{FetchedWriter, read_fetched};
 pub use record::Record;
 pub(crate) use service::{Tap, start};

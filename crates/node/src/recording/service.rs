@@ -9,9 +9,10 @@ use crossbeam_channel::Sender;
 use panorelay_proto::call::CallName;
 use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::unit::Unit;
-use panorelay_recorder::{DiskEvent, Need, Recorder};
+use panorelay_recorder::{ArchiveEvent, DiskEvent, Need, Recorder};
 use panorelay_relay::Shard;
 
+use super::archive::{Archive, ArchiveService};
 use super::disk::Disk;
 use super::store::Store;
 use crate::runner::{Handle, Runner, Running};
@@ -108,6 +109,7 @@ pub(crate) fn start(
     socket: Socket,
     transport: &Config,
     store: Option<Store>,
+    archive: Option<Archive>,
 ) -> io::Result<(Running<Recorder>, Tap)> {
     let runner = Runner::new(socket, Host::new(&transport.clone().bulk(), recorder), TURN)?;
     let (units, tapped) = crossbeam_channel::bounded(MAX_TAPPED);
@@ -116,15 +118,27 @@ pub(crate) fn start(
     // Events answer requests, which the recorder bounds. None may be dropped.
     let (events, answers) = crossbeam_channel::unbounded();
     let (handle, egress) = (runner.handle(), tap.egress.clone());
+    let (archive_events, archive_answers) = crossbeam_channel::unbounded();
+    let waker = handle.clone();
+    let tell = move |event| {
+        archive_events.send(event).ok();
+        waker.act(|_, _, _| ()).ok();
+    };
+    let index = store.as_ref().map(Store::index);
+    let archive = archive.map(|it| ArchiveService::start(it, index, tell)).transpose()?;
     let disk = Disk::start(store, move |event| {
         events.send(event).ok();
         handle.act(|_, _, _| ()).ok();
     })?;
-    let mut quiet_until = Time(0);
+    let (mut quiet_until, mut archive_quiet_until) = (Time(0), Time(0));
     let running = runner.spawn("recorder", move |now, recorder, net| {
         for event in answers.try_iter() {
             log(now, &event, &mut quiet_until);
             recorder.on_disk(now, event, net);
+        }
+        for event in archive_answers.try_iter() {
+            log_archive(now, &event, &mut archive_quiet_until);
+            recorder.on_archive(now, event, net);
         }
         for (call, unit) in tapped.try_iter().take(tapped.len()) {
             recorder.record(now, call, unit);
@@ -136,6 +150,9 @@ pub(crate) fn start(
             recorder.set_egress(granted);
         }
         recorder.disk_requests().for_each(|request| disk.ask(request));
+        if let Some(archive) = &archive {
+            recorder.archive_requests().for_each(|request| archive.ask(request));
+        }
     })?;
     Ok((running, tap))
 }
@@ -148,6 +165,22 @@ fn log(now: Time, event: &DiskEvent, quiet_until: &mut Time) {
         DiskEvent::Refused(_, _, why) | DiskEvent::Synced(Err(why)) if now >= *quiet_until => {
             *quiet_until = now + COMPLAIN_EVERY;
             tracing::error!("not recording: {why}");
+        }
+        _ => {}
+    }
+}
+
+/// The same for the archive.
+fn log_archive(now: Time, event: &ArchiveEvent, quiet_until: &mut Time) {
+    match event {
+        ArchiveEvent::Unreadable(key, frame) => {
+            tracing::warn!("frame {frame} of {key} cannot be read")
+        }
+        ArchiveEvent::Stored(_, Err(why)) | ArchiveEvent::Listed(_, Err(why))
+            if now >= *quiet_until =>
+        {
+            *quiet_until = now + COMPLAIN_EVERY;
+            tracing::error!("the archive fails, so recordings wait on the disk: {why}");
         }
         _ => {}
     }

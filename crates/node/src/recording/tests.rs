@@ -17,7 +17,7 @@ use super::{FetchedWriter, Record, Store, StoreConfig, log, read_fetched};
 
 const FRAMES: Frame = 4;
 
-fn manifest() -> Box<Manifest> {
+pub(super) fn manifest() -> Box<Manifest> {
     let take = Take {
         id: TakeId(7),
         layout: Layout::grid(Projection::Erp, 1, 1),
@@ -30,11 +30,11 @@ fn manifest() -> Box<Manifest> {
     Box::new(Manifest::new("hall".parse().unwrap(), take))
 }
 
-fn key() -> Key {
+pub(super) fn key() -> Key {
     manifest().key()
 }
 
-fn frame(frame: Frame) -> RecordedFrame {
+pub(super) fn frame(frame: Frame) -> RecordedFrame {
     let unit = |track| {
         let (id, bytes) = (UnitId { track: Track(track), frame }, format!("Pan1 {track} {frame}"));
         Arc::new(Unit::seal(key().take, id, frame.checked_sub(1), Time(5), bytes.into()))

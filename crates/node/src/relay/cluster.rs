@@ -200,6 +200,10 @@ impl RelayLine {
         let troubles = [
             status.etcd_trouble.as_ref().map(|why| format!("not following etcd: {why}")),
             status.recorder.refusal.as_ref().map(|why| format!("not recording: {why}")),
+            status.recorder.archive_trouble.as_ref().map(|why| {
+                let waiting_mb = status.recorder.archive_backlog_bytes / 1_000_000;
+                format!("not archiving, {waiting_mb} MB wait: {why}")
+            }),
             status.is_short().then(|| "short of egress or CPU: tiles are held back".into()),
         ];
         Self {

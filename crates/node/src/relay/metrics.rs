@@ -130,6 +130,16 @@ impl Metrics {
             ("recording_takes", "Takes of which it holds frames", recorder.takes),
             ("recording_lone_frames", "Frames that it holds and that lack a second copy", lone),
             ("recording_refused", "Whether it takes no frames", recorder.refusal.is_some().into()),
+            (
+                "archive_backlog_bytes",
+                "What waits on its disk for the archive",
+                recorder.archive_backlog_bytes as usize,
+            ),
+            (
+                "archive_failing",
+                "Whether its last upload failed",
+                recorder.archive_trouble.is_some().into(),
+            ),
         ] {
             self.gauge(name, help, count as f64);
         }

@@ -15,7 +15,7 @@ pub use cluster::{CallLine, ClusterStatus, Health, LoneCopy, RelayLine};
 pub use members::{MembersError, parse_member, read_members, write_members};
 use panorelay_proto::access::{Authority, Open};
 use panorelay_proto::member::{Member, Web};
-use panorelay_recorder::{Recorder, Redundancy};
+use panorelay_recorder::{ArchiveMode, Recorder, Redundancy};
 use panorelay_relay::Shard;
 use panorelay_relay::admission::Floor;
 use panorelay_relay::feed::Strategy;
@@ -26,7 +26,7 @@ use tokio::sync::watch;
 
 use crate::http::{self, Page};
 use crate::keys::Keys;
-use crate::recording::{self, Store};
+use crate::recording::{self, Archive, Store};
 use crate::runner::{Handle, Running};
 use crate::socket::Socket;
 use crate::tls::{Identity, Trust};
@@ -61,6 +61,8 @@ pub struct Settings {
     pub store: Option<Store>,
     /// How many copies of them it sees to.
     pub redundancy: Redundancy,
+    /// Where finished stretches of them go, and how far that is relied on.
+    pub archive: Option<(Archive, ArchiveMode)>,
     /// The store's sync log, to serve to a load driver on another machine.
     pub sync_log: Option<PathBuf>,
 }
@@ -116,7 +118,10 @@ impl Relay {
         let turns = metrics::turns();
         let mut recorder = Recorder::new(crate::clock::now(), &member, authority.clone());
         recorder.set_redundancy(settings.redundancy);
-        let (recorder, tap) = recording::start(recorder, recorder_socket, &transport, store)?;
+        let (archive, mode) = settings.archive.unzip();
+        recorder.set_archive(mode.unwrap_or_default());
+        let (recorder, tap) =
+            recording::start(recorder, recorder_socket, &transport, store, archive)?;
         let outputs = shard::Outputs { tap, turns: turns.clone() };
         let threads = shard::spawn_all(
             &member,

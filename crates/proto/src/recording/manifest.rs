@@ -46,6 +46,40 @@ pub struct Pair {
     pub relays: Vec<RelayId>,
 }
 
+/// What the archive is known to hold of a take.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Archived {
+    /// Its frames.
+    pub frames: FrameSet,
+    /// The end of the take, if it has a manifest that is closed.
+    pub ended: Option<Frame>,
+    /// Whether it has the tombstone, and no frames.
+    pub erased: bool,
+}
+
+impl Archived {
+    /// What it holds of a take that has been deleted from it.
+    pub fn erased() -> Self {
+        Self { erased: true, ..Self::default() }
+    }
+
+    /// Whether it is known to hold nothing.
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
+    /// Adds what another knows.
+    pub fn merge(&mut self, other: &Self) {
+        let mut frames = self.frames.clone();
+        frames.add(&other.frames);
+        if frames.run_count() <= FrameSet::MAX_RUNS {
+            self.frames = frames;
+        }
+        self.ended = self.ended.max(other.ended);
+        self.erased |= other.erased;
+    }
+}
+
 /// Which frames of a take should exist, and who may have them.
 ///
 /// Every field only grows, so copies [`merge`](Self::merge) in any order and a stale one does no
@@ -70,6 +104,9 @@ pub struct Manifest {
     pub pair: Pair,
     /// Every relay that has ever held a frame.
     pub holders: BTreeSet<RelayId>,
+    /// What the archive is known to hold. Only relays are believed about it.
+    #[serde(default, skip_serializing_if = "Archived::is_empty")]
+    pub archived: Archived,
     /// The tombstone: whoever learns of it erases the frames and keeps the manifest.
     pub deleted: bool,
 }
@@ -86,6 +123,7 @@ impl Manifest {
             ended: None,
             pair: Pair::default(),
             holders: BTreeSet::new(),
+            archived: Archived::default(),
             deleted: false,
         }
     }
@@ -128,7 +166,14 @@ impl Manifest {
             self.pair = other.pair.clone();
         }
         other.holders.iter().for_each(|&holder| self.add_holder(holder));
+        self.archived.merge(&other.archived);
         self.deleted |= other.deleted;
+    }
+
+    /// The same as it is found in the archive, beside these frames.
+    pub fn as_archived(self, frames: FrameSet) -> Self {
+        let ended = self.ended.filter(|_| self.is_closed());
+        Self { archived: Archived { frames, ended, erased: self.deleted }, ..self }
     }
 
     /// Counts a frame as saved, with its tiles at `level`.
@@ -163,7 +208,7 @@ impl Manifest {
 
     /// Whether it has news over `old` that cannot wait: anything but more frames saved.
     pub fn is_urgent_after(&self, old: &Self) -> bool {
-        (self.ended, &self.pair, &self.holders, self.deleted)
-            != (old.ended, &old.pair, &old.holders, old.deleted)
+        (self.ended, &self.pair, &self.holders, &self.archived, self.deleted)
+            != (old.ended, &old.pair, &old.holders, &old.archived, old.deleted)
     }
 }

@@ -58,7 +58,7 @@ pub enum RecorderMessage {
     Survey {
         /// Of this call, or of all that the token may read.
         call: Option<CallName>,
-        /// Whether to name the cluster's other relays.
+        /// Whether to name the cluster's other relays, and to list the archive too.
         members: bool,
     },
     /// From an operator. Answered by `Frame` or `Missing`, not always in the order asked.
@@ -67,6 +67,9 @@ pub enum RecorderMessage {
         key: Key,
         /// The frame.
         frame: Frame,
+        /// Whether to read it from the archive, and not from the relay's disk.
+        #[serde(default)]
+        archived: bool,
     },
 
     /// The [`Message::Piece`]s that follow make up one frame of this take.
@@ -108,7 +111,23 @@ pub enum RecorderMessage {
         members: Vec<Member>,
         /// Whether it has heard from another relay since it started. If not, its disk may be old.
         in_touch: bool,
+        /// Whether the takes that were found include the archive's.
+        #[serde(default)]
+        archive: ArchiveAnswer,
     },
+}
+
+/// What came of asking the archive for its takes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ArchiveAnswer {
+    /// There is none, or another relay was asked to list it.
+    #[default]
+    NotAsked,
+    /// It listed them.
+    Listed,
+    /// It is down, slow or refusing.
+    Silent,
 }
 
 /// Who is calling.

@@ -10,8 +10,8 @@ mod set;
 pub use frame::{RecordedFrame, recorded_tracks};
 pub use intake::{Intake, Unfinished};
 pub use levels::{LevelRun, Levels, RecordMode};
-pub use manifest::{Key, Manifest, Pair};
-pub use message::{RecorderHello, RecorderMessage, ReplicaStatus, Wanted};
+pub use manifest::{Archived, Key, Manifest, Pair};
+pub use message::{ArchiveAnswer, RecorderHello, RecorderMessage, ReplicaStatus, Wanted};
 pub use set::FrameSet;
 
 /// The most that a camera keeps of its recording, saved or not: about 70 s at 60 Mbit/s.

@@ -45,7 +45,10 @@ impl Recorder {
     }
 
     fn on_holding(&mut self, now: Time, conn: ConnId, holding: ReplicaStatus) {
-        let done = |frame| holding.erased || holding.held.contains(frame);
+        // A peer may drop a frame that the archive has before it has reported it.
+        let archived = self.tapes.get(&holding.key).map(|tape| &tape.manifest.archived.frames);
+        let is_archived = |frame| archived.is_some_and(|frames| frames.contains(frame));
+        let done = |frame| holding.erased || holding.held.contains(frame) || is_archived(frame);
         self.peers.landed(now, conn, &holding.key, done);
         let tape = self.tapes.get_mut(&holding.key);
         if let Some(talk) = tape.and_then(|tape| tape.consultations.get_mut(&holding.relay)) {

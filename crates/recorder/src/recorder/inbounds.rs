@@ -6,12 +6,13 @@ use panorelay_proto::access::{Right, ViewerId};
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event, Net};
 use panorelay_proto::quantity::{Time, TimeDelta};
-use panorelay_proto::recording::{Key, Levels, Manifest, RecorderHello, RecorderMessage};
+use panorelay_proto::recording::{Archived, Key, Levels, Manifest, RecorderHello, RecorderMessage};
 use panorelay_proto::unit::Frame;
 use panorelay_proto::wire::{Message, Piece, Reason, Refusal, VERSION, misbehaved};
 
 use super::Recorder;
 use crate::intake::Arrival;
+use crate::{ArchiveMode, ArchiveRequest};
 
 /// Enough for every relay of the largest cluster and the cameras of a full relay.
 const MAX_INBOUNDS: usize = 4096;
@@ -95,7 +96,11 @@ impl Recorder {
                 // A relay that can speak and not hear must not pass for a copy.
                 Some((Right::Peer, _)) => std::mem::take(&mut inbound.spoke),
                 Some((Right::Publish, _)) => true,
-                _ => self.outbox.is_pacing(conn),
+                _ => {
+                    self.outbox.is_pacing(conn)
+                        || self.outbox.owed(conn) > 0 && self.archiver.mode == ArchiveMode::Durable
+                        || self.surveys.has(conn)
+                }
             };
             if listens {
                 RecorderMessage::Alive { refusal: self.commit.refusal() }.send(conn, net);
@@ -132,6 +137,7 @@ impl Recorder {
 
     fn forget_inbound(&mut self, conn: ConnId) {
         self.outbox.forget(conn);
+        self.surveys.forget(conn);
         for key in self.inbounds.remove(&conn).into_iter().flat_map(|inbound| inbound.follows) {
             if let Some(tape) = self.tapes.get_mut(&key) {
                 tape.followers.remove(&conn);
@@ -176,7 +182,8 @@ impl Recorder {
             }
             RecorderMessage::Delete { manifest } => {
                 self.authorise(conn, Right::Administer, &manifest.call)?;
-                self.follow(now, conn, &Manifest { deleted: true, ..manifest })?;
+                let archived = Archived::default();
+                self.follow(now, conn, &Manifest { deleted: true, archived, ..manifest })?;
             }
             RecorderMessage::Frame { key, units } => {
                 self.authorise(conn, Right::Peer, &any_call())?;
@@ -185,9 +192,12 @@ impl Recorder {
             }
             RecorderMessage::Alive { .. } => {}
             RecorderMessage::Survey { call, members } => {
-                self.on_survey(conn, call, members, net)?
+                self.authorise(conn, Right::Read, call.as_ref().unwrap_or(&any_call()))?;
+                self.begin_survey(conn, call, members)?;
             }
-            RecorderMessage::Read { key, frame } => self.on_read(conn, key, frame, net)?,
+            RecorderMessage::Read { key, frame, archived } => {
+                self.on_read(conn, (key, frame), archived, net)?
+            }
             _ => return Err(misbehaved("that is an answer, not a request")),
         }
         Ok(())
@@ -203,7 +213,7 @@ impl Recorder {
     }
 
     /// A camera's ticket stands in for its token.
-    fn check(&self, conn: ConnId, right: Right, call: &CallName) -> Result<(), Refusal> {
+    pub(super) fn check(&self, conn: ConnId, right: Right, call: &CallName) -> Result<(), Refusal> {
         let greeting = self.inbounds.get(&conn).and_then(|inbound| inbound.greeting.as_ref());
         let RecorderHello { token, ticket, .. } = greeting.ok_or(misbehaved("say hello first"))?;
         let keys = &*self.authority;
@@ -239,8 +249,9 @@ impl Recorder {
         if self.tapes.len() >= MAX_TAKES && !self.tapes.contains_key(&key) {
             return Err(Refusal::new(Reason::Full, "the relay knows of too many takes"));
         }
-        // Relays say for themselves whether they are holders.
-        self.follow(now, conn, &Manifest { holders: BTreeSet::new(), ..manifest })?;
+        // Relays say for themselves whether they are holders, and what the archive has.
+        let (holders, archived) = Default::default();
+        self.follow(now, conn, &Manifest { holders, archived, ..manifest })?;
         self.tapes.get_mut(&key).expect("it is followed").attend(now, conn, from);
         self.on_levels(now, conn, levels)
     }
@@ -288,53 +299,29 @@ impl Recorder {
         Ok(())
     }
 
-    fn on_survey(
-        &mut self,
-        conn: ConnId,
-        call: Option<CallName>,
-        members: bool,
-        net: &mut dyn Net,
-    ) -> Result<(), Refusal> {
-        self.authorise(conn, Right::Read, call.as_ref().unwrap_or(&any_call()))?;
-        let mut last: Option<(&CallName, bool)> = None;
-        let takes = match &call {
-            Some(call) => self.tapes.range(Key::of_call(call)),
-            None => self.tapes.range::<Key, _>(..),
-        };
-        for (key, tape) in takes {
-            let shown = match (&call, last) {
-                (Some(_), _) => true,
-                (None, Some((checked, shown))) if *checked == key.call => shown,
-                (None, _) => self.check(conn, Right::Read, &key.call).is_ok(),
-            };
-            last = Some((&key.call, shown));
-            if shown {
-                let (manifest, held) = (tape.manifest.clone(), tape.held.clone());
-                RecorderMessage::Found { manifest, held, has_tail: tape.has_tail }.send(conn, net);
-            }
-        }
-        let members = if members { self.members.to_vec() } else { Vec::new() };
-        RecorderMessage::Surveyed { relay: self.me, members, in_touch: self.peers.in_touch }
-            .send(conn, net);
-        Ok(())
-    }
-
     fn on_read(
         &mut self,
         conn: ConnId,
-        key: Key,
-        frame: Frame,
+        (key, frame): (Key, Frame),
+        archived: bool,
         net: &mut dyn Net,
     ) -> Result<(), Refusal> {
         self.authorise(conn, Right::Read, &key.call)?;
         if self.outbox.owed(conn) >= MAX_READS {
             return Err(misbehaved("too many reads at once"));
         }
-        match self.tapes.get(&key).filter(|tape| tape.held.contains(frame)) {
-            Some(tape) => {
+        let tape = self.tapes.get(&key);
+        let is_deleted = tape.is_some_and(|tape| tape.manifest.deleted);
+        match tape {
+            _ if archived && !is_deleted && self.archiver.mode == ArchiveMode::Durable => {
+                if self.outbox.order(conn, (&key, frame), 0).is_some() {
+                    self.archiver.requests.push(ArchiveRequest::Read(key, frame));
+                }
+            }
+            Some(tape) if !archived && tape.held.contains(frame) => {
                 self.requests.extend(self.outbox.order(conn, (&key, frame), tape.frame_bytes));
             }
-            None => RecorderMessage::Missing { key, frame }.send(conn, net),
+            _ => RecorderMessage::Missing { key, frame }.send(conn, net),
         }
         Ok(())
     }

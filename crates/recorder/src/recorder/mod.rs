@@ -1,6 +1,7 @@
 //! A relay's recorder: it keeps frames on disk, says truthfully which, and sees to it that each
 //! has its other copies.
 
+mod archiver;
 mod commit;
 mod consult;
 mod inbounds;
@@ -9,6 +10,7 @@ mod outbox;
 mod peers;
 mod repair;
 mod rescue;
+mod surveys;
 mod tape;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +25,7 @@ use panorelay_proto::recording::{Key, Manifest, RecordedFrame, RecorderMessage};
 use panorelay_proto::unit::{Frame, Unit};
 use serde::{Deserialize, Serialize};
 
+use self::archiver::Archiver;
 use self::commit::Commit;
 use self::inbounds::Inbound;
 pub use self::job::Need;
@@ -30,6 +33,7 @@ use self::job::{Exposure, Hurry, ReplicationJobs};
 use self::outbox::Outbox;
 use self::peers::Peers;
 pub use self::repair::Redundancy;
+use self::surveys::Surveys;
 use self::tape::TakeState;
 use super::{DiskEvent, DiskRequest};
 
@@ -59,6 +63,12 @@ pub struct RecorderStatus {
     pub sent_bytes: u64,
     /// Frames found damaged since it started.
     pub damaged_frames: u64,
+    /// About how much is on its disk that the archive lacks; 0 without an archive.
+    #[serde(default)]
+    pub archive_backlog_bytes: u64,
+    /// The archive's latest error, until it next succeeds.
+    #[serde(default)]
+    pub archive_trouble: Option<String>,
 }
 
 /// One for each relay. It has a thread and a port of its own, so that neither disks nor bulk
@@ -77,6 +87,8 @@ pub struct Recorder {
     peers: Peers,
     commit: Commit,
     outbox: Outbox,
+    archiver: Archiver,
+    surveys: Surveys,
     /// The whole relay's egress.
     capacity: Rate,
     redundancy: Redundancy,
@@ -88,6 +100,8 @@ pub struct Recorder {
     ticks: usize,
     ticked: Time,
     heartbeat: Time,
+    /// When the archiver is next tended.
+    next_archive_check: Time,
 }
 
 impl Recorder {
@@ -105,6 +119,8 @@ impl Recorder {
             peers: Peers::default(),
             commit: Commit::default(),
             outbox: Outbox::new(member.capacity * FIRST_SHARE),
+            archiver: Archiver::default(),
+            surveys: Surveys::default(),
             capacity: member.capacity,
             redundancy: Redundancy::default(),
             hurry: Hurry::default(),
@@ -115,6 +131,7 @@ impl Recorder {
             ticks: 0,
             ticked: now,
             heartbeat: now,
+            next_archive_check: now,
         }
     }
 
@@ -180,14 +197,19 @@ impl Recorder {
         }
     }
 
-    /// Tells those who were waiting for a frame that it cannot be read, and stops claiming it.
-    fn on_damaged(&mut self, now: Time, key: Key, frame: Frame, net: &mut dyn Net) {
-        for conn in self.outbox.on_unreadable(&key, frame) {
-            self.peers.landed(now, conn, &key, |flying| flying == frame);
+    /// Tells those who were waiting for a frame that it cannot be read.
+    fn on_unreadable(&mut self, now: Time, key: &Key, frame: Frame, net: &mut dyn Net) {
+        for conn in self.outbox.on_unreadable(key, frame) {
+            self.peers.landed(now, conn, key, |flying| flying == frame);
             if self.inbounds.contains_key(&conn) {
                 RecorderMessage::Missing { key: key.clone(), frame }.send(conn, net);
             }
         }
+    }
+
+    /// Stops claiming a frame that the disk cannot supply.
+    fn on_damaged(&mut self, now: Time, key: Key, frame: Frame, net: &mut dyn Net) {
+        self.on_unreadable(now, &key, frame, net);
         if let Some(tape) = self.tapes.get_mut(&key).filter(|tape| tape.held.contains(frame)) {
             tape.held.remove(frame);
             self.damaged_frames += 1;
@@ -205,6 +227,8 @@ impl Recorder {
             synced_bytes: self.commit.synced_bytes,
             sent_bytes: self.outbox.sent_bytes,
             damaged_frames: self.damaged_frames,
+            archive_backlog_bytes: self.archiver.backlog_bytes(&self.tapes),
+            archive_trouble: self.archiver.trouble.clone(),
         }
     }
 
@@ -269,8 +293,14 @@ impl Recorder {
             self.consult_peers(now, key, net);
             self.plan(now, key, &mut jobs);
             self.report(now, key, net);
+            self.archiver.watch(key);
         }
         self.copy(now, jobs);
+        if now >= self.next_archive_check {
+            self.next_archive_check = now + HEARTBEAT;
+            self.tend_archive(now);
+        }
+        self.tend_surveys(net);
         if self.commit.begin_sync() {
             self.requests.push(DiskRequest::Sync);
         }
@@ -296,7 +326,10 @@ impl Machine for Recorder {
     }
 
     fn deadline(&self) -> Time {
-        let idle = self.active.is_empty() && self.stale.is_empty() && self.commit.is_idle();
+        let idle = self.active.is_empty()
+            && self.stale.is_empty()
+            && self.commit.is_idle()
+            && self.surveys.is_empty();
         let tick = self.ticked + TICK;
         self.outbox.deadline().min(if idle { self.heartbeat.max(tick) } else { tick })
     }

@@ -73,7 +73,11 @@ impl Recorder {
         let pair = &tape.manifest.pair.relays;
         let &to = pair.iter().find(|&&relay| relay != self.me && pair.contains(&self.me))?;
         let has = self.answer(key, to)?.has();
-        let frames = tape.ripe(now).since(from).without(&has);
+        let mut frames = tape.ripe(now).since(from).without(&has);
+        if tape.manifest.is_closed() {
+            // No frame is waiting for its chains, so the peer may have dropped these.
+            frames = frames.without(&tape.manifest.archived.frames);
+        }
         self.peers.get(to).filter(|peer| peer.is_willing())?;
         let job =
             |frames: FrameSet| (!frames.is_empty()).then(|| ReplicationJob::new(tape, to, frames));
@@ -88,6 +92,7 @@ impl Recorder {
         let tape = self.tapes.get(key)?;
         tape.session.as_ref().filter(|session| now - session.since >= ANSWERS_WITHIN)?;
         let mut lost = tape.manifest.saved.without(&tape.held).without(&tape.coming);
+        lost = lost.without(&tape.manifest.archived.frames);
         let mut single = FrameSet::default();
         for has in peers.iter().filter_map(|&relay| self.answer(key, relay)).map(ReplicaStatus::has)
         {
@@ -130,7 +135,10 @@ impl Recorder {
     /// None while a peer that may hold frames has yet to answer.
     fn census(&self, now: Time, key: &Key, peers: &[RelayId]) -> Option<ReplicaCounts> {
         let tape = self.tapes.get(key)?;
-        let mut census = ReplicaCounts { single: tape.ripe(now), shared: Vec::new() };
+        let mut census = ReplicaCounts {
+            single: tape.ripe(now).without(&tape.manifest.archived.frames),
+            shared: Vec::new(),
+        };
         for &relay in peers {
             let Some(holding) = self.answer(key, relay) else {
                 let is_down = self.peers.get(relay).is_some_and(|peer| peer.down);

@@ -62,7 +62,8 @@ pub(super) struct Follower {
 #[derive(Debug)]
 pub(super) struct TakeState {
     pub manifest: Manifest,
-    changed: Time,
+    /// When saving last moved on.
+    pub changed: Time,
     /// The manifest as it was last sent to the disk, when, and how many have been.
     noted: Option<(Manifest, Time)>,
     pub version: u64,

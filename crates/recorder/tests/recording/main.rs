@@ -1,5 +1,6 @@
 //! Saved is saved: the saver, the recorders and the operator together, through every mishap.
 
+mod archiving;
 mod losses;
 mod old_disks;
 mod reading;

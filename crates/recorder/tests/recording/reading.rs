@@ -7,12 +7,12 @@ use panorelay_proto::access::{Authority, Right, Secret};
 use panorelay_proto::call::CallName;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::quantity::Rate;
-use panorelay_proto::recording::{FrameSet, RecorderMessage};
+use panorelay_proto::recording::{FrameSet, Manifest, RecorderHello, RecorderMessage};
 use panorelay_proto::wire::Reason;
-use panorelay_recorder::{AdminError, Finding, Task};
+use panorelay_recorder::{AdminError, DiskRequest, Finding, Task, params};
 
 use crate::repair::recorded;
-use crate::studio::{FPS, KEYFRAME_EVERY, Studio};
+use crate::studio::{FPS, KEYFRAME_EVERY, Studio, take};
 
 #[test]
 fn a_read_during_the_call_has_every_frame_saved_before_it_began() {
@@ -241,4 +241,35 @@ fn a_relay_that_comes_back_alone_does_not_pass_off_its_disk_as_everything() {
     studio.start(0);
     studio.run(4.0);
     assert!(may_hide_takes(&mut studio));
+}
+
+#[test]
+fn surveys_together_get_a_bounded_share_of_each_tick_and_one_call_costs_only_its_own_takes() {
+    const TAKES: usize = 5000;
+    let mut studio = Studio::new(2);
+    for number in 0..TAKES {
+        let manifest = Manifest::new(format!("call-{number}").parse().unwrap(), take());
+        studio.relays[0].disk.serve(DiskRequest::WriteManifest(manifest.into()));
+    }
+    studio.relays[0].disk.serve(DiskRequest::Sync);
+    studio.start(0);
+    let hello = RecorderMessage::Hello(RecorderHello::new(String::new(), Right::Read, None));
+    let survey = |call: Option<&str>| {
+        [
+            hello.clone(),
+            RecorderMessage::Survey { call: call.map(|it| it.parse().unwrap()), members: false },
+        ]
+    };
+
+    // Each takes two steps: its one take, and the end.
+    studio.pester(0, 200, &survey(Some("call-4000")));
+    studio.run(0.08);
+    assert_eq!(std::mem::take(&mut studio.found_by_operator), 200);
+
+    studio.pester(0, 20, &survey(None));
+    studio.run(1.0);
+    let most = 25 * params::params().surveyed_per_tick;
+    assert!((most / 2..=most).contains(&studio.found_by_operator), "{}", studio.found_by_operator);
+    studio.run(10.0);
+    assert!(studio.found_by_operator >= 20 * TAKES);
 }

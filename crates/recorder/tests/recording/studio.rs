@@ -103,6 +103,14 @@ pub struct Studio {
     pub key: Key,
     /// Events on the connections that relay 0 has dialled.
     pub received_by_first: usize,
+    /// How many takes relays have told the operator of.
+    pub found_by_operator: usize,
+    pub archive: MemoryArchive,
+    pub archive_down: bool,
+    pub uploaded_frames: usize,
+    archive_mode: ArchiveMode,
+    /// Whether connections with no operator behind them stay open.
+    pestering: bool,
     members: Arc<[Member]>,
     authority: Arc<dyn Authority>,
     redundancy: Redundancy,
@@ -112,7 +120,7 @@ pub struct Studio {
     operator: Option<AdminClient>,
 }
 
-fn take() -> Take {
+pub fn take() -> Take {
     Take {
         id: TakeId(7),
         layout: Layout::grid(Projection::Erp, 2, 1),
@@ -146,6 +154,13 @@ impl Studio {
         studio
     }
 
+    /// Like [`Self::new`], with an archive.
+    pub fn with_archive(relays: usize) -> Self {
+        let mut studio = Self { archive_mode: ArchiveMode::Durable, ..Self::new(relays) };
+        (0..relays).for_each(|relay| studio.start(relay));
+        studio
+    }
+
     /// Like [`Self::new`], with keys. The camera's token is `publish`.
     pub fn guarded(relays: usize, authority: Arc<dyn Authority>) -> Self {
         let member = |id: usize| Member {
@@ -163,6 +178,12 @@ impl Studio {
             redundancy: Redundancy::Three,
             frames: 0,
             received_by_first: 0,
+            found_by_operator: 0,
+            archive: MemoryArchive::default(),
+            archive_down: false,
+            uploaded_frames: 0,
+            archive_mode: ArchiveMode::Off,
+            pestering: false,
             key: Key { call: "hall".parse().unwrap(), take: take().id },
             members: (0..relays).map(member).collect(),
             authority,
@@ -207,6 +228,7 @@ impl Studio {
 
     /// Opens so many connections to a relay's recorder, which say this and no more.
     pub fn pester(&mut self, relay: usize, count: usize, notes: &[RecorderMessage]) {
+        self.pestering = true;
         for _ in 0..count {
             let conn = self.wires.of(OPERATOR).dial(self.members[relay].recorder());
             notes
@@ -249,6 +271,7 @@ impl Studio {
         recorder.set_members(self.members.clone());
         recorder.set_egress(Rate::mbps(100.0));
         recorder.set_redundancy(self.redundancy);
+        recorder.set_archive(self.archive_mode);
         recorder.on_disk(self.now, self.relays[relay].disk.boot(), self.wires.of(relay));
         self.relays[relay].recorder = Some(recorder);
     }
@@ -318,6 +341,10 @@ impl Studio {
                 continue;
             }
             self.received_by_first += usize::from(party == 0 && conn.0 % 2 == 0);
+            if let Event::Message(Message::Recording(note)) = &event {
+                self.found_by_operator +=
+                    usize::from(matches!(**note, RecorderMessage::Found { .. }));
+            }
             let machine: Option<&mut dyn Machine> = match party {
                 CAMERA => self.saver.as_mut().map(|it| it as _),
                 OPERATOR => self.operator.as_mut().map(|it| it as _),
@@ -325,6 +352,7 @@ impl Studio {
             };
             match machine {
                 Some(machine) => machine.handle(now, conn, event, self.wires.of(party)),
+                None if party == OPERATOR && self.pestering => {}
                 None => self.wires.forget(party),
             }
         }
@@ -338,6 +366,16 @@ impl Studio {
             let requests = if *disk_stuck { vec![] } else { recorder.disk_requests().collect() };
             for event in requests.into_iter().filter_map(|request| disk.serve(request)) {
                 recorder.on_disk(now, event, self.wires.of(party));
+            }
+            for request in recorder.archive_requests().collect::<Vec<_>>() {
+                if let ArchiveRequest::Upload(upload) = &request {
+                    self.uploaded_frames += upload.frames.len();
+                }
+                let event = match self.archive_down {
+                    true => MemoryArchive::refuse(request),
+                    false => self.archive.serve(request, disk),
+                };
+                recorder.on_archive(now, event, self.wires.of(party));
             }
         }
         self.operator.iter_mut().for_each(|operator| operator.wake(now, self.wires.of(OPERATOR)));

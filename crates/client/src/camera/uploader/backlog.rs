@@ -74,7 +74,7 @@ impl Uploader {
 
     /// The frames that saving needs and a home lacks, unless they must wait.
     fn overdue(&self, holding: &ReplicaStatus) -> FrameSet {
-        if self.is_rescue_late() {
+        if self.is_rescue_late() || self.is_done() {
             return FrameSet::default();
         }
         // Past the last unfinished frame that was listed, there may be more that were not.

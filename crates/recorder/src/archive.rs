@@ -1,0 +1,149 @@
+//! What a recorder asks of the archive, and what the archive answers.
+//!
+//! The archive is an object store that all relays share. An object is never changed, and its name
+//! says what is in it, so any holder may upload any frames at any time.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use panorelay_proto::call::CallName;
+use panorelay_proto::machine::ConnId;
+use panorelay_proto::recording::{Archived, FrameSet, Key, Manifest, RecordedFrame};
+use panorelay_proto::unit::Frame;
+
+use crate::MemoryDisk;
+
+/// How a relay uses the archive.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ArchiveMode {
+    /// There is none.
+    #[default]
+    Off,
+    /// It is a folder on the relay's own disk, and so no further replica. The relay copies its
+    /// frames there, tells nobody, and drops none.
+    Mirror,
+    /// It outlives any relay. Frames that it holds need no replica on one.
+    Durable,
+}
+
+/// Work for the archive. Each request is answered once, in any order.
+#[derive(Clone, Debug)]
+pub enum ArchiveRequest {
+    /// Answered by [`ArchiveEvent::Stored`].
+    Upload(Upload),
+    /// Keeps this tombstone, and erases the rest of its take. Answered by [`ArchiveEvent::Stored`].
+    Erase(Box<Manifest>),
+    /// Finds the takes of a call, or of all, for the survey on a connection.
+    List(ConnId, Option<CallName>),
+    /// Answered by [`ArchiveEvent::Read`].
+    Read(Key, Frame),
+}
+
+/// Frames to copy from the relay's disk to the archive.
+#[derive(Clone, Debug)]
+pub struct Upload {
+    /// Their take.
+    pub key: Key,
+    /// Its manifest, if the archive needs it. It is stored before the frames.
+    pub manifest: Option<Box<Manifest>>,
+    /// The frames; there may be none.
+    pub frames: Range<Frame>,
+}
+
+impl Upload {
+    /// What the archive is known to hold once this has succeeded.
+    pub fn outcome(&self) -> Archived {
+        let closed = self.manifest.as_ref().filter(|manifest| manifest.is_closed());
+        let ended = closed.and_then(|manifest| manifest.ended);
+        Archived { frames: self.frames.clone().into(), ended, erased: false }
+    }
+}
+
+/// What the archive has to say.
+#[derive(Clone, Debug)]
+pub enum ArchiveEvent {
+    /// What it is now known to hold of a take. After an error, the request may yet take effect.
+    /// An upload to a take that has a tombstone is undone, and answered with `erased`.
+    Stored(Key, Result<Archived, String>),
+    /// An upload has failed because the relay's own disk could not supply this frame.
+    Unreadable(Key, Frame),
+    /// The manifests that it has, each with [`Manifest::archived`] as it really is.
+    Listed(ConnId, Result<Vec<Manifest>, String>),
+    /// A frame with good checksums, unless it has none or did not answer.
+    Read(Key, Frame, Option<RecordedFrame>),
+}
+
+/// An archive in memory, for simulations. It answers at once; delays are the caller's to add.
+#[derive(Clone, Debug, Default)]
+pub struct MemoryArchive {
+    manifests: BTreeMap<Key, Manifest>,
+    frames: BTreeMap<Key, BTreeMap<Frame, RecordedFrame>>,
+}
+
+impl MemoryArchive {
+    /// The frames that it has of a take.
+    pub fn frames(&self, key: &Key) -> FrameSet {
+        self.frames.get(key).into_iter().flat_map(BTreeMap::keys).copied().collect()
+    }
+
+    /// One of them.
+    pub fn frame(&self, key: &Key, frame: Frame) -> Option<&RecordedFrame> {
+        self.frames.get(key)?.get(&frame)
+    }
+
+    /// Does one request of the relay that has `disk`.
+    pub fn serve(&mut self, request: ArchiveRequest, disk: &MemoryDisk) -> ArchiveEvent {
+        match request {
+            ArchiveRequest::Upload(upload) => self.upload(upload, disk),
+            ArchiveRequest::Erase(tombstone) => {
+                self.keep(&tombstone);
+                self.frames.remove(&tombstone.key());
+                ArchiveEvent::Stored(tombstone.key(), Ok(Archived::erased()))
+            }
+            ArchiveRequest::List(conn, call) => {
+                let is_wanted = |it: &&Manifest| call.as_ref().is_none_or(|call| *call == it.call);
+                let listed = self.manifests.values().filter(is_wanted);
+                let listed = listed.map(|it| it.clone().as_archived(self.frames(&it.key())));
+                ArchiveEvent::Listed(conn, Ok(listed.collect()))
+            }
+            ArchiveRequest::Read(key, frame) => {
+                let found = self.frame(&key, frame).cloned();
+                ArchiveEvent::Read(key, frame, found)
+            }
+        }
+    }
+
+    /// What an archive that is down answers.
+    pub fn refuse(request: ArchiveRequest) -> ArchiveEvent {
+        let why = String::from("the archive is down");
+        match request {
+            ArchiveRequest::Upload(upload) => ArchiveEvent::Stored(upload.key, Err(why)),
+            ArchiveRequest::Erase(tombstone) => ArchiveEvent::Stored(tombstone.key(), Err(why)),
+            ArchiveRequest::List(conn, _) => ArchiveEvent::Listed(conn, Err(why)),
+            ArchiveRequest::Read(key, frame) => ArchiveEvent::Read(key, frame, None),
+        }
+    }
+
+    fn upload(&mut self, upload: Upload, disk: &MemoryDisk) -> ArchiveEvent {
+        let (outcome, Upload { key, manifest, frames }) = (upload.outcome(), upload);
+        if self.manifests.get(&key).is_some_and(|manifest| manifest.deleted) {
+            return ArchiveEvent::Stored(key, Ok(Archived::erased()));
+        }
+        let mut object = Vec::new();
+        for frame in frames {
+            match disk.frame(&key, frame) {
+                Some(whole) => object.push((frame, whole.clone())),
+                None => return ArchiveEvent::Unreadable(key, frame),
+            }
+        }
+        if let Some(manifest) = manifest {
+            self.keep(&manifest);
+        }
+        self.frames.entry(key.clone()).or_default().extend(object);
+        ArchiveEvent::Stored(key, Ok(outcome))
+    }
+
+    fn keep(&mut self, manifest: &Manifest) {
+        self.manifests.entry(manifest.key()).or_insert_with(|| manifest.clone()).merge(manifest);
+    }
+}

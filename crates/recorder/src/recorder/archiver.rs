@@ -1,0 +1,236 @@
+//! Moving finished stretches of each take to the archive, and dropping them from the disk.
+//!
+//! Holders do not agree on who uploads. Each has a rank, and waits that many turns for the others.
+//! What the archive holds spreads with the manifest, so every holder learns what it may drop.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use panorelay_proto::machine::Net;
+use panorelay_proto::member::RelayId;
+use panorelay_proto::quantity::Time;
+use panorelay_proto::recording::{Archived, FrameSet, Key, Manifest};
+use panorelay_proto::unit::{Frame, MAX_CHAIN_FRAMES};
+
+use super::Recorder;
+use super::tape::TakeState;
+use crate::params::params;
+use crate::{ArchiveEvent, ArchiveMode, ArchiveRequest, DiskRequest, Upload};
+
+/// A recorder's dealings with the archive.
+#[derive(Debug, Default)]
+pub(super) struct Archiver {
+    pub mode: ArchiveMode,
+    pub requests: Vec<ArchiveRequest>,
+    /// The takes that may have something to upload or to drop.
+    pending: BTreeMap<Key, Progress>,
+    /// The takes with an upload under way.
+    uploading: BTreeSet<Key>,
+    /// The take that began the last upload. Takes go in turn when there is not room for all.
+    served: Option<Key>,
+    /// In [`ArchiveMode::Mirror`], what the folder holds.
+    mirrored: BTreeMap<Key, Archived>,
+    /// The archive's latest error, until it next succeeds.
+    pub trouble: Option<String>,
+}
+
+#[derive(Debug, Default)]
+struct Progress {
+    /// The number of the oldest stretch that is to be uploaded, and since when it has been. A holder
+    /// that uploads it a few frames at a time does not keep its turn by that.
+    waiting: Option<(Frame, Time)>,
+    /// Whether the last upload was this relay's, which then goes on without waiting its turn.
+    has_turn: bool,
+    retry_at: Time,
+    trim_at: Time,
+}
+
+impl Archiver {
+    /// Has a take looked at until it needs nothing more.
+    pub fn watch(&mut self, key: &Key) {
+        if self.mode != ArchiveMode::Off && !self.pending.contains_key(key) {
+            self.pending.insert(key.clone(), Progress::default());
+        }
+    }
+
+    /// The bytes on the disk that the archive lacks.
+    pub fn backlog_bytes(&self, takes: &BTreeMap<Key, TakeState>) -> u64 {
+        let waiting = self.pending.keys().filter_map(|key| takes.get(key));
+        let bytes = |take: &TakeState| {
+            take.held.without(&self.archived(&take.manifest).frames).len() * take.frame_bytes
+        };
+        waiting.map(bytes).sum::<usize>() as u64
+    }
+
+    fn archived(&self, manifest: &Manifest) -> Archived {
+        match self.mode {
+            ArchiveMode::Mirror => self.mirrored.get(&manifest.key()).cloned().unwrap_or_default(),
+            _ => manifest.archived.clone(),
+        }
+    }
+
+    /// Begins a take's next upload, if it is this relay's turn. Returns whether any is left to do.
+    fn upload(&mut self, now: Time, me: RelayId, take: &TakeState) -> bool {
+        let (manifest, key) = (&take.manifest, take.manifest.key());
+        let archived = self.archived(manifest);
+        let lacking = take.held.without(&archived.frames);
+        let lacks_end = !manifest.deleted
+            && manifest.holders.contains(&me)
+            && manifest.is_closed()
+            && archived.ended != manifest.ended;
+        let lacks_tombstone = manifest.deleted && !archived.erased;
+        let has_room = self.uploading.len() < params().archive_uploads;
+        let Some(progress) = self.pending.get_mut(&key) else { return false };
+        if self.uploading.contains(&key) {
+            return true;
+        }
+        let frames = next_stretch(now, take, &lacking);
+        if frames.is_empty() && !lacks_end && !lacks_tombstone {
+            (progress.waiting, progress.has_turn) = (None, false);
+            return !lacking.is_empty();
+        }
+        let stretch = frames.start / stretch_frames(manifest);
+        let waiting = progress.waiting.filter(|&(oldest, _)| oldest == stretch);
+        let &mut (_, since) = progress.waiting.insert(waiting.unwrap_or((stretch, now)));
+        let goes_first = progress.has_turn || lacks_tombstone || self.mode == ArchiveMode::Mirror;
+        let turn = if goes_first { 0 } else { rank(manifest, me) };
+        if has_room && now >= progress.retry_at.max(since + params().archive_takeover * turn as f64)
+        {
+            let whole = Box::new(manifest.clone());
+            self.requests.push(if lacks_tombstone {
+                ArchiveRequest::Erase(whole)
+            } else {
+                let manifest = (lacks_end || archived.frames.is_empty()).then_some(whole);
+                ArchiveRequest::Upload(Upload { key: key.clone(), manifest, frames })
+            });
+            self.served = Some(key.clone());
+            self.uploading.insert(key);
+        }
+        true
+    }
+}
+
+/// The oldest run of `lacking` within one finished stretch. Stretches begin at the same frames on
+/// every holder, so two that upload at once write the same object.
+fn next_stretch(now: Time, take: &TakeState, lacking: &FrameSet) -> Range<Frame> {
+    let manifest = &take.manifest;
+    let stretch = stretch_frames(manifest);
+    let Some(run) = lacking.runs().next() else { return 0..0 };
+    let end = (run.start / stretch + 1).saturating_mul(stretch);
+    let is_over = manifest.is_closed() || now - take.changed >= params().archive_idle;
+    if is_over || end <= manifest.settled { run.start..run.end.min(end) } else { 0..0 }
+}
+
+fn stretch_frames(manifest: &Manifest) -> Frame {
+    ((params().archive_stretch / manifest.take.frame_interval()).round() as Frame).max(1)
+}
+
+/// A holder's place in the order of uploading: the second home, the ingest, and then the rest.
+fn rank(manifest: &Manifest, me: RelayId) -> usize {
+    let pair = &manifest.pair.relays;
+    let others = manifest.holders.iter().filter(|relay| !pair.contains(relay));
+    pair.iter().rev().chain(others).position(|&relay| relay == me).unwrap_or(0)
+}
+
+/// The frames that a holder may drop: the archive has them, and all that their chains can need.
+fn droppable(take: &TakeState) -> FrameSet {
+    let manifest = &take.manifest;
+    let mut frames = take.held.common(&manifest.archived.frames);
+    // Unsaved frames need their ancestors on the homes, and only a holder can say where a take ends.
+    if !manifest.is_closed() || manifest.archived.ended != manifest.ended {
+        frames = frames.before(manifest.settled.saturating_sub(MAX_CHAIN_FRAMES + 1));
+    }
+    let mut existing = manifest.saved.clone();
+    existing.add(&take.held);
+    for gap in existing.without(&manifest.archived.frames).runs() {
+        frames = frames.without(&(gap.start..gap.end.saturating_add(MAX_CHAIN_FRAMES)).into());
+    }
+    frames
+}
+
+impl Recorder {
+    /// Says how to use the archive. Call it before the disk has loaded.
+    pub fn set_archive(&mut self, mode: ArchiveMode) {
+        self.archiver.mode = mode;
+    }
+
+    /// The work that it has for the archive. Any call may add some.
+    pub fn archive_requests(&mut self) -> impl Iterator<Item = ArchiveRequest> + '_ {
+        self.archiver.requests.drain(..)
+    }
+
+    /// Takes in what the archive has to say.
+    pub fn on_archive(&mut self, now: Time, event: ArchiveEvent, net: &mut dyn Net) {
+        match event {
+            ArchiveEvent::Stored(key, outcome) => self.on_stored(now, &key, outcome),
+            ArchiveEvent::Unreadable(key, frame) => {
+                self.archiver.uploading.remove(&key);
+                self.on_damaged(now, key, frame, net);
+            }
+            ArchiveEvent::Listed(conn, listed) => self.on_listed(conn, listed),
+            ArchiveEvent::Read(key, _, Some(whole)) => self.outbox.on_read(&key, &whole),
+            ArchiveEvent::Read(key, frame, None) => self.on_unreadable(now, &key, frame, net),
+        }
+    }
+
+    fn on_stored(&mut self, now: Time, key: &Key, outcome: Result<Archived, String>) {
+        let archiver = &mut self.archiver;
+        archiver.uploading.remove(key);
+        archiver.trouble = outcome.as_ref().err().cloned();
+        let (Some(progress), Some(take)) = (archiver.pending.get_mut(key), self.tapes.get_mut(key))
+        else {
+            return;
+        };
+        progress.has_turn = outcome.is_ok();
+        let Ok(archived) = outcome else {
+            progress.retry_at = now + params().archive_retry;
+            return;
+        };
+        let mut news = Manifest { deleted: archived.erased, ..take.manifest.clone() };
+        match archiver.mode {
+            ArchiveMode::Mirror => {
+                archiver.mirrored.entry(key.clone()).or_default().merge(&archived)
+            }
+            _ => news.archived = archived,
+        }
+        take.merge(now, &news);
+        self.active.insert(key.clone());
+        // A backlog moves as fast as the archive takes it, not at the pace of the heartbeat.
+        self.next_archive_check = now;
+    }
+
+    /// Begins the uploads that are due, and drops what the archive has.
+    pub(super) fn tend_archive(&mut self, now: Time) {
+        let mut keys: Vec<_> = self.archiver.pending.keys().cloned().collect();
+        let served = keys.partition_point(|key| Some(key) <= self.archiver.served.as_ref());
+        keys.rotate_left(served);
+        for key in keys {
+            let take = self.tapes.get(&key);
+            let has_uploads = take.is_some_and(|take| self.archiver.upload(now, self.me, take));
+            if !self.trim(now, &key) && !has_uploads {
+                self.archiver.pending.remove(&key);
+            }
+        }
+    }
+
+    /// Drops what it may of a take. Returns whether it must be asked again.
+    fn trim(&mut self, now: Time, key: &Key) -> bool {
+        let progress = self.archiver.pending.get_mut(key);
+        let (Some(progress), Some(take)) = (progress, self.tapes.get_mut(key)) else {
+            return false;
+        };
+        let frames = droppable(take);
+        if frames.is_empty() || self.archiver.mode != ArchiveMode::Durable {
+            return false;
+        }
+        // An upload of frames that another holder has meanwhile archived is still reading them.
+        if now >= progress.trim_at && !self.archiver.uploading.contains(key) {
+            progress.trim_at = now + params().trim_interval;
+            take.held = take.held.without(&frames);
+            self.requests.push(DiskRequest::Trim(Box::new(take.manifest.clone()), frames));
+            self.commit.add_note(key, false);
+            self.active.insert(key.clone());
+        }
+        true
+    }
+}
