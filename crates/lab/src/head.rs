@@ -18,6 +18,11 @@ const ANY_YAW_DEG: Range = Range { low: -180.0, high: 180.0 };
 const SNAP_MS: Range = Range::exactly(240.0);
 /// Slow enough that a wandering head is mostly under 100 degrees a second, and so is judged.
 const WANDER_MS: Range = Range::exactly(2500.0);
+/// How long the player takes to turn to a guide's "look here".
+pub(crate) const LOOK_HERE_TURN: TimeDelta = TimeDelta::ms(700);
+/// The true gaze is drawn beforehand, so it follows a "look here" this long after the guide sent it:
+/// about the time to cross two viewers' links.
+const LOOK_HERE_TRANSIT: TimeDelta = TimeDelta::ms(40);
 /// After a storm, a recorded head takes this long to return to its own pitch.
 const SETTLE: TimeDelta = TimeDelta::ms(2000);
 
@@ -61,6 +66,11 @@ impl Head {
         for &(at, storm) in storms {
             let takes = TimeDelta::secs(spec.turn_ms.unwrap_or(SNAP_MS).draw(rng) / 1e3);
             let arrives = at + TimeDelta::secs(storm.within_ms * rng.f64() / 1e3);
+            let (takes, arrives) = if storm.look_here {
+                (LOOK_HERE_TURN, at + LOOK_HERE_TRANSIT + LOOK_HERE_TURN)
+            } else {
+                (takes, arrives)
+            };
             if (join..leave).contains(&(arrives - takes)) {
                 head.join_storm([arrives - takes, arrives], storm);
                 carry_on(&mut head, arrives + TimeDelta::secs(storm.hold_s), rng);

@@ -5,6 +5,7 @@
 
 mod camera;
 mod clock;
+mod participant;
 mod source;
 mod viewer;
 

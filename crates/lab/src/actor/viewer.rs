@@ -1,12 +1,13 @@
 //! A viewer of the cast: it joins, looks where its head points, logs what it sees, and leaves.
 
-use panorelay_client::viewer::{Config, Output, Viewer};
+use panorelay_client::viewer::{Config, Output, RoomEvent, Viewer};
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::Member;
 use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::unit::Level;
-use panorelay_proto::wire::Limits;
+use panorelay_proto::wire::{Limits, Stop};
 
+use super::participant::{Participant, stop_of_look_here};
 use super::{Clock, call_name, entries};
 use crate::cast::{Cast, stream};
 use crate::head::{Head, Sensor};
@@ -22,6 +23,9 @@ pub struct ViewerActor {
     clock: Clock,
     head: Head,
     sensor: Sensor,
+    participant: Option<Box<Participant>>,
+    /// Where a "look here" is turning the view, while it is.
+    stop: Option<Stop>,
     look_every: TimeDelta,
     next_look: Time,
     join: Time,
@@ -52,9 +56,12 @@ impl ViewerActor {
         let crate::cast::Viewer { join, leave, .. } = cast.viewers[viewer];
         let rng = &mut stream(cast.scenario.seed, "viewer's clock", viewer as u64);
         let clock = Clock::draw(max_drift, rng);
+        let mut machine = Viewer::new(clock.local(join), config);
         Self {
             log: ViewerLog::new(cast, viewer),
-            viewer: Viewer::new(clock.local(join), config),
+            participant: Participant::new(cast, viewer, &mut machine).map(Box::new),
+            stop: None,
+            viewer: machine,
             stale: None,
             clock,
             head: cast.head(viewer),
@@ -82,6 +89,8 @@ impl ViewerActor {
     }
 
     fn look(&mut self, now: Time) {
+        self.stop.take_if(|stop| stop.at < self.clock.local(now));
+        self.viewer.expect_stop(self.stop);
         self.viewer.look(self.clock.local(now), self.sensor.sample(self.head.gaze(now)));
         // A driver that ran late skips the samples that it missed.
         while self.next_look <= now {
@@ -95,7 +104,10 @@ impl ViewerActor {
     /// Logs what the viewer has just done, and notes when it is next due.
     fn record(&mut self, now: Time) {
         for output in self.viewer.outputs() {
-            if !matches!(output, Output::Unit(_) | Output::Picture(_) | Output::Take(_)) {
+            if !matches!(
+                output,
+                Output::Unit(_) | Output::Picture(_) | Output::Take(_) | Output::Room(_)
+            ) {
                 tracing::debug!("{now} viewer {}: {output:?}", self.log.viewer());
             }
             match output {
@@ -117,6 +129,9 @@ impl ViewerActor {
                         self.log.note(now, Note::Admitted);
                     }
                 }
+                Output::Room(RoomEvent::LookHere(_, spot)) => {
+                    self.stop = Some(stop_of_look_here(self.clock.local(now), spot));
+                }
                 Output::Refused(_) => self.log.note(now, Note::Refused),
                 Output::Dropped(_) => self.log.note(now, Note::Dropped),
                 Output::Room(_)
@@ -127,7 +142,8 @@ impl ViewerActor {
                 | Output::Uplink(_) => {}
             }
         }
-        let own = self.next_look.min(self.leave);
+        let own = self.participant.as_ref().map_or(Time::NEVER, |it| it.deadline());
+        let own = own.min(self.next_look).min(self.leave);
         self.deadline = self.clock.truth(self.viewer.deadline()).min(own).max(self.join);
     }
 }
@@ -150,6 +166,10 @@ impl Machine for ViewerActor {
         }
         if now >= self.next_look {
             self.look(now);
+        }
+        if let Some(participant) = &mut self.participant {
+            let sent = participant.wake([now, self.clock.local(now)], &mut self.viewer, net);
+            self.stop = sent.or(self.stop);
         }
         self.viewer.wake(self.clock.local(now), net);
         self.record(now);

@@ -152,6 +152,8 @@ pub struct Calls {
     pub join_over_s: f64,
     /// After so long a viewer leaves and a new one joins; all stay without it.
     pub stay_s: Option<Range>,
+    /// How many of each call's viewers talk all the time.
+    pub voices: usize,
     /// Each call's camera.
     pub camera: Camera,
     /// The kinds of viewer.
@@ -168,6 +170,7 @@ impl Default for Calls {
             start_s: 0.0,
             join_over_s: 3.0,
             stay_s: None,
+            voices: 0,
             camera: Camera::default(),
             audience: vec![Cohort::default()],
         }
@@ -277,11 +280,21 @@ pub struct Storm {
     pub within_ms: f64,
     /// They stay for so long.
     pub hold_s: f64,
+    /// Whether it is a guide's "look here", which viewers hear of before their views turn.
+    pub look_here: bool,
 }
 
 impl Default for Storm {
     fn default() -> Self {
-        Self { call: 0, share: 1.0, yaw_deg: 170.0, pitch_deg: 0.0, within_ms: 200.0, hold_s: 3.0 }
+        Self {
+            call: 0,
+            share: 1.0,
+            yaw_deg: 170.0,
+            pitch_deg: 0.0,
+            within_ms: 200.0,
+            hold_s: 3.0,
+            look_here: false,
+        }
     }
 }
 

@@ -1,0 +1,71 @@
+//! What a viewer of the cast does besides watching, in a call with voices or a "look here".
+
+use panorelay_client::viewer::Viewer;
+use panorelay_proto::machine::Net;
+use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::room::Presence;
+use panorelay_proto::sphere::Gaze;
+use panorelay_proto::wire::Stop;
+
+use crate::cast::Cast;
+use crate::head::LOOK_HERE_TURN;
+
+/// A voice is a packet of this size this often, as the browser's is.
+static VOICE_PACKET: [u8; 40] = [0; 40];
+const VOICE_INTERVAL: TimeDelta = TimeDelta::ms(20);
+
+/// The call's first viewer is its guide, and its first `voices` viewers talk all the time.
+pub(super) struct Participant {
+    speak_at: Time,
+    /// The "look here"s that it has yet to send, the last first.
+    requests: Vec<(Time, Gaze)>,
+}
+
+impl Participant {
+    /// Gives a viewer its presence, unless nobody takes part in its call.
+    pub fn new(cast: &Cast, index: usize, viewer: &mut Viewer) -> Option<Self> {
+        let crate::cast::Viewer { call, join, .. } = cast.viewers[index];
+        let voices = cast.spec(call).voices;
+        let storms = cast.scenario.storms().filter(|(_, it)| it.call == call && it.look_here);
+        let mut requests: Vec<_> =
+            storms.map(|(at, it)| (at, Gaze::new(it.yaw_deg, it.pitch_deg))).collect();
+        if voices == 0 && requests.is_empty() {
+            return None;
+        }
+        let earlier = cast.viewers[..index].iter().filter(|other| other.call == call);
+        let rank = earlier.take(voices + 1).count();
+        let (guide, microphone) = (rank == 0, rank < voices);
+        let name = format!("Viewer {index}");
+        viewer.set_presence(Presence { name, guide, microphone, ..Presence::default() });
+        requests.retain(|_| guide);
+        requests.sort_by_key(|&(at, _)| std::cmp::Reverse(at));
+        Some(Self { speak_at: if microphone { join } else { Time::NEVER }, requests })
+    }
+
+    /// Says what is due at the true time `now`, which is `local` on the viewer's clock. Returns where its
+    /// own view will stop, if it has said "look here".
+    pub fn wake(
+        &mut self,
+        [now, local]: [Time; 2],
+        viewer: &mut Viewer,
+        net: &mut dyn Net,
+    ) -> Option<Stop> {
+        while self.speak_at <= now {
+            let index = (self.speak_at.0 / VOICE_INTERVAL.0) as u32;
+            viewer.speak(index, VOICE_PACKET[..].into(), net);
+            self.speak_at += VOICE_INTERVAL;
+        }
+        let (_, spot) = self.requests.pop_if(|(at, _)| *at <= now)?;
+        viewer.look_here(local, spot, net);
+        Some(stop_of_look_here(local, spot))
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.requests.last().map_or(Time::NEVER, |&(at, _)| at).min(self.speak_at)
+    }
+}
+
+/// What a player tells its relay when it has heard "look here".
+pub(super) fn stop_of_look_here(local: Time, spot: Gaze) -> Stop {
+    Stop { gaze: spot, at: local + LOOK_HERE_TURN }
+}
