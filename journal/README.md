@@ -6,12 +6,14 @@ stood when it was written, so its figures, and the names of files and tests, may
 ## Where it began
 
 - [The first version](first-version.md)
+- [Five crates for one, and constants that an experiment can set](crates-and-params.md)
 
 ## Sharp after a turn
 
 - [Ways into a tile: chains, and nothing asked of the camera](ways-into-a-tile.md)
 - [Scheduling: what goes in the next burst](scheduling.md)
 - [Planning by when a tile is needed](when-a-tile-is-needed.md)
+- [Playout: one steady clock, and a delay that follows the link](playout.md)
 - [Keyframe spacing follows the footage](keyframe-spacing.md)
 - [Delivery: datagrams that we resend ourselves](delivery.md)
 - [Rate control: arrival times, not a congestion window](rate-control.md)
@@ -51,6 +53,7 @@ stood when it was written, so its figures, and the names of files and tests, may
 ## Cameras and browsers
 
 - [Encoding: one OpenH264 for each track, steered from outside](video-encoding.md)
+- [Talking back: soft state through both homes](room.md)
 - [The built-in scene: rays traced once, and a reel for small machines](built-in-scene.md)
 - [Two viewers, and what holds them together](browser-twin.md)
 - [A browser that has lost its link must not dial](browser-outages.md)

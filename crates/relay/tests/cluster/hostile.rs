@@ -218,8 +218,7 @@ fn a_viewer_that_never_confirms_anything_is_soon_sent_next_to_nothing() {
 
 #[test]
 fn a_viewer_that_lies_about_its_link_and_what_it_holds_gets_only_its_share() {
-    // Each new field of view makes a visibility table, and the last few of those are kept for everyone.
-    withstand(24, |world| {
+    withstand(2, |world| {
         let (puppet, conn) = seated(world);
         for count in 1..=5000_u32 {
             let holds = (0..64).map(|n| UnitId { track: Track(n * 999), frame: u32::MAX - count });
@@ -238,6 +237,31 @@ fn a_viewer_that_lies_about_its_link_and_what_it_holds_gets_only_its_share() {
         let got = Rate::of(heard(world, puppet).1, TimeDelta::ms(20_000));
         assert!(got < Rate::mbps(EGRESS_MBPS / 4.0), "{got:?}");
     });
+}
+
+/// CPU is free in virtual time, so this counts what the work leaves behind: whatever a shard
+/// builds for a viewer, it allocates.
+#[test]
+fn a_start_with_a_new_field_of_view_builds_nothing_large() {
+    const STARTS: u32 = 50;
+    let allocated = |is_hostile: bool| {
+        let mut world = running(1, EGRESS_MBPS, 0);
+        let (_, conn) = seated(&mut world);
+        let heap = allocation_counter::measure(|| {
+            for count in 1..=STARTS {
+                let mut report = report(&world);
+                if is_hostile {
+                    report.start = Some(Start { count, ..Start::default() });
+                    report.view.fov_deg = [count % 10, count / 10].map(|step| 30 + 10 * step as u8);
+                }
+                world.wires.send_datagram(conn, Datagram::Report(report));
+                world.run(200);
+            }
+        });
+        heap.bytes_total
+    };
+    let for_each_start = allocated(true).saturating_sub(allocated(false)) / u64::from(STARTS);
+    assert!((1..32 << 10).contains(&for_each_start), "{for_each_start} bytes");
 }
 
 #[test]
