@@ -33,7 +33,7 @@ pub enum ArchiveRequest {
     Upload(Upload),
     /// Keeps this tombstone, and erases the rest of its take. Answered by [`ArchiveEvent::Stored`].
     Erase(Box<Manifest>),
-    /// Finds the takes of a call, or of all, for the survey on a connection.
+    /// Finds the takes of a call, or of all, for the listing on a connection.
     List(ConnId, Option<CallName>),
     /// Answered by [`ArchiveEvent::Read`].
     Read(Key, Frame),

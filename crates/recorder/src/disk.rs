@@ -5,17 +5,17 @@ use std::collections::BTreeMap;
 use panorelay_proto::recording::{FrameSet, Key, Manifest, RecordedFrame};
 use panorelay_proto::unit::Frame;
 
-/// Work for the disk. Writes, notes and syncs are done in order; a read may overtake them.
+/// Work for the disk. Frames, manifests and syncs are done in order; a read may overtake them.
 #[derive(Clone, Debug)]
 pub enum DiskRequest {
     /// Keeps this manifest. If it is a tombstone, erases the take's frames.
     WriteManifest(Box<Manifest>),
-    /// Keeps a frame of a take that has been noted. Answered only by [`DiskEvent::Refused`].
+    /// Keeps a frame of a take that has a manifest there. Answered only by [`DiskEvent::Refused`].
     Write(Key, RecordedFrame),
     /// Keeps this manifest, and forgets these frames of its take, which the archive has. Some may
     /// be found again after a restart.
     Trim(Box<Manifest>, FrameSet),
-    /// Makes every earlier note and write survive a loss of power. Answered by
+    /// Makes every earlier write survive a loss of power. Answered by
     /// [`DiskEvent::Synced`]. Only one is under way at a time.
     Sync,
     /// Answered by [`DiskEvent::Read`] or [`DiskEvent::Damaged`].

@@ -4,18 +4,18 @@
 //! relay's [`Recorder`] writes what its shards hand it, and copies to another relay whatever too
 //! few hold, and moves finished stretches to the archive. An [`AdminClient`] lists, reads and deletes. `docs/recording.md` tells the whole story.
 
+mod admin;
 mod archive;
+mod arrival;
 mod disk;
-mod intake;
-mod operator;
+mod listing;
 pub mod params;
 mod reading;
 mod recorder;
-mod survey;
 
+pub use admin::{AdminClient, AdminError, Finding, Request, Task};
 pub use archive::{ArchiveEvent, ArchiveMode, ArchiveRequest, MemoryArchive, Upload};
 pub use disk::{DiskEvent, DiskRequest, MemoryDisk};
-pub use operator::{AdminClient, AdminError, Finding, Request, Task};
+pub use listing::{Account, Copies, Listing};
 pub use reading::read_archive_alone;
 pub use recorder::{Need, Recorder, RecorderStatus, Redundancy};
-pub use survey::{Account, Copies, Survey};

@@ -7,7 +7,7 @@ use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{ArchiveAnswer, FrameSet, Key, Manifest, RecordedFrame};
 use panorelay_proto::unit::{Frame, Header, MAX_CHAIN_FRAMES, Tracks};
 
-use crate::{Copies, Finding, Survey, Task};
+use crate::{Copies, Finding, Listing, Task};
 
 /// The most frames under way at once, and their most bytes: 64 frames at 60 Mbit/s.
 pub(super) const READ_WINDOW: usize = 64;
@@ -199,9 +199,9 @@ pub fn read_archive_alone<E>(
     mut emit: impl FnMut(Finding) -> Result<(), E>,
 ) -> Result<(), E> {
     let takes = manifests.into_iter().map(|it| (it.key(), Copies::new(it))).collect();
-    let survey = Survey { takes, archive: ArchiveAnswer::Listed, ..Survey::default() };
-    emit(Finding::Surveyed(survey.clone()))?;
-    for copies in survey.kept().filter(|_| matches!(task, Task::Fetch | Task::Verify)) {
+    let listing = Listing { takes, archive: ArchiveAnswer::Listed, ..Listing::default() };
+    emit(Finding::Listed(listing.clone()))?;
+    for copies in listing.kept().filter(|_| matches!(task, Task::Fetch | Task::Verify)) {
         emit(Finding::Take(copies.manifest.clone()))?;
         let mut reading = Reading::new(copies.clone(), false, Vec::new());
         for number in copies.manifest.archived.frames.iter() {
@@ -209,7 +209,7 @@ pub fn read_archive_alone<E>(
                 emit(Finding::Frame { decodable: reading.follow_chains(&frame), frame })?;
             }
         }
-        emit(Finding::Read(survey.account(copies, reading.present, &reading.twice)))?;
+        emit(Finding::Read(listing.account(copies, reading.present, &reading.twice)))?;
     }
     Ok(())
 }

@@ -49,9 +49,9 @@ impl Recordings {
     pub fn list(&self) -> io::Result<Vec<Recording>> {
         let mut recordings = Vec::new();
         for finding in self.start(None, None, Task::List)? {
-            if let Finding::Surveyed(survey) = finding? {
-                for copies in survey.kept() {
-                    add_take(&mut recordings, &survey.expected(copies));
+            if let Finding::Listed(listing) = finding? {
+                for copies in listing.kept() {
+                    add_take(&mut recordings, &listing.expected(copies));
                 }
             }
         }

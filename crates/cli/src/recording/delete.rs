@@ -18,8 +18,8 @@ pub fn run(Args { target }: Args) -> Outcome {
     let mut hidden = None;
     for finding in target.start(Task::Delete) {
         match finding? {
-            Finding::Surveyed(survey) if survey.takes.is_empty() => return Err(target.not_found()),
-            Finding::Surveyed(survey) => hidden = read::hidden_takes(&survey),
+            Finding::Listed(listing) if listing.takes.is_empty() => return Err(target.not_found()),
+            Finding::Listed(listing) => hidden = read::hidden_takes(&listing),
             Finding::Deleted { key, pending } if pending.is_empty() => println!("Deleted {key}"),
             Finding::Deleted { key, pending } => {
                 println!("Deleted {key}; what is on {} will go when it is back", relays(pending));

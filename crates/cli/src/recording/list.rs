@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use panorelay_proto::call::CallName;
-use panorelay_recorder::{Account, Copies, Finding, Survey, Task};
+use panorelay_recorder::{Account, Copies, Finding, Listing, Task};
 use serde_json::json;
 
 use super::{Source, read, relays};
@@ -24,22 +24,23 @@ pub struct Args {
 pub fn run(args: Args) -> Outcome {
     for finding in super::start(&args.source, args.call, None, Task::List)? {
         match finding? {
-            Finding::Surveyed(survey) if args.json => print_json(&survey),
-            Finding::Surveyed(survey) => print_table(&survey),
+            Finding::Listed(listing) if args.json => print_json(&listing),
+            Finding::Listed(listing) => print_table(&listing),
             _ => {}
         }
     }
     Ok(ExitCode::SUCCESS)
 }
 
-fn print_json(survey: &Survey) {
-    let take = |copies: &Copies| json!({ "account": survey.expected(copies), "held": copies.held });
-    let takes: Vec<_> = survey.kept().map(take).collect();
-    println!("{:#}", json!({ "takes": takes, "silent": survey.silent }));
+fn print_json(listing: &Listing) {
+    let take =
+        |copies: &Copies| json!({ "account": listing.expected(copies), "held": copies.held });
+    let takes: Vec<_> = listing.kept().map(take).collect();
+    println!("{:#}", json!({ "takes": takes, "silent": listing.silent }));
 }
 
-fn print_table(survey: &Survey) {
-    let width = survey.kept().map(|copies| copies.manifest.call.as_str().len()).max();
+fn print_table(listing: &Listing) {
+    let width = listing.kept().map(|copies| copies.manifest.call.as_str().len()).max();
     let row = |cells: [&str; 9]| {
         let ([call, take, state, frames, length, size, held, copies, level], width) =
             (cells, width.unwrap_or(0).max(4));
@@ -53,8 +54,8 @@ fn print_table(survey: &Survey) {
         }
         None => println!("No recordings."),
     }
-    for copies in survey.kept() {
-        let (account, manifest) = (survey.expected(copies), &copies.manifest);
+    for copies in listing.kept() {
+        let (account, manifest) = (listing.expected(copies), &copies.manifest);
         let mut held: Vec<_> = copies.held.keys().map(ToString::to_string).collect();
         if !manifest.archived.frames.is_empty() {
             held.push("archive".into());
@@ -74,10 +75,10 @@ fn print_table(survey: &Survey) {
         let notes = read::gaps(&account).into_iter().chain(read::remarks(&account));
         notes.for_each(|note| println!("  {note}"));
     }
-    if let Some(warning) = read::hidden_takes(survey) {
+    if let Some(warning) = read::hidden_takes(listing) {
         eprintln!("WARNING: {warning}");
-    } else if !survey.silent.is_empty() {
-        eprintln!("No answer from {}.", relays(&survey.silent));
+    } else if !listing.silent.is_empty() {
+        eprintln!("No answer from {}.", relays(&listing.silent));
     }
 }
 

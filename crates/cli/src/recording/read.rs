@@ -6,7 +6,7 @@ use panorelay_node::recording::Record;
 use panorelay_proto::recording::Manifest;
 use panorelay_proto::recording::{ArchiveAnswer, FrameSet};
 use panorelay_proto::unit::Level;
-use panorelay_recorder::{Account, Finding, Survey, Task};
+use panorelay_recorder::{Account, Finding, Listing, Task};
 
 use super::{Target, relays};
 
@@ -37,9 +37,9 @@ pub fn read(
     let progress = progress_bar()?;
     for finding in target.start(task) {
         match finding? {
-            Finding::Surveyed(survey) => {
-                match (survey.kept().next(), survey.takes.is_empty()) {
-                    (None, true) if survey.archive == ArchiveAnswer::Silent => {
+            Finding::Listed(listing) => {
+                match (listing.kept().next(), listing.takes.is_empty()) {
+                    (None, true) if listing.archive == ArchiveAnswer::Silent => {
                         bail!(
                             "no relay has a recording of {}, and the archive did not answer",
                             target.call
@@ -49,9 +49,9 @@ pub fn read(
                     (None, false) => bail!("that recording of {} has been deleted", target.call),
                     (Some(_), _) => {}
                 }
-                let frames = survey.kept().map(|copies| copies.once_and_twice().0.len() as u64);
+                let frames = listing.kept().map(|copies| copies.once_and_twice().0.len() as u64);
                 progress.set_length(progress.length().unwrap_or(0) + frames.sum::<u64>());
-                reading.gaps.extend(hidden_takes(&survey).filter(|_| target.take.is_empty()));
+                reading.gaps.extend(hidden_takes(&listing).filter(|_| target.take.is_empty()));
             }
             Finding::Take(manifest) => keep(Record::Manifest(Box::new(manifest)))?,
             Finding::Frame { frame, .. } => {
@@ -77,12 +77,12 @@ pub fn progress_bar() -> anyhow::Result<ProgressBar> {
 }
 
 /// A warning, if so many relays are silent that a take could be missed altogether.
-pub fn hidden_takes(survey: &Survey) -> Option<String> {
-    let silent = match survey.archive {
+pub fn hidden_takes(listing: &Listing) -> Option<String> {
+    let silent = match listing.archive {
         ArchiveAnswer::Silent => "the archive".into(),
-        _ => relays(&survey.silent),
+        _ => relays(&listing.silent),
     };
-    survey.may_hide_takes().then(|| format!("whole takes may be missing: {silent} did not answer"))
+    listing.may_hide_takes().then(|| format!("whole takes may be missing: {silent} did not answer"))
 }
 
 /// The ways in which a take falls short of all that was saved.

@@ -81,7 +81,7 @@ fn write(
     loaded.send(()).ok();
     for request in requests {
         match request {
-            DiskRequest::WriteManifest(manifest) => store.note(manifest),
+            DiskRequest::WriteManifest(manifest) => store.write_manifest(manifest),
             DiskRequest::Trim(manifest, frames) => store.trim(manifest, &frames),
             DiskRequest::Write(key, whole) => {
                 let frame = whole.frame;

@@ -155,7 +155,7 @@ impl Store {
         let manifest = manifest?;
         if manifest.deleted && !offsets.is_empty() {
             // The power failed in the middle of erasing it.
-            self.note(Box::new(manifest.clone()));
+            self.write_manifest(Box::new(manifest.clone()));
             return Some((manifest, FrameSet::default()));
         }
         let held: FrameSet = offsets.keys().copied().collect();
@@ -172,7 +172,7 @@ impl Store {
     }
 
     /// Appends a manifest, or replaces the log with it if it is a tombstone.
-    pub(super) fn note(&mut self, manifest: Box<Manifest>) {
+    pub(super) fn write_manifest(&mut self, manifest: Box<Manifest>) {
         let outcome = if manifest.deleted { self.replace(manifest) } else { self.append(manifest) };
         self.failure = self.failure.take().or(outcome.err());
     }

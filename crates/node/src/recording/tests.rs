@@ -63,7 +63,7 @@ fn written(folder: &TempDir) -> (Vec<u8>, Vec<[usize; 2]>) {
     let path = log::path_of(folder.path(), &key(), 0);
     let len = || fs::metadata(&path).unwrap().len() as usize;
     let write = |number| {
-        store.note(manifest());
+        store.write_manifest(manifest());
         let start = len();
         store.write(&key(), frame(number)).unwrap();
         store.sync().unwrap();
@@ -127,7 +127,7 @@ fn a_full_store_refuses_frames_and_a_tombstone_makes_room() {
     let (mut store, _) = reopen(&config);
     assert_eq!(store.write(&key(), frame(9)).unwrap_err().to_string(), "the disk is full");
 
-    store.note(Box::new(Manifest { deleted: true, ..*manifest() }));
+    store.write_manifest(Box::new(Manifest { deleted: true, ..*manifest() }));
     store.sync().unwrap();
     store.write(&Key { take: TakeId(8), ..key() }, frame(0)).unwrap();
     drop(store);
@@ -143,7 +143,7 @@ fn a_sync_vouches_for_nothing_if_a_manifest_could_not_be_written() {
     let blocked = Manifest { call: "blocked".parse().unwrap(), ..*manifest() };
     fs::create_dir(log::path_of(folder.path(), &blocked.key(), 0)).unwrap();
     store.write(&key(), frame(9)).unwrap();
-    store.note(Box::new(blocked));
+    store.write_manifest(Box::new(blocked));
     assert!(store.sync().is_err());
     drop(store);
     assert_eq!(reopen(&config(&folder)).1, held);
@@ -154,7 +154,7 @@ fn trimming_removes_whole_segments_and_keeps_the_manifest_and_the_other_frames()
     let folder = TempDir::new().unwrap();
     let (mut store, _) = reopen(&config(&folder));
     let filler = Bytes::from(vec![0; SEGMENT_BYTES as usize / 8]);
-    store.note(manifest());
+    store.write_manifest(manifest());
     // Frames 0, 1 and 2 each end a segment, behind a large frame that is numbered from 100.
     for number in 0..4 {
         let id = UnitId { track: Track::BASE, frame: 100 + number };

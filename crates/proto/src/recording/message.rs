@@ -54,8 +54,8 @@ pub enum RecorderMessage {
         /// The take, as far as it is known.
         manifest: Manifest,
     },
-    /// From an operator: what is there? Answered by `Found` for each take, then by `Surveyed`.
-    Survey {
+    /// From an operator: what is there? Answered by `Found` for each take, then by `Listed`.
+    List {
         /// Of this call, or of all that the token may read.
         call: Option<CallName>,
         /// Whether to name the cluster's other relays, and to list the archive too.
@@ -87,7 +87,7 @@ pub enum RecorderMessage {
         frame: Frame,
     },
     /// What a recorder has of a take.
-    Holding(ReplicaStatus),
+    Status(ReplicaStatus),
     /// Several times a second, from a recorder to cameras, to readers that it keeps waiting, and to
     /// other recorders: those that it has dialled, and those that dialled it if it can hear them.
     Alive {
@@ -103,8 +103,8 @@ pub enum RecorderMessage {
         /// Whether it is sure that they reach the end of what was saved to it.
         has_tail: bool,
     },
-    /// The end of a survey.
-    Surveyed {
+    /// The end of a listing.
+    Listed {
         /// Who answers.
         relay: RelayId,
         /// The member list, if it was asked for.

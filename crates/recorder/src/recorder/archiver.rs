@@ -13,7 +13,7 @@ use panorelay_proto::recording::{Archived, FrameSet, Key, Manifest};
 use panorelay_proto::unit::{Frame, MAX_CHAIN_FRAMES};
 
 use super::Recorder;
-use super::tape::TakeState;
+use super::take::TakeState;
 use crate::params::params;
 use crate::{ArchiveEvent, ArchiveMode, ArchiveRequest, DiskRequest, Upload};
 
@@ -177,7 +177,7 @@ impl Recorder {
         let archiver = &mut self.archiver;
         archiver.uploading.remove(key);
         archiver.trouble = outcome.as_ref().err().cloned();
-        let (Some(progress), Some(take)) = (archiver.pending.get_mut(key), self.tapes.get_mut(key))
+        let (Some(progress), Some(take)) = (archiver.pending.get_mut(key), self.takes.get_mut(key))
         else {
             return;
         };
@@ -205,7 +205,7 @@ impl Recorder {
         let served = keys.partition_point(|key| Some(key) <= self.archiver.served.as_ref());
         keys.rotate_left(served);
         for key in keys {
-            let take = self.tapes.get(&key);
+            let take = self.takes.get(&key);
             let has_uploads = take.is_some_and(|take| self.archiver.upload(now, self.me, take));
             if !self.trim(now, &key) && !has_uploads {
                 self.archiver.pending.remove(&key);
@@ -216,7 +216,7 @@ impl Recorder {
     /// Drops what it may of a take. Returns whether it must be asked again.
     fn trim(&mut self, now: Time, key: &Key) -> bool {
         let progress = self.archiver.pending.get_mut(key);
-        let (Some(progress), Some(take)) = (progress, self.tapes.get_mut(key)) else {
+        let (Some(progress), Some(take)) = (progress, self.takes.get_mut(key)) else {
             return false;
         };
         let frames = droppable(take);
@@ -228,7 +228,7 @@ impl Recorder {
             progress.trim_at = now + params().trim_interval;
             take.held = take.held.without(&frames);
             self.requests.push(DiskRequest::Trim(Box::new(take.manifest.clone()), frames));
-            self.commit.add_note(key, false);
+            self.commit.add_manifest(key, false);
             self.active.insert(key.clone());
         }
         true

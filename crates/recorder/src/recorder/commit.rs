@@ -1,28 +1,24 @@
 //! Group commit: the only way by which a frame comes to be called held.
 
 use panorelay_proto::machine::Net;
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::quantity::Time;
 use panorelay_proto::recording::{Key, RecordedFrame};
 use panorelay_proto::unit::Frame;
 
 use super::Recorder;
-
-/// The most that waits for the disk. Beyond it frames are refused, and their senders keep them.
-const MAX_UNSYNCED_BYTES: usize = 512 << 20;
-/// How long a refusal stands before the disk is tried again.
-const REFUSE_FOR: TimeDelta = TimeDelta::ms(1000);
+use crate::params::params;
 
 /// What one sync covers.
 #[derive(Debug, Default)]
 struct Batch {
     frames: Vec<(Key, Frame, usize)>,
     /// Each manifest written, and whether it was a tombstone.
-    notes: Vec<(Key, bool)>,
+    manifests: Vec<(Key, bool)>,
 }
 
 impl Batch {
     fn is_empty(&self) -> bool {
-        self.frames.is_empty() && self.notes.is_empty()
+        self.frames.is_empty() && self.manifests.is_empty()
     }
 }
 
@@ -38,7 +34,7 @@ pub(super) struct Commit {
 impl Commit {
     /// Whether the disk may be given this frame. If so, the next sync covers it.
     pub fn admit(&mut self, now: Time, key: &Key, frame: &RecordedFrame) -> bool {
-        if self.unsynced_bytes > MAX_UNSYNCED_BYTES {
+        if self.unsynced_bytes > params().max_unsynced_bytes {
             self.refuse(now, "the disk cannot keep up".into());
         }
         if self.refusal.is_none() {
@@ -48,8 +44,8 @@ impl Commit {
         self.refusal.is_none()
     }
 
-    pub fn add_note(&mut self, key: &Key, tombstone: bool) {
-        self.open.notes.push((key.clone(), tombstone));
+    pub fn add_manifest(&mut self, key: &Key, tombstone: bool) {
+        self.open.manifests.push((key.clone(), tombstone));
     }
 
     /// Whether to ask for a sync now.
@@ -75,7 +71,7 @@ impl Commit {
 
     /// Returns whether it was taking frames until now.
     fn refuse(&mut self, now: Time, why: String) -> bool {
-        self.refusal.replace((why, now + REFUSE_FOR)).is_none()
+        self.refusal.replace((why, now + params().disk_retry)).is_none()
     }
 
     /// Takes a frame out of the oldest batch that has it.
@@ -99,8 +95,8 @@ impl Recorder {
         net: &mut dyn Net,
     ) {
         self.commit.withdraw(key, frame);
-        if let Some(tape) = self.tapes.get_mut(key) {
-            tape.coming.remove(frame);
+        if let Some(take) = self.takes.get_mut(key) {
+            take.coming.remove(frame);
         }
         if self.commit.refuse(now, why) {
             self.tend_inbounds(now, net);
@@ -112,19 +108,19 @@ impl Recorder {
         let mut touched = std::collections::BTreeSet::new();
         for (key, frame, bytes) in batch.frames {
             self.commit.unsynced_bytes -= bytes;
-            let Some(tape) = self.tapes.get_mut(&key) else { continue };
-            tape.coming.remove(frame);
-            if outcome.is_ok() && !tape.manifest.deleted {
-                tape.held.insert(frame);
+            let Some(take) = self.takes.get_mut(&key) else { continue };
+            take.coming.remove(frame);
+            if outcome.is_ok() && !take.manifest.deleted {
+                take.held.insert(frame);
                 self.commit.synced_bytes += bytes as u64;
             }
             touched.insert(key);
         }
-        for (key, tombstone) in batch.notes {
-            let Some(tape) = self.tapes.get_mut(&key) else { continue };
+        for (key, tombstone) in batch.manifests {
+            let Some(take) = self.takes.get_mut(&key) else { continue };
             match outcome {
-                Ok(()) => tape.erased |= tombstone,
-                Err(_) => tape.forget_note(now),
+                Ok(()) => take.erased |= tombstone,
+                Err(_) => take.forget_written_manifest(now),
             }
             touched.insert(key);
         }

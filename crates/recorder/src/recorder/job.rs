@@ -10,40 +10,8 @@ use panorelay_proto::unit::Frame;
 
 use super::Recorder;
 use super::rescue::Rescue;
-use super::tape::TakeState;
-
-/// The window bounds how long a live frame's sync waits behind copies at the peer, and still
-/// moves 2 Gbit/s if a confirmation takes 130 ms. The next failure may come ten seconds after the
-/// last, but most of those can be gone before there is a relay to copy to.
-const RESCUE: Pace =
-    Pace { window_bytes: 32 << 20, backlog: TimeDelta::ms(100), within: TimeDelta::ms(1500) };
-/// Frames that a camera is waiting for have room beyond a rescue's.
-const LIVE: Pace =
-    Pace { window_bytes: 48 << 20, backlog: TimeDelta::ms(200), within: TimeDelta::ms(300) };
-/// Third copies have less, and are ordered only while nothing else is waiting.
-const SPARE: Pace =
-    Pace { window_bytes: 16 << 20, backlog: TimeDelta::ms(60), within: TimeDelta::ms(500) };
-/// No window holds more than it sends in this time: after an outage, all of it leaves at once.
-const UNCONFIRMED: TimeDelta = TimeDelta::ms(400);
-/// A rescue that takes longer than this, as of a whole archive, goes on in what viewers leave.
-const HURRY_FOR: TimeDelta = TimeDelta::ms(15_000);
-/// Unless egress is idle, saving catches up at this many times the take's rate, and third copies at
-/// the second. They matter only for the failure after next, and viewers' tiles make way for them.
-const CATCH_UP: f64 = 4.0;
-const SPARE_CATCH_UP: f64 = 1.2;
-/// Saving new frames goes before a rescue only while that can still end this soon after the loss was
-/// noticed, which leaves two seconds to spare before the next failure.
-const RESCUED_WITHIN: TimeDelta = TimeDelta::ms(6500);
-/// And again if it could not end within [`HURRY_FOR`] anyway, even at this many times the best
-/// rate so far: a rescue of hours must not stop all saving.
-const HOPE: f64 = 1.5;
-/// Holes that can be filled within this time go first, and then a rescue that can be ended within it.
-/// Otherwise a camera's backlog can keep a few frames, and so whole chains, waiting for seconds.
-const BRIEF: TimeDelta = TimeDelta::ms(1000);
-/// Saving also goes first if it cannot take more than this share of the egress.
-const LIVE_SHARE: f64 = 0.25;
-/// Copying the newest frames of a running take more slowly than they come leaves holes without end.
-const MAX_HOLES: usize = 32;
+use super::take::TakeState;
+use crate::params::params;
 
 /// The egress that a recorder needs even if live tiles must make way. Mostly none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -59,12 +27,32 @@ pub struct Need {
 }
 
 /// How hard one kind of replication job is pressed.
-struct Pace {
+struct JobLimits {
     /// The most that is unconfirmed at one peer, and that waits in the outbox.
     window_bytes: usize,
     backlog: TimeDelta,
     /// How soon it should be done.
     within: TimeDelta,
+}
+
+impl JobLimits {
+    /// For frames that a camera is waiting for.
+    fn live() -> Self {
+        let it = params();
+        Self { window_bytes: it.live_window_bytes, backlog: it.live_queue, within: it.live_target }
+    }
+
+    /// For second replicas of saved frames.
+    fn rescue() -> Self {
+        let it = params();
+        Self { window_bytes: it.rescue_window_bytes, backlog: it.rescue_queue, within: it.rescue_target }
+    }
+
+    /// For third replicas. They are lowest, so these are ordered only while nothing else is waiting.
+    fn third() -> Self {
+        let it = params();
+        Self { window_bytes: it.third_window_bytes, backlog: it.third_queue, within: it.third_target }
+    }
 }
 
 /// Frames of one take that one peer should be sent.
@@ -85,15 +73,19 @@ pub(super) struct ReplicationJob {
 }
 
 impl ReplicationJob {
-    pub fn new(tape: &TakeState, to: RelayId, frames: FrameSet) -> Self {
-        let (&TakeState { frame_bytes, .. }, &Rescue { lost_at, help, .. }) = (tape, &tape.rescue);
-        let (key, growth) = (tape.manifest.key(), tape.growth());
+    pub fn new(take: &TakeState, to: RelayId, frames: FrameSet) -> Self {
+        let (&TakeState { frame_bytes, .. }, &Rescue { lost_at, help, .. }) = (take, &take.rescue);
+        let (key, growth) = (take.manifest.key(), take.growth());
         Self { key, to, frames, newest_from: Frame::MAX, frame_bytes, growth, lost_at, help }
     }
 
     /// Has the frames from `first` on go first, unless that has left too many holes already.
     pub fn newest_first(self, first: Frame) -> Self {
-        if self.frames.run_count() > MAX_HOLES { self } else { Self { newest_from: first, ..self } }
+        if self.frames.run_count() > params().max_holes {
+            self
+        } else {
+            Self { newest_from: first, ..self }
+        }
     }
 
     /// The rate that would see it done `within` so long.
@@ -114,42 +106,43 @@ pub(super) struct ReplicationJobs {
     /// Second copies of the frames after those, once the camera has gone. Some may have been saved.
     pub tails: Vec<ReplicationJob>,
     /// Third copies, by the peer that has the second.
-    pub thirds: BTreeMap<RelayId, Thirds>,
+    pub third_replicas: BTreeMap<RelayId, ThirdReplicas>,
     /// What the relay sends second homes, for the takes of which it is the ingest.
     pub growth: Rate,
 }
 
 /// The copying of frames that just this relay and one peer hold.
 #[derive(Default)]
-pub(super) struct Thirds {
+pub(super) struct ThirdReplicas {
     /// Their size, which is what the peer's loss would leave to be rescued.
     pub exposed_bytes: usize,
     /// This relay's own replication jobs.
     pub own: Vec<ReplicationJob>,
     /// Those that the peer is behind with.
-    pub arrears: Vec<ReplicationJob>,
+    pub overdue: Vec<ReplicationJob>,
 }
 
 impl ReplicationJobs {
     /// What lets saving catch up with the cameras.
     fn saving_rate(&self) -> Rate {
-        let rate = |it: &ReplicationJob| it.rate(LIVE.within).min(it.growth * CATCH_UP);
+        let rate =
+            |it: &ReplicationJob| it.rate(JobLimits::live().within).min(it.growth * params().saving_catch_up);
         total(&self.holes, rate) + total(&self.live, rate)
     }
 
     /// What keeps up the third copies of running takes.
     fn steady_rate(&self) -> Rate {
         let mut takes = BTreeMap::new();
-        for job in self.thirds.values().flat_map(|thirds| &thirds.own) {
+        for job in self.third_replicas.values().flat_map(|third_replicas| &third_replicas.own) {
             let rate: &mut Rate = takes.entry(&job.key).or_default();
-            *rate = (*rate + job.rate(SPARE.within)).min(job.growth * SPARE_CATCH_UP);
+            *rate = (*rate + job.rate(JobLimits::third().within)).min(job.growth * params().third_catch_up);
         }
         takes.into_values().sum()
     }
 
     /// What soon gives every frame its second copy.
     fn rescue_rate(&self) -> Rate {
-        let rate = |job: &ReplicationJob| job.rate(RESCUE.within);
+        let rate = |job: &ReplicationJob| job.rate(JobLimits::rescue().within);
         total(&self.rescue, rate) + total(&self.tails, rate)
     }
 
@@ -160,12 +153,14 @@ impl ReplicationJobs {
             let rate = |it: &ReplicationJob| it.rate((it.lost_at + after - now).max(least));
             total(jobs, |it| (rate(it) - it.help).max(Rate::ZERO))
         };
-        let barely = ending(&self.rescue, HURRY_FOR, RESCUE.within);
+        let barely = ending(&self.rescue, params().rescue_priority_time, JobLimits::rescue().within);
         let saving = self.growth.max(total(&self.live, |job| job.growth));
-        if barely >= (rate + self.growth) * HOPE || saving <= rate * LIVE_SHARE {
+        if barely >= (rate + self.growth) * params().rescue_optimism
+            || saving <= rate * params().saving_share
+        {
             return Rate::ZERO;
         }
-        let timely = |jobs| ending(jobs, RESCUED_WITHIN, TimeDelta::ms(1));
+        let timely = |jobs| ending(jobs, params().rescue_deadline, TimeDelta::ms(1));
         timely(&self.rescue) + timely(&self.tails)
     }
 }
@@ -176,7 +171,7 @@ fn total(jobs: &[ReplicationJob], part: impl Fn(&ReplicationJob) -> Rate) -> Rat
 
 /// A rescue's claim on the egress. It does not slacken as the rescue nears its end.
 #[derive(Debug, Default)]
-pub(super) struct Hurry {
+pub(super) struct RescueRate {
     rate: Rate,
     /// What the frames called for at the last tick.
     called_for: Rate,
@@ -185,11 +180,12 @@ pub(super) struct Hurry {
     best: Rate,
 }
 
-impl Hurry {
+impl RescueRate {
     fn update(&mut self, now: Time, called_for: Rate, granted: Rate) -> Rate {
         // Only a new loss makes more of them, and it starts the time afresh.
         if called_for > std::mem::replace(&mut self.called_for, called_for) {
-            (self.rate, self.until) = (self.rate.max(called_for), now + HURRY_FOR);
+            (self.rate, self.until) =
+                (self.rate.max(called_for), now + params().rescue_priority_time);
         } else if called_for == Rate::ZERO || now >= self.until {
             self.rate = Rate::ZERO;
         }
@@ -198,7 +194,7 @@ impl Hurry {
     }
 }
 
-/// What the next loss would leave to be rescued, for [`HURRY_FOR`] after each.
+/// What the next loss would leave to be rescued, for `rescue_priority_time` after each.
 #[derive(Debug, Default)]
 pub(super) struct Exposure {
     bytes: usize,
@@ -207,12 +203,17 @@ pub(super) struct Exposure {
 
 impl Exposure {
     fn update(&mut self, now: Time, jobs: &ReplicationJobs) -> usize {
-        let can_copy = |it: &&Thirds| !it.own.is_empty() || !it.arrears.is_empty();
-        let bytes =
-            jobs.thirds.values().filter(can_copy).map(|it| it.exposed_bytes).max().unwrap_or(0);
+        let can_copy = |it: &&ThirdReplicas| !it.own.is_empty() || !it.overdue.is_empty();
+        let bytes = jobs
+            .third_replicas
+            .values()
+            .filter(can_copy)
+            .map(|it| it.exposed_bytes)
+            .max()
+            .unwrap_or(0);
         // New frames add a little at every tick, and only a loss adds much.
         if bytes > self.bytes + self.bytes / 8 {
-            self.until = now + HURRY_FOR;
+            self.until = now + params().rescue_priority_time;
         }
         self.bytes = bytes;
         if now < self.until { bytes } else { 0 }
@@ -223,64 +224,69 @@ impl Recorder {
     /// Orders as many copies as there is room for, and works out what egress they need.
     pub(super) fn copy(&mut self, now: Time, jobs: ReplicationJobs) {
         let rate = self.outbox.rate;
-        let hurried = self.hurry.update(now, jobs.rescue_rate(), rate);
-        let timely = jobs.timely_rate(now, self.hurry.best);
+        let rescue_rate = self.rescue_rate.update(now, jobs.rescue_rate(), rate);
+        let timely = jobs.timely_rate(now, self.rescue_rate.best);
         self.need = Need {
-            urgent: hurried + jobs.saving_rate(),
-            pressing: timely.min(hurried),
+            urgent: rescue_rate + jobs.saving_rate(),
+            pressing: timely.min(rescue_rate),
             steady: jobs.steady_rate(),
             exposed_bytes: self.exposure.update(now, &jobs),
         };
 
         // A camera can send its frames again, so when egress is short it is the one to wait.
-        let ReplicationJobs { holes, live, rescue, tails, thirds, .. } = jobs;
+        let ReplicationJobs { holes, live, rescue, tails, third_replicas, .. } = jobs;
         let is_short = total(&live, |job| job.growth) > rate - timely;
-        let is_brief = |jobs: &[ReplicationJob]| total(jobs, |job| job.rate(BRIEF)) < rate;
+        let is_brief =
+            |jobs: &[ReplicationJob]| total(jobs, |job| job.rate(params().brief_job)) < rate;
         let is_pressing = is_short && self.need.pressing > Rate::ZERO;
         // After a long gap the holes are the camera's whole backlog, and must wait like the rest of it.
         let (first, holes) =
             if is_brief(&holes) { (holes, Vec::new()) } else { (Vec::new(), holes) };
         let order = if is_pressing || (!rescue.is_empty() && is_brief(&rescue)) {
-            vec![(rescue, RESCUE), (tails, RESCUE), (holes, SPARE), (live, SPARE)]
+            vec![(rescue, JobLimits::rescue()), (tails, JobLimits::rescue()), (holes, JobLimits::third()), (live, JobLimits::third())]
         } else {
-            let mut thirds: Vec<_> = thirds.into_values().collect();
-            thirds.sort_by_key(|thirds| Reverse(thirds.exposed_bytes));
-            let thirds = thirds.into_iter().flat_map(|it| [(it.own, SPARE), (it.arrears, SPARE)]);
-            let seconds = [(holes, LIVE), (live, LIVE), (rescue, RESCUE), (tails, RESCUE)];
-            seconds.into_iter().chain(thirds).collect()
+            let mut third_replicas: Vec<_> = third_replicas.into_values().collect();
+            third_replicas.sort_by_key(|third_replicas| Reverse(third_replicas.exposed_bytes));
+            let third_replicas =
+                third_replicas.into_iter().flat_map(|it| [(it.own, JobLimits::third()), (it.overdue, JobLimits::third())]);
+            let seconds = [(holes, JobLimits::live()), (live, JobLimits::live()), (rescue, JobLimits::rescue()), (tails, JobLimits::rescue())];
+            seconds.into_iter().chain(third_replicas).collect()
         };
-        self.run_in_turn(now, first, &LIVE);
-        for (jobs, pace) in order {
-            self.run_in_turn(now, jobs, &pace);
+        self.run_in_turn(now, first, &JobLimits::live());
+        for (jobs, limits) in order {
+            self.run_in_turn(now, jobs, &limits);
         }
     }
 
     /// Orders a frame of each replication job in turn, until none has a frame and room for it.
-    fn run_in_turn(&mut self, now: Time, mut jobs: Vec<ReplicationJob>, pace: &Pace) {
+    fn run_in_turn(&mut self, now: Time, mut jobs: Vec<ReplicationJob>, limits: &JobLimits) {
         // A different one begins at each tick, as there may be room for only one.
         let first = self.ticks % jobs.len().max(1);
         jobs.rotate_left(first);
         while !jobs.is_empty() {
-            jobs.retain(|job| self.run(now, job, pace));
+            jobs.retain(|job| self.run(now, job, limits));
         }
     }
 
     /// Orders the next frame that is not under way. False if there is none, or no room.
-    fn run(&mut self, now: Time, job: &ReplicationJob, pace: &Pace) -> bool {
+    fn run(&mut self, now: Time, job: &ReplicationJob, limits: &JobLimits) -> bool {
         let &ReplicationJob { ref key, to, ref frames, newest_from, frame_bytes: bytes, .. } = job;
-        if self.outbox.backlog() > pace.backlog {
+        if self.outbox.backlog() > limits.backlog {
             return false;
         }
         let Some(conn) = self.peers.address(now, to) else { return false };
         let peer = self.peers.entry(now, to);
-        if !peer.has_room(pace.window_bytes.min(self.outbox.rate.bytes_in(UNCONFIRMED))) {
+        if !peer
+            .has_room(limits.window_bytes.min(self.outbox.rate.bytes_in(params().max_window_time)))
+        {
             return false;
         }
         let newest = frames.iter().rev().take_while(|&frame| frame >= newest_from);
-        let next = newest.chain(frames.iter()).find(|&frame| peer.launch(now, key, frame, bytes));
+        let next =
+            newest.chain(frames.iter()).find(|&frame| peer.mark_sent(now, key, frame, bytes));
         let Some(frame) = next else { return false };
         let read = self.outbox.order(conn, (key, frame), bytes);
-        match self.tapes.get(key).and_then(|tape| tape.recent(frame)) {
+        match self.takes.get(key).and_then(|take| take.recent(frame)) {
             Some(whole) => self.outbox.on_read(key, whole),
             None => self.requests.extend(read),
         }

@@ -3,15 +3,15 @@
 
 mod archiver;
 mod commit;
-mod consult;
-mod inbounds;
+mod inbound;
 mod job;
+mod listings;
 mod outbox;
 mod peers;
 mod repair;
 mod rescue;
-mod surveys;
-mod tape;
+mod sync;
+mod take;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -20,33 +20,23 @@ use panorelay_proto::access::Authority;
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::{Member, RelayId};
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::quantity::{Rate, Time};
 use panorelay_proto::recording::{Key, Manifest, RecordedFrame, RecorderMessage};
 use panorelay_proto::unit::{Frame, Unit};
 use serde::{Deserialize, Serialize};
 
 use self::archiver::Archiver;
 use self::commit::Commit;
-use self::inbounds::Inbound;
+use self::inbound::Inbound;
 pub use self::job::Need;
-use self::job::{Exposure, Hurry, ReplicationJobs};
+use self::job::{Exposure, ReplicationJobs, RescueRate};
+use self::listings::Listings;
 use self::outbox::Outbox;
 use self::peers::Peers;
 pub use self::repair::Redundancy;
-use self::surveys::Surveys;
-use self::tape::TakeState;
+use self::take::TakeState;
 use super::{DiskEvent, DiskRequest};
-
-/// How often a busy recorder syncs, reports and plans. Each sync then covers a frame or two of
-/// every take, and adds on average half of this to the time until a frame is saved.
-const TICK: TimeDelta = TimeDelta::ms(40);
-/// How often any recorder shows its inbound connections that it is alive.
-const HEARTBEAT: TimeDelta = TimeDelta::ms(250);
-/// How many takes are looked at anew in one tick, when a peer or the member list changes.
-const STALE_PER_TICK: usize = 256;
-
-/// The share of the relay's egress that it uses until it is told what it may use.
-const FIRST_SHARE: f64 = 0.02;
+use crate::params::params;
 
 /// What a recorder tells its operator.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,7 +69,7 @@ pub struct Recorder {
     members: Arc<[Member]>,
     /// Until the disk has said what is on it, the recorder answers nobody.
     loaded: bool,
-    tapes: BTreeMap<Key, TakeState>,
+    takes: BTreeMap<Key, TakeState>,
     /// The takes that need attention at every tick, and those that need it once.
     active: BTreeSet<Key>,
     stale: BTreeSet<Key>,
@@ -88,11 +78,11 @@ pub struct Recorder {
     commit: Commit,
     outbox: Outbox,
     archiver: Archiver,
-    surveys: Surveys,
+    listings: Listings,
     /// The whole relay's egress.
     capacity: Rate,
     redundancy: Redundancy,
-    hurry: Hurry,
+    rescue_rate: RescueRate,
     exposure: Exposure,
     need: Need,
     requests: Vec<DiskRequest>,
@@ -112,18 +102,18 @@ impl Recorder {
             authority,
             members: Arc::new([member.clone()]),
             loaded: false,
-            tapes: BTreeMap::new(),
+            takes: BTreeMap::new(),
             active: BTreeSet::new(),
             stale: BTreeSet::new(),
             inbounds: BTreeMap::new(),
             peers: Peers::default(),
             commit: Commit::default(),
-            outbox: Outbox::new(member.capacity * FIRST_SHARE),
+            outbox: Outbox::new(member.capacity * params().initial_egress_share),
             archiver: Archiver::default(),
-            surveys: Surveys::default(),
+            listings: Listings::default(),
             capacity: member.capacity,
             redundancy: Redundancy::default(),
-            hurry: Hurry::default(),
+            rescue_rate: RescueRate::default(),
             exposure: Exposure::default(),
             need: Need::default(),
             requests: Vec::new(),
@@ -139,8 +129,8 @@ impl Recorder {
     pub fn set_members(&mut self, members: Arc<[Member]>) {
         if members != self.members {
             self.members = members;
-            for (key, tape) in &mut self.tapes {
-                tape.candidates.clear();
+            for (key, take) in &mut self.takes {
+                take.candidates.clear();
                 self.stale.insert(key.clone());
             }
         }
@@ -169,7 +159,7 @@ impl Recorder {
     /// Takes in a unit that has reached this relay as a home of a recorded call.
     pub fn record(&mut self, now: Time, call: CallName, unit: Arc<Unit>) {
         let key = Key { call, take: unit.header.take };
-        if let Some(frame) = self.tapes.get_mut(&key).and_then(|tape| tape.gather(unit)) {
+        if let Some(frame) = self.takes.get_mut(&key).and_then(|take| take.gather(unit)) {
             self.write(now, &key, frame);
         }
     }
@@ -187,7 +177,7 @@ impl Recorder {
                 self.peers.allow_for_restart(now);
                 for (manifest, held) in takes {
                     self.stale.insert(manifest.key());
-                    self.tapes.insert(manifest.key(), TakeState::found(now, manifest, held));
+                    self.takes.insert(manifest.key(), TakeState::found(now, manifest, held));
                 }
             }
             DiskEvent::Refused(key, frame, why) => self.on_refused(now, &key, frame, why, net),
@@ -200,7 +190,7 @@ impl Recorder {
     /// Tells those who were waiting for a frame that it cannot be read.
     fn on_unreadable(&mut self, now: Time, key: &Key, frame: Frame, net: &mut dyn Net) {
         for conn in self.outbox.on_unreadable(key, frame) {
-            self.peers.landed(now, conn, key, |flying| flying == frame);
+            self.peers.acknowledge(now, conn, key, |in_flight| in_flight == frame);
             if self.inbounds.contains_key(&conn) {
                 RecorderMessage::Missing { key: key.clone(), frame }.send(conn, net);
             }
@@ -210,8 +200,8 @@ impl Recorder {
     /// Stops claiming a frame that the disk cannot supply.
     fn on_damaged(&mut self, now: Time, key: Key, frame: Frame, net: &mut dyn Net) {
         self.on_unreadable(now, &key, frame, net);
-        if let Some(tape) = self.tapes.get_mut(&key).filter(|tape| tape.held.contains(frame)) {
-            tape.held.remove(frame);
+        if let Some(take) = self.takes.get_mut(&key).filter(|take| take.held.contains(frame)) {
+            take.held.remove(frame);
             self.damaged_frames += 1;
             self.active.insert(key);
         }
@@ -219,15 +209,15 @@ impl Recorder {
 
     /// What it is doing.
     pub fn status(&self) -> RecorderStatus {
-        let lacking = self.tapes.iter().filter(|(_, tape)| tape.lacking_copy > 0);
+        let lacking = self.takes.iter().filter(|(_, take)| take.lacking_copy > 0);
         RecorderStatus {
-            takes: self.tapes.values().filter(|tape| !tape.held.is_empty()).count(),
-            lacking_copy: lacking.map(|(key, tape)| (key.clone(), tape.lacking_copy)).collect(),
+            takes: self.takes.values().filter(|take| !take.held.is_empty()).count(),
+            lacking_copy: lacking.map(|(key, take)| (key.clone(), take.lacking_copy)).collect(),
             refusal: self.commit.refusal(),
             synced_bytes: self.commit.synced_bytes,
             sent_bytes: self.outbox.sent_bytes,
             damaged_frames: self.damaged_frames,
-            archive_backlog_bytes: self.archiver.backlog_bytes(&self.tapes),
+            archive_backlog_bytes: self.archiver.backlog_bytes(&self.takes),
             archive_trouble: self.archiver.trouble.clone(),
         }
     }
@@ -235,35 +225,35 @@ impl Recorder {
     /// Merges a valid manifest from anywhere, learning of the take if it is new.
     fn learn(&mut self, now: Time, manifest: &Manifest) -> &mut TakeState {
         self.active.insert(manifest.key());
-        let tape = self
-            .tapes
+        let take = self
+            .takes
             .entry(manifest.key())
             .or_insert_with(|| TakeState::new(now, manifest.clone()));
-        tape.merge(now, manifest);
-        tape
+        take.merge(now, manifest);
+        take
     }
 
     /// Sends a frame to the disk, unless it is there already. False if it is not wanted.
     fn write(&mut self, now: Time, key: &Key, frame: RecordedFrame) -> bool {
-        let Some(tape) = self.tapes.get_mut(key) else { return false };
-        if tape.has(frame.frame) {
+        let Some(take) = self.takes.get_mut(key) else { return false };
+        if take.has(frame.frame) {
             return true;
         }
-        if !tape.is_open() || !self.commit.admit(now, key, &frame) {
+        if !take.is_open() || !self.commit.admit(now, key, &frame) {
             return false;
         }
-        tape.begin_write(now, self.me, &frame);
+        take.begin_write(now, self.me, &frame);
         self.active.insert(key.clone());
-        self.note(now, key);
+        self.write_manifest(now, key);
         self.requests.push(DiskRequest::Write(key.clone(), frame));
         true
     }
 
     /// Sends a take's manifest to the disk, if it has changed enough.
-    fn note(&mut self, now: Time, key: &Key) {
-        if let Some(manifest) = self.tapes.get_mut(key).and_then(|tape| tape.manifest_to_note(now))
+    fn write_manifest(&mut self, now: Time, key: &Key) {
+        if let Some(manifest) = self.takes.get_mut(key).and_then(|take| take.manifest_to_write(now))
         {
-            self.commit.add_note(key, manifest.deleted);
+            self.commit.add_manifest(key, manifest.deleted);
             self.requests.push(DiskRequest::WriteManifest(Box::new(manifest)));
         }
     }
@@ -272,40 +262,40 @@ impl Recorder {
         self.ticked = now;
         self.ticks += 1;
         if now >= self.heartbeat {
-            self.heartbeat = now + HEARTBEAT;
+            self.heartbeat = now + params().heartbeat_interval;
             self.commit.expire_refusal(now);
             self.tend_inbounds(now, net);
-            self.peers.call_out(net);
+            self.peers.send_heartbeats(net);
         }
-        self.peers.excuse(now, |conn| self.outbox.is_pacing(conn));
+        self.peers.reset_ack_timeouts(now, |conn| self.outbox.is_pacing(conn));
         self.peers.tend(now, &self.members, &*self.authority, net);
         self.revisit_changed_peers();
-        self.active.extend((0..STALE_PER_TICK).map_while(|_| self.stale.pop_first()));
+        self.active.extend((0..params().revisited_per_tick).map_while(|_| self.stale.pop_first()));
 
         let keys: Vec<Key> = self.active.iter().cloned().collect();
         let mut jobs = ReplicationJobs::default();
         for key in &keys {
-            if let Some(tape) = self.tapes.get_mut(key) {
-                tape.compare_tails(self.me);
-                tape.close_if_abandoned(now, self.me);
+            if let Some(take) = self.takes.get_mut(key) {
+                take.compare_tails(self.me);
+                take.close_if_abandoned(now, self.me);
             }
-            self.note(now, key);
-            self.consult_peers(now, key, net);
+            self.write_manifest(now, key);
+            self.sync_manifest(now, key, net);
             self.plan(now, key, &mut jobs);
             self.report(now, key, net);
             self.archiver.watch(key);
         }
         self.copy(now, jobs);
         if now >= self.next_archive_check {
-            self.next_archive_check = now + HEARTBEAT;
+            self.next_archive_check = now + params().heartbeat_interval;
             self.tend_archive(now);
         }
-        self.tend_surveys(net);
+        self.tend_listings(net);
         if self.commit.begin_sync() {
             self.requests.push(DiskRequest::Sync);
         }
-        let tapes = &self.tapes;
-        self.active.retain(|key| tapes.get(key).is_some_and(|tape| tape.is_busy(self.me)));
+        let takes = &self.takes;
+        self.active.retain(|key| takes.get(key).is_some_and(|take| take.is_busy(self.me)));
     }
 }
 
@@ -319,7 +309,7 @@ impl Machine for Recorder {
     }
 
     fn wake(&mut self, now: Time, net: &mut dyn Net) {
-        if now >= self.ticked + TICK {
+        if now >= self.ticked + params().tick {
             self.tick(now, net);
         }
         self.outbox.send(now, net);
@@ -329,8 +319,8 @@ impl Machine for Recorder {
         let idle = self.active.is_empty()
             && self.stale.is_empty()
             && self.commit.is_idle()
-            && self.surveys.is_empty();
-        let tick = self.ticked + TICK;
+            && self.listings.is_empty();
+        let tick = self.ticked + params().tick;
         self.outbox.deadline().min(if idle { self.heartbeat.max(tick) } else { tick })
     }
 }

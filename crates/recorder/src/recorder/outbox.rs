@@ -10,9 +10,8 @@ use panorelay_proto::unit::Frame;
 use panorelay_proto::wire::{Message, Piece};
 
 use crate::DiskRequest;
+use crate::params::params;
 
-/// Sending may run this far ahead of its pace, so that it need not wake for every unit.
-const BURST: TimeDelta = TimeDelta::ms(4);
 /// A piece is a burst's worth, but fills at least one packet and is no burden to any buffer.
 const MIN_PIECE_BYTES: usize = 1200;
 const MAX_PIECE_BYTES: usize = 64 << 10;
@@ -107,7 +106,7 @@ impl Outbox {
     }
 
     pub fn on_read(&mut self, key: &Key, frame: &RecordedFrame) {
-        let most = self.rate.bytes_in(BURST).clamp(MIN_PIECE_BYTES, MAX_PIECE_BYTES);
+        let most = self.rate.bytes_in(params().burst).clamp(MIN_PIECE_BYTES, MAX_PIECE_BYTES);
         for conn in self.end_read(key, frame.frame) {
             if let Some(queue) = self.queues.get_mut(&conn) {
                 self.bytes += frame.bytes();
@@ -132,7 +131,7 @@ impl Outbox {
     pub fn send(&mut self, now: Time, net: &mut dyn Net) {
         let earned = (self.rate - self.recalled).max(Rate::ZERO).bytes_in(now - self.ahead_at);
         (self.ahead_bytes, self.ahead_at) = (self.ahead_bytes.saturating_sub(earned), now);
-        while self.ahead_bytes <= self.rate.bytes_in(BURST)
+        while self.ahead_bytes <= self.rate.bytes_in(params().burst)
             && let Some(conn) = self.next_turn()
             && let Some(queue) = self.queues.get_mut(&conn)
             && let Some(message) = queue.messages.pop_front()
@@ -151,7 +150,7 @@ impl Outbox {
 
     pub fn deadline(&self) -> Time {
         self.next_turn().map_or(Time::NEVER, |_| {
-            self.ahead_at + self.rate.time_for(self.ahead_bytes) - BURST * 0.5
+            self.ahead_at + self.rate.time_for(self.ahead_bytes) - params().burst * 0.5
         })
     }
 

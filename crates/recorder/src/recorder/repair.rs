@@ -6,17 +6,13 @@
 //! length outlive two failures: hours of it cannot be copied in the ten seconds between them.
 
 use panorelay_proto::member::RelayId;
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::quantity::Time;
 use panorelay_proto::recording::{FrameSet, Key, MAX_KEPT_BYTES, ReplicaStatus, Wanted};
 use panorelay_proto::unit::Frame;
 
 use super::Recorder;
 use super::job::{ReplicationJob, ReplicationJobs};
-
-/// A new home has heard from most live peers after this long.
-const ANSWERS_WITHIN: TimeDelta = TimeDelta::ms(200);
-/// Frames this old that lack their third copy are copied by both holders, from opposite ends.
-const ARREARS_AFTER: TimeDelta = TimeDelta::ms(4000);
+use crate::params::params;
 
 /// How many relays a recorder sees to it that each frame is on.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -41,17 +37,18 @@ impl Recorder {
     pub(super) fn plan(&mut self, now: Time, key: &Key, jobs: &mut ReplicationJobs) {
         self.plan_live(now, key, jobs);
         let peers = self.peers_of(key);
-        let (census, wanted) = (self.census(now, key, &peers), self.wanted(now, key, &peers));
-        let Some(tape) = self.tapes.get_mut(key) else { return };
-        tape.wanted = wanted.unwrap_or_default();
-        tape.age(now);
-        tape.copying = false;
-        if tape.manifest.pair.relays.first() == Some(&self.me) {
-            jobs.growth += tape.growth();
+        let (replica_counts, wanted) =
+            (self.replica_counts(now, key, &peers), self.wanted(now, key, &peers));
+        let Some(take) = self.takes.get_mut(key) else { return };
+        take.wanted = wanted.unwrap_or_default();
+        take.age(now);
+        take.copying = false;
+        if take.manifest.pair.relays.first() == Some(&self.me) {
+            jobs.growth += take.growth();
         }
-        let Some(ReplicaCounts { single, shared }) = census else { return };
-        let (saved, later) = tape.on_census(now, &single);
-        let has_camera = tape.has_camera(now);
+        let Some(ReplicaCounts { single, shared }) = replica_counts else { return };
+        let (saved, later) = take.on_replica_counts(now, &single);
+        let has_camera = take.has_camera(now);
         let rescue = self.job(key, saved, &peers);
         let tail = self.job(key, later, &peers).filter(|_| !has_camera);
         let mut copying = rescue.is_some() || tail.is_some();
@@ -62,25 +59,25 @@ impl Recorder {
                 copying |= self.plan_third(key, shared, &peers, jobs).is_some();
             }
         }
-        self.tapes.get_mut(key).expect("it was just counted").copying = copying;
+        self.takes.get_mut(key).expect("it was just counted").copying = copying;
     }
 
     /// Adds what the other relay of the camera's pair lacks, though the live path should have brought
     /// it: frames lost on the way, and the ancestors that a new holder needs.
     fn plan_live(&self, now: Time, key: &Key, jobs: &mut ReplicationJobs) -> Option<()> {
-        let tape = self.tapes.get(key)?;
-        let from = tape.session.as_ref()?.from;
-        let pair = &tape.manifest.pair.relays;
+        let take = self.takes.get(key)?;
+        let from = take.session.as_ref()?.from;
+        let pair = &take.manifest.pair.relays;
         let &to = pair.iter().find(|&&relay| relay != self.me && pair.contains(&self.me))?;
         let has = self.answer(key, to)?.has();
-        let mut frames = tape.ripe(now).since(from).without(&has);
-        if tape.manifest.is_closed() {
+        let mut frames = take.copyable(now).since(from).without(&has);
+        if take.manifest.is_closed() {
             // No frame is waiting for its chains, so the peer may have dropped these.
-            frames = frames.without(&tape.manifest.archived.frames);
+            frames = frames.without(&take.manifest.archived.frames);
         }
         self.peers.get(to).filter(|peer| peer.is_willing())?;
         let job =
-            |frames: FrameSet| (!frames.is_empty()).then(|| ReplicationJob::new(tape, to, frames));
+            |frames: FrameSet| (!frames.is_empty()).then(|| ReplicationJob::new(take, to, frames));
         jobs.holes.extend(job(frames.before(has.end())));
         jobs.live.extend(job(frames.since(has.end())));
         Some(())
@@ -89,10 +86,10 @@ impl Recorder {
     /// What to ask of the take's camera, if this relay is one of its homes. A peer that has yet to
     /// answer counts for nothing: asking in vain costs only uplink.
     fn wanted(&self, now: Time, key: &Key, peers: &[RelayId]) -> Option<Wanted> {
-        let tape = self.tapes.get(key)?;
-        tape.session.as_ref().filter(|session| now - session.since >= ANSWERS_WITHIN)?;
-        let mut lost = tape.manifest.saved.without(&tape.held).without(&tape.coming);
-        lost = lost.without(&tape.manifest.archived.frames);
+        let take = self.takes.get(key)?;
+        take.session.as_ref().filter(|session| now - session.since >= params().peer_answer_time)?;
+        let mut lost = take.manifest.saved.without(&take.held).without(&take.coming);
+        lost = lost.without(&take.manifest.archived.frames);
         let mut single = FrameSet::default();
         for has in peers.iter().filter_map(|&relay| self.answer(key, relay)).map(ReplicaStatus::has)
         {
@@ -111,48 +108,48 @@ impl Recorder {
         peers: &[RelayId],
         jobs: &mut ReplicationJobs,
     ) -> Option<()> {
-        let tape = self.tapes.get(key)?;
-        let thirds = jobs.thirds.entry(other).or_default();
-        thirds.exposed_bytes += frames.len() * tape.frame_bytes;
+        let take = self.takes.get(key)?;
+        let third_replicas = jobs.third_replicas.entry(other).or_default();
+        third_replicas.exposed_bytes += frames.len() * take.frame_bytes;
         let rest: Vec<_> = peers.iter().copied().filter(|&relay| relay != other).collect();
         // The ingest has enough to send already.
-        let rank = |relay| (Some(&relay) == tape.manifest.pair.relays.first(), relay);
+        let rank = |relay| (Some(&relay) == take.manifest.pair.relays.first(), relay);
         if rank(self.me) < rank(other) {
             // The third holder is the camera's likely next home, and would then need these chains.
-            let chains = tape.session.as_ref().map_or(Frame::MAX, |session| session.from);
-            thirds.own.push(self.job(key, frames, &rest)?.newest_first(chains));
+            let chains = take.session.as_ref().map_or(Frame::MAX, |session| session.from);
+            third_replicas.own.push(self.job(key, frames, &rest)?.newest_first(chains));
         } else {
             // Those that the camera keeps can wait longest.
-            let kept = MAX_KEPT_BYTES / tape.frame_bytes.max(1);
-            let lately = (ARREARS_AFTER / tape.manifest.take.frame_interval()) as usize;
-            let older = |age: usize| frames.before(tape.held.end().saturating_sub(age as Frame));
+            let kept = MAX_KEPT_BYTES / take.frame_bytes.max(1);
+            let lately = (params().overdue_after / take.manifest.take.frame_interval()) as usize;
+            let older = |age: usize| frames.before(take.held.end().saturating_sub(age as Frame));
             let late = [kept, lately].map(older).into_iter().find(|late| !late.is_empty())?;
-            thirds.arrears.push(self.job(key, late, &rest)?.newest_first(0));
+            third_replicas.overdue.push(self.job(key, late, &rest)?.newest_first(0));
         }
         Some(())
     }
 
     /// None while a peer that may hold frames has yet to answer.
-    fn census(&self, now: Time, key: &Key, peers: &[RelayId]) -> Option<ReplicaCounts> {
-        let tape = self.tapes.get(key)?;
-        let mut census = ReplicaCounts {
-            single: tape.ripe(now).without(&tape.manifest.archived.frames),
+    fn replica_counts(&self, now: Time, key: &Key, peers: &[RelayId]) -> Option<ReplicaCounts> {
+        let take = self.takes.get(key)?;
+        let mut replica_counts = ReplicaCounts {
+            single: take.copyable(now).without(&take.manifest.archived.frames),
             shared: Vec::new(),
         };
         for &relay in peers {
-            let Some(holding) = self.answer(key, relay) else {
+            let Some(status) = self.answer(key, relay) else {
                 let is_down = self.peers.get(relay).is_some_and(|peer| peer.down);
-                if tape.manifest.holders.contains(&relay) && !is_down {
+                if take.manifest.holders.contains(&relay) && !is_down {
                     return None;
                 }
                 continue;
             };
-            let has = holding.has();
-            census.shared.iter_mut().for_each(|(_, frames)| *frames = frames.without(&has));
-            census.shared.push((relay, census.single.common(&has)));
-            census.single = census.single.without(&has);
+            let has = status.has();
+            replica_counts.shared.iter_mut().for_each(|(_, frames)| *frames = frames.without(&has));
+            replica_counts.shared.push((relay, replica_counts.single.common(&has)));
+            replica_counts.single = replica_counts.single.without(&has);
         }
-        Some(census)
+        Some(replica_counts)
     }
 
     /// Sends frames, if there are any, to the first of `relays` that will have them.
@@ -162,6 +159,6 @@ impl Recorder {
             staying && self.peers.get(relay).is_some_and(|peer| peer.is_willing())
         })?;
         self.answer(key, to)?;
-        Some(ReplicationJob::new(self.tapes.get(key)?, to, frames))
+        Some(ReplicationJob::new(self.takes.get(key)?, to, frames))
     }
 }

@@ -1,13 +1,8 @@
 //! How the copying of one take's saved frames that have a single copy is getting on.
 
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use crate::params::params;
+use panorelay_proto::quantity::{Rate, Time};
 use panorelay_proto::recording::FrameSet;
-
-/// Until it has been measured, a camera is taken to help at this many times its take's rate. Stopping
-/// its new frames in error would take seconds to undo.
-const LIKELY_HELP: f64 = 2.0;
-/// About how long its help is averaged over.
-const HELP_MEMORY: TimeDelta = TimeDelta::ms(700);
 
 #[derive(Debug, Default)]
 pub(super) struct Rescue {
@@ -23,11 +18,11 @@ impl Rescue {
     /// Takes in the frames that are left, of a take that is growing at `growth`.
     pub fn update(&mut self, now: Time, frames: &FrameSet, frame_bytes: usize, growth: Rate) {
         if frames.len() > self.frames.len() {
-            (self.lost_at, self.help) = (now, growth * LIKELY_HELP);
+            (self.lost_at, self.help) = (now, growth * params().assumed_camera_help);
         } else {
             let helped_bytes = self.frames.since(frames.end()).len() * frame_bytes;
-            let fade = 1.0 - ((now - self.counted_at) / HELP_MEMORY).min(1.0);
-            self.help = self.help * fade + Rate::of(helped_bytes, HELP_MEMORY);
+            let fade = 1.0 - ((now - self.counted_at) / params().camera_help_window).min(1.0);
+            self.help = self.help * fade + Rate::of(helped_bytes, params().camera_help_window);
         }
         (self.frames, self.counted_at) = (frames.clone(), now);
     }

@@ -1,4 +1,4 @@
-//! Saved is saved: the saver, the recorders and the operator together, through every mishap.
+//! Saved is saved: the uploader, the recorders and the operator together, through every mishap.
 
 mod archiving;
 mod losses;
@@ -6,4 +6,4 @@ mod old_disks;
 mod reading;
 mod repair;
 mod saving;
-mod studio;
+mod site;

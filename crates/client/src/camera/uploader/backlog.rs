@@ -9,7 +9,7 @@ use panorelay_proto::recording::{FrameSet, ReplicaStatus};
 use panorelay_proto::unit::{Frame, Unit};
 
 use super::Uploader;
-use super::holder::Replica;
+use super::replica::Replica;
 
 /// A unit that a home still lacks this much more than a round trip after it was sent is not on its
 /// way. It allows for the trunk's own resending and for the recorder's tick. Twice this allows for
@@ -29,20 +29,20 @@ impl Uploader {
         rtt: TimeDelta,
         mut room_bytes: usize,
     ) -> Vec<Arc<Unit>> {
-        let Some(holding) = self.holders.get(home).and_then(Replica::willing) else {
+        let Some(status) = self.holders.get(home).and_then(Replica::willing) else {
             return Vec::new();
         };
-        let wanted = [&holding.wanted.lost, &holding.wanted.single];
+        let wanted = [&status.wanted.lost, &status.wanted.single];
         let [lost, single] = wanted.map(|frames| self.spool.among(frames));
-        let other = self.holders.get(home ^ 1).and_then(|other| other.holding.as_ref());
-        let (overdue, elsewhere) = (self.overdue(holding), other.map(ReplicaStatus::has));
+        let other = self.holders.get(home ^ 1).and_then(|other| other.status.as_ref());
+        let (overdue, elsewhere) = (self.overdue(status), other.map(ReplicaStatus::has));
         let copied = overdue.common(&elsewhere.unwrap_or_default());
         let first_unsaved = self.manifest.saved.end();
         let (again, late) = (now - RESCUE_AGAIN_AFTER, now - rtt - RESEND_AFTER);
 
         let mut units = Vec::new();
         let mut send = |frames: &mut dyn Iterator<Item = Frame>, sent_before| {
-            let frames = (frames, &holding.unfinished[..]);
+            let frames = (frames, &status.unfinished[..]);
             units.extend(self.spool.resend(now, frames, sent_before, &mut room_bytes));
         };
         // First what no relay has.
@@ -60,27 +60,27 @@ impl Uploader {
     /// About how much it keeps of saved frames that a home wants.
     pub fn rescue_bytes(&self) -> usize {
         let mut wanted = FrameSet::default();
-        for holding in self.holders.iter().filter_map(Replica::willing) {
-            wanted.add(&holding.wanted.all());
+        for status in self.holders.iter().filter_map(Replica::willing) {
+            wanted.add(&status.wanted.all());
         }
         self.spool.among(&wanted).len() * self.manifest.frame_bytes()
     }
 
     /// Whether a rescue needs the whole uplink, so that new frames must wait here.
     pub fn is_rescue_late(&self) -> bool {
-        let is_late = self.holders.iter().filter_map(Replica::willing).any(|holding| holding.late);
+        let is_late = self.holders.iter().filter_map(Replica::willing).any(|status| status.late);
         is_late && self.rescue_bytes() > 0
     }
 
     /// The frames that saving needs and a home lacks, unless they must wait.
-    fn overdue(&self, holding: &ReplicaStatus) -> FrameSet {
+    fn overdue(&self, status: &ReplicaStatus) -> FrameSet {
         if self.is_rescue_late() || self.is_done() {
             return FrameSet::default();
         }
         // Past the last unfinished frame that was listed, there may be more that were not.
         let horizon =
-            holding.unfinished.get(ReplicaStatus::MAX_UNFINISHED - 1).map(|last| last.frame);
+            status.unfinished.get(ReplicaStatus::MAX_UNFINISHED - 1).map(|last| last.frame);
         let end = horizon.unwrap_or(Frame::MAX).saturating_add(1).min(self.spool.end());
-        FrameSet::from(self.spool.oldest_needed()..end).without(&holding.has())
+        FrameSet::from(self.spool.oldest_needed()..end).without(&status.has())
     }
 }

@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::recording::{FrameSet, RecorderMessage};
 
-use super::holder::Replica;
+use super::replica::Replica;
 
 /// More rounds than fit in any RTT. With so many unanswered, no more are begun.
 const MAX_ROUNDS: usize = 32;
@@ -36,7 +36,7 @@ impl Confirmations {
         if conns != self.conns {
             *self = Self { conns, serial: self.serial, ..Self::default() };
         }
-        let (one, other) = (holders[0].holding.as_ref()?, holders[1].holding.as_ref()?);
+        let (one, other) = (holders[0].status.as_ref()?, holders[1].status.as_ref()?);
         let both = one.held.common(&other.held);
         let answered = one.confirmed.min(other.confirmed);
         let mut confirmed = None;

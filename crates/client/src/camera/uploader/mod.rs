@@ -3,7 +3,7 @@
 
 mod backlog;
 mod confirm;
-mod holder;
+mod replica;
 mod spool;
 
 use std::sync::Arc;
@@ -19,7 +19,7 @@ use panorelay_proto::unit::{Frame, Level, Unit};
 use panorelay_proto::wire::Message;
 
 use self::confirm::Confirmations;
-use self::holder::Replica;
+use self::replica::Replica;
 pub use self::spool::MAX_UNSAVED;
 use self::spool::Spool;
 use crate::camera::Output;
@@ -38,7 +38,7 @@ const MAX_TROUBLES: usize = 8;
 /// Saves one take. The camera gives it every unit, and its homes whenever they change.
 #[derive(Debug)]
 pub struct Uploader {
-    greeting: RecorderHello,
+    hello: RecorderHello,
     manifest: Manifest,
     spool: Spool,
     /// The ingest first.
@@ -63,7 +63,7 @@ impl Uploader {
     /// A uploader without holders.
     pub fn new(now: Time, call: CallName, token: String, take: Take, mode: RecordMode) -> Self {
         Self {
-            greeting: RecorderHello::new(token, Right::Publish, Some(call.clone())),
+            hello: RecorderHello::new(token, Right::Publish, Some(call.clone())),
             spool: Spool::new(&take, mode),
             manifest: Manifest::new(call, take),
             holders: Vec::new(),
@@ -81,7 +81,7 @@ impl Uploader {
 
     /// The camera's latest ticket.
     pub fn set_ticket(&mut self, ticket: Ticket) {
-        self.greeting.ticket = Some(ticket);
+        self.hello.ticket = Some(ticket);
     }
 
     /// Saves to these homes from now on, the ingest first. What any other relay has said no
@@ -108,7 +108,7 @@ impl Uploader {
     /// The camera has had to dial a home anew, so the connection to its recorder is likely dead too.
     pub fn redial(&mut self, now: Time, home: RelayId, net: &mut dyn Net) {
         let holder = self.holders.iter_mut().find(|holder| holder.relay == home);
-        holder.into_iter().for_each(|holder| holder.redial(now, &self.greeting, net));
+        holder.into_iter().for_each(|holder| holder.redial(now, &self.hello, net));
     }
 
     /// Takes in a unit that the camera is sending live. Each track's come in order.
@@ -222,7 +222,7 @@ impl Uploader {
         let from = self.spool.oldest_needed();
         self.levels_told = (now, self.spool.levels().end());
         for holder in &mut self.holders {
-            if let Some(conn) = holder.reach(now, &self.greeting, net) {
+            if let Some(conn) = holder.reach(now, &self.hello, net) {
                 let (manifest, levels) = (self.manifest.clone(), self.spool.levels().clone());
                 RecorderMessage::Save { manifest, from, levels }.send(conn, net);
             }
@@ -266,7 +266,7 @@ impl Machine for Uploader {
         let relay = holder.relay;
         let note = match event {
             Event::Closed => {
-                (holder.conn, holder.holding) = (None, None);
+                (holder.conn, holder.status) = (None, None);
                 return;
             }
             Event::Message(Message::Refused(refusal)) => {
@@ -276,13 +276,13 @@ impl Machine for Uploader {
             _ => return,
         };
         match note {
-            RecorderMessage::Holding(holding)
-                if holding.held.end() > self.spool.end() && !self.abandoned =>
+            RecorderMessage::Status(status)
+                if status.held.end() > self.spool.end() && !self.abandoned =>
             {
                 self.abandon(relay, "another take of this number has been recorded");
             }
-            RecorderMessage::Holding(holding) if holding.relay == relay => {
-                holder.on_holding(now, holding);
+            RecorderMessage::Status(status) if status.relay == relay => {
+                holder.on_status(now, status);
                 self.count_saved(net);
             }
             RecorderMessage::Alive { refusal } => {

@@ -8,7 +8,7 @@ use serde::Serialize;
 
 /// The answers of every relay that gave one.
 #[derive(Clone, Debug, Default)]
-pub struct Survey {
+pub struct Listing {
     /// Every take, deleted ones included.
     pub takes: BTreeMap<Key, Copies>,
     /// The relays that answered.
@@ -87,7 +87,7 @@ impl Account {
     }
 }
 
-impl Survey {
+impl Listing {
     /// How many silent relays could hide a take altogether, if the fourth that knew has lost its disk.
     const ENOUGH_TO_HIDE_A_TAKE: usize = 3;
 

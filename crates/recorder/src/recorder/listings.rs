@@ -1,4 +1,4 @@
-//! Answering surveys, a few takes at each tick, so that no reader can hold up saving.
+//! Answering listings, a few takes at each tick, so that no reader can hold up saving.
 
 use std::collections::VecDeque;
 use std::ops::Bound;
@@ -14,22 +14,22 @@ use crate::params::params;
 use crate::{ArchiveMode, ArchiveRequest};
 
 /// The most listings that a relay has the archive make at once.
-const MAX_LISTINGS: usize = 4;
+const MAX_ARCHIVE_LISTINGS: usize = 4;
 
-/// The surveys that are under way, in the order of their next turns.
+/// The listings that are under way, in the order of their next turns.
 #[derive(Debug, Default)]
-pub(super) struct Surveys {
-    queue: VecDeque<PendingSurvey>,
-    listings: usize,
+pub(super) struct Listings {
+    queue: VecDeque<PendingListing>,
+    archive_listings: usize,
 }
 
 #[derive(Debug)]
-struct PendingSurvey {
+struct PendingListing {
     conn: ConnId,
     call: Option<CallName>,
     /// Whether the client entered by this relay, which then names the members and lists the archive.
     is_entry: bool,
-    listing: Listing,
+    archive: ArchiveListing,
     /// The last of the relay's own takes that has been gone through.
     after: Option<Key>,
     /// The last call whose right was checked, and whether it may be read.
@@ -37,91 +37,95 @@ struct PendingSurvey {
 }
 
 #[derive(Debug)]
-enum Listing {
+enum ArchiveListing {
     Due,
     Asked,
     /// How it went, and the manifests that are still to be sent.
     Done(ArchiveAnswer, Vec<Manifest>),
 }
 
-impl Surveys {
+impl Listings {
     pub fn is_empty(&self) -> bool {
         self.queue.is_empty()
     }
 
     pub fn has(&self, conn: ConnId) -> bool {
-        self.queue.iter().any(|survey| survey.conn == conn)
+        self.queue.iter().any(|listing| listing.conn == conn)
     }
 
     pub fn forget(&mut self, conn: ConnId) {
-        self.queue.retain(|survey| survey.conn != conn);
+        self.queue.retain(|listing| listing.conn != conn);
     }
 }
 
 impl Recorder {
-    /// Queues a survey whose right has been checked.
-    pub(super) fn begin_survey(
+    /// Queues a listing whose right has been checked.
+    pub(super) fn begin_listing(
         &mut self,
         conn: ConnId,
         call: Option<CallName>,
         is_entry: bool,
     ) -> Result<(), Refusal> {
-        if self.surveys.has(conn) {
-            return Err(misbehaved("one survey at a time"));
+        if self.listings.has(conn) {
+            return Err(misbehaved("one listing at a time"));
         }
-        let listing = if is_entry && self.archiver.mode == ArchiveMode::Durable {
-            Listing::Due
+        let archive = if is_entry && self.archiver.mode == ArchiveMode::Durable {
+            ArchiveListing::Due
         } else {
-            Listing::Done(ArchiveAnswer::NotAsked, Vec::new())
+            ArchiveListing::Done(ArchiveAnswer::NotAsked, Vec::new())
         };
-        let survey = PendingSurvey { conn, call, is_entry, listing, after: None, checked: None };
-        self.surveys.queue.push_back(survey);
+        let listing = PendingListing { conn, call, is_entry, archive, after: None, checked: None };
+        self.listings.queue.push_back(listing);
         Ok(())
     }
 
     pub(super) fn on_listed(&mut self, conn: ConnId, listed: Result<Vec<Manifest>, String>) {
-        self.surveys.listings -= 1;
-        if let Some(survey) = self.surveys.queue.iter_mut().find(|survey| survey.conn == conn) {
-            survey.listing = match listed {
-                Ok(manifests) => Listing::Done(ArchiveAnswer::Listed, manifests),
-                Err(_) => Listing::Done(ArchiveAnswer::Silent, Vec::new()),
+        self.listings.archive_listings -= 1;
+        if let Some(listing) = self.listings.queue.iter_mut().find(|listing| listing.conn == conn) {
+            listing.archive = match listed {
+                Ok(manifests) => ArchiveListing::Done(ArchiveAnswer::Listed, manifests),
+                Err(_) => ArchiveListing::Done(ArchiveAnswer::Silent, Vec::new()),
             };
         }
     }
 
-    /// Gives surveys their turns, until all have had one or the tick's allowance is spent.
-    pub(super) fn tend_surveys(&mut self, net: &mut dyn Net) {
-        let mut allowance = params().surveyed_per_tick;
-        for _ in 0..self.surveys.queue.len() {
-            let Some(mut survey) = self.surveys.queue.pop_front_if(|_| allowance > 0) else {
+    /// Gives listings their turns, until all have had one or the tick's allowance is spent.
+    pub(super) fn tend_listings(&mut self, net: &mut dyn Net) {
+        let mut allowance = params().listed_per_tick;
+        for _ in 0..self.listings.queue.len() {
+            let Some(mut listing) = self.listings.queue.pop_front_if(|_| allowance > 0) else {
                 break;
             };
-            if matches!(survey.listing, Listing::Due) && self.surveys.listings < MAX_LISTINGS {
-                self.surveys.listings += 1;
-                self.archiver.requests.push(ArchiveRequest::List(survey.conn, survey.call.clone()));
-                survey.listing = Listing::Asked;
+            if matches!(listing.archive, ArchiveListing::Due)
+                && self.listings.archive_listings < MAX_ARCHIVE_LISTINGS
+            {
+                self.listings.archive_listings += 1;
+                self.archiver
+                    .requests
+                    .push(ArchiveRequest::List(listing.conn, listing.call.clone()));
+                listing.archive = ArchiveListing::Asked;
             }
-            if !self.advance_survey(&mut survey, &mut allowance, net) {
-                self.surveys.queue.push_back(survey);
+            if !self.advance_listing(&mut listing, &mut allowance, net) {
+                self.listings.queue.push_back(listing);
             }
         }
     }
 
-    /// Sends the archive's takes and then the relay's own. Returns whether the survey is done.
-    fn advance_survey(
+    /// Sends the archive's takes and then the relay's own. Returns whether the listing is done.
+    fn advance_listing(
         &self,
-        survey: &mut PendingSurvey,
+        listing: &mut PendingListing,
         allowance: &mut usize,
         net: &mut dyn Net,
     ) -> bool {
-        let PendingSurvey { conn, ref call, is_entry, ref mut after, ref mut checked, .. } =
-            *survey;
-        let Listing::Done(archive, archived) = &mut survey.listing else { return false };
+        let PendingListing { conn, ref call, is_entry, ref mut after, ref mut checked, .. } =
+            *listing;
+        let ArchiveListing::Done(archive, archived) = &mut listing.archive else { return false };
         let (first, last) = match call.as_ref().map(|call| Key::of_call(call).into_inner()) {
             Some((first, last)) => (Bound::Included(first), Bound::Included(last)),
             None => (Bound::Unbounded, Bound::Unbounded),
         };
-        let mut own = self.tapes.range((after.clone().map_or(first, Bound::Excluded), last));
+        let mut own = self.takes.range((after.clone().map_or(first, Bound::Excluded), last));
         while *allowance > 0 {
             *allowance -= 1;
             let (manifest, held, has_tail) = if let Some(manifest) = archived.pop() {
@@ -132,7 +136,7 @@ impl Recorder {
             } else {
                 let members = if is_entry { self.members.to_vec() } else { Vec::new() };
                 let (relay, in_touch, archive) = (self.me, self.peers.in_touch, *archive);
-                RecorderMessage::Surveyed { relay, members, in_touch, archive }.send(conn, net);
+                RecorderMessage::Listed { relay, members, in_touch, archive }.send(conn, net);
                 return true;
             };
             checked.take_if(|(call, _)| *call != manifest.call);

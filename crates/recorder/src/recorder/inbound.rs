@@ -5,26 +5,20 @@ use std::collections::BTreeSet;
 use panorelay_proto::access::{Right, ViewerId};
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event, Net};
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::quantity::Time;
 use panorelay_proto::recording::{Archived, Key, Levels, Manifest, RecorderHello, RecorderMessage};
 use panorelay_proto::unit::Frame;
 use panorelay_proto::wire::{Message, Piece, Reason, Refusal, VERSION, misbehaved};
 
 use super::Recorder;
-use crate::intake::Arrival;
+use crate::arrival::Arrival;
+use crate::params::params;
 use crate::{ArchiveMode, ArchiveRequest};
 
 /// Enough for every relay of the largest cluster and the cameras of a full relay.
 const MAX_INBOUNDS: usize = 4096;
 /// About a gigabyte of manifests. Beyond it a relay takes no new camera.
 const MAX_TAKES: usize = 1 << 19;
-/// An inbound connection that has shown no right by then is sent away.
-const GREET_WITHIN: TimeDelta = TimeDelta::ms(10_000);
-/// The share of the egress that its reports may take. Only on a relay of a few megabits does that
-/// slow them.
-const REPORT_SHARE: f64 = 0.03;
-/// However little egress there is for reports, a follower has its turn this often.
-const LONGEST_TURN: TimeDelta = TimeDelta::ms(1000);
 /// Twice what a reader keeps under way.
 const MAX_READS: usize = 2 * crate::reading::READ_WINDOW;
 
@@ -34,7 +28,7 @@ pub(super) struct Inbound {
     since: Time,
     /// Whether it has said anything since the last heartbeat.
     spoke: bool,
-    greeting: Option<RecorderHello>,
+    hello: Option<RecorderHello>,
     /// The latest right that it proved. It stays good, so that a token may expire in mid-read.
     granted: Option<(Right, CallName)>,
     follows: BTreeSet<Key>,
@@ -58,7 +52,7 @@ fn valid(manifest: &Manifest) -> Result<(), Refusal> {
 impl Recorder {
     pub(super) fn on_inbound(&mut self, now: Time, conn: ConnId, event: Event, net: &mut dyn Net) {
         if matches!(event, Event::Opened) && self.inbounds.len() >= MAX_INBOUNDS {
-            self.dismiss_a_stranger(net);
+            self.close_oldest_unauthenticated(net);
         }
         match event {
             Event::Opened if self.loaded && self.inbounds.len() < MAX_INBOUNDS => {
@@ -79,7 +73,7 @@ impl Recorder {
     }
 
     /// The one that has waited longest goes, so a flood cannot keep out those who greet at once.
-    fn dismiss_a_stranger(&mut self, net: &mut dyn Net) {
+    fn close_oldest_unauthenticated(&mut self, net: &mut dyn Net) {
         if let Some((&conn, _)) =
             self.inbounds.iter().find(|(_, inbound)| inbound.granted.is_none())
         {
@@ -88,9 +82,10 @@ impl Recorder {
         }
     }
 
-    /// Shows cameras, recorders and waiting readers that it is alive, and sends strangers away.
+    /// Shows cameras, recorders and waiting readers that it is alive, and closes connections that
+    /// have shown no right.
     pub(super) fn tend_inbounds(&mut self, now: Time, net: &mut dyn Net) {
-        let mut strangers = Vec::new();
+        let mut unauthenticated = Vec::new();
         for (&conn, inbound) in &mut self.inbounds {
             let listens = match inbound.granted {
                 // A relay that can speak and not hear must not pass for a copy.
@@ -99,16 +94,16 @@ impl Recorder {
                 _ => {
                     self.outbox.is_pacing(conn)
                         || self.outbox.owed(conn) > 0 && self.archiver.mode == ArchiveMode::Durable
-                        || self.surveys.has(conn)
+                        || self.listings.has(conn)
                 }
             };
             if listens {
                 RecorderMessage::Alive { refusal: self.commit.refusal() }.send(conn, net);
-            } else if inbound.granted.is_none() && now - inbound.since > GREET_WITHIN {
-                strangers.push(conn);
+            } else if inbound.granted.is_none() && now - inbound.since > params().hello_timeout {
+                unauthenticated.push(conn);
             }
         }
-        for conn in strangers {
+        for conn in unauthenticated {
             net.close(conn);
             self.forget_inbound(conn);
         }
@@ -116,38 +111,40 @@ impl Recorder {
 
     /// Tells a take's followers whatever has changed since they were last told.
     pub(super) fn report(&mut self, now: Time, key: &Key, net: &mut dyn Net) {
-        let Some(tape) = self.tapes.get_mut(key) else { return };
-        let (reports, is_late) = (self.capacity * REPORT_SHARE, self.need.pressing > self.capacity);
-        let mut followers = std::mem::take(&mut tape.followers);
+        let Some(take) = self.takes.get_mut(key) else { return };
+        let (reports, is_late) =
+            (self.capacity * params().report_share, self.need.pressing > self.capacity);
+        let mut followers = std::mem::take(&mut take.followers);
         for (&conn, told) in &mut followers {
-            if std::mem::replace(&mut told.version, tape.version) != tape.version {
-                RecorderMessage::Manifest { manifest: tape.manifest.clone() }.send(conn, net);
+            if std::mem::replace(&mut told.version, take.version) != take.version {
+                RecorderMessage::Manifest { manifest: take.manifest.clone() }.send(conn, net);
             }
-            let holding = tape.holding(self.me, conn, told.confirmed, is_late);
-            told.is_owed = told.holding.as_ref() != Some(&holding);
+            let status = take.status(self.me, conn, told.confirmed, is_late);
+            told.is_owed = told.status.as_ref() != Some(&status);
             if told.is_owed && now >= told.next_at {
-                let turn = reports.time_for(holding.likely_bytes() * self.inbounds.len());
-                (told.is_owed, told.next_at) = (false, now + turn.min(LONGEST_TURN));
-                told.holding = Some(holding.clone());
-                RecorderMessage::Holding(holding).send(conn, net);
+                let turn = reports.time_for(status.likely_bytes() * self.inbounds.len());
+                (told.is_owed, told.next_at) =
+                    (false, now + turn.min(params().max_report_interval));
+                told.status = Some(status.clone());
+                RecorderMessage::Status(status).send(conn, net);
             }
         }
-        tape.followers = followers;
+        take.followers = followers;
     }
 
     fn forget_inbound(&mut self, conn: ConnId) {
         self.outbox.forget(conn);
-        self.surveys.forget(conn);
+        self.listings.forget(conn);
         for key in self.inbounds.remove(&conn).into_iter().flat_map(|inbound| inbound.follows) {
-            if let Some(tape) = self.tapes.get_mut(&key) {
-                tape.followers.remove(&conn);
-                tape.session.take_if(|session| session.conn == conn);
+            if let Some(take) = self.takes.get_mut(&key) {
+                take.followers.remove(&conn);
+                take.session.take_if(|session| session.conn == conn);
             }
         }
     }
 
     fn inbound(&mut self, conn: ConnId) -> &mut Inbound {
-        self.inbounds.get_mut(&conn).expect("only guests are served")
+        self.inbounds.get_mut(&conn).expect("only inbound connections are served")
     }
 
     fn serve(
@@ -157,19 +154,19 @@ impl Recorder {
         message: Message,
         net: &mut dyn Net,
     ) -> Result<(), Refusal> {
-        let note = match message {
+        let message = match message {
             Message::Recording(note) => *note,
             Message::Piece(piece) => return self.on_offered(now, conn, &piece, net),
             Message::OtherVersion { version } => return Err(other_version(version)),
             _ => return Err(misbehaved("this port serves recordings only")),
         };
-        match note {
-            RecorderMessage::Hello(greeting @ RecorderHello { version: VERSION, right, .. }) => {
-                let call = greeting.call.clone().unwrap_or_else(any_call);
-                self.inbound(conn).greeting = Some(greeting);
+        match message {
+            RecorderMessage::Hello(hello @ RecorderHello { version: VERSION, right, .. }) => {
+                let call = hello.call.clone().unwrap_or_else(any_call);
+                self.inbound(conn).hello = Some(hello);
                 self.authorise(conn, right, &call)?;
             }
-            RecorderMessage::Hello(greeting) => return Err(other_version(greeting.version)),
+            RecorderMessage::Hello(hello) => return Err(other_version(hello.version)),
             RecorderMessage::Save { manifest, from, levels } => {
                 self.on_save(now, conn, manifest, from, levels)?
             }
@@ -187,13 +184,13 @@ impl Recorder {
             }
             RecorderMessage::Frame { key, units } => {
                 self.authorise(conn, Right::Peer, &any_call())?;
-                let tape = self.tapes.get(&key).ok_or(misbehaved("a frame before its manifest"))?;
-                self.inbound(conn).offer = Some((key, Arrival::new(&tape.manifest.take, units)));
+                let take = self.takes.get(&key).ok_or(misbehaved("a frame before its manifest"))?;
+                self.inbound(conn).offer = Some((key, Arrival::new(&take.manifest.take, units)));
             }
             RecorderMessage::Alive { .. } => {}
-            RecorderMessage::Survey { call, members } => {
+            RecorderMessage::List { call, members } => {
                 self.authorise(conn, Right::Read, call.as_ref().unwrap_or(&any_call()))?;
-                self.begin_survey(conn, call, members)?;
+                self.begin_listing(conn, call, members)?;
             }
             RecorderMessage::Read { key, frame, archived } => {
                 self.on_read(conn, (key, frame), archived, net)?
@@ -214,8 +211,8 @@ impl Recorder {
 
     /// A camera's ticket stands in for its token.
     pub(super) fn check(&self, conn: ConnId, right: Right, call: &CallName) -> Result<(), Refusal> {
-        let greeting = self.inbounds.get(&conn).and_then(|inbound| inbound.greeting.as_ref());
-        let RecorderHello { token, ticket, .. } = greeting.ok_or(misbehaved("say hello first"))?;
+        let hello = self.inbounds.get(&conn).and_then(|inbound| inbound.hello.as_ref());
+        let RecorderHello { token, ticket, .. } = hello.ok_or(misbehaved("say hello first"))?;
         let keys = &*self.authority;
         let bearer = || ticket.as_ref().and_then(|ticket| ticket.check(keys, call, token));
         let stands_in = || right == Right::Publish && bearer() == Some(ViewerId::CAMERA);
@@ -246,13 +243,13 @@ impl Recorder {
         {
             return Err(misbehaved("a camera saves one take, and deletes none"));
         }
-        if self.tapes.len() >= MAX_TAKES && !self.tapes.contains_key(&key) {
+        if self.takes.len() >= MAX_TAKES && !self.takes.contains_key(&key) {
             return Err(Refusal::new(Reason::Full, "the relay knows of too many takes"));
         }
         // Relays say for themselves whether they are holders, and what the archive has.
         let (holders, archived) = Default::default();
         self.follow(now, conn, &Manifest { holders, archived, ..manifest })?;
-        self.tapes.get_mut(&key).expect("it is followed").attend(now, conn, from);
+        self.takes.get_mut(&key).expect("it is followed").attach_camera(now, conn, from);
         self.on_levels(now, conn, levels)
     }
 
@@ -262,7 +259,7 @@ impl Recorder {
             return Err(misbehaved("those levels are not valid"));
         }
         let Some(key) = self.inbound(conn).follows.first().cloned() else { return Ok(()) };
-        let frames = self.tapes.get_mut(&key).map(|tape| tape.set_levels(conn, levels));
+        let frames = self.takes.get_mut(&key).map(|take| take.set_levels(conn, levels));
         for frame in frames.into_iter().flatten() {
             self.write(now, &key, frame);
         }
@@ -273,7 +270,7 @@ impl Recorder {
     fn on_confirm(&mut self, conn: ConnId, serial: u32) {
         for key in &self.inbounds[&conn].follows {
             if let Some(follower) =
-                self.tapes.get_mut(key).and_then(|it| it.followers.get_mut(&conn))
+                self.takes.get_mut(key).and_then(|it| it.followers.get_mut(&conn))
             {
                 follower.confirmed = serial;
                 self.active.insert(key.clone());
@@ -310,16 +307,16 @@ impl Recorder {
         if self.outbox.owed(conn) >= MAX_READS {
             return Err(misbehaved("too many reads at once"));
         }
-        let tape = self.tapes.get(&key);
-        let is_deleted = tape.is_some_and(|tape| tape.manifest.deleted);
-        match tape {
+        let take = self.takes.get(&key);
+        let is_deleted = take.is_some_and(|take| take.manifest.deleted);
+        match take {
             _ if archived && !is_deleted && self.archiver.mode == ArchiveMode::Durable => {
                 if self.outbox.order(conn, (&key, frame), 0).is_some() {
                     self.archiver.requests.push(ArchiveRequest::Read(key, frame));
                 }
             }
-            Some(tape) if !archived && tape.held.contains(frame) => {
-                self.requests.extend(self.outbox.order(conn, (&key, frame), tape.frame_bytes));
+            Some(take) if !archived && take.held.contains(frame) => {
+                self.requests.extend(self.outbox.order(conn, (&key, frame), take.frame_bytes));
             }
             _ => RecorderMessage::Missing { key, frame }.send(conn, net),
         }

@@ -1,4 +1,4 @@
-//! Recorders, a camera's saver and an operator on a perfect network, with disks in memory.
+//! Recorders, a camera's uploader and an operator on a perfect network, with disks in memory.
 //!
 //! There are no shards: each unit goes straight to the recorders of the camera's homes.
 
@@ -87,10 +87,10 @@ pub struct Relay {
     pub deaf: bool,
 }
 
-pub struct Studio {
+pub struct Site {
     pub now: Time,
     pub relays: Vec<Relay>,
-    /// All that the saver has said.
+    /// All that the uploader has said.
     pub outputs: Vec<Output>,
     /// Whether the camera makes frames, and whether its units reach its homes.
     pub filming: bool,
@@ -115,7 +115,7 @@ pub struct Studio {
     authority: Arc<dyn Authority>,
     redundancy: Redundancy,
     wires: Wires,
-    saver: Option<Uploader>,
+    uploader: Option<Uploader>,
     homes: Vec<usize>,
     operator: Option<AdminClient>,
 }
@@ -141,7 +141,7 @@ pub fn unit(track: Track, frame: Frame) -> Arc<Unit> {
     Arc::new(Unit::hollow(Header { take, track, frame, parent, captured, size: 1000, checksum }))
 }
 
-impl Studio {
+impl Site {
     /// So many relays, and a camera that is filming and saves to the first two.
     pub fn new(relays: usize) -> Self {
         Self::guarded(relays, Arc::new(Open))
@@ -149,16 +149,16 @@ impl Studio {
 
     /// The same, with relays that make no third copies.
     pub fn with_two_copies(relays: usize) -> Self {
-        let mut studio = Self { redundancy: Redundancy::Two, ..Self::new(relays) };
-        (0..relays).for_each(|relay| studio.start(relay));
-        studio
+        let mut site = Self { redundancy: Redundancy::Two, ..Self::new(relays) };
+        (0..relays).for_each(|relay| site.start(relay));
+        site
     }
 
     /// Like [`Self::new`], with an archive.
     pub fn with_archive(relays: usize) -> Self {
-        let mut studio = Self { archive_mode: ArchiveMode::Durable, ..Self::new(relays) };
-        (0..relays).for_each(|relay| studio.start(relay));
-        studio
+        let mut site = Self { archive_mode: ArchiveMode::Durable, ..Self::new(relays) };
+        (0..relays).for_each(|relay| site.start(relay));
+        site
     }
 
     /// Like [`Self::new`], with keys. The camera's token is `publish`.
@@ -167,7 +167,7 @@ impl Studio {
             recorder_port: id as u16,
             ..Member::new(RelayId(id as u32), [10, 0, 0, 1].into(), vec![0], Rate::mbps(1000.0))
         };
-        let mut studio = Self {
+        let mut site = Self {
             now: Time(0),
             relays: (0..relays).map(|_| Relay::default()).collect(),
             outputs: Vec::new(),
@@ -188,42 +188,43 @@ impl Studio {
             members: (0..relays).map(member).collect(),
             authority,
             wires: Wires::default(),
-            saver: None,
+            uploader: None,
             homes: Vec::new(),
             operator: None,
         };
-        (0..relays).for_each(|relay| studio.start(relay));
-        studio.begin_call("hall".parse().unwrap(), &[0, 1]);
-        studio
+        (0..relays).for_each(|relay| site.start(relay));
+        site.begin_call("hall".parse().unwrap(), &[0, 1]);
+        site
     }
 
     /// A new camera, in place of the last.
     pub fn begin_call(&mut self, call: CallName, homes: &[usize]) {
         self.kill_camera();
         (self.key.call, self.frames, self.filming) = (call.clone(), 0, true);
-        self.saver = Some(Uploader::new(self.now, call, "publish".into(), take(), RecordMode::Top));
+        self.uploader =
+            Some(Uploader::new(self.now, call, "publish".into(), take(), RecordMode::Top));
         self.set_homes(homes);
     }
 
     pub fn set_homes(&mut self, homes: &[usize]) {
         self.homes = homes.into();
         let places: Vec<_> = homes.iter().map(|&home| self.members[home].place(0)).collect();
-        self.saver.as_mut().unwrap().set_homes(self.now, &places, self.wires.of(CAMERA));
+        self.uploader.as_mut().unwrap().set_homes(self.now, &places, self.wires.of(CAMERA));
     }
 
     /// The camera ends its take, and is given time to.
     pub fn finish(&mut self) {
         self.filming = false;
-        self.saver.as_mut().unwrap().finish(self.now);
+        self.uploader.as_mut().unwrap().finish(self.now);
         self.run(1.0);
-        assert!(self.saver.as_ref().unwrap().is_done());
+        assert!(self.uploader.as_ref().unwrap().is_done());
     }
 
     pub fn kill_camera(&mut self) {
         let ends = self.wires.ends.iter().filter(|(_, party)| **party == CAMERA);
         let conns: Vec<_> = ends.map(|(&conn, _)| conn).collect();
         conns.into_iter().for_each(|conn| self.wires.close(conn));
-        self.saver = None;
+        self.uploader = None;
     }
 
     /// Opens so many connections to a relay's recorder, which say this and no more.
@@ -346,7 +347,7 @@ impl Studio {
                     usize::from(matches!(**note, RecorderMessage::Found { .. }));
             }
             let machine: Option<&mut dyn Machine> = match party {
-                CAMERA => self.saver.as_mut().map(|it| it as _),
+                CAMERA => self.uploader.as_mut().map(|it| it as _),
                 OPERATOR => self.operator.as_mut().map(|it| it as _),
                 relay => self.relays[relay].recorder.as_mut().map(|it| it as _),
             };
@@ -382,18 +383,18 @@ impl Studio {
     }
 
     fn film(&mut self) {
-        let Some(saver) = &mut self.saver else { return };
+        let Some(uploader) = &mut self.uploader else { return };
         let mut sent = Vec::new();
         if self.filming && self.now.0 % take().frame_interval().0 == 0 {
             for unit in take().tracks().map(|track| unit(track, self.frames)) {
-                saver.push(self.now, &unit);
+                uploader.push(self.now, &unit);
                 let reached = self.homes.iter().take(if self.trunk { 2 } else { 1 });
                 sent.extend(reached.map(|&home| (home, unit.clone())));
             }
             self.frames += 1;
         }
         for (index, &home) in self.homes.iter().enumerate().take(if self.helping { 2 } else { 1 }) {
-            let backlog = saver.backlog(self.now, index, STEP, 20_000);
+            let backlog = uploader.backlog(self.now, index, STEP, 20_000);
             sent.extend(backlog.into_iter().map(|unit| (home, unit)));
         }
         for (home, unit) in sent.into_iter().filter(|_| self.uplink) {
@@ -401,7 +402,7 @@ impl Studio {
                 recorder.record(self.now, self.key.call.clone(), unit);
             }
         }
-        saver.wake(self.now, self.wires.of(CAMERA));
-        self.outputs.extend(saver.outputs());
+        uploader.wake(self.now, self.wires.of(CAMERA));
+        self.outputs.extend(uploader.outputs());
     }
 }

@@ -5,26 +5,17 @@ use std::sync::Arc;
 
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::quantity::{Rate, Time};
 use panorelay_proto::recording::{
     FrameSet, Intake, Levels, Manifest, RecordMode, RecordedFrame, ReplicaStatus, Wanted,
 };
 use panorelay_proto::unit::{Frame, Unit};
 
 use super::rescue::Rescue;
+use crate::params::params;
 
-/// A manifest whose only news is more saved frames is written and passed on this rarely.
-const NOTE_EVERY: TimeDelta = TimeDelta::ms(2000);
-/// A frame that came this lately is most likely reaching the other holder by the live path.
-const FRESH: TimeDelta = TimeDelta::ms(250);
-/// Frames stay in memory this long, by when most have been copied to a third relay.
-const RECENT: TimeDelta = TimeDelta::ms(750);
 /// About how many frames their mean size is taken over.
 const MEAN_OF: usize = 32;
-/// A camera that has said nothing for this long may have died, and its unsaved frames with it.
-const CAMERA_SILENCE: TimeDelta = TimeDelta::ms(1000);
-/// A take that has stood still for this long has lost its camera, which keeps nothing as old.
-const ABANDONED_AFTER: TimeDelta = TimeDelta::ms(120_000);
 
 /// The camera's connection, while it has one.
 #[derive(Debug)]
@@ -40,7 +31,7 @@ pub(super) struct Session {
 
 /// A conversation with a peer about one take. It is void once the connection is gone.
 #[derive(Debug)]
-pub(super) struct Consultation {
+pub(super) struct ManifestSync {
     pub conn: ConnId,
     /// The version of the manifest that the peer was last sent.
     pub version: u64,
@@ -51,7 +42,7 @@ pub(super) struct Consultation {
 #[derive(Debug, Default)]
 pub(super) struct Follower {
     pub version: u64,
-    pub holding: Option<ReplicaStatus>,
+    pub status: Option<ReplicaStatus>,
     /// The latest confirmation round that it has begun.
     pub confirmed: u32,
     /// Whether it has news waiting, and when it may next be told any.
@@ -65,7 +56,7 @@ pub(super) struct TakeState {
     /// When saving last moved on.
     pub changed: Time,
     /// The manifest as it was last sent to the disk, when, and how many have been.
-    noted: Option<(Manifest, Time)>,
+    written: Option<(Manifest, Time)>,
     pub version: u64,
     /// When to try again, after the disk has failed to keep it.
     retry_at: Time,
@@ -77,13 +68,13 @@ pub(super) struct TakeState {
     /// Whether it knows that it has the end of the take. A disk cannot tell that it is an old one,
     /// so this takes the camera's word, or that of the other relay of the pair.
     pub has_tail: bool,
-    /// The frames that came within [`RECENT`] while it had the camera, oldest first.
+    /// The frames that came within `cache_time` while it had the camera, oldest first.
     recent: VecDeque<(Time, RecordedFrame)>,
     pub session: Option<Session>,
     /// What it asks of the camera.
     pub wanted: Wanted,
     pub followers: BTreeMap<ConnId, Follower>,
-    pub consultations: BTreeMap<RelayId, Consultation>,
+    pub syncs: BTreeMap<RelayId, ManifestSync>,
     /// The relays that rank first for the call. Empty until needed.
     pub candidates: Vec<RelayId>,
     /// How many frames no peer is known to hold.
@@ -100,7 +91,7 @@ impl TakeState {
             frame_bytes: manifest.frame_bytes(),
             manifest,
             changed: now,
-            noted: None,
+            written: None,
             version: 1,
             retry_at: now,
             held: FrameSet::default(),
@@ -111,7 +102,7 @@ impl TakeState {
             session: None,
             wanted: Wanted::default(),
             followers: BTreeMap::new(),
-            consultations: BTreeMap::new(),
+            syncs: BTreeMap::new(),
             candidates: Vec::new(),
             lacking_copy: 0,
             rescue: Rescue::default(),
@@ -121,9 +112,9 @@ impl TakeState {
 
     /// A take that was on the disk at the start.
     pub fn found(now: Time, manifest: Manifest, held: FrameSet) -> Self {
-        let (erased, noted) = (manifest.deleted, Some((manifest.clone(), now)));
+        let (erased, written) = (manifest.deleted, Some((manifest.clone(), now)));
         let held = if erased { FrameSet::default() } else { held };
-        Self { held, erased, noted, ..Self::new(now, manifest) }
+        Self { held, erased, written, ..Self::new(now, manifest) }
     }
 
     pub fn merge(&mut self, now: Time, other: &Manifest) {
@@ -137,7 +128,7 @@ impl TakeState {
     }
 
     /// Serves the take's camera, in place of any earlier connection of it.
-    pub fn attend(&mut self, now: Time, conn: ConnId, from: Frame) {
+    pub fn attach_camera(&mut self, now: Time, conn: ConnId, from: Frame) {
         let new = || (Intake::new(&self.manifest.take, Levels::new(RecordMode::Fit)), now);
         let (mut intake, since) = self.session.take().map_or_else(new, |it| (it.intake, it.since));
         let wanted = self.wanted.all();
@@ -153,7 +144,7 @@ impl TakeState {
 
     /// Whether the camera is there to keep the frames that are not saved, and to say which are.
     pub fn has_camera(&self, now: Time) -> bool {
-        self.session.as_ref().is_some_and(|session| now - session.heard < CAMERA_SILENCE)
+        self.session.as_ref().is_some_and(|session| now - session.heard < params().camera_timeout)
     }
 
     /// Takes in a unit from the live path. Returns the frame that it finishes.
@@ -205,13 +196,13 @@ impl TakeState {
     }
 
     /// The frames held for long enough that a peer which lacks them will go on lacking them.
-    pub fn ripe(&self, now: Time) -> FrameSet {
-        let fresh = self.recent.iter().filter(|(came, _)| now - *came < FRESH);
+    pub fn copyable(&self, now: Time) -> FrameSet {
+        let fresh = self.recent.iter().filter(|(came, _)| now - *came < params().live_path_delay);
         self.held.without(&fresh.map(|(_, whole)| whole.frame).collect())
     }
 
     /// Takes in which frames no peer is known to hold, and returns the saved ones and the rest.
-    pub fn on_census(&mut self, now: Time, single: &FrameSet) -> (FrameSet, FrameSet) {
+    pub fn on_replica_counts(&mut self, now: Time, single: &FrameSet) -> (FrameSet, FrameSet) {
         let later = single.since(self.manifest.saved.end());
         let saved = single.without(&later);
         self.lacking_copy = single.len();
@@ -220,35 +211,38 @@ impl TakeState {
     }
 
     /// The manifest, if it is time to write it.
-    pub fn manifest_to_note(&mut self, now: Time) -> Option<Manifest> {
-        let due = self.noted.as_ref().is_none_or(|(old, noted)| {
+    pub fn manifest_to_write(&mut self, now: Time) -> Option<Manifest> {
+        let due = self.written.as_ref().is_none_or(|(old, written)| {
             self.manifest.is_urgent_after(old)
-                || (now - *noted >= NOTE_EVERY && self.manifest != *old)
+                || (now - *written >= params().manifest_interval && self.manifest != *old)
         });
         // A frame is never synced without its manifest, so it cannot wait while any is coming.
         (due && (now >= self.retry_at || !self.coming.is_empty())).then(|| {
             self.version += 1;
-            self.noted = Some((self.manifest.clone(), now));
+            self.written = Some((self.manifest.clone(), now));
             self.manifest.clone()
         })
     }
 
     /// The disk may have lost the latest manifest.
-    pub fn forget_note(&mut self, now: Time) {
-        (self.noted, self.retry_at) = (None, now + NOTE_EVERY);
+    pub fn forget_written_manifest(&mut self, now: Time) {
+        (self.written, self.retry_at) = (None, now + params().manifest_interval);
     }
 
     /// Ends the take for a camera that never did. Only a relay of the last pair can: it has
     /// every frame that was saved after the manifest's latest news.
     pub fn close_if_abandoned(&mut self, now: Time, me: RelayId) {
-        if self.could_close(me) && self.session.is_none() && now - self.changed > ABANDONED_AFTER {
+        if self.could_close(me)
+            && self.session.is_none()
+            && now - self.changed > params().abandon_timeout
+        {
             self.manifest.close(self.held.end());
         }
     }
 
     /// Sees whether the rest of the pair has said that it has nothing later than this relay has.
     pub fn compare_tails(&mut self, me: RelayId) {
-        let end = |relay| Some(self.consultations.get(relay)?.answer.as_ref()?.held.end());
+        let end = |relay| Some(self.syncs.get(relay)?.answer.as_ref()?.held.end());
         let mut others = self.manifest.pair.relays.iter().filter(|&&relay| relay != me);
         let is_level = others.all(|relay| end(relay).is_some_and(|end| end <= self.held.end()));
         self.has_tail |= is_level && !self.held.is_empty();
@@ -261,8 +255,8 @@ impl TakeState {
 
     /// Whether the next tick has something to do even if nothing happens.
     pub fn is_busy(&self, me: RelayId) -> bool {
-        let unnoted = self.noted.as_ref().is_none_or(|(old, _)| self.manifest != *old);
-        let writing = unnoted || !self.coming.is_empty() || !self.recent.is_empty();
+        let is_unwritten = self.written.as_ref().is_none_or(|(old, _)| self.manifest != *old);
+        let writing = is_unwritten || !self.coming.is_empty() || !self.recent.is_empty();
         let owing = self.followers.values().any(|follower| follower.is_owed);
         writing || owing || self.session.is_some() || self.copying || self.could_close(me)
     }
@@ -274,11 +268,11 @@ impl TakeState {
 
     /// Forgets the frames that are no longer recent.
     pub fn age(&mut self, now: Time) {
-        while self.recent.pop_front_if(|(came, _)| now - *came >= RECENT).is_some() {}
+        while self.recent.pop_front_if(|(came, _)| now - *came >= params().cache_time).is_some() {}
     }
 
     /// What to tell one follower, while the relay's rescues are late or not.
-    pub fn holding(
+    pub fn status(
         &self,
         me: RelayId,
         conn: ConnId,

@@ -22,7 +22,7 @@ pub(super) struct Replica {
     /// When it last spoke, was dialled or closed.
     pub heard: Time,
     /// Its latest word on this connection.
-    pub holding: Option<ReplicaStatus>,
+    pub status: Option<ReplicaStatus>,
     pub refusing: bool,
     /// When it last synced a frame, or had none to sync.
     moved: Time,
@@ -35,28 +35,28 @@ impl Replica {
             address: place.recorder(),
             conn: None,
             heard: now - REDIAL,
-            holding: None,
+            status: None,
             refusing: false,
             moved: now,
         }
     }
 
     pub fn held(&self) -> FrameSet {
-        self.holding.as_ref().map(|holding| holding.held.clone()).unwrap_or_default()
+        self.status.as_ref().map(|status| status.held.clone()).unwrap_or_default()
     }
 
     /// Its latest word, unless it would take no frames.
     pub fn willing(&self) -> Option<&ReplicaStatus> {
-        self.holding.as_ref().filter(|_| !self.refusing)
+        self.status.as_ref().filter(|_| !self.refusing)
     }
 
-    pub fn on_holding(&mut self, now: Time, holding: ReplicaStatus) {
-        let wants = |holding: &ReplicaStatus| holding.wanted.all().len();
-        let is_rescued = self.holding.as_ref().is_some_and(|old| wants(&holding) < wants(old));
-        if is_rescued || !holding.held.without(&self.held()).is_empty() {
+    pub fn on_status(&mut self, now: Time, status: ReplicaStatus) {
+        let wants = |status: &ReplicaStatus| status.wanted.all().len();
+        let is_rescued = self.status.as_ref().is_some_and(|old| wants(&status) < wants(old));
+        if is_rescued || !status.held.without(&self.held()).is_empty() {
             self.moved = now;
         }
-        self.holding = Some(holding);
+        self.status = Some(status);
     }
 
     /// Whether it is stuck, given the frames that it could have had by now.
@@ -68,31 +68,26 @@ impl Replica {
     }
 
     /// The connection on which to speak to it, dialled anew if the last has failed.
-    pub fn reach(
-        &mut self,
-        now: Time,
-        greeting: &RecorderHello,
-        net: &mut dyn Net,
-    ) -> Option<ConnId> {
+    pub fn reach(&mut self, now: Time, hello: &RecorderHello, net: &mut dyn Net) -> Option<ConnId> {
         if now - self.heard > SILENCE {
             self.hang_up(net);
         }
         if self.conn.is_none() && now - self.heard >= REDIAL {
             let conn = net.dial(self.address);
             (self.conn, self.heard) = (Some(conn), now);
-            RecorderMessage::Hello(greeting.clone()).send(conn, net);
+            RecorderMessage::Hello(hello.clone()).send(conn, net);
         }
         self.conn
     }
 
-    pub fn redial(&mut self, now: Time, greeting: &RecorderHello, net: &mut dyn Net) {
+    pub fn redial(&mut self, now: Time, hello: &RecorderHello, net: &mut dyn Net) {
         self.hang_up(net);
         (self.heard, self.moved) = (now - REDIAL, now);
-        self.reach(now, greeting, net);
+        self.reach(now, hello, net);
     }
 
     pub fn hang_up(&mut self, net: &mut dyn Net) {
-        self.holding = None;
+        self.status = None;
         self.conn.take().into_iter().for_each(|conn| net.close(conn));
     }
 }

@@ -17,10 +17,10 @@ use panorelay_proto::recording::{
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::wire::{Message, Refusal};
 
-use crate::intake::Arrival;
+use crate::arrival::Arrival;
+use crate::listing::Found;
 use crate::reading::Reading;
-use crate::survey::Found;
-use crate::{Account, Copies, Survey};
+use crate::{Account, Copies, Listing};
 
 /// A relay that owes an answer and says nothing for this long is taken to be down.
 const TIMEOUT: TimeDelta = TimeDelta::ms(3000);
@@ -32,7 +32,7 @@ const ERASE_TIMEOUT: TimeDelta = TimeDelta::ms(20_000);
 /// How many relays are tried for a frame in the archive.
 const GATEWAYS: usize = 2;
 
-/// What to do, after the survey.
+/// What to do, after the listing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Task {
     /// Nothing more.
@@ -60,11 +60,11 @@ pub struct Request {
     pub task: Task,
 }
 
-/// What comes of a request, in this order: the survey, then each take in turn.
+/// What comes of a request, in this order: the listing, then each take in turn.
 #[derive(Clone, Debug)]
 pub enum Finding {
     /// What the relays say.
-    Surveyed(Survey),
+    Listed(Listing),
     /// The frames that follow are of this take.
     Take(Manifest),
     /// The next frame that any relay could supply, with good checksums.
@@ -111,7 +111,7 @@ struct Connection {
     conn: Option<ConnId>,
     /// When it last spoke, or began to owe an answer.
     heard: Time,
-    /// Known once it has answered the survey; until then, its findings wait here.
+    /// Known once it has answered the listing; until then, its findings wait here.
     relay: Option<RelayId>,
     found: Vec<Found>,
     arrival: Option<Arrival>,
@@ -120,7 +120,7 @@ struct Connection {
 #[derive(Debug)]
 enum Stage {
     Entering,
-    Surveying,
+    Collecting,
     Reading(Box<Reading>),
     Deleting(Key, BTreeSet<RelayId>),
     Done,
@@ -130,8 +130,8 @@ enum Stage {
 pub struct AdminClient {
     request: Request,
     stage: Stage,
-    lines: Vec<Connection>,
-    survey: Survey,
+    connections: Vec<Connection>,
+    listing: Listing,
     /// The takes not yet begun.
     queue: VecDeque<Copies>,
     findings: VecDeque<Result<Finding, AdminError>>,
@@ -150,10 +150,10 @@ impl AdminClient {
     /// An operator that has done nothing yet.
     pub fn new(now: Time, request: Request) -> Self {
         Self {
-            lines: request.entries.iter().map(|&entry| Connection::new(now, entry)).collect(),
+            connections: request.entries.iter().map(|&entry| Connection::new(now, entry)).collect(),
             request,
             stage: Stage::Entering,
-            survey: Survey::default(),
+            listing: Listing::default(),
             queue: VecDeque::new(),
             findings: VecDeque::new(),
             erase_by: None,
@@ -174,44 +174,44 @@ impl AdminClient {
         self.findings.pop_front()
     }
 
-    fn on_note(&mut self, now: Time, at: usize, note: RecorderMessage, net: &mut dyn Net) {
-        let line = &mut self.lines[at];
-        match (note, &mut self.stage, line.relay) {
+    fn on_message(&mut self, now: Time, at: usize, message: RecorderMessage, net: &mut dyn Net) {
+        let connection = &mut self.connections[at];
+        match (message, &mut self.stage, connection.relay) {
             (RecorderMessage::Elsewhere { address }, Stage::Entering, None) => {
-                line.conn.into_iter().for_each(|conn| net.close(conn));
-                *line = Connection::new(now, address);
+                connection.conn.into_iter().for_each(|conn| net.close(conn));
+                *connection = Connection::new(now, address);
                 self.next_tick = now;
             }
             (RecorderMessage::Found { manifest, held, has_tail }, _, None)
                 if manifest.is_valid() =>
             {
-                line.found.push(Found { manifest, held, has_tail });
+                connection.found.push(Found { manifest, held, has_tail });
             }
-            (RecorderMessage::Surveyed { relay, members, in_touch, archive }, _, None) => {
-                line.relay = Some(relay);
+            (RecorderMessage::Listed { relay, members, in_touch, archive }, _, None) => {
+                connection.relay = Some(relay);
                 let wanted = self.request.take;
-                line.found.retain(|it| wanted.is_none_or(|id| id == it.manifest.take.id));
-                line.found.drain(..).for_each(|found| self.survey.add(relay, found));
-                self.survey.answered.insert(relay);
-                self.survey.vouched |= in_touch;
-                self.survey.silent.remove(&relay);
+                connection.found.retain(|it| wanted.is_none_or(|id| id == it.manifest.take.id));
+                connection.found.drain(..).for_each(|found| self.listing.add(relay, found));
+                self.listing.answered.insert(relay);
+                self.listing.vouched |= in_touch;
+                self.listing.silent.remove(&relay);
                 if matches!(self.stage, Stage::Entering) {
-                    self.survey.archive = archive;
+                    self.listing.archive = archive;
                     self.ask_all(now, at, &members, net);
                 }
             }
             (RecorderMessage::Frame { key, units }, Stage::Reading(reading), _)
                 if key == reading.key =>
             {
-                line.arrival = Some(Arrival::new(&reading.copies.manifest.take, units));
+                connection.arrival = Some(Arrival::new(&reading.copies.manifest.take, units));
             }
             (RecorderMessage::Missing { key, frame }, Stage::Reading(reading), Some(relay))
                 if key == reading.key =>
             {
                 reading.on_answer(relay, frame, None);
             }
-            (RecorderMessage::Holding(holding), Stage::Deleting(key, erased), Some(relay))
-                if holding.erased && holding.key == *key =>
+            (RecorderMessage::Status(status), Stage::Deleting(key, erased), Some(relay))
+                if status.erased && status.key == *key =>
             {
                 erased.insert(relay);
             }
@@ -226,23 +226,28 @@ impl AdminClient {
 
     /// The entry at `entered` has answered: goes on to all the other members.
     fn ask_all(&mut self, now: Time, entered: usize, members: &[Member], net: &mut dyn Net) {
-        let entry = self.lines.swap_remove(entered);
-        self.lines.drain(..).filter_map(|line| line.conn).for_each(|conn| net.close(conn));
+        let entry = self.connections.swap_remove(entered);
+        self.connections
+            .drain(..)
+            .filter_map(|connection| connection.conn)
+            .for_each(|conn| net.close(conn));
         for member in members.iter().filter(|member| Some(member.id) != entry.relay) {
-            self.survey.silent.insert(member.id);
-            self.lines.push(Connection::new(now, member.recorder()));
+            self.listing.silent.insert(member.id);
+            self.connections.push(Connection::new(now, member.recorder()));
         }
-        self.lines.push(entry);
-        (self.stage, self.next_tick) = (Stage::Surveying, now);
+        self.connections.push(entry);
+        (self.stage, self.next_tick) = (Stage::Collecting, now);
     }
 
-    /// Gives up on the lines that `dead` picks.
-    fn drop_lines(&mut self, net: &mut dyn Net, dead: impl Fn(&Stage, &Connection) -> bool) {
-        for line in self.lines.extract_if(.., |line| dead(&self.stage, line)) {
-            line.conn.into_iter().for_each(|conn| net.close(conn));
-            if let Some(relay) = line.relay {
-                self.survey.answered.remove(&relay);
-                self.survey.silent.insert(relay);
+    /// Gives up on the connections that `dead` picks.
+    fn drop_connections(&mut self, net: &mut dyn Net, dead: impl Fn(&Stage, &Connection) -> bool) {
+        for connection in
+            self.connections.extract_if(.., |connection| dead(&self.stage, connection))
+        {
+            connection.conn.into_iter().for_each(|conn| net.close(conn));
+            if let Some(relay) = connection.relay {
+                self.listing.answered.remove(&relay);
+                self.listing.silent.insert(relay);
             }
         }
     }
@@ -251,28 +256,30 @@ impl AdminClient {
     fn advance(&mut self, now: Time, net: &mut dyn Net) {
         loop {
             match &mut self.stage {
-                Stage::Entering if self.lines.is_empty() => {
+                Stage::Entering if self.connections.is_empty() => {
                     return self.finish(Err(AdminError::NoAnswer), net);
                 }
-                Stage::Surveying if self.lines.iter().all(|line| line.relay.is_some()) => {
-                    self.findings.push_back(Ok(Finding::Surveyed(self.survey.clone())));
+                Stage::Collecting
+                    if self.connections.iter().all(|connection| connection.relay.is_some()) =>
+                {
+                    self.findings.push_back(Ok(Finding::Listed(self.listing.clone())));
                     self.queue = match self.request.task {
                         Task::List => VecDeque::new(),
-                        Task::Fetch | Task::Verify => self.survey.kept().cloned().collect(),
-                        Task::Delete => self.survey.takes.values().cloned().collect(),
+                        Task::Fetch | Task::Verify => self.listing.kept().cloned().collect(),
+                        Task::Delete => self.listing.takes.values().cloned().collect(),
                     };
                 }
                 Stage::Reading(reading) => {
-                    if !Self::read(reading, &self.lines, &mut self.findings, net) {
+                    if !Self::read(reading, &self.connections, &mut self.findings, net) {
                         return;
                     }
                     let present = std::mem::take(&mut reading.present);
-                    let account = self.survey.account(&reading.copies, present, &reading.twice);
+                    let account = self.listing.account(&reading.copies, present, &reading.twice);
                     self.findings.push_back(Ok(Finding::Read(account)));
                 }
-                Stage::Deleting(key, erased) if self.survey.answered.is_subset(erased) => {
+                Stage::Deleting(key, erased) if self.listing.answered.is_subset(erased) => {
                     let key = key.clone();
-                    if erased.len() < 2 && !self.survey.silent.is_empty() {
+                    if erased.len() < 2 && !self.listing.silent.is_empty() {
                         return self.finish(Err(AdminError::DeletionUnsafe(key)), net);
                     }
                     match self.erase_by {
@@ -280,7 +287,7 @@ impl AdminClient {
                         Some(_) => return self.finish(Err(AdminError::ArchiveNotErased(key)), net),
                         None => {}
                     }
-                    let holders = &self.survey.takes[&key].manifest.holders;
+                    let holders = &self.listing.takes[&key].manifest.holders;
                     let pending = holders.difference(erased).copied().collect();
                     self.findings.push_back(Ok(Finding::Deleted { key, pending }));
                 }
@@ -293,11 +300,12 @@ impl AdminClient {
     /// Hands on the frames that are ready, and asks for more. Returns whether the take is done.
     fn read(
         reading: &mut Reading,
-        lines: &[Connection],
+        connections: &[Connection],
         findings: &mut VecDeque<Result<Finding, AdminError>>,
         net: &mut dyn Net,
     ) -> bool {
-        let conn_of = |relay| lines.iter().find(|line| line.relay == Some(relay))?.conn;
+        let conn_of =
+            |relay| connections.iter().find(|connection| connection.relay == Some(relay))?.conn;
         loop {
             for (conn, frame, archived) in reading.asks(conn_of) {
                 RecorderMessage::Read { key: reading.key.clone(), frame, archived }.send(conn, net);
@@ -311,39 +319,43 @@ impl AdminClient {
 
     fn begin_next_take(&mut self, now: Time, net: &mut dyn Net) {
         let Some(copies) = self.queue.pop_front() else { return self.finish(Ok(()), net) };
-        self.lines.iter_mut().for_each(|line| line.heard = now);
+        self.connections.iter_mut().for_each(|connection| connection.heard = now);
         if self.request.task == Task::Delete {
-            for conn in self.lines.iter().filter_map(|line| line.conn) {
+            for conn in self.connections.iter().filter_map(|connection| connection.conn) {
                 RecorderMessage::Delete { manifest: copies.manifest.clone() }.send(conn, net);
             }
-            let has_archive = self.survey.archive != ArchiveAnswer::NotAsked;
+            let has_archive = self.listing.archive != ArchiveAnswer::NotAsked;
             self.erase_by = has_archive.then(|| now + ERASE_TIMEOUT);
             self.stage = Stage::Deleting(copies.manifest.key(), BTreeSet::new());
         } else {
             self.findings.push_back(Ok(Finding::Take(copies.manifest.clone())));
             let every_copy = self.request.task == Task::Verify;
-            let has_archive = match self.survey.archive {
+            let has_archive = match self.listing.archive {
                 ArchiveAnswer::NotAsked => !copies.manifest.archived.is_empty(),
                 answer => answer == ArchiveAnswer::Listed,
             };
             // The entry is the last connection, and has just listed the archive.
-            let skipped = self.lines.len().saturating_sub(if has_archive { GATEWAYS } else { 0 });
-            let gateways = self.lines[skipped..].iter().filter_map(|line| line.relay).collect();
+            let skipped =
+                self.connections.len().saturating_sub(if has_archive { GATEWAYS } else { 0 });
+            let gateways = self.connections[skipped..]
+                .iter()
+                .filter_map(|connection| connection.relay)
+                .collect();
             self.stage = Stage::Reading(Box::new(Reading::new(copies, every_copy, gateways)));
         }
     }
 
     fn finish(&mut self, outcome: Result<(), AdminError>, net: &mut dyn Net) {
-        self.drop_lines(net, |_, _| true);
+        self.drop_connections(net, |_, _| true);
         self.stage = Stage::Done;
         self.findings.extend(outcome.err().map(Err));
     }
 }
 
 impl Stage {
-    /// Whether an answer is awaited on this line.
-    fn awaits(&self, line: &Connection) -> bool {
-        match (self, line.relay) {
+    /// Whether an answer is awaited on this connection.
+    fn awaits(&self, connection: &Connection) -> bool {
+        match (self, connection.relay) {
             (Self::Reading(reading), Some(relay)) => reading.awaits(relay),
             (Self::Deleting(_, erased), Some(relay)) => !erased.contains(&relay),
             (_, relay) => relay.is_none(),
@@ -353,32 +365,40 @@ impl Stage {
 
 impl Machine for AdminClient {
     fn handle(&mut self, now: Time, conn: ConnId, event: Event<'_>, net: &mut dyn Net) {
-        let Some(at) = self.lines.iter().position(|line| line.conn == Some(conn)) else { return };
-        let line = &mut self.lines[at];
+        let Some(at) = self.connections.iter().position(|connection| connection.conn == Some(conn))
+        else {
+            return;
+        };
+        let connection = &mut self.connections[at];
         match event {
             // A relay that is still reading its disk hangs up, and is dialled again.
-            Event::Closed if line.relay.is_none() => {
-                *line = Connection::new(line.heard, line.address)
+            Event::Closed if connection.relay.is_none() => {
+                *connection = Connection::new(connection.heard, connection.address)
             }
-            Event::Closed => self.drop_lines(net, |_, line| line.conn == Some(conn)),
+            Event::Closed => {
+                self.drop_connections(net, |_, connection| connection.conn == Some(conn))
+            }
             Event::Message(Message::Refused(refusal)) => {
                 return self.finish(Err(AdminError::Refused(refusal)), net);
             }
             Event::Message(Message::Recording(note)) => {
                 // A relay that cannot sync a tombstone must not hold the deletion up by talking.
                 if !matches!(self.stage, Stage::Deleting(..)) {
-                    line.heard = now;
+                    connection.heard = now;
                 }
-                self.on_note(now, at, *note, net);
+                self.on_message(now, at, *note, net);
             }
             Event::Message(Message::Piece(piece)) => {
-                line.heard = now;
-                let (Stage::Reading(reading), Some(relay)) = (&mut self.stage, line.relay) else {
+                connection.heard = now;
+                let (Stage::Reading(reading), Some(relay)) = (&mut self.stage, connection.relay)
+                else {
                     return;
                 };
-                match line.arrival.as_mut().map(|arrival| arrival.add(&piece)) {
+                match connection.arrival.as_mut().map(|arrival| arrival.add(&piece)) {
                     Some(Ok(Some(whole))) => reading.on_answer(relay, whole.frame, Some(whole)),
-                    Some(Err(_)) => self.drop_lines(net, |_, line| line.conn == Some(conn)),
+                    Some(Err(_)) => {
+                        self.drop_connections(net, |_, connection| connection.conn == Some(conn))
+                    }
                     Some(Ok(None)) | None => return,
                 }
             }
@@ -392,12 +412,12 @@ impl Machine for AdminClient {
             return;
         }
         self.next_tick = now + TICK;
-        for line in &mut self.lines {
-            if !self.stage.awaits(line) {
-                line.heard = now;
-            } else if line.conn.is_none() {
-                let conn = net.dial(line.address);
-                line.conn = Some(conn);
+        for connection in &mut self.connections {
+            if !self.stage.awaits(connection) {
+                connection.heard = now;
+            } else if connection.conn.is_none() {
+                let conn = net.dial(connection.address);
+                connection.conn = Some(conn);
                 let Request { token, call, .. } = &self.request;
                 RecorderMessage::Hello(RecorderHello::new(
                     token.clone(),
@@ -406,10 +426,10 @@ impl Machine for AdminClient {
                 ))
                 .send(conn, net);
                 let members = matches!(self.stage, Stage::Entering);
-                RecorderMessage::Survey { call: call.clone(), members }.send(conn, net);
+                RecorderMessage::List { call: call.clone(), members }.send(conn, net);
             }
         }
-        self.drop_lines(net, |_, line| now - line.heard > TIMEOUT);
+        self.drop_connections(net, |_, connection| now - connection.heard > TIMEOUT);
         self.advance(now, net);
     }
 
