@@ -40,6 +40,7 @@ stood when it was written, so its figures, and the names of files and tests, may
 - [Recording: who counts, who copies, and who knows what should exist](recording-two-copies.md)
 - [Recording against live video: whose bytes go first](recording-bandwidth.md)
 - [Saved frames were lost: a third copy, and who yields to a rescue](recording-losses.md)
+- [Relays as a write-ahead log, and an archive behind them](archive.md)
 - [Saved means held by two at one moment](saved-at-one-moment.md)
 - [The camera as a copy: its uplink helps with a rescue](recording-camera.md)
 

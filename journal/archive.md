@@ -27,7 +27,7 @@ Half the trials then wipe every relay, unknown to the judge. A store that confir
 
 ## The cost of recording
 
-`perf` of 20 recorded calls showed half of the recorder's thread in page faults and a quarter in `memmove`: each piece of a third replica was copied into
+`perf` of 20 recorded calls, on an overloaded machine, showed half of the recorder's thread in page faults and a quarter in `memmove`: each piece of a third replica was copied into
 a message, then into a buffer that was freed whenever it emptied, then into QUIC. Before that it had been read back from the disk and checksummed twice.
 
 | Was | Is |

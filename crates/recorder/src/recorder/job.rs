@@ -45,13 +45,21 @@ impl JobLimits {
     /// For second replicas of saved frames.
     fn rescue() -> Self {
         let it = params();
-        Self { window_bytes: it.rescue_window_bytes, backlog: it.rescue_queue, within: it.rescue_target }
+        Self {
+            window_bytes: it.rescue_window_bytes,
+            backlog: it.rescue_queue,
+            within: it.rescue_target,
+        }
     }
 
     /// For third replicas. They are lowest, so these are ordered only while nothing else is waiting.
     fn third() -> Self {
         let it = params();
-        Self { window_bytes: it.third_window_bytes, backlog: it.third_queue, within: it.third_target }
+        Self {
+            window_bytes: it.third_window_bytes,
+            backlog: it.third_queue,
+            within: it.third_target,
+        }
     }
 }
 
@@ -125,8 +133,9 @@ pub(super) struct ThirdReplicas {
 impl ReplicationJobs {
     /// What lets saving catch up with the cameras.
     fn saving_rate(&self) -> Rate {
-        let rate =
-            |it: &ReplicationJob| it.rate(JobLimits::live().within).min(it.growth * params().saving_catch_up);
+        let rate = |it: &ReplicationJob| {
+            it.rate(JobLimits::live().within).min(it.growth * params().saving_catch_up)
+        };
         total(&self.holes, rate) + total(&self.live, rate)
     }
 
@@ -135,7 +144,8 @@ impl ReplicationJobs {
         let mut takes = BTreeMap::new();
         for job in self.third_replicas.values().flat_map(|third_replicas| &third_replicas.own) {
             let rate: &mut Rate = takes.entry(&job.key).or_default();
-            *rate = (*rate + job.rate(JobLimits::third().within)).min(job.growth * params().third_catch_up);
+            *rate = (*rate + job.rate(JobLimits::third().within))
+                .min(job.growth * params().third_catch_up);
         }
         takes.into_values().sum()
     }
@@ -153,7 +163,8 @@ impl ReplicationJobs {
             let rate = |it: &ReplicationJob| it.rate((it.lost_at + after - now).max(least));
             total(jobs, |it| (rate(it) - it.help).max(Rate::ZERO))
         };
-        let barely = ending(&self.rescue, params().rescue_priority_time, JobLimits::rescue().within);
+        let barely =
+            ending(&self.rescue, params().rescue_priority_time, JobLimits::rescue().within);
         let saving = self.growth.max(total(&self.live, |job| job.growth));
         if barely >= (rate + self.growth) * params().rescue_optimism
             || saving <= rate * params().saving_share
@@ -243,13 +254,24 @@ impl Recorder {
         let (first, holes) =
             if is_brief(&holes) { (holes, Vec::new()) } else { (Vec::new(), holes) };
         let order = if is_pressing || (!rescue.is_empty() && is_brief(&rescue)) {
-            vec![(rescue, JobLimits::rescue()), (tails, JobLimits::rescue()), (holes, JobLimits::third()), (live, JobLimits::third())]
+            vec![
+                (rescue, JobLimits::rescue()),
+                (tails, JobLimits::rescue()),
+                (holes, JobLimits::third()),
+                (live, JobLimits::third()),
+            ]
         } else {
             let mut third_replicas: Vec<_> = third_replicas.into_values().collect();
             third_replicas.sort_by_key(|third_replicas| Reverse(third_replicas.exposed_bytes));
-            let third_replicas =
-                third_replicas.into_iter().flat_map(|it| [(it.own, JobLimits::third()), (it.overdue, JobLimits::third())]);
-            let seconds = [(holes, JobLimits::live()), (live, JobLimits::live()), (rescue, JobLimits::rescue()), (tails, JobLimits::rescue())];
+            let third_replicas = third_replicas
+                .into_iter()
+                .flat_map(|it| [(it.own, JobLimits::third()), (it.overdue, JobLimits::third())]);
+            let seconds = [
+                (holes, JobLimits::live()),
+                (live, JobLimits::live()),
+                (rescue, JobLimits::rescue()),
+                (tails, JobLimits::rescue()),
+            ];
             seconds.into_iter().chain(third_replicas).collect()
         };
         self.run_in_turn(now, first, &JobLimits::live());
