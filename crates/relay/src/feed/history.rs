@@ -65,15 +65,20 @@ impl SendHistory {
         self.sent[track.index()].window(first)
     }
 
-    /// The same for a tile, at this level or a higher one that has no debt to spoil it.
-    pub fn covered(&self, tile: Tile, level: Level, first: Frame) -> u64 {
-        let higher = Level::ALL[level.index() + 1..].iter().map(|&level| Track::of(tile, level));
-        higher.fold(self.window(Track::of(tile, level), first), |covered, track| {
+    /// The same for each level of a tile: at that level, or a higher one that has no debt to spoil it.
+    pub fn covered(&self, tile: Tile, first: Frame) -> [u64; 3] {
+        let (mut covered, mut higher) = ([0; 3], 0);
+        for level in Level::ALL.into_iter().rev() {
+            let track = Track::of(tile, level);
             let sent = self.window(track, first);
-            let debt = (sent != 0).then(|| self.debts(track).map(|run| run.unit.frame).min());
-            let sound = debt.flatten().map_or(64, |frame| frame.saturating_sub(first));
-            covered | sent & !u64::MAX.unbounded_shl(sound)
-        })
+            covered[level.index()] = sent | higher;
+            if sent != 0 && level > Level::Low {
+                let debt = self.debts(track).map(|run| run.unit.frame).min();
+                let sound = debt.map_or(64, |frame| frame.saturating_sub(first));
+                higher |= sent & !u64::MAX.unbounded_shl(sound);
+            }
+        }
+        covered
     }
 
     /// Notes the newest unit of a track that another relay sent. Of the base, only its chain is

@@ -5,6 +5,7 @@
 //! now, and `history` remembers what has gone. Joining, turning, changing level, repairing a loss and
 //! taking over from another relay are all the same step: send the part of a chain that it lacks.
 
+mod booking;
 mod burst;
 mod echo;
 mod flow;

@@ -9,14 +9,13 @@ use panorelay_proto::unit::{Track, Unit, UnitId};
 use smallvec::SmallVec;
 
 use super::Strategy;
+use super::booking::{Booker, Booking};
 use super::burst::Burst;
 use super::history::SendHistory;
 use super::plan::TileRequest;
-use super::timeline::{Booking, Timeline};
+use super::plan::params::params;
 use super::window::PlayoutWindow;
 
-/// The base and the sound go as if they were due this much earlier than they are.
-const ESSENTIAL_HEAD_START: TimeDelta = TimeDelta::ms(235);
 /// Before a unit of the base that takes the link this long, late frames still go if they take under
 /// the second. One lost packet would make its wait a freeze.
 const LONG_UNIT: TimeDelta = TimeDelta::ms(150);
@@ -51,7 +50,7 @@ pub(super) struct Scheduler<'a, 'c> {
 impl<'c> Scheduler<'_, 'c> {
     /// Fills `room` bytes, or `essential_room` if only the base and the sound need it.
     /// Returns whether more was wanted.
-    pub fn fill(&mut self, wants: &[TileRequest], room: usize, essential_room: usize) -> bool {
+    pub fn fill(&mut self, requests: &[TileRequest], room: usize, essential_room: usize) -> bool {
         let mut claims = SendCandidates::new();
         let sound = self.cache.take().sound.then_some(Track::SOUND);
         for track in [Track::BASE].into_iter().chain(sound) {
@@ -60,11 +59,11 @@ impl<'c> Scheduler<'_, 'c> {
             let cost =
                 self.history.lacking_bytes(UnitId { track, frame: self.window.newest }, self.cache);
             let sending = self.rate.time_for(cost);
-            let head_start = ESSENTIAL_HEAD_START + sending * 4.0;
+            let head_start = params().base_head_start + sending * 2.0;
             claims.extend(self.claim(track, frames, -head_start));
         }
         if room > 0 {
-            self.claim_tiles(wants, &mut claims);
+            self.claim_tiles(requests, &mut claims);
         }
         let (mut used, mut starved) = (0, room == 0);
         while let Some(index) = (0..claims.len()).min_by_key(|&index| claims[index].rank) {
@@ -87,15 +86,18 @@ impl<'c> Scheduler<'_, 'c> {
     fn claim_tiles(&self, requests: &[TileRequest], claims: &mut SendCandidates) {
         if self.strategy == Strategy::Keyframe {
             for &TileRequest { tile, level, deadline_offset, .. } in requests {
-                let frames = !self.history.covered(tile, level, self.window.first);
+                let frames = !self.history.covered(tile, self.window.first)[level.index()];
                 claims.extend(self.claim(Track::of(tile, level), frames, deadline_offset));
             }
             return;
         }
-        let mut timeline =
-            Timeline::new(self.cache, self.history, self.window, self.rate, self.pixel_rate);
-        timeline.book_all(requests);
-        for &Booking { track, frames, deadline_offset } in &timeline.bookings {
+        let mut booker =
+            Booker::new(self.cache, self.history, self.window, self.rate, self.pixel_rate);
+        for &SendCandidate { track, frames, deadline_offset, .. } in claims.iter() {
+            booker.reserve(Booking { track, frames, deadline_offset });
+        }
+        booker.book_all(requests);
+        for &Booking { track, frames, deadline_offset } in &booker.bookings {
             claims.extend(self.claim(track, frames, deadline_offset));
         }
     }

@@ -21,6 +21,12 @@ const SPACING_DEG: f32 = 7.5;
 const LEAST_SPREAD_DEG: f32 = 1.5;
 /// A tile that is this many spreads beyond the viewport is not sampled.
 const NEGLIGIBLE_SPREADS: f32 = 3.0;
+/// A tile that is no more likely than this to be seen is left out.
+const NEGLIGIBLE_CHANCE: f32 = 0.025;
+/// The noticeable share of the focus grows by this much for each degree of spread.
+const NOTICEABLE_GROWTH: f32 = 0.003;
+/// The chance that a jumpy viewer soon sees a given tile on the horizon.
+const JUMP_CHANCE: f32 = 0.2;
 /// The most layouts whose points are kept for sharing.
 const MAX_SHARED: usize = 16;
 
@@ -36,6 +42,13 @@ pub struct Attention {
     pub seen: [f32; 3],
 }
 
+impl Attention {
+    /// Whether the focus may overlap it now, if only at a corner.
+    pub fn may_touch_focus(&self) -> bool {
+        self.look[0] > NEGLIGIBLE_CHANCE
+    }
+}
+
 /// The sample points of one layout.
 #[derive(Debug)]
 pub struct TilePoints {
@@ -43,9 +56,8 @@ pub struct TilePoints {
     patches: Vec<Patch>,
     /// The x, y, z and solid angle of four points at a time.
     points: Vec<[Vec4; 4]>,
-    /// The tiles that the horizon runs through.
-    pub horizon: Vec<Tile>,
-    /// The width of those tiles.
+    like_horizon: Vec<Tile>,
+    /// The width of a tile on the horizon.
     tile_deg: f32,
 }
 
@@ -92,23 +104,28 @@ impl TilePoints {
                 cone: [cosine, (1.0 - cosine * cosine).max(0.0).sqrt()],
             });
         }
-        let around = |pitch_deg: f32| {
-            let gazes = (0..720).map(|step| Gaze::new(step as f32 / 2.0 - 179.9, pitch_deg));
-            let mut tiles: Vec<Tile> = gazes.map(|gaze| layout.tile_at(gaze.direction())).collect();
-            tiles.dedup();
-            tiles
+        let around = (0..720).map(|step| Gaze::new(step as f32 / 2.0 - 179.9, 0.1).direction());
+        let mut horizon: Vec<Tile> = around.map(|direction| layout.tile_at(direction)).collect();
+        horizon.dedup();
+        let area = |tile| {
+            let [left, top, right, bottom] = layout.rect(tile);
+            (right - left) * (bottom - top)
         };
-        let (above, below) = (around(0.1), around(-0.1));
-        let tile_deg = 360.0 / above.len() as f32;
-        Self { layout, patches, points, horizon: [above, below].concat(), tile_deg }
+        let is_like = |&tile: &Tile| (area(tile) / area(horizon[0]) - 1.0).abs() < 1e-3;
+        let like_horizon = layout.tiles().filter(is_like).collect();
+        Self { layout, patches, points, like_horizon, tile_deg: 360.0 / horizon.len() as f32 }
     }
 
-    /// Lists the tiles that matter to a viewer with this forecast and field of view.
-    pub fn attend(&self, forecast: &Forecast, fov_deg: [u8; 2], out: &mut Vec<Attention>) {
-        let outline = Outline::new(fov_deg);
+    /// The tiles that matter to a viewer with this forecast and field of view.
+    pub fn attend(&self, forecast: &Forecast, fov_deg: [u8; 2]) -> impl Iterator<Item = Attention> {
+        let (outline, is_jumpy) = (Outline::new(fov_deg), forecast.is_jumpy);
+        // Where the focus reaches the viewport's edge its margin is outside, and may not be sharper
+        // than anything that it touches.
+        let is_narrow =
+            fov_deg.iter().any(|&fov| f32::from(fov) / 2.0 < FOCUS_RADIUS_DEG + SPACING_DEG);
+        let keeps_rim = is_narrow && forecast.is_resting();
         let lenses = forecast.estimates.map(|estimate| Lens::new(&estimate, &outline));
-        out.clear();
-        for (tile, patch) in self.layout.tiles().zip(&self.patches) {
+        self.layout.tiles().zip(&self.patches).filter_map(move |(tile, patch)| {
             let mut it = Attention { tile, look: [0.0; 3], share: [0.0; 3], seen: [0.0; 3] };
             for (moment, lens) in lenses.iter().enumerate().filter(|(_, it)| it.reaches(patch)) {
                 let [in_focus, in_view] = lens.weigh(&self.points[patch.points.clone()], &outline);
@@ -117,17 +134,22 @@ impl TilePoints {
                 it.share[moment] = in_view / outline.view_solid_angle;
                 it.seen[moment] = in_view / patch.solid_angle;
             }
-            if forecast.is_jumpy {
+            if keeps_rim && it.may_touch_focus() {
+                it.look = it.look.map(|look| look.max(params().least_chance));
+            }
+            if is_jumpy {
                 // A fast turn may end anywhere, but most likely near the horizon.
-                let chance = params().x_jump * (1.0 - patch.centre.y * patch.centre.y);
-                it.seen[2] = it.seen[2].max(chance);
-                it.share[2] =
-                    it.share[2].max(0.1 * chance * patch.solid_angle / outline.view_solid_angle);
+                let chance = JUMP_CHANCE * (1.0 - patch.centre.y * patch.centre.y);
+                let share = chance * chance * patch.solid_angle / outline.view_solid_angle;
+                (it.seen[2], it.share[2]) = (it.seen[2].max(chance), it.share[2].max(share));
             }
-            if it.look.iter().chain(&it.seen).any(|&chance| chance > params().least_chance / 2.0) {
-                out.push(it);
-            }
-        }
+            it.look.iter().chain(&it.seen).any(|&chance| chance > NEGLIGIBLE_CHANCE).then_some(it)
+        })
+    }
+
+    /// The tiles of the same size as those on the horizon, where people mostly look.
+    pub fn like_horizon(&self) -> &[Tile] {
+        &self.like_horizon
     }
 
     /// The most tiles that the focus overlaps as the view turns along the horizon.
@@ -223,7 +245,7 @@ impl Lens {
         let spread = spread_deg.map(|deg| deg.hypot(LEAST_SPREAD_DEG).to_radians());
         let (sin, cos) = (outline.corner + NEGLIGIBLE_SPREADS * spread[0]).min(PI).sin_cos();
         // The less sure the forecast, the more of an expected share comes from rare large ones.
-        let share = params().noticeable_share + params().x_notice * spread_deg[0];
+        let share = params().noticeable_share + NOTICEABLE_GROWTH * spread_deg[0];
         Self {
             axes: [right, forward.cross(right), forward],
             variance: spread.map(|it| it * it),
@@ -259,5 +281,58 @@ impl Lens {
             in_view += areas * inside(view_gap);
         }
         [in_focus, in_view].map(Vec4::element_sum)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use panorelay_proto::sphere::Projection;
+
+    use super::*;
+
+    const GRID: Layout = Layout::grid(Projection::Erp, 8, 4);
+
+    fn attend(layout: Layout, gaze: Gaze, fov_deg: [u8; 2]) -> Vec<Attention> {
+        let estimates = [Estimate { gaze, dwell: 1.0, ..Estimate::default() }; 3];
+        let forecast = Forecast { estimates, speed_deg_s: 30.0, is_jumpy: false };
+        TilePoints::shared(layout).attend(&forecast, fov_deg).collect()
+    }
+
+    fn looked_at(gaze: Gaze) -> Vec<u8> {
+        attend(GRID, gaze, [90, 90])
+            .iter()
+            .filter(|it| it.look[0] > 0.5)
+            .map(|it| it.tile.0)
+            .collect()
+    }
+
+    #[test]
+    fn the_focus_wraps_around_the_seam_and_the_pole() {
+        assert_eq!(looked_at(Gaze::new(180.0, 0.0)), [8, 15, 16, 23]);
+        assert_eq!(looked_at(Gaze::new(33.0, 90.0)), [0, 1, 2, 3, 4, 5, 6, 7]);
+    }
+
+    #[test]
+    fn the_shares_of_any_view_of_any_layout_add_up_to_one() {
+        let layouts = [
+            GRID,
+            Layout::DEFAULT,
+            Layout::grid(Projection::Eac, 6, 4),
+            Layout::grid(Projection::Erp, 1, 1),
+        ];
+        for layout in layouts {
+            for (fov_deg, pitch_deg) in [([90, 90], 0.0), ([45, 80], 40.0), ([150, 60], -75.0)] {
+                let attention = attend(layout, Gaze::new(17.0, pitch_deg), fov_deg);
+                let sum: f32 = attention.iter().map(|it| it.share[0]).sum();
+                assert!((0.9..1.1).contains(&sum), "{layout:?} {fov_deg:?}: {sum}");
+            }
+        }
+    }
+
+    #[test]
+    fn the_widest_focus_follows_the_tiles_and_the_view() {
+        let widest = |layout, fov_deg| TilePoints::shared(layout).widest_focus(fov_deg);
+        assert_eq!([widest(GRID, [90, 90]), widest(GRID, [40, 70])], [6, 4]);
+        assert_eq!(widest(Layout::DEFAULT, [90, 90]), 3);
     }
 }

@@ -8,6 +8,8 @@ use panorelay_proto::wire::Limits;
 /// Where the camera gives no errors, a picture's squared error is taken to fall with this power of
 /// its bitrate: about 2 dB for each doubling, as measured on real ladders.
 const ERROR_EXPONENT: f32 = 0.7;
+/// The base usually has this many times the error of the lowest level: 7 dB more.
+const USUAL_BASE_ERROR: f32 = 5.0;
 
 /// One level of one tile.
 #[derive(Clone, Copy, Debug, Default)]
@@ -61,11 +63,26 @@ impl Offers {
     }
 
     /// The highest level on offer up to `most`, or else the lowest above it.
-    pub fn nearest(&self, most: Level) -> Option<(Level, Offer)> {
-        let offered = |&level: &Level| Some((level, self.levels[level.index()]?));
+    pub fn nearest(&self, most: Level) -> Option<Level> {
         let (below, above) = Level::ALL.split_at(most.index() + 1);
-        below.iter().rev().chain(above).find_map(offered)
+        below.iter().rev().chain(above).copied().find(|level| self.levels[level.index()].is_some())
     }
+
+    /// How much worse than usual the base looks beside the tile's lowest level; at least 1.
+    pub fn bareness(&self) -> f32 {
+        let lowest = self.levels.iter().flatten().next().map_or(self.base_error, |it| it.error);
+        (self.base_error / (lowest * USUAL_BASE_ERROR + f32::EPSILON)).clamp(1.0, USUAL_BASE_ERROR)
+    }
+}
+
+/// What one of some tiles costs at a level, on average. Its error is left at 0.
+pub fn mean(tiles: &[Tile], level: Level, cache: &Cache) -> Offer {
+    let (mut sum, count) = (Offer::default(), tiles.len().max(1) as f32);
+    for track in tiles.iter().map(|&tile| Track::of(tile, level)) {
+        sum.bitrate += cache.catalog().track(track).bitrate.0 as f32;
+        sum.pixel_rate += pixel_rate(track, cache);
+    }
+    Offer { bitrate: sum.bitrate / count, pixel_rate: sum.pixel_rate / count, error: 0.0 }
 }
 
 /// The pixels a second that it takes to decode a track; 0 if it has no pictures.

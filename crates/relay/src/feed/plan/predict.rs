@@ -16,6 +16,16 @@ const MOVING_DEG_S: f32 = 40.0;
 const NOISE_DEG_S: f32 = 20.0;
 /// A movement is braking once its speed is below this share of its peak.
 const BRAKING_SHARE: f32 = 0.9;
+/// People take this many times as far to slow down as they took to speed up.
+const BRAKING_EXCESS: f32 = 1.2;
+/// A nod goes this share of the distance that a turn at the same speed would.
+const NOD_DAMPING: f32 = 0.8;
+/// The view rests while it is slower than this.
+const RESTING_DEG_S: f32 = 15.0;
+/// The moments that are forecast, as shares of the horizon.
+const MOMENTS: [f32; 3] = [0.0, 0.4, 1.0];
+/// Two estimates are alike if they are within a degree and this share of their spread.
+const ALIKE_SPREADS: f32 = 0.4;
 /// How long a viewer who has made a fast turn is expected to make more.
 const JUMP_MEMORY: TimeDelta = TimeDelta::ms(6000);
 
@@ -39,6 +49,22 @@ pub struct Forecast {
     pub speed_deg_s: f32,
     /// Whether this viewer has lately made a turn too fast to follow, and so may make another.
     pub is_jumpy: bool,
+}
+
+impl Forecast {
+    /// Whether the view is still enough for a tile's fall to catch the eye.
+    pub fn is_resting(&self) -> bool {
+        self.speed_deg_s < RESTING_DEG_S
+    }
+
+    /// Whether it says nothing new beside an earlier one.
+    pub fn is_like(&self, earlier: &Self) -> bool {
+        self.estimates.iter().zip(&earlier.estimates).all(|(new, old)| {
+            let [yaw, pitch] = offset_deg(old.gaze, new.gaze);
+            yaw.abs().max(pitch.abs()) < 1.0 + ALIKE_SPREADS * new.spread_deg[0]
+                && (new.dwell - old.dwell).abs() < 0.2
+        })
+    }
 }
 
 /// One unbroken movement of the view.
@@ -114,7 +140,7 @@ impl Predictor {
             None => self.coasting(coast_s, lead_s, after_s),
         };
         Forecast {
-            estimates: [0.0, params().x_soon, params().x_later].map(estimate),
+            estimates: MOMENTS.map(|share| estimate(share * params().horizon.as_secs() as f32)),
             speed_deg_s: self.speed_deg_s,
             is_jumpy: self.jumpy_for > TimeDelta::ZERO,
         }
@@ -135,14 +161,15 @@ impl Predictor {
         // which shows its end before the braking is at its hardest. A fling has no such first half.
         let mirrored_deg = 2.0 * movement.travelled_at_peak_deg - movement.travelled_deg;
         let mirrored_s =
-            if mirrored_deg > 0.0 { params.x_mirror * mirrored_deg / speed } else { coast_s };
+            if mirrored_deg > 0.0 { BRAKING_EXCESS * mirrored_deg / speed } else { coast_s };
         coast_s.min(stopping_s).min(mirrored_s)
     }
 
     fn coasting(&self, coast_s: f32, lead_s: f32, after_s: f32) -> Estimate {
         let ahead_s = lead_s + after_s;
         let left = (-ahead_s / coast_s).exp();
-        let moved_deg = self.velocity_deg_s.map(|velocity| velocity * coast_s * (1.0 - left));
+        let [yaw, pitch] = self.velocity_deg_s.map(|velocity| velocity * coast_s * (1.0 - left));
+        let moved_deg = [yaw, pitch * NOD_DAMPING];
         let error_deg = params().stray_deg_s * ahead_s
             + params().stray_share * self.speed_deg_s * coast_s * (1.0 - left);
         self.estimate(after_s, moved_deg, error_deg, self.speed_deg_s * left)
@@ -162,7 +189,7 @@ impl Predictor {
         let from = self.view.gaze;
         Estimate {
             after_s,
-            gaze: Gaze::new(from.yaw_deg + moved[0], from.pitch_deg + moved[1] * 0.8),
+            gaze: Gaze::new(from.yaw_deg + moved[0], from.pitch_deg + moved[1]),
             spread_deg: [error_deg, error_deg * params().nod_share],
             dwell: 1.0 / (1.0 + (speed / params().blur_deg_s).powi(4)),
         }
@@ -172,4 +199,67 @@ impl Predictor {
 /// The change of yaw and pitch from one gaze to another, the short way round.
 fn offset_deg(from: Gaze, to: Gaze) -> [f32; 2] {
     [wrap_deg(to.yaw_deg - from.yaw_deg), to.pitch_deg - from.pitch_deg]
+}
+
+#[cfg(test)]
+mod tests {
+    use panorelay_proto::quantity::Time;
+
+    use super::*;
+
+    /// The forecast after following `yaw_at` at 60 Hz for so many seconds.
+    fn follow(seconds: f32, stop: Option<Stop>, yaw_at: impl Fn(f32) -> f32) -> Forecast {
+        let mut predictor = Predictor::default();
+        for sample in -6..=(seconds * 60.0) as i64 {
+            let (now_s, step_s) = (sample as f32 / 60.0, 1.0 / 60.0);
+            predictor.observe(View {
+                at: Time(1_000_000 + sample * 16_667),
+                gaze: Gaze::new(yaw_at(now_s), 0.0),
+                velocity_deg_s: [(yaw_at(now_s) - yaw_at(now_s - step_s)) / step_s, 0.0],
+                stop,
+                ..View::default()
+            });
+        }
+        predictor.forecast(TimeDelta::ms(40))
+    }
+
+    #[test]
+    fn turns_of_any_shape_give_away_their_end_as_they_brake() {
+        let curves: [fn(f32) -> f32; 3] = [
+            |t| (1.0 - (t * std::f32::consts::PI).cos()) / 2.0,
+            |t| t * (2.0 - t),
+            |t| 1.0 - (1.0 - t).powi(3) * (1.0 + 3.0 * t),
+        ];
+        for (curve, size_deg) in curves.into_iter().flat_map(|it| [(it, 80.0), (it, -150.0)]) {
+            let turn = |t: f32| 120.0 + size_deg * curve((t / 0.3).clamp(0.0, 1.0));
+            let end = follow(0.21, None, turn).estimates[2];
+            let error_deg = wrap_deg(end.gaze.yaw_deg - (120.0 + size_deg));
+            assert!(error_deg.abs() < 2.0 * end.spread_deg[0], "{size_deg}: {error_deg}");
+            assert!(end.spread_deg[0] < 15.0 && end.dwell > 0.9, "{end:?}");
+        }
+    }
+
+    #[test]
+    fn a_slow_head_is_expected_to_carry_on_across_the_seam_and_ease_off() {
+        let estimates = follow(1.0, None, |t| 128.0 + 50.0 * t).estimates;
+        let ahead = estimates.map(|it| wrap_deg(it.gaze.yaw_deg - 178.0));
+        assert!(ahead.is_sorted() && ahead[0] > 1.0 && ahead[2] < 22.0, "{ahead:?}");
+        assert!(estimates.map(|it| it.spread_deg[0]).is_sorted());
+    }
+
+    #[test]
+    fn a_noisy_sensor_does_not_move_a_resting_view() {
+        let forecast =
+            follow(1.0, None, |t| if (t * 60.0).round() % 2.0 == 0.0 { 0.05 } else { -0.05 });
+        assert!(forecast.is_resting() && forecast.estimates[2].gaze.yaw_deg.abs() < 1.0);
+    }
+
+    #[test]
+    fn a_stop_that_the_viewer_names_is_believed_until_its_time_has_passed() {
+        let end_deg = |stop_ms: i64| {
+            let stop = Stop { gaze: Gaze::new(140.0, 0.0), at: Time(1_000_000 + stop_ms * 1000) };
+            follow(0.05, Some(stop), |_| 0.0).estimates[2].gaze.yaw_deg
+        };
+        assert_eq!([end_deg(900), end_deg(10)], [140.0, 0.0]);
+    }
 }

@@ -1,0 +1,364 @@
+//! Which frames of which tracks serve the plan's requests: admission control for the scheduler.
+//!
+//! Requests are booked on the [`Timeline`] in the order of their worth, and what does not fit is not
+//! sent. So a tile is entered at the first frame from which it can stay, and nothing makes a
+//! worthier tile late.
+
+use panorelay_proto::cache::{Cache, Step};
+use panorelay_proto::quantity::{Rate, TimeDelta};
+use panorelay_proto::sphere::{Layout, Tile};
+use panorelay_proto::unit::{Frame, Level, Track, UnitId};
+use smallvec::SmallVec;
+
+use super::history::SendHistory;
+use super::plan::params::params;
+use super::plan::{Purpose, TileRequest, pixel_rate};
+use super::timeline::Timeline;
+use super::window::PlayoutWindow;
+
+/// A lower level stands in until a tile's own is entered, if it costs under this share of that.
+const BRIDGE_SHARE: f32 = 0.2;
+/// A tile that is to fall a level waits this long for a keyframe of that level.
+const FALL_WAIT: TimeDelta = TimeDelta::ms(400);
+/// A unit that is more than this many frames from its parent is one that long chains are made of.
+const SHORT_STEP: Frame = 2;
+
+/// Frames of one track that are to be sent.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Booking {
+    pub track: Track,
+    /// As in [`PlayoutWindow::bits_from`].
+    pub frames: u64,
+    pub deadline_offset: TimeDelta,
+}
+
+/// A track that the viewer is not on, and the frames that it lacks.
+#[derive(Clone, Copy, Debug)]
+struct Entry {
+    booking: Booking,
+    /// The first frame that is needed, which may have yet to be captured.
+    needed: Frame,
+}
+
+/// What one tile will have once all that is booked has been sent.
+#[derive(Clone, Copy, Debug)]
+struct Coverage {
+    /// For each level, the frames that it has at that level or a higher one.
+    frames: [u64; 3],
+    /// For each level, the frames that are booked. None until the track has been booked at all.
+    booked: [Option<u64>; 3],
+}
+
+/// Books one burst's requests.
+pub(super) struct Booker<'a> {
+    cache: &'a Cache,
+    history: &'a SendHistory,
+    window: PlayoutWindow,
+    /// The pixels a second that the viewer can decode; 0 for no limit.
+    pixel_rate: u32,
+    timeline: Timeline,
+    /// For each tile, one more than its place in `coverage`; 0 until it has one.
+    places: [u16; Layout::MAX_TILES],
+    coverage: SmallVec<[Coverage; 24]>,
+    pub bookings: SmallVec<[Booking; 32]>,
+}
+
+impl<'a> Booker<'a> {
+    pub fn new(
+        cache: &'a Cache,
+        history: &'a SendHistory,
+        window: PlayoutWindow,
+        rate: Rate,
+        pixel_rate: u32,
+    ) -> Self {
+        let (timeline, places) = (Timeline::new(window, rate), [0; Layout::MAX_TILES]);
+        let (coverage, bookings) = Default::default();
+        Self { cache, history, window, pixel_rate, timeline, places, coverage, bookings }
+    }
+
+    /// Sets aside the time that frames of the base or the sound take. They go whether or not they fit.
+    pub fn reserve(&mut self, essential: Booking) {
+        self.occupy_with_retransmissions(essential);
+        let mut before = Booking { frames: 0, ..essential };
+        for frame in self.window.frames_of(essential.frames) {
+            let bytes = self.cost(before, frame).unwrap_or(0.0);
+            self.timeline.occupy(frame, essential.deadline_offset, bytes);
+            before.frames |= self.window.bit(frame);
+        }
+    }
+
+    /// Books what fits of requests that are in the order of their worth.
+    pub fn book_all(&mut self, requests: &[TileRequest]) {
+        // The focus is sharp only once all of it is, so its tiles are entered at one frame.
+        let focus = requests.partition_point(|it| it.deadline_offset <= params().patience);
+        let mut entries: SmallVec<[Entry; 16]> = SmallVec::new();
+        for request in &requests[..focus] {
+            if let Some(entry) = self.book_warm(request)
+                && entries.iter().all(|it| it.booking.track != entry.booking.track)
+            {
+                entries.push(entry);
+            }
+        }
+        self.enter(&entries);
+        for request in &requests[focus..] {
+            if let Some(entry) = self.book_warm(request) {
+                self.enter(&[entry]);
+            }
+        }
+    }
+
+    /// Books a request as far as tracks that the viewer is on can serve it. Returns the rest.
+    fn book_warm(&mut self, request: &TileRequest) -> Option<Entry> {
+        let (window, TileRequest { tile, deadline_offset, purpose, period, .. }) =
+            (self.window, *request);
+        let level = match purpose {
+            Purpose::Continue => self.history.flowing(tile, window.first)?.min(request.level),
+            _ => request.level,
+        };
+        let own = Booking { track: Track::of(tile, level), frames: 0, deadline_offset };
+        if purpose == Purpose::Insure {
+            self.prepare(own);
+            return None;
+        }
+        let mut needed = window.frame_at(period[0]);
+        let mut lacking = window.bits_from(needed) & !self.coverage(tile).frames[level.index()];
+        if period[1] < window.slack_of(window.newest) {
+            lacking &= !window.bits_from(window.frame_at(period[1]) + 1);
+        }
+        if needed <= window.newest {
+            if window.frames_of(lacking).next().is_none_or(|next| self.is_warm(own.track, next)) {
+                self.book(own, lacking);
+                return None;
+            }
+            lacking &= !self.stay_higher(tile, own, lacking);
+            needed = window.frames_of(lacking).next()?;
+            if purpose == Purpose::Improve {
+                (needed, lacking) = (window.newest, lacking & window.bit(window.newest));
+            } else {
+                self.bridge(tile, own, lacking);
+            }
+        }
+        self.at_keyframe(Entry { booking: Booking { frames: lacking, ..own }, needed })
+    }
+
+    /// Books a higher track that the viewer is on, for as long as that is cheaper than a chain into
+    /// its `own`, and returns those frames. So tiles fall at their keyframes, and not all at once.
+    fn stay_higher(&mut self, tile: Tile, own: Booking, lacking: u64) -> u64 {
+        let (window, next) = (self.window, self.window.first + lacking.trailing_zeros());
+        let flowing = self.history.flowing(tile, window.first).map(|level| Track::of(tile, level));
+        let Some(track) = flowing.filter(|&track| track > own.track) else { return 0 };
+        let higher = Booking { track, ..own };
+        let is_begun = self.history.has(UnitId { track, frame: next });
+        let Some(staying) = self.cost(higher, next).or(is_begun.then_some(0.0)) else { return 0 };
+        if self
+            .cost(own, next)
+            .is_some_and(|leaving| leaving <= staying + self.retransmit_bytes(track))
+        {
+            return 0;
+        }
+        let [[own_last, own_next], [last, higher_next]] =
+            [own.track, track].map(|it| self.cache.keyframes(it));
+        let end = [own_last, last].into_iter().filter(|&keyframe| keyframe > next).min();
+        let frames = lacking & !end.map_or(0, |end| window.bits_from(end));
+        self.book(higher, frames);
+        let soon = higher_next.min(window.newest + window.frames_in(FALL_WAIT));
+        if frames == lacking && !is_begun && !(window.newest + 1..=soon).contains(&own_next) {
+            self.prepare(Booking {
+                deadline_offset: own.deadline_offset + params().patience,
+                ..own
+            });
+        }
+        frames
+    }
+
+    /// Books a lower level for the frames until a tile's `own` is entered, if that is far cheaper.
+    fn bridge(&mut self, tile: Tile, own: Booking, lacking: u64) {
+        for level in Level::ALL.into_iter().rev().filter(|&it| Track::of(tile, it) < own.track) {
+            let lower = Booking { track: Track::of(tile, level), ..own };
+            let lacking = lacking & !self.coverage(tile).frames[level.index()];
+            let Some(next) = self.window.frames_of(lacking).next() else { return };
+            let [cost, own_cost] =
+                [lower, own].map(|it| self.cost(it, next).unwrap_or(f32::INFINITY));
+            if self.is_warm(lower.track, next) || cost < own_cost * BRIDGE_SHARE {
+                return self.book(lower, lacking);
+            }
+        }
+    }
+
+    /// Puts off an entry until a keyframe that is near, by longer the less it is worth. None if that
+    /// keyframe has yet to be captured.
+    fn at_keyframe(&self, Entry { booking, needed }: Entry) -> Option<Entry> {
+        let latest = needed + self.window.frames_in(booking.deadline_offset);
+        let [last, next] = self.cache.keyframes(booking.track);
+        if next > self.window.newest && next <= latest {
+            return None;
+        }
+        let needed = if (needed..=latest).contains(&last) { last } else { needed };
+        let frames = booking.frames & self.window.bits_from(needed);
+        Some(Entry { booking: Booking { frames, ..booking }, needed })
+    }
+
+    /// Enters tracks together, at the first frame from which all their frames can arrive in time.
+    fn enter(&mut self, entries: &[Entry]) {
+        let window = self.window;
+        let Some(earliest) = entries.iter().map(|entry| entry.needed).min() else { return };
+        let last = window.first + window.len() as Frame - 1;
+        let from = (earliest..=last).find(|&from| self.can_enter(entries, from));
+        for &Entry { booking, needed } in entries {
+            if let Some(from) = from.filter(|_| needed <= last) {
+                let frames = booking.frames & window.bits_from(from);
+                self.cancel_below(booking.track, frames);
+                self.book(Booking { frames: 0, ..booking }, frames);
+            } else {
+                // A chain that takes longer than the playout delay must still be begun.
+                let wait = window.slack_of(needed.max(last)) - window.slack_of(last);
+                self.prepare(Booking {
+                    deadline_offset: booking.deadline_offset + wait,
+                    ..booking
+                });
+            }
+        }
+    }
+
+    fn can_enter(&self, entries: &[Entry], from: Frame) -> bool {
+        let mut bookings: SmallVec<[Booking; 16]> =
+            entries.iter().map(|entry| Booking { frames: 0, ..entry.booking }).collect();
+        let mut bytes = 0.0;
+        for frame in self.window.frames_of(self.window.bits_from(from)) {
+            let (bit, mut offset) = (self.window.bit(frame), None);
+            for (booking, entry) in bookings.iter_mut().zip(entries) {
+                if entry.booking.frames & bit == 0 {
+                    continue;
+                }
+                if booking.frames == 0 {
+                    bytes += self.retransmit_bytes(booking.track)
+                        + self.decoding_bytes(booking.track, frame);
+                }
+                bytes += self.cost(*booking, frame).unwrap_or(0.0);
+                booking.frames |= bit;
+                offset = offset.or(Some(booking.deadline_offset));
+            }
+            if offset.is_some_and(|offset| !self.timeline.fits(frame, offset, bytes)) {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Takes frames out of the bookings of a tile's lower tracks.
+    fn cancel_below(&mut self, track: Track, frames: u64) {
+        let Some((tile, _)) = track.tile() else { return };
+        let lower = Track::of(tile, Level::Low)..track;
+        for booking in self.bookings.iter_mut().filter(|it| lower.contains(&it.track)) {
+            booking.frames &= !frames;
+        }
+    }
+
+    /// Books the newest unit of a track that later frames will be predicted from, with its chain.
+    /// It has no deadline to meet, so it takes no time on the timeline.
+    fn prepare(&mut self, booking: Booking) {
+        let (PlayoutWindow { first, newest, .. }, track) = (self.window, booking.track);
+        let end = self.cache.end_of(track).min(newest + 1).saturating_sub(1);
+        let is_long = |it: &Step| it.parent.is_none_or(|parent| it.id.frame - parent > SHORT_STEP);
+        let mut steps =
+            self.cache.steps(UnitId { track, frame: end }).take(SHORT_STEP as usize + 1);
+        let frame = steps.find(is_long).map_or(end, |step| step.id.frame);
+        let frames = if self.history.has(UnitId { track, frame }) {
+            0
+        } else {
+            self.window.bit(frame.max(first))
+        };
+        let deadline_offset =
+            booking.deadline_offset + self.window.slack_of(newest) - self.window.slack_of(frame);
+        if frames != 0 || self.history.debts(track).next().is_some() {
+            self.bookings.push(Booking { track, frames, deadline_offset });
+        }
+    }
+
+    /// Books each of `frames` that can arrive in time, and the track's retransmissions.
+    fn book(&mut self, mut booking: Booking, frames: u64) {
+        let Some((tile, level)) = booking.track.tile() else { return };
+        let before = self.coverage(tile).booked[level.index()];
+        if before.is_some() && frames == 0 {
+            return;
+        }
+        let has_retransmissions = before.is_none() && self.occupy_with_retransmissions(booking);
+        for frame in self.window.frames_of(frames) {
+            if let Some(bytes) = self.cost(booking, frame)
+                && self.timeline.fits(frame, booking.deadline_offset, bytes)
+            {
+                self.timeline.book(frame, booking.deadline_offset, bytes);
+                booking.frames |= self.window.bit(frame);
+            }
+        }
+        let has = booking.frames | self.history.window(booking.track, self.window.first);
+        let coverage = self.coverage(tile);
+        coverage.booked[level.index()] = Some(before.unwrap_or(0) | booking.frames);
+        for frames in &mut coverage.frames[..=level.index()] {
+            *frames |= has;
+        }
+        if has_retransmissions || booking.frames != 0 {
+            self.bookings.push(booking);
+        }
+    }
+
+    /// Sets aside the time for a track's retransmissions, and says whether it has any.
+    fn occupy_with_retransmissions(&mut self, booking: Booking) -> bool {
+        let mut has_any = false;
+        for run in self.history.debts(booking.track) {
+            self.timeline.occupy(run.unit.frame, booking.deadline_offset, run.len as f32);
+            has_any = true;
+        }
+        has_any
+    }
+
+    fn coverage(&mut self, tile: Tile) -> &mut Coverage {
+        let place = &mut self.places[tile.index()];
+        if *place == 0 {
+            let frames = self.history.covered(tile, self.window.first);
+            self.coverage.push(Coverage { frames, booked: [None; 3] });
+            *place = self.coverage.len() as u16;
+        }
+        &mut self.coverage[usize::from(*place) - 1]
+    }
+
+    /// Whether the frame before this one is sent or booked on a track, so that it needs no chain.
+    fn is_warm(&mut self, track: Track, frame: Frame) -> bool {
+        let Some((tile, level)) = track.tile() else { return false };
+        let booked = self.coverage(tile).booked[level.index()].unwrap_or(0);
+        let sent = self.history.window(track, frame.saturating_sub(2)) & 0b11;
+        // One frame alone may be a keyframe of which little has gone.
+        let is_whole = || self.history.debts(track).next().is_none();
+        sent == 0b11
+            || (sent == 0b10 && is_whole())
+            || booked & self.window.bit(frame.saturating_sub(1)) != 0
+    }
+
+    /// The bytes that a frame needs beyond what has been sent, and beyond a booking's earlier frames.
+    /// None if it has been sent, or the relay does not have it.
+    fn cost(&self, booking: Booking, frame: Frame) -> Option<f32> {
+        // Whatever a frame needs from before an earlier one is in that one's chain too.
+        let from = self.window.frames_of(booking.frames).next();
+        let is_new = |step: &Step| {
+            from.is_none_or(|from| step.id.frame > from)
+                && booking.frames & self.window.bit(step.id.frame) == 0
+        };
+        let unsent = self.history.unsent(UnitId { track: booking.track, frame }, self.cache);
+        let bytes: u32 = unsent.take_while(is_new).map(|step| step.size).sum();
+        (bytes > 0).then_some(bytes as f32)
+    }
+
+    fn retransmit_bytes(&self, track: Track) -> f32 {
+        self.history.debts(track).map(|run| run.len as f32).sum()
+    }
+
+    /// The time that the viewer takes to decode a chain, as the bytes that the link carries in it.
+    fn decoding_bytes(&self, track: Track, frame: Frame) -> f32 {
+        if self.pixel_rate == 0 {
+            return 0.0;
+        }
+        let ancestors = self.cache.steps(UnitId { track, frame }).skip(1).count() as f32;
+        let pixels = ancestors * pixel_rate(track, self.cache) / self.cache.take().fps as f32;
+        self.timeline.bytes_in(pixels / self.pixel_rate as f32)
+    }
+}

@@ -1,0 +1,207 @@
+use std::collections::BTreeSet;
+
+use panorelay_proto::catalog::{Catalog, TrackInfo};
+use panorelay_proto::sample;
+use panorelay_proto::sphere::Gaze;
+use panorelay_proto::wire::Limits;
+
+use super::*;
+use Level::{Low, Middle, Top};
+
+/// A gaze that rests at yaw 0 and pitch 0 has these four tiles in its focus.
+const FOCUS: [Tile; 4] = [Tile(11), Tile(12), Tile(19), Tile(20)];
+/// Every tile is a square with this many pixels on each side, at each level.
+const SIDES: [u16; 3] = [320, 640, 960];
+
+/// A viewer at rest, and its plan.
+struct Viewer {
+    plan: Plan,
+    cache: Cache,
+    view: View,
+    now: Time,
+}
+
+impl Viewer {
+    fn new(limits: Limits) -> Self {
+        let view = View { fov_deg: [110, 100], limits, ..View::default() };
+        let (plan, cache) = (Plan::new(Time(0), &sample::take()), sample::cache(8));
+        let mut viewer = Self { plan, cache, view, now: Time(0) };
+        viewer.describe(|_, level, info| info.size = Some([SIDES[level.index()]; 2]));
+        viewer
+    }
+
+    /// Changes what the catalog says of each tile's tracks.
+    fn describe(&mut self, change: impl Fn(Tile, Level, &mut TrackInfo)) {
+        self.edit_catalog(|catalog| {
+            for (track, info) in catalog.tracks.iter_mut().enumerate() {
+                if let Some((tile, level)) = Track(track as u16).tile() {
+                    change(tile, level, info);
+                }
+            }
+        });
+    }
+
+    fn edit_catalog(&mut self, edit: impl FnOnce(&mut Catalog)) {
+        let mut catalog = Catalog::clone(self.cache.catalog());
+        catalog.version += 1;
+        edit(&mut catalog);
+        assert!(self.cache.set_catalog(Arc::new(catalog)));
+    }
+
+    /// Plans for so long on a link of this bandwidth.
+    fn watch(&mut self, mbps: f64, ms: i64) -> &mut Self {
+        for _ in 0..ms / 20 {
+            self.now += TimeDelta::ms(20);
+            let (mut predictor, view) = (Predictor::default(), View { at: self.now, ..self.view });
+            predictor.observe(view);
+            self.plan.follow_gaze(&Situation {
+                now: self.now,
+                cache: &self.cache,
+                view: &view,
+                forecast: predictor.forecast(TimeDelta::ms(40)),
+                bandwidth: Rate::mbps(mbps),
+                is_measured: true,
+            });
+        }
+        self
+    }
+
+    fn level(&self, tile: Tile) -> Option<Level> {
+        self.plan.levels.iter().find(|it| it.0 == tile).map(|it| it.1)
+    }
+
+    fn focus(&self) -> [Option<Level>; 4] {
+        FOCUS.map(|tile| self.level(tile))
+    }
+
+    fn sum(&self, of: impl Fn(Track) -> f64) -> f64 {
+        self.plan.levels.iter().map(|&(tile, level)| of(Track::of(tile, level))).sum()
+    }
+
+    fn mbps(&self) -> f64 {
+        1.0 + self.sum(|track| self.cache.catalog().track(track).bitrate.as_mbps())
+    }
+}
+
+#[test]
+fn levels_are_mixed_to_use_any_link_without_overfilling_it() {
+    for mbps in [3.0, 5.0, 8.0, 11.0, 14.0, 18.0] {
+        let mut viewer = Viewer::new(Limits::default());
+        let used = viewer.watch(mbps, 3000).mbps();
+        assert!((0.55 * mbps..=1.1 * mbps).contains(&used), "{used} of {mbps}");
+        assert!(viewer.focus().iter().all(Option::is_some));
+    }
+    let mut viewer = Viewer::new(Limits::default());
+    let levels: BTreeSet<_> =
+        viewer.watch(14.0, 30_000).plan.levels.iter().map(|it| it.1).collect();
+    assert_eq!(levels.len(), 3);
+}
+
+#[test]
+fn the_focus_goes_first_and_alone_on_a_thin_link() {
+    let mut viewer = Viewer::new(Limits::default());
+    assert_eq!(viewer.watch(2.1, 500).plan.levels.len(), FOCUS.len());
+    let requests = &viewer.watch(25.0, 3000).plan.requests;
+    let first: BTreeSet<_> = requests[..4].iter().map(|it| (it.tile, it.level)).collect();
+    assert_eq!(first, FOCUS.map(|tile| (tile, Top)).into());
+}
+
+#[test]
+fn after_a_rise_the_old_level_stays_first_while_the_new_one_is_fetched() {
+    let mut viewer = Viewer::new(Limits::default());
+    viewer.watch(4.0, 2000).watch(25.0, 400);
+    assert_eq!((viewer.focus(), viewer.plan.requests[0].level), ([Some(Top); 4], Low));
+    assert_eq!(viewer.watch(25.0, 600).plan.requests[0].level, Top);
+}
+
+#[test]
+fn a_bandwidth_that_wavers_changes_no_level_twice() {
+    for mbps in [2.0, 3.0, 4.5, 6.5, 10.0, 15.0] {
+        let mut viewer = Viewer::new(Limits::default());
+        let mut plans = Vec::new();
+        for step in 0..40 {
+            let wavering = mbps * if step % 2 == 0 { 0.96 } else { 1.04 };
+            plans.push(viewer.watch(wavering, 140).plan.levels.clone());
+        }
+        assert!(plans[20..].iter().all(|plan| *plan == plans[20]), "{mbps}");
+    }
+}
+
+#[test]
+fn bits_go_to_the_tile_that_has_the_most_error_to_lose() {
+    let mut viewer = Viewer::new(Limits::default());
+    let detail = |tile| if tile == FOCUS[2] { 100.0 } else { 1.0 };
+    viewer
+        .describe(|tile, level, info| info.mse = Some(detail(tile) / (1 << level.index()) as f32));
+    viewer.edit_catalog(|catalog| {
+        catalog.base_mse = (0..32).map(|it| 4.0 * detail(Tile(it))).collect()
+    });
+    viewer.watch(11.0, 30_000);
+    assert_eq!(viewer.level(FOCUS[2]), Some(Top));
+    assert!(viewer.level(FOCUS[1]) < Some(Top));
+}
+
+#[test]
+fn only_tracks_that_the_camera_sends_are_asked_for() {
+    let mut viewer = Viewer::new(Limits::default());
+    viewer.describe(|tile, level, info| {
+        if level == Top && tile != FOCUS[0] {
+            info.frames = TrackInfo::NEVER;
+        }
+    });
+    assert_eq!(viewer.watch(25.0, 2000).focus(), [Top, Middle, Middle, Middle].map(Some));
+    assert!(viewer.plan.tracks().all(|track| viewer.cache.catalog().is_sent(track)));
+}
+
+#[test]
+fn no_more_tiles_are_asked_for_than_the_viewer_has_decoders_beside_the_base() {
+    for decoders in [1, 5, 8] {
+        let mut viewer = Viewer::new(Limits { decoders, ..Limits::default() });
+        let requests = &viewer.watch(25.0, 2000).plan.requests;
+        let tiles: BTreeSet<_> = requests.iter().map(|request| request.tile).collect();
+        assert_eq!(tiles.len(), usize::from(decoders) - 1);
+        assert!(decoders == 1 || viewer.focus() == [Some(Top); 4]);
+    }
+}
+
+#[test]
+fn a_slow_decoder_lowers_levels_before_it_loses_tiles() {
+    let tiles = Viewer::new(Limits::default()).watch(25.0, 2000).plan.levels.len();
+    for (pixel_rate, focus) in [(40_000_000, Low), (120_000_000, Middle)] {
+        let mut viewer = Viewer::new(Limits { pixel_rate, ..Limits::default() });
+        assert_eq!(viewer.watch(25.0, 2000).plan.levels.len(), tiles);
+        assert_eq!(viewer.focus().into_iter().min().flatten(), Some(focus));
+        assert!(
+            viewer.sum(|track| super::pixel_rate(track, &viewer.cache).into()) <= pixel_rate.into()
+        );
+    }
+}
+
+#[test]
+fn a_small_window_gets_no_more_detail_than_it_can_show() {
+    let levels = [3.0, 10.0, 20.0].map(|pixels_per_deg| {
+        let mut viewer = Viewer::new(Limits { pixels_per_deg, ..Limits::default() });
+        viewer.watch(25.0, 2000).plan.tracks().filter_map(|track| Some(track.tile()?.1)).max()
+    });
+    assert_eq!(levels, [Low, Middle, Top].map(Some));
+}
+
+#[test]
+fn nothing_outside_a_narrow_view_is_sharper_than_a_tile_inside() {
+    for (step, mbps) in (0..400).zip([2.0, 3.0, 6.0, 13.0, 25.0].into_iter().cycle()) {
+        let mut viewer = Viewer::new(Limits::default());
+        let gaze = Gaze::new(step as f32 * 0.37, (step % 29) as f32);
+        viewer.view = View { gaze, fov_deg: [30, 20], ..viewer.view };
+        viewer.watch(mbps, 200);
+        let (forward, right) = (gaze.direction(), Gaze::new(gaze.yaw_deg + 90.0, 0.0).direction());
+        let mut inside = BTreeSet::new();
+        for (x, y) in (-15..=15).flat_map(|x| (-10..=10).map(move |y| (x, y))) {
+            let [x, y] = [x, y].map(|deg| (deg as f32).to_radians().tan());
+            let direction = forward + right * x + forward.cross(right) * y;
+            inside.insert(sample::take().layout.tile_at(direction.normalize()));
+        }
+        let softest = inside.iter().map(|&tile| viewer.level(tile)).min().flatten();
+        let mut outside = viewer.plan.levels.iter().filter(|it| !inside.contains(&it.0));
+        assert!(outside.all(|it| Some(it.1) <= softest), "{gaze:?} at {mbps}");
+    }
+}
