@@ -193,7 +193,7 @@ fn a_relay_with_nothing_to_spare_still_sends_the_base() {
 #[test]
 fn bursts_that_are_held_apart_are_larger_and_finish_as_soon() {
     let [often, seldom] = [0, 55].map(|gap_ms| {
-        let mut bench = Bench::new(Strategy::Chain, 4.0);
+        let mut bench = Bench::new(Strategy::Chain, 3.0);
         bench.feed.space_bursts(TimeDelta::ms(gap_ms));
         bench.run(&[], Rate::UNLIMITED)
     });

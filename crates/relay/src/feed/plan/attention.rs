@@ -16,9 +16,11 @@ use super::predict::{Estimate, Forecast};
 /// The focus is the part of the viewport within this angle of the gaze. The eyes seldom turn farther
 /// before the head follows.
 const FOCUS_RADIUS_DEG: f32 = 30.0;
-/// Sample points are at most this far apart, and an edge is never sharper than they can show.
-const SPACING_DEG: f32 = 7.5;
-const LEAST_SPREAD_DEG: f32 = 1.5;
+/// A tile has two sets of points, at most this far apart. The fine one serves only a sure forecast
+/// near the focus.
+const SPACINGS_DEG: [f32; 2] = [7.5, 15.0];
+/// An edge is never sharper than this share of the spacing, which is all that the points can show.
+const LEAST_SPREAD: f32 = 0.2;
 /// A tile that is this many spreads beyond the viewport is not sampled.
 const NEGLIGIBLE_SPREADS: f32 = 3.0;
 /// A tile that is no more likely than this to be seen is left out.
@@ -64,7 +66,8 @@ pub struct TilePoints {
 /// One tile's points, and a cone that holds them.
 #[derive(Debug)]
 struct Patch {
-    points: Range<usize>,
+    /// The fine points and the coarse.
+    points: [Range<usize>; 2],
     solid_angle: f32,
     centre: Vec3,
     /// The cosine and sine of the cone's half angle.
@@ -87,18 +90,12 @@ impl TilePoints {
     fn new(layout: Layout) -> Self {
         let (mut patches, mut points) = (Vec::new(), Vec::new());
         for tile in layout.tiles() {
-            let samples = sample(layout, tile);
+            let [samples, coarse] = SPACINGS_DEG.map(|spacing| sample(layout, tile, spacing));
             let centre = samples.iter().map(|&(point, area)| point * area).sum::<Vec3>();
             let centre = centre.normalize_or(Vec3::Y);
             let cosine = samples.iter().map(|(point, _)| point.dot(centre)).fold(1.0, f32::min);
-            let start = points.len();
-            for four in samples.chunks(4) {
-                let lane = |index: usize| four.get(index).copied().unwrap_or((centre, 0.0));
-                let lanes = [0, 1, 2, 3].map(lane).map(|(point, area)| point.extend(area));
-                points.push([0, 1, 2, 3].map(|axis| Vec4::from_array(lanes.map(|it| it[axis]))));
-            }
             patches.push(Patch {
-                points: start..points.len(),
+                points: [&samples, &coarse].map(|samples| pack(samples, &mut points)),
                 solid_angle: samples.iter().map(|&(_, area)| area).sum(),
                 centre,
                 cone: [cosine, (1.0 - cosine * cosine).max(0.0).sqrt()],
@@ -122,13 +119,17 @@ impl TilePoints {
         // Where the focus reaches the viewport's edge its margin is outside, and may not be sharper
         // than anything that it touches.
         let is_narrow =
-            fov_deg.iter().any(|&fov| f32::from(fov) / 2.0 < FOCUS_RADIUS_DEG + SPACING_DEG);
+            fov_deg.iter().any(|&fov| f32::from(fov) / 2.0 < FOCUS_RADIUS_DEG + SPACINGS_DEG[0]);
         let keeps_rim = is_narrow && forecast.is_resting();
         let lenses = forecast.estimates.map(|estimate| Lens::new(&estimate, &outline));
         self.layout.tiles().zip(&self.patches).filter_map(move |(tile, patch)| {
             let mut it = Attention { tile, look: [0.0; 3], share: [0.0; 3], seen: [0.0; 3] };
-            for (moment, lens) in lenses.iter().enumerate().filter(|(_, it)| it.reaches(patch)) {
-                let [in_focus, in_view] = lens.weigh(&self.points[patch.points.clone()], &outline);
+            for (moment, lens) in lenses.iter().enumerate() {
+                let Some(set) = lens.reaches.iter().position(|&it| lens.overlaps(it, patch)) else {
+                    continue;
+                };
+                let points = &self.points[patch.points[set].clone()];
+                let [in_focus, in_view] = lens.weigh(points, SPACINGS_DEG[set], &outline);
                 let noticeable = lens.noticeable.min(patch.solid_angle / 4.0);
                 it.look[moment] = lens.dwell * (0.5 * in_focus / noticeable).min(1.0);
                 it.share[moment] = in_view / outline.view_solid_angle;
@@ -173,15 +174,26 @@ impl TilePoints {
     }
 }
 
+/// Appends samples to `points`, four at a time, and returns where they are.
+fn pack(samples: &[(Vec3, f32)], points: &mut Vec<[Vec4; 4]>) -> Range<usize> {
+    let start = points.len();
+    for four in samples.chunks(4) {
+        let lane = |index: usize| four.get(index).copied().unwrap_or((Vec3::Y, 0.0));
+        let lanes = [0, 1, 2, 3].map(lane).map(|(point, area)| point.extend(area));
+        points.push([0, 1, 2, 3].map(|axis| Vec4::from_array(lanes.map(|it| it[axis]))));
+    }
+    start..points.len()
+}
+
 /// A tile cut into cells: the middle and the solid angle of each.
-fn sample(layout: Layout, tile: Tile) -> Vec<(Vec3, f32)> {
+fn sample(layout: Layout, tile: Tile, spacing_deg: f32) -> Vec<(Vec3, f32)> {
     let [left, top, right, bottom] = layout.rect(tile).map(|edge| edge as f32);
     let at = |across: f32, down: f32| {
         layout.projection.direction([left + (right - left) * across, top + (bottom - top) * down])
     };
     let cells = |ends: [Vec3; 2]| {
         let length_deg = 4.0 * ends[0].angle_between(ends[1]).to_degrees();
-        (length_deg / SPACING_DEG - 0.1).ceil().max(1.0) as usize
+        (length_deg / spacing_deg - 0.1).ceil().max(1.0) as usize
     };
     let rows = cells([at(0.5, 0.375), at(0.5, 0.625)]);
     let mut samples = Vec::new();
@@ -231,8 +243,8 @@ struct Lens {
     axes: [Vec3; 3],
     /// The squares of the spreads, in radians.
     variance: [f32; 2],
-    /// The cosine and sine of the angle beyond which nothing matters.
-    reach: [f32; 2],
+    /// The cosine and sine of the angles within which fine points are needed, and any at all.
+    reaches: [Option<[f32; 2]>; 2],
     /// The expected solid angle in the focus at which a tile is as likely looked at as not.
     noticeable: f32,
     dwell: f32,
@@ -242,27 +254,34 @@ impl Lens {
     fn new(estimate: &Estimate, outline: &Outline) -> Self {
         let Estimate { gaze, spread_deg, dwell, .. } = *estimate;
         let (forward, right) = (gaze.direction(), Gaze::new(gaze.yaw_deg + 90.0, 0.0).direction());
-        let spread = spread_deg.map(|deg| deg.hypot(LEAST_SPREAD_DEG).to_radians());
-        let (sin, cos) = (outline.corner + NEGLIGIBLE_SPREADS * spread[0]).min(PI).sin_cos();
+        let spread = spread_deg.map(f32::to_radians);
+        let margin = NEGLIGIBLE_SPREADS * spread[0] + SPACINGS_DEG[0].to_radians() / 2.0;
+        let reach = |angle: f32| [(angle + margin).min(PI).cos(), (angle + margin).min(PI).sin()];
+        let is_sure = spread_deg[0] < SPACINGS_DEG[1] * LEAST_SPREAD;
         // The less sure the forecast, the more of an expected share comes from rare large ones.
         let share = params().noticeable_share + NOTICEABLE_GROWTH * spread_deg[0];
         Self {
             axes: [right, forward.cross(right), forward],
             variance: spread.map(|it| it * it),
-            reach: [cos, sin],
+            reaches: [
+                is_sure.then(|| reach(outline.rim.min(outline.corner))),
+                Some(reach(outline.corner)),
+            ],
             noticeable: share * outline.focus_solid_angle,
             dwell,
         }
     }
 
-    fn reaches(&self, patch: &Patch) -> bool {
-        let ([cos, sin], [patch_cos, patch_sin]) = (self.reach, patch.cone);
+    /// Whether a tile may lie within an angle of the gaze, given as its cosine and sine.
+    fn overlaps(&self, reach: Option<[f32; 2]>, patch: &Patch) -> bool {
+        let (Some([cos, sin]), [patch_cos, patch_sin]) = (reach, patch.cone) else { return false };
         let is_everywhere = cos + patch_cos <= 0.0;
         is_everywhere || patch.centre.dot(self.axes[2]) > cos * patch_cos - sin * patch_sin
     }
 
     /// The solid angles of these points that are expected in the focus and in the viewport.
-    fn weigh(&self, points: &[[Vec4; 4]], outline: &Outline) -> [f32; 2] {
+    fn weigh(&self, points: &[[Vec4; 4]], spacing_deg: f32, outline: &Outline) -> [f32; 2] {
+        let least = (spacing_deg * LEAST_SPREAD).to_radians().powi(2);
         let [wide, tall] = outline.edges;
         let (mut in_focus, mut in_view) = (Vec4::ZERO, Vec4::ZERO);
         for &[xs, ys, zs, areas] in points {
@@ -274,7 +293,7 @@ impl Lens {
             let view_gap = beyond(x, wide).max(beyond(y, tall)).max(angle - outline.corner);
             let focus_gap = view_gap.max(angle - outline.rim);
             let (xx, yy) = (x * x + 1e-6, y * y);
-            let variance = (xx * self.variance[0] + yy * self.variance[1]) / (xx + yy);
+            let variance = (xx * self.variance[0] + yy * self.variance[1]) / (xx + yy) + least;
             // Student's t with two degrees of freedom, since errors of prediction have heavy tails.
             let inside = |gap: Vec4| 0.5 - 0.5 * gap / (gap * gap + variance).sqrt();
             in_focus += areas * inside(focus_gap);

@@ -39,6 +39,8 @@ pub struct Budget {
     pub bitrate: f32,
     /// The pixels a second that the viewer can decode, beside the lowest level of all in view.
     pub spare_pixel_rate: f32,
+    /// All that it can decode; 0 for no limit.
+    pub pixel_limit: f32,
 }
 
 /// What a step is for, in the order in which the link is handed out: the order of sacrifice, reversed.
@@ -163,8 +165,11 @@ pub fn fill(items: &mut [Item], focus: Level, mut budget: Budget) {
             Need::Spare if is_held => link.present * (params.spare_fill + hysteresis) - insurance,
             Need::Spare => link.trusted * params.spare_fill - insurance,
         };
-        let fits = budget.bitrate + step.bitrate <= room
-            && step.pixel_rate <= budget.spare_pixel_rate.max(0.0);
+        // Decoding too has some room left for turns.
+        let for_turns =
+            if step.need == Need::Spare { 1.0 - params.spare_fill - hysteresis } else { 0.0 };
+        let decoder_room = (budget.spare_pixel_rate - for_turns * budget.pixel_limit).max(0.0);
+        let fits = budget.bitrate + step.bitrate <= room && step.pixel_rate <= decoder_room;
         if item.level != step.from || !fits {
             continue;
         }

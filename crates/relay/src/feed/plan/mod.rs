@@ -213,6 +213,7 @@ fn budget(it: &Situation<'_>, link: Outlook, items: &[Item]) -> Budget {
     Budget {
         link,
         bitrate: bitrate(Track::BASE) + bitrate(Track::SOUND),
+        pixel_limit: it.view.limits.pixel_rate as f32,
         spare_pixel_rate: match it.view.limits.pixel_rate {
             0 => f32::INFINITY,
             limit => limit as f32 - decoding,

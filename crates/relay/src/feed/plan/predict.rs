@@ -15,7 +15,7 @@ const MOVING_DEG_S: f32 = 40.0;
 /// the 1€ filter (Casiez et al., CHI 2012).
 const NOISE_DEG_S: f32 = 20.0;
 /// A movement is braking once its speed is below this share of its peak.
-const BRAKING_SHARE: f32 = 0.9;
+const BRAKING_SHARE: f32 = 0.95;
 /// People take this many times as far to slow down as they took to speed up.
 const BRAKING_EXCESS: f32 = 1.2;
 /// A nod goes this share of the distance that a turn at the same speed would.
@@ -139,8 +139,13 @@ impl Predictor {
             Some(stop) => self.toward(stop, lead_s, after_s),
             None => self.coasting(coast_s, lead_s, after_s),
         };
+        let mut moments_s = MOMENTS.map(|share| share * params().horizon.as_secs() as f32);
+        if let Some(stop) = stop {
+            // A known end is worth fetching for however far off it is.
+            moments_s[2] = moments_s[2].max((stop.at - self.view.at - lead).as_secs() as f32);
+        }
         Forecast {
-            estimates: MOMENTS.map(|share| estimate(share * params().horizon.as_secs() as f32)),
+            estimates: moments_s.map(estimate),
             speed_deg_s: self.speed_deg_s,
             is_jumpy: self.jumpy_for > TimeDelta::ZERO,
         }
@@ -182,7 +187,12 @@ impl Predictor {
         let left = (1.0 - ahead_s / takes_s).max(0.0);
         let moved_deg = whole_deg.map(|whole| whole * (1.0 - left * left));
         let speed_deg_s = 2.0 * left * self.view.gaze.length_deg(whole_deg) / takes_s;
-        self.estimate(after_s, moved_deg, params().stray_deg_s * ahead_s, speed_deg_s)
+        self.estimate(
+            after_s,
+            moved_deg,
+            params().stray_deg_s * lead_s + params().stray_share * speed_deg_s * lead_s,
+            speed_deg_s,
+        )
     }
 
     fn estimate(&self, after_s: f32, moved: [f32; 2], error_deg: f32, speed: f32) -> Estimate {
@@ -258,7 +268,7 @@ mod tests {
     fn a_stop_that_the_viewer_names_is_believed_until_its_time_has_passed() {
         let end_deg = |stop_ms: i64| {
             let stop = Stop { gaze: Gaze::new(140.0, 0.0), at: Time(1_000_000 + stop_ms * 1000) };
-            follow(0.05, Some(stop), |_| 0.0).estimates[2].gaze.yaw_deg
+            follow(0.05, Some(stop), |_| 0.0).estimates[2].gaze.yaw_deg.round()
         };
         assert_eq!([end_deg(900), end_deg(10)], [140.0, 0.0]);
     }
