@@ -15,7 +15,7 @@ const MIN_BASE_BYTES: f64 = 100.0;
 /// Smaller pictures have more detail in each pixel: rate grows as this power of pixels a second.
 const RATE_EXPONENT: f64 = 0.75;
 /// A smaller tile would be mostly headers.
-const MIN_TILE_SIDE: usize = 48;
+const MIN_TILE_SIDE: usize = 32;
 /// H.264's level 5.2, beyond which neither OpenH264 nor most decoders go.
 const MAX_PICTURE: Size = Size { width: 4096, height: 2304 };
 

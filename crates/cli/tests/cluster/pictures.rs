@@ -9,7 +9,7 @@ use panorelay_node::local::{LocalCluster, Plan};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::stage::{PROGRAM, Process};
+use crate::stage::{PROGRAM, Process, entries};
 
 /// A small moving pattern, which any machine can encode.
 const PATTERN: &str = "-v error -f lavfi -i testsrc2=s=768x384:r=25,gblur=sigma=2,scroll=h=0.02";
@@ -40,6 +40,17 @@ fn probe(folder: &Path) -> Value {
     serde_json::from_str::<Value>(&json).unwrap()["streams"].take()
 }
 
+/// Checks that `hall.mp4` has so many frames, each like that of `input.mp4`.
+fn assert_matches_input(folder: &Path, frames: usize) {
+    // The pattern moves so fast that a neighbouring frame would score under 25 dB.
+    let compare = "-v error -i hall.mp4 -i input.mp4 -lavfi psnr=stats_file=- -f null -";
+    let scores = succeed(folder, "ffmpeg", compare);
+    let scores = scores.split_whitespace().filter_map(|word| word.strip_prefix("psnr_avg:"));
+    let scores: Vec<f64> = scores.map(|score| score.parse().unwrap()).collect();
+    assert!(scores.len() == frames && scores.iter().all(|&psnr| psnr > 33.0), "{scores:?}");
+    assert_eq!(probe(folder)[0]["nb_frames"], frames.to_string());
+}
+
 fn says(camera: &mut Process, words: &str) {
     while !camera.line().contains(words) {}
 }
@@ -56,13 +67,39 @@ fn a_published_file_is_exported_as_a_spherical_mp4_with_the_same_frames() {
     let streams = probe(folder);
     assert_eq!([&streams[0]["codec_name"], &streams[1]["codec_name"]], ["h264", "aac"]);
     assert_eq!(streams[0]["side_data_list"][0]["projection"], "equirectangular");
-    assert_eq!(streams[0]["nb_frames"], "75");
-    // The pattern moves so fast that a neighbouring frame would score under 25 dB.
-    let compare = "-v error -i hall.mp4 -i input.mp4 -lavfi psnr=stats_file=- -f null -";
-    let scores = succeed(folder, "ffmpeg", compare);
-    let scores = scores.split_whitespace().filter_map(|word| word.strip_prefix("psnr_avg:"));
-    let scores: Vec<f64> = scores.map(|score| score.parse().unwrap()).collect();
-    assert!(scores.len() == 75 && scores.iter().all(|&psnr| psnr > 33.0), "{scores:?}");
+    assert_matches_input(folder, 75);
+}
+
+/// The ingest dies while the camera stands, when chains are longest.
+fn fails_over_and_exports(codec: &str) {
+    let (folder, mut cluster, _) = cluster();
+    let (folder, relay) = (folder.path(), format!("--relay {}", entries(&cluster)));
+    let walk_stop_walk = "loop=200:1:50,setpts=N/25/TB -frames:v 300 -crf 10 input.mp4";
+    succeed(folder, "ffmpeg", &format!("{PATTERN},{walk_stop_walk}"));
+    let input = folder.join("input.mp4");
+    let flags = format!("--codec {codec} --call hall --record=top --keep-size {relay}");
+    let mut camera = Process::start(&format!("publish {} {flags}", input.display()));
+    let homes = std::iter::repeat_with(|| camera.line()).find(|line| line.contains("relays"));
+    let ingest = homes.unwrap().split(' ').find_map(|word| word.parse().ok()).unwrap();
+    let mut viewer = Process::start(&format!("watch --call hall --json {relay}"));
+    let before = viewer.sees("the camera stands", |seen| seen["frame"].as_u64() > Some(120));
+    cluster.kill(ingest).unwrap();
+    viewer.sees_more(&before);
+    assert!(camera.succeeds());
+
+    cluster.restart(ingest).unwrap();
+    succeed(folder, PROGRAM, &format!("recording export hall {relay}"));
+    assert_matches_input(folder, 300);
+}
+
+#[test]
+fn a_camera_that_walks_stops_and_walks_on_survives_its_ingest_in_h264() {
+    fails_over_and_exports("h264");
+}
+
+#[test]
+fn a_camera_that_walks_stops_and_walks_on_survives_its_ingest_in_av1() {
+    fails_over_and_exports("av1");
 }
 
 #[test]
