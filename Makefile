@@ -18,12 +18,12 @@ serve: build
 
 ## Three relays, the built-in scene, and a link for your browser. The scene is encoded only once.
 demo: build
-	$(PANORELAY) demo -- --reel target/hall.reel
+	$(PANORELAY) demo -- --pre-encoded target/hall.loop
 
 ## Turns by mouse, stall, flicker, bare and the freeze at a failover, in Chromium: see docs/browser.md.
 measure-browser: build
 	scripts/need.sh chromium:chromium
-	PANORELAY=$(abspath $(PANORELAY)) npm --prefix web run measure -- --reel $(abspath target/hall.reel)
+	PANORELAY=$(abspath $(PANORELAY)) npm --prefix web run measure -- --pre-encoded $(abspath target/hall.loop)
 
 ## Glass to glass, read from a clock in the pixels that Chromium draws, for both values of `delay`.
 measure-delay: build
@@ -33,7 +33,7 @@ measure-delay: build
 ## Chromium at 8K on one core and on half of one, and what a small window takes. Linux only.
 measure-devices: build
 	scripts/need.sh chromium:chromium
-	PANORELAY=$(abspath $(PANORELAY)) npm --prefix web run devices -- --width 7680 --reel $(abspath target/hall-8k.reel)
+	PANORELAY=$(abspath $(PANORELAY)) npm --prefix web run devices -- --width 7680 --pre-encoded $(abspath target/hall-8k.loop)
 
 ## How soon Chromium has its picture back after its link was cut. Linux only.
 measure-outages: build

@@ -54,6 +54,8 @@ stood when it was written, so its figures, and the names of files and tests, may
 ## Cameras and browsers
 
 - [Encoding: one OpenH264 for each track, steered from outside](video-encoding.md)
+- [The ladder: each track picks its own size](picture-ladder.md)
+- [AV1, and what its chains need](av1.md)
 - [Talking back: soft state through both homes](room.md)
 - [The built-in scene: rays traced once, and a reel for small machines](built-in-scene.md)
 - [Two viewers, and what holds them together](browser-twin.md)

@@ -8,6 +8,7 @@ pub mod head;
 pub mod histogram;
 pub mod history;
 pub mod judge;
+mod keyframes;
 pub mod link;
 pub mod report;
 pub mod scenario;

@@ -1,10 +1,8 @@
 //! The synthetic source: units with the sizes that a real encoder would give, and no pictures.
 
+use crate::keyframes::{KeyframeIntervals, is_keyframe, keyframe_budget, sharpening_budget};
 use bytes::Bytes;
 use fastrand::Rng;
-use panorelay_proto::keyframes::{
-    KeyframeIntervals, is_keyframe, keyframe_budget, sharpening_budget,
-};
 use panorelay_proto::quantity::{Rate, Time};
 use panorelay_proto::sphere::Layout;
 use panorelay_proto::take::Take;

@@ -2,7 +2,7 @@
 //!
 //! A [`Source`] paints tiles: the built-in [`Scene`], or an [`Input`] that ffmpeg opens. A
 //! [`SphereEncoder`] turns each of its frames into one unit for every track of a [`Format`], and a
-//! [`LiveEncoder`] does so in real time, at the size that the machine can keep up with. A [`Reel`]
+//! [`LiveEncoder`] does so in real time, at the size that the machine can keep up with. A [`PreEncodedLoop`]
 //! replays the scene from units made earlier. An [`Export`] turns a recording's units into an MP4.
 
 mod adapter;
@@ -15,7 +15,7 @@ mod format;
 mod input;
 mod live;
 mod picture;
-mod reel;
+mod pre_encoded;
 mod remap;
 mod scene;
 pub mod sound;
@@ -31,7 +31,7 @@ pub use format::Format;
 pub use input::{Container, Input, Probe, Push};
 pub use live::{LiveEncoder, Notice, Pace, Step};
 pub use picture::{Picture, Size};
-pub use reel::Reel;
+pub use pre_encoded::PreEncodedLoop;
 pub use scene::Scene;
 pub use source::{Advance, Source};
 pub use test_clip::test_clip;

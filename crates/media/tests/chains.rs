@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use panorelay_media::sound::Sample;
 use panorelay_media::{
-    Advance, Codec, Decoder, Error, Format, Picture, Reel, Scene, Settings, Size, Source,
+    Advance, Codec, Decoder, Error, Format, Picture, PreEncodedLoop, Scene, Settings, Size, Source,
     SphereEncoder, stamp,
 };
 use panorelay_proto::quantity::{Rate, Time, TimeDelta};
@@ -47,13 +47,13 @@ impl Source for Walker {
 }
 
 /// An encoder, and every frame that it has made.
-struct Shoot {
+struct Run {
     walker: Walker,
     encoder: SphereEncoder,
     frames: Vec<Vec<Unit>>,
 }
 
-impl Shoot {
+impl Run {
     fn new(format: &Format, settings: Settings) -> Self {
         let mut walker = Walker { scene: Scene::new(format.fps), is_walking: true };
         let encoder = SphereEncoder::new(TakeId(1), format, &mut walker, settings).unwrap();
@@ -109,13 +109,13 @@ fn a_track_entered_by_chain_at_any_frame_shows_the_same_pixels_as_one_watched_th
     for codec in CODECS {
         // A generous rate, so that no two moving frames are alike and a wrong parent would show.
         let format = Format { top_rate: Some(Rate::mbps(3.0)), ..format("4x2", 480) };
-        let mut shoot = Shoot::new(&format, Settings { codec, ..Settings::default() });
+        let mut run = Run::new(&format, Settings { codec, ..Settings::default() });
         // Standing still brings the deepest hierarchy, in which the walk then goes on.
-        shoot.go(false, 70).go(true, 90);
+        run.go(false, 70).go(true, 90);
         let tracks = Level::ALL.map(|level| Track::of(Tile(level as u8 + 1), level));
         let mut farthest = 0;
         for name in tracks.into_iter().chain([Track::BASE]) {
-            let units = shoot.track(name);
+            let units = run.track(name);
             let watched = watch(codec, &units);
             let changes = watched[70..].windows(2).filter(|pair| pair[0] != pair[1]).count();
             assert!(changes > 60, "the scene moves: {changes}");
@@ -139,28 +139,28 @@ fn a_track_entered_by_chain_at_any_frame_shows_the_same_pixels_as_one_watched_th
 
 #[test]
 fn keyframes_sizes_and_quality_follow_a_camera_that_walks_stops_and_walks_on() {
-    let mut shoot = Shoot::new(&format("6,12,6", 768), Settings::default());
+    let mut run = Run::new(&format("6,12,6", 768), Settings::default());
     let mut errors = Vec::new();
     for (is_walking, frames) in [(true, 200), (false, 500), (true, 200)] {
-        shoot.go(is_walking, frames);
-        errors.push(shoot.encoder.catalog().mse(Tile(9), Some(Level::Low)).unwrap());
+        run.go(is_walking, frames);
+        errors.push(run.encoder.catalog().mse(Tile(9), Some(Level::Low)).unwrap());
     }
     assert!(errors[1] < errors[0].min(errors[2]) / 4.0, "{errors:?}");
 
     let is_tile_keyframe = |unit: &&Unit| unit.header.parent.is_none() && unit.header.track.0 > 1;
     let keyframes = |frames: &[Vec<Unit>]| frames.iter().flatten().filter(is_tile_keyframe).count();
-    let [walking, still] = [100..200, 600..700].map(|frames| keyframes(&shoot.frames[frames]));
+    let [walking, still] = [100..200, 600..700].map(|frames| keyframes(&run.frames[frames]));
     assert!(3 * still < 2 * walking, "{still} keyframes against {walking}");
-    assert!(shoot.frames[1..].chunks(1).all(|frame| keyframes(frame) <= 9), "they are staggered");
+    assert!(run.frames[1..].chunks(1).all(|frame| keyframes(frame) <= 9), "they are staggered");
 
-    let take = shoot.encoder.take().clone();
-    let starting = shoot.rate(700..730, |_| true) / take.full_rate();
+    let take = run.encoder.take().clone();
+    let starting = run.rate(700..730, |_| true) / take.full_rate();
     assert!(starting < 3.0, "{starting} times the bitrate in the second in which it walks on");
-    for units in take.tracks().map(|name| shoot.track(name)) {
+    for units in take.tracks().map(|name| run.track(name)) {
         let reach = |frame: usize| frame as Frame - chain(&units, frame)[0].header.frame;
         assert!((0..900).all(|frame| reach(frame) < MAX_CHAIN_FRAMES));
     }
-    let base = shoot.track(Track::BASE);
+    let base = run.track(Track::BASE);
     let seconds = |units: &[&Unit]| {
         units.iter().map(|unit| unit.bytes.len() as f64 * 8.0 / take.base_rate.0 as f64).sum()
     };
@@ -174,11 +174,11 @@ fn every_track_of_any_layout_has_its_stamp() {
     let cube = Layout::grid(Projection::Eac, 6, 4);
     for layout in [format("5x3", 0).layout, cube, format("1x1", 0).layout, Layout::DEFAULT] {
         let format = Format { layout, top_rate: Some(Rate::mbps(8.0)), ..format("1x1", 1000) };
-        let mut shoot = Shoot::new(&format, Settings { stamped: true, ..Settings::default() });
-        let take = shoot.go(true, 6).encoder.take();
+        let mut run = Run::new(&format, Settings { stamped: true, ..Settings::default() });
+        let take = run.go(true, 6).encoder.take();
         assert!(take.is_valid());
         for (name, (_, level)) in take.tracks().filter_map(|name| Some((name, name.tile()?))) {
-            for (frame, picture) in watch(Codec::H264, &shoot.track(name)).iter().enumerate() {
+            for (frame, picture) in watch(Codec::H264, &run.track(name)).iter().enumerate() {
                 assert_eq!(stamp::read(picture), (frame as Frame, Some(level)));
             }
         }
@@ -189,14 +189,13 @@ fn every_track_of_any_layout_has_its_stamp() {
 fn each_level_settles_at_its_bitrate_and_the_catalog_tells_the_truth() {
     for codec in CODECS {
         let format = Format { top_rate: Some(Rate::mbps(2.0)), ..format("4x2", 768) };
-        let mut shoot = Shoot::new(&format, Settings { codec, ..Settings::default() });
-        let take = shoot.go(true, 128).encoder.take().clone();
-        let catalogs: Vec<_> =
-            (0..8).map(|_| shoot.go(true, 16).encoder.catalog().clone()).collect();
-        let catalog = shoot.encoder.catalog();
+        let mut run = Run::new(&format, Settings { codec, ..Settings::default() });
+        let take = run.go(true, 128).encoder.take().clone();
+        let catalogs: Vec<_> = (0..8).map(|_| run.go(true, 16).encoder.catalog().clone()).collect();
+        let catalog = run.encoder.catalog();
         assert!(catalog.is_valid_for(&take));
         for level in Level::ALL {
-            let rate = shoot.rate(128..256, is_at(level));
+            let rate = run.rate(128..256, is_at(level));
             let entries = catalogs.iter().flat_map(|catalog| catalog.level(level));
             let declared: Rate = entries.map(|info| info.bitrate * 0.125).sum();
             for share in [rate / take.level_rates[level.index()], rate / declared] {
@@ -204,11 +203,11 @@ fn each_level_settles_at_its_bitrate_and_the_catalog_tells_the_truth() {
             }
         }
         let mut source = Picture::new(format.tile(Tile(5)));
-        shoot.walker.paint(Tile(5), &mut source);
+        run.walker.paint(Tile(5), &mut source);
         let mut before = f32::MAX;
         for level in [None, Some(Level::Low), Some(Level::Middle), Some(Level::Top)] {
             let track = level.map_or(Track::BASE, |level| Track::of(Tile(5), level));
-            let last = watch(codec, &shoot.track(track)).pop().unwrap();
+            let last = watch(codec, &run.track(track)).pop().unwrap();
             let size = catalog.track(track).size.unwrap();
             assert_eq!(last.size(), size.into());
             let [left, top, right, bottom] =
@@ -229,34 +228,31 @@ fn each_level_settles_at_its_bitrate_and_the_catalog_tells_the_truth() {
 
 #[test]
 fn a_budget_lowers_and_raises_bitrates_and_sizes_within_the_take() {
-    let mut shoot = Shoot::new(&format("4x2", 1536), Settings::default());
-    let (full, low) = (shoot.encoder.take().full_rate(), Track::of(Tile(1), Level::Low));
+    let mut run = Run::new(&format("4x2", 1536), Settings::default());
+    let (full, low) = (run.encoder.take().full_rate(), Track::of(Tile(1), Level::Low));
     let mut pixels = Vec::new();
     for (nth, share) in [1.0, 0.03, 0.25, 1.0].into_iter().enumerate() {
-        shoot.encoder.set_budget(full * share, |track| track != Track::of(Tile(0), Level::Middle));
-        shoot.go(true, 90);
-        let used = shoot.rate(90 * nth + 15..90 * nth + 90, |_| true) / (full * share);
+        run.encoder.set_budget(full * share, |track| track != Track::of(Tile(0), Level::Middle));
+        run.go(true, 90);
+        let used = run.rate(90 * nth + 15..90 * nth + 90, |_| true) / (full * share);
         assert!((0.6..1.15).contains(&used), "{used} of a budget of {share}");
-        assert_eq!(shoot.frames[90 * nth + 89].len(), [24, 9, 16, 24][nth]);
-        let sizes = shoot.encoder.catalog().level(Level::Low).filter_map(|info| info.size);
+        assert_eq!(run.frames[90 * nth + 89].len(), [24, 9, 16, 24][nth]);
+        let sizes = run.encoder.catalog().level(Level::Low).filter_map(|info| info.size);
         pixels.push(sizes.map(|size| Size::from(size).area()).sum::<usize>());
     }
     assert!(pixels[1] < pixels[0].min(pixels[3]), "{pixels:?}");
-    assert_eq!(
-        [Track::BASE, low].map(|name| watch(Codec::H264, &shoot.track(name)).len()),
-        [360; 2]
-    );
-    let top = shoot.track(Track::of(Tile(1), Level::Top));
+    assert_eq!([Track::BASE, low].map(|name| watch(Codec::H264, &run.track(name)).len()), [360; 2]);
+    let top = run.track(Track::of(Tile(1), Level::Top));
     assert!(top[90].header.frame >= 270 && top[90].header.parent.is_none(), "it resumes cleanly");
 }
 
 #[test]
-fn a_reel_loops_without_a_seam_and_is_not_loaded_if_damaged_or_of_another_format() {
+fn a_pre_encoded_loop_has_no_seam_and_is_not_loaded_if_damaged_or_of_another_format() {
     let format = Format { fps: 2.0, top_rate: Some(Rate::mbps(0.5)), ..format("4x2", 384) };
     let file = tempfile::NamedTempFile::new().unwrap();
-    Reel::shoot(&format, || {}).unwrap().write(&file).unwrap();
-    let reel = Reel::load(file.path(), &format).unwrap();
-    let replayed: Vec<_> = (0..250).map(|frame| reel.replay(TakeId(9), frame, Time(0))).collect();
+    PreEncodedLoop::encode(&format, || {}).unwrap().write(&file).unwrap();
+    let stored = PreEncodedLoop::load(file.path(), &format).unwrap();
+    let replayed: Vec<_> = (0..250).map(|frame| stored.replay(TakeId(9), frame, Time(0))).collect();
     let mut scene = Scene::new(format.fps);
     let settings = Settings { keyframe_interval: Some(32), ..Settings::default() };
     let mut encoder = SphereEncoder::new(TakeId(1), &format, &mut scene, settings).unwrap();
@@ -276,7 +272,7 @@ fn a_reel_loops_without_a_seam_and_is_not_loaded_if_damaged_or_of_another_format
     let first_packet = |units: &Vec<Unit>| units[Track::SOUND.index()].bytes.slice(..4);
     assert!(replayed.iter().map(first_packet).eq(live.iter().map(first_packet)));
 
-    assert!(Reel::load(file.path(), &Format { width: 768, ..format }).is_none());
+    assert!(PreEncodedLoop::load(file.path(), &Format { width: 768, ..format }).is_none());
     file.as_file().set_len(file.as_file().metadata().unwrap().len() - 1).unwrap();
-    assert!(Reel::load(file.path(), &format).is_none());
+    assert!(PreEncodedLoop::load(file.path(), &format).is_none());
 }

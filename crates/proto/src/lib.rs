@@ -8,7 +8,6 @@ pub mod access;
 pub mod cache;
 pub mod call;
 pub mod catalog;
-pub mod keyframes;
 mod layout;
 pub mod load;
 pub mod machine;

@@ -10,6 +10,7 @@ use panorelay_client::camera::{Camera, Output};
 use panorelay_media::{LiveEncoder, Step};
 use panorelay_node::clock;
 use panorelay_node::runner::{Runner, Running};
+use panorelay_proto::catalog::Catalog;
 use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Level, Track, Unit};
@@ -72,8 +73,7 @@ impl Publisher {
         while self.wait_until(clock::now())? {
             match live.step()? {
                 Step::Frame(units) => {
-                    let catalog = live.encoder().catalog().clone();
-                    self.camera.act(move |_, camera, _| camera.describe(&catalog))?;
+                    self.describe(live.encoder().catalog().clone())?;
                     self.push(units)?;
                     let budget = self.camera.ask(|_, camera, _| camera.budget())?;
                     live.encoder().set_budget(budget.bitrate, |it| budget.tracks.contains(it));
@@ -122,6 +122,11 @@ impl Publisher {
             }
             std::thread::sleep(clock::duration(time - now).min(STOP_POLL));
         }
+    }
+
+    /// Tells relays what each track costs and how good it looks.
+    pub fn describe(&mut self, catalog: Catalog) -> anyhow::Result<()> {
+        Ok(self.camera.act(move |_, camera, _| camera.describe(&catalog))?)
     }
 
     /// Sends units of one frame.

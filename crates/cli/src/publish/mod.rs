@@ -50,7 +50,7 @@ pub struct Args {
     #[arg(long)]
     grid: Option<Layout>,
     /// The codec: h264, which every browser decodes, or av1, which looks better and takes more CPU
-    #[arg(long, default_value = "h264", conflicts_with_all = ["reel", "synthetic"])]
+    #[arg(long, default_value = "h264", conflicts_with_all = ["pre_encoded", "synthetic"])]
     codec: panorelay_media::Codec,
     /// Frames a second [default: the input's, or 30]
     #[arg(long)]
@@ -85,11 +85,12 @@ pub struct Args {
     #[arg(long)]
     stamp: bool,
     /// Encode the built-in walk once, into this file, and replay it: then it takes almost no CPU
+    #[arg(alias = "reel")]
     #[arg(long, value_name = "FILE", conflicts_with_all = ["input", "stamp", "keyframe_every"])]
-    reel: Option<PathBuf>,
+    pre_encoded: Option<PathBuf>,
     /// Send units without pictures, sized like footage that is: still, walk or busy
     #[arg(long, value_name = "MOTION", value_parser = options::word::<Motion>)]
-    #[arg(conflicts_with_all = ["input", "stamp", "keyframe_every", "reel", "width"])]
+    #[arg(conflicts_with_all = ["input", "stamp", "keyframe_every", "pre_encoded", "width"])]
     synthetic: Option<Motion>,
     #[command(flatten)]
     cluster: Cluster,
@@ -150,9 +151,9 @@ pub fn run(args: Args) -> Outcome {
             "a take has 1 to 256 tiles (on a cube, all equal), 0.1 to 480 frames/s and up to 2,000 Mbit/s",
         ));
     }
-    match (&args.input, &args.reel, args.synthetic) {
+    match (&args.input, &args.pre_encoded, args.synthetic) {
         (Some(name), ..) => pictures::input(&args, name)?,
-        (_, Some(path), _) => pictures::reel(&args, path)?,
+        (_, Some(path), _) => pictures::pre_encoded(&args, path)?,
         (.., Some(motion)) => synthetic::publish(&args, motion)?,
         _ => pictures::scene(&args)?,
     }

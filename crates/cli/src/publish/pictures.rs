@@ -5,7 +5,9 @@ use std::path::Path;
 
 use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
-use panorelay_media::{Error, Format, Input, LiveEncoder, Pace, Reel, Scene, Settings, Source};
+use panorelay_media::{
+    Error, Format, Input, LiveEncoder, Pace, PreEncodedLoop, Scene, Settings, Source,
+};
 use panorelay_node::clock;
 use panorelay_publisher::new_take_id;
 
@@ -70,35 +72,40 @@ fn live(args: &Args, format: Format, source: Box<dyn Source>) -> anyhow::Result<
     outcome.and(publisher.finish())
 }
 
-/// Publishes the scene from the reel in a file, making that first if need be.
-pub fn reel(args: &Args, path: &Path) -> anyhow::Result<()> {
+/// Publishes the scene from the pre-encoded loop in a file, making that first if need be.
+pub fn pre_encoded(args: &Args, path: &Path) -> anyhow::Result<()> {
     let format = scene_format(args)?;
     if format.fps.fract() != 0.0 {
-        return Err(bad_input("a reel needs a whole number of frames a second"));
+        return Err(bad_input("a pre-encoded loop needs a whole number of frames a second"));
     }
-    let reel = Reel::load(path, &format).map_or_else(|| shoot(path, &format), Ok)?;
-    let take = reel.take(new_take_id());
+    let stored =
+        PreEncodedLoop::load(path, &format).map_or_else(|| encode_loop(path, &format), Ok)?;
+    let take = stored.take(new_take_id());
     let (id, mut pace) = (take.id, Pace::new(clock::now, take.frame_interval()));
     let mut publisher = args.start(take)?;
+    publisher.describe(stored.catalog(id))?;
     let mut frame = 0;
     while publisher.wait_until(clock::now())? {
-        publisher.push(reel.replay(id, frame, pace.wait()))?;
+        publisher.push(stored.replay(id, frame, pace.wait()))?;
         frame += 1;
     }
     publisher.finish()
 }
 
-fn shoot(path: &Path, format: &Format) -> anyhow::Result<Reel> {
+fn encode_loop(path: &Path, format: &Format) -> anyhow::Result<PreEncodedLoop> {
     let unwritable = || format!("cannot write {}", path.display());
-    if !Reel::may_replace(path) {
-        return Err(bad_input(format!("{} is not a reel: name a new file", path.display())));
+    if !PreEncodedLoop::may_replace(path) {
+        return Err(bad_input(format!(
+            "{} is not a pre-encoded loop: name a new file",
+            path.display()
+        )));
     }
     let file = File::create(path).with_context(unwritable).map_err(bad_input)?;
     println!("Encoding the scene into {}. This is done only once.", path.display());
     let style = ProgressStyle::with_template("{wide_bar} {percent}%, {eta} left")?;
-    let bar = ProgressBar::new(Reel::frames(format).into()).with_style(style);
-    let reel = Reel::shoot(format, || bar.inc(1))?;
+    let bar = ProgressBar::new(PreEncodedLoop::frames(format).into()).with_style(style);
+    let stored = PreEncodedLoop::encode(format, || bar.inc(1))?;
     bar.finish_and_clear();
-    reel.write(file).with_context(unwritable)?;
-    Ok(reel)
+    stored.write(file).with_context(unwritable)?;
+    Ok(stored)
 }

@@ -129,10 +129,10 @@ fn a_stream_that_stalls_goes_on_in_the_same_take_and_is_given_up_in_the_end() {
 }
 
 #[test]
-fn the_scene_needs_no_ffmpeg_and_is_seen_sharp_live_and_from_a_reel() {
+fn the_scene_needs_no_ffmpeg_and_is_seen_sharp_live_and_pre_encoded() {
     let (folder, _cluster, relay) = cluster();
-    let reel = format!("--fps 10 --reel {}", folder.path().join("hall.reel").display());
-    for (call, how) in [("live", "--keep-size"), ("replayed", &reel)] {
+    let stored = format!("--fps 10 --pre-encoded {}", folder.path().join("hall.loop").display());
+    for (call, how) in [("live", "--keep-size"), ("replayed", &stored)] {
         let publish = format!("publish --call {call} --width 384 {how} {relay}");
         let mut camera = Process::spawn(Command::new(PROGRAM).env("PATH", ""), &publish);
         says(&mut camera, "Live through");
@@ -160,7 +160,7 @@ fn a_bad_input_gets_one_line_and_status_2() {
         ),
         ("--", "publish --width 100 --call", "too small"),
         ("--", "publish --width 9000 --grid 1x1 --call", "too large"),
-        ("--", "publish --reel notes.mp4 --call", "not a reel"),
+        ("--", "publish --pre-encoded notes.mp4 --call", "not a pre-encoded loop"),
         ("--", "recording export --out absent/hall.mp4", "cannot write absent/hall.mp4"),
         ("PATH=", "publish flat.mp4 --call", "ffmpeg is needed"),
         ("PATH=", "recording export", "ffmpeg is needed"),

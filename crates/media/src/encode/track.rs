@@ -15,6 +15,8 @@ const TURN_FRAMES: Frame = 16;
 /// A track's first keyframe is made blind, so its second follows after this many frames, or up to
 /// three times as many.
 const FIRST_INTERVAL: Frame = 16;
+/// However low the frame rate, keyframes are no more seconds apart: a relay's cache must hold a chain.
+const MAX_INTERVAL_S: f64 = 8.0;
 /// Temporal layers on moving footage. Deeper hierarchies cost more than their shorter chains save.
 const MOVING_LAYERS: Layers = Layers(3);
 /// A track gets the deepest hierarchy if this share of its detail stays in place.
@@ -203,7 +205,7 @@ impl TrackEncoder {
         let (params, is_base) = (params(), self.config.is_base);
         let frames =
             if is_base { params.base_max_keyframe_interval } else { params.max_keyframe_interval };
-        frames.clamp(TURN_FRAMES, MAX_CHAIN_FRAMES)
+        frames.min((MAX_INTERVAL_S * self.config.fps) as Frame).clamp(TURN_FRAMES, MAX_CHAIN_FRAMES)
     }
 
     /// How much finer than other frames of its layer a keyframe is quantised. The base's must be small.

@@ -1,21 +1,21 @@
-//! How often a camera makes keyframes, and how large it lets them be.
+//! How often the synthetic source makes keyframes, and how large it lets them be.
 //!
 //! Every viewer of a track pays for each keyframe, and every viewer who enters it pays for the
-//! chain since the last. The sum is least at a spacing that grows with the square root of a
+//! chain since the last. The sum is least at an interval that grows with the square root of a
 //! keyframe's size, so footage from a tripod gets few keyframes and busy footage many.
 
-use crate::quantity::TimeDelta;
-use crate::take::Take;
-use crate::unit::{Frame, Header, MAX_CHAIN_FRAMES, Track};
+use panorelay_proto::quantity::TimeDelta;
+use panorelay_proto::take::Take;
+use panorelay_proto::unit::{Frame, Header, MAX_CHAIN_FRAMES, Track};
 
-/// The spacing until the footage has been measured, and the shortest ever chosen.
+/// The interval until the footage has been measured, and the shortest ever chosen.
 const FIRST: Frame = 32;
 const SHORTEST: Frame = 8;
 /// Sizes are judged once they have been seen for a whole round of the temporal layers or two.
 const FIRST_FRAMES: Frame = 8;
-/// Each change of spacing costs some early keyframes, so small ones are not made.
+/// Each change of interval costs some early keyframes, so small ones are not made.
 const WORTHWHILE: f32 = 1.2;
-/// The spacing at 30 frames a second if keyframes cost no more than other frames, for the base and
+/// The interval at 30 frames a second if keyframes cost no more than other frames, for the base and
 /// each level. The base is seldom entered, and thin links need few bytes more than short chains.
 const SCALES: [f32; 4] = [22.0, 9.0, 8.5, 7.2];
 
@@ -56,7 +56,7 @@ struct Class {
     other_bytes: Mean,
 }
 
-/// The keyframe spacing of one take's tracks.
+/// The keyframe interval of one take's tracks.
 #[derive(Clone, Debug)]
 pub struct KeyframeIntervals {
     fps: f32,
@@ -65,7 +65,7 @@ pub struct KeyframeIntervals {
 }
 
 impl KeyframeIntervals {
-    /// Spacings for the base and then each level, lowest first. Those not fixed follow the footage.
+    /// Intervals for the base and then each level, lowest first. Those not fixed follow the footage.
     pub fn new(take: &Take, fixed: [Option<Frame>; 4]) -> Self {
         let class = |fixed: Option<Frame>| Class {
             frames: fixed.unwrap_or(FIRST).clamp(1, MAX_CHAIN_FRAMES),
@@ -108,8 +108,8 @@ impl KeyframeIntervals {
 }
 
 /// Whether a track's frame is a keyframe. `phase`, from 0 to 1, staggers the tracks.
-pub fn is_keyframe(frame: Frame, last_keyframe: Frame, spacing: Frame, phase: f64) -> bool {
-    frame % spacing == (phase * f64::from(spacing)) as Frame
+pub fn is_keyframe(frame: Frame, last_keyframe: Frame, interval: Frame, phase: f64) -> bool {
+    frame % interval == (phase * f64::from(interval)) as Frame
         || frame - last_keyframe >= MAX_CHAIN_FRAMES
 }
 
@@ -117,8 +117,8 @@ pub fn is_keyframe(frame: Frame, last_keyframe: Frame, spacing: Frame, phase: f6
 ///
 /// No viewer sees a new picture while a keyframe of the base is on its way, so a large one is coded
 /// coarsely and the frames after it make up the rest. A tile's is never cut: it must be sharp.
-pub fn keyframe_budget(take: &Take, track: Track, spacing: Frame, whole_bytes: usize) -> usize {
-    if track != Track::BASE || spacing < REFINING_FRAMES {
+pub fn keyframe_budget(take: &Take, track: Track, interval: Frame, whole_bytes: usize) -> usize {
+    if track != Track::BASE || interval < REFINING_FRAMES {
         return whole_bytes;
     }
     base_bytes(take, WHOLE_SPAN).clamp(whole_bytes.div_ceil(DEEPEST_CUT), whole_bytes)
@@ -141,30 +141,30 @@ fn class_of(track: Track) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::sample;
-    use crate::sphere::Tile;
-    use crate::unit::Level;
+    use panorelay_proto::sample;
+    use panorelay_proto::sphere::Tile;
+    use panorelay_proto::unit::Level;
 
-    /// The top level's spacing after footage whose keyframes are so many times the usual size.
+    /// The top level's interval after footage whose keyframes are so many times the usual size.
     fn after(keyframe_factor: f32, fixed: Option<Frame>) -> Frame {
-        let mut spacing = KeyframeIntervals::new(&sample::take(), [fixed; 4]);
+        let mut interval = KeyframeIntervals::new(&sample::take(), [fixed; 4]);
         for frame in 0..40 {
             for track in sample::take().tracks() {
                 let mut header = sample::unit(track, frame).header;
                 if header.parent.is_none() {
                     header.size = (header.size as f32 * keyframe_factor) as u32;
                 }
-                spacing.observe(&header);
+                interval.observe(&header);
             }
         }
-        spacing.of(Track::of(Tile(0), Level::Top))
+        interval.of(Track::of(Tile(0), Level::Top))
     }
 
     #[test]
     fn dearer_keyframes_are_rarer_within_the_limits() {
-        let spacings = [0.01, 1.0, 4.0, 400.0].map(|factor| after(factor, None));
-        assert_eq!([spacings[0], spacings[3]], [SHORTEST, MAX_CHAIN_FRAMES]);
-        assert!(spacings.is_sorted_by(|a, b| a < b), "{spacings:?}");
+        let intervals = [0.01, 1.0, 4.0, 400.0].map(|factor| after(factor, None));
+        assert_eq!([intervals[0], intervals[3]], [SHORTEST, MAX_CHAIN_FRAMES]);
+        assert!(intervals.is_sorted_by(|a, b| a < b), "{intervals:?}");
     }
 
     #[test]
@@ -173,13 +173,13 @@ mod tests {
         let bytes = |ms| take.base_rate.bytes_in(TimeDelta::ms(ms));
         let budgets = [300, 600, 2000].map(|ms| keyframe_budget(&take, Track::BASE, 32, bytes(ms)));
         assert_eq!(budgets, [300, 400, 1000].map(bytes));
-        for (track, spacing) in [(Track::BASE, 8), (Track::of(Tile(0), Level::Low), 32)] {
-            assert_eq!(keyframe_budget(&take, track, spacing, bytes(2000)), bytes(2000));
+        for (track, interval) in [(Track::BASE, 8), (Track::of(Tile(0), Level::Low), 32)] {
+            assert_eq!(keyframe_budget(&take, track, interval, bytes(2000)), bytes(2000));
         }
     }
 
     #[test]
-    fn a_fixed_spacing_stays() {
+    fn a_fixed_interval_stays() {
         assert_eq!(after(400.0, Some(20)), 20);
     }
 }

@@ -3,14 +3,15 @@
 //! The walk repeats exactly, so a small machine can send it at a size that it could never encode
 //! live, and keep its cores for the relays and the browser of a demonstration.
 //!
-//! A reel's file is pieces, each after its length as four bytes in network order: the take as
-//! JSON, then each unit's header as JSON followed by its bytes.
+//! A loop's file is pieces, each after its length as four bytes in network order: the take and the
+//! catalog as JSON, then each unit's header as JSON followed by its bytes.
 
 use std::fs::File;
 use std::io::{self, BufWriter, Read, Write};
 use std::path::Path;
 
 use bytes::{Buf, Bytes};
+use panorelay_proto::catalog::Catalog;
 use panorelay_proto::quantity::Time;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Header, TakeId, Track, Unit, UnitId, checksum};
@@ -21,19 +22,21 @@ use crate::{Codec, Error, Format, Scene, Settings, Source, SphereEncoder, sound}
 const KEYFRAME_INTERVAL: Frame = Scene::LAP_S;
 
 /// One lap of the scene, and enough more that every track has a whole lap from a keyframe on.
-pub struct Reel {
+pub struct PreEncodedLoop {
     take: Take,
+    /// As it was at the last frame.
+    catalog: Catalog,
     frames: Vec<Vec<Unit>>,
 }
 
-impl Reel {
-    /// How many frames a reel of this format holds.
+impl PreEncodedLoop {
+    /// How many frames a loop of this format holds.
     pub fn frames(format: &Format) -> Frame {
         Scene::LAP_S * format.fps as Frame + KEYFRAME_INTERVAL
     }
 
     /// Encodes the scene, calling `progress` for each of [`Self::frames`].
-    pub fn shoot(format: &Format, mut progress: impl FnMut()) -> Result<Self, Error> {
+    pub fn encode(format: &Format, mut progress: impl FnMut()) -> Result<Self, Error> {
         let mut scene = Scene::new(format.fps);
         let settings =
             Settings { keyframe_interval: Some(KEYFRAME_INTERVAL), ..Settings::default() };
@@ -44,7 +47,8 @@ impl Reel {
             progress();
             encoder.encode(&scene, Time(0) + take.frame_interval() * frame.into())
         });
-        Ok(Self { frames: frames.collect::<Result<_, _>>()?, take })
+        let frames = frames.collect::<Result<_, _>>()?;
+        Ok(Self { take, catalog: encoder.catalog().clone(), frames })
     }
 
     /// Writes its pieces.
@@ -54,6 +58,7 @@ impl Reel {
             out.write_all(&(piece.len() as u32).to_be_bytes()).and_then(|()| out.write_all(piece))
         };
         write(&serde_json::to_vec(&self.take)?)?;
+        write(&serde_json::to_vec(&self.catalog)?)?;
         for unit in self.frames.iter().flatten() {
             write(&serde_json::to_vec(&unit.header)?)?;
             write(&unit.bytes)?;
@@ -61,7 +66,7 @@ impl Reel {
         out.flush()
     }
 
-    /// The reel in a file, if there is a whole and intact one of this format.
+    /// The loop in a file, if there is a whole and intact one of this format.
     pub fn load(path: &Path, format: &Format) -> Option<Self> {
         let mut rest = Bytes::from(std::fs::read(path).ok()?);
         let mut piece = || {
@@ -70,16 +75,21 @@ impl Reel {
         };
         let take = format.take(TakeId(1), Codec::H264, true);
         (piece()? == serde_json::to_vec(&take).ok()?).then_some(())?;
+        let catalog = serde_json::from_slice(&piece()?).ok()?;
         let mut unit = |id| {
             let (header, bytes): (Header, _) = (serde_json::from_slice(&piece()?).ok()?, piece()?);
             let is_intact = header.id() == id && header.checksum == checksum(&bytes);
             is_intact.then_some(Unit { header, bytes })
         };
         let frame = |frame| take.tracks().map(|track| unit(UnitId { track, frame })).collect();
-        Some(Self { frames: (0..Self::frames(format)).map(frame).collect::<Option<_>>()?, take })
+        Some(Self {
+            frames: (0..Self::frames(format)).map(frame).collect::<Option<_>>()?,
+            take,
+            catalog,
+        })
     }
 
-    /// Whether writing a reel at `path` would destroy nothing but another reel.
+    /// Whether writing a loop at `path` would destroy nothing but another loop.
     pub fn may_replace(path: &Path) -> bool {
         let mut start = [0; 10];
         let len = File::open(path).and_then(|mut file| file.read(&mut start)).unwrap_or(0);
@@ -89,6 +99,11 @@ impl Reel {
     /// What the camera declares to replay it as take `id`.
     pub fn take(&self, id: TakeId) -> Take {
         Take { id, ..self.take.clone() }
+    }
+
+    /// What the camera tells relays of the tracks of take `id`.
+    pub fn catalog(&self, id: TakeId) -> Catalog {
+        Catalog { take: id, ..self.catalog.clone() }
     }
 
     /// Any frame of the endless replay. Each track loops at a keyframe of its own, so that every
