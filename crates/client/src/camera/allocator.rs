@@ -19,13 +19,15 @@ pub(super) struct Allocator<'a> {
     pub available: Tracks,
     /// By tile, about how many viewers look there.
     pub popularity: &'a [f32],
-    /// What the uplink carries of units' own bytes.
-    pub bandwidth: Rate,
-    /// What the base and the sound take of that, on the way to both homes.
+    /// A track is added only if all that goes before it, and itself, stays within this bitrate.
+    pub add_limit: Rate,
+    /// The same for a track that is being sent. It is higher, so that noise changes nothing.
+    pub keep_limit: Rate,
+    /// What the base and the sound take of those, on the way to both homes.
     pub essentials: Rate,
     pub record: RecordMode,
-    /// Whether a recording waits for the uplink, so that only whole levels should be sent.
-    pub has_backlog: bool,
+    /// What a level that is not whole leaves free for a recording's backlog.
+    pub reserve: Rate,
 }
 
 impl Allocator<'_> {
@@ -39,8 +41,8 @@ impl Allocator<'_> {
                 chosen.extend(tracks);
                 continue;
             }
-            if self.has_backlog && level != Level::Low {
-                break;
+            if level != Level::Low {
+                spent += self.reserve;
             }
             for track in tracks {
                 spent += self.catalog.track(track).bitrate;
@@ -74,10 +76,8 @@ impl Allocator<'_> {
         }
     }
 
-    /// Whether a total bitrate fits. What is being sent already may fill more of the uplink than
-    /// what is to be added, so that a wavering estimate changes nothing.
     fn fits(&self, bitrate: Rate, is_sent: bool) -> bool {
-        bitrate <= self.bandwidth * if is_sent { params().keep_load } else { params().add_load }
+        bitrate <= if is_sent { self.keep_limit } else { self.add_limit }
     }
 
     fn tracks(&self, level: Level) -> impl Iterator<Item = Track> {
@@ -133,10 +133,11 @@ mod tests {
                 catalog: &self.catalog,
                 available: sample::take().tracks().collect(),
                 popularity: &self.popularity,
-                bandwidth: Rate::mbps(mbps),
+                add_limit: Rate::mbps(mbps * 0.9),
+                keep_limit: Rate::mbps(mbps * 0.95),
                 essentials: Rate::mbps(2.0),
                 record: self.record,
-                has_backlog: false,
+                reserve: Rate::ZERO,
             }
             .allocate();
             for (track, info) in (0..).map(Track).zip(&mut self.catalog.tracks) {

@@ -49,7 +49,8 @@ impl CatalogWriter {
     /// Adds a unit to its track's measured bitrate.
     pub fn measure(&mut self, header: &Header) {
         let index = header.track.index();
-        if self.is_described || index >= self.samples.len() {
+        // Every track begins with a keyframe, which says nothing of its bitrate.
+        if self.is_described || header.frame == 0 || index >= self.samples.len() {
             return;
         }
         self.samples[index] = self.window.min(self.samples[index] + 1);

@@ -6,9 +6,11 @@ panorelay_proto::params! {
     /// How a camera fits its tracks into its uplink, and chooses its homes.
     "camera" {
         /// A track is added only if all that is then sent fills at most this share of the uplink.
-        add_load: f64 = 0.9,
+        add_load: f64 = 0.92,
         /// Tracks are dropped until what is sent fills at most this share of the uplink.
-        keep_load: f64 = 0.95,
+        keep_load: f64 = 0.98,
+        /// No track is dropped for lack of bandwidth while the trunk's queue is shorter than this.
+        drop_queue: TimeDelta = TimeDelta::ms(80),
         /// The share of the uplink that the encoder is told to fill.
         encoder_load: f64 = 0.85,
         /// The uplink is taken to be this many times the take's nominal bitrate until it is measured.
@@ -32,9 +34,11 @@ panorelay_proto::params! {
         /// How many viewers a tile on the horizon counts for while nobody looks there.
         unwatched_popularity: f32 = 0.25,
         /// A tile takes a level from another only if it is this many times as popular.
-        incumbent_bonus: f32 = 1.5,
+        incumbent_bonus: f32 = 2.0,
         /// How long a recording's backlog may wait before levels that are not whole make way for it.
-        backlog_grace: TimeDelta = TimeDelta::ms(200),
+        backlog_grace: TimeDelta = TimeDelta::ms(300),
+        /// The share of the uplink that they then leave to it.
+        backlog_share: f64 = 0.2,
         /// A frame's recorded level is decided this much more than an RTT after it was sent.
         decide_after: TimeDelta = TimeDelta::ms(100),
         /// A frame's recorded level is decided after this long even if it has not been delivered.

@@ -34,14 +34,25 @@ impl Camera {
         self.bandwidth.update(now, trunk);
         self.popularity.update(now);
         let Some(bandwidth) = self.bandwidth.get() else { return };
+        // The estimate dips now and then for no reason. A real fall shows in the queue as well.
+        let mut keep_limit = self.bandwidth.latest() * params().keep_load;
+        if trunk.live_queue() < params().drop_queue {
+            keep_limit =
+                keep_limit.max(self.catalog.current.sent_bitrate() + self.essentials_bitrate());
+        }
         let chosen = Allocator {
             catalog: &self.catalog.current,
             available: self.encoded.without(&self.spared),
             popularity: &self.popularity.by_tile,
-            bandwidth,
+            add_limit: bandwidth * params().add_load,
+            keep_limit,
             essentials: self.essentials_bitrate() * 2.0,
             record: self.record,
-            has_backlog: self.has_backlog(now),
+            reserve: if self.has_backlog(now) {
+                bandwidth * params().backlog_share
+            } else {
+                Rate::ZERO
+            },
         }
         .allocate();
 

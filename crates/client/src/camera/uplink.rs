@@ -9,6 +9,7 @@ use super::params::params;
 
 /// The bandwidth to plan with. It falls with the estimate at once, and rises only to what has lasted.
 pub(super) struct Bandwidth {
+    latest: Rate,
     recent: WindowedMin<Rate>,
     /// The share of the estimate that has proved usable. Retransmissions and other traffic lower it.
     efficiency: f64,
@@ -21,6 +22,7 @@ pub(super) struct Bandwidth {
 impl Bandwidth {
     pub fn new(now: Time) -> Self {
         Self {
+            latest: Rate::ZERO,
             recent: WindowedMin::new(params().rise_after),
             efficiency: 1.0,
             interval_start: now,
@@ -34,9 +36,15 @@ impl Bandwidth {
         self.recent.get().map(|rate| rate * self.efficiency)
     }
 
+    /// The same by the latest estimate alone.
+    pub fn latest(&self) -> Rate {
+        self.latest * self.efficiency
+    }
+
     /// Takes a sample of the trunk to the ingest.
     pub fn update(&mut self, now: Time, trunk: &TrunkSender) {
-        self.recent.push(now, trunk.payload_rate());
+        self.latest = trunk.payload_rate();
+        self.recent.push(now, self.latest);
         self.watch_queue(now, trunk.live_queue());
     }
 
