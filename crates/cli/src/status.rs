@@ -69,7 +69,8 @@ fn describe(mut status: ClusterStatus, out: &mut impl Write) -> io::Result<()> {
     status.relays.iter().try_for_each(|relay| describe_relay(relay, out))?;
 
     status.calls.sort_by_key(|call| Reverse(call.viewers));
-    let heading = "  call                      camera  recorded  viewers  homes     edges";
+    let heading =
+        "  call                      camera  recorded  viewers  homes     edges     uplink";
     list(heading, status.calls.iter().map(call_line), out)?;
 
     if status.lacking_copy.is_empty() {
@@ -107,7 +108,10 @@ fn call_line(call: &CallLine) -> String {
     let [live, recorded] = [call.live, call.recorded].map(|is| if is { "yes" } else { "no" });
     let (name, viewers, homes, edges) =
         (&call.call, call.viewers, commas(&call.homes), commas(&call.edges));
-    format!("  {name:<24}  {live:<6}  {recorded:<8}  {viewers:>7}  {homes:<8}  {edges}")
+    let uplink = call.uplink.filter(|_| call.live).map_or(String::new(), |it| it.to_string());
+    format!(
+        "  {name:<24}  {live:<6}  {recorded:<8}  {viewers:>7}  {homes:<8}  {edges:<8}  {uplink}"
+    )
 }
 
 fn commas(items: &[impl Display]) -> String {

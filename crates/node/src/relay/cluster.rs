@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use panorelay_proto::call::CallName;
+use panorelay_proto::catalog::UplinkSummary;
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::unit::TakeId;
 use serde::{Deserialize, Serialize};
@@ -89,6 +90,8 @@ pub struct CallLine {
     pub live: bool,
     /// Whether it is recorded.
     pub recorded: bool,
+    /// What its camera's uplink carries, and what is left out.
+    pub uplink: Option<UplinkSummary>,
     /// Its viewers.
     pub viewers: usize,
     /// The relays that send to them.
@@ -145,6 +148,7 @@ impl ClusterStatus {
                 if part.take > call.take || (part.take == call.take && part.camera) {
                     call.homes = part.ingest.into_iter().chain(part.second).collect();
                     (call.take, call.recorded) = (part.take, part.record);
+                    call.uplink = part.uplink;
                 }
                 call.live |= part.camera;
                 call.viewers += part.viewers;
@@ -168,8 +172,8 @@ impl ClusterStatus {
 
 impl CallLine {
     fn new(call: &CallName) -> Self {
-        let (take, homes, live, recorded, viewers, edges) = Default::default();
-        Self { call: call.clone(), take, homes, live, recorded, viewers, edges }
+        let (take, homes, live, recorded, uplink, viewers, edges) = Default::default();
+        Self { call: call.clone(), take, homes, live, recorded, uplink, viewers, edges }
     }
 }
 

@@ -2,11 +2,13 @@
 
 use std::collections::BTreeSet;
 
+use panorelay_proto::catalog::Coverage;
+use panorelay_proto::unit::Level;
 use panorelay_proto::wire::{Reason, VERSION};
 use panorelay_relay::Counters;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::ConstCounter;
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
@@ -37,6 +39,7 @@ impl Control {
         metrics.0.register("turn_to_sharp_seconds", help, self.turns.clone());
         metrics.gauge("ready", "Whether it takes new work", self.is_ready().into());
         metrics.load(&status);
+        metrics.uplinks(&status);
         metrics.totals(&status);
         metrics.shards(&status);
         metrics.recordings(&status);
@@ -96,6 +99,22 @@ impl Metrics {
         ] {
             self.gauge(name, help, rate.0 as f64 / 8.0);
         }
+    }
+
+    /// Each camera is counted by its ingest alone. No series names a call, as there are thousands.
+    fn uplinks(&mut self, status: &RelayStatus) {
+        let ingested = status.calls().filter(|it| it.camera && it.ingest == Some(status.member.id));
+        let uplinks: Vec<_> = ingested.filter_map(|part| part.uplink).collect();
+        let bandwidths = uplinks.iter().map(|uplink| uplink.bandwidth.0 as f64 / 8.0);
+        let help = "What the thinnest uplink carries, of the cameras whose ingest it is";
+        self.gauge("thinnest_uplink_bytes_per_second", help, bandwidths.fold(f64::NAN, f64::min));
+        let family = Family::<Gauge>::default();
+        for level in Level::ALL {
+            let short = uplinks.iter().filter(|it| it.levels[level.index()] != Coverage::Whole);
+            family.get_or_create(&[("level", level.name().to_owned())]).set(short.count() as i64);
+        }
+        let help = "Cameras whose ingest it is that leave out some or all tiles of a level";
+        self.0.register("cameras_leaving_out", help, family);
     }
 
     fn totals(&mut self, status: &RelayStatus) {
