@@ -151,14 +151,15 @@ impl Catalog {
         self.tracks.iter().filter(|info| info.is_sent()).map(|info| info.bitrate).sum()
     }
 
-    /// What people are told of it.
-    pub fn summary(&self) -> UplinkSummary {
+    /// What people are told of it, once the uplink has been measured.
+    pub fn summary(&self) -> Option<UplinkSummary> {
         let coverage = |level| match self.level(level).filter(|info| info.is_sent()).count() {
             0 => Coverage::None,
             sent if sent < self.level(level).count() => Coverage::Partial,
             _ => Coverage::Whole,
         };
-        UplinkSummary { bandwidth: self.uplink, levels: Level::ALL.map(coverage) }
+        let summary = UplinkSummary { bandwidth: self.uplink, levels: Level::ALL.map(coverage) };
+        (self.uplink > Rate::ZERO).then_some(summary)
     }
 }
 
@@ -174,7 +175,7 @@ pub struct Budget {
 /// What the camera's uplink carries, and what is left out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UplinkSummary {
-    /// The uplink's bandwidth; 0 until that has been measured.
+    /// The uplink's bandwidth.
     pub bandwidth: Rate,
     /// How much of the sphere is sent at each level, lowest first.
     pub levels: [Coverage; 3],
@@ -203,7 +204,7 @@ impl UplinkSummary {
     pub fn is_news_since(&self, before: &Self) -> bool {
         let (now, then) = (self.bandwidth, before.bandwidth);
         let has_moved = now.max(then) > now.min(then) * 1.25;
-        self.levels != before.levels || (has_moved && (then == Rate::ZERO || !self.is_complete()))
+        self.levels != before.levels || (has_moved && !self.is_complete())
     }
 }
 
@@ -269,6 +270,6 @@ mod tests {
         }
         catalog.tracks[Track::of(Tile(31), Level::Middle).index()].frames = 0..50;
         let text = "20.0 Mbit/s, middle level for some tiles only, top level left out";
-        assert_eq!(catalog.summary().to_string(), text);
+        assert_eq!(catalog.summary().unwrap().to_string(), text);
     }
 }

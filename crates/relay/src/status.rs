@@ -104,7 +104,7 @@ impl Shard {
             second: homes.and_then(|homes| homes.second),
             record: homes.is_some_and(|homes| homes.record.is_on()),
             camera: router.is_some_and(|router| router.has_camera()),
-            uplink: catalog.filter(|it| it.version > 0).map(|it| it.summary()),
+            uplink: catalog.and_then(|it| it.summary()),
             viewers,
             standbys: present.count() - viewers,
             cache_bytes: cache.and_then(Option::as_ref).map_or(0, |cache| cache.bytes()),

@@ -176,11 +176,10 @@ impl Subscribers {
 
     fn send_uplink_summary(&mut self, cx: &mut Context<'_>) {
         let Some(catalog) = self.cache.as_ref().map(Cache::catalog) else { return };
-        if catalog.version == 0 || self.uplink.is_some_and(|(_, at)| cx.now - at < SUMMARY_INTERVAL)
-        {
+        if self.uplink.is_some_and(|(_, at)| cx.now - at < SUMMARY_INTERVAL) {
             return;
         }
-        let summary = catalog.summary();
+        let Some(summary) = catalog.summary() else { return };
         if self.uplink.is_none_or(|(told, _)| summary.is_news_since(&told)) {
             self.uplink = Some((summary, cx.now));
             for &(_, conn) in &self.seats {

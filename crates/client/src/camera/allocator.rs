@@ -62,14 +62,12 @@ impl Allocator<'_> {
         let top_fits_beside = |others: Rate| {
             self.fits(self.essentials + self.bitrate(Top) + others, self.is_whole(Top))
         };
+        let most_of_middle = self.bitrate(Middle) * params().middle_beside_top;
         match self.record {
             RecordMode::Top if top_fits_beside(self.bitrate(Low)) => &[Low, Top, Middle],
-            // Frames that cannot be saved as fast as they come are lost in the end.
-            RecordMode::Top if top_fits_beside(Rate::ZERO) => &[Top, Low],
             // The top level goes as the recording's backlog, in all that the low level leaves.
             RecordMode::Top => &[Low],
-            // Half of the middle level covers most of where people look.
-            RecordMode::Fit if top_fits_beside(self.bitrate(Low) + self.bitrate(Middle) * 0.5) => {
+            RecordMode::Fit if top_fits_beside(self.bitrate(Low) + most_of_middle) => {
                 &[Low, Top, Middle]
             }
             RecordMode::Fit | RecordMode::Off => &[Low, Middle, Top],
@@ -184,10 +182,9 @@ mod tests {
     }
 
     #[test]
-    fn a_recording_of_the_top_level_goes_before_the_others_while_it_fits() {
+    fn a_recording_of_the_top_level_goes_before_the_middle_but_never_the_low() {
         let tiles = |mbps| Case::new(RecordMode::Top).step(mbps);
         assert!(matches!(tiles(90.0), [32, 1..32, 32]));
-        assert!(matches!(tiles(76.0), [1..32, 0, 32]));
-        assert_eq!(tiles(50.0), [32, 0, 0]);
+        assert_eq!(tiles(76.0), [32, 0, 0]);
     }
 }

@@ -1,11 +1,14 @@
 //! Keeps the take's [`Catalog`], and decides when the relays get a new version.
 
-use panorelay_proto::catalog::{Catalog, TrackInfo};
-use panorelay_proto::quantity::{Rate, Time};
+use panorelay_proto::catalog::{Catalog, TrackInfo, UplinkSummary};
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Header, Track};
 
 use super::params::params;
+
+/// About the size of one track's entry on the wire.
+const ENTRY_BYTES: usize = 32;
 
 pub(super) struct CatalogWriter {
     /// The catalog as it is now.
@@ -13,6 +16,8 @@ pub(super) struct CatalogWriter {
     /// The version that the relays have.
     pub published: Catalog,
     published_at: Time,
+    /// The last summary that was reported, and when.
+    reported: Option<(UplinkSummary, Time)>,
     /// Whether the encoder reports bitrates. If it does not, they are measured from the units.
     is_described: bool,
     /// By track, how many units its measured bitrate is the mean of.
@@ -29,6 +34,7 @@ impl CatalogWriter {
             current: Catalog::nominal(take),
             published: Catalog::nominal(take),
             published_at: now,
+            reported: None,
             is_described: false,
             // The nominal bitrate stands in for the first half of the window.
             samples: vec![window / 2; take.track_count()],
@@ -75,10 +81,10 @@ impl CatalogWriter {
         let pairs = || self.current.tracks.iter().zip(&self.published.tracks);
         let is_due = if age < params().catalog_interval {
             false
-        } else if pairs().any(|(new, old)| new.frames != old.frames || new.size != old.size) {
+        } else if pairs().any(|(new, old)| new.frames != old.frames) {
             true
         } else {
-            age >= params().catalog_figures_interval && self.have_figures_moved()
+            age >= self.figures_interval() && self.have_figures_moved()
         };
         if is_due {
             self.current.version += 1;
@@ -88,10 +94,32 @@ impl CatalogWriter {
         is_due
     }
 
+    /// The summary of the published version, if it is time to tell people of it.
+    pub fn report(&mut self, now: Time) -> Option<UplinkSummary> {
+        if self.reported.is_some_and(|(_, at)| now - at < params().report_interval) {
+            return None;
+        }
+        let summary = self.published.summary()?;
+        if self.reported.is_some_and(|(before, _)| !summary.is_news_since(&before)) {
+            return None;
+        }
+        self.reported = Some((summary, now));
+        Some(summary)
+    }
+
+    fn figures_interval(&self) -> TimeDelta {
+        let share = self.current.uplink * params().catalog_share;
+        let both_copies = 2 * self.current.tracks.len() * ENTRY_BYTES;
+        let is_measured = self.published.uplink > Rate::ZERO;
+        let affordable = if is_measured { share.time_for(both_copies) } else { TimeDelta::ZERO };
+        affordable.max(params().catalog_figures_interval)
+    }
+
     fn have_figures_moved(&self) -> bool {
         let (new, old) = (&self.current, &self.published);
         let entry_has_moved = |(new, old): (&TrackInfo, &TrackInfo)| {
-            differs(new.bitrate.as_mbps(), old.bitrate.as_mbps())
+            new.size != old.size
+                || differs(new.bitrate.as_mbps(), old.bitrate.as_mbps())
                 || differs(new.mse.unwrap_or(0.0).into(), old.mse.unwrap_or(0.0).into())
         };
         differs(new.uplink.as_mbps(), old.uplink.as_mbps())

@@ -120,8 +120,6 @@ pub struct Camera {
     left_out: Tracks,
     /// By track, until when the encoder is asked not to make it.
     vetoed_until: Vec<Time>,
-    /// The last [`Output::Uplink`].
-    reported: Option<UplinkSummary>,
     /// From which a new home gets the chains that it lacks.
     cache: Cache,
     catalog: CatalogWriter,
@@ -158,7 +156,6 @@ impl Camera {
             spared: Tracks::default(),
             left_out: Tracks::default(),
             vetoed_until: vec![now; config.take.track_count()],
-            reported: None,
             search: Search::new(now, &config),
             catalog: CatalogWriter::new(now, &config.take),
             cache: Cache::new(config.take),
@@ -286,13 +283,7 @@ impl Camera {
                 net.send(home.conn, Message::Catalog(Box::new(self.catalog().clone())));
             }
         }
-        if is_new_version {
-            let summary = self.catalog().summary();
-            if self.reported.is_none_or(|before| summary.is_news_since(&before)) {
-                self.reported = Some(summary);
-                self.outputs.push(Output::Uplink(summary));
-            }
-        }
+        self.outputs.extend(self.catalog.report(now).map(Output::Uplink));
         self.search.seek(now, &self.homes, self.epoch > 0, net);
     }
 

@@ -11,12 +11,17 @@ panorelay_proto::params! {
         keep_load: f64 = 0.98,
         /// No track is dropped for lack of bandwidth while the trunk's queue is shorter than this.
         drop_queue: TimeDelta = TimeDelta::ms(80),
+        /// The same for the low level, below which only the base is left. It gives an encoder time
+        /// to lower its bitrate.
+        drop_low_queue: TimeDelta = TimeDelta::ms(250),
         /// The share of the uplink that the encoder is told to fill.
         encoder_load: f64 = 0.85,
         /// The uplink is taken to be this many times the take's nominal bitrate until it is measured.
         first_guess: f64 = 1.25,
         /// How long a rise of the bandwidth estimate must last before it is used.
-        rise_after: TimeDelta = TimeDelta::ms(500),
+        rise_after: TimeDelta = TimeDelta::ms(300),
+        /// The time over which the median of the bandwidth estimate is taken.
+        median_window: TimeDelta = TimeDelta::ms(500),
         /// Tracks are started only while the trunk's queue, with their chains, is shorter than this.
         start_queue: TimeDelta = TimeDelta::ms(40),
         /// A queue that stays longer than this for a whole `queue_interval` is standing.
@@ -39,6 +44,9 @@ panorelay_proto::params! {
         backlog_grace: TimeDelta = TimeDelta::ms(300),
         /// The share of the uplink that they then leave to it.
         backlog_share: f64 = 0.2,
+        /// A recording that fits the uplink gets the whole top level only if this share of the middle
+        /// level, which most viewers are sent, still fits beside it.
+        middle_beside_top: f64 = 0.75,
         /// A frame's recorded level is decided this much more than an RTT after it was sent.
         decide_after: TimeDelta = TimeDelta::ms(100),
         /// A frame's recorded level is decided after this long even if it has not been delivered.
@@ -47,8 +55,12 @@ panorelay_proto::params! {
         levels_interval: TimeDelta = TimeDelta::ms(60),
         /// Minimum time between two versions of the catalog.
         catalog_interval: TimeDelta = TimeDelta::ms(200),
-        /// Minimum time before a version of the catalog in which only bitrates and errors differ.
+        /// Minimum time before a version of the catalog in which no track starts or stops.
         catalog_figures_interval: TimeDelta = TimeDelta::ms(1000),
+        /// The most of the uplink that such versions take.
+        catalog_share: f64 = 0.01,
+        /// Minimum time between two reports of the uplink to the program around the camera.
+        report_interval: TimeDelta = TimeDelta::ms(2000),
         /// The share by which a bitrate or an error must change to be worth a new version.
         catalog_tolerance: f64 = 0.2,
         /// The time over which a track's bitrate is averaged: several keyframe intervals.

@@ -1,9 +1,9 @@
 //! Starts and stops whole tracks, so that what is sent fits the uplink and arrives on time.
 
 use panorelay_proto::catalog::Budget;
-use panorelay_proto::quantity::{Rate, Time};
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::recording::RecordMode;
-use panorelay_proto::unit::{Track, Tracks};
+use panorelay_proto::unit::{Level, Track, Tracks};
 
 use super::Camera;
 use super::allocator::Allocator;
@@ -30,22 +30,17 @@ impl Camera {
         // A silent ingest says nothing of the uplink. The second home is about to take its place.
         let Some(ingest) = self.homes.first().filter(|home| home.is_answering(now)) else { return };
         let trunk = &ingest.filter.trunk;
-        self.catalog.current.uplink = trunk.rate();
-        self.bandwidth.update(now, trunk);
+        let queue = trunk.live_queue();
+        self.bandwidth.update(now, trunk.payload_rate(), queue);
         self.popularity.update(now);
         let Some(bandwidth) = self.bandwidth.get() else { return };
-        // The estimate dips now and then for no reason. A real fall shows in the queue as well.
-        let mut keep_limit = self.bandwidth.latest() * params().keep_load;
-        if trunk.live_queue() < params().drop_queue {
-            keep_limit =
-                keep_limit.max(self.catalog.current.sent_bitrate() + self.essentials_bitrate());
-        }
+        self.catalog.current.uplink = bandwidth * (trunk.rate() / trunk.payload_rate());
         let chosen = Allocator {
             catalog: &self.catalog.current,
             available: self.encoded.without(&self.spared),
             popularity: &self.popularity.by_tile,
             add_limit: bandwidth * params().add_load,
-            keep_limit,
+            keep_limit: self.keep_limit(queue),
             essentials: self.essentials_bitrate() * 2.0,
             record: self.record,
             reserve: if self.has_backlog(now) {
@@ -57,7 +52,7 @@ impl Camera {
         .allocate();
 
         // Each track starts with its chain, so they start a few at a time, as the queue allows.
-        let mut room = params().start_queue - trunk.live_queue();
+        let mut room = params().start_queue - queue;
         let mut sent = Tracks::default();
         for &track in &chosen {
             if !self.catalog.current.is_sent(track) {
@@ -96,6 +91,21 @@ impl Camera {
         for home in &mut self.homes {
             home.filter.leave_out(now, left_out, &self.cache);
         }
+    }
+
+    /// The bitrate beyond which tracks are dropped. While the queue is short they are being carried,
+    /// whatever the estimate says.
+    fn keep_limit(&self, queue: TimeDelta) -> Rate {
+        let (catalog, essentials) = (&self.catalog.current, self.essentials_bitrate());
+        let carried = if queue < params().drop_queue {
+            catalog.sent_bitrate() + essentials
+        } else if queue < params().drop_low_queue {
+            let low = catalog.level(Level::Low).filter(|info| info.is_sent());
+            low.map(|info| info.bitrate).sum::<Rate>() + essentials * 2.0
+        } else {
+            Rate::ZERO
+        };
+        carried.max(self.bandwidth.latest() * params().keep_load)
     }
 
     /// The bitrate of one copy of the base and the sound.

@@ -1,14 +1,19 @@
 //! What the camera takes its uplink to carry, and where its viewers look.
 
-use panorelay_cc::trunk::TrunkSender;
+use std::collections::VecDeque;
+
 use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::sphere::Layout;
 use panorelay_proto::windowed_min::WindowedMin;
 
 use super::params::params;
 
-/// The bandwidth to plan with. It falls with the estimate at once, and rises only to what has lasted.
+/// The bandwidth to plan with. It rises only to what has lasted, and falls at once if the trunk's
+/// queue confirms the fall. The estimate alone strays both ways for tens of milliseconds.
 pub(super) struct Bandwidth {
+    /// The estimates of the last `median_window`.
+    samples: VecDeque<(Time, Rate)>,
+    /// The newest filtered estimate, and the least of the last `rise_after`.
     latest: Rate,
     recent: WindowedMin<Rate>,
     /// The share of the estimate that has proved usable. Retransmissions and other traffic lower it.
@@ -22,6 +27,7 @@ pub(super) struct Bandwidth {
 impl Bandwidth {
     pub fn new(now: Time) -> Self {
         Self {
+            samples: VecDeque::new(),
             latest: Rate::ZERO,
             recent: WindowedMin::new(params().rise_after),
             efficiency: 1.0,
@@ -36,16 +42,23 @@ impl Bandwidth {
         self.recent.get().map(|rate| rate * self.efficiency)
     }
 
-    /// The same by the latest estimate alone.
+    /// The same, without waiting for a rise to last.
     pub fn latest(&self) -> Rate {
         self.latest * self.efficiency
     }
 
-    /// Takes a sample of the trunk to the ingest.
-    pub fn update(&mut self, now: Time, trunk: &TrunkSender) {
-        self.latest = trunk.payload_rate();
+    /// Takes the trunk's estimate of the payload's rate, and the length of its queue.
+    pub fn update(&mut self, now: Time, estimate: Rate, queue: TimeDelta) {
+        self.samples.retain(|&(at, _)| now - at < params().median_window);
+        if queue >= params().drop_queue {
+            self.samples.iter_mut().for_each(|(_, rate)| *rate = estimate.min(*rate));
+        }
+        self.samples.push_back((now, estimate));
+        let mut rates: Vec<_> = self.samples.iter().map(|&(_, rate)| rate).collect();
+        rates.sort();
+        self.latest = rates[rates.len() / 2];
         self.recent.push(now, self.latest);
-        self.watch_queue(now, trunk.live_queue());
+        self.watch_queue(now, queue);
     }
 
     /// A queue that never empties and does not shrink shows that the estimate promises too much
@@ -109,6 +122,26 @@ mod tests {
             bandwidth.watch_queue(Time(ms * 1000), TimeDelta::ms(queue_ms(ms)));
         }
         bandwidth.efficiency
+    }
+
+    /// The bandwidth in Mbit/s after each step of so many ms, with that estimate and queue.
+    fn follow<const N: usize>(steps: [(i64, f64, i64); N]) -> [f64; N] {
+        let (mut bandwidth, mut now) = (Bandwidth::new(Time(0)), Time(0));
+        steps.map(|(ms, mbps, queue_ms)| {
+            for _ in 0..ms / 20 {
+                now += TimeDelta::ms(20);
+                bandwidth.update(now, Rate::mbps(mbps), TimeDelta::ms(queue_ms));
+            }
+            bandwidth.get().unwrap().as_mbps().round()
+        })
+    }
+
+    #[test]
+    fn a_stray_estimate_changes_nothing_but_a_fall_with_a_queue_counts_at_once() {
+        let steps =
+            [(1000, 20.0, 0), (100, 9.0, 0), (500, 20.0, 0), (300, 50.0, 0), (20, 8.0, 200)];
+        assert_eq!(follow(steps), [20.0, 20.0, 20.0, 20.0, 8.0]);
+        assert_eq!(follow([(1000, 8.0, 0), (800, 50.0, 0)]), [8.0, 50.0]);
     }
 
     #[test]

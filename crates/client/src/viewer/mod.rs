@@ -274,7 +274,7 @@ impl Viewer {
                     self.notify(Output::Waiting);
                 }
             }
-            Message::Uplink(summary) => self.outputs.push(Output::Uplink(summary)),
+            Message::Uplink(summary) if index == 0 => self.outputs.push(Output::Uplink(summary)),
             Message::Leave => path.on_leave(now),
             Message::Detour { ms } => path.on_detour(ms),
             Message::Shift(shift) => self.begin_shift(now, index, &shift, net),

@@ -101,6 +101,13 @@ impl Levels {
         }
     }
 
+    /// Extends the newest run up to `end`, provided that it is the one that begins at `start`.
+    pub fn extend(&mut self, start: Frame, end: Frame) {
+        if self.runs.last().is_some_and(|run| run.start == start) {
+            self.end = self.end.max(end);
+        }
+    }
+
     /// Forgets the runs that end at or before `frame`.
     pub fn forget_before(&mut self, frame: Frame) {
         let begun = self.runs.partition_point(|run| run.start <= frame);

@@ -33,10 +33,12 @@ pub enum RecorderMessage {
         /// At which level each frame is recorded.
         levels: Levels,
     },
-    /// From a camera, between two `Save`s: it has decided the level of more frames.
-    Levels {
-        /// All its decisions, as in `Save`.
-        levels: Levels,
+    /// From a camera, between two `Save`s: the newest run of its `levels` has grown.
+    Decided {
+        /// The first frame of that run.
+        start: Frame,
+        /// The first frame whose level has yet to be decided.
+        end: Frame,
     },
     /// From a camera: show that you are still there, in [`ReplicaStatus::confirmed`].
     Confirm {

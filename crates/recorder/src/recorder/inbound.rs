@@ -170,7 +170,9 @@ impl Recorder {
             RecorderMessage::Save { manifest, from, levels } => {
                 self.on_save(now, conn, manifest, from, levels)?
             }
-            RecorderMessage::Levels { levels } => self.on_levels(now, conn, levels)?,
+            RecorderMessage::Decided { start, end } => {
+                self.revise_levels(now, conn, |levels| levels.extend(start, end))
+            }
             RecorderMessage::Confirm { serial } => self.on_confirm(conn, serial),
             RecorderMessage::Manifest { manifest } => {
                 self.authorise(conn, Right::Peer, &any_call())?;
@@ -250,20 +252,20 @@ impl Recorder {
         let (holders, archived) = Default::default();
         self.follow(now, conn, &Manifest { holders, archived, ..manifest })?;
         self.takes.get_mut(&key).expect("it is followed").attach_camera(now, conn, from);
-        self.on_levels(now, conn, levels)
-    }
-
-    /// Writes the frames that were waiting for the camera to decide their level.
-    fn on_levels(&mut self, now: Time, conn: ConnId, levels: Levels) -> Result<(), Refusal> {
         if !levels.is_valid() {
             return Err(misbehaved("those levels are not valid"));
         }
-        let Some(key) = self.inbound(conn).follows.first().cloned() else { return Ok(()) };
-        let frames = self.takes.get_mut(&key).map(|take| take.set_levels(conn, levels));
+        self.revise_levels(now, conn, |known| *known = levels);
+        Ok(())
+    }
+
+    /// Writes the frames that were waiting for the camera to decide their level.
+    fn revise_levels(&mut self, now: Time, conn: ConnId, revise: impl FnOnce(&mut Levels)) {
+        let Some(key) = self.inbound(conn).follows.first().cloned() else { return };
+        let frames = self.takes.get_mut(&key).map(|take| take.revise_levels(conn, revise));
         for frame in frames.into_iter().flatten() {
             self.write(now, &key, frame);
         }
-        Ok(())
     }
 
     /// The answer goes with the next report.

@@ -158,9 +158,17 @@ impl TakeState {
 
     /// Takes the decisions that came on `conn`, if that is the camera's. Returns the frames that
     /// they finish.
-    pub fn set_levels(&mut self, conn: ConnId, levels: Levels) -> Vec<RecordedFrame> {
-        let session = self.session.as_mut().filter(|session| session.conn == conn);
-        session.map(|session| session.intake.set_levels(levels)).unwrap_or_default()
+    pub fn revise_levels(
+        &mut self,
+        conn: ConnId,
+        revise: impl FnOnce(&mut Levels),
+    ) -> Vec<RecordedFrame> {
+        let Some(session) = self.session.as_mut().filter(|it| it.conn == conn) else {
+            return Vec::new();
+        };
+        let mut levels = session.intake.levels().clone();
+        revise(&mut levels);
+        session.intake.set_levels(levels)
     }
 
     /// The rate at which it grows.

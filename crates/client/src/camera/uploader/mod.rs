@@ -13,7 +13,9 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::quantity::{Time, TimeDelta};
-use panorelay_proto::recording::{Manifest, Pair, RecordMode, RecorderHello, RecorderMessage};
+use panorelay_proto::recording::{
+    LevelRun, Manifest, Pair, RecordMode, RecorderHello, RecorderMessage,
+};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Level, Unit};
 use panorelay_proto::wire::Message;
@@ -232,14 +234,17 @@ impl Uploader {
     /// The holders can write no frame before they know its level.
     fn tell_levels(&mut self, now: Time, net: &mut dyn Net) {
         let (levels, (told_at, told_end)) = (self.spool.levels(), self.levels_told);
-        if !levels.is_fixed()
-            && levels.end() > told_end
-            && now - told_at >= params().levels_interval
-        {
-            self.levels_told = (now, levels.end());
-            for conn in self.holders.iter().filter_map(|holder| holder.conn) {
-                RecorderMessage::Levels { levels: levels.clone() }.send(conn, net);
-            }
+        let Some(&LevelRun { start, .. }) = levels.runs().last() else { return };
+        let end = levels.end();
+        if levels.is_fixed() || end == told_end || now - told_at < params().levels_interval {
+            return;
+        }
+        if start >= told_end {
+            return self.tell(now, net);
+        }
+        self.levels_told = (now, end);
+        for conn in self.holders.iter().filter_map(|holder| holder.conn) {
+            RecorderMessage::Decided { start, end }.send(conn, net);
         }
     }
 

@@ -17,7 +17,7 @@ pub const MAX_UNSAVED: TimeDelta = TimeDelta::ms(60_000);
 const UNIT_OVERHEAD_BYTES: usize = 128;
 /// Saved frames are kept back to at most this many changes of level, each of which the recorders
 /// must be told again and again.
-const MAX_KEPT_RUNS: usize = 32;
+const MAX_KEPT_RUNS: usize = 16;
 
 #[derive(Debug)]
 struct Kept {
