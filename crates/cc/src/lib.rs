@@ -7,8 +7,8 @@
 mod assembler;
 mod buffer;
 mod estimate;
+pub mod filter;
 mod meter;
-pub mod outlet;
 mod overrun;
 mod receiver;
 mod sender;

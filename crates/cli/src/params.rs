@@ -17,6 +17,7 @@ const POLICIES: &[Policy] = &[
     panorelay_client::camera::params::POLICY,
 
     // Congestion control.
+    panorelay_cc::trunk::params::POLICY,
 
     // What a relay sends to a viewer.
     panorelay_relay::feed::planner_params::POLICY,

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use panorelay_cc::outlet::Selection;
+use panorelay_cc::filter::Selection;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::quantity::{Rate, Time};
 use panorelay_proto::recording::RecordMode;

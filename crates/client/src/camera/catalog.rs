@@ -14,7 +14,7 @@ pub(super) struct CatalogWriter {
     /// The catalog as it is now.
     pub current: Catalog,
     /// The version that the relays have.
-    pub published: Catalog,
+    published: Catalog,
     published_at: Time,
     /// The last summary that was reported, and when.
     reported: Option<(UplinkSummary, Time)>,
@@ -41,6 +41,11 @@ impl CatalogWriter {
             window,
             fps: take.fps,
         }
+    }
+
+    /// The newest version, unless that is the nominal one, which relays assume by themselves.
+    pub fn latest(&self) -> Option<&Catalog> {
+        (self.published.version > 0).then_some(&self.published)
     }
 
     /// Takes the encoder's account of its tracks.

@@ -1,16 +1,17 @@
 //! A camera: it chooses its call's two homes, and sends them its units.
 //!
 //! The camera is the one party that decides where a call lives, so relays never need to agree.
-//! It sends every track to the ingest and the base to the second home as well. When the ingest
-//! falls silent the two change places, and a new second is sought.
+//! It sends the ingest every track that fits its uplink (`selector`), and the base to the second
+//! home as well. When the ingest falls silent the two change places, and a new second is sought
+//! (`search`). A recorded frame is kept until both homes have it on disk (`uploader`).
 
 mod allocator;
 mod catalog;
 mod home;
 pub mod params;
-mod saving;
+mod recording;
 mod search;
-mod tracks;
+mod selector;
 mod uplink;
 mod uploader;
 
@@ -18,39 +19,24 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
 
-use panorelay_cc::outlet::Selection;
+use panorelay_cc::filter::Selection;
 use panorelay_proto::cache::Cache;
 use panorelay_proto::call::{CallName, Homes};
-use panorelay_proto::catalog::{Catalog, UplinkSummary};
+use panorelay_proto::catalog::{Budget, Catalog, UplinkSummary};
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::RelayId;
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::quantity::Time;
 use panorelay_proto::recording::RecordMode;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Level, Tracks, Unit};
 use panorelay_proto::wire::{Datagram, Message, Reason, Refusal};
 
-use self::catalog::CatalogWriter;
 use self::home::Home;
 use self::params::params;
+use self::recording::Recording;
 use self::search::{Found, Search};
-use self::uplink::{Bandwidth, Popularity};
-pub use self::uploader::{MAX_UNSAVED, Uploader};
-
-/// How often it looks at the health of its homes.
-const REVIEW_EVERY: TimeDelta = TimeDelta::ms(20);
-/// The second home's trunk counts on at least this share of the uplink, as the ingest's measures it,
-/// and on no more than all of it.
-const SECOND_SHARE: f64 = 0.5;
-/// After an outage this long, it is quicker to start from the newest frame than to catch up.
-const LONG_OUTAGE: TimeDelta = TimeDelta::ms(400);
-/// An ingest that is draining is kept this long, while the second pulls every track's chain from it
-/// and says that it holds them.
-const INGEST_NOTICE: TimeDelta = TimeDelta::ms(600);
-/// At the end of a take, what is undelivered by now is abandoned, unless it is being recorded.
-const FINISH_WAIT: TimeDelta = TimeDelta::ms(3000);
-/// At the end of a call it stays this long, if need be, to send saved frames that are short of copies.
-const RESCUE_WAIT: TimeDelta = TimeDelta::ms(8000);
+use self::selector::TrackSelector;
+pub use self::uploader::Uploader;
 
 /// What a camera is told when it starts.
 #[derive(Clone)]
@@ -103,32 +89,20 @@ pub enum Output {
 
 /// One take's publisher.
 pub struct Camera {
-    /// None unless the take is recorded.
-    uploader: Option<Uploader>,
     record: RecordMode,
-    /// Since when units of the recording have been waiting to be sent again.
-    backlog_since: Option<Time>,
-    /// Whether tiles are making way for saved frames that are short of replicas.
-    rescuing: bool,
-    bandwidth: Bandwidth,
-    popularity: Popularity,
-    /// The tile tracks that the encoder is making.
-    encoded: Tracks,
-    /// The tile tracks that make way for the recording, whether or not they would fit.
-    spared: Tracks,
-    /// The tile tracks that are not being sent, for whatever reason.
-    left_out: Tracks,
-    /// By track, until when the encoder is asked not to make it.
-    vetoed_until: Vec<Time>,
-    /// From which a new home gets the chains that it lacks.
+    /// None unless the take is recorded.
+    recording: Option<Recording>,
+    tracks: TrackSelector,
+    /// The recent units, from which a new home or a track that resumes gets its chains.
     cache: Cache,
-    catalog: CatalogWriter,
     search: Search,
     /// The ingest, then the second.
     homes: Vec<Home>,
-    /// The connections that were last told they are the homes, and how often that has changed.
+    /// The connections that were last told that they are the homes.
     announced: Vec<ConnId>,
+    /// How often the homes have changed.
     epoch: u32,
+    /// The tracks that any viewer is being sent.
     watched: Tracks,
     review_at: Time,
     finish_by: Option<Time>,
@@ -142,22 +116,12 @@ impl Camera {
     /// A camera that dials when first woken.
     pub fn new(now: Time, config: Config) -> Self {
         let Config { call, token, take, .. } = config.clone();
+        let uploader = || Uploader::new(now, call, token, take, config.record);
         Self {
-            uploader: config
-                .record
-                .is_on()
-                .then(|| Uploader::new(now, call, token, take, config.record)),
             record: config.record,
-            backlog_since: None,
-            rescuing: false,
-            bandwidth: Bandwidth::new(now),
-            popularity: Popularity::new(now, config.take.layout),
-            encoded: Tracks::default(),
-            spared: Tracks::default(),
-            left_out: Tracks::default(),
-            vetoed_until: vec![now; config.take.track_count()],
+            recording: config.record.is_on().then(|| Recording::new(uploader(), config.record)),
+            tracks: TrackSelector::new(now, &config.take, config.record),
             search: Search::new(now, &config),
-            catalog: CatalogWriter::new(now, &config.take),
             cache: Cache::new(config.take),
             homes: Vec::new(),
             announced: Vec::new(),
@@ -179,32 +143,40 @@ impl Camera {
             if (2..self.cache.take().track_count()).contains(&unit.header.track.index()) {
                 encoded.insert(unit.header.track);
             }
-            self.homes.iter_mut().for_each(|home| home.offer(now, &unit));
-            self.uploader.iter_mut().for_each(|uploader| uploader.push(now, &unit));
-            self.catalog.measure(&unit.header);
+            for home in &mut self.homes {
+                home.offer(now, &unit);
+            }
+            if let Some(uploader) = self.uploader() {
+                uploader.push(now, &unit);
+            }
+            self.tracks.catalog.measure(&unit.header);
             self.cache.insert(unit);
         }
-        self.on_encoded(now, encoded);
+        if self.tracks.on_encoded(encoded, &self.cache) {
+            self.select_tracks(now);
+        }
     }
 
     /// Takes the encoder's account of its tracks: their bitrates, errors and sizes. The camera
     /// fills in the version and the uplink, and tells the relays when enough has changed.
     pub fn describe(&mut self, encoded: &Catalog) {
         if encoded.is_valid_for(self.cache.take()) {
-            self.catalog.describe(encoded);
+            self.tracks.catalog.describe(encoded);
         }
     }
 
-    /// The catalog that the relays were last sent.
-    pub fn catalog(&self) -> &Catalog {
-        &self.catalog.published
+    /// What the encoder should make, so that it encodes nothing that cannot be sent.
+    pub fn budget(&self) -> Budget {
+        self.tracks.budget()
     }
 
     /// Ends the take, once all that was pushed has been delivered, and saved or given up.
     pub fn finish(&mut self, now: Time) {
-        self.finish_by.get_or_insert(now + FINISH_WAIT);
-        let stays_until = if self.last { now + RESCUE_WAIT } else { now };
-        self.uploader.iter_mut().for_each(|uploader| uploader.finish(stays_until));
+        self.finish_by.get_or_insert(now + params().finish_timeout);
+        let stays_until = if self.last { now + params().rescue_timeout } else { now };
+        if let Some(uploader) = self.uploader() {
+            uploader.finish(stays_until);
+        }
     }
 
     /// The same, before a later take: viewers are not told that the call is over.
@@ -220,7 +192,7 @@ impl Camera {
 
     /// What has happened since this was last called.
     pub fn outputs(&mut self) -> impl Iterator<Item = Output> + '_ {
-        self.outputs.drain(..).chain(self.uploader.iter_mut().flat_map(Uploader::outputs))
+        self.outputs.drain(..).chain(self.recording.iter_mut().flat_map(|it| it.uploader.outputs()))
     }
 
     /// Takes on a relay that has agreed to be a home, in place of one that has failed. One that is
@@ -228,22 +200,26 @@ impl Camera {
     fn adopt(&mut self, now: Time, conn: ConnId, found: Found, net: &mut dyn Net) {
         let Found { place, alone } = found;
         let same = self.homes.iter().position(|home| home.place.relay == place.relay);
-        let is_kept = |home: &Home| if alone { home.is_there(now) } else { home.is_sound(now) };
-        let spent = |&index: &usize| !self.homes.get(index).is_some_and(is_kept);
+        let is_kept =
+            |home: &Home| if alone { home.is_reachable(now) } else { home.is_healthy(now) };
+        let is_vacant = |&index: &usize| !self.homes.get(index).is_some_and(is_kept);
         let free = (self.homes.len() < 2).then_some(self.homes.len());
-        let Some(index) = same.or(free).or([1, 0].into_iter().find(spent)).filter(spent) else {
+        let index = same.or(free).or([1, 0].into_iter().find(is_vacant));
+        let Some(index) = index.filter(is_vacant) else {
             return net.close(conn);
         };
-        self.uploader.iter_mut().for_each(|uploader| uploader.redial(now, place.relay, net));
+        if let Some(uploader) = self.uploader() {
+            uploader.redial(now, place.relay, net);
+        }
         // A second path starts at the rate last measured on the first.
         let measured = self.homes.first().map(|home| home.filter.trunk.rate());
         let guess = self.cache.take().full_rate() * params().first_guess;
         let mut home = Home::new(now, conn, place, measured.unwrap_or(guess));
         if measured.is_none() {
-            home.filter.trunk.feel_its_way();
+            home.filter.trunk.hold_tiles_until_feedback();
         }
         home.filter.watch(self.watched);
-        home.filter.leave_out(now, self.left_out, &self.cache);
+        home.filter.leave_out(now, self.tracks.left_out, &self.cache);
         home.alone = alone;
         match self.homes.get_mut(index) {
             Some(old) => net.close(std::mem::replace(old, home).conn),
@@ -253,15 +229,15 @@ impl Camera {
 
     /// Makes the best home the ingest, lets go of a useless second, and tells them of any change.
     fn review(&mut self, now: Time, net: &mut dyn Net) {
-        self.review_at = now + REVIEW_EVERY;
+        self.review_at = now + params().review_interval;
         if let [ingest, second] = &mut self.homes[..] {
             let uplink = ingest.filter.trunk.rate();
-            second.filter.trunk.assume(uplink * SECOND_SHARE..=uplink);
+            second.filter.trunk.assume(uplink * params().second_share..=uplink);
             if second.outranks(now, ingest) {
                 second.filter.trunk.assume(uplink..=uplink);
                 std::mem::swap(ingest, second);
             }
-            if !ingest.is_silent(now) && second.is_spent(now) {
+            if !ingest.is_silent(now) && second.is_expired(now) {
                 net.close(second.conn);
                 self.homes.pop();
             }
@@ -273,18 +249,63 @@ impl Camera {
             for (home, selection) in self.homes.iter_mut().zip([Selection::ALL, Selection::BASE]) {
                 home.filter.select(now, selection, &self.cache);
             }
-            if let Some(uploader) = &mut self.uploader {
+            if let Some(Recording { uploader, .. }) = &mut self.recording {
                 uploader.set_homes(now, self.homes.iter().map(|home| &home.place), net);
             }
         }
-        let is_new_version = self.catalog.publish(now);
-        if is_new_version || (have_homes_changed && self.catalog().version > 0) {
-            for home in &self.homes {
-                net.send(home.conn, Message::Catalog(Box::new(self.catalog().clone())));
-            }
+        if let Some(catalog) = self.tracks.catalog.latest().filter(|_| have_homes_changed) {
+            self.send_catalog(catalog, net);
         }
-        self.outputs.extend(self.catalog.report(now).map(Output::Uplink));
         self.search.seek(now, &self.homes, self.epoch > 0, net);
+    }
+
+    fn uploader(&mut self) -> Option<&mut Uploader> {
+        Some(&mut self.recording.as_mut()?.uploader)
+    }
+
+    /// Brings the tracks that are sent into line with the uplink.
+    fn select_tracks(&mut self, now: Time) {
+        // A silent ingest says nothing of the uplink. The second home is about to take its place.
+        if let Some(ingest) = self.homes.first().filter(|home| home.is_answering(now)) {
+            self.tracks.update(now, &ingest.filter, &self.cache);
+        }
+        for home in &mut self.homes {
+            home.filter.leave_out(now, self.tracks.left_out, &self.cache);
+        }
+    }
+
+    /// Versions that were sent during an outage would pile up, and all arrive at once.
+    fn publish_catalog(&mut self, now: Time, net: &mut dyn Net) {
+        if self.homes.first().is_some_and(|home| !home.is_silent(now))
+            && self.tracks.catalog.publish(now)
+            && let Some(catalog) = self.tracks.catalog.latest()
+        {
+            self.send_catalog(catalog, net);
+        }
+        self.outputs.extend(self.tracks.catalog.report(now).map(Output::Uplink));
+    }
+
+    fn send_catalog(&self, catalog: &Catalog, net: &mut dyn Net) {
+        for home in &self.homes {
+            net.send(home.conn, Message::Catalog(Box::new(catalog.clone())));
+        }
+    }
+
+    fn review_recording(&mut self, now: Time, net: &mut dyn Net) {
+        let Some(recording) = &mut self.recording else { return };
+        let ingest = self.homes.first().filter(|home| home.is_answering(now));
+        recording.decide_levels(now, ingest.map(|home| &home.filter.trunk), &self.tracks);
+        recording.uploader.wake(now, net);
+        if let Some(relay) = recording.uploader.stuck_home(now)
+            && let Some(home) = self.homes.iter_mut().find(|home| home.place.relay == relay)
+            && self.search.has_choice()
+        {
+            home.told_to_leave(now);
+            self.search.pass_over(now, relay);
+        }
+        recording.send_backlog(now, &mut self.homes);
+        let (idle, take) = (self.tracks.idle_bandwidth(), self.cache.take());
+        self.tracks.backpressure = recording.backpressure(now, idle, take, &self.watched);
     }
 
     fn announce(&mut self, ended: bool, net: &mut dyn Net) {
@@ -302,18 +323,18 @@ impl Camera {
 
     fn on_home_event(&mut self, now: Time, index: usize, event: Event<'_>, net: &mut dyn Net) {
         match event {
-            Event::Datagram(Datagram::Feedback(arrivals)) => {
-                if self.homes[index].overdue(now) > LONG_OUTAGE {
+            Event::Datagram(Datagram::Feedback(feedback)) => {
+                if self.homes[index].overdue(now) > params().long_outage {
                     self.homes[index].filter.resume(now, &self.cache);
                 }
-                // If all were silent, the fault was ours, and the others get a fresh chance.
+                // If all homes were silent, the uplink was out and none of them is to blame.
                 if self.homes.iter().all(|home| home.is_silent(now)) {
-                    self.homes.iter_mut().for_each(|home| home.forgive(now));
+                    self.homes.iter_mut().for_each(|home| home.reset_silence(now));
                 }
-                self.homes[index].on_arrivals(now, &arrivals);
+                self.homes[index].on_feedback(now, &feedback);
             }
             Event::Message(Message::Watched { tracks, viewers }) => {
-                self.popularity.viewers = viewers;
+                self.tracks.popularity.viewers = viewers;
                 self.watched = tracks.into_iter().collect();
                 self.homes.iter_mut().for_each(|home| home.filter.watch(self.watched));
             }
@@ -322,7 +343,7 @@ impl Camera {
             Event::Message(Message::Leave) => {
                 self.homes[index].told_to_leave(now);
                 if index == 0 {
-                    self.homes[index].kept_until = now + INGEST_NOTICE;
+                    self.homes[index].kept_until = now + params().drain_notice;
                 }
                 self.review(now, net);
             }
@@ -337,14 +358,16 @@ impl Camera {
     fn stop(&mut self, net: &mut dyn Net) {
         self.homes.drain(..).for_each(|home| net.close(home.conn));
         self.search.stop(net);
-        self.uploader.iter_mut().for_each(|uploader| uploader.stop(net));
+        if let Some(uploader) = self.uploader() {
+            uploader.stop(net);
+        }
         self.done = true;
     }
 }
 
 impl Machine for Camera {
     fn handle(&mut self, now: Time, conn: ConnId, event: Event<'_>, net: &mut dyn Net) {
-        if let Some(uploader) = self.uploader.as_mut().filter(|uploader| uploader.owns(conn)) {
+        if let Some(uploader) = self.uploader().filter(|uploader| uploader.owns(conn)) {
             return uploader.handle(now, conn, event, net);
         }
         let home = self.homes.iter().position(|home| home.conn == conn);
@@ -362,7 +385,9 @@ impl Machine for Camera {
                 self.stop(net);
             }
             (Event::Message(Message::Ticket { ticket }), _) => {
-                self.uploader.iter_mut().for_each(|uploader| uploader.set_ticket(ticket.clone()));
+                if let Some(uploader) = self.uploader() {
+                    uploader.set_ticket(ticket.clone());
+                }
                 self.search.ticket = Some(ticket);
             }
             (Event::Message(Message::Candidates { places }), _) => {
@@ -384,16 +409,17 @@ impl Machine for Camera {
             return;
         }
         if now >= self.review_at {
-            self.fit_tracks(now);
+            self.select_tracks(now);
             self.review(now, net);
-            self.tend_recording(now, net);
+            self.publish_catalog(now, net);
+            self.review_recording(now, net);
         }
         // The second carries only the base, which should not queue behind the tiles.
         for home in self.homes.iter_mut().rev().filter(|it| it.filter.trunk.deadline() <= now) {
             home.filter.trunk.wake(now, home.conn, net);
         }
-        let delivered = self.homes.first().is_some_and(Home::has_everything);
-        let settled = self.uploader.as_ref().is_none_or(Uploader::is_done);
+        let delivered = self.homes.first().is_some_and(Home::is_drained);
+        let settled = self.uploader().is_none_or(|uploader| uploader.is_done());
         if settled && self.finish_by.is_some_and(|by| delivered || now >= by) {
             if self.last {
                 self.announce(true, net);

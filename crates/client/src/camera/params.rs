@@ -3,7 +3,7 @@
 use panorelay_proto::quantity::TimeDelta;
 
 panorelay_proto::params! {
-    /// How a camera fits its tracks into its uplink, and chooses its homes.
+    /// How a camera fits its tracks into its uplink, records them, and chooses its homes.
     "camera" {
         /// A track is added only if all that is then sent fills at most this share of the uplink.
         add_load: f64 = 0.92,
@@ -11,8 +11,8 @@ panorelay_proto::params! {
         keep_load: f64 = 0.98,
         /// No track is dropped for lack of bandwidth while the trunk's queue is shorter than this.
         drop_queue: TimeDelta = TimeDelta::ms(80),
-        /// The same for the low level, below which only the base is left. It gives an encoder time
-        /// to lower its bitrate.
+        /// No tile of the low level is dropped while the trunk's queue is shorter than this. That
+        /// gives an encoder time to lower its bitrate.
         drop_low_queue: TimeDelta = TimeDelta::ms(250),
         /// The share of the uplink that the encoder is told to fill.
         encoder_load: f64 = 0.85,
@@ -30,7 +30,7 @@ panorelay_proto::params! {
         queue_interval: TimeDelta = TimeDelta::ms(300),
         /// What each interval with a standing queue multiplies the usable bandwidth by.
         efficiency_cut: f64 = 0.85,
-        /// What each interval without one gives back, as a share of the estimate.
+        /// What each interval without a standing queue gives back, as a share of the estimate.
         efficiency_gain: f64 = 0.01,
         /// How long the encoder is asked not to make a track that had to be dropped.
         veto_for: TimeDelta = TimeDelta::ms(1000),
@@ -42,7 +42,7 @@ panorelay_proto::params! {
         incumbent_bonus: f32 = 2.0,
         /// How long a recording's backlog may wait before levels that are not whole make way for it.
         backlog_grace: TimeDelta = TimeDelta::ms(300),
-        /// The share of the uplink that they then leave to it.
+        /// The share of the uplink that a level which is not whole leaves to a recording's backlog.
         backlog_share: f64 = 0.2,
         /// A recording that fits the uplink gets the whole top level only if this share of the middle
         /// level, which most viewers are sent, still fits beside it.
@@ -53,11 +53,43 @@ panorelay_proto::params! {
         decide_within: TimeDelta = TimeDelta::ms(1000),
         /// Minimum time between two messages that tell the recorders of decided levels.
         levels_interval: TimeDelta = TimeDelta::ms(60),
+        /// How long a recording's backlog may queue for in the trunk: a few reviews.
+        backlog_queue: TimeDelta = TimeDelta::ms(60),
+        /// A frame that must be sent again gets no level whose bitrate exceeds this many times the
+        /// idle bandwidth, but for the lowest.
+        catch_up_ratio: f64 = 2.0,
+        /// Unwatched tiles pause if saved frames that are short of replicas would otherwise take
+        /// longer than this to send.
+        rescue_within: TimeDelta = TimeDelta::ms(3000),
+        /// The longest that the camera keeps an unsaved frame.
+        max_unsaved: TimeDelta = TimeDelta::ms(60_000),
+        /// How often the recorders are sent the manifest.
+        manifest_interval: TimeDelta = TimeDelta::ms(250),
+        /// The first wait after a home was replaced because saving was stuck on it. It doubles each
+        /// time, since a change of home costs viewers sharpness and may not help.
+        min_move_backoff: TimeDelta = TimeDelta::ms(1000),
+        /// The longest wait between such replacements. The backoff starts afresh after saving has
+        /// gone well for as long.
+        max_move_backoff: TimeDelta = TimeDelta::ms(300_000),
+        /// A unit that a recorder still lacks this much more than an RTT after it was sent is sent
+        /// again; after twice this if the other recorder can copy it.
+        resend_timeout: TimeDelta = TimeDelta::ms(250),
+        /// A saved frame that a recorder still wants this long after it was sent is sent again. A
+        /// relay that is short of egress may take a second to acknowledge it.
+        rescue_resend_timeout: TimeDelta = TimeDelta::ms(1500),
+        /// A recorder that has been silent for this long is dialled anew, and its reports no longer
+        /// count.
+        recorder_timeout: TimeDelta = TimeDelta::ms(2000),
+        /// The wait before a recorder that has closed the connection is dialled again.
+        recorder_redial_delay: TimeDelta = TimeDelta::ms(250),
+        /// A recorder is stuck if it syncs nothing for this long, although the other has frames for
+        /// it.
+        stuck_timeout: TimeDelta = TimeDelta::ms(2000),
         /// Minimum time between two versions of the catalog.
         catalog_interval: TimeDelta = TimeDelta::ms(200),
         /// Minimum time before a version of the catalog in which no track starts or stops.
         catalog_figures_interval: TimeDelta = TimeDelta::ms(1000),
-        /// The most of the uplink that such versions take.
+        /// The share of the uplink that versions in which no track starts or stops may take.
         catalog_share: f64 = 0.01,
         /// Minimum time between two reports of the uplink to the program around the camera.
         report_interval: TimeDelta = TimeDelta::ms(2000),
@@ -65,5 +97,46 @@ panorelay_proto::params! {
         catalog_tolerance: f64 = 0.2,
         /// The time over which a track's bitrate is averaged: several keyframe intervals.
         bitrate_window: TimeDelta = TimeDelta::ms(4000),
+        /// How often the camera reviews its homes, its tracks and its recording.
+        review_interval: TimeDelta = TimeDelta::ms(20),
+        /// The trunk to the second home assumes at least this share of the uplink, as the ingest's
+        /// trunk measures it.
+        second_share: f64 = 0.5,
+        /// After an outage this long, a trunk starts from the newest frame and does not catch up.
+        long_outage: TimeDelta = TimeDelta::ms(400),
+        /// How long a draining ingest is kept, while the second home pulls every track's chain from
+        /// it.
+        drain_notice: TimeDelta = TimeDelta::ms(600),
+        /// How long undelivered units are waited for at the end of a take that is not recorded.
+        finish_timeout: TimeDelta = TimeDelta::ms(3000),
+        /// How long the camera stays after a call to send saved frames that are short of replicas.
+        rescue_timeout: TimeDelta = TimeDelta::ms(8000),
+        /// A home whose feedback is this much later than an RTT is silent, and ceases to be the
+        /// ingest. Viewers have the base from the other home meanwhile.
+        silence_timeout: TimeDelta = TimeDelta::ms(120),
+        /// The RTT that is assumed until one has been measured.
+        initial_rtt: TimeDelta = TimeDelta::ms(400),
+        /// A replacement is sought for a home that has been silent for this long.
+        replace_timeout: TimeDelta = TimeDelta::ms(300),
+        /// A second home that has been silent or leaving for this long is dropped, even without a
+        /// replacement.
+        drop_timeout: TimeDelta = TimeDelta::ms(1500),
+        /// How long a new home may take to link with an ingest that reports itself cut off from
+        /// other relays.
+        link_timeout: TimeDelta = TimeDelta::ms(1000),
+        /// The next candidate is dialled as well when one has not answered for this long (as in
+        /// Happy Eyeballs, RFC 8305).
+        attempt_delay: TimeDelta = TimeDelta::ms(250),
+        /// The delay between handshakes before a take has begun. All candidates are about equally
+        /// far, so the better still answer first.
+        first_attempt_delay: TimeDelta = TimeDelta::ms(40),
+        /// A candidate that has not answered for this long is given up.
+        attempt_timeout: TimeDelta = TimeDelta::ms(1500),
+        /// Minimum time between two attempts on one relay.
+        retry_interval: TimeDelta = TimeDelta::ms(500),
+        /// A relay that was tried within this long goes after those that were not.
+        attempt_memory: TimeDelta = TimeDelta::ms(10_000),
+        /// New candidates are asked for after this long without a home that answers.
+        candidates_timeout: TimeDelta = TimeDelta::ms(2000),
     }
 }

@@ -5,25 +5,14 @@ use std::collections::BTreeMap;
 use panorelay_proto::access::Ticket;
 use panorelay_proto::machine::{ConnId, Event, Net};
 use panorelay_proto::member::{Endpoint, RelayId};
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::quantity::{Rate, Time};
 use panorelay_proto::wire::{Hello, Message};
 
 use super::Config;
 use super::home::Home;
+use super::params::params;
 use crate::dialer::Dialer;
 
-/// A candidate that has not answered by now is still waited for, but the next is tried as well.
-const HOPE_FOR: TimeDelta = TimeDelta::ms(250);
-/// Before a take has begun, one that has not shaken hands gets only this long. All are about equally
-/// far, so the better still answer first, and the dead cost a far camera no round trip.
-const FIRST_HOPE_FOR: TimeDelta = TimeDelta::ms(40);
-/// After this long it is given up.
-const GIVE_UP_AFTER: TimeDelta = TimeDelta::ms(1500);
-/// A relay is tried again no sooner than this, and after those that have not been tried lately.
-const RETRY_AFTER: TimeDelta = TimeDelta::ms(500);
-const LATELY: TimeDelta = TimeDelta::ms(10_000);
-/// With no sound home for this long, the candidates may all be gone, and new ones are asked for.
-const ASK_AGAIN_AFTER: TimeDelta = TimeDelta::ms(2000);
 /// The most candidates kept.
 const MAX_CANDIDATES: usize = 16;
 
@@ -32,22 +21,24 @@ pub(super) struct Search {
     hello: Hello,
     dialer: Dialer,
     candidates: Vec<Endpoint>,
-    trials: Vec<Trial>,
+    attempts: Vec<Attempt>,
     tried: BTreeMap<RelayId, Time>,
 }
 
-struct Trial {
+/// A connection to a candidate that has not yet agreed to be a home.
+struct Attempt {
     conn: ConnId,
     place: Endpoint,
     /// When it was dialled, or else opened.
     since: Time,
+    /// Whether even a busy relay is asked to take the call.
     insist: bool,
     is_open: bool,
     /// Whether its relay has said that it is cut off from the others.
     alone: bool,
 }
 
-impl Trial {
+impl Attempt {
     fn new(now: Time, conn: ConnId, place: Endpoint) -> Self {
         Self { conn, place, since: now, insist: false, is_open: false, alone: false }
     }
@@ -70,7 +61,7 @@ impl Search {
             hello: Hello::new(&config.call, &config.token),
             dialer,
             candidates: Vec::new(),
-            trials: Vec::new(),
+            attempts: Vec::new(),
             tried: BTreeMap::new(),
         }
     }
@@ -89,7 +80,7 @@ impl Search {
         if let Some(place) = places.iter().take(2).find(|place| Some(place.address) == address) {
             self.dialer.pass(conn, net);
             self.tried.insert(place.relay, now);
-            self.trials.push(Trial { is_open: true, ..Trial::new(now, conn, place.clone()) });
+            self.attempts.push(Attempt { is_open: true, ..Attempt::new(now, conn, place.clone()) });
         }
         self.candidates = places;
         self.dialer.shut(net);
@@ -105,29 +96,35 @@ impl Search {
         self.tried.insert(relay, now);
     }
 
-    /// Tries candidates until, with those of `homes` that are sound, there may be two. A take that
+    /// Tries candidates until, with those of `homes` that are healthy, there may be two. A take that
     /// is `running` goes even to a busy relay.
     pub fn seek(&mut self, now: Time, homes: &[Home], running: bool, net: &mut dyn Net) {
-        let sound = homes.iter().filter(|home| home.is_sound(now)).count();
-        let is_over = |trial: &mut Trial| sound >= 2 || now - trial.since > GIVE_UP_AFTER;
-        self.trials.extract_if(.., is_over).for_each(|trial| net.close(trial.conn));
-        let is_cut_off = !homes.iter().any(|home| home.is_there(now));
+        let healthy = homes.iter().filter(|home| home.is_healthy(now)).count();
+        let is_over =
+            |attempt: &mut Attempt| healthy >= 2 || now - attempt.since > params().attempt_timeout;
+        self.attempts.extract_if(.., is_over).for_each(|attempt| net.close(attempt.conn));
+        let is_cut_off = !homes.iter().any(|home| home.is_reachable(now));
         // A home that has fallen silent alone is most likely dead, so another is tried beside it.
         let is_doubtful = |place: &Endpoint| {
             !is_cut_off && homes.iter().any(|home| home.place.relay == place.relay)
         };
-        let is_hope = |trial: &&Trial| {
-            let timeout = if running || trial.is_open { HOPE_FOR } else { FIRST_HOPE_FOR };
-            now - trial.since < timeout && (trial.is_open || !is_doubtful(&trial.place))
+        let is_pending = |attempt: &&Attempt| {
+            let timeout = if running || attempt.is_open {
+                params().attempt_delay
+            } else {
+                params().first_attempt_delay
+            };
+            now - attempt.since < timeout && (attempt.is_open || !is_doubtful(&attempt.place))
         };
-        while sound + self.trials.iter().filter(is_hope).count() < 2
+        while healthy + self.attempts.iter().filter(is_pending).count() < 2
             && let Some(place) = self.next(now, homes, is_cut_off)
         {
             let insist = self.tried.insert(place.relay, now).is_some() || running;
-            self.trials.push(Trial { insist, ..Trial::new(now, net.dial(place.address), place) });
+            self.attempts
+                .push(Attempt { insist, ..Attempt::new(now, net.dial(place.address), place) });
         }
         if is_cut_off {
-            self.dialer.dial(now + ASK_AGAIN_AFTER);
+            self.dialer.dial(now + params().candidates_timeout);
         } else {
             self.dialer.shut(net);
         }
@@ -142,27 +139,29 @@ impl Search {
         event: &Event<'_>,
         net: &mut dyn Net,
     ) -> Option<Found> {
-        let trial = self.trials.iter().position(|trial| trial.conn == conn);
-        match (event, trial) {
+        let attempt = self.attempts.iter().position(|attempt| attempt.conn == conn);
+        match (event, attempt) {
             (Event::Opened, Some(index)) => {
-                (self.trials[index].is_open, self.trials[index].since) = (true, now);
-                let Trial { place: Endpoint { relay, .. }, insist, .. } = self.trials[index];
-                net.send(conn, self.greeting(insist));
-                let is_twin = |it: &mut Trial| it.place.relay == relay && it.conn != conn;
-                self.trials.extract_if(.., is_twin).for_each(|twin| net.close(twin.conn));
+                (self.attempts[index].is_open, self.attempts[index].since) = (true, now);
+                let Attempt { place: Endpoint { relay, .. }, insist, .. } = self.attempts[index];
+                net.send(conn, self.publish_message(insist));
+                let is_twin = |it: &mut Attempt| it.place.relay == relay && it.conn != conn;
+                self.attempts.extract_if(.., is_twin).for_each(|twin| net.close(twin.conn));
             }
             (Event::Message(Message::Welcome { relay }), Some(index)) => {
-                let Trial { place, alone, .. } = self.trials.remove(index);
+                let Attempt { place, alone, .. } = self.attempts.remove(index);
                 return Some(Found { place: Endpoint { relay: *relay, ..place }, alone });
             }
             (Event::Message(Message::Alone { alone }), Some(index)) => {
-                self.trials[index].alone = *alone
+                self.attempts[index].alone = *alone
             }
             (Event::Message(Message::Leave) | Event::Closed, Some(index)) => {
-                net.close(self.trials.remove(index).conn);
+                net.close(self.attempts.remove(index).conn);
             }
-            // Asking twice does no harm, so the dialer goes on knocking until there is an answer.
-            (Event::Opened, None) if self.dialer.owns(conn) => net.send(conn, self.greeting(false)),
+            // Asking twice does no harm, so the dialer goes on dialling until there is an answer.
+            (Event::Opened, None) if self.dialer.owns(conn) => {
+                net.send(conn, self.publish_message(false))
+            }
             (Event::Closed, None) if self.dialer.owns(conn) => self.dialer.give_up(now, conn, net),
             _ => {}
         }
@@ -170,25 +169,27 @@ impl Search {
     }
 
     pub fn stop(&mut self, net: &mut dyn Net) {
-        self.trials.drain(..).for_each(|trial| net.close(trial.conn));
+        self.attempts.drain(..).for_each(|attempt| net.close(attempt.conn));
         self.dialer.shut(net);
     }
 
     /// The best candidate that has not been tried lately, or else the one tried longest ago.
     /// A camera that is cut off tries again sooner, since each unanswered handshake slows down.
     fn next(&self, now: Time, homes: &[Home], is_cut_off: bool) -> Option<Endpoint> {
-        let retry_after = if is_cut_off { HOPE_FOR } else { RETRY_AFTER };
-        let tried =
-            |place: &Endpoint| self.tried.get(&place.relay).filter(|&&at| now - at < LATELY);
+        let retry_after = if is_cut_off { params().attempt_delay } else { params().retry_interval };
+        let tried = |place: &Endpoint| {
+            self.tried.get(&place.relay).filter(|&&at| now - at < params().attempt_memory)
+        };
         let is_free = |place: &&Endpoint| {
-            !homes.iter().any(|home| home.place.relay == place.relay && home.is_there(now))
-                && (is_cut_off || self.trials.iter().all(|trial| trial.place.relay != place.relay))
+            !homes.iter().any(|home| home.place.relay == place.relay && home.is_reachable(now))
+                && (is_cut_off
+                    || self.attempts.iter().all(|attempt| attempt.place.relay != place.relay))
                 && tried(place).is_none_or(|&at| now - at >= retry_after)
         };
         self.candidates.iter().filter(is_free).min_by_key(|place| tried(place)).cloned()
     }
 
-    fn greeting(&self, insist: bool) -> Message {
+    fn publish_message(&self, insist: bool) -> Message {
         Message::Publish { hello: self.hello.clone(), insist, ticket: self.ticket.clone() }
     }
 }

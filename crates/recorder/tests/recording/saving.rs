@@ -1,6 +1,7 @@
 //! When the camera may count a frame as saved, and what it does while it cannot.
 
-use panorelay_client::camera::{MAX_UNSAVED, Output};
+use panorelay_client::camera::Output;
+use panorelay_client::camera::params::params;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::FrameSet;
 
@@ -102,7 +103,7 @@ fn beyond_its_limit_the_camera_gives_frames_up_aloud_and_a_read_calls_them_never
     let mut site = Site::new(2);
     site.run(2.0);
     site.uplink = false;
-    site.run(MAX_UNSAVED.as_secs() - 1.0);
+    site.run(params().max_unsaved.as_secs() - 1.0);
     assert_eq!(gave_up(&site), FrameSet::default());
     site.run(10.0);
     site.uplink = true;

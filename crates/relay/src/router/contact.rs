@@ -61,8 +61,8 @@ impl CallRouter {
     /// Pings every link, if that is due.
     pub(super) fn check_contact(&mut self, cx: &mut Context<'_>) {
         if cx.now >= self.contact.deadline() {
-            let outlets = self.links.open.values().filter_map(|link| link.outlet.as_ref());
-            let rtt = outlets.filter_map(|outlet| outlet.trunk.rtt()).min();
+            let filters = self.links.open.values().filter_map(|link| link.filter.as_ref());
+            let rtt = filters.filter_map(|filter| filter.trunk.rtt()).min();
             let pinged = self.contact.pinged(cx.now, rtt.unwrap_or(params().initial_rtt));
             self.links.open.keys().for_each(|&conn| cx.net.send(conn, Message::Ping));
             self.set_contact(pinged, cx);

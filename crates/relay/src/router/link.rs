@@ -1,6 +1,6 @@
 //! One call's connection between two relays. Media flows toward the one that dialled.
 
-use panorelay_cc::outlet::{Selection, TrunkFilter, holds};
+use panorelay_cc::filter::{Selection, TrunkFilter, holds};
 use panorelay_cc::trunk::TrunkReceiver;
 use panorelay_proto::cache::Cache;
 use panorelay_proto::call::Homes;
@@ -41,14 +41,14 @@ pub(super) struct Link {
     pub pull: Pull,
     /// The last watched tracks, likewise.
     pub watched: Watched,
-    /// What the far end has said it holds, until there is an outlet to tell.
+    /// What the far end has said it holds, until there is a filter to tell.
     pub holds: Option<Holds>,
     /// The far end's, once it has said.
     pub region: Option<String>,
     /// The last detour, whichever end sent it.
     pub detour_ms: u16,
-    pub inlet: TrunkReceiver,
-    pub outlet: Option<TrunkFilter>,
+    pub receiver: TrunkReceiver,
+    pub filter: Option<TrunkFilter>,
 }
 
 /// Which tracks of which take cross a link.
@@ -73,8 +73,8 @@ impl Link {
             holds: None,
             region: None,
             detour_ms: 0,
-            inlet: TrunkReceiver::default(),
-            outlet: None,
+            receiver: TrunkReceiver::default(),
+            filter: None,
         }
     }
 
@@ -88,7 +88,7 @@ impl Link {
 
     /// Whether media is going along it, or has been.
     pub fn flows(&self) -> bool {
-        self.outlet.is_some() || self.pull.want > Want::Nothing || self.deadline() != Time::NEVER
+        self.filter.is_some() || self.pull.want > Want::Nothing || self.deadline() != Time::NEVER
     }
 
     /// Sends a load, if it is time.
@@ -119,14 +119,14 @@ impl Link {
         }
         self.send_catalog(conn, cache.catalog(), cx);
         let selection = self.selection(homes, cx.shard.summary.max_level);
-        if selection.essentials && self.outlet.is_none() {
-            self.outlet = Some(TrunkFilter::new(cx.now, first_rate(homes, cx)));
+        if selection.essentials && self.filter.is_none() {
+            self.filter = Some(TrunkFilter::new(cx.now, first_rate(homes, cx)));
         }
-        if let Some(outlet) = &mut self.outlet {
-            outlet.watch(self.watched.tracks);
-            outlet.trunk.assume(homes.take.base_rate * LEAST_RATE..=Rate::UNLIMITED);
-            self.holds.take().into_iter().for_each(|holds| outlet.on_holds(holds));
-            outlet.select(cx.now, selection, cache);
+        if let Some(filter) = &mut self.filter {
+            filter.watch(self.watched.tracks);
+            filter.trunk.assume(homes.take.base_rate * LEAST_RATE..=Rate::UNLIMITED);
+            self.holds.take().into_iter().for_each(|holds| filter.on_holds(holds));
+            filter.select(cx.now, selection, cache);
         }
         self.tell_detour(conn, cx);
     }
@@ -143,16 +143,16 @@ impl Link {
     }
 
     pub fn on_holds(&mut self, holds: Holds) {
-        match &mut self.outlet {
-            Some(outlet) => outlet.on_holds(holds),
+        match &mut self.filter {
+            Some(filter) => filter.on_holds(holds),
             None => self.holds = Some(holds),
         }
     }
 
     fn tell_detour(&mut self, conn: ConnId, cx: &mut Context<'_>) {
         let is_far = self.region.as_ref().is_some_and(|it| *it != cx.shard.config.member.region);
-        let outlet = self.outlet.as_ref().filter(|_| is_far);
-        let Some(rtt) = outlet.and_then(|outlet| outlet.trunk.rtt()) else { return };
+        let filter = self.filter.as_ref().filter(|_| is_far);
+        let Some(rtt) = filter.and_then(|filter| filter.trunk.rtt()) else { return };
         let ms = (rtt.as_ms() / 2.0) as u16;
         if ms.abs_diff(self.detour_ms) >= DETOUR_STEP_MS {
             self.detour_ms = ms;
@@ -175,24 +175,24 @@ impl Link {
 
     /// Sends what is due. Returns how many bytes of units that was.
     pub fn wake(&mut self, conn: ConnId, is_spare: bool, cx: &mut Context<'_>) -> usize {
-        self.inlet.wake(cx.now, conn, cx.net);
-        let outlet = self.outlet.as_mut().filter(|it| it.trunk.deadline() <= cx.now);
-        let Some(outlet) = outlet else { return 0 };
+        self.receiver.wake(cx.now, conn, cx.net);
+        let filter = self.filter.as_mut().filter(|it| it.trunk.deadline() <= cx.now);
+        let Some(filter) = filter else { return 0 };
         let role = match self.pull.want {
             _ if is_spare => TrunkRole::Spare,
             Want::All => TrunkRole::Watched,
             _ => TrunkRole::Unwatched,
         };
         let limits = cx.shard.pacer.trunk_limits(cx.now, role);
-        let sent = outlet.trunk.wake_within(cx.now, limits, conn, cx.net);
+        let sent = filter.trunk.wake_within(cx.now, limits, conn, cx.net);
         cx.shard.pacer.spend_on_trunk(cx.now, sent);
         cx.shard.counters.bytes_to_relays += sent as u64;
         sent
     }
 
     pub fn deadline(&self) -> Time {
-        let outlet = self.outlet.as_ref().map_or(Time::NEVER, |outlet| outlet.trunk.deadline());
-        outlet.min(self.inlet.deadline())
+        let filter = self.filter.as_ref().map_or(Time::NEVER, |filter| filter.trunk.deadline());
+        filter.min(self.receiver.deadline())
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use panorelay_cc::outlet::holds_of_base;
+use panorelay_cc::filter::holds_of_base;
 use panorelay_proto::cache::Cache;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::quantity::{Rate, TimeDelta};
@@ -39,13 +39,13 @@ impl CallRouter {
         if media.fragments.iter().any(|fragment| Some(fragment.header.take) != take) {
             return Ok(());
         }
-        let (inlet, from_camera) =
+        let (receiver, from_camera) =
             match (self.sources.get_mut(&conn), self.links.open.get_mut(&conn)) {
-                (Some(source), _) => (&mut source.inlet, true),
-                (_, Some(link)) if link.dialled => (&mut link.inlet, false),
+                (Some(source), _) => (&mut source.receiver, true),
+                (_, Some(link)) if link.dialled => (&mut link.receiver, false),
                 _ => return Err(misbehaved("media that was not pulled")),
             };
-        let units = inlet.on_media(cx.now, media, conn, cx.net).map_err(misbehaved)?;
+        let units = receiver.on_media(cx.now, media, conn, cx.net).map_err(misbehaved)?;
         units.into_iter().try_for_each(|unit| self.on_unit(Arc::new(unit), from_camera, cx))
     }
 
@@ -107,8 +107,8 @@ impl CallRouter {
             {
                 cx.net.send(conn, Message::Holds(held.clone()));
             }
-            if let Some(outlet) = &mut link.outlet {
-                units.iter().for_each(|unit| outlet.offer(cx.now, unit));
+            if let Some(filter) = &mut link.filter {
+                units.iter().for_each(|unit| filter.offer(cx.now, unit));
             }
         });
     }

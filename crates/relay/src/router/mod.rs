@@ -145,7 +145,7 @@ impl CallRouter {
             Event::Closed => return cx.shard.closed.push(conn),
             Event::Datagram(Datagram::Media(media)) => self.on_media(conn, &media, cx),
             Event::Datagram(Datagram::Feedback(arrivals)) => {
-                self.on_arrivals(conn, &arrivals, cx);
+                self.on_feedback(conn, &arrivals, cx);
                 Ok(())
             }
             Event::Datagram(Datagram::Signal(signal)) if self.links.open.contains_key(&conn) => {
@@ -168,7 +168,7 @@ impl CallRouter {
             self.flush(cx);
         }
         self.review(cx);
-        self.sources.iter_mut().for_each(|(&conn, it)| it.inlet.wake(cx.now, conn, cx.net));
+        self.sources.iter_mut().for_each(|(&conn, it)| it.receiver.wake(cx.now, conn, cx.net));
         let is_spare = self.homes.as_ref().is_some_and(|homes| homes.ingest != cx.shard.id());
         self.links.each_flowing(|conn, link| {
             if link.wake(conn, is_spare, cx) > 0 {
@@ -179,7 +179,7 @@ impl CallRouter {
     }
 
     pub fn deadline(&self) -> Time {
-        let sources = self.sources.values().map(|source| source.inlet.deadline());
+        let sources = self.sources.values().map(|source| source.receiver.deadline());
         let soonest =
             self.admissions.deadline().min(self.links.deadline()).min(self.contact.deadline());
         sources.chain(self.flush_at).fold(soonest, Time::min)
@@ -205,10 +205,10 @@ impl CallRouter {
         self.homes.as_ref().is_some_and(|homes| homes.include(cx.shard.id()))
     }
 
-    fn on_arrivals(&mut self, conn: ConnId, arrivals: &TransportFeedback, cx: &mut Context<'_>) {
+    fn on_feedback(&mut self, conn: ConnId, arrivals: &TransportFeedback, cx: &mut Context<'_>) {
         let Some(link) = self.links.open.get_mut(&conn) else { return };
-        if let Some(outlet) = &mut link.outlet {
-            outlet.on_arrivals(cx.now, arrivals);
+        if let Some(filter) = &mut link.filter {
+            filter.on_feedback(cx.now, arrivals);
         }
         self.set_contact(PartitionDetector::Answered, cx);
     }
@@ -301,8 +301,8 @@ impl CallRouter {
             Some(cache) if cache.take().id == homes.take.id => homes.take = cache.take().clone(),
             _ => {
                 (self.cache, self.advanced) = (Some(Cache::new(homes.take.clone())), cx.now);
-                let outlets = self.links.open.values_mut().filter_map(|it| it.outlet.as_mut());
-                outlets.for_each(|outlet| outlet.shut());
+                let filters = self.links.open.values_mut().filter_map(|it| it.filter.as_mut());
+                filters.for_each(|filter| filter.shut());
             }
         }
         let homes = self.homes.insert(Arc::new(homes));

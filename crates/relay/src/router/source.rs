@@ -25,7 +25,7 @@ const MESSAGE_COST: TimeDelta = TimeDelta::ms(50);
 const MESSAGE_BURST: TimeDelta = TimeDelta::ms(2000);
 
 pub(super) struct Source {
-    pub inlet: TrunkReceiver,
+    pub receiver: TrunkReceiver,
     /// The take that it has declared.
     pub take: Option<TakeId>,
     pub heard: Time,
@@ -42,7 +42,7 @@ pub(super) struct Source {
 impl Source {
     pub fn new(pass: Credentials, cx: &Context<'_>) -> Self {
         Self {
-            inlet: TrunkReceiver::default(),
+            receiver: TrunkReceiver::default(),
             take: None,
             heard: cx.now,
             watched: Watched::default(),

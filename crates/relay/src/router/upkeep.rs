@@ -3,7 +3,7 @@
 //! Nothing here remembers how things came to be. Each time, it works out what should be so from
 //! the homes, the members and the subscriber list, and changes what is not.
 
-use panorelay_cc::outlet::holds;
+use panorelay_cc::filter::holds;
 use panorelay_proto::call::Homes;
 use panorelay_proto::load::Load;
 use panorelay_proto::member::RelayId;

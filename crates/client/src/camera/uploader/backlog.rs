@@ -10,14 +10,7 @@ use panorelay_proto::unit::{Frame, Unit};
 
 use super::Uploader;
 use super::replica::Replica;
-
-/// A unit that a home still lacks this much more than a round trip after it was sent is not on its
-/// way. It allows for the trunk's own resending and for the recorder's tick. Twice this allows for
-/// the other home's copy, if that has the frame.
-const RESEND_AFTER: TimeDelta = TimeDelta::ms(250);
-/// A saved frame that is still wanted this long after it was sent is sent again. A relay that is
-/// short of egress may take a second to say that it has come.
-const RESCUE_AGAIN_AFTER: TimeDelta = TimeDelta::ms(1500);
+use crate::camera::params::params;
 
 impl Uploader {
     /// Units to send again to the ingest (0) or the second home (1), up to about `room_bytes`. The
@@ -29,16 +22,17 @@ impl Uploader {
         rtt: TimeDelta,
         mut room_bytes: usize,
     ) -> Vec<Arc<Unit>> {
-        let Some(status) = self.holders.get(home).and_then(Replica::willing) else {
+        let Some(status) = self.replicas.get(home).and_then(Replica::accepting) else {
             return Vec::new();
         };
         let wanted = [&status.wanted.lost, &status.wanted.single];
         let [lost, single] = wanted.map(|frames| self.spool.among(frames));
-        let other = self.holders.get(home ^ 1).and_then(|other| other.status.as_ref());
+        let other = self.replicas.get(home ^ 1).and_then(|other| other.status.as_ref());
         let (overdue, elsewhere) = (self.overdue(status), other.map(ReplicaStatus::has));
         let copied = overdue.common(&elsewhere.unwrap_or_default());
         let first_unsaved = self.manifest.saved.end();
-        let (again, late) = (now - RESCUE_AGAIN_AFTER, now - rtt - RESEND_AFTER);
+        let (again, late) =
+            (now - params().rescue_resend_timeout, now - rtt - params().resend_timeout);
 
         let mut units = Vec::new();
         let mut send = |frames: &mut dyn Iterator<Item = Frame>, sent_before| {
@@ -52,15 +46,15 @@ impl Uploader {
         }
         // A relay is copying the rest too, oldest first, so saved frames go from the other end.
         send(&mut single.iter().rev(), again);
-        send(&mut copied.before(first_unsaved).iter().rev(), late - RESEND_AFTER);
-        send(&mut copied.since(first_unsaved).iter(), late - RESEND_AFTER);
+        send(&mut copied.before(first_unsaved).iter().rev(), late - params().resend_timeout);
+        send(&mut copied.since(first_unsaved).iter(), late - params().resend_timeout);
         units
     }
 
     /// About how much it keeps of saved frames that a home wants.
     pub fn rescue_bytes(&self) -> usize {
         let mut wanted = FrameSet::default();
-        for status in self.holders.iter().filter_map(Replica::willing) {
+        for status in self.replicas.iter().filter_map(Replica::accepting) {
             wanted.add(&status.wanted.all());
         }
         self.spool.among(&wanted).len() * self.manifest.frame_bytes()
@@ -68,7 +62,7 @@ impl Uploader {
 
     /// Whether a rescue needs the whole uplink, so that new frames must wait here.
     pub fn is_rescue_late(&self) -> bool {
-        let is_late = self.holders.iter().filter_map(Replica::willing).any(|status| status.late);
+        let is_late = self.replicas.iter().filter_map(Replica::accepting).any(|status| status.late);
         is_late && self.rescue_bytes() > 0
     }
 

@@ -31,7 +31,7 @@ impl Confirmations {
     /// Takes in the holders' latest reports, and begins a round if those have new frames in common.
     /// Returns the frames that both held at one moment, if a round has just shown that.
     pub fn update(&mut self, holders: [&Replica; 2], net: &mut dyn Net) -> Option<FrameSet> {
-        let mut conns = holders.map(|holder| holder.conn);
+        let mut conns = holders.map(|replica| replica.conn);
         conns.sort();
         if conns != self.conns {
             *self = Self { conns, serial: self.serial, ..Self::default() };

@@ -22,20 +22,12 @@ use panorelay_proto::wire::Message;
 
 use self::confirm::Confirmations;
 use self::replica::Replica;
-pub use self::spool::MAX_UNSAVED;
 use self::spool::Spool;
 use crate::camera::Output;
 use crate::camera::params::params;
 
-/// How often holders hear how far saving has come.
-const TELL_EVERY: TimeDelta = TimeDelta::ms(250);
-/// Changing a home costs viewers a moment of sharpness, and may not help. So after each change
-/// that the recording asks for, it waits twice as long before the next, from the first of these
-/// to the second. The wait starts afresh after saving has gone well for the second.
-const FIRST_PAUSE: TimeDelta = TimeDelta::ms(1000);
-const LONGEST_PAUSE: TimeDelta = TimeDelta::ms(300_000);
-/// More reasons for not saving would tell nobody anything new.
-const MAX_TROUBLES: usize = 8;
+/// The most reasons for not saving that are reported between two saved frames.
+const MAX_REFUSALS: usize = 8;
 
 /// Saves one take. The camera gives it every unit, and its homes whenever they change.
 #[derive(Debug)]
@@ -44,7 +36,7 @@ pub struct Uploader {
     manifest: Manifest,
     spool: Spool,
     /// The ingest first.
-    holders: Vec<Replica>,
+    replicas: Vec<Replica>,
     confirmations: Confirmations,
     told: Time,
     /// When they were last sent the levels, and up to which frame those were decided.
@@ -54,29 +46,29 @@ pub struct Uploader {
     /// Whether nothing more of this take can ever be saved.
     abandoned: bool,
     /// When it last asked for another home, and how long it must then wait.
-    objected_at: Time,
-    pause: TimeDelta,
+    replaced_at: Time,
+    backoff: TimeDelta,
     /// The reasons for not saving that have been reported since a frame was last saved.
-    troubles: Vec<String>,
+    reported_refusals: Vec<String>,
     outputs: Vec<Output>,
 }
 
 impl Uploader {
-    /// A uploader without holders.
+    /// An uploader without homes.
     pub fn new(now: Time, call: CallName, token: String, take: Take, mode: RecordMode) -> Self {
         Self {
             hello: RecorderHello::new(token, Right::Publish, Some(call.clone())),
             spool: Spool::new(&take, mode),
             manifest: Manifest::new(call, take),
-            holders: Vec::new(),
+            replicas: Vec::new(),
             confirmations: Confirmations::default(),
             told: now,
             levels_told: (now, 0),
             stays_until: None,
             abandoned: false,
-            objected_at: now - LONGEST_PAUSE,
-            pause: TimeDelta::ZERO,
-            troubles: Vec::new(),
+            replaced_at: now - params().max_move_backoff,
+            backoff: TimeDelta::ZERO,
+            reported_refusals: Vec::new(),
             outputs: Vec::new(),
         }
     }
@@ -94,23 +86,23 @@ impl Uploader {
         homes: impl IntoIterator<Item = &'a Endpoint>,
         net: &mut dyn Net,
     ) {
-        let mut former = std::mem::take(&mut self.holders);
+        let mut former = std::mem::take(&mut self.replicas);
         for place in homes.into_iter().take(2) {
-            let stays = former.extract_if(.., |holder| holder.relay == place.relay).next();
-            self.holders.push(stays.unwrap_or_else(|| Replica::new(now, place)));
+            let stays = former.extract_if(.., |replica| replica.relay == place.relay).next();
+            self.replicas.push(stays.unwrap_or_else(|| Replica::new(now, place)));
         }
-        former.iter_mut().for_each(|holder| holder.hang_up(net));
-        let relays: Vec<_> = self.holders.iter().map(|holder| holder.relay).collect();
+        former.iter_mut().for_each(|replica| replica.disconnect(net));
+        let relays: Vec<_> = self.replicas.iter().map(|replica| replica.relay).collect();
         if relays != self.manifest.pair.relays && !self.is_done() {
             self.manifest.pair = Pair { turn: self.manifest.pair.turn + 1, relays };
-            self.tell(now, net);
+            self.send_manifest(now, net);
         }
     }
 
     /// The camera has had to dial a home anew, so the connection to its recorder is likely dead too.
     pub fn redial(&mut self, now: Time, home: RelayId, net: &mut dyn Net) {
-        let holder = self.holders.iter_mut().find(|holder| holder.relay == home);
-        holder.into_iter().for_each(|holder| holder.redial(now, &self.hello, net));
+        let replica = self.replicas.iter_mut().find(|replica| replica.relay == home);
+        replica.into_iter().for_each(|replica| replica.redial(now, &self.hello, net));
     }
 
     /// Takes in a unit that the camera is sending live. Each track's come in order.
@@ -133,20 +125,25 @@ impl Uploader {
 
     /// A home that should make way for another relay, because saving is stuck on it: its disk is
     /// full, failing or out of the camera's reach.
-    pub fn objection(&mut self, now: Time) -> Option<RelayId> {
-        let [ingest, second] = &mut self.holders[..] else { return None };
+    pub fn stuck_home(&mut self, now: Time) -> Option<RelayId> {
+        let [ingest, second] = &mut self.replicas[..] else { return None };
         let from = self.spool.oldest_needed();
         let (at_ingest, at_second) = (ingest.held().since(from), second.held().since(from));
         let stuck = [ingest.is_stuck(now, &at_second), second.is_stuck(now, &at_ingest)];
-        let (since, pause) = (now - self.objected_at, self.pause);
+        let (since, backoff) = (now - self.replaced_at, self.backoff);
         let culprit = match stuck {
-            _ if since < pause || self.spool.oldest_unsaved().is_none() => return None,
+            _ if since < backoff || self.spool.oldest_unsaved().is_none() => return None,
             [false, false] => return None,
             [_, true] => second,
             [true, false] => ingest,
         };
-        let pause = if since >= LONGEST_PAUSE + pause { FIRST_PAUSE } else { pause * 2.0 };
-        (self.objected_at, self.pause) = (now, pause.clamp(FIRST_PAUSE, LONGEST_PAUSE));
+        let backoff = if since >= params().max_move_backoff + backoff {
+            params().min_move_backoff
+        } else {
+            backoff * 2.0
+        };
+        (self.replaced_at, self.backoff) =
+            (now, backoff.clamp(params().min_move_backoff, params().max_move_backoff));
         Some(culprit.relay)
     }
 
@@ -166,7 +163,7 @@ impl Uploader {
             self.decide(None);
         }
         self.give_up(Frame::MAX);
-        self.holders.drain(..).for_each(|mut holder| holder.hang_up(net));
+        self.replicas.drain(..).for_each(|mut replica| replica.disconnect(net));
     }
 
     /// Whether the take has ended, each frame is saved or given up, and the holders were told.
@@ -176,7 +173,7 @@ impl Uploader {
 
     /// Whether a connection is the uploader's.
     pub fn owns(&self, conn: ConnId) -> bool {
-        self.holders.iter().any(|holder| holder.conn == Some(conn))
+        self.replicas.iter().any(|replica| replica.conn == Some(conn))
     }
 
     /// What has happened since this was last called.
@@ -185,7 +182,7 @@ impl Uploader {
     }
 
     fn count_saved(&mut self, net: &mut dyn Net) {
-        let [one, other] = &self.holders[..] else { return };
+        let [one, other] = &self.replicas[..] else { return };
         if one.relay == other.relay {
             return;
         }
@@ -198,8 +195,8 @@ impl Uploader {
                 self.manifest.add_saved(frame, level);
                 self.outputs.push(Output::Saved { frame, level, holders });
             }
-            if self.holders.iter().all(|holder| !holder.refusing) {
-                self.troubles.clear();
+            if self.replicas.iter().all(|replica| !replica.refusing) {
+                self.reported_refusals.clear();
             }
         }
     }
@@ -214,7 +211,7 @@ impl Uploader {
         self.outputs.extend(self.spool.give_up(cut).runs().map(Output::GaveUp));
     }
 
-    fn tell(&mut self, now: Time, net: &mut dyn Net) {
+    fn send_manifest(&mut self, now: Time, net: &mut dyn Net) {
         self.told = now;
         self.manifest.settled = self.spool.oldest_unsaved().unwrap_or(self.spool.end());
         let may_go = self.stays_until.is_some_and(|until| now >= until || self.rescue_bytes() == 0);
@@ -223,8 +220,8 @@ impl Uploader {
         }
         let from = self.spool.oldest_needed();
         self.levels_told = (now, self.spool.levels().end());
-        for holder in &mut self.holders {
-            if let Some(conn) = holder.reach(now, &self.hello, net) {
+        for replica in &mut self.replicas {
+            if let Some(conn) = replica.connect(now, &self.hello, net) {
                 let (manifest, levels) = (self.manifest.clone(), self.spool.levels().clone());
                 RecorderMessage::Save { manifest, from, levels }.send(conn, net);
             }
@@ -232,7 +229,7 @@ impl Uploader {
     }
 
     /// The holders can write no frame before they know its level.
-    fn tell_levels(&mut self, now: Time, net: &mut dyn Net) {
+    fn send_levels(&mut self, now: Time, net: &mut dyn Net) {
         let (levels, (told_at, told_end)) = (self.spool.levels(), self.levels_told);
         let Some(&LevelRun { start, .. }) = levels.runs().last() else { return };
         let end = levels.end();
@@ -240,17 +237,17 @@ impl Uploader {
             return;
         }
         if start >= told_end {
-            return self.tell(now, net);
+            return self.send_manifest(now, net);
         }
         self.levels_told = (now, end);
-        for conn in self.holders.iter().filter_map(|holder| holder.conn) {
+        for conn in self.replicas.iter().filter_map(|replica| replica.conn) {
             RecorderMessage::Decided { start, end }.send(conn, net);
         }
     }
 
-    fn complain(&mut self, relay: RelayId, why: String) {
-        if !self.troubles.contains(&why) && self.troubles.len() < MAX_TROUBLES {
-            self.troubles.push(why.clone());
+    fn report_refusal(&mut self, relay: RelayId, why: String) {
+        if !self.reported_refusals.contains(&why) && self.reported_refusals.len() < MAX_REFUSALS {
+            self.reported_refusals.push(why.clone());
             self.outputs.push(Output::NotSaving { relay, why });
         }
     }
@@ -258,24 +255,25 @@ impl Uploader {
     fn abandon(&mut self, relay: RelayId, why: &str) {
         self.abandoned = true;
         self.spool.give_up(Frame::MAX);
-        self.complain(relay, why.into());
+        self.report_refusal(relay, why.into());
     }
 }
 
 impl Machine for Uploader {
     fn handle(&mut self, now: Time, conn: ConnId, event: Event<'_>, net: &mut dyn Net) {
-        let Some(holder) = self.holders.iter_mut().find(|holder| holder.conn == Some(conn)) else {
+        let Some(replica) = self.replicas.iter_mut().find(|replica| replica.conn == Some(conn))
+        else {
             return;
         };
-        holder.heard = now;
-        let relay = holder.relay;
+        replica.heard = now;
+        let relay = replica.relay;
         let note = match event {
             Event::Closed => {
-                (holder.conn, holder.status) = (None, None);
+                (replica.conn, replica.status) = (None, None);
                 return;
             }
             Event::Message(Message::Refused(refusal)) => {
-                return self.complain(relay, refusal.detail);
+                return self.report_refusal(relay, refusal.detail);
             }
             Event::Message(Message::Recording(note)) => *note,
             _ => return,
@@ -287,12 +285,12 @@ impl Machine for Uploader {
                 self.abandon(relay, "another take of this number has been recorded");
             }
             RecorderMessage::Status(status) if status.relay == relay => {
-                holder.on_status(now, status);
+                replica.on_status(now, status);
                 self.count_saved(net);
             }
             RecorderMessage::Alive { refusal } => {
-                holder.refusing = refusal.is_some();
-                refusal.into_iter().for_each(|why| self.complain(relay, why));
+                replica.refusing = refusal.is_some();
+                refusal.into_iter().for_each(|why| self.report_refusal(relay, why));
             }
             RecorderMessage::Manifest { manifest } if manifest.deleted => {
                 self.abandon(relay, "the recording has been deleted");
@@ -304,12 +302,12 @@ impl Machine for Uploader {
     fn wake(&mut self, now: Time, net: &mut dyn Net) {
         if now >= self.deadline() {
             self.enforce_limit(now);
-            self.tell(now, net);
+            self.send_manifest(now, net);
         }
-        self.tell_levels(now, net);
+        self.send_levels(now, net);
     }
 
     fn deadline(&self) -> Time {
-        if self.is_done() { Time::NEVER } else { self.told + TELL_EVERY }
+        if self.is_done() { Time::NEVER } else { self.told + params().manifest_interval }
     }
 }

@@ -4,15 +4,10 @@ use std::net::SocketAddr;
 
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::member::{Endpoint, RelayId};
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::quantity::Time;
 use panorelay_proto::recording::{FrameSet, RecorderHello, RecorderMessage, ReplicaStatus};
 
-/// A holder's word counts only while it keeps speaking; after this long it is dialled anew.
-const SILENCE: TimeDelta = TimeDelta::ms(2000);
-/// A holder that has closed the connection is dialled again after this long.
-const REDIAL: TimeDelta = TimeDelta::ms(250);
-/// A holder is stuck if it syncs nothing for this long, though the other has frames for it.
-const STUCK_AFTER: TimeDelta = TimeDelta::ms(2000);
+use crate::camera::params::params;
 
 #[derive(Debug)]
 pub(super) struct Replica {
@@ -21,7 +16,7 @@ pub(super) struct Replica {
     pub conn: Option<ConnId>,
     /// When it last spoke, was dialled or closed.
     pub heard: Time,
-    /// Its latest word on this connection.
+    /// Its latest report on this connection.
     pub status: Option<ReplicaStatus>,
     pub refusing: bool,
     /// When it last synced a frame, or had none to sync.
@@ -34,7 +29,7 @@ impl Replica {
             relay: place.relay,
             address: place.recorder(),
             conn: None,
-            heard: now - REDIAL,
+            heard: now - params().recorder_redial_delay,
             status: None,
             refusing: false,
             moved: now,
@@ -45,8 +40,8 @@ impl Replica {
         self.status.as_ref().map(|status| status.held.clone()).unwrap_or_default()
     }
 
-    /// Its latest word, unless it would take no frames.
-    pub fn willing(&self) -> Option<&ReplicaStatus> {
+    /// Its latest report, unless it refuses frames.
+    pub fn accepting(&self) -> Option<&ReplicaStatus> {
         self.status.as_ref().filter(|_| !self.refusing)
     }
 
@@ -64,15 +59,20 @@ impl Replica {
         if !self.refusing && offered.without(&self.held()).is_empty() {
             self.moved = now;
         }
-        now - self.moved > STUCK_AFTER
+        now - self.moved > params().stuck_timeout
     }
 
     /// The connection on which to speak to it, dialled anew if the last has failed.
-    pub fn reach(&mut self, now: Time, hello: &RecorderHello, net: &mut dyn Net) -> Option<ConnId> {
-        if now - self.heard > SILENCE {
-            self.hang_up(net);
+    pub fn connect(
+        &mut self,
+        now: Time,
+        hello: &RecorderHello,
+        net: &mut dyn Net,
+    ) -> Option<ConnId> {
+        if now - self.heard > params().recorder_timeout {
+            self.disconnect(net);
         }
-        if self.conn.is_none() && now - self.heard >= REDIAL {
+        if self.conn.is_none() && now - self.heard >= params().recorder_redial_delay {
             let conn = net.dial(self.address);
             (self.conn, self.heard) = (Some(conn), now);
             RecorderMessage::Hello(hello.clone()).send(conn, net);
@@ -81,12 +81,12 @@ impl Replica {
     }
 
     pub fn redial(&mut self, now: Time, hello: &RecorderHello, net: &mut dyn Net) {
-        self.hang_up(net);
-        (self.heard, self.moved) = (now - REDIAL, now);
-        self.reach(now, hello, net);
+        self.disconnect(net);
+        (self.heard, self.moved) = (now - params().recorder_redial_delay, now);
+        self.connect(now, hello, net);
     }
 
-    pub fn hang_up(&mut self, net: &mut dyn Net) {
+    pub fn disconnect(&mut self, net: &mut dyn Net) {
         self.status = None;
         self.conn.take().into_iter().for_each(|conn| net.close(conn));
     }

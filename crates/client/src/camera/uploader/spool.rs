@@ -11,8 +11,8 @@ use panorelay_proto::recording::{
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Level, Unit};
 
-/// The longest that a camera keeps an unsaved frame.
-pub const MAX_UNSAVED: TimeDelta = TimeDelta::ms(60_000);
+use crate::camera::params::params;
+
 /// What a unit takes besides its bytes, so that tiny ones are bounded too.
 const UNIT_OVERHEAD_BYTES: usize = 128;
 /// Saved frames are kept back to at most this many changes of level, each of which the recorders
@@ -168,7 +168,7 @@ impl Spool {
     /// spend a thin uplink on frames about to be dropped, and leave no chain whole.
     pub fn overflow(&self, now: Time) -> Option<Frame> {
         let oldest = self.oldest_unsaved()?;
-        let over = self.lag(now) > MAX_UNSAVED || self.bytes > MAX_KEPT_BYTES;
+        let over = self.lag(now) > params().max_unsaved || self.bytes > MAX_KEPT_BYTES;
         over.then(|| oldest + (self.end() - oldest).div_ceil(2))
     }
 

@@ -4,20 +4,12 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 
 use panorelay_proto::cache::Cache;
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::quantity::{Rate, Time};
 use panorelay_proto::unit::{Frame, Header, Level, Track, Tracks, Unit};
 use panorelay_proto::wire::{Holds, TransportFeedback};
 
+use crate::trunk::params::params;
 use crate::trunk::{Priority, TrunkSender};
-
-/// How many of a tile's newest units may still be waiting for a parent that is on its way.
-const RECENT_UNITS: usize = 4;
-/// When an ingest dies, those who watch a track have been sent its chain up to about this far back.
-/// The new one gets the rest of that chain last: it may take most of a second on a camera's uplink.
-const VIEWERS_LAG: TimeDelta = TimeDelta::ms(250);
-
-/// No viewer can still show a frame that is this much older than the newest.
-const OLD_CHAIN: TimeDelta = TimeDelta::ms(1000);
 
 /// Which parts of a take flow.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -67,7 +59,7 @@ pub struct TrunkFilter {
 }
 
 impl TrunkFilter {
-    /// An outlet through which nothing flows yet, on a link of about `rate`.
+    /// A filter through which nothing flows yet, on a link of about `rate`.
     pub fn new(now: Time, rate: Rate) -> Self {
         let (watched, holds, selection, left_out) = Default::default();
         Self { trunk: TrunkSender::new(now, rate), watched, holds, selection, left_out }
@@ -81,7 +73,7 @@ impl TrunkFilter {
     /// Has these tracks go before the other tiles.
     pub fn watch(&mut self, watched: Tracks) {
         if std::mem::replace(&mut self.watched, watched) != watched {
-            self.trunk.hasten(|track| watched.contains(track));
+            self.trunk.promote(|track| watched.contains(track));
         }
     }
 
@@ -94,7 +86,7 @@ impl TrunkFilter {
         }
         self.trunk.retain(|unit| selection.includes(unit.header.track));
         let is_new = |&track: &Track| selection.includes(track) && !before.includes(track);
-        let lag = (VIEWERS_LAG / cache.take().frame_interval()) as Frame;
+        let lag = (params().viewer_lag / cache.take().frame_interval()) as Frame;
         let seen = cache.newest().and_then(|newest| newest.checked_sub(lag));
         let mut ancestors = Vec::new();
         let left_out = self.left_out;
@@ -134,15 +126,15 @@ impl TrunkFilter {
     /// Takes in what the far end holds, and sends no more of the base up to there.
     pub fn on_holds(&mut self, holds: Holds) {
         self.holds = holds;
-        self.trunk.retain(|unit| !is_spent(&self.holds, &unit.header));
+        self.trunk.retain(|unit| !is_redundant(&self.holds, &unit.header));
     }
 
     /// Takes in the far end's feedback.
-    pub fn on_arrivals(&mut self, now: Time, arrivals: &TransportFeedback) {
-        self.trunk.on_arrivals(now, arrivals, |Unit { header, .. }| {
+    pub fn on_feedback(&mut self, now: Time, feedback: &TransportFeedback) {
+        self.trunk.on_feedback(now, feedback, |Unit { header, .. }| {
             self.selection.includes(header.track)
                 && !self.left_out.contains(header.track)
-                && !is_spent(&self.holds, header)
+                && !is_redundant(&self.holds, header)
         });
     }
 
@@ -179,7 +171,8 @@ impl TrunkFilter {
 
     fn lacking_for<'c>(&self, last: &Unit, cache: &'c Cache) -> Vec<&'c Arc<Unit>> {
         let chain = cache.chain(last.header.id());
-        let mut lacking: Vec<_> = chain.take_while(|it| is_news(&self.holds, &it.header)).collect();
+        let mut lacking: Vec<_> =
+            chain.take_while(|it| is_lacking(&self.holds, &it.header)).collect();
         lacking.reverse();
         lacking
     }
@@ -193,7 +186,7 @@ impl TrunkFilter {
     pub fn offer(&mut self, now: Time, unit: &Arc<Unit>) {
         let track = unit.header.track;
         let flows = self.selection.includes(track) && !self.left_out.contains(track);
-        if !flows || is_spent(&self.holds, &unit.header) {
+        if !flows || is_redundant(&self.holds, &unit.header) {
             return;
         }
         if track == Track::BASE && unit.header.parent.is_none() {
@@ -209,19 +202,19 @@ impl TrunkFilter {
 }
 
 /// Whether a unit is newer than the last of its track that the far end can decode.
-fn is_news(holds: &Holds, header: &Header) -> bool {
+fn is_lacking(holds: &Holds, header: &Header) -> bool {
     let held = holds.frames.get(header.track.index()).copied().flatten();
     holds.take != header.take || Some(header.frame) > held
 }
 
 /// Whether it is of the base, and has reached the far end by the other home or been overtaken there.
-fn is_spent(holds: &Holds, header: &Header) -> bool {
-    header.track == Track::BASE && !is_news(holds, header)
+fn is_redundant(holds: &Holds, header: &Header) -> bool {
+    header.track == Track::BASE && !is_lacking(holds, header)
 }
 
 /// Whether a unit is part of a chain so old that the far end would rather have the new `keyframe`.
 fn is_superseded(old: &Header, keyframe: &Header) -> bool {
-    old.track == keyframe.track && keyframe.captured - old.captured > OLD_CHAIN
+    old.track == keyframe.track && keyframe.captured - old.captured > params().old_chain
 }
 
 /// What a cache holds. Tracks after the last of which it has anything are left out.
@@ -232,7 +225,7 @@ pub fn holds(cache: &Cache) -> Holds {
     Holds { take: cache.take().id, frames }
 }
 
-/// The same of the base alone.
+/// What a cache holds of the base.
 pub fn holds_of_base(cache: &Cache) -> Holds {
     Holds { take: cache.take().id, frames: vec![held(cache, Track::BASE)] }
 }
@@ -241,7 +234,7 @@ pub fn holds_of_base(cache: &Cache) -> Holds {
 fn held(cache: &Cache, track: Track) -> Option<Frame> {
     let is_whole = |id| cache.chain(id).last().is_some_and(|unit| unit.header.parent.is_none());
     // To say that none of the base is held would bring its whole chain again, ahead of all else.
-    let most = if track.is_essential() { cache.reach() as usize } else { RECENT_UNITS };
+    let most = if track.is_essential() { cache.reach() as usize } else { params().recent_units };
     let mut recent = cache.units(track).rev().take(most).map(|unit| unit.header.id());
     recent.find(|&id| is_whole(id)).map(|id| id.frame)
 }
@@ -255,23 +248,23 @@ mod tests {
     #[test]
     fn only_the_chain_to_the_newest_base_is_urgent_and_tiles_go_when_they_are_no_longer_wanted() {
         let cache = sample::cache(39);
-        let mut outlet = TrunkFilter::new(Time(0), Rate::mbps(100.0));
-        outlet.select(Time(0), Selection::ALL, &cache);
-        outlet.select(Time(0), Selection::BASE, &cache);
+        let mut filter = TrunkFilter::new(Time(0), Rate::mbps(100.0));
+        filter.select(Time(0), Selection::ALL, &cache);
+        filter.select(Time(0), Selection::BASE, &cache);
         let chain = [32, 36, 38, 39].map(|frame| sample::unit(Track::BASE, frame).header.size);
-        assert_eq!(outlet.trunk.waiting(Priority::Essential), chain.iter().sum::<u32>() as usize);
-        assert!(outlet.trunk.waiting(Priority::Watched) > 0);
-        assert_eq!(outlet.trunk.waiting(Priority::Live), 0);
+        assert_eq!(filter.trunk.waiting(Priority::Essential), chain.iter().sum::<u32>() as usize);
+        assert!(filter.trunk.waiting(Priority::Watched) > 0);
+        assert_eq!(filter.trunk.waiting(Priority::Live), 0);
     }
 
     #[test]
     fn the_base_that_the_far_end_has_had_from_the_other_home_is_not_sent() {
-        let mut outlet = TrunkFilter::new(Time(0), Rate::mbps(100.0));
-        outlet.select(Time(0), Selection::BASE, &sample::cache(39));
-        outlet.on_holds(holds(&sample::cache(38)));
-        outlet.offer(Time(0), &Arc::new(sample::unit(Track::BASE, 0)));
+        let mut filter = TrunkFilter::new(Time(0), Rate::mbps(100.0));
+        filter.select(Time(0), Selection::BASE, &sample::cache(39));
+        filter.on_holds(holds(&sample::cache(38)));
+        filter.offer(Time(0), &Arc::new(sample::unit(Track::BASE, 0)));
         let newest = sample::unit(Track::BASE, 39).header.size as usize;
-        assert_eq!(outlet.trunk.waiting(Priority::Essential), newest);
+        assert_eq!(filter.trunk.waiting(Priority::Essential), newest);
     }
 
     #[test]
@@ -284,26 +277,26 @@ mod tests {
     #[test]
     fn new_units_of_a_watched_track_do_not_wait_for_the_part_of_its_chain_that_viewers_have() {
         let (cache, track) = (sample::cache(53), Track(50));
-        let mut outlet = TrunkFilter::new(Time(0), Rate::mbps(100.0));
-        outlet.watch([track].into_iter().collect());
-        outlet.select(Time(0), Selection { essentials: false, ..Selection::ALL }, &cache);
+        let mut filter = TrunkFilter::new(Time(0), Rate::mbps(100.0));
+        filter.watch([track].into_iter().collect());
+        filter.select(Time(0), Selection { essentials: false, ..Selection::ALL }, &cache);
         let bytes = |frames: &[Frame]| -> usize {
             frames.iter().map(|&frame| sample::unit(track, frame).header.size as usize).sum()
         };
-        let waiting = [Priority::Watched, Priority::Ancestors].map(|it| outlet.trunk.waiting(it));
+        let waiting = [Priority::Watched, Priority::Ancestors].map(|it| filter.trunk.waiting(it));
         assert_eq!(waiting, [bytes(&[48, 52, 53]), bytes(&[32, 36, 40, 44])]);
     }
 
     #[test]
     fn a_track_that_comes_to_be_watched_takes_its_waiting_chain_with_it() {
         let (cache, track) = (sample::cache(39), Track(50));
-        let mut outlet = TrunkFilter::new(Time(0), Rate::mbps(100.0));
-        outlet.select(Time(0), Selection { essentials: false, ..Selection::ALL }, &cache);
-        let live = outlet.trunk.waiting(Priority::Live);
-        outlet.watch([track].into_iter().collect());
+        let mut filter = TrunkFilter::new(Time(0), Rate::mbps(100.0));
+        filter.select(Time(0), Selection { essentials: false, ..Selection::ALL }, &cache);
+        let live = filter.trunk.waiting(Priority::Live);
+        filter.watch([track].into_iter().collect());
         let chain = [32, 36, 38, 39].map(|frame| sample::unit(track, frame).header.size as usize);
         let chain: usize = chain.iter().sum();
-        let waiting = [Priority::Watched, Priority::Live].map(|it| outlet.trunk.waiting(it));
+        let waiting = [Priority::Watched, Priority::Live].map(|it| filter.trunk.waiting(it));
         assert_eq!(waiting, [chain, live - chain]);
     }
 }

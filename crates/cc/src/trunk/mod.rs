@@ -1,5 +1,7 @@
 //! The hop from a camera to a relay, or between relays: every unit given, the most urgent first.
 
+pub mod params;
+
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -9,33 +11,20 @@ use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::unit::{Frame, Header, Track, Unit};
 use panorelay_proto::wire::{Datagram, Fragment, Media, TransportFeedback};
 
+use self::params::params;
 use crate::{Assembler, BadUnit, Receiver, Run, Sender};
 
-/// A live unit that has waited this long is of no use to any viewer, even as part of a chain.
-const LIVE_TIMEOUT: TimeDelta = TimeDelta::ms(1500);
 /// The most that waits at each priority. Beyond it the oldest is dropped.
 const MAX_WAITING_BYTES: usize = 64 << 20;
-/// A trunk that its sender's limits held back tries again after this long.
-const HELD_BACK_FOR: TimeDelta = TimeDelta::ms(2);
-/// Until its first feedback a trunk's rate is a guess, and it sends tiles for only this long.
-const BLIND_FOR: TimeDelta = TimeDelta::ms(100);
-/// A relay that wakes from a pause reads all its packets at once, which looks like an endless rate.
-/// So the rate grows by at most this factor in this time, over a recent peak that fades by this much.
-const FASTEST_GROWTH: f64 = 1.5;
-const PROVEN_AFTER: TimeDelta = TimeDelta::ms(200);
-const PROOF_FADE: f64 = 0.7;
-/// A unit that is late by more frames than this is part of an old chain, and was not merely repaired.
-const OVERTAKEN_BY: Frame = 32;
-/// An inlet reports this soon after a packet, or after this many.
-const REPORT_AFTER: TimeDelta = TimeDelta::ms(10);
+/// Feedback is sent at once when this many packets are waiting for it.
 const REPORT_PACKETS: usize = TransportFeedback::MAX_PACKETS / 3;
 
 /// Where one burst stops, however much room the link has.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// Its length, after which not even the most urgent units go.
+    /// The size of a burst after which not even the base goes.
     pub bytes: usize,
-    /// Its length after which no others go.
+    /// The size of a burst after which no tiles go.
     pub bytes_with_tiles: usize,
 }
 
@@ -86,7 +75,7 @@ impl Queue {
     /// on its way here.
     fn push_in_order(&mut self, run: Run<QueuedUnit>) {
         let Header { track, frame, .. } = run.unit.unit.header;
-        let later = frame.saturating_add(1)..=frame.saturating_add(OVERTAKEN_BY);
+        let later = frame.saturating_add(1)..=frame.saturating_add(params().reorder_frames);
         let is_later = |it: &Header| it.track == track && later.contains(&it.frame);
         let place = self.runs.iter().position(|it| is_later(&it.unit.unit.header));
         self.bytes += run.len as usize;
@@ -106,17 +95,17 @@ impl Queue {
     }
 }
 
-/// The sending end. What is lost is sent again, ahead of what is newer.
+/// The sending end of a trunk. Lost data is retransmitted ahead of what is newer.
 #[derive(Debug)]
 pub struct TrunkSender {
     sender: Sender<QueuedUnit>,
     queues: [Queue; 5],
     send_at: Time,
-    /// What has been sent since anything was last known of the link.
+    /// What has been sent before the first feedback.
     blind_bytes: usize,
-    /// The most that the link has lately been believed to carry, and when that was last revised.
-    proven_rate: Rate,
-    proven_at: Time,
+    /// The recent peak of the bandwidth estimate, and when that was last revised.
+    peak_rate: Rate,
+    peak_at: Time,
 }
 
 impl TrunkSender {
@@ -127,15 +116,15 @@ impl TrunkSender {
             queues: Default::default(),
             send_at: Time::NEVER,
             blind_bytes: 0,
-            proven_rate: rate,
-            proven_at: now,
+            peak_rate: rate,
+            peak_at: now,
         }
     }
 
-    /// Has it send no tiles until its first feedback. On a link far thinner than it guesses, they would
-    /// hold up any repair of the base.
-    pub fn feel_its_way(&mut self) {
-        self.blind_bytes = self.sender.rate().bytes_in(BLIND_FOR);
+    /// Sends no tiles until the first feedback. On a link far thinner than the guess, they would
+    /// hold up any retransmission of the base.
+    pub fn hold_tiles_until_feedback(&mut self) {
+        self.blind_bytes = self.sender.rate().bytes_in(params().initial_window);
     }
 
     /// Queues a unit.
@@ -154,7 +143,7 @@ impl TrunkSender {
 
     /// Moves what waits of these tracks ahead of the other live tiles. Their newer units would
     /// otherwise overtake it, and be of no use until it came.
-    pub fn hasten(&mut self, is_watched: impl Fn(Track) -> bool) {
+    pub fn promote(&mut self, is_watched: impl Fn(Track) -> bool) {
         let [_, watched, _, live, _] = &mut self.queues;
         for mut run in std::mem::take(live).runs {
             let is_watched = is_watched(run.unit.unit.header.track);
@@ -164,10 +153,10 @@ impl TrunkSender {
         }
     }
 
-    /// Keeps its belief within `rates`. A trunk that carries little cannot measure a link that another
+    /// Clamps the bandwidth estimate to `rates`. A trunk that carries little cannot measure a link that another
     /// keeps full: it sees only the gaps that the other leaves it.
     pub fn assume(&mut self, rates: RangeInclusive<Rate>) {
-        self.proven_rate = self.proven_rate.max(*rates.start());
+        self.peak_rate = self.peak_rate.max(*rates.start());
         self.sender.assume(rates);
     }
 
@@ -185,18 +174,18 @@ impl TrunkSender {
         }
     }
 
-    /// Takes in the inlet's feedback. What was lost goes again, if it is backlog or still `wanted`.
-    pub fn on_arrivals(
+    /// Takes in the receiver's feedback. What was lost goes again, if it is backlog or still `wanted`.
+    pub fn on_feedback(
         &mut self,
         now: Time,
         arrivals: &TransportFeedback,
         wanted: impl Fn(&Unit) -> bool,
     ) {
         self.sender.on_arrivals(now, arrivals);
-        self.sender.assume(Rate::ZERO..=self.proven_rate * FASTEST_GROWTH);
-        if now - self.proven_at >= PROVEN_AFTER {
-            self.proven_rate = self.sender.rate().max(self.proven_rate * PROOF_FADE);
-            self.proven_at = now;
+        self.sender.assume(Rate::ZERO..=self.peak_rate * params().max_growth);
+        if now - self.peak_at >= params().peak_interval {
+            self.peak_rate = self.sender.rate().max(self.peak_rate * params().peak_decay);
+            self.peak_at = now;
         }
         let lost = std::iter::from_fn(|| self.sender.pop_lost());
         for run in lost.filter(|it| it.unit.priority == Priority::Backlog || wanted(&it.unit.unit))
@@ -213,7 +202,7 @@ impl TrunkSender {
         self.wake_within(now, Limits::NONE, conn, net)
     }
 
-    /// The same, for a sender whose egress is shared.
+    /// As [`Self::wake`], for a sender whose egress is shared.
     pub fn wake_within(
         &mut self,
         now: Time,
@@ -221,7 +210,8 @@ impl TrunkSender {
         conn: ConnId,
         net: &mut dyn Net,
     ) -> usize {
-        let blind_room = self.sender.rate().bytes_in(BLIND_FOR).saturating_sub(self.blind_bytes);
+        let blind_room =
+            self.sender.rate().bytes_in(params().initial_window).saturating_sub(self.blind_bytes);
         let is_blind = self.sender.rtt().is_none();
         let tiles = limits.bytes_with_tiles.min(if is_blind { blind_room } else { usize::MAX });
         let (link_room, mut sent, mut burst) = (self.sender.room(now), 0, Vec::new());
@@ -244,7 +234,7 @@ impl TrunkSender {
         self.blind_bytes = if is_blind { self.blind_bytes + sent } else { 0 };
         self.send_at = if self.is_empty() { Time::NEVER } else { self.sender.refill_at(now) };
         if sent < link_room {
-            self.send_at = self.send_at.max(now + HELD_BACK_FOR);
+            self.send_at = self.send_at.max(now + params().retry_interval);
         }
         sent
     }
@@ -254,7 +244,7 @@ impl TrunkSender {
         self.send_at.min(self.sender.probe_at())
     }
 
-    /// The link's rate.
+    /// The link's estimated bandwidth.
     pub fn rate(&self) -> Rate {
         self.sender.rate()
     }
@@ -277,7 +267,7 @@ impl TrunkSender {
         headers.filter(|header| matter(header.track)).map(|header| header.frame).min()
     }
 
-    /// The least recent round trip, once one has been measured.
+    /// The minimum recent RTT, once one has been measured.
     pub fn rtt(&self) -> Option<TimeDelta> {
         self.sender.rtt()
     }
@@ -295,7 +285,7 @@ impl TrunkSender {
 
 impl QueuedUnit {
     fn is_stale(&self, now: Time) -> bool {
-        self.priority != Priority::Backlog && now - self.pushed > LIVE_TIMEOUT
+        self.priority != Priority::Backlog && now - self.pushed > params().live_timeout
     }
 }
 
@@ -317,7 +307,7 @@ impl TrunkReceiver {
         net: &mut dyn Net,
     ) -> Result<Vec<Unit>, BadUnit> {
         self.receiver.on_media(now, media);
-        self.report_at.get_or_insert(now + REPORT_AFTER);
+        self.report_at.get_or_insert(now + params().feedback_delay);
         if self.receiver.untold() >= REPORT_PACKETS {
             self.report(now, conn, net);
         }
@@ -377,7 +367,7 @@ mod tests {
 
     #[test]
     fn few_tiles_go_before_the_first_feedback() {
-        assert_eq!(unanswered().2, RATE.bytes_in(BLIND_FOR));
+        assert_eq!(unanswered().2, RATE.bytes_in(params().initial_window));
     }
 
     #[test]
@@ -389,8 +379,12 @@ mod tests {
                 first: first as u64,
                 times: [Some(now); 100].into_iter().collect(),
             };
-            trunk.on_arrivals(now, &arrivals, |_| true);
+            trunk.on_feedback(now, &arrivals, |_| true);
         }
-        assert!(trunk.rate() <= RATE * FASTEST_GROWTH * FASTEST_GROWTH, "{:?}", trunk.rate());
+        assert!(
+            trunk.rate() <= RATE * params().max_growth * params().max_growth,
+            "{:?}",
+            trunk.rate()
+        );
     }
 }

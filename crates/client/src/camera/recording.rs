@@ -1,0 +1,116 @@
+//! How a recording shares the camera's uplink: the level of each frame, and what is sent again.
+
+use panorelay_cc::trunk::{Priority, TrunkSender};
+use panorelay_proto::quantity::{Rate, Time};
+use panorelay_proto::recording::RecordMode;
+use panorelay_proto::take::Take;
+use panorelay_proto::unit::{Level, Track, Tracks};
+
+use super::home::Home;
+use super::params::params;
+use super::selector::{Backpressure, TrackSelector};
+use super::uploader::Uploader;
+
+pub(super) struct Recording {
+    pub uploader: Uploader,
+    mode: RecordMode,
+    /// Since when units that are being sent again have been waiting for the uplink.
+    backlog_since: Option<Time>,
+    /// Whether tiles are making way for saved frames that are short of replicas.
+    is_rescuing: bool,
+}
+
+impl Recording {
+    pub fn new(uploader: Uploader, mode: RecordMode) -> Self {
+        Self { uploader, mode, backlog_since: None, is_rescuing: false }
+    }
+
+    /// Gives each frame the best level that the uplink has carried whole. That is decided only once
+    /// a fall of the uplink would have shown, since a level that is dropped loses its queued units.
+    /// `ingest` is none while the ingest does not answer.
+    pub fn decide_levels(
+        &mut self,
+        now: Time,
+        ingest: Option<&TrunkSender>,
+        tracks: &TrackSelector,
+    ) {
+        let catalog = &tracks.catalog.current;
+        while let Some((frame, pushed)) = self.uploader.oldest_undecided() {
+            let is_whole = |level: &Level| {
+                catalog.level(*level).all(|info| info.is_sent() && info.frames.start <= frame)
+            };
+            let best = Level::ALL.into_iter().rfind(is_whole);
+            let is_recorded = |track: Track| track.tile().is_none_or(|it| Some(it.1) == best);
+            let is_delivered = ingest.is_some_and(|trunk| {
+                now - pushed >= trunk.rtt().unwrap_or_default() + params().decide_after
+                    && trunk.oldest_waiting(is_recorded).is_none_or(|oldest| oldest > frame)
+            });
+            if is_delivered {
+                self.uploader.decide(best);
+            } else if now - pushed >= params().decide_within {
+                // The frame will have to be sent again, in what the live tracks leave.
+                let affordable = tracks.idle_bandwidth() * params().catch_up_ratio;
+                let is_affordable = |level: &Level| {
+                    catalog.level(*level).map(|info| info.bitrate).sum::<Rate>() <= affordable
+                };
+                let mut whole = Level::ALL.into_iter().filter(is_whole);
+                self.uploader.decide(whole.clone().rfind(is_affordable).or(whole.next()));
+            } else {
+                return;
+            }
+        }
+    }
+
+    /// Queues what the recorders lack, behind all that is live. `homes` has the ingest first.
+    pub fn send_backlog(&mut self, now: Time, homes: &mut [Home]) {
+        let [ingest, second @ ..] = homes else { return };
+        let trunk = &mut ingest.filter.trunk;
+        let room = trunk.rate().bytes_in(params().backlog_queue);
+        // While live units queue, the ingest may lack a unit only because it is still among them.
+        let is_clear = trunk.waiting(Priority::Live) < room;
+        let Some(rtt) = trunk.rtt().filter(|_| is_clear) else { return };
+        let mut fill = |home, trunk: &mut TrunkSender, room: usize| {
+            let room = room.saturating_sub(trunk.waiting(Priority::Backlog));
+            for unit in self.uploader.backlog(now, home, rtt, room) {
+                trunk.push(now, unit, Priority::Backlog);
+            }
+        };
+        fill(0, trunk, room);
+        // The two trunks share the uplink and know nothing of each other, so the second's backlog
+        // goes only while the ingest's trunk is idle, and a little at a time.
+        if let [second] = second
+            && trunk.is_empty()
+        {
+            fill(1, &mut second.filter.trunk, trunk.rate().bytes_in(params().review_interval));
+        }
+        let is_waiting = trunk.waiting(Priority::Backlog) > 0;
+        self.backlog_since = is_waiting.then(|| self.backlog_since.unwrap_or(now));
+    }
+
+    /// Tiles that are not `watched` pause while saved frames that are short of replicas would take
+    /// long to send in the `idle` bandwidth.
+    pub fn backpressure(
+        &mut self,
+        now: Time,
+        idle: Rate,
+        take: &Take,
+        watched: &Tracks,
+    ) -> Backpressure {
+        let bearable = if self.is_rescuing { 0 } else { idle.bytes_in(params().rescue_within) };
+        self.is_rescuing = self.uploader.rescue_bytes() > bearable;
+        let is_late = self.uploader.is_rescue_late();
+        let levels: &[Level] = match self.mode {
+            _ if !self.is_rescuing && !is_late => &[],
+            RecordMode::Fit => &[Level::Middle, Level::Top],
+            _ if is_late => &Level::ALL,
+            _ => &[Level::Low, Level::Middle],
+        };
+        let pauses = |&track: &Track| {
+            !watched.contains(track) && track.tile().is_some_and(|it| levels.contains(&it.1))
+        };
+        Backpressure {
+            has_backlog: self.backlog_since.is_some_and(|at| now - at > params().backlog_grace),
+            paused: take.tracks().filter(pauses).collect(),
+        }
+    }
+}

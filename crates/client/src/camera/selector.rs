@@ -1,0 +1,153 @@
+//! Starts and stops whole tracks, so that what is sent fits the uplink and arrives on time.
+
+use panorelay_cc::filter::TrunkFilter;
+use panorelay_proto::cache::Cache;
+use panorelay_proto::catalog::Budget;
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::recording::RecordMode;
+use panorelay_proto::take::Take;
+use panorelay_proto::unit::{Level, Track, Tracks};
+
+use super::allocator::Allocator;
+use super::catalog::CatalogWriter;
+use super::params::params;
+use super::uplink::{Bandwidth, Popularity};
+
+/// What a recording asks of the live tracks.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Backpressure {
+    /// Whether units that are being sent again have long been waiting for the uplink.
+    pub has_backlog: bool,
+    /// The tile tracks that must make way, whether or not they would fit.
+    pub paused: Tracks,
+}
+
+/// Decides which tile tracks are sent, and keeps the catalog that says so.
+pub(super) struct TrackSelector {
+    pub catalog: CatalogWriter,
+    pub popularity: Popularity,
+    pub backpressure: Backpressure,
+    /// The tile tracks that are not being sent, for whatever reason.
+    pub left_out: Tracks,
+    bandwidth: Bandwidth,
+    record: RecordMode,
+    /// The tile tracks that the encoder is making.
+    encoded: Tracks,
+    /// By track, until when the encoder is asked not to make it.
+    vetoed_until: Vec<Time>,
+    updated: Time,
+}
+
+impl TrackSelector {
+    pub fn new(now: Time, take: &Take, record: RecordMode) -> Self {
+        Self {
+            catalog: CatalogWriter::new(now, take),
+            popularity: Popularity::new(now, take.layout),
+            backpressure: Backpressure::default(),
+            left_out: Tracks::default(),
+            bandwidth: Bandwidth::new(now),
+            record,
+            encoded: Tracks::default(),
+            vetoed_until: vec![now; take.track_count()],
+            updated: now,
+        }
+    }
+
+    /// What the encoder should make. A recording of the top level needs every track in full.
+    pub fn budget(&self) -> Budget {
+        let tracks = (0..self.vetoed_until.len() as u16).map(Track);
+        let Some(bandwidth) = self.bandwidth.get().filter(|_| self.record != RecordMode::Top)
+        else {
+            return Budget { bitrate: Rate::UNLIMITED, tracks: tracks.collect() };
+        };
+        let usable = bandwidth * params().encoder_load;
+        // The second home's copy of the essentials comes off, and is at most half of all that is sent.
+        let bitrate = usable - self.essentials_bitrate().min(usable * 0.5);
+        let is_allowed = |track: &Track| self.vetoed_until[track.index()] <= self.updated;
+        Budget { bitrate, tracks: tracks.filter(is_allowed).collect() }
+    }
+
+    /// The bandwidth that the live tracks leave unused.
+    pub fn idle_bandwidth(&self) -> Rate {
+        self.bandwidth.get().unwrap_or_default() - self.catalog.current.sent_bitrate()
+    }
+
+    /// Takes the tile tracks that the newest frame has units of, and says whether they have changed.
+    pub fn on_encoded(&mut self, encoded: Tracks, cache: &Cache) -> bool {
+        let has_changed = std::mem::replace(&mut self.encoded, encoded) != encoded;
+        if has_changed {
+            self.send_only(encoded.without(&self.left_out), cache);
+        }
+        has_changed
+    }
+
+    /// Measures the uplink by the trunk to the ingest, and chooses the tracks that fit it.
+    pub fn update(&mut self, now: Time, ingest: &TrunkFilter, cache: &Cache) {
+        let (trunk, queue) = (&ingest.trunk, ingest.trunk.live_queue());
+        self.updated = now;
+        self.bandwidth.update(now, trunk.payload_rate(), queue);
+        self.popularity.update(now);
+        let Some(bandwidth) = self.bandwidth.get() else { return };
+        self.catalog.current.uplink = bandwidth * (trunk.rate() / trunk.payload_rate());
+        let reserved = if self.backpressure.has_backlog { params().backlog_share } else { 0.0 };
+        let allocator = Allocator {
+            catalog: &self.catalog.current,
+            available: self.encoded.without(&self.backpressure.paused),
+            popularity: &self.popularity.by_tile,
+            add_limit: bandwidth * params().add_load,
+            keep_limit: self.keep_limit(queue),
+            essentials: self.essentials_bitrate() * 2.0,
+            record: self.record,
+            reserve: bandwidth * reserved,
+        };
+        let chosen = allocator.allocate();
+
+        // Each track starts with its chain, so they start a few at a time, as the queue allows.
+        let (mut sent, mut room) = (Tracks::default(), params().start_queue - queue);
+        for &track in &chosen {
+            if self.catalog.current.is_sent(track) {
+                sent.insert(track);
+            } else if room > TimeDelta::ZERO {
+                room -= bandwidth.time_for(ingest.chain_bytes(track, cache));
+                sent.insert(track);
+            }
+        }
+        for track in self.encoded.without(&chosen.into_iter().collect()).to_vec() {
+            self.vetoed_until[track.index()] = now + params().veto_for;
+        }
+        self.send_only(sent, cache);
+    }
+
+    /// Sends the tile tracks of `sent` from the next frame on, and leaves out the others.
+    fn send_only(&mut self, sent: Tracks, cache: &Cache) {
+        let next = cache.newest().map_or(0, |newest| newest + 1);
+        self.left_out = Tracks::default();
+        for track in cache.take().tracks().filter(|track| !track.is_essential()) {
+            self.catalog.set_sent(track, sent.contains(track), next);
+            if !sent.contains(track) {
+                self.left_out.insert(track);
+            }
+        }
+    }
+
+    /// The bitrate beyond which tracks are dropped. While the queue is short they are being carried,
+    /// whatever the estimate says.
+    fn keep_limit(&self, queue: TimeDelta) -> Rate {
+        let (catalog, essentials) = (&self.catalog.current, self.essentials_bitrate());
+        let carried = if queue < params().drop_queue {
+            catalog.sent_bitrate() + essentials
+        } else if queue < params().drop_low_queue {
+            let low = catalog.level(Level::Low).filter(|info| info.is_sent());
+            low.map(|info| info.bitrate).sum::<Rate>() + essentials * 2.0
+        } else {
+            Rate::ZERO
+        };
+        carried.max(self.bandwidth.latest() * params().keep_load)
+    }
+
+    /// The bitrate of one copy of the base and the sound.
+    fn essentials_bitrate(&self) -> Rate {
+        let catalog = &self.catalog.current;
+        catalog.track(Track::BASE).bitrate + catalog.track(Track::SOUND).bitrate
+    }
+}
