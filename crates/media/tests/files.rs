@@ -8,9 +8,10 @@ use panorelay_media::{
     Advance, Export, Exported, Format, Input, Picture, Settings, Size, Source, SphereEncoder,
 };
 use panorelay_proto::quantity::Time;
+use panorelay_proto::recording::{Intake, Levels, RecordMode};
 use panorelay_proto::sphere::{Layout, Projection};
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::{Level, TakeId, Unit};
+use panorelay_proto::unit::{Frame, Level, TakeId, Unit};
 
 const SIZE: Size = Size { width: 768, height: 384 };
 const ERP: Layout = Layout::grid(Projection::Erp, 4, 2);
@@ -34,20 +35,32 @@ fn footage(dir: &Path, fps: &str) -> String {
 }
 
 fn encode(name: &str, layout: Layout, width: usize) -> (Take, Vec<Vec<Unit>>) {
+    record(name, layout, width, |_| Some(Level::Top))
+}
+
+/// The units of each frame, as a recorder stores them when the frame has the level `level_of` it.
+fn record(
+    name: &str,
+    layout: Layout,
+    width: usize,
+    level_of: impl Fn(Frame) -> Option<Level>,
+) -> (Take, Vec<Vec<Unit>>) {
     let mut input = Input::open(name, &[], None, Duration::from_secs(120)).unwrap();
     let format = Format { layout, width, fps: input.fps(), top_rate: None };
     let settings = Settings { keyframe_interval: Some(16), ..Settings::default() };
     let mut encoder = SphereEncoder::new(TakeId(1), &format, &mut input, settings).unwrap();
-    let mut frames = Vec::new();
+    let (mut frames, mut levels) = (Vec::new(), Levels::new(RecordMode::Fit));
+    let mut intake = Intake::new(encoder.take(), levels.clone());
     loop {
         match input.advance().unwrap() {
             Advance::Frame => {
-                // A recorded frame has one level of tiles.
-                let mut units = encoder.encode(&input, Time(0)).unwrap();
-                units.retain(|it| {
-                    it.header.track.tile().is_none_or(|(_, level)| level == Level::Top)
-                });
-                frames.push(units);
+                for unit in encoder.encode(&input, Time(0)).unwrap() {
+                    intake.insert(unit.into());
+                }
+                levels.decide(levels.end(), level_of(levels.end()));
+                for whole in intake.set_levels(levels.clone()) {
+                    frames.push(whole.units.iter().map(|unit| Unit::clone(unit)).collect());
+                }
             }
             Advance::Stalled => {}
             Advance::Ended => return (encoder.take().clone(), frames),
@@ -109,6 +122,23 @@ fn an_export_shows_every_frame_of_the_input_with_its_sound_in_step() {
         assert_eq!(matches(&input, &mp4), (0..count).collect::<Vec<_>>());
         assert!(matches!(tones(&mp4)[..], [995..=1015]), "{:?}", tones(&mp4));
         assert_eq!(dir.path().read_dir().unwrap().count(), 2, "nothing is left behind");
+    }
+}
+
+#[test]
+fn an_export_goes_on_through_changes_of_level_in_the_middle_of_chains() {
+    let dir = tempfile::tempdir().unwrap();
+    let (input, mp4) = (footage(dir.path(), "25"), dir.path().join("out.mp4"));
+    let levels = [Some(Level::Top), Some(Level::Low), None, Some(Level::Middle), Some(Level::Top)];
+    let (take, frames) = record(&input, ERP, SIZE.width, |frame| levels[frame as usize / 11]);
+    assert!(frames[11].iter().any(|unit| unit.header.frame < 11), "no chain is carried");
+    let exported = export(&mp4, &[(take, frames)]);
+    assert_eq!((exported.frames, exported.missing), (50, 0));
+    let originals = pictures(input.as_ref());
+    for (frame, picture) in pictures(&mp4).iter().enumerate() {
+        let psnr = |frame: usize| picture.psnr(&originals[frame]);
+        assert_eq!((0..50).max_by(|&a, &b| psnr(a).total_cmp(&psnr(b))), Some(frame));
+        assert!(psnr(frame) > 28.0 || levels[frame / 11].is_none(), "{frame}: {}", psnr(frame));
     }
 }
 

@@ -1,0 +1,73 @@
+//! Cameras on uplinks that cannot carry every track, in a whole simulated cluster.
+
+use panorelay_lab::cast::Cast;
+use panorelay_lab::history::CameraLog;
+use panorelay_lab::judge::judge;
+use panorelay_lab::report::Report;
+use panorelay_lab::scenario::Scenario;
+use panorelay_lab::sim::{self, Options};
+use panorelay_proto::unit::Level;
+
+/// Runs one call in which no promise may be broken. Up to each level, its tracks take 2.1, 6.6 and
+/// 18.6 Mbit/s.
+fn run(uplink: &str, record: &str, events: &str) -> (CameraLog, Report) {
+    let text = format!(
+        "name = 'uplink'
+        duration_s = 30
+        warmup_s = 5
+        cluster = {{ relays = 4, threads = 1 }}
+        events = [{events}]
+        [[calls]]
+        viewers = 6
+        record = {record}
+        audience = [{{ head = {{ model = 'snap' }}, link = {{ mbps = 5 }} }}]
+        camera = {{ top_mbps = 12, uplink = {{ {uplink} }} }}"
+    );
+    let cast = Cast::new(Scenario::parse(&text).unwrap(), None).unwrap();
+    let history = sim::run(&cast, &Options::default(), |_| {});
+    let camera = history.run.cameras[0].clone();
+    let report = judge(&cast, history.run, &history.viewers, None).unwrap();
+    assert_eq!(report.exit_code(), 0, "{}", report.summary());
+    (camera, report)
+}
+
+/// The level of each saved frame, in the order of the frames.
+fn saved_levels(camera: &CameraLog) -> Vec<Option<Level>> {
+    let mut saved = camera.saved.clone();
+    saved.sort_by_key(|saved| saved.frames.start);
+    saved.iter().flat_map(|saved| saved.frames.clone().map(|_| saved.level)).collect()
+}
+
+#[test]
+fn viewers_are_sharp_and_the_recording_is_on_time_at_the_level_that_the_uplink_carries() {
+    for (mbps, level) in [(4, Level::Low), (11, Level::Middle), (30, Level::Top)] {
+        let (camera, report) = run(&format!("mbps = {mbps}"), "'fit'", "");
+        let (levels, failed) = (saved_levels(&camera), report.guards.failed());
+        assert_eq!(levels.len(), camera.takes[0].captured.len());
+        assert!(levels[150..].iter().all(|&it| it == Some(level)), "{mbps} Mbit/s: {levels:?}");
+        assert!(!failed.contains(&"saving") && !failed.contains(&"age"), "{}", report.summary());
+        assert!(report.turns.all.within_150ms > 0.8, "{}", report.summary());
+    }
+}
+
+#[test]
+fn a_recording_follows_a_swinging_uplink_through_the_loss_of_each_home() {
+    let events = "{ at_s = 10, fault = { kind = 'wipe', relay = 'ingest:0', for_s = 2 } },
+        { at_s = 22, fault = { kind = 'wipe', relay = 'recorder:0' } }";
+    let (camera, _) = run("mbps = [3, 26], swing_s = [1, 3]", "'fit'", events);
+    let mut levels = saved_levels(&camera);
+    assert_eq!(levels.len(), camera.takes[0].captured.len());
+    levels.dedup();
+    let swings = camera.uplink.len();
+    assert!((4..=2 * swings).contains(&levels.len()), "{levels:?} in {swings} swings");
+    assert!(!camera.read_back.unwrap().ancestors.is_empty());
+}
+
+#[test]
+fn the_top_level_is_saved_late_on_an_uplink_too_thin_for_it_and_viewers_keep_the_low_level() {
+    let (camera, report) = run("mbps = 8", "true", "");
+    let levels = saved_levels(&camera);
+    assert!(report.guards.failed().contains(&"saving"));
+    assert!(levels.len() > 300 && levels.iter().all(|&it| it == Some(Level::Top)), "{levels:?}");
+    assert!(report.turns.all.within_150ms > 0.8, "{}", report.summary());
+}
