@@ -119,6 +119,10 @@ impl Viewer {
     /// Whether the picture has stood still for too long, and the edge's base is not catching up.
     fn has_frozen(&self, now: Time, edge: &Path, blamed_from: Time) -> bool {
         let Some(shown) = self.shown_at else { return false };
+        // After a pause of the camera the next frame may be in hand, and not yet due.
+        if self.playout.due().is_some_and(|due| due.at > now) {
+            return false;
+        }
         now - shown.max(edge.restarted).max(blamed_from)
             > params().picture_timeout + self.timeout(now, edge)
             && edge.base_rate(now) < self.catching_up_rate()
