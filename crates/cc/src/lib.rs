@@ -1,27 +1,42 @@
-//! One direction of media on one connection: numbering, pacing, loss and the link's rate.
+//! Congestion control and loss recovery for one direction of media on one connection.
 //!
-//! The [`Receiver`] notes when each packet arrives. From those times the [`Sender`] learns what
-//! was lost, how fast the link is, and how much of its own data still waits in the link's queue.
-//! It keeps that queue short, so that the choice of what to send is made as late as possible.
+//! The [`Receiver`] reports when each packet arrived, as in WebRTC's transport-wide feedback. From
+//! that alone the [`Sender`] works out, in this order:
+//!
+//! 1. which packets were lost (`history`);
+//! 2. the bottleneck's capacity, from how it spaces the packets of a burst (`train`, `bandwidth`);
+//! 3. the queuing delay (`delay`);
+//! 4. its fair share of that capacity (`controller`), and any limit that a policer sets (`policer`);
+//! 5. how much to send now (`burst`, `sender`).
+//!
+//! The sender keeps the bottleneck's queue short, so that its caller chooses what to send as late
+//! as possible. `journal/congestion-control.md` compares the design with the alternatives.
 
 mod assembler;
-mod buffer;
-mod estimate;
 pub mod filter;
+mod bandwidth;
+mod burst;
+mod controller;
+mod delay;
+mod history;
 mod meter;
 mod overrun;
+pub mod params;
+mod policer;
 mod receiver;
 mod sender;
 mod train;
 pub mod trunk;
 
 pub use assembler::{Assembler, BadUnit};
+pub use history::Run;
 pub use meter::Meter;
-use panorelay_proto::quantity::TimeDelta;
 pub use receiver::Receiver;
-pub use sender::{Run, Sender};
+pub use sender::Sender;
 
 /// What IP, UDP and QUIC add to each datagram. Links count it, so rates here do too.
 const PACKET_OVERHEAD_BYTES: usize = 58;
-/// A packet later than the least delay by no more than this may not have queued at all.
-const JITTER: TimeDelta = TimeDelta::ms(3);
+/// The largest packet, headers included.
+const MTU_BYTES: usize = 1500;
+/// On any path, a packet that was filled is at least this large.
+const MIN_FULL_PACKET_BYTES: usize = 1000;

@@ -6,7 +6,7 @@
 use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 
 use super::PACKET_OVERHEAD_BYTES;
-use super::estimate::BandwidthEstimator;
+use super::bandwidth::BandwidthEstimator;
 
 /// The flow is a mean over about this long.
 const FLOW_MEMORY: TimeDelta = TimeDelta::ms(70);

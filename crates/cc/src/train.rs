@@ -1,64 +1,134 @@
-//! Which gaps between arrivals measure the link: those in a train of packets that queued behind one
-//! another.
+//! Turns arrival times into capacity samples, by packet-train dispersion.
+//!
+//! A *train* is the packets of one burst. No other flow's packets lie between them, so the bottleneck
+//! spaces them by its rate. A radio, or a busy browser, hands packets over in *batches*
+//! instead. Only a batch in the middle of a train is then known to be full.
 
 use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 
-use super::JITTER;
-use super::buffer::DelayTracker;
+use crate::params::params;
 
-/// Packets keep their order, so a train takes on its jitter in its first moments.
-const TRAIN_SETTLES: TimeDelta = TimeDelta(600);
-/// A packet counts for this much of that at least, or a rate far too high would never be corrected.
-const LEAST_IN_TRAIN: TimeDelta = TimeDelta(60);
-/// The gap before a smaller packet says more about jitter, and others' traffic, than about the rate.
-const LEAST_SAMPLE_BYTES: u16 = 600;
-/// One packet alone that comes this much later than the rate explains was held by an outage. The
-/// link is as fast afterwards as before, so only a second in a row is taken to measure it.
-const HELD_FOR: TimeDelta = TimeDelta::ms(40);
+/// Jitter keeps packets in order, so it stretches the start of a train. This much is not sampled.
+const WARM_UP: TimeDelta = TimeDelta(600);
+/// Each packet counts for this much of the warm-up, or an estimate far too high would never fall.
+const MIN_WARM_UP_STEP: TimeDelta = TimeDelta(60);
+/// A single gap this much longer than the rate explains is an outage. Two in a row are a slower link.
+const OUTAGE: TimeDelta = TimeDelta::ms(40);
 /// No gap counts as longer than this.
-const LONGEST_GAP: TimeDelta = TimeDelta::ms(150);
+const MAX_GAP: TimeDelta = TimeDelta::ms(150);
+/// Packets that arrive within this time of a batch's first belong to that batch.
+const BATCH_SPREAD: TimeDelta = TimeDelta(100);
+/// Batches come at regular times: two gaps in a row differ by less than this share. Jitter does not.
+const BATCH_REGULARITY: f64 = 0.25;
+/// The weight of one gap in the mean time between batches.
+const BATCH_WEIGHT: f64 = 0.1;
 
-/// When a packet was sent, on our clock, and when it arrived, on the receiver's.
+/// A packet that has arrived.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Passage {
+pub(crate) struct Delivery {
+    /// On our clock.
     pub sent: Time,
+    /// On the receiver's clock.
     pub arrived: Time,
+    pub bytes: usize,
+}
+
+/// Bytes, and how long the bottleneck took over them.
+pub(crate) type Sample = (usize, TimeDelta);
+
+/// Packets of one train that arrived together.
+#[derive(Clone, Copy, Debug, Default)]
+struct Batch {
+    arrived: Time,
+    bytes: usize,
+    /// The bytes of all its packets but the first.
+    later_bytes: usize,
+    /// The time since the batch before, unless it begins a train.
+    gap: Option<TimeDelta>,
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Train {
-    /// The newest confirmed packet.
-    pub last: Option<Passage>,
-    /// How long the link had been busy with our packets by then.
+pub(crate) struct TrainSampler {
+    /// The newest packet that has arrived.
+    pub last: Option<Delivery>,
+    /// How long the bottleneck had been busy with the present train by then.
     length: TimeDelta,
-    /// Whether the last gap in a train was far longer than the rate explains.
-    was_held: bool,
+    /// Whether a packet since `last` was lost or reordered. It may or may not have taken link time.
+    has_hole: bool,
+    was_outage: bool,
+    batch: Batch,
+    /// The mean time between batches. It tends to zero on a path that has none.
+    batch_interval: TimeDelta,
 }
 
-impl Train {
-    /// Adds the next packet to arrive, on a link believed to carry `rate`. Returns the gap before
-    /// it, if that is the time which the link took over it.
-    pub fn add(
-        &mut self,
-        packet: Passage,
-        bytes: u16,
-        rate: Rate,
-        buffer: &DelayTracker,
-    ) -> Option<TimeDelta> {
+impl TrainSampler {
+    /// The time between batches, or zero if that is within ordinary jitter.
+    pub fn batch_interval(&self) -> TimeDelta {
+        if self.batch_interval > params().jitter { self.batch_interval } else { TimeDelta::ZERO }
+    }
+
+    /// Notes a packet that has no usable arrival time.
+    pub fn skip(&mut self) {
+        self.has_hole = true;
+    }
+
+    /// Adds the next packet to arrive, on a link believed to carry `capacity`.
+    pub fn add(&mut self, packet: Delivery, capacity: Rate) -> Option<Sample> {
         let before = self.last.replace(packet)?;
-        // Another flow's packets may lie between two bursts of ours, but not within one.
-        let alone = buffer.least_delay().filter(|_| buffer.standing_queue().is_none());
-        let queued = alone.is_some_and(|delay| packet.sent + delay + JITTER <= before.arrived);
-        let follows = packet.sent == before.sent || (queued && bytes >= LEAST_SAMPLE_BYTES);
-        if !follows {
+        let follows = packet.sent == before.sent;
+        let has_hole = std::mem::take(&mut self.has_hole);
+        let gap = (packet.arrived - before.arrived).clamp(TimeDelta::ZERO, MAX_GAP);
+        let mut is_outage = false;
+        if follows {
+            let expected = capacity.time_for(packet.bytes);
+            self.length += expected.max(MIN_WARM_UP_STEP);
+            let is_long = gap - expected > OUTAGE;
+            is_outage = is_long && !self.was_outage;
+            self.was_outage = is_long;
+        } else {
             self.length = TimeDelta::ZERO;
+        }
+        let is_usable = follows && !has_hole && !is_outage;
+        let batch_sample = self.add_to_batch(packet, is_usable, capacity);
+        if self.batch_interval() > TimeDelta::ZERO {
+            return batch_sample;
+        }
+        (is_usable && self.length > WARM_UP).then_some((packet.bytes, gap))
+    }
+
+    /// Returns the sample of the batch that `packet` closes, if any.
+    fn add_to_batch(&mut self, packet: Delivery, follows: bool, capacity: Rate) -> Option<Sample> {
+        let gap = packet.arrived - self.batch.arrived;
+        if follows && gap < BATCH_SPREAD {
+            self.batch.bytes += packet.bytes;
+            self.batch.later_bytes += packet.bytes;
             return None;
         }
-        self.length += rate.time_for(bytes.into()).max(LEAST_IN_TRAIN);
-        let gap = (packet.arrived - before.arrived).clamp(TimeDelta::ZERO, LONGEST_GAP);
-        let is_held = gap - rate.time_for(bytes.into()) > HELD_FOR;
-        let is_outage = !std::mem::replace(&mut self.was_held, is_held) && is_held;
-        (self.length > TRAIN_SETTLES && !is_outage).then_some(gap)
+        let next = Batch {
+            arrived: packet.arrived,
+            bytes: packet.bytes,
+            later_bytes: 0,
+            gap: follows.then_some(gap.min(MAX_GAP)),
+        };
+        let closed = std::mem::replace(&mut self.batch, next);
+        if follows && (closed.gap.is_some() || closed.later_bytes > 0) {
+            let is_regular =
+                closed.gap.is_none_or(|before| (gap / before - 1.0).abs() < BATCH_REGULARITY);
+            let seen = if closed.later_bytes > 0 && is_regular {
+                gap.min(OUTAGE)
+            } else {
+                TimeDelta::ZERO
+            };
+            self.batch_interval += (seen - self.batch_interval) * BATCH_WEIGHT;
+        }
+        if let Some(gap) = closed.gap
+            && follows
+        {
+            return Some((closed.bytes, gap));
+        }
+        // A batch at either end of a train may be part full, so it can only show a faster link.
+        let gap = closed.gap.unwrap_or_default().max(self.batch_interval);
+        (closed.later_bytes > capacity.bytes_in(gap)).then_some((closed.later_bytes, gap))
     }
 }
 
@@ -67,13 +137,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn one_long_gap_is_an_outage_and_two_are_a_fall() {
-        let (mut train, buffer, mut arrived) = (Train::default(), DelayTracker::new(), Time(0));
+    fn one_long_gap_is_an_outage_and_two_are_a_slower_link() {
+        let (mut sampler, mut arrived) = (TrainSampler::default(), Time(0));
         let gaps = [0, 5, 120, 5, 120, 120].map(|ms| {
             arrived += TimeDelta::ms(ms);
-            train.add(Passage { sent: Time(0), arrived }, 1250, Rate::mbps(2.0), &buffer)
+            let packet = Delivery { sent: Time(0), arrived, bytes: 1250 };
+            sampler.add(packet, Rate::mbps(2.0)).map(|(_, gap)| gap.0 / 1000)
         });
-        let expected = [None, Some(5), None, Some(5), None, Some(120)];
-        assert_eq!(gaps, expected.map(|ms| ms.map(TimeDelta::ms)));
+        assert_eq!(gaps, [None, Some(5), None, Some(5), None, Some(120)]);
     }
 }

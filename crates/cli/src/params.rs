@@ -18,6 +18,7 @@ const POLICIES: &[Policy] = &[
 
     // Congestion control.
     panorelay_cc::trunk::params::POLICY,
+    panorelay_cc::params::POLICY,
 
     // What a relay sends to a viewer.
     panorelay_relay::feed::planner_params::POLICY,

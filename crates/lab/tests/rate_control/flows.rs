@@ -1,91 +1,117 @@
-//! Greedy flows that share one link: a hop, and a download under CUBIC.
+//! Flows that share one link: our sender, and a download under CUBIC.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use panorelay_cc::{Receiver, Sender};
-use panorelay_lab::link::LinkDirection;
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::unit::{Header, TakeId, Track};
 use panorelay_proto::wire::{Datagram, Fragment, Media, Message, TransportFeedback};
 
+use crate::harness::{Flow, InFlight, Path};
+
 /// What QUIC adds to a datagram.
 const QUIC_BYTES: usize = 30;
 const PACKET_BYTES: usize = 1400;
+const FEEDBACK_INTERVAL: TimeDelta = TimeDelta(16_667);
+const FRAME_INTERVAL: TimeDelta = TimeDelta(33_333);
 
-/// Something that sends as much as it thinks right.
-pub trait Flow {
-    /// Moves on to `now`, and returns the bytes that have arrived since the last step.
-    fn step(
-        &mut self,
-        now: Time,
-        forward: &mut LinkDirection,
-        backward: &mut LinkDirection,
-    ) -> usize;
-    /// The rate that it would tell an application to use.
-    fn rate(&self) -> Rate;
-}
-
-pub struct Hop {
+/// Our sender and receiver.
+pub struct Ours {
     sender: Sender<()>,
     receiver: Receiver,
-    media: VecDeque<(Time, Media<'static>)>,
-    feedback: VecDeque<(Time, TransportFeedback)>,
-    report_at: Time,
+    media: InFlight<Media<'static>>,
+    feedback: InFlight<TransportFeedback>,
+    feedback_at: Time,
     send_at: Time,
     /// How fast the receiver's clock gains on the sender's.
     pub drift: f64,
+    /// The share of its rate that the application uses, a frame at a time. Without one it is greedy.
+    pub usage: Option<f64>,
+    frame_at: Time,
+    frames: u32,
+    waiting_bytes: usize,
+    /// The packets that the sender has declared lost.
+    pub declared_lost: usize,
 }
 
-impl Hop {
+impl Ours {
+    /// A greedy sender that starts at this rate.
     pub fn new(mbps: f64) -> Self {
         Self {
             sender: Sender::new(Time(0), Rate::mbps(mbps)),
             receiver: Receiver::default(),
-            media: VecDeque::new(),
-            feedback: VecDeque::new(),
-            report_at: Time(0),
+            media: InFlight::default(),
+            feedback: InFlight::default(),
+            feedback_at: Time(0),
             send_at: Time(0),
             drift: 0.0,
+            usage: None,
+            frame_at: Time(0),
+            frames: 0,
+            waiting_bytes: 0,
+            declared_lost: 0,
         }
     }
-}
 
-impl Flow for Hop {
-    fn step(
-        &mut self,
-        now: Time,
-        forward: &mut LinkDirection,
-        backward: &mut LinkDirection,
-    ) -> usize {
-        let (mut received, drift) = (0, self.drift);
-        let theirs = |time: Time| time + TimeDelta(time.0) * drift;
-        while let Some((at, media)) = self.media.pop_front_if(|(at, _)| *at <= now) {
-            self.receiver.on_media(theirs(at), &media);
-            received += media.encoded_len() + QUIC_BYTES;
+    /// A video encoder that uses this share of the sender's rate, with a keyframe each second.
+    pub fn video(mbps: f64, usage: f64) -> Self {
+        Self { usage: Some(usage), ..Self::new(mbps) }
+    }
+
+    fn send(&mut self, now: Time, path: &mut Path<'_>) {
+        if now >= self.frame_at {
+            (self.frame_at, self.send_at) = (now + FRAME_INTERVAL, now);
+            let rate = self.usage.map_or(Rate::UNLIMITED, |it| self.sender.payload_rate() * it);
+            let frame = rate.bytes_in(FRAME_INTERVAL);
+            self.frames += 1;
+            let weight = if self.frames.is_multiple_of(30) { 3.9 } else { 0.9 };
+            self.waiting_bytes =
+                (self.waiting_bytes + (frame as f64 * weight) as usize).min(8 * frame);
         }
-        if now >= self.report_at {
-            self.report_at = now + TimeDelta(16_667);
-            let arrivals = self.receiver.arrivals(theirs(now));
-            self.feedback.extend(backward.send(now, 100).map(|at| (at, arrivals)));
-        }
-        while let Some((_, arrivals)) = self.feedback.pop_front_if(|(at, _)| *at <= now) {
-            self.sender.on_arrivals(now, &arrivals);
-            while self.sender.pop_lost().is_some() {}
-            self.send_at = now;
-        }
-        let wire = &mut Wire { now, lane: forward, flying: &mut self.media };
+        let wire = &mut Wire { now, path, media: &mut self.media };
         if now >= self.send_at {
-            let len = self.sender.room(now) as u32;
-            let (take, track, captured) = (TakeId(1), Track::BASE, now);
-            let header =
-                Header { take, track, frame: 0, parent: None, captured, size: len, checksum: 0 };
+            let bytes = self.sender.room(now).min(self.waiting_bytes);
+            self.waiting_bytes -= bytes;
+            let (take, track, len) = (TakeId(1), Track::BASE, bytes as u32);
+            let header = Header {
+                take,
+                track,
+                frame: 0,
+                parent: None,
+                captured: now,
+                size: len,
+                checksum: 0,
+            };
             let run = Fragment { header, offset: 0, len, bytes: &[] };
             self.sender.send(now, [((), run)], ConnId(0), wire);
             self.send_at = self.sender.refill_at(now);
         }
         self.sender.probe(now, ConnId(0), wire);
+    }
+}
+
+impl Flow for Ours {
+    fn step(&mut self, now: Time, path: &mut Path<'_>) -> usize {
+        let (mut received, drift) = (0, self.drift);
+        let theirs = |time: Time| time + TimeDelta(time.0) * drift;
+        while let Some((at, media)) = self.media.pop(now) {
+            self.receiver.on_media(theirs(at), &media);
+            received += media.encoded_len() + QUIC_BYTES;
+        }
+        if now >= self.feedback_at {
+            self.feedback_at = now + FEEDBACK_INTERVAL;
+            self.feedback.push(path.backward(now, 100), self.receiver.arrivals(theirs(now)));
+        }
+        while let Some((_, feedback)) = self.feedback.pop(now) {
+            self.sender.on_arrivals(now, &feedback);
+            while self.sender.pop_lost().is_some() {
+                self.declared_lost += 1;
+            }
+            self.send_at = now;
+        }
+        self.send(now, path);
         received
     }
 
@@ -94,15 +120,15 @@ impl Flow for Hop {
     }
 }
 
-struct Wire<'a> {
+struct Wire<'a, 'p> {
     now: Time,
-    lane: &'a mut LinkDirection,
-    flying: &'a mut VecDeque<(Time, Media<'static>)>,
+    path: &'a mut Path<'p>,
+    media: &'a mut InFlight<Media<'static>>,
 }
 
-impl Net for Wire<'_> {
+impl Net for Wire<'_, '_> {
     fn dial(&mut self, _: SocketAddr) -> ConnId {
-        unreachable!("a hop only sends datagrams")
+        unreachable!("a sender only sends datagrams")
     }
 
     fn close(&mut self, _: ConnId) {}
@@ -113,8 +139,7 @@ impl Net for Wire<'_> {
         let Datagram::Media(media) = datagram else { return };
         let fragments = media.fragments.iter().map(Fragment::hollow).collect();
         let media = Media { number: media.number, fragments, padding: media.padding };
-        let arrives = self.lane.send(self.now, media.encoded_len() + QUIC_BYTES);
-        self.flying.extend(arrives.map(|at| (at, media)));
+        self.media.push(self.path.forward(self.now, media.encoded_len() + QUIC_BYTES), media);
     }
 
     fn max_datagram(&self, _: ConnId) -> usize {
@@ -131,7 +156,7 @@ pub struct Cubic {
     reno_window: f64,
     /// The last reduction, and the window before it.
     reduced: Option<(Time, f64)>,
-    round_trip: TimeDelta,
+    rtt: TimeDelta,
 }
 
 impl Cubic {
@@ -139,8 +164,8 @@ impl Cubic {
     const KEEP: f64 = 0.7;
 
     pub fn new() -> Self {
-        let (flying, round_trip) = (VecDeque::new(), TimeDelta::ms(40));
-        Self { flying, window: 10.0, reno_window: 10.0, reduced: None, round_trip }
+        let (flying, rtt) = (VecDeque::new(), TimeDelta::ms(40));
+        Self { flying, window: 10.0, reno_window: 10.0, reduced: None, rtt }
     }
 
     fn grow(&mut self, now: Time) {
@@ -154,12 +179,12 @@ impl Cubic {
 }
 
 impl Flow for Cubic {
-    fn step(&mut self, now: Time, forward: &mut LinkDirection, _: &mut LinkDirection) -> usize {
+    fn step(&mut self, now: Time, path: &mut Path<'_>) -> usize {
         let mut received = 0;
         while let Some((sent, _, arrived)) = self.flying.pop_front_if(|it| it.1 <= now) {
             if arrived {
                 received += PACKET_BYTES;
-                self.round_trip += (now - sent - self.round_trip) * 0.125;
+                self.rtt += (now - sent - self.rtt) * 0.125;
                 self.grow(now);
             } else if self.reduced.is_none_or(|(at, _)| sent > at) {
                 self.reduced = Some((now, self.window));
@@ -168,14 +193,14 @@ impl Flow for Cubic {
             }
         }
         while (self.flying.len() as f64) < self.window {
-            let fate = forward.send(now, PACKET_BYTES);
-            let known = fate.map_or(now + self.round_trip, |at| at + crate::ROUND_TRIP * 0.5);
-            self.flying.push_back((now, known, fate.is_ok()));
+            let fate = path.forward(now, PACKET_BYTES);
+            let known = fate.map_or(now + self.rtt, |at| at + crate::RTT * 0.5);
+            self.flying.push_back((now, known, fate.is_some()));
         }
         received
     }
 
     fn rate(&self) -> Rate {
-        Rate::of((self.window * PACKET_BYTES as f64) as usize, self.round_trip)
+        Rate::of((self.window * PACKET_BYTES as f64) as usize, self.rtt)
     }
 }

@@ -63,6 +63,7 @@ impl Feed {
         let take = cache.take();
         let Start { rate, rtt, holds, partial, .. } = self.take_start();
         self.sender.restart(now, self.first_rate(rate, take));
+        self.sender.set_min_rate(take.base_rate * LEAST_RATE);
         if let Some(Reported { sent, came }) = self.reported.filter(|_| rtt > TimeDelta::ZERO) {
             self.sender.expect(now, rtt - (came - sent), queue);
         }

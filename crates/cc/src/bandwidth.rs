@@ -1,26 +1,25 @@
-//! The link's rate, from how far apart it spaces packets that queued behind one another.
+//! Estimates the bottleneck's capacity from samples of how long it took over our packets.
 //!
-//! Every burst is a probe, so a rise is seen without sending more and a fall without waiting for
-//! a loss. Random loss says nothing here, and is not taken for congestion.
+//! Every burst is a probe, so a rise is seen without sending more and a fall without waiting for a
+//! loss. The estimate is a moving average, which a change detector restarts.
 
 use panorelay_proto::quantity::{Rate, TimeDelta};
 
-/// The rate is the mean over about this much busy time, which averages jitter down to about 2%.
-const MEMORY: TimeDelta = TimeDelta::ms(250);
-/// No estimate leaves these bounds, whatever a peer claims.
-const SLOWEST: Rate = Rate::mbps(0.02);
-const FASTEST: Rate = Rate::mbps(4000.0);
-/// A rate that was given, not measured, counts as this much busy time.
-const FIRST_WEIGHT: TimeDelta = TimeDelta::ms(5);
-/// The link has changed when packets have strayed this far from the estimate, beyond this share
-/// of their expected time. Jitter adds up to a few milliseconds and no more.
-const CHANGE_US: f64 = 9500.0;
-const TOLERANCE: f64 = 0.12;
-const JITTER_US: f64 = 2000.0;
+use crate::params::params;
 
-/// One late packet, above all an empty one, is no evidence of a change.
+/// The lowest estimate, whatever a peer claims.
+const MIN_RATE: Rate = Rate::mbps(0.02);
+/// The highest estimate, whatever a peer claims.
+const MAX_RATE: Rate = Rate::mbps(4000.0);
+/// A rate that was given, not measured, counts as this much busy time.
+const INITIAL_WEIGHT: TimeDelta = TimeDelta::ms(5);
+/// The error that jitter typically puts into the busy time of a few samples.
+const JITTER_US: f64 = 2000.0;
+/// The weight of one sample in the mean noise.
+const NOISE_WEIGHT: f64 = 0.01;
+/// A change needs this many bytes of evidence. One late packet, above all an empty one, is none.
 const MIN_EVIDENCE_BYTES: f64 = 2000.0;
-/// After this much busy time the rate owes nothing to the one that was given, and little to jitter.
+/// After this much busy time the estimate owes nothing to the given rate, and little to jitter.
 const MEASURED_AFTER: TimeDelta = TimeDelta::ms(100);
 
 /// Bytes, and how long the link was busy with them.
@@ -30,7 +29,7 @@ struct Work {
     busy_us: f64,
 }
 
-/// Adds up evidence that the link is slower than believed, or faster (a CUSUM test).
+/// Adds up evidence that the link is slower than believed, or faster (Page's CUSUM test).
 #[derive(Debug, Default)]
 struct Cusum {
     /// The time that the rate does not explain, beyond a tolerance.
@@ -41,7 +40,7 @@ struct Cusum {
 
 impl Cusum {
     /// Returns the samples that show a change, once jitter cannot account for them.
-    fn weigh(&mut self, sample: Work, excess_us: f64) -> Option<Work> {
+    fn weigh(&mut self, sample: Work, excess_us: f64, threshold_us: f64) -> Option<Work> {
         if self.excess_us < JITTER_US {
             // The samples so far may be from before the change.
             self.since = Work::default();
@@ -52,29 +51,33 @@ impl Cusum {
         if self.excess_us <= 0.0 {
             *self = Self::default();
         }
-        (self.excess_us > CHANGE_US && self.since.bytes >= MIN_EVIDENCE_BYTES).then_some(self.since)
+        (self.excess_us > threshold_us && self.since.bytes >= MIN_EVIDENCE_BYTES)
+            .then_some(self.since)
     }
 }
 
 #[derive(Debug)]
-pub(super) struct BandwidthEstimator {
+pub(crate) struct BandwidthEstimator {
     rate: Rate,
     work: Work,
     /// The busy time sampled since the rate was given.
     sampled: TimeDelta,
+    /// The mean error that jitter puts into one sample.
+    noise_us: f64,
     slower: Cusum,
     faster: Cusum,
 }
 
 impl BandwidthEstimator {
     pub fn new(rate: Rate) -> Self {
-        let rate = rate.clamp(SLOWEST, FASTEST);
-        let busy_us = FIRST_WEIGHT.0 as f64;
+        let rate = rate.clamp(MIN_RATE, MAX_RATE);
+        let busy_us = INITIAL_WEIGHT.0 as f64;
         let work = Work { bytes: rate.as_mbps() * busy_us / 8.0, busy_us };
         Self {
             rate,
             work,
             sampled: TimeDelta::ZERO,
+            noise_us: 0.0,
             slower: Cusum::default(),
             faster: Cusum::default(),
         }
@@ -89,14 +92,21 @@ impl BandwidthEstimator {
         self.sampled >= MEASURED_AFTER
     }
 
-    /// Counts a packet that arrived `gap` after the one it queued behind.
+    /// Counts bytes that arrived `gap` after those they queued behind.
     pub fn sample(&mut self, bytes: usize, gap: TimeDelta) {
         let sample = Work { bytes: bytes as f64, busy_us: gap.0 as f64 };
         self.sampled += gap;
         let expected_us = sample.bytes * 8e6 / self.rate.0 as f64;
-        let (surprise_us, tolerance_us) = (sample.busy_us - expected_us, expected_us * TOLERANCE);
-        let slower = self.slower.weigh(sample, surprise_us - tolerance_us);
-        let faster = self.faster.weigh(sample, -surprise_us - tolerance_us);
+        let (surprise_us, tolerance_us) =
+            (sample.busy_us - expected_us, expected_us * params().change_tolerance);
+        let unusual_noise_us = (self.noise_us - expected_us.min(JITTER_US) * 0.6).max(0.0);
+        let threshold_us =
+            params().change_threshold.0 as f64 + unusual_noise_us * params().change_noise_gain;
+        // Only early packets measure the noise, so that a link which slows down does not raise it.
+        self.noise_us +=
+            (2.0 * (-surprise_us).clamp(0.0, expected_us) - self.noise_us) * NOISE_WEIGHT;
+        let slower = self.slower.weigh(sample, surprise_us - tolerance_us, threshold_us);
+        let faster = self.faster.weigh(sample, -surprise_us - tolerance_us, threshold_us);
         if let Some(since) = slower.or(faster) {
             // Packets that arrive in one batch would otherwise show an endless rate.
             let busy_us = since.busy_us.max(since.bytes * 8e6 / self.rate.0 as f64 / 3.0);
@@ -106,11 +116,11 @@ impl BandwidthEstimator {
             (self.slower, self.faster) = Default::default();
             self.work = Work { busy_us, ..since };
         } else {
-            let keep = (MEMORY.0 as f64 / self.work.busy_us).min(1.0);
+            let keep = (params().capacity_window.0 as f64 / self.work.busy_us).min(1.0);
             self.work.bytes = self.work.bytes * keep + sample.bytes;
             self.work.busy_us = self.work.busy_us * keep + sample.busy_us;
         }
-        self.rate = Rate::mbps(self.work.bytes * 8.0 / self.work.busy_us).clamp(SLOWEST, FASTEST);
+        self.rate = Rate::mbps(self.work.bytes * 8.0 / self.work.busy_us).clamp(MIN_RATE, MAX_RATE);
     }
 }
 

@@ -1,0 +1,374 @@
+//! The congestion controller: which share of the bottleneck's capacity is ours.
+//!
+//! The signal is the *standing queue*: the mean queuing delay over an interval, as far as its
+//! minimum (CoDel's signal) shows that it is not jitter. The share moves until that queue is at a
+//! target, which is inversely proportional to the share's square root, as in Swift. So flows that
+//! see one queue converge on one share, and the largest flow backs off fastest.
+//!
+//! A loss-based flow such as TCP fills the queue however far we back off. Beside one the
+//! controller *competes*, as Copa does: it ignores delay and does AIMD on loss.
+
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::windowed_min::WindowedMin;
+
+use crate::MTU_BYTES;
+use crate::history::SentPacket;
+use crate::params::params;
+use crate::train::Delivery;
+
+/// The share never falls below this.
+const MIN_SHARE: f64 = 0.01;
+/// A queue counts in full once this share of our packets' time at the bottleneck went to others.
+const FOREIGN_SHARE: f64 = 0.15;
+/// The mean queue counts for at most this many times the minimum, which jitter does not raise.
+const MEAN_OVER_MIN: f64 = 3.0;
+/// One interval changes the share by no more than this factor, either way.
+const MAX_STEP: f64 = 1.4;
+/// A queue of this many times its target is congestion, and not mere variation.
+const CONGESTED: f64 = 1.5;
+/// A sender with at least this share takes a queue that never varies for a longer route.
+const REROUTE_SHARE: f64 = 0.8;
+/// The intervals over which a queue must not vary. A sender that was alone waits for them.
+const REROUTE_INTERVALS: usize = 4;
+/// This many bursts that lose their tail during congestion show a full buffer.
+const FULL_BUFFER_TAILS: u32 = 3;
+/// After this many calm intervals, a sender with the whole link is alone, and any other speeds up.
+const CALM_INTERVALS: u32 = 5;
+/// How much each further interval with an empty queue adds to the share's growth.
+const ACCELERATION: f64 = 0.01;
+/// A drain lasts for this many intervals, so that its effect is seen before it ends.
+const DRAIN_INTERVALS: u32 = 2;
+/// While competing, the queue may grow by this much before the congestion window closes.
+const COMPETE_HEADROOM: TimeDelta = TimeDelta::ms(100);
+
+/// What the sender knows of the path.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Path {
+    pub capacity: Rate,
+    pub base_delay: TimeDelta,
+    pub rtt: TimeDelta,
+}
+
+/// The packets that were sent in one control interval and arrived.
+#[derive(Clone, Copy, Debug)]
+struct Interval {
+    began: Time,
+    /// The base delay when it began.
+    base_delay: TimeDelta,
+    min_queue: TimeDelta,
+    max_delay: TimeDelta,
+    queue_sum: TimeDelta,
+    packets: u32,
+    /// The time in which one of them was waiting or being served.
+    occupied: TimeDelta,
+    /// The time that the link needed to serve them.
+    served: TimeDelta,
+}
+
+impl Interval {
+    /// The standing queue, as far as it is not our own. Ours is the congestion window's concern.
+    fn foreign_queue(&self) -> TimeDelta {
+        let foreign = 1.0 - self.served / self.occupied.max(TimeDelta(1));
+        let mean = self.queue_sum * f64::from(self.packets).recip();
+        mean.min(self.min_queue * MEAN_OVER_MIN) * (foreign / FOREIGN_SHARE).clamp(0.0, 1.0)
+    }
+}
+
+/// A run of intervals with a queue above the target.
+#[derive(Clone, Copy, Debug)]
+struct Congestion {
+    began: Time,
+    intervals: usize,
+    tail_losses: u32,
+    share_before: f64,
+    /// Whether the sender had found its share, and was not still joining.
+    was_calm: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct Controller {
+    share: f64,
+    interval: Option<Interval>,
+    last_arrival: Time,
+    /// The standing queue in the last interval.
+    queue: TimeDelta,
+    /// The minimum queuing delay in each of the last few intervals, newest first.
+    recent_queues: [TimeDelta; REROUTE_INTERVALS],
+    congestion: Option<Congestion>,
+    /// The intervals in a row whose queue was below the target.
+    calm_intervals: u32,
+    has_been_calm: bool,
+    is_competing: bool,
+    /// The send time up to which losses belong to the last loss event.
+    loss_event_end: Time,
+    /// The share that competing ended with. It is kept while the buffer keeps overflowing, because a
+    /// sender that began behind a download's queue takes each low point of that for an empty queue.
+    floor: f64,
+    /// The one-way delay of the last packet, and the greatest lately, negated.
+    last_delay: TimeDelta,
+    peak_delay: WindowedMin<TimeDelta>,
+    /// Until when the last overflow of the buffer is remembered.
+    overflow_until: Time,
+    /// In slow start, the limit on the rate.
+    slow_start: Option<Rate>,
+    /// The intervals since the queue was last seen empty, or since the last drain.
+    undrained_intervals: u32,
+    /// The intervals for which it still holds back to drain the queue.
+    drain_intervals: u32,
+}
+
+impl Controller {
+    /// A controller in slow start, from `rate`.
+    pub fn new(rate: Rate) -> Self {
+        Self {
+            share: 1.0,
+            interval: None,
+            last_arrival: Time(i64::MIN / 2),
+            queue: TimeDelta::ZERO,
+            recent_queues: Default::default(),
+            congestion: None,
+            calm_intervals: 0,
+            has_been_calm: false,
+            is_competing: false,
+            loss_event_end: Time(i64::MIN),
+            floor: 0.0,
+            last_delay: TimeDelta::ZERO,
+            peak_delay: WindowedMin::new(params().compete_memory),
+            overflow_until: Time(i64::MIN),
+            slow_start: Some(rate),
+            undrained_intervals: 0,
+            drain_intervals: 0,
+        }
+    }
+
+    /// Our share of the capacity, up to 1.
+    pub fn share(&self) -> f64 {
+        self.share
+    }
+
+    /// Our rate on a link of this capacity.
+    pub fn rate(&self, capacity: Rate) -> Rate {
+        (capacity * self.share).min(self.slow_start.unwrap_or(Rate::UNLIMITED))
+    }
+
+    /// Raises our rate to at least `rate`, as far as the `capacity` allows.
+    pub fn raise_to(&mut self, rate: Rate, capacity: Rate) {
+        self.share = self.share.max((rate / capacity).min(1.0));
+        self.slow_start = self.slow_start.map(|limit| limit.max(rate));
+    }
+
+    /// Whether no other flow has been noticed on the link.
+    pub fn is_alone(&self) -> bool {
+        self.share >= 1.0 && self.calm_intervals >= CALM_INTERVALS
+    }
+
+    pub fn is_competing(&self) -> bool {
+        self.is_competing
+    }
+
+    fn target(&self) -> TimeDelta {
+        params().target_delay * self.share.sqrt().recip()
+    }
+
+    /// The queue that may stand ahead of a burst without holding it back.
+    pub fn tolerated_queue(&self) -> TimeDelta {
+        if self.is_competing() {
+            return self.queue + COMPETE_HEADROOM;
+        }
+        if self.drain_intervals > 0 {
+            return -params().drain_depth;
+        }
+        self.target() - params().target_delay
+    }
+
+    /// Takes in a packet that arrived in order. Returns whether the route has become longer.
+    pub fn on_delivered(&mut self, packet: Delivery, path: Path) -> bool {
+        let is_over = |it: &mut Interval| packet.sent - it.began >= params().control_interval;
+        if let Some(interval) = self.interval.take_if(is_over) {
+            self.observe(&interval);
+            if self.is_rerouted() {
+                *self = Self { calm_intervals: CALM_INTERVALS, ..Self::new(Rate::UNLIMITED) };
+                return true;
+            }
+            self.plan_drain(&interval, path);
+            if let Some(limit) = self.slow_start {
+                self.start_slowly(limit, path);
+            } else if self.is_competing() {
+                self.compete(packet.sent, packet.sent - interval.began, path);
+            } else {
+                self.follow_delay(packet.sent);
+            }
+        }
+        let service = path.capacity.time_for(packet.bytes);
+        let unqueued_arrival = packet.sent + path.base_delay;
+        let queue = (packet.arrived - unqueued_arrival - service).max(TimeDelta::ZERO);
+        let interval = self.interval.get_or_insert(Interval {
+            began: packet.sent,
+            base_delay: path.base_delay,
+            min_queue: queue,
+            max_delay: packet.arrived - packet.sent,
+            queue_sum: TimeDelta::ZERO,
+            packets: 0,
+            occupied: TimeDelta::ZERO,
+            served: TimeDelta::ZERO,
+        });
+        interval.min_queue = interval.min_queue.min(queue);
+        interval.occupied += packet.arrived - unqueued_arrival.max(self.last_arrival);
+        interval.served += service;
+        interval.queue_sum += queue;
+        interval.packets += 1;
+        self.last_arrival = packet.arrived;
+        self.last_delay = packet.arrived - packet.sent;
+        interval.max_delay = interval.max_delay.max(self.last_delay);
+        false
+    }
+
+    /// Takes in a loss. It is a congestion signal if the sender is competing, or if it `is_lasting`.
+    pub fn on_lost(&mut self, now: Time, packet: &SentPacket, is_lasting: bool) {
+        if let Some(congestion) = &mut self.congestion {
+            congestion.tail_losses += u32::from(packet.is_tail);
+        }
+        // Random loss strikes at any delay, and a full buffer only at the greatest.
+        if self.peak_delay.get().is_some_and(|peak| self.last_delay > -peak - params().jitter * 2.0)
+        {
+            self.overflow_until = now + params().compete_memory;
+        }
+        if (self.is_competing || is_lasting) && packet.sent > self.loss_event_end {
+            // The buffer stays full until the other flows have heard of their losses too.
+            self.loss_event_end = now + (now - packet.sent);
+            self.floor *= params().compete_backoff;
+            self.share = (self.share * params().compete_backoff).max(MIN_SHARE);
+        }
+    }
+
+    /// Whether the queue is really a longer route. Other flows' packets would make it vary, unless
+    /// they kept the buffer full.
+    fn is_rerouted(&self) -> bool {
+        let Some(congestion) = self.congestion else { return false };
+        let min = self.recent_queues.into_iter().fold(self.recent_queues[0], Ord::min);
+        congestion.share_before >= REROUTE_SHARE
+            && congestion.was_calm
+            && (REROUTE_INTERVALS + 1..=2 * REROUTE_INTERVALS).contains(&congestion.intervals)
+            && congestion.tail_losses < FULL_BUFFER_TAILS
+            && self.recent_queues.iter().all(|&queue| queue - min < params().jitter)
+            && !self.is_competing()
+    }
+
+    /// Whether the queue is longer than senders like this one keep it, or has lately overflowed.
+    fn suspects_loss_based_flow(&self, now: Time) -> bool {
+        self.queue > params().compete_queue || now < self.overflow_until
+    }
+
+    fn is_draining(&self) -> bool {
+        let [newest, .., oldest] = self.recent_queues;
+        newest < oldest - params().jitter
+    }
+
+    /// Classifies an interval that has ended.
+    fn observe(&mut self, interval: &Interval) {
+        self.queue = interval.foreign_queue();
+        self.peak_delay.push(interval.began, -interval.max_delay);
+        self.recent_queues.rotate_right(1);
+        self.recent_queues[0] = interval.min_queue;
+        let target = self.target();
+        let threshold = if self.share >= REROUTE_SHARE { target } else { target * CONGESTED };
+        if self.queue > threshold {
+            let congestion = self.congestion.get_or_insert(Congestion {
+                began: interval.began,
+                intervals: 0,
+                tail_losses: 0,
+                share_before: self.share,
+                was_calm: self.has_been_calm,
+            });
+            congestion.intervals += 1;
+        } else if interval.min_queue <= threshold {
+            self.congestion = None;
+        }
+        self.calm_intervals =
+            if self.queue > target { 0 } else { self.calm_intervals.saturating_add(1) };
+        self.has_been_calm |= self.calm_intervals >= CALM_INTERVALS;
+    }
+
+    /// Decides whether to hold back until the queue is empty, as BBR's ProbeRTT does.
+    ///
+    /// A sender that joined behind a queue takes it for base delay, and keeps it there. So every
+    /// sender drains when it has not seen the queue empty for a while, which they all notice at
+    /// once, and goes on for as long as that lowers its base delay.
+    fn plan_drain(&mut self, interval: &Interval, path: Path) {
+        self.drain_intervals = self.drain_intervals.saturating_sub(1);
+        self.undrained_intervals += 1;
+        if interval.min_queue < params().jitter || self.share >= 1.0 || self.is_competing {
+            self.undrained_intervals = 0;
+        }
+        let base_fell = path.base_delay < interval.base_delay - params().jitter;
+        // A queue that holding back does not shorten is a longer route.
+        let is_suspect =
+            self.share >= REROUTE_SHARE && self.congestion.is_some_and(|it| it.intervals == 2);
+        if base_fell || is_suspect || self.undrained_intervals >= params().drain_every {
+            (self.drain_intervals, self.undrained_intervals) = (DRAIN_INTERVALS, 0);
+        }
+    }
+
+    /// Raises the limit until it reaches the capacity or builds a queue. The capacity alone would be
+    /// far too much on a link that others are using.
+    fn start_slowly(&mut self, limit: Rate, path: Path) {
+        if self.queue > self.target() {
+            self.share =
+                (limit / path.capacity / params().slow_start_gain).clamp(MIN_SHARE, self.share);
+            self.slow_start = None;
+        } else {
+            let is_over = limit > path.capacity && self.calm_intervals >= CALM_INTERVALS;
+            self.slow_start =
+                (!is_over).then(|| (limit * params().slow_start_gain).min(Rate::UNLIMITED));
+        }
+    }
+
+    /// Moves the share toward the one at which the queue is on target.
+    fn follow_delay(&mut self, now: Time) {
+        if let Some(congestion) = self.congestion {
+            if congestion.was_calm
+                && congestion.share_before >= 1.0
+                && congestion.intervals <= REROUTE_INTERVALS + 1
+            {
+                return;
+            }
+            let is_lasting = now - congestion.began > params().compete_after;
+            if is_lasting && self.suspects_loss_based_flow(now) && !self.is_draining() {
+                self.is_competing = true;
+                let share = if congestion.was_calm { congestion.share_before } else { self.share };
+                self.share = share.min(params().compete_share);
+                return;
+            }
+        }
+        let mut growth = params().delay_gain * (1.0 - self.queue / self.target());
+        if self.queue < params().jitter {
+            growth += ACCELERATION * f64::from(self.calm_intervals.saturating_sub(CALM_INTERVALS));
+        }
+        if self.drain_intervals > 0 {
+            growth = growth.min(0.0);
+        }
+        let step = growth.exp().clamp(MAX_STEP.recip(), MAX_STEP);
+        if now > self.overflow_until {
+            self.floor = 0.0;
+        }
+        self.share = (self.share * step).clamp(self.floor.max(MIN_SHARE), 1.0);
+    }
+
+    /// The increase of AIMD over `span`, until the queue has drained.
+    fn compete(&mut self, now: Time, span: TimeDelta, path: Path) {
+        if self.calm_intervals >= CALM_INTERVALS || !self.suspects_loss_based_flow(now) {
+            self.is_competing = false;
+            self.floor = self.share * params().compete_backoff;
+            return;
+        }
+        if self.is_draining() || self.calm_intervals > 0 {
+            // A download would refill the queue. Senders like this one leave it to drain.
+            return;
+        }
+        let rtt = (path.rtt + self.queue).max(params().max_burst);
+        let packet_each_rtt = Rate::of(MTU_BYTES, rtt) / path.capacity;
+        let additive = params().compete_increase * packet_each_rtt * (span / rtt);
+        let multiplicative = self.share * params().compete_growth * span.as_secs();
+        self.share = (self.share + additive + multiplicative).min(params().compete_share);
+    }
+}

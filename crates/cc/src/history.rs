@@ -1,0 +1,174 @@
+//! The packets in flight, and loss detection.
+//!
+//! A packet is lost once a later one has arrived and a reordering window has passed, as in RACK
+//! (RFC 8985). The window is zero until the path has been seen to reorder.
+
+use std::collections::VecDeque;
+
+use panorelay_proto::prefetch::prefetch;
+use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::wire::TransportFeedback;
+
+use crate::params::params;
+
+/// The most packets remembered. Older ones count as lost.
+const MAX_IN_FLIGHT: usize = 16_384;
+/// The reordering window closes again after this many losses with no reordering among them.
+const LOSSES_TO_FORGET_REORDERING: u8 = 32;
+
+/// Some of a unit's bytes. `T` is however the caller names a unit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Run<T> {
+    /// The unit.
+    pub unit: T,
+    /// Where the run starts.
+    pub offset: u32,
+    /// How long it is.
+    pub len: u32,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct SentPacket {
+    /// The packets of one burst have the same send time.
+    pub sent: Time,
+    /// Its size, headers included.
+    pub bytes: u16,
+    /// How many runs it carries.
+    pub runs: u16,
+    /// Whether it was sent behind more than half a burst length of our own data.
+    pub in_second_half: bool,
+    /// Whether it is the last full packet of its burst.
+    pub is_tail: bool,
+    /// Whether it was expected to find room in the buffer, and has not been presumed lost since.
+    pub is_expected: bool,
+}
+
+/// What became of a packet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fate {
+    /// It arrived in order, at this time on the receiver's clock.
+    Arrived(Time),
+    /// It arrived after a later packet, so its arrival time says nothing about the bottleneck.
+    Reordered,
+    Lost,
+}
+
+#[derive(Debug)]
+pub(crate) struct PacketHistory<T> {
+    next_number: u64,
+    /// The packets before `next_number` whose fate is unknown.
+    pub in_flight: VecDeque<SentPacket>,
+    /// The runs of those packets, in order. A run that has been presumed lost is left empty.
+    pub runs: VecDeque<Run<T>>,
+    /// Runs that were lost, until the caller takes them.
+    pub lost: VecDeque<Run<T>>,
+    reorder_window: TimeDelta,
+    losses_since_reordering: u8,
+    /// The number of the packet that was last declared lost.
+    last_lost: Option<u64>,
+}
+
+impl<T> PacketHistory<T> {
+    pub fn new(next_number: u64) -> Self {
+        Self {
+            next_number,
+            in_flight: VecDeque::new(),
+            runs: VecDeque::new(),
+            lost: VecDeque::new(),
+            reorder_window: TimeDelta::ZERO,
+            losses_since_reordering: 0,
+            last_lost: None,
+        }
+    }
+
+    pub fn prefetch(&self) {
+        let (packets, runs) = (self.in_flight.as_slices(), self.runs.as_slices());
+        prefetch(packets.0);
+        prefetch(packets.1);
+        prefetch(runs.0);
+        prefetch(runs.1);
+    }
+
+    pub fn next_number(&self) -> u64 {
+        self.next_number
+    }
+
+    fn oldest_number(&self) -> u64 {
+        self.next_number - self.in_flight.len() as u64
+    }
+
+    /// Remembers the next packet, whose runs have been added to `runs`.
+    pub fn push(&mut self, packet: SentPacket) {
+        if self.in_flight.len() >= MAX_IN_FLIGHT {
+            self.remove_oldest(Fate::Lost);
+        }
+        self.in_flight.push_back(packet);
+        self.next_number += 1;
+    }
+
+    /// Removes the oldest packet in flight, if `feedback` decides its fate.
+    pub fn pop_decided(&mut self, feedback: &TransportFeedback) -> Option<(SentPacket, Fate)> {
+        let fate = match self.oldest_number().checked_sub(feedback.first) {
+            // The feedback that described it was lost, and so were the repeats.
+            None => Fate::Lost,
+            Some(index) => {
+                let (arrived, later) = feedback.times.get(index as usize..)?.split_first()?;
+                let next = later.iter().flatten().next();
+                match (*arrived, next) {
+                    (Some(arrived), Some(&next)) if next < arrived => {
+                        self.on_reordering(arrived - next);
+                        Fate::Reordered
+                    }
+                    (Some(arrived), _) => Fate::Arrived(arrived),
+                    (None, Some(&next)) if feedback.sent - next < self.reorder_window => {
+                        return None;
+                    }
+                    (None, _) => Fate::Lost,
+                }
+            }
+        };
+        Some((self.remove_oldest(fate)?, fate))
+    }
+
+    /// Opens the reordering window if `feedback` shows that the last loss was only a late packet.
+    pub fn detect_spurious_loss(&mut self, feedback: &TransportFeedback) {
+        if let Some(index) = self.last_lost.and_then(|number| number.checked_sub(feedback.first))
+            && let Some([Some(arrived), later @ ..]) = feedback.times.get(index as usize..)
+            && let Some(&next) = later.iter().flatten().next()
+        {
+            self.on_reordering(*arrived - next);
+        }
+    }
+
+    fn on_reordering(&mut self, extent: TimeDelta) {
+        let window = (extent * 1.25).min(params().max_reorder_window);
+        self.reorder_window = self.reorder_window.max(window);
+        self.losses_since_reordering = 0;
+    }
+
+    fn remove_oldest(&mut self, fate: Fate) -> Option<SentPacket> {
+        let number = self.oldest_number();
+        let packet = self.in_flight.pop_front()?;
+        let runs = self.runs.drain(..usize::from(packet.runs));
+        if fate == Fate::Lost {
+            self.last_lost = Some(number);
+            self.lost.extend(runs.filter(|run| run.len > 0));
+            self.losses_since_reordering = self.losses_since_reordering.saturating_add(1);
+            if self.losses_since_reordering >= LOSSES_TO_FORGET_REORDERING {
+                self.reorder_window = TimeDelta::ZERO;
+            }
+        }
+        Some(packet)
+    }
+
+    /// The runs in flight that `feedback` reports as arrived.
+    pub fn confirmed_by(&self, feedback: &TransportFeedback) -> impl Iterator<Item = &Run<T>> {
+        let numbered = self.in_flight.iter().zip(self.oldest_number()..);
+        let arrivals = numbered.flat_map(move |(packet, number)| {
+            let index = number.checked_sub(feedback.first);
+            let time = index.and_then(|index| feedback.times.get(index as usize));
+            std::iter::repeat_n(time.is_some_and(Option::is_some), packet.runs.into())
+        });
+        self.runs.iter().zip(arrivals).filter_map(|(run, has_arrived)| has_arrived.then_some(run))
+    }
+}

@@ -1,0 +1,63 @@
+//! The constants of congestion control.
+
+use panorelay_proto::quantity::TimeDelta;
+
+panorelay_proto::params! {
+    /// How a sender estimates its link, shares it, and detects and repairs loss.
+    "cc" {
+        /// Packet delay variation that any path may have without a queue.
+        jitter: TimeDelta = TimeDelta::ms(3),
+        /// The capacity estimate is the mean over this much time in which the link carried our packets.
+        capacity_window: TimeDelta = TimeDelta::ms(250),
+        /// The capacity has changed once arrivals have strayed this far from the estimate.
+        change_threshold: TimeDelta = TimeDelta(9500),
+        /// How much that threshold grows on a noisy path, for each unit of noise in one sample.
+        change_noise_gain: f64 = 8.0,
+        /// The share of a packet's expected service time that does not count as straying.
+        change_tolerance: f64 = 0.12,
+        /// The queue that one burst may build: a little more than the time between two feedbacks.
+        max_burst: TimeDelta = TimeDelta::ms(22),
+        /// The burst length below which a shallow buffer no longer shortens bursts.
+        min_burst: TimeDelta = TimeDelta::ms(3),
+        /// How long the minimum one-way delay is remembered.
+        base_delay_window: TimeDelta = TimeDelta::ms(30_000),
+        /// How long the minimum RTT is remembered.
+        rtt_window: TimeDelta = TimeDelta::ms(10_000),
+        /// The span of send times over which the controller measures the standing queue.
+        control_interval: TimeDelta = TimeDelta::ms(100),
+        /// The standing queue at which a sender with the whole link begins to back off.
+        target_delay: TimeDelta = TimeDelta::ms(15),
+        /// The share's growth in an interval with no queue, and its fall with twice the target.
+        delay_gain: f64 = 0.05,
+        /// What each interval of slow start multiplies the rate by.
+        slow_start_gain: f64 = 1.5,
+        /// The intervals without an empty queue after which a sender holds back to empty it.
+        drain_every: u32 = 20,
+        /// How much shorter than usual its congestion window then is, as time at its rate.
+        drain_depth: TimeDelta = TimeDelta::ms(10),
+        /// A queue that has not drained after this much backing off belongs to a loss-based flow.
+        compete_after: TimeDelta = TimeDelta::ms(1000),
+        /// A lasting queue shorter than this is taken for a loss-based flow's only after an overflow.
+        compete_queue: TimeDelta = TimeDelta::ms(80),
+        /// The largest share beside a loss-based flow. Under a half, so that two of ours drain a queue.
+        compete_share: f64 = 0.48,
+        /// What a loss event multiplies the share by, beside a loss-based flow.
+        compete_backoff: f64 = 0.88,
+        /// Packets per RTT added in each RTT, beside a loss-based flow.
+        compete_increase: f64 = 0.5,
+        /// The share's further growth each second beside a loss-based flow, to keep up with CUBIC.
+        compete_growth: f64 = 0.05,
+        /// How long an overflow of the buffer counts as evidence of a loss-based flow.
+        compete_memory: TimeDelta = TimeDelta::ms(10_000),
+        /// A rate limit from a policer doubles in this time when first seen.
+        policer_hold: TimeDelta = TimeDelta::ms(3000),
+        /// The most that this time grows to while the policer keeps showing the same rate.
+        max_policer_hold: TimeDelta = TimeDelta::ms(60_000),
+        /// The longest wait for a packet that others have overtaken.
+        max_reorder_window: TimeDelta = TimeDelta::ms(30),
+        /// Time without sending after which a tail loss probe goes (as in RFC 8985).
+        probe_interval: TimeDelta = TimeDelta::ms(30),
+        /// Time without feedback, beyond one RTT, after which only probes are sent.
+        stall_timeout: TimeDelta = TimeDelta::ms(400),
+    }
+}

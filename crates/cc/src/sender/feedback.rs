@@ -1,0 +1,173 @@
+//! What a sender learns from transport feedback, and what it then tells its caller about loss.
+
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::wire::TransportFeedback;
+
+use super::{SAFE_QUEUE, Sender};
+use crate::bandwidth::BandwidthEstimator;
+use crate::controller::Path;
+use crate::history::{Fate, Run, SentPacket};
+use crate::params::params;
+use crate::train::Delivery;
+
+/// An overrun cuts the capacity estimate to no less than this share at once. Where little is sent,
+/// runs of random loss can look like one, and a rate far too low is slow to be measured again.
+const DEEPEST_CUT: f64 = 0.15;
+/// A packet that has met this much queue may well have found the buffer full.
+const RISKY_QUEUE: TimeDelta = TimeDelta::ms(160);
+/// A loss after a packet that met this much queue is not a policer's.
+const POLICER_QUEUE: TimeDelta = TimeDelta::ms(25);
+
+impl<T: Clone> Sender<T> {
+    /// Learns what arrived and when. What did not can then be had from [`Self::pop_lost`].
+    pub fn on_arrivals(&mut self, now: Time, feedback: &TransportFeedback) {
+        if feedback.first + feedback.times.len() as u64 > self.history.next_number() {
+            return;
+        }
+        self.history.detect_spurious_loss(feedback);
+        let mut min_delay: Option<TimeDelta> = None;
+        while let Some((packet, fate)) = self.history.pop_decided(feedback) {
+            self.on_fate(now, &packet, fate);
+            if let Fate::Arrived(arrived) = fate {
+                let delay = arrived - packet.sent;
+                min_delay = Some(min_delay.map_or(delay, |min| min.min(delay)));
+            }
+        }
+        if let Some(forward) = min_delay {
+            let backward = now - feedback.sent;
+            self.delays.on_delays(now, forward, backward);
+            if self.controller.is_alone() {
+                self.delays.correct_drift(backward, now - self.last_progress);
+            }
+            self.last_progress = now;
+        }
+        self.controller.raise_to(self.min_rate, self.capacity());
+        self.policed_rate = self.policer.limit(now).max(self.min_rate);
+        self.model_queue(now, feedback.sent);
+    }
+
+    fn on_fate(&mut self, now: Time, packet: &SentPacket, fate: Fate) {
+        self.bursts.on_packet(packet.in_second_half, fate == Fate::Lost);
+        match fate {
+            Fate::Arrived(arrived) => {
+                self.policer.on_delivered(packet);
+                self.on_delivered(Delivery {
+                    sent: packet.sent,
+                    arrived,
+                    bytes: packet.bytes.into(),
+                });
+            }
+            Fate::Reordered => {
+                self.policer.on_delivered(packet);
+                self.trains.skip();
+            }
+            Fate::Lost => {
+                self.policer.on_lost(packet, self.max_policed_rate());
+                self.controller.on_lost(now, packet, self.policer.is_loss_lasting());
+                self.overrun.on_lost();
+                self.trains.skip();
+            }
+        }
+    }
+
+    /// The highest delivery rate at which the losses of the moment can be a policer's.
+    fn max_policed_rate(&self) -> Rate {
+        let queue = self.trains.last.zip(self.confirmed_until()).map(|(it, left)| left - it.sent);
+        if queue > Some(POLICER_QUEUE) {
+            return Rate::ZERO;
+        }
+        // Until shorter bursts have been tried, milder loss may be a shallow buffer's.
+        self.capacity() * if self.bursts.is_shortest() { 0.8 } else { 0.5 }
+    }
+
+    fn on_delivered(&mut self, packet: Delivery) {
+        let capacity = self.capacity();
+        if let Some(rate) = self.overrun.on_delivered(packet.bytes, packet.arrived)
+            && rate < self.rate() * 0.5
+        {
+            let cut = (rate / self.rate()).max(DEEPEST_CUT);
+            self.capacity = BandwidthEstimator::new(capacity * cut);
+        }
+        if let Some((bytes, busy)) = self.trains.add(packet, self.capacity()) {
+            self.capacity.sample(bytes, busy);
+        }
+        if let (Some(base_delay), Some(rtt)) = (self.delays.base(), self.rtt()) {
+            let path = Path { capacity: self.capacity(), base_delay, rtt };
+            if self.controller.on_delivered(packet, path) {
+                self.delays.on_route_change();
+            }
+        }
+    }
+
+    /// Replays the packets in flight through a link of our rate, given feedback sent at `reported`.
+    fn model_queue(&mut self, now: Time, reported: Time) {
+        let (Some(mut busy_until), Some(delay)) = (self.confirmed_until(), self.delays.base())
+        else {
+            return;
+        };
+        let micros_a_byte = 8e6 / self.rate().0 as f64;
+        // None of them had arrived when the receiver reported, so none left the link before this.
+        let not_before = reported - delay - params().jitter - self.trains.batch_interval();
+        for packet in &self.history.in_flight {
+            let sending = TimeDelta((f64::from(packet.bytes) * micros_a_byte) as i64);
+            busy_until = (busy_until.max(packet.sent) + sending).max(not_before);
+        }
+        let horizon = now + params().stall_timeout + self.controller.tolerated_queue();
+        self.busy_until = busy_until.min(horizon);
+        let max_debt = if self.is_paced() { SAFE_QUEUE } else { TimeDelta::ZERO };
+        self.paced_until = self.paced_until.min(now + max_debt);
+    }
+
+    /// When the link had passed on the newest confirmed packet, on our clock.
+    fn confirmed_until(&self) -> Option<Time> {
+        Some(self.trains.last?.arrived - self.delays.base()?)
+    }
+
+    /// After the link's rate has fallen, returns the runs that `matter` and have probably overflowed
+    /// its buffer. Feedback on their loss would have to wait for that buffer, and then for an RTT.
+    pub fn give_up(&mut self, now: Time, matter: impl Fn(&T) -> bool) -> Vec<Run<T>> {
+        let mut presumed_lost = Vec::new();
+        let Some(mut busy_until) = self.confirmed_until() else { return presumed_lost };
+        if self.backlog(now) <= SAFE_QUEUE {
+            return presumed_lost;
+        }
+        let (rate, mut first_run) = (self.rate(), 0);
+        for packet in &mut self.history.in_flight {
+            let runs = first_run..first_run + usize::from(packet.runs);
+            first_run = runs.end;
+            if busy_until - packet.sent > RISKY_QUEUE && std::mem::take(&mut packet.is_expected) {
+                for run in self.history.runs.range_mut(runs).filter(|run| matter(&run.unit)) {
+                    presumed_lost.push(run.clone());
+                    run.len = 0;
+                }
+            }
+            busy_until = busy_until.max(packet.sent) + rate.time_for(packet.bytes.into());
+        }
+        presumed_lost
+    }
+
+    /// The runs that `feedback` confirms, if it has yet to be passed to [`Self::on_arrivals`].
+    pub fn confirmed_by(&self, feedback: &TransportFeedback) -> impl Iterator<Item = &Run<T>> {
+        self.history.confirmed_by(feedback)
+    }
+
+    /// The runs whose fate is unknown.
+    pub fn unconfirmed(&self) -> impl DoubleEndedIterator<Item = &Run<T>> {
+        self.history.runs.iter().filter(|run| run.len > 0)
+    }
+
+    /// The runs that were lost, and have yet to be popped.
+    pub fn lost(&self) -> impl Iterator<Item = &Run<T>> {
+        self.history.lost.iter()
+    }
+
+    /// Whether the latest losses were those of a full buffer.
+    pub fn is_overflowing(&self) -> bool {
+        self.overrun.is_overflowing()
+    }
+
+    /// The next run that was lost. The caller decides whether to retransmit it.
+    pub fn pop_lost(&mut self) -> Option<Run<T>> {
+        self.history.lost.pop_front()
+    }
+}

@@ -1,0 +1,299 @@
+//! The sending end: cuts runs of bytes into numbered packets, and says how much may be sent.
+//!
+//! The sender replays its packets in flight through a link of its own rate, and has room for a
+//! burst when that modelled queue is nearly empty. This amounts to a congestion window of one
+//! bandwidth-delay product and one burst.
+
+mod feedback;
+
+use std::ops::RangeInclusive;
+
+use panorelay_proto::machine::{ConnId, Net};
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::wire::{Datagram, Fragment, Media};
+use smallvec::SmallVec;
+
+use crate::bandwidth::BandwidthEstimator;
+use crate::burst::BurstSizer;
+use crate::controller::Controller;
+use crate::delay::DelayTracker;
+use crate::history::{PacketHistory, Run, SentPacket};
+use crate::overrun::OverrunDetector;
+use crate::params::params;
+use crate::policer::PolicerDetector;
+use crate::train::{Delivery, TrainSampler};
+use crate::{MIN_FULL_PACKET_BYTES, MTU_BYTES, PACKET_OVERHEAD_BYTES};
+
+/// A burst has at least two packets, since one alone says nothing about the link's capacity.
+const MIN_BURST_BYTES: usize = 2500;
+/// However fast the link, a burst is no larger, so that it fits the receiver's socket buffer.
+const MAX_BURST_BYTES: usize = 256 << 10;
+/// The next burst is due when this much queue is left, so that the link does not idle.
+const REFILL_AT: TimeDelta = TimeDelta::ms(3);
+/// The share of a full packet that is a unit's own bytes.
+const PAYLOAD_SHARE: f64 = 0.94;
+/// A packet that is sent behind less than this much queue is expected to find room in the buffer.
+const SAFE_QUEUE: TimeDelta = TimeDelta::ms(100);
+
+/// Sends media on one connection. `T` is however the caller names a unit.
+#[derive(Debug)]
+pub struct Sender<T> {
+    history: PacketHistory<T>,
+    trains: TrainSampler,
+    capacity: BandwidthEstimator,
+    overrun: OverrunDetector,
+    delays: DelayTracker,
+    controller: Controller,
+    policer: PolicerDetector,
+    bursts: BurstSizer,
+    /// The lowest rate that sharing the link may bring it to.
+    min_rate: Rate,
+    /// The policer's limit as of the last feedback.
+    policed_rate: Rate,
+    /// When the modelled link will have passed on all that has been sent.
+    busy_until: Time,
+    /// When all that has been sent would have left a pacer that runs at our rate.
+    paced_until: Time,
+    last_sent: Time,
+    /// When a packet was last confirmed, or none was waiting to be.
+    last_progress: Time,
+}
+
+impl<T: Clone> Sender<T> {
+    /// A sender that assumes `rate` until it has measured the link.
+    pub fn new(now: Time, rate: Rate) -> Self {
+        Self {
+            history: PacketHistory::new(0),
+            trains: TrainSampler::default(),
+            capacity: BandwidthEstimator::new(rate),
+            overrun: OverrunDetector::default(),
+            delays: DelayTracker::new(),
+            controller: Controller::new(rate * params().slow_start_gain),
+            policer: PolicerDetector::default(),
+            bursts: BurstSizer::new(),
+            min_rate: Rate::ZERO,
+            policed_rate: Rate::UNLIMITED,
+            busy_until: now,
+            paced_until: now,
+            last_sent: now,
+            last_progress: now,
+        }
+    }
+
+    /// Starts afresh at `rate` after a pause, forgetting all that was sent.
+    pub fn restart(&mut self, now: Time, rate: Rate) {
+        let history = PacketHistory::new(self.history.next_number());
+        *self = Self { history, min_rate: self.min_rate, ..Self::new(now, rate) };
+    }
+
+    /// Tells a fresh sender the one-way `delay` without a queue, between the two clocks, and the
+    /// `queue` that is there already. Otherwise it takes a queue that its first packets meet for
+    /// the length of the path.
+    pub fn expect(&mut self, now: Time, delay: TimeDelta, queue: TimeDelta) {
+        self.busy_until = now + queue;
+        self.delays.hint(now, delay + params().jitter);
+        let (sent, arrived) = (now - TimeDelta(1), now + delay + queue);
+        self.trains.last = Some(Delivery { sent, arrived, bytes: 0 });
+    }
+
+    /// Asks the processor for what [`Self::on_arrivals`] needs beyond the sender's own bytes.
+    pub fn prefetch(&self) {
+        self.history.prefetch();
+        self.delays.prefetch();
+    }
+
+    /// Allows for bursts that are at least `gap` apart, by making room for larger ones.
+    pub fn space_bursts(&mut self, gap: TimeDelta) {
+        self.bursts.gap = gap;
+    }
+
+    /// Sets the rate below which it does not back off for other flows: what the media cannot do without.
+    pub fn set_min_rate(&mut self, rate: Rate) {
+        self.min_rate = rate;
+    }
+
+    /// Keeps its rate within `rates`, which are known from elsewhere.
+    pub fn assume(&mut self, rates: RangeInclusive<Rate>) {
+        let (min, max) = rates.into_inner();
+        let capacity = self.capacity().clamp(min, (max * self.controller.share().recip()).max(min));
+        if capacity != self.capacity() {
+            self.capacity = BandwidthEstimator::new(capacity);
+        }
+        self.controller.raise_to(min, self.capacity());
+        self.policed_rate = self.policed_rate.max(min);
+    }
+
+    /// Whether its rate is a measured one by now, and no longer one that it was given.
+    pub fn is_measured(&self) -> bool {
+        self.capacity.is_measured()
+    }
+
+    /// The bottleneck's rate, which other flows may be sharing.
+    pub fn capacity(&self) -> Rate {
+        self.capacity.rate()
+    }
+
+    /// The rate that it can keep up: its share of the capacity, headers included.
+    pub fn rate(&self) -> Rate {
+        self.controller.rate(self.capacity()).min(self.policed_rate)
+    }
+
+    /// The part of [`Self::rate`] that is left for units' own bytes.
+    pub fn payload_rate(&self) -> Rate {
+        self.rate() * PAYLOAD_SHARE
+    }
+
+    /// The minimum recent RTT, once one has been measured.
+    pub fn rtt(&self) -> Option<TimeDelta> {
+        self.delays.rtt()
+    }
+
+    /// How long a packet sent now would wait in the queue.
+    pub fn backlog(&self, now: Time) -> TimeDelta {
+        (self.busy_until - now).max(TimeDelta::ZERO)
+    }
+
+    /// When a packet sent now would arrive, on the receiver's clock.
+    pub fn arrival(&self, now: Time) -> Option<Time> {
+        let variation = params().jitter + self.trains.batch_interval();
+        Some(now + self.backlog(now) + self.delays.base()? + variation)
+    }
+
+    /// Whether feedback has stopped, so that only probes should be sent.
+    pub fn is_stalled(&self, now: Time) -> bool {
+        let timeout = params().stall_timeout + self.rtt().unwrap_or(params().stall_timeout);
+        !self.history.runs.is_empty() && now - self.last_progress > timeout
+    }
+
+    /// How many bytes of units may be sent now.
+    pub fn room(&self, now: Time) -> usize {
+        let length = self.burst_length();
+        let free = length - (self.drained_at() - now).max(TimeDelta::ZERO);
+        if self.is_stalled(now) || free < self.bursts.min_free(length) {
+            return 0;
+        }
+        self.payload_rate().bytes_in(free).max(MIN_BURST_BYTES)
+    }
+
+    /// When to come back for more [`Self::room`], having used all there was.
+    pub fn refill_at(&self, now: Time) -> Time {
+        if self.is_stalled(now) {
+            return Time::NEVER;
+        }
+        (self.drained_at() - REFILL_AT.min(self.burst_length() * 0.5)).max(now + TimeDelta(250))
+    }
+
+    /// When the queue will be down to what the controller tolerates.
+    fn drained_at(&self) -> Time {
+        let tolerated = self.controller.tolerated_queue() + self.trains.batch_interval() * 0.5;
+        let drained = self.busy_until - tolerated;
+        if self.is_paced() { drained.max(self.paced_until) } else { drained }
+    }
+
+    /// Whether the queue says nothing about our own rate, so that a pacer must keep to it.
+    fn is_paced(&self) -> bool {
+        self.controller.is_competing() || self.policed_rate <= self.rate()
+    }
+
+    fn burst_length(&self) -> TimeDelta {
+        let length = self.bursts.length() + self.trains.batch_interval();
+        length.min(self.rate().time_for(MAX_BURST_BYTES))
+    }
+
+    /// When [`Self::probe`] is next needed.
+    pub fn probe_at(&self) -> Time {
+        if self.history.runs.is_empty() {
+            return Time::NEVER;
+        }
+        // Probes thin out during a silence, but only a probe shows that a link has come back.
+        let interval = params().probe_interval;
+        let backoff = (self.last_sent - self.last_progress) * 0.1;
+        self.last_sent + backoff.clamp(interval, interval * 2.0)
+    }
+
+    /// Sends an empty packet if one is due. A loss shows only when a later packet arrives.
+    pub fn probe(&mut self, now: Time, conn: ConnId, net: &mut dyn Net) {
+        if now >= self.probe_at() {
+            let media = self.next_packet();
+            self.on_sent(now, media.encoded_len(), 0, self.pace());
+            net.send_datagram(conn, Datagram::Media(media));
+        }
+    }
+
+    /// Sends runs of any length as one burst, in full packets but for the last.
+    pub fn send<'a>(
+        &mut self,
+        now: Time,
+        runs: impl IntoIterator<Item = (T, Fragment<'a>)>,
+        conn: ConnId,
+        net: &mut dyn Net,
+    ) {
+        if self.history.runs.is_empty() {
+            self.last_progress = now;
+        }
+        let mut runs = runs.into_iter().filter(|(_, run)| run.len > 0).peekable();
+        if runs.peek().is_none() {
+            return;
+        }
+        let (max_bytes, pace) = (net.max_datagram(conn).clamp(256, MTU_BYTES), self.pace());
+        while let Some(take) = runs.peek().map(|(_, run)| run.header.take) {
+            let mut media = self.next_packet();
+            let mut free = max_bytes - Media::overhead(media.number, take);
+            while let Some((unit, rest)) = runs.peek_mut().filter(|it| it.1.header.take == take) {
+                let overhead = rest.overhead();
+                if free <= overhead {
+                    media.padding = std::mem::take(&mut free) as u16;
+                    break;
+                }
+                let part = rest.split_off((free - overhead) as u32);
+                free -= overhead + part.len as usize;
+                let run = Run { unit: unit.clone(), offset: part.offset, len: part.len };
+                self.history.runs.push_back(run);
+                media.fragments.push(part);
+                runs.next_if(|(_, rest)| rest.len == 0);
+            }
+            // The next packet's bytes can come from memory while this one is being written.
+            if let Some((_, run)) = runs.peek() {
+                run.prefetch(max_bytes);
+            }
+            self.on_sent(now, max_bytes - free, media.fragments.len(), pace);
+            net.send_datagram(conn, Datagram::Media(media));
+        }
+        let mut burst = self.history.in_flight.iter_mut().rev().take_while(|it| it.sent == now);
+        if let Some(tail) = burst.find(|it| usize::from(it.bytes) >= MIN_FULL_PACKET_BYTES) {
+            tail.is_tail = true;
+        }
+    }
+
+    fn next_packet<'a>(&self) -> Media<'a> {
+        Media { number: self.history.next_number(), fragments: SmallVec::new(), padding: 0 }
+    }
+
+    fn pace(&self) -> Pace {
+        Pace { rate: self.rate(), half_burst: self.burst_length() * 0.5 }
+    }
+
+    /// Remembers the next packet, of so many bytes and runs, and adds it to the modelled queue.
+    fn on_sent(&mut self, now: Time, bytes: usize, runs: usize, pace: Pace) {
+        let (bytes, backlog) = (bytes + PACKET_OVERHEAD_BYTES, self.backlog(now));
+        self.history.push(SentPacket {
+            sent: now,
+            bytes: bytes as u16,
+            runs: runs as u16,
+            in_second_half: backlog > pace.half_burst,
+            is_tail: false,
+            is_expected: backlog < SAFE_QUEUE,
+        });
+        self.last_sent = now;
+        let sending = pace.rate.time_for(bytes);
+        self.busy_until = self.busy_until.max(now) + sending;
+        self.paced_until = self.paced_until.max(now) + sending;
+    }
+}
+
+/// What holds for all the packets of one burst.
+#[derive(Clone, Copy)]
+struct Pace {
+    rate: Rate,
+    half_burst: TimeDelta,
+}
