@@ -49,6 +49,13 @@ pub(crate) struct Path {
     pub rtt: TimeDelta,
 }
 
+impl Path {
+    /// What scales each interval's change, so that a long feedback loop does not overshoot.
+    fn pace(&self) -> f64 {
+        params().control_interval / self.rtt.max(params().control_interval)
+    }
+}
+
 /// The packets that were sent in one control interval and arrived.
 #[derive(Clone, Copy, Debug)]
 struct Interval {
@@ -196,7 +203,7 @@ impl Controller {
             } else if self.is_competing() {
                 self.compete(packet.sent, packet.sent - interval.began, path);
             } else {
-                self.follow_delay(packet.sent);
+                self.follow_delay(packet.sent, path);
             }
         }
         let service = path.capacity.time_for(packet.bytes);
@@ -318,13 +325,13 @@ impl Controller {
             self.slow_start = None;
         } else {
             let is_over = limit > path.capacity && self.calm_intervals >= CALM_INTERVALS;
-            self.slow_start =
-                (!is_over).then(|| (limit * params().slow_start_gain).min(Rate::UNLIMITED));
+            self.slow_start = (!is_over)
+                .then(|| (limit * params().slow_start_gain.powf(path.pace())).min(Rate::UNLIMITED));
         }
     }
 
     /// Moves the share toward the one at which the queue is on target.
-    fn follow_delay(&mut self, now: Time) {
+    fn follow_delay(&mut self, now: Time, path: Path) {
         if let Some(congestion) = self.congestion {
             if congestion.was_calm
                 && congestion.share_before >= 1.0
@@ -332,7 +339,7 @@ impl Controller {
             {
                 return;
             }
-            let is_lasting = now - congestion.began > params().compete_after;
+            let is_lasting = now - congestion.began > params().compete_after + path.rtt * 4.0;
             if is_lasting && self.suspects_loss_based_flow(now) && !self.is_draining() {
                 self.is_competing = true;
                 let share = if congestion.was_calm { congestion.share_before } else { self.share };
@@ -347,7 +354,7 @@ impl Controller {
         if self.drain_intervals > 0 {
             growth = growth.min(0.0);
         }
-        let step = growth.exp().clamp(MAX_STEP.recip(), MAX_STEP);
+        let step = (growth * path.pace()).exp().clamp(MAX_STEP.recip(), MAX_STEP);
         if now > self.overflow_until {
             self.floor = 0.0;
         }

@@ -9,6 +9,7 @@ use panorelay_proto::prefetch::prefetch;
 use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::wire::TransportFeedback;
 
+use crate::fec::{PendingRepair, Role};
 use crate::params::params;
 
 /// The most packets remembered. Older ones count as lost.
@@ -41,6 +42,7 @@ pub(crate) struct SentPacket {
     pub is_tail: bool,
     /// Whether it was expected to find room in the buffer, and has not been presumed lost since.
     pub is_expected: bool,
+    pub role: Role,
 }
 
 /// What became of a packet.
@@ -62,6 +64,7 @@ pub(crate) struct PacketHistory<T> {
     pub runs: VecDeque<Run<T>>,
     /// Runs that were lost, until the caller takes them.
     pub lost: VecDeque<Run<T>>,
+    pending: PendingRepair<T>,
     reorder_window: TimeDelta,
     losses_since_reordering: u8,
     /// The number of the packet that was last declared lost.
@@ -75,6 +78,7 @@ impl<T> PacketHistory<T> {
             in_flight: VecDeque::new(),
             runs: VecDeque::new(),
             lost: VecDeque::new(),
+            pending: PendingRepair::new(),
             reorder_window: TimeDelta::ZERO,
             losses_since_reordering: 0,
             last_lost: None,
@@ -91,6 +95,11 @@ impl<T> PacketHistory<T> {
 
     pub fn next_number(&self) -> u64 {
         self.next_number
+    }
+
+    /// Whether every run has been confirmed or handed back as lost.
+    pub fn is_settled(&self) -> bool {
+        self.runs.is_empty() && self.pending.is_empty()
     }
 
     fn oldest_number(&self) -> u64 {
@@ -150,9 +159,10 @@ impl<T> PacketHistory<T> {
         let number = self.oldest_number();
         let packet = self.in_flight.pop_front()?;
         let runs = self.runs.drain(..usize::from(packet.runs));
+        let lost_runs = (fate == Fate::Lost).then(|| runs.filter(|run| run.len > 0));
+        self.pending.on_packet(packet.role, lost_runs, &mut self.lost);
         if fate == Fate::Lost {
             self.last_lost = Some(number);
-            self.lost.extend(runs.filter(|run| run.len > 0));
             self.losses_since_reordering = self.losses_since_reordering.saturating_add(1);
             if self.losses_since_reordering >= LOSSES_TO_FORGET_REORDERING {
                 self.reorder_window = TimeDelta::ZERO;

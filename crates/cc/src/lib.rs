@@ -7,7 +7,7 @@
 //! 2. the bottleneck's capacity, from how it spaces the packets of a burst (`train`, `bandwidth`);
 //! 3. the queuing delay (`delay`);
 //! 4. its fair share of that capacity (`controller`), and any limit that a policer sets (`policer`);
-//! 5. how much to send now (`burst`, `sender`).
+//! 5. how much to send now (`burst`, `sender`), and how much parity with it (`fec`).
 //!
 //! The sender keeps the bottleneck's queue short, so that its caller chooses what to send as late
 //! as possible. `journal/congestion-control.md` compares the design with the alternatives.
@@ -18,6 +18,7 @@ mod bandwidth;
 mod burst;
 mod controller;
 mod delay;
+mod fec;
 mod history;
 mod meter;
 mod overrun;
@@ -29,6 +30,7 @@ mod train;
 pub mod trunk;
 
 pub use assembler::{Assembler, BadUnit};
+pub use fec::{FecDecoder, Restored};
 pub use history::Run;
 pub use meter::Meter;
 pub use receiver::Receiver;

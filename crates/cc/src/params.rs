@@ -35,7 +35,7 @@ panorelay_proto::params! {
         drain_every: u32 = 20,
         /// How much shorter than usual its congestion window then is, as time at its rate.
         drain_depth: TimeDelta = TimeDelta::ms(10),
-        /// A queue that has not drained after this much backing off belongs to a loss-based flow.
+        /// A queue that has not drained after backing off for this long and four RTTs belongs to a loss-based flow.
         compete_after: TimeDelta = TimeDelta::ms(1000),
         /// A lasting queue shorter than this is taken for a loss-based flow's only after an overflow.
         compete_queue: TimeDelta = TimeDelta::ms(80),
@@ -55,6 +55,14 @@ panorelay_proto::params! {
         max_policer_hold: TimeDelta = TimeDelta::ms(60_000),
         /// The longest wait for a packet that others have overtaken.
         max_reorder_window: TimeDelta = TimeDelta::ms(30),
+        /// What a retransmission takes beyond an RTT: noticing the loss, and waiting for a burst.
+        retransmit_margin: TimeDelta = TimeDelta::ms(50),
+        /// The ratio of isolated losses below which no parity is sent.
+        fec_min_loss: f64 = 0.001,
+        /// The packets that one parity packet protects at 1% loss.
+        fec_group_at_one_percent: f64 = 12.0,
+        /// The longest that a packet waits for its parity to be sent.
+        fec_max_delay: TimeDelta = TimeDelta::ms(60),
         /// Time without sending after which a tail loss probe goes (as in RFC 8985).
         probe_interval: TimeDelta = TimeDelta::ms(30),
         /// Time without feedback, beyond one RTT, after which only probes are sent.

@@ -48,6 +48,7 @@ impl<T: Clone> Sender<T> {
 
     fn on_fate(&mut self, now: Time, packet: &SentPacket, fate: Fate) {
         self.bursts.on_packet(packet.in_second_half, fate == Fate::Lost);
+        self.fec.on_packet(fate == Fate::Lost);
         match fate {
             Fate::Arrived(arrived) => {
                 self.policer.on_delivered(packet);

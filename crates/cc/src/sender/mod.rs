@@ -10,13 +10,13 @@ use std::ops::RangeInclusive;
 
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::quantity::{Rate, Time, TimeDelta};
-use panorelay_proto::wire::{Datagram, Fragment, Media};
-use smallvec::SmallVec;
+use panorelay_proto::wire::{Datagram, Fec, Fragment, Media};
 
 use crate::bandwidth::BandwidthEstimator;
 use crate::burst::BurstSizer;
 use crate::controller::Controller;
 use crate::delay::DelayTracker;
+use crate::fec::{FecEncoder, MAX_GROUP, Role};
 use crate::history::{PacketHistory, Run, SentPacket};
 use crate::overrun::OverrunDetector;
 use crate::params::params;
@@ -46,6 +46,7 @@ pub struct Sender<T> {
     controller: Controller,
     policer: PolicerDetector,
     bursts: BurstSizer,
+    fec: FecEncoder,
     /// The lowest rate that sharing the link may bring it to.
     min_rate: Rate,
     /// The policer's limit as of the last feedback.
@@ -71,6 +72,7 @@ impl<T: Clone> Sender<T> {
             controller: Controller::new(rate * params().slow_start_gain),
             policer: PolicerDetector::default(),
             bursts: BurstSizer::new(),
+            fec: FecEncoder::new(),
             min_rate: Rate::ZERO,
             policed_rate: Rate::UNLIMITED,
             busy_until: now,
@@ -112,6 +114,17 @@ impl<T: Clone> Sender<T> {
         self.min_rate = rate;
     }
 
+    /// Whether a packet that is lost now could not be retransmitted within `slack` of its arrival.
+    pub fn is_retransmission_late(&self, slack: TimeDelta) -> bool {
+        self.rtt().is_some_and(|rtt| rtt + params().retransmit_margin > slack)
+    }
+
+    /// Says whether a retransmission would come too late. If so, and the path loses packets, parity
+    /// goes with them. The receiver must then use a [`FecDecoder`](crate::FecDecoder).
+    pub fn use_fec(&mut self, is_wanted: bool) {
+        self.fec.is_wanted = is_wanted;
+    }
+
     /// Keeps its rate within `rates`, which are known from elsewhere.
     pub fn assume(&mut self, rates: RangeInclusive<Rate>) {
         let (min, max) = rates.into_inner();
@@ -140,7 +153,8 @@ impl<T: Clone> Sender<T> {
 
     /// The part of [`Self::rate`] that is left for units' own bytes.
     pub fn payload_rate(&self) -> Rate {
-        self.rate() * PAYLOAD_SHARE
+        let parity_share = self.fec.group_size().map_or(0.0, |size| 1.0 / f64::from(size + 1));
+        self.rate() * (PAYLOAD_SHARE * (1.0 - parity_share))
     }
 
     /// The minimum recent RTT, once one has been measured.
@@ -202,21 +216,24 @@ impl<T: Clone> Sender<T> {
 
     /// When [`Self::probe`] is next needed.
     pub fn probe_at(&self) -> Time {
-        if self.history.runs.is_empty() {
+        if self.history.is_settled() {
             return Time::NEVER;
         }
         // Probes thin out during a silence, but only a probe shows that a link has come back.
         let interval = params().probe_interval;
         let backoff = (self.last_sent - self.last_progress) * 0.1;
-        self.last_sent + backoff.clamp(interval, interval * 2.0)
+        (self.last_sent + backoff.clamp(interval, interval * 2.0)).min(self.fec.deadline())
     }
 
     /// Sends an empty packet if one is due. A loss shows only when a later packet arrives.
     pub fn probe(&mut self, now: Time, conn: ConnId, net: &mut dyn Net) {
+        if now >= self.fec.deadline() {
+            self.send_parity(now, self.pace(), conn, net);
+        }
         if now >= self.probe_at() {
-            let media = self.next_packet();
-            self.on_sent(now, media.encoded_len(), 0, self.pace());
-            net.send_datagram(conn, Datagram::Media(media));
+            let mut media = Media::empty(self.history.next_number());
+            media.fec = self.fec.next_place(now);
+            self.transmit(now, media.encoded_len(), media, self.pace(), conn, net);
         }
     }
 
@@ -237,8 +254,14 @@ impl<T: Clone> Sender<T> {
         }
         let (max_bytes, pace) = (net.max_datagram(conn).clamp(256, MTU_BYTES), self.pace());
         while let Some(take) = runs.peek().map(|(_, run)| run.header.take) {
-            let mut media = self.next_packet();
-            let mut free = max_bytes - Media::overhead(media.number, take);
+            let mut media = Media::empty(self.history.next_number());
+            media.fec = self.fec.next_place(now);
+            // The group's parity is as long as this packet, but its number may be wider.
+            let header_bytes = match media.fec {
+                Fec::None => Media::overhead(media.number, take),
+                _ => Media::overhead(media.number + u64::from(MAX_GROUP), take) + 1,
+            };
+            let mut free = max_bytes - header_bytes;
             while let Some((unit, rest)) = runs.peek_mut().filter(|it| it.1.header.take == take) {
                 let overhead = rest.overhead();
                 if free <= overhead {
@@ -256,8 +279,7 @@ impl<T: Clone> Sender<T> {
             if let Some((_, run)) = runs.peek() {
                 run.prefetch(max_bytes);
             }
-            self.on_sent(now, max_bytes - free, media.fragments.len(), pace);
-            net.send_datagram(conn, Datagram::Media(media));
+            self.transmit(now, max_bytes - free, media, pace, conn, net);
         }
         let mut burst = self.history.in_flight.iter_mut().rev().take_while(|it| it.sent == now);
         if let Some(tail) = burst.find(|it| usize::from(it.bytes) >= MIN_FULL_PACKET_BYTES) {
@@ -265,21 +287,43 @@ impl<T: Clone> Sender<T> {
         }
     }
 
-    fn next_packet<'a>(&self) -> Media<'a> {
-        Media { number: self.history.next_number(), fragments: SmallVec::new(), padding: 0 }
+    /// Sends a packet of so many bytes, and then the parity of a group that it fills.
+    fn transmit(
+        &mut self,
+        now: Time,
+        bytes: usize,
+        media: Media<'_>,
+        pace: Pace,
+        conn: ConnId,
+        net: &mut dyn Net,
+    ) {
+        self.fec.add(&media);
+        self.on_sent(now, bytes, &media, pace);
+        net.send_datagram(conn, Datagram::Media(media));
+        if self.fec.is_group_full() {
+            self.send_parity(now, pace, conn, net);
+        }
+    }
+
+    fn send_parity(&mut self, now: Time, pace: Pace, conn: ConnId, net: &mut dyn Net) {
+        if let Some(parity) = self.fec.close(self.history.next_number()) {
+            self.on_sent(now, parity.encoded_len(), &parity, pace);
+            net.send_datagram(conn, Datagram::Media(parity));
+        }
     }
 
     fn pace(&self) -> Pace {
         Pace { rate: self.rate(), half_burst: self.burst_length() * 0.5 }
     }
 
-    /// Remembers the next packet, of so many bytes and runs, and adds it to the modelled queue.
-    fn on_sent(&mut self, now: Time, bytes: usize, runs: usize, pace: Pace) {
+    /// Remembers the next packet, of so many bytes, and adds it to the modelled queue.
+    fn on_sent(&mut self, now: Time, bytes: usize, media: &Media<'_>, pace: Pace) {
         let (bytes, backlog) = (bytes + PACKET_OVERHEAD_BYTES, self.backlog(now));
         self.history.push(SentPacket {
             sent: now,
             bytes: bytes as u16,
-            runs: runs as u16,
+            runs: media.fragments.len() as u16,
+            role: Role::of(&media.fec),
             in_second_half: backlog > pace.half_burst,
             is_tail: false,
             is_expected: backlog < SAFE_QUEUE,

@@ -58,7 +58,7 @@ fn malformed_input_ends_only_its_own_connection() {
     let conns = peer.act(|net| [net.dial(target), net.dial(target)]);
     peer.until("both connections open", |peer| peer.opened == 2);
     let too_long = Refusal::new(Reason::Full, "x".repeat(MAX_MESSAGE_BYTES));
-    let number_too_large = Media { number: u64::MAX, fragments: Default::default(), padding: 0 };
+    let number_too_large = Media::empty(u64::MAX);
     peer.act(|net| {
         net.send(conns[0], Message::Refused(too_long));
         net.send_datagram(conns[1], Datagram::Media(number_too_large));

@@ -218,7 +218,7 @@ mod tests {
                 let unit = sample::unit(Track::BASE, frame);
                 let fragments =
                     [Fragment::of(&unit, unit.header.size - 1, 1)].into_iter().collect();
-                edge.on_media(now, &Media { number: frame.into(), fragments, padding: 0 });
+                edge.on_media(now, &Media::new(frame.into(), fragments));
                 viewer.playout.on_fragment(now, &Fragment::of(&unit, 0, unit.header.size)).unwrap();
             }
             viewer.doubts(now, &edge, &standby)

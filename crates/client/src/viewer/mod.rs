@@ -15,7 +15,7 @@ mod shift;
 
 use std::net::SocketAddr;
 
-use panorelay_cc::Meter;
+use panorelay_cc::{Meter, Restored};
 use panorelay_proto::call::CallName;
 use panorelay_proto::catalog::UplinkSummary;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
@@ -25,7 +25,7 @@ use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::Unit;
-use panorelay_proto::wire::{Datagram, Limits, Media, Message, Reason, Refusal, Stop};
+use panorelay_proto::wire::{Datagram, Fragment, Limits, Media, Message, Reason, Refusal, Stop};
 
 use self::path::Path;
 use self::room::Room;
@@ -316,9 +316,17 @@ impl Viewer {
     fn on_media(&mut self, now: Time, index: usize, media: &Media<'_>, net: &mut dyn Net) {
         // Media may overtake the message that declares its take. Unacknowledged, it comes again.
         let take = self.playout.take().map(|take| take.id);
-        if media.fragments.iter().any(|fragment| Some(fragment.header.take) > take) {
+        let is_early = |fragment: &Fragment<'_>| Some(fragment.header.take) > take;
+        if media.fragments.iter().any(is_early) {
             return;
         }
+        let restored = self.paths[index].fec.on_media(media);
+        let restored = restored.as_ref().and_then(Restored::media);
+        let restored = restored.as_ref().map_or(&[][..], |media| &media.fragments);
+        if restored.iter().any(is_early) {
+            return;
+        }
+        self.paths[index].on_fragments(now, restored);
         self.meter.on_packet(now, media.encoded_len());
         self.paths[index].on_media(now, media);
         if let [edge, standby, ..] = &mut self.paths[..]
@@ -328,7 +336,7 @@ impl Viewer {
             // The new edge's answer is queued behind this, or has overflowed.
             edge.heard = now;
         }
-        for fragment in &media.fragments {
+        for fragment in [restored, &media.fragments[..]].into_iter().flatten() {
             match self.playout.on_fragment(now, fragment) {
                 Ok(unit) => self.outputs.extend(unit.map(Output::Unit)),
                 Err(_) => return self.lose(now, index, net),

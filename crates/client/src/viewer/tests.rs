@@ -28,7 +28,7 @@ fn at(ms: i64) -> Time {
 fn bring_base(viewer: &mut Viewer, now: Time, index: usize) {
     let unit = sample::unit(Track::BASE, 0);
     let fragments = [Fragment::of(&unit, 0, 1)].into_iter().collect();
-    viewer.on_media(now, index, &Media { number: 0, fragments, padding: 0 }, &mut Wire(0));
+    viewer.on_media(now, index, &Media::new(0, fragments), &mut Wire(0));
 }
 
 fn asks_standby(mut viewer: Viewer, now: Time) -> bool {

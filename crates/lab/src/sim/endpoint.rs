@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::quantity::{Time, TimeDelta};
-use panorelay_proto::wire::{Datagram, Fragment, Media, Message};
+use panorelay_proto::wire::{Datagram, Message};
 use rustc_hash::FxHashMap;
 
 use super::packet::{ACCEPTED, Address, Body, HEADER_BYTES, MAX_PAYLOAD_BYTES, Packet, Segment};
@@ -252,8 +252,7 @@ impl Net for Endpoint {
 
     fn send_datagram(&mut self, conn: ConnId, datagram: Datagram<'_>) {
         let (bytes, body) = if let Datagram::Media(media) = &datagram {
-            let fragments = media.fragments.iter().map(Fragment::hollow).collect();
-            let hollow = Media { number: media.number, fragments, padding: media.padding };
+            let hollow = media.hollow();
             (media.encoded_len(), Body::Media(hollow))
         } else {
             self.scratch.clear();

@@ -137,8 +137,7 @@ impl Net for Wire<'_, '_> {
 
     fn send_datagram(&mut self, _: ConnId, datagram: Datagram<'_>) {
         let Datagram::Media(media) = datagram else { return };
-        let fragments = media.fragments.iter().map(Fragment::hollow).collect();
-        let media = Media { number: media.number, fragments, padding: media.padding };
+        let media = media.hollow();
         self.media.push(self.path.forward(self.now, media.encoded_len() + QUIC_BYTES), media);
     }
 

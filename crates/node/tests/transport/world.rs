@@ -163,6 +163,6 @@ impl World {
 
 /// A datagram that encodes to `size` bytes.
 pub fn datagram(size: usize) -> Datagram<'static> {
-    let empty = Media { number: 0, fragments: Default::default(), padding: 0 };
+    let empty = Media::empty(0);
     Datagram::Media(Media { padding: (size - empty.encoded_len()) as u16, ..empty })
 }

@@ -13,6 +13,8 @@ const REPORT: u8 = 2;
 const ARRIVALS: u8 = 3;
 const HEARTBEAT: u8 = 4;
 const SIGNAL: u8 = 8;
+const FEC_SOURCE: u8 = 16;
+const FEC_PARITY: u8 = 17;
 
 /// Anything that is better lost than late.
 #[derive(Clone, Debug, PartialEq)]
@@ -38,6 +40,28 @@ pub struct Media<'a> {
     pub fragments: SmallVec<[Fragment<'a>; 2]>,
     /// Zero bytes at the end. Packets of one size can leave in one system call.
     pub padding: u16,
+    /// Its part in forward error correction.
+    pub fec: Fec,
+}
+
+/// A packet's part in a group of consecutive packets that one XOR parity packet protects.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub enum Fec {
+    /// It is in no group.
+    #[default]
+    None,
+    /// It is protected.
+    Source {
+        /// Its place in the group, from 0.
+        index: u8,
+    },
+    /// It is the parity, and has no fragments.
+    Parity {
+        /// How many packets directly before it form the group.
+        count: u8,
+        /// The XOR of their [payloads](Media::encode_payload), each extended with zeros.
+        xor: Vec<u8>,
+    },
 }
 
 /// A run of one unit's bytes.
@@ -103,7 +127,7 @@ impl<'a> Fragment<'a> {
         out.extend_from_slice(self.bytes);
     }
 
-    fn decode(take: TakeId, reader: &mut Reader<'a>) -> Result<Self, Malformed> {
+    fn decode(take: TakeId, is_hollow: bool, reader: &mut Reader<'a>) -> Result<Self, Malformed> {
         let (size, offset): (u32, u32) = (reader.unsigned()?, reader.unsigned()?);
         let (track, frame): (Track, Frame) = (Track(reader.unsigned()?), reader.unsigned()?);
         let (back, captured): (Frame, Time) = (reader.unsigned()?, Time(reader.unsigned()?));
@@ -114,20 +138,72 @@ impl<'a> Fragment<'a> {
         }
         let parent = parent_of(frame, back)?;
         let header = Header { take, track, frame, parent, captured, size, checksum };
-        Ok(Self { header, offset, len, bytes: reader.bytes(len as usize)? })
+        let bytes = reader.bytes(if is_hollow { 0 } else { len as usize })?;
+        Ok(Self { header, offset, len, bytes })
     }
 }
 
 impl<'a> Media<'a> {
-    /// The bytes that precede the fragments on the wire.
+    /// A packet of these fragments, with no padding and no forward error correction.
+    pub fn new(number: u64, fragments: SmallVec<[Fragment<'a>; 2]>) -> Self {
+        Self { number, fragments, padding: 0, fec: Fec::None }
+    }
+
+    /// A packet with nothing in it.
+    pub fn empty(number: u64) -> Self {
+        Self::new(number, SmallVec::new())
+    }
+
+    /// The same packet without its fragments' bytes, as the simulator carries it.
+    pub fn hollow(&self) -> Media<'static> {
+        let fragments = self.fragments.iter().map(Fragment::hollow).collect();
+        Media { number: self.number, fragments, padding: self.padding, fec: self.fec.clone() }
+    }
+
+    /// The bytes that precede the fragments on the wire, and one more with forward error correction.
     pub fn overhead(number: u64, take: TakeId) -> usize {
         1 + width(number) + width(take.0)
     }
 
     /// Its size on the wire, were no fragment hollow.
     pub fn encoded_len(&self) -> usize {
+        let rest = match &self.fec {
+            Fec::None => self.payload_len(),
+            Fec::Source { .. } => 1 + self.payload_len(),
+            Fec::Parity { xor, .. } => 1 + xor.len(),
+        };
+        1 + width(self.number) + rest + usize::from(self.padding)
+    }
+
+    /// The size of its payload, were no fragment hollow.
+    pub fn payload_len(&self) -> usize {
         let fragments = self.fragments.iter().map(|part| part.overhead() + part.len as usize);
-        Self::overhead(self.number, self.take()) + fragments.sum::<usize>() + self.padding as usize
+        width(self.take().0) + fragments.sum::<usize>()
+    }
+
+    /// Appends its *payload*, which is what parity protects: the take and the fragments.
+    pub fn encode_payload(&self, out: &mut Vec<u8>) {
+        put(out, self.take().0);
+        for fragment in &self.fragments {
+            fragment.encode(out);
+        }
+    }
+
+    /// Reads a payload and any zeros after it. Only the simulator has one that `is_hollow`.
+    pub fn decode_payload(
+        number: u64,
+        bytes: &'a [u8],
+        is_hollow: bool,
+    ) -> Result<Self, Malformed> {
+        let reader = &mut Reader(bytes);
+        let take = TakeId(reader.unsigned()?);
+        let mut media = Self::empty(number);
+        // A fragment starts with its unit's size, which is never 0.
+        while reader.0.first().is_some_and(|&byte| byte != 0) {
+            media.fragments.push(Fragment::decode(take, is_hollow, reader)?);
+        }
+        media.padding = u16::try_from(reader.0.len()).map_err(|_| Malformed("padding"))?;
+        Ok(media)
     }
 
     fn take(&self) -> TakeId {
@@ -135,21 +211,34 @@ impl<'a> Media<'a> {
     }
 
     fn encode(&self, out: &mut Vec<u8>) {
+        let (kind, place) = match self.fec {
+            Fec::None => (MEDIA, None),
+            Fec::Source { index } => (FEC_SOURCE, Some(index)),
+            Fec::Parity { count, .. } => (FEC_PARITY, Some(count)),
+        };
+        out.push(kind);
         put(out, self.number);
-        put(out, self.take().0);
-        self.fragments.iter().for_each(|fragment| fragment.encode(out));
+        out.extend(place);
+        match &self.fec {
+            Fec::Parity { xor, .. } => out.extend_from_slice(xor),
+            _ => self.encode_payload(out),
+        }
         out.resize(out.len() + usize::from(self.padding), 0);
     }
 
-    fn decode(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
-        let (number, take) = (reader.unsigned()?, TakeId(reader.unsigned()?));
-        let mut fragments = SmallVec::new();
-        // A fragment starts with its unit's size, which is never 0.
-        while reader.0.first().is_some_and(|&byte| byte != 0) {
-            fragments.push(Fragment::decode(take, reader)?);
+    fn decode(kind: u8, reader: &mut Reader<'a>) -> Result<Self, Malformed> {
+        let number = reader.unsigned()?;
+        match kind {
+            FEC_PARITY => {
+                let fec = Fec::Parity { count: reader.byte()?, xor: reader.0.to_vec() };
+                Ok(Self { fec, ..Self::empty(number) })
+            }
+            FEC_SOURCE => {
+                let fec = Fec::Source { index: reader.byte()? };
+                Ok(Self { fec, ..Self::decode_payload(number, reader.0, false)? })
+            }
+            _ => Self::decode_payload(number, reader.0, false),
         }
-        let padding = u16::try_from(reader.0.len()).map_err(|_| Malformed("padding"))?;
-        Ok(Self { number, fragments, padding })
     }
 }
 
@@ -158,7 +247,6 @@ impl<'a> Datagram<'a> {
     pub fn encode(&self, out: &mut Vec<u8>) {
         match self {
             Self::Media(media) => {
-                out.push(MEDIA);
                 media.encode(out);
             }
             Self::Report(report) => {
@@ -184,7 +272,9 @@ impl<'a> Datagram<'a> {
     pub fn decode(bytes: &'a [u8]) -> Result<Self, Malformed> {
         let reader = &mut Reader(bytes);
         match reader.byte()? {
-            MEDIA => Media::decode(reader).map(Self::Media),
+            kind @ (MEDIA | FEC_SOURCE | FEC_PARITY) => {
+                Media::decode(kind, reader).map(Self::Media)
+            }
             REPORT => Report::decode(reader).map(Self::Report),
             ARRIVALS => TransportFeedback::decode(reader).map(Self::Feedback),
             HEARTBEAT => RelayHeartbeat::decode(reader).map(Self::Heartbeat),

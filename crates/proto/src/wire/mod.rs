@@ -11,7 +11,7 @@ mod report;
 mod signal;
 mod whole;
 
-pub use datagram::{Datagram, Fragment, Media};
+pub use datagram::{Datagram, Fec, Fragment, Media};
 pub use heartbeat::RelayHeartbeat;
 pub use message::{
     Constraints, Hello, Holds, MAX_MESSAGE_BYTES, Message, Reason, Refusal, Shift, VERSION, Want,

@@ -300,6 +300,7 @@ impl Feed {
     ) -> (Burst<'c>, bool) {
         let due = self.due.filter(|due| due.take == flow.take);
         let window = PlayoutWindow::new(cache, newest, due, self.arrival(now));
+        self.sender.use_fec(self.sender.is_retransmission_late(window.slack_of(newest)));
         let mut burst = Burst::default();
         let (link_room, base_rate) = (self.sender.room(now), cache.take().base_rate);
         let room = link_room.min(flow.capped.earn(now, cap));

@@ -99,7 +99,7 @@ fn header(track: u16, frame: u32) -> Header {
 
 fn send_start_of(world: &mut World, conn: ConnId, header: Header) {
     let fragment = Fragment { header, offset: 0, len: 1000, bytes: &PAYLOAD };
-    let media = Media { number: header.frame.into(), fragments: [fragment][..].into(), padding: 0 };
+    let media = Media::new(header.frame.into(), [fragment][..].into());
     world.wires.send_datagram(conn, Datagram::Media(media));
 }
 

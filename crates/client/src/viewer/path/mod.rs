@@ -1,13 +1,15 @@
 //! A viewer's connection to one relay: what has come on it, and when to report.
 
-use panorelay_cc::Receiver;
+use panorelay_cc::{FecDecoder, Receiver};
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::room::Presence;
 use panorelay_proto::unit::{Frame, Header, TakeId, Track};
 use panorelay_proto::windowed_min::WindowedMin;
-use panorelay_proto::wire::{Datagram, Media, RelayHeartbeat, Report, Start, TransportFeedback};
+use panorelay_proto::wire::{
+    Datagram, Fragment, Media, RelayHeartbeat, Report, Start, TransportFeedback,
+};
 
 use crate::playout::Playout;
 use crate::viewer::params::params;
@@ -87,6 +89,7 @@ pub(super) struct Path {
     base_bytes: f64,
     base_at: Time,
     receiver: Receiver,
+    pub fec: FecDecoder,
     /// None until the connection opens.
     reports: Option<Reporting>,
 }
@@ -137,6 +140,7 @@ impl Path {
             base_bytes: 0.0,
             base_at: now,
             receiver: Receiver::default(),
+            fec: FecDecoder::default(),
             reports: None,
         }
     }
@@ -353,7 +357,15 @@ impl Path {
     pub fn on_media(&mut self, now: Time, media: &Media<'_>) {
         self.receiver.on_media(now, media);
         self.stirred = now;
-        for fragment in &media.fragments {
+        self.on_fragments(now, &media.fragments);
+        // Media on a standby means that it has missed being told to stop.
+        let many = self.receiver.untold() >= CONFIRM_PACKETS;
+        self.report_by(if many { now } else { now + params().max_feedback_delay });
+    }
+
+    /// Notes fragments that arrived, or that parity restored.
+    pub fn on_fragments(&mut self, now: Time, fragments: &[Fragment<'_>]) {
+        for fragment in fragments {
             let Header { take, track, frame, .. } = fragment.header;
             if fragment.ends_base() && Some((take, frame)) > self.newest {
                 (self.newest, self.vouched, self.working) = (Some((take, frame)), now, None);
@@ -371,9 +383,6 @@ impl Path {
                 (self.heard, self.owing_since, self.is_cut) = (now, None, false);
             }
         }
-        // Media on a standby means that it has missed being told to stop.
-        let many = self.receiver.untold() >= CONFIRM_PACKETS;
-        self.report_by(if many { now } else { now + params().max_feedback_delay });
     }
 
     /// Sends a report if one is due. `rate` is the link's, as seen on any path.

@@ -15,7 +15,7 @@ fn a_relay_whose_camera_is_back_has_a_fresh_start_and_is_not_stranded_during_a_k
     path.on_camera(back, true);
     let keyframe = sample::unit(Track::BASE, 32);
     let fragments = [Fragment::of(&keyframe, 0, 1)].into_iter().collect();
-    path.on_media(back, &Media { number: 0, fragments, padding: 0 });
+    path.on_media(back, &Media::new(0, fragments));
     assert!(path.restarted == back && !path.is_stranded(back));
 }
 
@@ -25,7 +25,7 @@ fn a_path_is_not_silent_while_packets_come_ahead_of_its_answer() {
     path.activate(Time(0), 1);
     path.owing_since = Some(Time(0));
     assert!(path.is_silent(back));
-    path.on_media(back, &Media { number: 0, fragments: Default::default(), padding: 0 });
+    path.on_media(back, &Media::empty(0));
     assert!(path.is_gone(back) && !path.is_silent(back));
 }
 
