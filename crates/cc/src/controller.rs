@@ -2,8 +2,8 @@
 //!
 //! The signal is the *standing queue*: the mean queuing delay over an interval, as far as its
 //! minimum (CoDel's signal) shows that it is not jitter. The share moves until that queue is at a
-//! target, which is inversely proportional to the share's square root, as in Swift. So flows that
-//! see one queue converge on one share, and the largest flow backs off fastest.
+//! target, which is higher for a smaller share, as in NADA (RFC 8698) and Swift. So flows that see
+//! one queue converge on one share, and the largest flow backs off fastest.
 //!
 //! A loss-based flow such as TCP fills the queue however far we back off. Beside one the
 //! controller *competes*, as Copa does: it ignores delay and does AIMD on loss.
@@ -106,6 +106,8 @@ pub(crate) struct Controller {
     calm_intervals: u32,
     has_been_calm: bool,
     is_competing: bool,
+    /// Whether a loss has ever ended its growth while it was competing.
+    has_backed_off: bool,
     /// The send time up to which losses belong to the last loss event.
     loss_event_end: Time,
     /// The share that competing ended with. It is kept while the buffer keeps overflowing, because a
@@ -137,6 +139,7 @@ impl Controller {
             calm_intervals: 0,
             has_been_calm: false,
             is_competing: false,
+            has_backed_off: false,
             loss_event_end: Time(i64::MIN),
             floor: 0.0,
             last_delay: TimeDelta::ZERO,
@@ -158,6 +161,11 @@ impl Controller {
         (capacity * self.share).min(self.slow_start.unwrap_or(Rate::UNLIMITED))
     }
 
+    /// Whether slow start is what limits our rate.
+    pub fn is_starting(&self, capacity: Rate) -> bool {
+        self.slow_start.is_some_and(|limit| limit < capacity * self.share)
+    }
+
     /// Raises our rate to at least `rate`, as far as the `capacity` allows.
     pub fn raise_to(&mut self, rate: Rate, capacity: Rate) {
         self.share = self.share.max((rate / capacity).min(1.0));
@@ -174,7 +182,7 @@ impl Controller {
     }
 
     fn target(&self) -> TimeDelta {
-        params().target_delay * self.share.sqrt().recip()
+        params().target_delay - params().target_delay_slope * self.share.log2()
     }
 
     /// The queue that may stand ahead of a burst without holding it back.
@@ -243,6 +251,7 @@ impl Controller {
         if (self.is_competing || is_lasting) && packet.sent > self.loss_event_end {
             // The buffer stays full until the other flows have heard of their losses too.
             self.loss_event_end = now + (now - packet.sent);
+            self.has_backed_off |= self.is_competing && self.overflow_until > now;
             self.floor *= params().compete_backoff;
             self.share = (self.share * params().compete_backoff).max(MIN_SHARE);
         }
@@ -375,7 +384,12 @@ impl Controller {
         let rtt = (path.rtt + self.queue).max(params().max_burst);
         let packet_each_rtt = Rate::of(MTU_BYTES, rtt) / path.capacity;
         let additive = params().compete_increase * packet_each_rtt * (span / rtt);
-        let multiplicative = self.share * params().compete_growth * span.as_secs();
+        let growth = if self.has_backed_off {
+            params().compete_growth
+        } else {
+            params().compete_start_growth
+        };
+        let multiplicative = self.share * growth * span.as_secs();
         self.share = (self.share + additive + multiplicative).min(params().compete_share);
     }
 }

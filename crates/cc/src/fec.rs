@@ -7,7 +7,7 @@
 
 use std::collections::VecDeque;
 
-use panorelay_proto::quantity::Time;
+use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::wire::{Fec, Media};
 
 use crate::history::Run;
@@ -59,7 +59,7 @@ impl IsolatedLoss {
 /// The group that is being sent.
 #[derive(Debug)]
 struct OpenGroup {
-    began: Time,
+    deadline: Time,
     size: u8,
     count: u8,
     /// The longest payload in it, as on the wire.
@@ -70,8 +70,8 @@ struct OpenGroup {
 /// Makes parity packets.
 #[derive(Debug)]
 pub(crate) struct FecEncoder {
-    /// Whether the caller has said that a retransmission would come too late.
-    pub is_wanted: bool,
+    /// How long a packet may wait for its parity, if a retransmission would come too late.
+    pub max_delay: Option<TimeDelta>,
     loss: IsolatedLoss,
     group: Option<OpenGroup>,
     scratch: Vec<u8>,
@@ -80,7 +80,7 @@ pub(crate) struct FecEncoder {
 impl FecEncoder {
     pub fn new() -> Self {
         let loss = IsolatedLoss { packets: PRIOR_PACKETS, lost: 0.0, run: 0 };
-        Self { is_wanted: false, loss, group: None, scratch: Vec::new() }
+        Self { max_delay: None, loss, group: None, scratch: Vec::new() }
     }
 
     /// Counts a packet that was delivered or lost.
@@ -94,7 +94,7 @@ impl FecEncoder {
     /// weighted sum is least where `k` is inversely proportional to the square root of the loss.
     pub fn group_size(&self) -> Option<u8> {
         let loss = self.loss.lost / self.loss.packets;
-        if !self.is_wanted || loss < params().fec_min_loss {
+        if self.max_delay.is_none() || loss < params().fec_min_loss {
             return None;
         }
         let size = params().fec_group_at_one_percent * (0.01 / loss).sqrt();
@@ -106,8 +106,9 @@ impl FecEncoder {
         if self.group.is_none()
             && let Some(size) = self.group_size()
         {
+            let deadline = now + self.max_delay.unwrap_or_default().max(params().probe_interval);
             let xor = Vec::new();
-            self.group = Some(OpenGroup { began: now, size, count: 0, payload_bytes: 0, xor });
+            self.group = Some(OpenGroup { deadline, size, count: 0, payload_bytes: 0, xor });
         }
         self.group.as_ref().map_or(Fec::None, |group| Fec::Source { index: group.count })
     }
@@ -128,7 +129,7 @@ impl FecEncoder {
 
     /// When the open group must end, full or not.
     pub fn deadline(&self) -> Time {
-        self.group.as_ref().map_or(Time::NEVER, |group| group.began + params().fec_max_delay)
+        self.group.as_ref().map_or(Time::NEVER, |group| group.deadline)
     }
 
     /// Ends the open group. Returns its parity packet, unless that would cost too much for so few.

@@ -7,7 +7,7 @@
 //! 2. the bottleneck's capacity, from how it spaces the packets of a burst (`train`, `bandwidth`);
 //! 3. the queuing delay (`delay`);
 //! 4. its fair share of that capacity (`controller`), and any limit that a policer sets (`policer`);
-//! 5. how much to send now (`burst`, `sender`), and how much parity with it (`fec`).
+//! 5. how much to send now (`burst`, `receive_queue`, `sender`), and how much parity with it (`fec`).
 //!
 //! The sender keeps the bottleneck's queue short, so that its caller chooses what to send as late
 //! as possible. `journal/congestion-control.md` compares the design with the alternatives.
@@ -24,6 +24,7 @@ mod meter;
 mod overrun;
 pub mod params;
 mod policer;
+mod receive_queue;
 mod receiver;
 mod sender;
 mod train;

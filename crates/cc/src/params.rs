@@ -19,6 +19,8 @@ panorelay_proto::params! {
         max_burst: TimeDelta = TimeDelta::ms(22),
         /// The burst length below which a shallow buffer no longer shortens bursts.
         min_burst: TimeDelta = TimeDelta::ms(3),
+        /// For a receiver that queues only a few packets: the longest pause in its reading that loses none.
+        receiver_pause: TimeDelta = TimeDelta::ms(3),
         /// How long the minimum one-way delay is remembered.
         base_delay_window: TimeDelta = TimeDelta::ms(30_000),
         /// How long the minimum RTT is remembered.
@@ -27,6 +29,8 @@ panorelay_proto::params! {
         control_interval: TimeDelta = TimeDelta::ms(100),
         /// The standing queue at which a sender with the whole link begins to back off.
         target_delay: TimeDelta = TimeDelta::ms(15),
+        /// How much higher that target is for each halving of the share.
+        target_delay_slope: TimeDelta = TimeDelta::ms(9),
         /// The share's growth in an interval with no queue, and its fall with twice the target.
         delay_gain: f64 = 0.05,
         /// What each interval of slow start multiplies the rate by.
@@ -47,6 +51,8 @@ panorelay_proto::params! {
         compete_increase: f64 = 0.5,
         /// The share's further growth each second beside a loss-based flow, to keep up with CUBIC.
         compete_growth: f64 = 0.05,
+        /// The same until the first overflow, so that a sender that joins such a flow catches up.
+        compete_start_growth: f64 = 0.3,
         /// How long an overflow of the buffer counts as evidence of a loss-based flow.
         compete_memory: TimeDelta = TimeDelta::ms(10_000),
         /// A rate limit from a policer doubles in this time when first seen.
@@ -60,9 +66,9 @@ panorelay_proto::params! {
         /// The ratio of isolated losses below which no parity is sent.
         fec_min_loss: f64 = 0.001,
         /// The packets that one parity packet protects at 1% loss.
-        fec_group_at_one_percent: f64 = 12.0,
-        /// The longest that a packet waits for its parity to be sent.
-        fec_max_delay: TimeDelta = TimeDelta::ms(60),
+        fec_group_at_one_percent: f64 = 10.0,
+        /// The longest that a packet waits for its parity to be sent, however much slack it has.
+        fec_max_delay: TimeDelta = TimeDelta::ms(100),
         /// Time without sending after which a tail loss probe goes (as in RFC 8985).
         probe_interval: TimeDelta = TimeDelta::ms(30),
         /// Time without feedback, beyond one RTT, after which only probes are sent.

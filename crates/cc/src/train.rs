@@ -12,7 +12,11 @@ use crate::params::params;
 const WARM_UP: TimeDelta = TimeDelta(600);
 /// Each packet counts for this much of the warm-up, or an estimate far too high would never fall.
 const MIN_WARM_UP_STEP: TimeDelta = TimeDelta(60);
-/// A single gap this much longer than the rate explains is an outage. Two in a row are a slower link.
+/// A single gap that could have carried this many more packets is an outage, or a pause of the
+/// receiver. Two in a row are a slower link.
+const OUTAGE_PACKETS: f64 = 20.0;
+/// The bounds of that gap.
+const MIN_OUTAGE: TimeDelta = TimeDelta::ms(5);
 const OUTAGE: TimeDelta = TimeDelta::ms(40);
 /// No gap counts as longer than this.
 const MAX_GAP: TimeDelta = TimeDelta::ms(150);
@@ -82,7 +86,7 @@ impl TrainSampler {
         if follows {
             let expected = capacity.time_for(packet.bytes);
             self.length += expected.max(MIN_WARM_UP_STEP);
-            let is_long = gap - expected > OUTAGE;
+            let is_long = gap - expected > (expected * OUTAGE_PACKETS).clamp(MIN_OUTAGE, OUTAGE);
             is_outage = is_long && !self.was_outage;
             self.was_outage = is_long;
         } else {

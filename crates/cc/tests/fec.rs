@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use panorelay_cc::{Assembler, FecDecoder, Receiver, Sender};
 use panorelay_proto::machine::{ConnId, Net};
-use panorelay_proto::quantity::{Rate, Time};
+use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::unit::{TakeId, Track, Unit, UnitId};
 use panorelay_proto::wire::{Datagram, Fec, Fragment, Message};
 
@@ -51,13 +51,13 @@ fn run(is_late: bool, is_lost: impl Fn(u64) -> bool) -> Outcome {
     let (mut sender, mut wire) = (Sender::new(Time(0), Rate::mbps(20.0)), Wire::default());
     let (mut receiver, mut decoder) = (Receiver::default(), FecDecoder::default());
     let (mut assembler, mut outcome) = (Assembler::default(), Outcome::default());
-    sender.use_fec(is_late);
     for frame in 0..FRAMES + 20 {
         let now = Time(i64::from(frame) * 20_000);
         let bytes: Vec<u8> = (0..9000 + frame * 37 % 9000).map(|it| (it * frame) as u8).collect();
         let id = UnitId { track: Track::BASE, frame };
         let unit = Unit::seal(TakeId(1), id, None, now, bytes.into());
         outcome.incomplete.push(frame);
+        sender.set_slack(TimeDelta::ms(if is_late { 20 } else { 200 }));
         sender.send(now, [(frame, Fragment::of(&unit, 0, unit.header.size))], ConnId(0), &mut wire);
         for bytes in wire.0.drain(..) {
             let Ok(Datagram::Media(media)) = Datagram::decode(&bytes) else { panic!() };

@@ -42,12 +42,16 @@ impl<T: Clone> Sender<T> {
             self.last_progress = now;
         }
         self.controller.raise_to(self.min_rate, self.capacity());
-        self.policed_rate = self.policer.limit(now).max(self.min_rate);
+        let queue_bytes = self.receive_queue.capacity_bytes();
+        let readable =
+            queue_bytes.map_or(Rate::UNLIMITED, |it| Rate::of(it, params().receiver_pause));
+        self.rate_limit = self.policer.limit(now).min(readable).max(self.min_rate);
         self.model_queue(now, feedback.sent);
     }
 
     fn on_fate(&mut self, now: Time, packet: &SentPacket, fate: Fate) {
         self.bursts.on_packet(packet.in_second_half, fate == Fate::Lost);
+        self.receive_queue.on_packet(packet, fate == Fate::Lost);
         self.fec.on_packet(fate == Fate::Lost);
         match fate {
             Fate::Arrived(arrived) => {
@@ -84,9 +88,9 @@ impl<T: Clone> Sender<T> {
     fn on_delivered(&mut self, packet: Delivery) {
         let capacity = self.capacity();
         if let Some(rate) = self.overrun.on_delivered(packet.bytes, packet.arrived)
-            && rate < self.rate() * 0.5
+            && rate < self.link_rate() * 0.5
         {
-            let cut = (rate / self.rate()).max(DEEPEST_CUT);
+            let cut = (rate / self.link_rate()).max(DEEPEST_CUT);
             self.capacity = BandwidthEstimator::new(capacity * cut);
         }
         if let Some((bytes, busy)) = self.trains.add(packet, self.capacity()) {
@@ -106,7 +110,7 @@ impl<T: Clone> Sender<T> {
         else {
             return;
         };
-        let micros_a_byte = 8e6 / self.rate().0 as f64;
+        let micros_a_byte = 8e6 / self.link_rate().0 as f64;
         // None of them had arrived when the receiver reported, so none left the link before this.
         let not_before = reported - delay - params().jitter - self.trains.batch_interval();
         for packet in &self.history.in_flight {
@@ -132,7 +136,7 @@ impl<T: Clone> Sender<T> {
         if self.backlog(now) <= SAFE_QUEUE {
             return presumed_lost;
         }
-        let (rate, mut first_run) = (self.rate(), 0);
+        let (rate, mut first_run) = (self.link_rate(), 0);
         for packet in &mut self.history.in_flight {
             let runs = first_run..first_run + usize::from(packet.runs);
             first_run = runs.end;

@@ -21,6 +21,7 @@ use crate::history::{PacketHistory, Run, SentPacket};
 use crate::overrun::OverrunDetector;
 use crate::params::params;
 use crate::policer::PolicerDetector;
+use crate::receive_queue::ReceiveQueueDetector;
 use crate::train::{Delivery, TrainSampler};
 use crate::{MIN_FULL_PACKET_BYTES, MTU_BYTES, PACKET_OVERHEAD_BYTES};
 
@@ -46,11 +47,12 @@ pub struct Sender<T> {
     controller: Controller,
     policer: PolicerDetector,
     bursts: BurstSizer,
+    receive_queue: ReceiveQueueDetector,
     fec: FecEncoder,
     /// The lowest rate that sharing the link may bring it to.
     min_rate: Rate,
-    /// The policer's limit as of the last feedback.
-    policed_rate: Rate,
+    /// The limit that a policer or a small receive queue sets, as of the last feedback.
+    rate_limit: Rate,
     /// When the modelled link will have passed on all that has been sent.
     busy_until: Time,
     /// When all that has been sent would have left a pacer that runs at our rate.
@@ -72,9 +74,10 @@ impl<T: Clone> Sender<T> {
             controller: Controller::new(rate * params().slow_start_gain),
             policer: PolicerDetector::default(),
             bursts: BurstSizer::new(),
+            receive_queue: ReceiveQueueDetector::default(),
             fec: FecEncoder::new(),
             min_rate: Rate::ZERO,
-            policed_rate: Rate::UNLIMITED,
+            rate_limit: Rate::UNLIMITED,
             busy_until: now,
             paced_until: now,
             last_sent: now,
@@ -85,7 +88,8 @@ impl<T: Clone> Sender<T> {
     /// Starts afresh at `rate` after a pause, forgetting all that was sent.
     pub fn restart(&mut self, now: Time, rate: Rate) {
         let history = PacketHistory::new(self.history.next_number());
-        *self = Self { history, min_rate: self.min_rate, ..Self::new(now, rate) };
+        let (min_rate, receive_queue) = (self.min_rate, self.receive_queue);
+        *self = Self { history, min_rate, receive_queue, ..Self::new(now, rate) };
     }
 
     /// Tells a fresh sender the one-way `delay` without a queue, between the two clocks, and the
@@ -114,15 +118,12 @@ impl<T: Clone> Sender<T> {
         self.min_rate = rate;
     }
 
-    /// Whether a packet that is lost now could not be retransmitted within `slack` of its arrival.
-    pub fn is_retransmission_late(&self, slack: TimeDelta) -> bool {
-        self.rtt().is_some_and(|rtt| rtt + params().retransmit_margin > slack)
-    }
-
-    /// Says whether a retransmission would come too late. If so, and the path loses packets, parity
-    /// goes with them. The receiver must then use a [`FecDecoder`](crate::FecDecoder).
-    pub fn use_fec(&mut self, is_wanted: bool) {
-        self.fec.is_wanted = is_wanted;
+    /// Says how long before its deadline new data arrives. If that leaves no time to retransmit,
+    /// and the path loses packets, parity goes with them. The receiver must then use a
+    /// [`FecDecoder`](crate::FecDecoder).
+    pub fn set_slack(&mut self, slack: TimeDelta) {
+        let is_late = self.rtt().is_some_and(|rtt| rtt + params().retransmit_margin > slack);
+        self.fec.max_delay = is_late.then(|| (slack * 0.5).min(params().fec_max_delay));
     }
 
     /// Keeps its rate within `rates`, which are known from elsewhere.
@@ -133,7 +134,7 @@ impl<T: Clone> Sender<T> {
             self.capacity = BandwidthEstimator::new(capacity);
         }
         self.controller.raise_to(min, self.capacity());
-        self.policed_rate = self.policed_rate.max(min);
+        self.rate_limit = self.rate_limit.max(min);
     }
 
     /// Whether its rate is a measured one by now, and no longer one that it was given.
@@ -148,7 +149,12 @@ impl<T: Clone> Sender<T> {
 
     /// The rate that it can keep up: its share of the capacity, headers included.
     pub fn rate(&self) -> Rate {
-        self.controller.rate(self.capacity()).min(self.policed_rate)
+        self.controller.rate(self.capacity()).min(self.rate_limit)
+    }
+
+    /// The rate of the modelled link: the same, but for slow start.
+    fn link_rate(&self) -> Rate {
+        (self.capacity() * self.controller.share()).min(self.rate_limit)
     }
 
     /// The part of [`Self::rate`] that is left for units' own bytes.
@@ -181,12 +187,24 @@ impl<T: Clone> Sender<T> {
 
     /// How many bytes of units may be sent now.
     pub fn room(&self, now: Time) -> usize {
+        self.room_after(now, self.drained_at(), self.payload_rate())
+    }
+
+    /// The same for the little that a viewer cannot do without, which slow start does not hold back.
+    pub fn essential_room(&self, now: Time) -> usize {
+        if !self.controller.is_starting(self.capacity()) || self.is_limited() {
+            return self.room(now);
+        }
+        self.room_after(now, self.busy_until, self.link_rate() * PAYLOAD_SHARE)
+    }
+
+    fn room_after(&self, now: Time, drained_at: Time, rate: Rate) -> usize {
         let length = self.burst_length();
-        let free = length - (self.drained_at() - now).max(TimeDelta::ZERO);
+        let free = length - (drained_at - now).max(TimeDelta::ZERO);
         if self.is_stalled(now) || free < self.bursts.min_free(length) {
             return 0;
         }
-        self.payload_rate().bytes_in(free).max(MIN_BURST_BYTES)
+        rate.bytes_in(free).max(MIN_BURST_BYTES)
     }
 
     /// When to come back for more [`Self::room`], having used all there was.
@@ -206,12 +224,20 @@ impl<T: Clone> Sender<T> {
 
     /// Whether the queue says nothing about our own rate, so that a pacer must keep to it.
     fn is_paced(&self) -> bool {
-        self.controller.is_competing() || self.policed_rate <= self.rate()
+        self.controller.is_competing()
+            || self.controller.is_starting(self.capacity())
+            || self.is_limited()
+    }
+
+    fn is_limited(&self) -> bool {
+        self.rate_limit <= self.link_rate()
     }
 
     fn burst_length(&self) -> TimeDelta {
         let length = self.bursts.length() + self.trains.batch_interval();
-        length.min(self.rate().time_for(MAX_BURST_BYTES))
+        // Half of a small queue, so that a receiver which reads two bursts at once loses none.
+        let max_bytes = self.receive_queue.capacity_bytes().map_or(MAX_BURST_BYTES, |it| it / 2);
+        length.min(self.rate().time_for(max_bytes))
     }
 
     /// When [`Self::probe`] is next needed.
@@ -313,7 +339,11 @@ impl<T: Clone> Sender<T> {
     }
 
     fn pace(&self) -> Pace {
-        Pace { rate: self.rate(), half_burst: self.burst_length() * 0.5 }
+        Pace {
+            rate: self.rate(),
+            link_rate: self.link_rate(),
+            half_burst: self.burst_length() * 0.5,
+        }
     }
 
     /// Remembers the next packet, of so many bytes, and adds it to the modelled queue.
@@ -329,9 +359,8 @@ impl<T: Clone> Sender<T> {
             is_expected: backlog < SAFE_QUEUE,
         });
         self.last_sent = now;
-        let sending = pace.rate.time_for(bytes);
-        self.busy_until = self.busy_until.max(now) + sending;
-        self.paced_until = self.paced_until.max(now) + sending;
+        self.busy_until = self.busy_until.max(now) + pace.link_rate.time_for(bytes);
+        self.paced_until = self.paced_until.max(now) + pace.rate.time_for(bytes);
     }
 }
 
@@ -339,5 +368,6 @@ impl<T: Clone> Sender<T> {
 #[derive(Clone, Copy)]
 struct Pace {
     rate: Rate,
+    link_rate: Rate,
     half_burst: TimeDelta,
 }

@@ -32,6 +32,8 @@ pub struct Ours {
     frame_at: Time,
     frames: u32,
     waiting_bytes: usize,
+    /// The most packets that the receiver keeps of those that arrive together: the newest.
+    pub receive_queue: usize,
     /// The packets that the sender has declared lost.
     pub declared_lost: usize,
 }
@@ -51,6 +53,7 @@ impl Ours {
             frame_at: Time(0),
             frames: 0,
             waiting_bytes: 0,
+            receive_queue: usize::MAX,
             declared_lost: 0,
         }
     }
@@ -96,7 +99,9 @@ impl Flow for Ours {
     fn step(&mut self, now: Time, path: &mut Path<'_>) -> usize {
         let (mut received, drift) = (0, self.drift);
         let theirs = |time: Time| time + TimeDelta(time.0) * drift;
-        while let Some((at, media)) = self.media.pop(now) {
+        let arrived: Vec<_> = std::iter::from_fn(|| self.media.pop(now)).collect();
+        let discarded = arrived.len().saturating_sub(self.receive_queue);
+        for (at, media) in arrived.into_iter().skip(discarded) {
             self.receiver.on_media(theirs(at), &media);
             received += media.encoded_len() + QUIC_BYTES;
         }

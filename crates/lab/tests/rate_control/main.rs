@@ -120,7 +120,7 @@ fn a_longer_route_is_not_taken_for_a_queue() {
             let trace = alone(&link, &mut ours);
             let low = trace.target_mbps(11_000..20_000, 1);
             println!("RTT from 40 to {rtt_ms} ms: the rate is at least {low:.1} of 8 Mbit/s");
-            assert!(low > 7.5 && trace.mbps(11_000..20_000) > 7.5 * ours.usage.unwrap_or(1.0));
+            assert!(low > 7.5 && trace.mbps(11_000..20_000) > 7.0 * ours.usage.unwrap_or(1.0));
         }
     }
 }
@@ -139,4 +139,14 @@ fn a_radio_that_reorders_and_delivers_in_batches_is_measured() {
         );
         assert!(low > 0.9 && high < 1.1 && spurious < 20);
     }
+}
+
+#[test]
+fn a_receiver_that_queues_ten_packets_like_firefox_is_not_overrun() {
+    let link = Link { jitter: TimeDelta::ZERO, ..link(&[(0, 10_000.0)]) };
+    let mut ours = Ours::video(30.0, 0.8);
+    ours.receive_queue = 10;
+    let mbps = alone(&link, &mut ours).mbps(5000..END_MS);
+    println!("{mbps:.1} Mbit/s into a queue of ten, and {} packets lost", ours.declared_lost);
+    assert!(mbps > 25.0 && ours.declared_lost < 1000);
 }

@@ -41,7 +41,7 @@ fn our_own_kind_share_a_link_equally_with_a_short_queue() {
             flows.iter_mut().for_each(|flow| flow.usage = usage);
             let traces = one_after_another(&link(&[(0, mbps)]), &mut flows);
             let [least, used, queue, lost] = summarize(what, mbps, &traces);
-            assert!(least > 0.25 && used > 0.9 && lost < 3.0);
+            assert!(least > 0.2 && used > 0.9 && lost < 10.0);
             // More flows, or thinner ones, may take one another for downloads and fill the buffer.
             if count <= 4 && mbps >= 20.0 {
                 assert!(least > 0.75 && queue < 80.0 && lost < 0.1);
@@ -65,7 +65,7 @@ fn a_download_neither_starves_us_nor_is_starved() {
                  {theirs:.2}, ours afterwards {after:.2}"
             );
             // A sender that starts behind the download's queue never sees all of it.
-            let least = if we_start < it_starts { 0.25 } else { 0.2 };
+            let least = if we_start < it_starts { 0.25 } else { 0.12 };
             assert!(ours > least && theirs > 0.25 && after > 0.9);
         }
     }

@@ -300,7 +300,7 @@ impl Feed {
     ) -> (Burst<'c>, bool) {
         let due = self.due.filter(|due| due.take == flow.take);
         let window = PlayoutWindow::new(cache, newest, due, self.arrival(now));
-        self.sender.use_fec(self.sender.is_retransmission_late(window.slack_of(newest)));
+        self.sender.set_slack(window.slack_of(newest));
         let mut burst = Burst::default();
         let (link_room, base_rate) = (self.sender.room(now), cache.take().base_rate);
         let room = link_room.min(flow.capped.earn(now, cap));
@@ -310,7 +310,8 @@ impl Feed {
         let has_waited = std::mem::take(&mut self.yielding);
         let is_base_only = has_waited || flow.is_hurt(now) || self.is_out_of_step(now, due);
         let room = if is_base_only { 0 } else { room };
-        let essential_room = link_room.max(flow.trickle(now, base_rate, self.sender.rate()));
+        let trickle = flow.trickle(now, base_rate, self.sender.rate());
+        let essential_room = self.sender.essential_room(now).max(trickle);
         if let Some(shown) =
             due.filter(|due| due.has_shown).and_then(|due| due.frame.checked_sub(1))
         {
