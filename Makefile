@@ -64,7 +64,7 @@ test-rust: tools s3-server web/dist/index.html
 	cargo test --workspace --locked
 
 test-web: tools web/dist/index.html
-	scripts/need.sh chromium:chromium ffmpeg:ffmpeg ip:iproute2 firefox-esr:firefox-esr
+	scripts/need.sh chromium:chromium ffmpeg:ffmpeg ip:iproute2 firefox-esr:firefox-esr Xvfb:xvfb
 	cargo build --workspace --locked --bin panorelay --example chains
 	npm --prefix web test
 

@@ -13,12 +13,12 @@
 //! as possible. `journal/congestion-control.md` compares the design with the alternatives.
 
 mod assembler;
-pub mod filter;
 mod bandwidth;
 mod burst;
 mod controller;
 mod delay;
 mod fec;
+pub mod filter;
 mod history;
 mod meter;
 mod overrun;

@@ -69,7 +69,8 @@ fn run(is_late: bool, is_lost: impl Fn(u64) -> bool) -> Outcome {
             receiver.on_media(now, &media);
             let restored = decoder.on_media(&media);
             let restored = restored.as_ref().map(|it| it.media().unwrap());
-            for fragment in [Some(media), restored].iter().flatten().flat_map(|it| &it.fragments) {
+            let restored = restored.as_ref().map_or(&[][..], |it| &it.fragments);
+            for fragment in [&media.fragments[..], restored].into_iter().flatten() {
                 if let Some(unit) = assembler.push(now, fragment).expect("a good checksum") {
                     outcome.incomplete.retain(|&frame| frame != unit.header.frame);
                 }

@@ -4,7 +4,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { Browser, Page } from "playwright-core";
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import { Cluster, launch, openPage, settled, startDemo } from "./harness";
-import { startProbe } from "./probe";
+import { judgeShots, startProbe } from "./probe";
 
 /** Slow enough for two busy cores, and just fine enough for the stamps of the base to be read. */
 const STAMPED = ["--stamp", "--width", "1536", "--keep-size", "--fps", "10", "--top-mbps", "8"];
@@ -57,20 +57,7 @@ async function turn(page: Page, yawDeg: number, pitchDeg = 0): Promise<void> {
 /** Checks every screen that was drawn, and returns them. */
 async function judge(page: Page) {
   const drawn = await page.evaluate(() => shots);
-  let newest = 0;
-  for (const shot of drawn) {
-    const context = JSON.stringify(shot);
-    const numbers = new Set(shot.stamps.map((stamp) => stamp.frame));
-    expect(shot.blackShare, `a black region in ${context}`).toBe(0);
-    expect(
-      shot.stamps.filter((stamp) => !stamp.legible),
-      context,
-    ).toEqual([]);
-    expect(numbers.size, `two frames in ${context}`).toBeLessThanOrEqual(1);
-    const [frame = newest] = numbers;
-    expect(frame, `an older frame in ${context}`).toBeGreaterThanOrEqual(newest);
-    newest = frame;
-  }
+  judgeShots(drawn);
   return drawn;
 }
 

@@ -1,6 +1,7 @@
 /** Reads back, from the pixels of each screen that is drawn, what `publish --stamp` burned in. */
 
 import type { Page } from "playwright-core";
+import { expect } from "vitest";
 import { directionOf, type Layout, type Vec3 } from "../../src/sphere";
 
 /** What one tile's stamp says. */
@@ -34,7 +35,8 @@ declare global {
   var shots: Shot[];
 }
 
-function marksOf(layout: Layout): Marks[] {
+/** Where each tile of a layout has its stamp. */
+export function marksOf(layout: Layout): Marks[] {
   return layout.tiles.map(([left, top, width, height]) => {
     const grid = (first: number, step: number) =>
       Array.from({ length: 16 }, (_, index) =>
@@ -49,7 +51,7 @@ function marksOf(layout: Layout): Marks[] {
 }
 
 /** Runs in the page. It does its own projection, and trusts the viewer only for its gaze. */
-function record(marks: Marks[]): void {
+export function record(marks: Marks[]): void {
   const gl = viewer.canvas.getContext("webgl2") as WebGL2RenderingContext;
   globalThis.shots = [];
   viewer.on("draw", () => {
@@ -87,4 +89,22 @@ function record(marks: Marks[]): void {
 export async function startProbe(page: Page): Promise<void> {
   const layout = await page.waitForFunction(() => viewer.take?.layout);
   await page.evaluate(record, marksOf((await layout.jsonValue()) as Layout));
+}
+
+/** Checks that no screen has a black region or two frames, and that frames only go forward. */
+export function judgeShots(drawn: Shot[]): void {
+  let newest = 0;
+  for (const shot of drawn) {
+    const context = JSON.stringify(shot);
+    const numbers = new Set(shot.stamps.map((stamp) => stamp.frame));
+    expect(shot.blackShare, `a black region in ${context}`).toBe(0);
+    expect(
+      shot.stamps.filter((stamp) => !stamp.legible),
+      context,
+    ).toEqual([]);
+    expect(numbers.size, `two frames in ${context}`).toBeLessThanOrEqual(1);
+    const [frame = newest] = numbers;
+    expect(frame, `an older frame in ${context}`).toBeGreaterThanOrEqual(newest);
+    newest = frame;
+  }
 }
