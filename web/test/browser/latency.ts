@@ -11,6 +11,8 @@ import { linkOf, Site } from "./site";
 const WIDTH = Number(process.env.WIDTH ?? 1920);
 const PROTOCOLS = (process.env.PROTOCOLS ?? "RTMP RTMPS SRT").split(" ");
 const HAS_SOUND = process.env.SOUND !== "no";
+/** The camera sends only so often, as behind a link that stalls. */
+const BURST_MS = Number(process.env.BURST_MS ?? 0);
 const FPS = 30;
 /** Long enough for both jitter buffers to have forgotten the start. */
 const SETTLE_MS = 25_000;
@@ -48,13 +50,18 @@ async function film(camera: ChildProcess): Promise<void> {
   const [pictures, sound] = camera.stdio.slice(3) as Writable[];
   for (const pipe of [pictures, sound]) pipe?.on("error", () => {});
   const startMs = Date.now();
-  let [frames, samples] = [0, 0];
+  let [frames, samples, sentMs] = [0, 0, 0];
   while (!camera.killed) {
     const seconds = (Date.now() - startMs) / 1000;
     if (seconds * FPS >= frames) pictures?.write(paint(frames++, Date.now()));
     const heard = Math.floor(seconds * 48_000);
     if (HAS_SOUND) sound?.write(new Uint8Array((heard - samples) * 4));
     samples = heard;
+    if (Date.now() - sentMs >= BURST_MS) {
+      sentMs = Date.now();
+      for (const pipe of [pictures, sound]) pipe?.uncork();
+      for (const pipe of [pictures, sound]) pipe?.cork();
+    }
     await sleep(1);
   }
 }

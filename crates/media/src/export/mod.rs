@@ -80,6 +80,8 @@ impl Export {
         let beside = path.parent().unwrap_or(Path::new("."));
         let scratch = tempfile::Builder::new().prefix(".panorelay-export").tempdir_in(beside)?;
         let mut command = Ffmpeg::command();
+        // The input is tagged too, or ffmpeg 7.1 and later would convert it from BT.601.
+        command.args(BT709);
         command.args(["-f", "rawvideo", "-pix_fmt", "yuv420p", "-s", &size.to_string()]);
         command.args(["-framerate", &fps.to_string(), "-i", "pipe:0"]).args(QUALITY).args(BT709);
         Ok(Self {
