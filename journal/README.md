@@ -57,6 +57,8 @@ stood when it was written, so its figures, and the names of files and tests, may
 - [The ladder: each track picks its own size](picture-ladder.md)
 - [AV1, and what its chains need](av1.md)
 - [Talking back: soft state through both homes](room.md)
+- [Ingest: libraries for the wire, and one take across a dropout](ingest.md)
+- [Timing a live input: a jitter buffer before the decoder](live-timing.md)
 - [The built-in scene: rays traced once, and a reel for small machines](built-in-scene.md)
 - [Two viewers, and what holds them together](browser-twin.md)
 - [A browser that has lost its link must not dial](browser-outages.md)

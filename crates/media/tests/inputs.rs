@@ -128,7 +128,7 @@ fn a_slow_encoder_loses_no_sound_and_sound_stays_with_its_picture() {
         (Container::MpegTs, "-c:v libx265 -c:a aac -f mpegts"),
     ] {
         let stream =
-            ffmpeg(&format!("-f lavfi -i {picture} -f lavfi -i {sound} -t 5.5 {encoding} -"));
+            ffmpeg(&format!("-f lavfi -i {picture} -f lavfi -i {sound} -t 7.5 {encoding} -"));
         let push = Push::probe(container, Cursor::new(stream)).unwrap();
         assert_eq!((push.found().size, push.found().fps), (SIZE, 25.0));
         let mut input = push.decode(25.0).unwrap();

@@ -89,6 +89,13 @@ impl Server {
         self.ask("GET", "/api/recordings")["recordings"].as_array().unwrap().clone()
     }
 
+    /// The relays' process numbers.
+    fn relays(&self) -> Vec<i32> {
+        let pid = self.process.child.id();
+        let children = fs::read_to_string(format!("/proc/{pid}/task/{pid}/children")).unwrap();
+        children.split_whitespace().map(|child| child.parse().unwrap()).collect()
+    }
+
     fn stop(mut self) {
         self.process.signal(Signal::TERM);
         assert!(self.process.succeeds());
@@ -104,7 +111,7 @@ fn free_port() -> u16 {
 }
 
 #[test]
-fn keys_and_recordings_outlive_a_relay_and_a_restart_until_they_are_deleted_or_expire() {
+fn keys_and_recordings_outlive_a_relay_a_restart_and_a_crash_until_they_are_deleted_or_expire() {
     let folder = TempDir::new().unwrap();
     let start = |more: &str| {
         Server::start(folder.path(), "-k", format!("--address 127.0.0.1 {more}").trim())
@@ -125,10 +132,7 @@ fn keys_and_recordings_outlive_a_relay_and_a_restart_until_they_are_deleted_or_e
 
     let pushing = server.push(key);
     server.saves_more();
-    let pid = server.process.child.id();
-    let relays = fs::read_to_string(format!("/proc/{pid}/task/{pid}/children")).unwrap();
-    let relay = Pid::from_raw(relays.split(' ').next().unwrap().parse().unwrap());
-    kill_process(relay.unwrap(), Signal::KILL).unwrap();
+    kill_process(Pid::from_raw(server.relays()[0]).unwrap(), Signal::KILL).unwrap();
     let saved = server.saves_more();
     let path = format!("/api/recordings/site/{}", server.recordings()[0]["id"]);
     assert_eq!(server.request(&token, "DELETE", &path, &Value::Null).0, 409);
@@ -138,6 +142,18 @@ fn keys_and_recordings_outlive_a_relay_and_a_restart_until_they_are_deleted_or_e
     let mut server = start("");
     server.token = token;
     assert!(text(&server.ask("GET", "/api/calls/site")["viewer_link"]).ends_with(watch_token));
+    let pushing = server.push(key);
+    let saved = saved + server.saves_more();
+    let relays = server.relays();
+    drop(server);
+    complaint(pushing);
+    eventually("its relays end too", || {
+        relays
+            .iter()
+            .all(|relay| fs::read(format!("/proc/{relay}/cmdline")).unwrap_or_default().is_empty())
+    });
+
+    let server = start("");
     let pushing = server.push(key);
     let saved = saved + server.saves_more();
     server.ask("DELETE", "/api/calls/site");

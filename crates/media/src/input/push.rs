@@ -62,7 +62,11 @@ impl<R: Read + Send + 'static> Push<R> {
                 return Ok(Self { stream, prefix, options, probe, began });
             }
         }
-        Err(Error::Unreadable("it has no H.264 or HEVC pictures of up to 8K".into()))
+        let hint = match container {
+            Container::Flv => " (HEVC needs SRT, unless the server has ffmpeg 6.1 or later)",
+            Container::MpegTs => "",
+        };
+        Err(Error::Unreadable(format!("it has no H.264 or HEVC pictures of up to 8K{hint}")))
     }
 
     /// What the stream holds.
@@ -75,6 +79,7 @@ impl<R: Read + Send + 'static> Push<R> {
         let Self { stream, prefix, options, probe, began } = self;
         let threads = (probe.size.area() as f64 * probe.fps / PIXELS_A_THREAD).ceil();
         let mut command = Ffmpeg::command();
+        command.args(["-filter_threads", &(2.0 * threads).to_string()]);
         command.args(options).args([
             "-threads:a",
             "1",
