@@ -128,7 +128,8 @@ async fn create_call(
         record,
         created_s,
         expires_s: created_s + life.as_secs(),
-        watch_token: site.keys.issue(Some(name), &[Right::Watch], life),
+        viewer_token: site.keys.issue(Some(name), &[Right::Speak], life),
+        guide_token: site.keys.issue(Some(name), &[Right::Guide], life),
         deleted: false,
     };
     let (name, call) = block_in_place(|| site.calls.add(title, make))?;
@@ -178,8 +179,9 @@ fn describe(site: &Site, name: &CallName, call: &Call) -> Value {
         "rtmp_url": format!("rtmp://{host}{rtmp_port}/live"),
         "rtmps_url": format!("rtmps://{host}:{rtmps}/live"),
         "srt_url": format!("srt://{host}:{srt}?streamid={key}"),
-        "viewer_link": format!("{origin}/?call={name}#token={}", call.watch_token),
+        "viewer_link": format!("{origin}/?call={name}#token={}", call.viewer_token),
         "guide_link": format!("{origin}/guide#key={key}"),
+        "talk_link": format!("{origin}/?call={name}&guide&video=off#token={}", call.guide_token),
         "self_signed": site.is_self_signed,
         "camera": site.ingest.status().calls.get(name),
     })

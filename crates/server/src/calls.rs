@@ -23,8 +23,9 @@ pub struct Call {
     pub created_s: u64,
     /// When its stream key and its link stop working.
     pub expires_s: u64,
-    /// What its viewers' link bears. It is kept so that the link stays the same.
-    pub watch_token: String,
+    /// What its links bear. They are kept so that the links stay the same.
+    pub viewer_token: String,
+    pub guide_token: String,
     /// A deleted call keeps its name, so that its old key and link never open a new call.
     #[serde(default)]
     pub deleted: bool,
@@ -84,7 +85,7 @@ impl Calls {
     pub fn delete(&self, name: &CallName) -> io::Result<()> {
         self.change(|calls| {
             if let Some(call) = calls.get_mut(name) {
-                (call.deleted, call.watch_token) = (true, String::new());
+                call.deleted = true;
             }
         })
     }

@@ -21,8 +21,8 @@ use crate::relays;
 
 /// How long an MP4 is kept, and so how long its link works.
 const KEEP: Duration = Duration::from_secs(86_400);
-/// Live calls come first.
-const NICENESS: i32 = 19;
+/// Live calls come first. At 19 an export all but stops on a busy machine.
+const NICENESS: i32 = 10;
 
 /// How an export stands.
 #[derive(Clone, Debug, PartialEq, Serialize)]

@@ -31,8 +31,8 @@ use self::exports::Exports;
 use self::recordings::Recordings;
 use self::relays::Relays;
 
-/// The owner's page hands out the rights to publish and to watch, so its token must have them.
-const OWNER_RIGHTS: [Right; 3] = [Right::Administer, Right::Publish, Right::Watch];
+/// The owner's page hands out the rights to publish and to take part, so its token must have them.
+const OWNER_RIGHTS: [Right; 3] = [Right::Administer, Right::Publish, Right::Guide];
 /// How long the owner's link works. Every start prints a fresh one.
 const OWNER_LINK_LIFE: Duration = Duration::from_secs(3650 * 86_400);
 /// The longest that an expired recording stays.

@@ -19,6 +19,7 @@ export interface Call {
   readonly srt_url: string;
   readonly viewer_link: string;
   readonly guide_link: string;
+  readonly talk_link: string;
   readonly self_signed: boolean;
   readonly camera: Camera | null;
   /** SVG. Lists leave these out. */

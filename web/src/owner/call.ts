@@ -49,6 +49,7 @@ export class CallCard implements View<Call> {
     copyOnClick(find(element, ".key button"), () => this.call.stream_key);
     copyOnClick(find(element, ".guide button"), () => this.call.guide_link);
     copyOnClick(find(element, ".viewer button"), () => this.call.viewer_link);
+    find(element, ".talk").hidden = Boolean(actions);
     find(element, ".end").onclick = () => actions?.end();
     find(element, ".delete").onclick = () => actions?.remove();
     find(element, ".guide").hidden = find(element, ".delete").hidden = !actions;
@@ -73,6 +74,7 @@ export class CallCard implements View<Call> {
     setText(element, ".protocol", PROTOCOLS[protocol] + warning);
     setText(element, ".terms", terms(call));
     find(element, ".end").hidden = !this.actions || state === "ended";
+    find<HTMLAnchorElement>(element, ".talk").href = call.talk_link;
     for (const who of ["guide", "viewer"] as const) {
       find<HTMLAnchorElement>(element, `.${who} a`).href = call[`${who}_link`];
       const [image, svg] = [find<HTMLImageElement>(element, `.${who} img`), call[`${who}_qr`]];

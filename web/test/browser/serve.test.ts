@@ -33,6 +33,10 @@ test("a camera that drops out and returns by each protocol stays one call and on
   const fallback = await site.open(link.replace("#", "&transport=websocket#"));
   await page.getByText("Waiting for the camera").waitFor();
 
+  const talk = await site.open(await linkOf(guide, "Talk to the viewers"));
+  await talk.waitForFunction(() => viewer.status === "waiting");
+  await talk.close();
+
   let lastFrame = 0;
   const takes = new Set<unknown>();
   // A stopped camera leaves its connection open and silent, and a killed one closes it.
@@ -59,6 +63,9 @@ test("a camera that drops out and returns by each protocol stays one call and on
   await page.getByText("The call has ended").waitFor();
   await owner.getByText("No camera").waitFor();
   await owner.getByRole("button", { name: "Make an MP4" }).click();
+  const problem = owner.locator("#recordings .problem:not(:empty)");
+  await owner.getByRole("link", { name: "Download" }).or(problem).waitFor();
+  expect(await problem.allTextContents()).toEqual([]);
   const [download] = await Promise.all([
     owner.waitForEvent("download"),
     owner.getByRole("link", { name: "Download" }).click(),
