@@ -40,7 +40,8 @@ because what it boosts must then be coded.
 
 Steps of 2 between temporal layers gained 0.25 dB on the hall and 0.35 on the tripod over OpenH264's own. Its higher
 complexity modes gained 0 to 0.2 dB, and its deblocking offsets nothing. Four layers lose 0.6 dB on the hall and gain 0.1 on the tripod,
-where they halve a chain.
+where they halve a chain. Still tiles had them until WebKitGTK 2.50 proved to fail on a chain that jumps eight frames. Three
+layers with the same quantisers cost the tripod about 0.2 dB and a few points of turns in `sim`, and every browser can enter a tile.
 
 One rule places keyframes: a chain ends when it outweighs four of them. That gives 60 to 80 frames on the walk, and the limit
 of 128 from a tripod. Rate control counts a keyframe spread over its interval, so that quality does not pulse.

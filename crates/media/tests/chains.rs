@@ -133,7 +133,7 @@ fn a_track_entered_by_chain_at_any_frame_shows_the_same_pixels_as_one_watched_th
                 }
             }
         }
-        assert!(farthest >= 8, "{codec}: {farthest}");
+        assert!(farthest >= if codec == Codec::Av1 { 16 } else { 4 }, "{codec}: {farthest}");
     }
 }
 

@@ -115,7 +115,7 @@ test.each([
   const track: Track = JSON.parse(execFileSync(ENCODER, [codec], { encoding: "utf8" }));
   const expected = track.units.map(({ size, hash }) => ({ size, hash }));
   const farthest = Math.max(...track.units.map(({ parent }, frame) => frame - (parent ?? frame)));
-  expect(farthest).toBeGreaterThanOrEqual(8);
+  expect(farthest).toBeGreaterThanOrEqual(codec === "av1" ? 16 : 4);
   expect(new Set(expected.map(({ size }) => size)).size).toBeGreaterThan(1);
 
   const { format, watched, entered } = await run(browser, track);

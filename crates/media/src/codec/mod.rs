@@ -45,10 +45,11 @@ impl Codec {
         }
     }
 
-    /// The most temporal layers that its encoder can make.
+    /// The most temporal layers that its tracks may have.
     pub fn max_layers(self) -> Layers {
         match self {
-            Self::H264 => Layers(4),
+            // OpenH264 can make four, but WebKitGTK fails on their chains.
+            Self::H264 => Layers(3),
             Self::Av1 => Layers(8),
         }
     }

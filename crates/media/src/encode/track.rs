@@ -79,6 +79,7 @@ pub(crate) struct Encoded {
 struct Gop {
     encoder: Box<dyn Encoder>,
     layers: Layers,
+    is_still: bool,
     source_size: Size,
     resolution: Resolution,
     /// The picture at that resolution.
@@ -148,7 +149,7 @@ impl TrackEncoder {
             picture = &gop.scaled;
         }
         let nth = order.frame - gop.keyframe;
-        let mut offset = layer_offset(gop.layers, nth) - gop.qp_offset;
+        let mut offset = layer_offset(gop.layers, gop.is_still, nth) - gop.qp_offset;
         if nth == 0 {
             offset += self.keyframe_offset();
         }
@@ -222,7 +223,8 @@ impl TrackEncoder {
         qp: f64,
     ) -> Result<Gop, Error> {
         let Config { codec, fps, density, .. } = self.config;
-        let layers = if self.stillness >= STILL { codec.max_layers() } else { MOVING_LAYERS };
+        let is_still = self.stillness >= STILL;
+        let layers = if is_still { codec.max_layers() } else { MOVING_LAYERS };
         let resolution = if self.config.keeps_size {
             Resolution { size: source.size(), loss: 0.0 }
         } else {
@@ -231,7 +233,7 @@ impl TrackEncoder {
             resolution::choose(
                 source,
                 codec,
-                qp - layer_offset(layers, 0) - self.keyframe_offset(),
+                qp - layer_offset(layers, is_still, 0) - self.keyframe_offset(),
                 weight,
             )
         };
@@ -250,6 +252,7 @@ impl TrackEncoder {
         Ok(Gop {
             encoder,
             layers,
+            is_still,
             source_size: source.size(),
             resolution,
             scaled,
@@ -315,8 +318,12 @@ pub(crate) fn base_keyframe_frames(fps: f64) -> f64 {
 
 /// How much finer than its level the `nth` frame after a keyframe is quantised: the more frames are
 /// predicted from it, the finer.
-fn layer_offset(layers: Layers, nth: Frame) -> f64 {
+fn layer_offset(layers: Layers, is_still: bool, nth: Frame) -> f64 {
     let (params, layer) = (params(), layers.of(nth));
-    let lowest = if layer == 0 { params.lowest_layer_qp } else { 0.0 };
-    params.layer_qp * f64::from(layers.0 - 1 - layer) + lowest
+    if layer > 0 {
+        return params.layer_qp * f64::from(layers.0 - 1 - layer);
+    }
+    // On still footage the lowest layer lasts longer, even where the hierarchy can be no deeper.
+    let above = if is_still { (layers.0 - 1).max(MOVING_LAYERS.0) } else { layers.0 - 1 };
+    params.layer_qp * f64::from(above) + params.lowest_layer_qp
 }
