@@ -11,9 +11,11 @@ panorelay_proto::params! {
         keep_load: f64 = 0.98,
         /// No track is dropped for lack of bandwidth while the trunk's queue is shorter than this.
         drop_queue: TimeDelta = TimeDelta::ms(80),
+        /// How long a queue must last before it counts against `drop_queue` and `drop_low_queue`.
+        drop_after: TimeDelta = TimeDelta::ms(120),
         /// No tile of the low level is dropped while the trunk's queue is shorter than this. That
         /// gives an encoder time to lower its bitrate.
-        drop_low_queue: TimeDelta = TimeDelta::ms(250),
+        drop_low_queue: TimeDelta = TimeDelta::ms(200),
         /// The share of the uplink that the encoder is told to fill.
         encoder_load: f64 = 0.85,
         /// The uplink is taken to be this many times the take's nominal bitrate until it is measured.
@@ -31,7 +33,7 @@ panorelay_proto::params! {
         /// What each interval with a standing queue multiplies the usable bandwidth by.
         efficiency_cut: f64 = 0.85,
         /// What each interval without a standing queue gives back, as a share of the estimate.
-        efficiency_gain: f64 = 0.01,
+        efficiency_gain: f64 = 0.02,
         /// How long the encoder is asked not to make a track that had to be dropped.
         veto_for: TimeDelta = TimeDelta::ms(1000),
         /// The time constant with which a tile's popularity fades once viewers have turned away.

@@ -95,7 +95,7 @@ impl TrackSelector {
             available: self.encoded.without(&self.backpressure.paused),
             popularity: &self.popularity.by_tile,
             add_limit: bandwidth * params().add_load,
-            keep_limit: self.keep_limit(queue),
+            keep_limit: self.keep_limit(),
             essentials: self.essentials_bitrate() * 2.0,
             record: self.record,
             reserve: bandwidth * reserved,
@@ -132,7 +132,8 @@ impl TrackSelector {
 
     /// The bitrate beyond which tracks are dropped. While the queue is short they are being carried,
     /// whatever the estimate says.
-    fn keep_limit(&self, queue: TimeDelta) -> Rate {
+    fn keep_limit(&self) -> Rate {
+        let queue = self.bandwidth.lasting_queue();
         let (catalog, essentials) = (&self.catalog.current, self.essentials_bitrate());
         let carried = if queue < params().drop_queue {
             catalog.sent_bitrate() + essentials

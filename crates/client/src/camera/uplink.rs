@@ -8,11 +8,14 @@ use panorelay_proto::windowed_min::WindowedMin;
 
 use super::params::params;
 
-/// The bandwidth to plan with. It rises only to what has lasted, and falls at once if the trunk's
-/// queue confirms the fall. The estimate alone strays both ways for tens of milliseconds.
+/// The bandwidth to plan with. It rises only to what has lasted, and falls quickly only if the
+/// trunk's queue confirms the fall. The estimate alone strays both ways for tens of milliseconds,
+/// as when a busy relay reads its packets in batches.
 pub(super) struct Bandwidth {
     /// The estimates of the last `median_window`.
     samples: VecDeque<(Time, Rate)>,
+    /// The trunk's shortest queue of the last `drop_after`.
+    queue: WindowedMin<TimeDelta>,
     /// The newest filtered estimate, and the least of the last `rise_after`.
     latest: Rate,
     recent: WindowedMin<Rate>,
@@ -28,6 +31,7 @@ impl Bandwidth {
     pub fn new(now: Time) -> Self {
         Self {
             samples: VecDeque::new(),
+            queue: WindowedMin::new(params().drop_after),
             latest: Rate::ZERO,
             recent: WindowedMin::new(params().rise_after),
             efficiency: 1.0,
@@ -47,18 +51,29 @@ impl Bandwidth {
         self.latest * self.efficiency
     }
 
+    /// The part of the trunk's queue that is more than one burst, or one stray estimate.
+    pub fn lasting_queue(&self) -> TimeDelta {
+        self.queue.get().unwrap_or_default()
+    }
+
     /// Takes the trunk's estimate of the payload's rate, and the length of its queue.
     pub fn update(&mut self, now: Time, estimate: Rate, queue: TimeDelta) {
         self.samples.retain(|&(at, _)| now - at < params().median_window);
-        if queue >= params().drop_queue {
-            self.samples.iter_mut().for_each(|(_, rate)| *rate = estimate.min(*rate));
-        }
         self.samples.push_back((now, estimate));
-        let mut rates: Vec<_> = self.samples.iter().map(|&(_, rate)| rate).collect();
-        rates.sort();
-        self.latest = rates[rates.len() / 2];
+        self.queue.push(now, queue);
+        self.latest = self.median(now, params().median_window);
+        if self.lasting_queue() >= params().drop_queue {
+            self.latest = self.latest.min(self.median(now, params().drop_after));
+        }
         self.recent.push(now, self.latest);
         self.watch_queue(now, queue);
+    }
+
+    fn median(&self, now: Time, window: TimeDelta) -> Rate {
+        let recent = self.samples.iter().filter(|&&(at, _)| now - at <= window);
+        let mut rates: Vec<_> = recent.map(|&(_, rate)| rate).collect();
+        rates.sort();
+        rates[rates.len() / 2]
     }
 
     /// A queue that never empties and does not shrink shows that the estimate promises too much
@@ -137,10 +152,12 @@ mod tests {
     }
 
     #[test]
-    fn a_stray_estimate_changes_nothing_but_a_fall_with_a_queue_counts_at_once() {
-        let steps =
-            [(1000, 20.0, 0), (100, 9.0, 0), (500, 20.0, 0), (300, 50.0, 0), (20, 8.0, 200)];
-        assert_eq!(follow(steps), [20.0, 20.0, 20.0, 20.0, 8.0]);
+    fn a_stray_estimate_changes_nothing_but_a_fall_with_a_lasting_queue_counts_quickly() {
+        let (steady, dip, spike) = ((1000, 20.0, 0), (200, 9.0, 0), (300, 50.0, 0));
+        // A low estimate makes the same bytes look like a long queue.
+        let (stall, fall) = ((60, 1.0, 400), (160, 8.0, 200));
+        let steps = [steady, dip, steady, stall, steady, spike, fall];
+        assert_eq!(follow(steps), [20.0, 20.0, 20.0, 20.0, 20.0, 20.0, 8.0]);
         assert_eq!(follow([(1000, 8.0, 0), (800, 50.0, 0)]), [8.0, 50.0]);
     }
 
