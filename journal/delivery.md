@@ -95,7 +95,7 @@ playout delay and losses come singly. That needs a new datagram, and a decoder i
 ## What the comparison found: freezes on long paths
 
 At 300 ms and 3%, the picture froze for over 500 ms with no relay at fault: a part of the base is lost, and then its
-resend. So above 170 ms a lost part of the base is now sent twice, 30 ms apart (`feed/echo.rs`). That costs the
+resend. So above 170 ms a lost part of the base is now sent twice, 30 ms apart (`feed/recovery/redundancy.rs`). That costs the
 loss rate times the base's rate, and nothing new on the wire. The tables above are from before it.
 
 | Freezes in 100 viewers, 45 s | Once | Twice |

@@ -14,7 +14,7 @@ repair used to leave 430 ms after the fall. That left no room for any second mis
 
 | Cause | Remedy |
 |---|---|
-| The viewer measured its link on each path apart. A new edge had brought nothing, so its start went on naming the rate from before the fall, for 700 ms | One meter for the link, whoever sends (`hop/meter.rs`). It is the sender's own estimator, so two packets show a fall |
+| The viewer measured its link on each path apart. A new edge had brought nothing, so its start went on naming the rate from before the fall, for 700 ms | One meter for the link, whoever sends (`cc/src/meter.rs`). It is the sender's own estimator, so two packets show a fall |
 | A relay read only the first of the repeated starts, and got too few packets through to measure | If a later one shows half the rate, it begins again and lets the buffer drain (`feed/start.rs`). So it knows as soon as the old edge would have |
 | A loss was repaired only once it had been reported | Base that met over 160 ms of queue, by the new rate, goes again at once (`Sender::give_up`) |
 | Beside a full queue the base trickled in pieces of 50 to 500 bytes, from the first moment. One lost piece spoilt a keyframe | Whole packets, earned from the last burst on, so that the buffer has made room |

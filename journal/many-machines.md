@@ -38,7 +38,7 @@ moment, with no queue in the shaped link, are of the real network. In the one ca
 different relays within two seconds; those with a working second path had media again in 200 ms, and three did not. They are counted all the same.
 
 **Fixed after the last run.** A link that falls to about three times the base's rate within some 60 ms of a change of relay, or during a stall, could be
-overflowed for over a second. `hop/overrun.rs` answers it, and has been tried in the simulator but not on these machines.
+overflowed for over a second. `cc/src/overrun.rs` answers it, and has been tried in the simulator but not on these machines.
 
 **Wrong guess.** That scaling the bit rates would scale the load. A viewer sends 60 reports a second at any rate, so at a
 tenth of the bits a relay still handled 30,000 packets a second for 125 viewers, and packets were what the tunnels were short of.

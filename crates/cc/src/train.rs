@@ -12,12 +12,14 @@ use crate::params::params;
 const WARM_UP: TimeDelta = TimeDelta(600);
 /// Each packet counts for this much of the warm-up, or an estimate far too high would never fall.
 const MIN_WARM_UP_STEP: TimeDelta = TimeDelta(60);
-/// A single gap that could have carried this many more packets is an outage, or a pause of the
-/// receiver. Two in a row are a slower link.
-const OUTAGE_PACKETS: f64 = 20.0;
-/// The bounds of that gap.
-const MIN_OUTAGE: TimeDelta = TimeDelta::ms(5);
+/// A single gap this much longer than the rate explains is an outage. Two in a row are a slower link.
 const OUTAGE: TimeDelta = TimeDelta::ms(40);
+/// A gap that could have carried this many more packets is a pause of the receiver.
+const PAUSE_PACKETS: f64 = 20.0;
+/// No shorter gap is a pause.
+const MIN_PAUSE: TimeDelta = TimeDelta::ms(5);
+/// Pauses that follow one another within this time are how the path delivers, and are sampled.
+const PAUSE_SPACING: TimeDelta = TimeDelta::ms(200);
 /// No gap counts as longer than this.
 const MAX_GAP: TimeDelta = TimeDelta::ms(150);
 /// Packets that arrive within this time of a batch's first belong to that batch.
@@ -60,6 +62,7 @@ pub(crate) struct TrainSampler {
     /// Whether a packet since `last` was lost or reordered. It may or may not have taken link time.
     has_hole: bool,
     was_outage: bool,
+    last_pause: Option<Time>,
     batch: Batch,
     /// The mean time between batches. It tends to zero on a path that has none.
     batch_interval: TimeDelta,
@@ -86,9 +89,13 @@ impl TrainSampler {
         if follows {
             let expected = capacity.time_for(packet.bytes);
             self.length += expected.max(MIN_WARM_UP_STEP);
-            let is_long = gap - expected > (expected * OUTAGE_PACKETS).clamp(MIN_OUTAGE, OUTAGE);
+            let is_long = gap - expected > OUTAGE;
             is_outage = is_long && !self.was_outage;
             self.was_outage = is_long;
+            if gap - expected > (expected * PAUSE_PACKETS).max(MIN_PAUSE) {
+                let last = self.last_pause.replace(packet.arrived);
+                is_outage |= last.is_none_or(|last| packet.arrived - last > PAUSE_SPACING);
+            }
         } else {
             self.length = TimeDelta::ZERO;
         }

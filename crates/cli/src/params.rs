@@ -22,6 +22,7 @@ const POLICIES: &[Policy] = &[
 
     // What a relay sends to a viewer.
     panorelay_relay::feed::planner_params::POLICY,
+    panorelay_relay::feed::recovery_params::POLICY,
 
     // The rest of a relay.
     panorelay_relay::admission::params::POLICY,

@@ -8,10 +8,10 @@ use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, TakeId, Track, UnitId};
 
 use super::burst::Burst;
-use super::echo::Redundancy;
+
 use super::history::SendHistory;
 use super::plan::{Plan, Situation};
-use super::rescue::Rescue;
+use super::recovery::{Recovery, Redundancy};
 use super::token_bucket::TokenBucket;
 use super::{Feed, Strategy};
 
@@ -30,8 +30,8 @@ pub(super) struct Flow {
     /// Whether it has taken the place of one that flooded the link.
     pub is_second_try: bool,
     pub history: SendHistory,
-    echoes: Redundancy,
-    pub rescue: Option<Rescue>,
+    redundancy: Redundancy,
+    pub recovery: Option<Recovery>,
     pub plan: Plan,
     pub capped: TokenBucket,
     pub demand: Rate,
@@ -56,8 +56,8 @@ impl Flow {
             take: take.id,
             is_second_try: false,
             history: SendHistory::new(take.track_count()),
-            echoes: Redundancy::default(),
-            rescue: None,
+            redundancy: Redundancy::default(),
+            recovery: None,
             plan: Plan::new(now, take),
             capped: TokenBucket::full(now),
             demand: take.base_rate,
@@ -80,28 +80,29 @@ impl Flow {
     }
 
     /// Whether the base is in such trouble that nothing may get in its way.
-    pub fn is_hurt(&self, now: Time) -> bool {
-        self.rescue.as_ref().is_some_and(|it| it.is_dire) || self.echoes.is_shielding(now)
+    pub fn pauses_tiles(&self, now: Time) -> bool {
+        self.recovery.as_ref().is_some_and(|it| it.is_critical) || self.redundancy.pauses_tiles(now)
     }
 
     /// Turns what was lost or is likely to be, and the second copies that are due, into debts.
     pub fn note_losses(&mut self, now: Time, sender: &mut Sender<UnitId>) {
         let is_base = |id: &UnitId| id.track == Track::BASE;
         // A copy that left with the repair would share its fate.
-        while self.echoes.next().is_some_and(|run| !self.history.owes(run))
-            && let Some(run) = self.echoes.pop_due(now)
+        while self.redundancy.next().is_some_and(|run| !self.history.owes(run))
+            && let Some(run) = self.redundancy.pop_due(now)
         {
             self.owe(run);
         }
         for run in sender.give_up(now, is_base) {
             self.owe(run);
-            self.rescue = Rescue::after_fall(self.rescue.take(), run.unit.frame, sender.rtt());
+            self.recovery =
+                Recovery::after_fall(self.recovery.take(), run.unit.frame, sender.rtt());
         }
         while let Some(run) = sender.pop_lost() {
-            self.echoes.on_loss(now, run, sender.rtt(), sender.is_overflowing());
+            self.redundancy.on_loss(now, run, sender.rtt(), sender.is_overflowing());
             self.owe(run);
         }
-        self.rescue.iter().for_each(|rescue| rescue.forgive(&mut self.history));
+        self.recovery.iter().for_each(|recovery| recovery.cancel_arrived(&mut self.history));
     }
 
     fn owe(&mut self, run: Run<UnitId>) {
@@ -109,11 +110,11 @@ impl Flow {
         self.settled = None;
     }
 
-    /// Takes a burst out of the token bucket, tells a rescue of it, and returns its size.
+    /// Takes a burst out of the token bucket, tells a recovery of it, and returns its size.
     pub fn account(&mut self, burst: &Burst<'_>) -> usize {
         let all = burst.bytes();
         self.capped.overdraw(all);
-        self.rescue.iter_mut().for_each(|rescue| rescue.on_burst(burst));
+        self.recovery.iter_mut().for_each(|recovery| recovery.on_burst(burst));
         all
     }
 
@@ -156,7 +157,7 @@ mod tests {
         let mut flow = Flow::new(Time(0), &sample::take());
         let run = |frame| Run { unit: UnitId { track: Track::BASE, frame }, offset: 0, len: 900 };
         let (mut sender, later) = (Sender::new(Time(0), Rate::mbps(3.0)), Time(50_000));
-        flow.echoes.on_loss(Time(0), run(4), Some(TimeDelta::ms(140)), false);
+        flow.redundancy.on_loss(Time(0), run(4), Some(TimeDelta::ms(140)), false);
         [run(8), run(4)].into_iter().for_each(|run| flow.owe(run));
         let mut pay = || {
             flow.note_losses(later, &mut sender);

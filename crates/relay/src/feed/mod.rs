@@ -7,11 +7,10 @@
 
 mod booking;
 mod burst;
-mod echo;
 mod flow;
 mod history;
 mod plan;
-mod rescue;
+mod recovery;
 mod schedule;
 mod start;
 mod timeline;
@@ -31,6 +30,7 @@ use self::burst::Burst;
 use self::flow::{Flow, Settled};
 use self::plan::Predictor;
 pub use self::plan::params as planner_params;
+pub use self::recovery::params as recovery_params;
 use self::schedule::Scheduler;
 use self::window::PlayoutWindow;
 
@@ -139,8 +139,8 @@ impl Feed {
             self.sender.restart(now, self.sender.rate());
             return;
         }
-        if let Some(rescue) = self.flow.as_mut().and_then(|flow| flow.rescue.as_mut()) {
-            self.sender.confirmed_by(&report.arrivals).for_each(|&run| rescue.on_arrived(run));
+        if let Some(recovery) = self.flow.as_mut().and_then(|flow| flow.recovery.as_mut()) {
+            self.sender.confirmed_by(&report.arrivals).for_each(|&run| recovery.on_arrived(run));
         }
         self.sender.on_arrivals(now, &report.arrivals);
         self.deadline = if self.is_pausing(now) { self.deadline } else { now };
@@ -161,7 +161,7 @@ impl Feed {
         let mut flow = self.resume(now, cache);
         self.sender.space_bursts(self.gap);
         flow.note_losses(now, &mut self.sender);
-        flow.rescue.take_if(|rescue| rescue.is_over(self.due));
+        flow.recovery.take_if(|recovery| recovery.is_over(self.due));
         let mut sent = 0;
         if !self.rests(now, &flow, cache) && !self.sender.is_stalled(now) {
             let (link_room, has_waited) = (self.sender.room(now), self.yielding);
@@ -304,11 +304,11 @@ impl Feed {
         let mut burst = Burst::default();
         let (link_room, base_rate) = (self.sender.room(now), cache.take().base_rate);
         let room = link_room.min(flow.capped.earn(now, cap));
-        if let Some(rescue) = &mut flow.rescue {
-            rescue.repeat(link_room, &self.sender, &mut flow.history);
+        if let Some(recovery) = &mut flow.recovery {
+            recovery.repeat(self.sender.essential_room(now), &self.sender, &mut flow.history);
         }
         let has_waited = std::mem::take(&mut self.yielding);
-        let is_base_only = has_waited || flow.is_hurt(now) || self.is_out_of_step(now, due);
+        let is_base_only = has_waited || flow.pauses_tiles(now) || self.is_out_of_step(now, due);
         let room = if is_base_only { 0 } else { room };
         let trickle = flow.trickle(now, base_rate, self.sender.rate());
         let essential_room = self.sender.essential_room(now).max(trickle);

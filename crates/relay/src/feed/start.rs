@@ -7,18 +7,13 @@ use panorelay_proto::unit::Track;
 use panorelay_proto::wire::{Due, Start};
 
 use super::flow::Flow;
-use super::rescue::Rescue;
+use super::recovery::Recovery;
+use super::recovery::params::params;
 use super::{Feed, Reported};
 
-/// Until the link has been measured, it is taken to carry this many times the base.
-const FIRST_RATE: f64 = 4.0;
-/// It is never taken to carry less than this many times, which is what we ask of a link.
-const LEAST_RATE: f64 = 2.0;
-/// A rate from before a pause is believed only up to this many times the base.
-const STALE_RATE: f64 = 9.0;
 /// A link that turns out to have under this share of the rate first believed has been flooded.
 const FLOOD_SHARE: f64 = 0.5;
-/// Its buffer is then taken to hold this much.
+/// The buffer of a flooded link is taken to hold this much.
 const FLOOD_QUEUE: TimeDelta = TimeDelta::ms(150);
 /// About how long a viewer has gone without the base when it turns to a relay.
 const WANTED_FOR: TimeDelta = TimeDelta::ms(200);
@@ -55,7 +50,7 @@ impl Feed {
         let seen = self.start.rate;
         seen > Rate::ZERO
             && !self.sender.is_measured()
-            && seen.max(base * LEAST_RATE) < self.sender.rate() * FLOOD_SHARE
+            && seen.max(base * params().min_rate) < self.sender.rate() * FLOOD_SHARE
     }
 
     /// Begins a flow, on a link that is taken to hold this `queue` already.
@@ -63,7 +58,7 @@ impl Feed {
         let take = cache.take();
         let Start { rate, rtt, holds, partial, .. } = self.take_start();
         self.sender.restart(now, self.first_rate(rate, take));
-        self.sender.set_min_rate(take.base_rate * LEAST_RATE);
+        self.sender.set_min_rate(take.base_rate * params().min_rate);
         if let Some(Reported { sent, came }) = self.reported.filter(|_| rtt > TimeDelta::ZERO) {
             self.sender.expect(now, rtt - (came - sent), queue);
         }
@@ -77,9 +72,9 @@ impl Feed {
         let held = holds.iter().find(|id| id.track == Track::BASE);
         let in_hand = held.map_or(0, |id| id.frame.saturating_add(1).saturating_sub(frame));
         let late = self.arrival(now) - at - take.frame_interval() * f64::from(in_hand);
-        flow.rescue = Rescue::begin(frame + in_hand, late + rtt);
-        if flow.rescue.is_some() {
-            self.sender.assume(Rate::ZERO..=take.base_rate * STALE_RATE);
+        flow.recovery = Recovery::begin(frame + in_hand, late + rtt);
+        if flow.recovery.is_some() {
+            self.sender.assume(Rate::ZERO..=take.base_rate * params().max_stale_rate);
         }
         flow
     }
@@ -88,11 +83,11 @@ impl Feed {
     fn first_rate(&self, seen: Rate, take: &Take) -> Rate {
         let (known, base) = (self.sender.rate(), take.base_rate);
         let rate = match seen.min(take.full_rate()) {
-            Rate::ZERO if known > base => known.min(base * STALE_RATE),
-            Rate::ZERO => base * FIRST_RATE,
+            Rate::ZERO if known > base => known.min(base * params().max_stale_rate),
+            Rate::ZERO => base * params().initial_rate,
             seen => seen,
         };
-        rate.max(base * LEAST_RATE)
+        rate.max(base * params().min_rate)
     }
 
     /// Takes out all that the viewer has said in its start, which is of use only once.
