@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use glam::Vec4;
 use panorelay_proto::sphere::{Gaze, Layout, Tile, Vec3};
+use smallvec::SmallVec;
 
 use super::params::params;
 use super::predict::{Estimate, Forecast};
@@ -29,6 +30,11 @@ const NEGLIGIBLE_CHANCE: f32 = 0.025;
 const NOTICEABLE_GROWTH: f32 = 0.003;
 /// The chance that a jumpy viewer soon sees a given tile on the horizon.
 const JUMP_CHANCE: f32 = 0.2;
+/// A view is narrow if its edge is within this many radians of the focus.
+const NARROW: f32 = 0.15;
+/// The rim of a focus is traced with this many points on each side, this many radians outside it.
+const RIM_POINTS: u8 = 8;
+const RIM_MARGIN: f32 = 0.01;
 /// The most layouts whose points are kept for sharing.
 const MAX_SHARED: usize = 16;
 
@@ -42,13 +48,8 @@ pub struct Attention {
     pub share: [f32; 3],
     /// The expected share of the tile that is in the viewport, at each moment of the forecast.
     pub seen: [f32; 3],
-}
-
-impl Attention {
-    /// Whether the focus may overlap it now, if only at a corner.
-    pub fn may_touch_focus(&self) -> bool {
-        self.look[0] > NEGLIGIBLE_CHANCE
-    }
+    /// Whether a resting focus overlaps it, if only at a corner.
+    pub touches_focus: bool,
 }
 
 /// The sample points of one layout.
@@ -116,14 +117,22 @@ impl TilePoints {
     /// The tiles that matter to a viewer with this forecast and field of view.
     pub fn attend(&self, forecast: &Forecast, fov_deg: [u8; 2]) -> impl Iterator<Item = Attention> {
         let (outline, is_jumpy) = (Outline::new(fov_deg), forecast.is_jumpy);
-        // Where the focus reaches the viewport's edge its margin is outside, and may not be sharper
-        // than anything that it touches.
-        let is_narrow =
-            fov_deg.iter().any(|&fov| f32::from(fov) / 2.0 < FOCUS_RADIUS_DEG + SPACINGS_DEG[0]);
-        let keeps_rim = is_narrow && forecast.is_resting();
         let lenses = forecast.estimates.map(|estimate| Lens::new(&estimate, &outline));
+        // Where the focus reaches the viewport's edge, its margin is outside the viewport and may not
+        // be sharper than the least sliver inside.
+        let is_narrow = outline.half_angles.iter().any(|&half| half < outline.rim + NARROW);
+        let on_rim = match is_narrow && forecast.is_resting() {
+            true => lenses[0].tiles_on_rim(&outline, self.layout),
+            false => SmallVec::new(),
+        };
         self.layout.tiles().zip(&self.patches).filter_map(move |(tile, patch)| {
-            let mut it = Attention { tile, look: [0.0; 3], share: [0.0; 3], seen: [0.0; 3] };
+            let mut it = Attention {
+                tile,
+                look: [0.0; 3],
+                share: [0.0; 3],
+                seen: [0.0; 3],
+                touches_focus: false,
+            };
             for (moment, lens) in lenses.iter().enumerate() {
                 let Some(set) = lens.reaches.iter().position(|&it| lens.overlaps(it, patch)) else {
                     continue;
@@ -135,8 +144,9 @@ impl TilePoints {
                 it.share[moment] = in_view / outline.view_solid_angle;
                 it.seen[moment] = in_view / patch.solid_angle;
             }
-            if keeps_rim && it.may_touch_focus() {
-                it.look = it.look.map(|look| look.max(params().least_chance));
+            it.touches_focus = it.look[0] >= 0.5 || on_rim.contains(&tile);
+            if it.touches_focus && !on_rim.is_empty() {
+                it.look = it.look.map(|look| look.max(params().ready_share));
             }
             if is_jumpy {
                 // A fast turn may end anywhere, but most likely near the horizon.
@@ -212,6 +222,8 @@ fn sample(layout: Layout, tile: Tile, spacing_deg: f32) -> Vec<(Vec3, f32)> {
 
 /// The shapes of a viewport and its focus.
 struct Outline {
+    /// Half the width and half the height of the viewport, in radians.
+    half_angles: [f32; 2],
     /// The sine and cosine of the angles to the viewport's side and to its top.
     edges: [(f32, f32); 2],
     /// The angles to the viewport's corner and to the rim of the focus, in radians.
@@ -228,6 +240,7 @@ impl Outline {
         let rim = FOCUS_RADIUS_DEG.to_radians();
         let clipped = 4.0 * halves[0].min(rim) * halves[1].min(rim);
         Self {
+            half_angles: halves,
             edges: [wide, tall],
             corner: (wide.0 / wide.1).hypot(tall.0 / tall.1).atan(),
             rim,
@@ -277,6 +290,22 @@ impl Lens {
         let (Some([cos, sin]), [patch_cos, patch_sin]) = (reach, patch.cone) else { return false };
         let is_everywhere = cos + patch_cos <= 0.0;
         is_everywhere || patch.centre.dot(self.axes[2]) > cos * patch_cos - sin * patch_sin
+    }
+
+    /// The tiles that the rim of the focus runs through, some of them more than once.
+    fn tiles_on_rim(&self, outline: &Outline, layout: Layout) -> SmallVec<[Tile; 32]> {
+        let [wide, tall] =
+            outline.half_angles.map(|half| (half.min(outline.rim) + RIM_MARGIN).tan());
+        let (radius, [right, up, forward]) = ((outline.rim + RIM_MARGIN).tan(), self.axes);
+        let mut tiles = SmallVec::new();
+        for along in (0..RIM_POINTS).map(|step| 2.0 * f32::from(step) / f32::from(RIM_POINTS) - 1.0)
+        {
+            for [x, y] in [[along, 1.0], [1.0, -along], [-along, -1.0], [-1.0, along]] {
+                let aside = (right * x * wide + up * y * tall).clamp_length_max(radius);
+                tiles.push(layout.tile_at((forward + aside).normalize()));
+            }
+        }
+        tiles
     }
 
     /// The solid angles of these points that are expected in the focus and in the viewport.

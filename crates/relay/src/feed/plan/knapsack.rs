@@ -191,14 +191,16 @@ pub fn fill(items: &mut [Item], focus: Level, mut budget: Budget) {
     }
 }
 
-/// Lowers each tile that may be outside the viewport to the softest level in the focus: quality
-/// outside the viewport is the first to be sacrificed.
+/// Lowers each tile that may be outside a resting viewport to the softest level in the focus: quality
+/// outside the viewport is the first to be sacrificed. Unless the view is drifting toward it, it
+/// gets the lowest level, so that no mishap in the focus leaves it the sharper.
 pub fn favour_focus(items: &mut [Item]) {
-    let in_focus = items.iter().filter(|item| item.attention.may_touch_focus());
-    let softest = in_focus.map(|item| item.level).min();
+    let in_focus = items.iter().filter(|item| item.attention.touches_focus);
+    let softest = in_focus.map(|item| item.level).min().flatten();
     for item in items {
-        if item.attention.seen[0] < WELL_SEEN / 2.0 && item.attention.look[0] < WELL_SEEN {
-            item.level = item.level.min(softest.flatten());
+        if item.attention.seen[0] < WELL_SEEN / 2.0 && !item.attention.touches_focus {
+            let most = if item.look() >= 0.5 { softest } else { softest.min(Some(Level::Low)) };
+            item.level = item.level.min(most);
         }
     }
 }

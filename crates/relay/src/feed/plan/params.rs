@@ -30,7 +30,7 @@ panorelay_proto::params! {
         /// How many times more a visible tile counts while the view rests, when a fall would be seen.
         rest_weight: f32 = 2.0,
         /// How much of the link may go to one level for the whole focus, wherever the view turns.
-        focus_fill: f32 = 0.87,
+        focus_fill: f32 = 0.85,
         /// The same where the camera measures errors. Tiles then rise above that level by their worth.
         measured_focus_fill: f32 = 0.5,
         /// How much of the link may be filled to cover the viewport and the margin of the focus.

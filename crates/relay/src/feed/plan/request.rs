@@ -18,6 +18,9 @@ pub const ALWAYS: [TimeDelta; 2] = [TimeDelta::ZERO, TimeDelta(i64::MAX)];
 /// it needs. Insurance is worth this share of that again.
 const OPTIONAL: f32 = 0.08;
 
+/// A tile that is wholly in view counts as at least this share of the viewport.
+const WHOLE_TILE: f32 = 0.25;
+
 /// What a request is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Purpose {
@@ -92,7 +95,8 @@ pub fn add(item: &Item, context: &Context<'_>, requests: &mut Vec<TileRequest>) 
             requests.push(TileRequest::new(tile, level, purpose, worth));
         }
     };
-    let view = share[0].max(share[1]) * params.view_weight;
+    // A small tile has a small share of the viewport, but takes as small a share of the link.
+    let view = share[0].max(share[1]).max(item.seen() * WHOLE_TILE) * params.view_weight;
     let cover = view * item.offers.bareness();
     let kept = if is_resting { params.rest_weight } else { 1.0 };
     let is_visible = item.seen() >= params.least_chance / 2.0;
