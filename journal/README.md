@@ -13,6 +13,7 @@ stood when it was written, so its figures, and the names of files and tests, may
 - [Ways into a tile: chains, and nothing asked of the camera](ways-into-a-tile.md)
 - [Scheduling: what goes in the next burst](scheduling.md)
 - [Planning by when a tile is needed](when-a-tile-is-needed.md)
+- [One planner: worth against bytes](planner.md)
 - [Playout: one steady clock, and a delay that follows the link](playout.md)
 - [Keyframe spacing follows the footage](keyframe-spacing.md)
 - [Delivery: datagrams that we resend ourselves](delivery.md)

@@ -111,6 +111,12 @@ impl<'a> Booker<'a> {
     fn book_warm(&mut self, request: &TileRequest) -> Option<Entry> {
         let (window, TileRequest { tile, deadline_offset, purpose, period, .. }) =
             (self.window, *request);
+        let coverage = self.coverage(tile);
+        let is_done = coverage.booked[request.level.index()].is_some()
+            && window.bits_from(window.first) & !coverage.frames[request.level.index()] == 0;
+        if is_done && purpose != Purpose::Insure {
+            return None;
+        }
         let level = match purpose {
             Purpose::Continue => self.history.flowing(tile, window.first)?.min(request.level),
             _ => request.level,

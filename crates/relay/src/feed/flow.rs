@@ -2,7 +2,6 @@
 
 use panorelay_cc::{Run, Sender};
 use panorelay_proto::cache::Cache;
-use panorelay_proto::prefetch::prefetch;
 use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, TakeId, Track, UnitId};
@@ -120,7 +119,7 @@ impl Flow {
 
     /// Asks the processor for what a burst needs.
     pub fn prefetch(&self) {
-        prefetch(&self.plan.requests[..]);
+        self.plan.prefetch();
         self.history.prefetch();
     }
 }
@@ -135,7 +134,8 @@ impl Feed {
             cache,
             view,
             forecast: self.predictor.forecast(lead),
-            bandwidth: self.sender.payload_rate().min(cap),
+            bandwidth: self.sender.payload_rate(),
+            cap,
             is_measured: self.sender.is_measured(),
         };
         match self.strategy {

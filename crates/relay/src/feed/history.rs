@@ -31,8 +31,10 @@ impl SendHistory {
     }
 
     /// The same for what [`Self::covered`] looks at.
-    pub fn prefetch_tile(&self, tile: Tile, level: Level) {
-        prefetch(&self.sent[Track::of(tile, level).index()..=Track::of(tile, Level::Top).index()]);
+    pub fn prefetch_tile(&self, tile: Tile) {
+        prefetch(
+            &self.sent[Track::of(tile, Level::Low).index()..=Track::of(tile, Level::Top).index()],
+        );
     }
 
     pub fn has(&self, id: UnitId) -> bool {

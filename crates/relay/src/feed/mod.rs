@@ -1,9 +1,9 @@
 //! What a relay sends to one viewer.
 //!
-//! As a rule, a report prompts a burst. `predict` says where the head will point, `plan` which
-//! tiles are worth their bytes and when, `entry` where each is entered, `schedule` which units go
-//! now, and `history` remembers what has gone. Joining, turning, changing level, repairing a loss and
-//! taking over from another relay are all the same step: send the part of a chain that it lacks.
+//! As a rule, a report prompts a burst. `plan` says which tiles are worth their bytes and when,
+//! `booking` which of their frames can arrive in time, `schedule` which units go now, and `history`
+//! remembers what has gone. Joining, turning, changing level, repairing a loss and taking over from
+//! another relay are all the same step: send the part of a chain that the viewer lacks.
 
 mod booking;
 mod burst;
@@ -220,7 +220,7 @@ impl Feed {
     /// [`Self::prefetch_for_burst`], which fetches the list of them.
     pub fn prefetch_tiles(&self) {
         let Some(Flow { plan, history, .. }) = self.flow.as_deref() else { return };
-        plan.requests.iter().for_each(|it| history.prefetch_tile(it.tile, it.level));
+        plan.tiles().for_each(|tile| history.prefetch_tile(tile));
     }
 
     /// Keeps its bursts at least `gap` apart from now on, and makes them larger to match.

@@ -36,6 +36,8 @@ pub struct Item {
 #[derive(Clone, Copy, Debug)]
 pub struct Budget {
     pub link: Outlook,
+    /// The most bits a second that can be sent, which only the lowest level may count on.
+    pub peak: f32,
     pub bitrate: f32,
     /// The pixels a second that the viewer can decode, beside the lowest level of all in view.
     pub spare_pixel_rate: f32,
@@ -158,10 +160,11 @@ pub fn fill(items: &mut [Item], focus: Level, mut budget: Budget) {
         let item = &mut items[step.item];
         let is_held = item.held >= Some(step.to);
         let hysteresis = if is_held { params.hysteresis } else { 0.0 };
+        let bandwidth = if step.from.is_none() { budget.peak } else { link.present };
         let room = match step.need {
             // Tiles that enter the focus may overfill the link: others are leaving it.
-            Need::Focus => link.present * (params.cover_fill + params.hysteresis + hysteresis),
-            Need::Cover => link.present * (params.cover_fill + hysteresis),
+            Need::Focus => bandwidth * (params.cover_fill + params.hysteresis + hysteresis),
+            Need::Cover => bandwidth * (params.cover_fill + hysteresis),
             Need::Spare if is_held => link.present * (params.spare_fill + hysteresis) - insurance,
             Need::Spare => link.trusted * params.spare_fill - insurance,
         };

@@ -15,6 +15,7 @@ mod request;
 use std::sync::Arc;
 
 use panorelay_proto::cache::Cache;
+use panorelay_proto::prefetch::prefetch;
 use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::sphere::Tile;
 use panorelay_proto::take::Take;
@@ -35,7 +36,7 @@ pub(super) use self::request::{Purpose, TileRequest};
 /// A plan is kept while the forecast stays the same and the bandwidth within this share, but for no
 /// longer than this. It would cost as much as a burst to make one for each.
 const SAME_BANDWIDTH: f64 = 0.05;
-const LONGEST_KEPT: TimeDelta = TimeDelta::ms(120);
+const LONGEST_KEPT: TimeDelta = TimeDelta::ms(150);
 /// For each tile of the focus, this many others are counted at the lowest level, for the viewport.
 const SURROUND: f32 = 1.0 / 3.0;
 
@@ -45,9 +46,11 @@ pub(super) struct Situation<'a> {
     pub cache: &'a Cache,
     pub view: &'a View,
     pub forecast: Forecast,
-    /// The rate at which units can be sent, and whether that has been measured.
+    /// The rate at which the link carries units, and whether that has been measured.
     pub bandwidth: Rate,
     pub is_measured: bool,
+    /// The viewer's share of its relay's egress.
+    pub cap: Rate,
 }
 
 /// The present choice, and what is remembered from one plan to the next.
@@ -86,6 +89,17 @@ impl Plan {
         }
     }
 
+    /// The tiles that it has given a level.
+    pub fn tiles(&self) -> impl Iterator<Item = Tile> {
+        self.levels.iter().map(|&(tile, _)| tile)
+    }
+
+    /// Asks the processor for what a burst reads of it.
+    pub fn prefetch(&self) {
+        prefetch(&self.requests[..]);
+        prefetch(&self.levels[..]);
+    }
+
     /// The tracks that it asks for, some of them more than once.
     pub fn tracks(&self) -> impl Iterator<Item = Track> {
         self.requests.iter().map(|request| Track::of(request.tile, request.level))
@@ -93,14 +107,15 @@ impl Plan {
 
     /// Plans for a viewer's gaze, unless the last plan still holds.
     pub fn follow_gaze(&mut self, it: &Situation<'_>) {
+        let steady = it.bandwidth.min(it.cap * f64::from(params().share_fill));
         if self.made.is_some_and(|(at, forecast, bandwidth)| {
             it.now - at < LONGEST_KEPT
                 && it.forecast.is_like(&forecast)
-                && (it.bandwidth - bandwidth).0.abs() <= (bandwidth * SAME_BANDWIDTH).0
+                && (steady - bandwidth).0.abs() <= (bandwidth * SAME_BANDWIDTH).0
         }) {
             return;
         }
-        let link = self.link.observe(it.now, it.bandwidth, it.is_measured);
+        let link = self.link.observe(it.now, steady, it.is_measured);
         let mut items = self.items(it);
         let budget = budget(it, link, &items);
         self.choose_focus_level(it, &budget);
@@ -119,13 +134,15 @@ impl Plan {
             request::add(item, &context, &mut self.requests);
         }
         self.requests.sort_unstable_by_key(|request| request.deadline_offset);
-        self.made = Some((it.now, it.forecast, it.bandwidth));
+        self.made = Some((it.now, it.forecast, steady));
     }
 
     /// The baseline that ignores the gaze: every tile, at the one level that fits.
     pub fn cover_sphere(&mut self, it: &Situation<'_>) {
         let take = it.cache.take();
-        let fits = |level: &Level| take.base_rate + take.level_rates[level.index()] < it.bandwidth;
+        let fits = |level: &Level| {
+            take.base_rate + take.level_rates[level.index()] < it.bandwidth.min(it.cap)
+        };
         self.appetite = take.base_rate + take.level_rates[Level::Top.index()];
         self.requests.clear();
         if let Some(level) = Level::ALL.into_iter().rfind(fits) {
@@ -212,6 +229,7 @@ fn budget(it: &Situation<'_>, link: Outlook, items: &[Item]) -> Budget {
     let bitrate = |track| it.cache.catalog().track(track).bitrate.0 as f32;
     Budget {
         link,
+        peak: it.bandwidth.min(it.cap).0 as f32,
         bitrate: bitrate(Track::BASE) + bitrate(Track::SOUND),
         pixel_limit: it.view.limits.pixel_rate as f32,
         spare_pixel_rate: match it.view.limits.pixel_rate {

@@ -9,12 +9,13 @@ panorelay_proto::params! {
         horizon: TimeDelta = TimeDelta::ms(500),
         /// The time constant with which a slow movement of the view dies away.
         damping: TimeDelta = TimeDelta::ms(750),
-        /// How much farther a movement is expected to go, however fast it is.
-        reach_deg: f32 = 80.0,
+        /// How much farther a movement is expected to go, however fast it is. Up to twice that while it
+        /// gathers speed.
+        reach_deg: f32 = 70.0,
         /// How fast the view strays sideways from its forecast, even from rest.
-        stray_deg_s: f32 = 10.0,
+        stray_deg_s: f32 = 8.0,
         /// The forecast's further error, as a share of the distance that it predicts.
-        stray_share: f32 = 0.2,
+        stray_share: f32 = 0.15,
         /// How much less the view strays up and down than sideways.
         nod_share: f32 = 0.5,
         /// Above this speed the picture is a blur, and the view is taken to be passing through.
@@ -37,6 +38,9 @@ panorelay_proto::params! {
         cover_fill: f32 = 1.0,
         /// How much of it may be filled with higher levels. The rest is left for turns.
         spare_fill: f32 = 0.7,
+        /// How much of its share of a short relay a viewer counts on for levels above the lowest.
+        /// A share, unlike a link, never has room for the peaks that keyframes make.
+        share_fill: f32 = 0.6,
         /// How much fuller the link may get before a tile loses a level that it has.
         hysteresis: f32 = 0.1,
         /// How long a bandwidth must last before the focus begins to rise to it.
@@ -48,6 +52,6 @@ panorelay_proto::params! {
         /// How much later a unit counts as due, for each halving of its worth.
         patience: TimeDelta = TimeDelta::ms(60),
         /// How much earlier the base and the sound count as due.
-        base_head_start: TimeDelta = TimeDelta::ms(150),
+        base_head_start: TimeDelta = TimeDelta::ms(120),
     }
 }

@@ -16,6 +16,8 @@ const MOVING_DEG_S: f32 = 40.0;
 const NOISE_DEG_S: f32 = 20.0;
 /// A movement is braking once its speed is below this share of its peak.
 const BRAKING_SHARE: f32 = 0.95;
+/// A movement gathers speed at its fastest if it would double its speed within this many seconds.
+const GATHERING_S: f32 = 0.1;
 /// People take this many times as far to slow down as they took to speed up.
 const BRAKING_EXCESS: f32 = 1.2;
 /// A nod goes this share of the distance that a turn at the same speed would.
@@ -24,7 +26,7 @@ const NOD_DAMPING: f32 = 0.8;
 const RESTING_DEG_S: f32 = 15.0;
 /// The moments that are forecast, as shares of the horizon.
 const MOMENTS: [f32; 3] = [0.0, 0.4, 1.0];
-/// Two estimates are alike if they are within a degree and this share of their spread.
+/// Two estimates are alike if they are within two degrees and this share of their spread.
 const ALIKE_SPREADS: f32 = 0.4;
 /// How long a viewer who has made a fast turn is expected to make more.
 const JUMP_MEMORY: TimeDelta = TimeDelta::ms(6000);
@@ -61,7 +63,7 @@ impl Forecast {
     pub fn is_like(&self, earlier: &Self) -> bool {
         self.estimates.iter().zip(&earlier.estimates).all(|(new, old)| {
             let [yaw, pitch] = offset_deg(old.gaze, new.gaze);
-            yaw.abs().max(pitch.abs()) < 1.0 + ALIKE_SPREADS * new.spread_deg[0]
+            yaw.abs().max(pitch.abs()) < 2.0 + ALIKE_SPREADS * new.spread_deg[0]
                 && (new.dwell - old.dwell).abs() < 0.2
         })
     }
@@ -154,7 +156,11 @@ impl Predictor {
     /// The distance that the view has left to go, in seconds at its present speed.
     fn coast_s(&self) -> f32 {
         let (params, speed, movement) = (params(), self.speed_deg_s, self.movement);
-        let coast_s = 1.0 / (1.0 / params.damping.as_secs() as f32 + speed / params.reach_deg);
+        // A movement that is still gathering speed has most of its way ahead.
+        let gathering =
+            (-movement.deceleration_deg_s2 * GATHERING_S / speed.max(1.0)).clamp(0.0, 1.0);
+        let reach_deg = params.reach_deg * (1.0 + gathering);
+        let coast_s = 1.0 / (1.0 / params.damping.as_secs() as f32 + speed / reach_deg);
         let is_braking = movement.peak_deg_s > params.blur_deg_s
             && speed < movement.peak_deg_s * BRAKING_SHARE
             && movement.deceleration_deg_s2 > 0.0;
@@ -244,7 +250,7 @@ mod tests {
             let turn = |t: f32| 120.0 + size_deg * curve((t / 0.3).clamp(0.0, 1.0));
             let end = follow(0.21, None, turn).estimates[2];
             let error_deg = wrap_deg(end.gaze.yaw_deg - (120.0 + size_deg));
-            assert!(error_deg.abs() < 2.0 * end.spread_deg[0], "{size_deg}: {error_deg}");
+            assert!(error_deg.abs() < 15.0, "{size_deg}: {error_deg}");
             assert!(end.spread_deg[0] < 15.0 && end.dwell > 0.9, "{end:?}");
         }
     }

@@ -19,13 +19,14 @@ struct Viewer {
     cache: Cache,
     view: View,
     now: Time,
+    cap: Rate,
 }
 
 impl Viewer {
     fn new(limits: Limits) -> Self {
         let view = View { fov_deg: [110, 100], limits, ..View::default() };
         let (plan, cache) = (Plan::new(Time(0), &sample::take()), sample::cache(8));
-        let mut viewer = Self { plan, cache, view, now: Time(0) };
+        let mut viewer = Self { plan, cache, view, now: Time(0), cap: Rate::UNLIMITED };
         viewer.describe(|_, level, info| info.size = Some([SIDES[level.index()]; 2]));
         viewer
     }
@@ -61,6 +62,7 @@ impl Viewer {
                 forecast: predictor.forecast(TimeDelta::ms(40)),
                 bandwidth: Rate::mbps(mbps),
                 is_measured: true,
+                cap: self.cap,
             });
         }
         self
@@ -204,4 +206,12 @@ fn nothing_outside_a_narrow_view_is_sharper_than_a_tile_inside() {
         let mut outside = viewer.plan.levels.iter().filter(|it| !inside.contains(&it.0));
         assert!(outside.all(|it| Some(it.1) <= softest), "{gaze:?} at {mbps}");
     }
+}
+
+#[test]
+fn a_short_relay_covers_the_viewport_before_it_raises_the_focus() {
+    let in_view = Viewer::new(Limits::default()).watch(6.0, 2000).plan.levels.len();
+    let mut viewer = Viewer { cap: Rate::mbps(6.0), ..Viewer::new(Limits::default()) };
+    assert_eq!(viewer.watch(25.0, 2000).plan.levels.len(), in_view);
+    assert_eq!(viewer.focus(), [Some(Low); 4]);
 }

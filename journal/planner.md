@@ -1,0 +1,77 @@
+# One planner: worth against bytes
+
+**Problem.** The planner of [when-a-tile-is-needed.md](when-a-tile-is-needed.md) chose the focus's level by the judge's own
+formula, from nominal rates, and then patched it: a margin, a fallback, a rising level, spare levels. It had some sixty constants,
+fitted by a search. Its predictor fitted the curve that the benchmark's heads follow. Without the playout's holds it flickered 7 to
+29 times a minute, and on real pictures it left up to 69% of the view at the base, since it knew neither what a track cost nor what
+it gave. Its geometry was a table that took 8 ms to build for each new field of view.
+
+## The design
+
+Each step is one file under `crates/relay/src/feed/`.
+
+1. **`plan/predict.rs`: three estimates, each with a spread.** The velocity dies away exponentially: in 750 ms for a slow head,
+   and within 70 degrees for a fast one (140 while it gathers speed). Once a movement brakes, what is left is the lesser of its
+   stopping distance and the mirror of its first half. No curve is assumed. A viewer that animates its view names the stop.
+2. **`plan/attention.rs`: no table.** A tile is a few weighted points. The viewport and the focus are laid over them with edges as
+   soft as the spread, which gives each tile's share of the view and the chance that it is looked at. Any field of view costs the
+   same few microseconds.
+3. **`plan/offers.rs`** reads each track's bitrate, error and size from the catalog, and leaves out what the camera does not send
+   or the window cannot show. Where the camera gives no errors, they fall by 2 dB for each doubling of the bitrate.
+4. **`plan/knapsack.rs`** raises tiles one level at a time, by error saved for each bit, within the link and the decoder. The
+   focus rises together. A level that a tile has counts double, and may fill the link by a tenth more.
+5. **`plan/request.rs`** turns worth into an offset on the deadline: 60 ms for each halving.
+6. **`booking.rs` and `timeline.rs`** admit frames in that order against the bytes that the link carries by each deadline. What
+   would be late is not sent, and a tile is entered only at a frame from which all later ones fit.
+
+## What is kept of the old rule
+
+**The focus has one level, chosen from the link and not from the tiles that happen to be in it.** It is the highest at which the
+widest focus on the horizon, at its *measured* bitrates and with some of the viewport around it, fits 85% of the link. That is near
+the judge's formula, and for a reason: a level that fits four tiles and not six has to be given up in mid-turn.
+
+It is also where most of what is still missed comes from. A track's true rate is 0.75 to 1.2 times its nominal one, so no fill
+agrees with the judge on all footage. Too high a level makes many turns late on links near the threshold; too low a level
+makes them all late. Percent of turns late, at a fill of 0.82 and of 0.87: `swing` 1.5 and 1.1, a view of 45 by 80 degrees 3.3
+and 5.1, 15 frames/s 14 and 10. With the judge's nominal rates put back, `swing` gained a third of a point and `still` halved its
+late turns. That was not kept: real cameras have no nominal rates.
+
+## What each part is worth
+
+Figures are from `panorelay sim`, on the scenarios cut down to one call of 40 to 100 viewers for 36 s, with two thirds of the head
+traces. A cell has 400 to 1,500 turns, so a fifth of it is noise. They were taken as the design grew, so compare only within a row.
+
+| Change | Percent of turns late | Flicker a minute |
+|---|---|---|
+| The old planner with a plain playout, and the first new one: `swing` | 1.0 and 3.5 | 10.6 and 5.4 |
+| A lower level that is warm bridges the wait for a tile's own; the base's head start is 150 ms for 235, and it is booked by its deadlines; the fill is counted as above | 2.4 to 1.1 | 4.1 to 2.6 |
+| No admission, only the order of sending: `still`; a view of 45 by 80 | 4.5 to 5.9; 3.4 to 4.3 | 5.0 to 5.9; 3.4 to 4.2 |
+| No low level kept ready on unsteady links: `swing`; `mobile` | 2.4 to 3.0; 4.0 to 4.8 | the same |
+| A movement that gathers speed is expected to go farther: `snap` | 2.9 to 1.7 | |
+| A viewer counts on 65% of its share of a short relay, not 80%: `crowd` | | 10.5 to 6.1 |
+
+Most constants hardly matter. Halving or doubling the horizon, the spreads, the damping or the patience moved the mean of five
+scenarios by under a tenth of itself.
+
+## What failed
+
+| Idea | Result |
+|---|---|
+| A second, higher level for the focus where it just fits, sent with less urgency | Flicker rose from 2.4 to 4.0 on `swing` and from 2.0 to 5.4 in a narrow view, for no turns. A link that is full of a level cannot also enter it |
+| Following a rise of the link at once | `mobile` went from 4.2 to 7.1% late. Its rises seldom last |
+| Counting frames that have yet to be captured on the timeline | Flicker doubled on `steady`: tiles fell for a shortage that never came |
+| Entering the focus tile by tile when all of it cannot be in time | Nothing |
+| The low level first whenever it costs under half of the tile's own | `snap` went from 4.7 to 22% late. It now goes first only under a fifth |
+| Treating tiles near the rim of a narrow view as if they were in it | The `sacrifice` guard fell from 98.9 to 97.8%: more tiles outside had a high level when one inside lost a frame. The rim is now traced exactly, and what is outside it gets the low level while the view rests |
+
+**A wrong guess:** that an exact feasibility test would win turns by itself. It won flicker. Turns are lost where the link is
+simply full, and what helped there was to have a cheaper level in hand.
+
+## What is left
+
+- **Deep falls.** From 20 Mbit/s to 4, the last round trip's tiles fill the queue for the whole playout delay. That is half of
+  the late turns on `swing`.
+- **Links that the focus fills.** On 12x6, at 15 frames/s and in a narrow view, the owed level leaves nothing for entering tiles.
+  On 12x6 the viewport's cover and the focus's level compete outright.
+- **Storms.** Nearly half of their late turns are the turn before, which had not been sharp for 300 ms when the head was thrown elsewhere.
+  The others need five keyframes at once on a link that the level only just fits.
