@@ -49,6 +49,9 @@ panorelay_proto::params! {
         /// A recording that fits the uplink gets the whole top level only if this share of the middle
         /// level, which most viewers are sent, still fits beside it.
         middle_beside_top: f64 = 0.75,
+        /// While the camera helps with a rescue that is not late, unsaved frames go first in one of
+        /// so many turns.
+        saving_turn: usize = 4,
         /// A frame's recorded level is decided this much more than an RTT after it was sent.
         decide_after: TimeDelta = TimeDelta::ms(100),
         /// A frame's recorded level is decided after this long even if it has not been delivered.

@@ -34,6 +34,10 @@ impl Uploader {
         let (again, late) =
             (now - params().rescue_resend_timeout, now - rtt - params().resend_timeout);
 
+        // Weighted round robin: under strict priority, a long rescue would stop all saving.
+        self.backlog_turns[home] += 1;
+        let is_savings_turn = self.backlog_turns[home].is_multiple_of(params().saving_turn);
+
         let mut units = Vec::new();
         let mut send = |frames: &mut dyn Iterator<Item = Frame>, sent_before| {
             let frames = (frames, &status.unfinished[..]);
@@ -45,9 +49,14 @@ impl Uploader {
             send(&mut overdue.without(&copied).iter(), late);
         }
         // A relay is copying the rest too, oldest first, so saved frames go from the other end.
-        send(&mut single.iter().rev(), again);
+        if !is_savings_turn {
+            send(&mut single.iter().rev(), again);
+        }
         send(&mut copied.before(first_unsaved).iter().rev(), late - params().resend_timeout);
         send(&mut copied.since(first_unsaved).iter(), late - params().resend_timeout);
+        if is_savings_turn {
+            send(&mut single.iter().rev(), again);
+        }
         units
     }
 

@@ -38,6 +38,8 @@ pub struct Uploader {
     /// The ingest first.
     replicas: Vec<Replica>,
     confirmations: Confirmations,
+    /// How often each holder has been given a part of the backlog.
+    backlog_turns: [usize; 2],
     told: Time,
     /// When they were last sent the levels, and up to which frame those were decided.
     levels_told: (Time, Frame),
@@ -62,6 +64,7 @@ impl Uploader {
             manifest: Manifest::new(call, take),
             replicas: Vec::new(),
             confirmations: Confirmations::default(),
+            backlog_turns: [0; 2],
             told: now,
             levels_told: (now, 0),
             stays_until: None,
