@@ -24,6 +24,10 @@ def start(number, folder):
     return relay, json.loads(relay.stdout.readline())
 
 
+def publish_members(members, folder):
+    Path(folder, "members").write_text("\n".join(map(json.dumps, members)))
+
+
 def megabytes(folder):
     sizes = []
     for path in folder.iterdir():
@@ -48,7 +52,8 @@ def record(relays, members, folder):
         if minute == minutes // 2:
             relays[0].kill()
         elif minute == minutes // 2 + 1:
-            relays[0], _ = start(0, folder)
+            relays[0], members[0] = start(0, folder)
+            publish_members(members, folder)
     print("the camera ended with status", camera.wait())
     time.sleep(20)
 
@@ -57,7 +62,7 @@ with tempfile.TemporaryDirectory() as folder:
     Path(folder, "members").touch()
     relays, members = map(list, zip(*(start(number, folder) for number in range(3))))
     try:
-        Path(folder, "members").write_text("\n".join(map(json.dumps, members)))
+        publish_members(members, folder)
         time.sleep(2)
         record(relays, members, folder)
     finally:

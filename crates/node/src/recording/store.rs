@@ -20,6 +20,8 @@ use super::sync_log::{Contents, SyncLog};
 pub(super) const SEGMENT_BYTES: u64 = 32 << 20;
 /// The most logs that are written and synced at once. A disk merges syncs that overlap.
 const MAX_WRITERS: usize = 8;
+/// Starting a thread costs about as much as writing one log, so each is given several.
+const LOGS_PER_WRITER: usize = 8;
 /// Frames are refused when less than this is free, so that manifests and tombstones still fit.
 const RESERVE_BYTES: u64 = 64 << 20;
 
@@ -322,7 +324,7 @@ impl Store {
 
 /// Checksumming and copying into the page cache take CPU, and syncs wait: both go side by side.
 fn sync_side_by_side(logs: &mut BTreeMap<Key, Dirty>) -> io::Result<()> {
-    let writers = logs.len().min(MAX_WRITERS);
+    let writers = logs.len().div_ceil(LOGS_PER_WRITER).min(MAX_WRITERS);
     let queue = Mutex::new(logs.values_mut());
     let write = || -> io::Result<()> {
         let next = || queue.lock().expect("taking the next cannot panic").next();

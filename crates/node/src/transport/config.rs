@@ -31,10 +31,15 @@ const SIZE_STEP_BYTES: u16 = 127;
 /// The longest first message, token and all. It is also the window until that has been accepted.
 pub const MAX_GREETING_BYTES: u32 = 16 << 10;
 /// It allows 40 Mbit/s at 100 ms of round trip.
-const ORDINARY: Terms =
-    Terms { window_bytes: 512 << 10, unsent_bytes: 4 << 20, local_pages_only: false };
+const ORDINARY: Terms = Terms {
+    window_bytes: 512 << 10,
+    unsent_bytes: 4 << 20,
+    keeps_buffer: false,
+    local_pages_only: false,
+};
 /// It allows 330 Mbit/s, and a backlog well above a recorder's own windows.
-const BULK: Terms = Terms { window_bytes: 4 << 20, unsent_bytes: 128 << 20, ..ORDINARY };
+const BULK: Terms =
+    Terms { window_bytes: 4 << 20, unsent_bytes: 128 << 20, keeps_buffer: true, ..ORDINARY };
 
 /// What a peer is allowed on its stream.
 #[derive(Clone, Copy, Default)]
@@ -43,6 +48,8 @@ pub(super) struct Terms {
     pub window_bytes: u32,
     /// A peer that leaves more than this unread is dropped.
     pub unsent_bytes: usize,
+    /// Whether the receive buffer is kept while it is empty. Growing it anew copies all that it holds.
+    pub keeps_buffer: bool,
     /// Whether a browser is refused unless its page is from this machine.
     pub local_pages_only: bool,
 }

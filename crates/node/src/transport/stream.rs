@@ -104,19 +104,15 @@ impl Stream {
             _ => {}
         }
         let Some((message, len)) = Message::decode(&self.unread)? else { return Ok(None) };
-        consume(&mut self.unread, len);
+        self.unread.advance(len);
+        if self.unread.is_empty() && !self.terms.keeps_buffer {
+            self.unread = BytesMut::new();
+        }
         if self.standing == Standing::Stranger {
             let is_viewer = matches!(message, Message::Join { .. });
             self.standing = if is_viewer { Standing::Viewer } else { Standing::Heard };
         }
         Ok(Some(message))
-    }
-}
-
-fn consume(buffer: &mut BytesMut, len: usize) {
-    buffer.advance(len);
-    if buffer.is_empty() {
-        *buffer = BytesMut::new();
     }
 }
 
