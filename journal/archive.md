@@ -39,3 +39,7 @@ a message, then into a buffer that was freed whenever it emptied, then into QUIC
 
 We considered several recorders in a relay, each with a share of the calls. That needs a port for each, the same number on every relay, and one egress divided among
 queues that cannot see each other's rescues. We moved the bytes off the one thread instead. It still seals and opens the packets of third replicas.
+
+**This is not shown to be enough.** We could only measure a development build, on a machine with a load of 100 to 240 on its 32 cores, where every run was void. There, five recorded calls took
+2.6 times the CPU of the same unrecorded, hardly less than before, and the recorder's thread alone about as much as all shards had without it. Its profile is now flat: the cost is quinn's for each packet
+of a stream. To halve it, third replicas should travel on the shards' trunks, as second ones do, or be left out (`--copies 2`) while the archive keeps up.

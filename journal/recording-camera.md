@@ -86,3 +86,19 @@ from the other end, until it restarted twelve frames short.
 
 Holes now go first only if they take under a second. More wait behind a rescue that is pressing or nearly done, and then leave it room in the outbox.
 Two fixes of the order alone changed nothing; only printing the outbox's depth beside the order showed why.
+
+## A rescue that stopped all saving
+
+In trial 6000900132 the ingest's egress is full of bases, so the camera's spare 12 Mbit/s is the only way into the second home. After a wipe, 550 saved frames
+have one replica, which is 12 s of that link. The camera sent those strictly first, and nothing new was saved for 6.7 s.
+
+We looked for waste first, and found none: no frame went twice, and frames with two replicas were skipped. So it is a matter of dividing too few bytes.
+
+| Option | |
+|---|---|
+| Unsaved frames first | They take two thirds of the link, and the rescue three times as long. Promise 3 would pay |
+| Third replicas sooner after the loss before | The ingest had no egress for them either |
+| **Weighted round robin: unsaved frames first in one turn of four** | The longest pause is 2.3 s. Saving falls behind but moves, and the camera's part of the rescue takes up to a third longer |
+
+A rescue that a relay calls *late* still gets everything, because there the promise is at stake. So 6000700210 still pauses for 4.9 s, and fails.
+No frame was lost in 282 trials from 4000000000 with the change.

@@ -3,7 +3,7 @@
 use panorelay_proto::quantity::Rate;
 use panorelay_proto::recording::FrameSet;
 
-use crate::site::Site;
+use crate::site::{FPS, Site};
 
 /// A little more than the take's own rate.
 const THIN: Rate = Rate::mbps(1.1);
@@ -160,4 +160,20 @@ fn both_holders_restore_third_copies_and_say_for_a_while_what_is_exposed() {
     // One holder alone could have copied 520 at most.
     let copied = site.on_disk(2).len() + site.on_disk(3).len();
     assert!(copied > 700, "{copied}");
+}
+
+#[test]
+fn saving_goes_on_while_the_camera_helps_with_a_long_rescue() {
+    let mut site = Site::new(2);
+    site.run(100.0);
+    site.wipe(1);
+    site.start(1);
+    // The ingest has no egress to spare, so only the camera's uplink reaches the second home.
+    site.grant(Rate::mbps(0.01));
+    (site.trunk, site.helping) = (false, true);
+    site.run(3.5);
+    let saved = site.saved().len();
+    site.run(1.5);
+    assert!(site.on_disk(1).len() < 90 * FPS, "the rescue is over too soon to show anything");
+    assert!(site.saved().len() >= saved + FPS);
 }
