@@ -25,6 +25,9 @@ Operators already have a store that is built for this.
 The trials' own check (`dropped_early`) looks into the store at each drop, because `saved_lost` alone would excuse a frame whose holders later fail.
 Half the trials then wipe every relay, unknown to the judge. A store that confirms without keeping is caught by both.
 
+`scripts/soak_archive.py` recorded 20 minutes at 12 Mbit/s into Garage, with one of three relays lost for good halfway. No disk held more than 44 MB
+in any minute, of 1.8 GB recorded, and the archive alone then gave back all 36,000 frames.
+
 ## The cost of recording
 
 `perf` of 20 recorded calls, on an overloaded machine, showed half of the recorder's thread in page faults and a quarter in `memmove`: each piece of a third replica was copied into

@@ -38,6 +38,18 @@ fn a_full_cluster_outlives_one_failure_after_another() {
 }
 
 #[test]
+fn rough_links_and_thin_uplinks_break_no_promise() {
+    let sweep = Sweep::run(FIRST_ROUGH_SEED..FIRST_ROUGH_SEED + 32, None, || {});
+    assert!(sweep.failures.is_empty() && sweep.faults > 32, "{sweep:#?}");
+}
+
+#[test]
+fn a_short_playout_delay_breaks_no_promise() {
+    let sweep = Sweep::run(FIRST_LOSSLESS_SEED..FIRST_LOSSLESS_SEED + 16, None, || {});
+    assert!(sweep.failures.is_empty() && sweep.faults > 16, "{sweep:#?}");
+}
+
+#[test]
 fn recordings_outlive_failures_of_relays_and_of_their_archive() {
     let sweep = Sweep::run(FIRST_ARCHIVE_SEED..FIRST_ARCHIVE_SEED + 24, None, || {});
     assert!(sweep.failures.is_empty() && sweep.faults > 24 && sweep.dropped > 10_000, "{sweep:#?}");
