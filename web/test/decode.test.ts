@@ -8,7 +8,6 @@ import { BASE, type Level, trackOf } from "../src/media";
 import { TAKE } from "./take";
 
 const TILES = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11];
-const ALL_TOP: Level[] = TILES.map(() => 2);
 const TOP_OF_1 = trackOf(1, 2);
 const FRAME_MS = 1000 / TAKE.fps;
 const REFUSALS = ["QuotaExceededError", "EncodingError", "silence"] as const;
@@ -42,6 +41,7 @@ class FakeDecoder {
   static isConfigSupported = async () => ({ supported: platform.software !== "absent" });
 
   configure(config: VideoDecoderConfig) {
+    if (this.config) return;
     this.config = config;
     this.state = "configured";
     const inSoftware = config.hardwareAcceleration === "prefer-software";
@@ -89,7 +89,7 @@ afterEach(() => vi.useRealTimers());
 
 /** Adds one frame. Every track has three temporal layers, and a keyframe every 16 frames. */
 function stock(units: UnitBuffer, frame: number): void {
-  for (const track of [BASE, ...TILES.map((tile) => trackOf(tile, 2))]) {
+  for (const track of [BASE, ...TILES.flatMap((tile) => [trackOf(tile, 0), trackOf(tile, 2)])]) {
     const parent = frame % 16 ? frame - ([4, 1, 2, 1][frame % 4] as number) : null;
     units.add({ track, frame, parent, bytes: Uint16Array.of(track, frame) as never });
   }
@@ -100,6 +100,7 @@ class Player {
   readonly device: Device = { decoders: NO_DECODER_LIMIT, pixels: NO_PIXEL_LIMIT };
   /** For each picture delivered, the unit behind each image, the base first. */
   readonly shown: string[][] = [];
+  level: Level = 2;
   private wanted: number[] = [];
   private frame = 0;
   private readonly pipeline = new Pipeline(
@@ -133,7 +134,7 @@ class Player {
     this.wanted = wanted;
     for (let i = 0; i < frames; i++) {
       this.skip(1);
-      this.pipeline.offer({ frame: this.frame - 1, levels: ALL_TOP });
+      this.pipeline.offer({ frame: this.frame - 1, levels: TILES.map(() => this.level) });
       await vi.advanceTimersByTimeAsync(FRAME_MS);
     }
     for (const names of this.shown.slice(before)) {
@@ -249,6 +250,15 @@ test("a device that takes too long over its pictures is held to what it decodes 
   await player.play(45, TILES);
   // It decodes 200 frames of a megapixel in a second.
   expect(player.device.pixels.rate / 200e6).toBeCloseTo(0.75, 1);
+});
+
+test("a device that is too slow even for the lowest level leaves out the tiles least needed", async () => {
+  platform.frameMs = 5;
+  const player = new Player();
+  player.level = 0;
+  await player.play(120, TILES);
+  expect((await player.play(300, TILES)).length).toBeGreaterThanOrEqual(298);
+  expect(player.tiles).toBeOneOf([TILES.slice(0, 4), TILES.slice(0, 5)]);
 });
 
 test("the buffer keeps a chain for as long as it can be needed, and no longer", () => {

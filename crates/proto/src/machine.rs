@@ -23,6 +23,15 @@ pub enum Event<'a> {
     Datagram(Datagram<'a>),
 }
 
+/// Whom a browser asks in [`Net::probe`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Host<'a> {
+    /// A relay; none for the host that the page named.
+    pub endpoint: Option<&'a Endpoint>,
+    /// Whether to ask as if with cookies. Browsers keep such requests on sockets of their own.
+    pub with_credentials: bool,
+}
+
 /// What a machine can do to the network.
 ///
 /// The transport neither queues nor paces datagrams: machines do both, because only they know
@@ -34,9 +43,9 @@ pub trait Net {
     fn dial_endpoint(&mut self, endpoint: &Endpoint) -> ConnId {
         self.dial(endpoint.address)
     }
-    /// Asks a relay by HTTP where to enter the cluster, or else the host that served the page. Only
-    /// a browser does so, and hands the answer to its viewer with the same number.
-    fn probe(&mut self, _probe: usize, _endpoint: Option<&Endpoint>) {}
+    /// Asks by HTTP where to enter the cluster. Only a browser does so, and hands the answer to its
+    /// viewer with the same number.
+    fn probe(&mut self, _probe: usize, _host: Host<'_>) {}
     /// Ends a connection, after a short try at delivering its messages. No event follows.
     fn close(&mut self, conn: ConnId);
     /// Sends a message, reliably and in order. Before the connection opens, it waits.

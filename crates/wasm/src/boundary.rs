@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use panorelay_client::playout::Delay;
 use panorelay_proto::catalog::UplinkSummary;
-use panorelay_proto::machine::{ConnId, Net};
+use panorelay_proto::machine::{ConnId, Host, Net};
 use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::quantity::{Rate, Time};
 use panorelay_proto::room::{ParticipantId, Presence, RoomView, Ruling};
@@ -180,6 +180,8 @@ pub enum Output<'a> {
         probe: usize,
         /// From which relay; none for the host that the page named.
         endpoint: Option<&'a Endpoint>,
+        /// Whether to use the sockets of requests with cookies.
+        with_credentials: bool,
     },
     /// How the viewer stands with its call has changed.
     Status {
@@ -344,8 +346,8 @@ impl Net for Outbox {
         ConnId(self.dialled)
     }
 
-    fn probe(&mut self, probe: usize, endpoint: Option<&Endpoint>) {
-        self.push(&Output::Probe { probe, endpoint }, &[]);
+    fn probe(&mut self, probe: usize, Host { endpoint, with_credentials }: Host<'_>) {
+        self.push(&Output::Probe { probe, endpoint, with_credentials }, &[]);
     }
 
     fn close(&mut self, conn: ConnId) {

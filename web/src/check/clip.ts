@@ -57,16 +57,17 @@ export async function checkChains(clip: Clip, config: VideoDecoderConfig): Promi
     frame.close();
   };
   const decoder = new VideoDecoder({ output, error: () => {} });
-  decoder.configure(config);
-  let firstStamp = 0;
+  let [firstStamp, isDone] = [0, true];
   for (const { units, luma } of clip.tracks) {
+    if (!isDone) break;
+    decoder.configure(config);
     const chain = [];
     for (let unit = units.at(-1); unit; unit = units[unit.parent ?? -1]) chain.unshift(unit);
     for (const unit of chain) decoder.decode(chunkOf(unit, firstStamp));
     firstStamp += units.length;
     expected.set(firstStamp - 1, luma);
+    isDone = await flushed(decoder);
   }
-  const isDone = await flushed(decoder);
   close(decoder);
   if (matches.includes(false)) return "wrong picture";
   return isDone && matches.length === expected.size ? "right picture" : "failed";

@@ -3,6 +3,9 @@
 import type { Unit } from "../media";
 import { type Image, imageOf } from "./image";
 
+/** A keyframe states its size within so many bytes, in H.264's SPS as in AV1's sequence header. */
+const HEADER_BYTES = 16;
+
 /** The units of `chain` that a decoder still has to be fed, after those it has had. */
 function missing(chain: readonly Unit[], fed: readonly Unit[]): readonly Unit[] {
   const shared = chain.findLastIndex((unit) => fed.includes(unit));
@@ -41,6 +44,8 @@ export class Decoder {
   private decoder: VideoDecoder | undefined;
   /** What it has been fed since its last keyframe. */
   private fed: Unit[] = [];
+  /** How that keyframe began. */
+  private header = "";
   private stamp = 0;
   private readonly jobs: Job[] = [];
   /** When it was last fed, or gave a frame. */
@@ -91,15 +96,18 @@ export class Decoder {
   }
 
   private feed(unit: Unit): void {
-    if (!this.decoder) {
-      this.decoder = new VideoDecoder({
-        output: (frame) => this.onFrame(frame),
-        error: (error) => this.fail(error),
-      });
-      this.decoder.configure(this.config);
-    }
+    this.decoder ??= new VideoDecoder({
+      output: (frame) => this.onFrame(frame),
+      error: (error) => this.fail(error),
+    });
     const type = unit.parent === null ? "key" : "delta";
-    if (type === "key") this.fed = [];
+    if (type === "key") {
+      // WebKit keeps the size of the first frame since a decoder was configured, and crops to it.
+      const header = unit.bytes.subarray(0, HEADER_BYTES).join();
+      if (header !== this.header) this.decoder.configure(this.config);
+      this.header = header;
+      this.fed = [];
+    }
     this.fed.push(unit);
     this.decoder.decode(new EncodedVideoChunk({ type, timestamp: ++this.stamp, data: unit.bytes }));
   }

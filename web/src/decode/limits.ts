@@ -102,6 +102,22 @@ export function afterLoad(limit: PixelLimit, { spanMs, load, throughput }: LoadS
   return { rate: limit.rate, overusedMs, underusedMs, waitMs, raisedMs };
 }
 
+/**
+ * How many of these images, each of so many pixels, can be decoded for every frame at the very most.
+ * A relay lowers levels to keep to the limit, and only below the lowest is anything left out.
+ */
+export function imagesThatFit(
+  { rate }: PixelLimit,
+  fps: number,
+  pixels: readonly number[],
+): number {
+  let spare = rate > 0 ? rate / TARGET_LOAD / fps : Number.POSITIVE_INFINITY;
+  return pixels.filter((it) => {
+    spare -= it;
+    return spare >= 0;
+  }).length;
+}
+
 /** What has been learned of this device. It outlasts takes. */
 export interface Device {
   decoders: DecoderLimit;

@@ -2,8 +2,8 @@
 
 import { BASE, type Level, type Picture, type Take, trackOf, type Unit } from "../media";
 import type { Decoder } from "./decoder";
-import { type Image, release } from "./image";
-import { afterLoad, type Device } from "./limits";
+import { type Image, pixelsOf, release } from "./image";
+import { afterLoad, type Device, imagesThatFit } from "./limits";
 import { LoadMeter } from "./load";
 import { Pool } from "./pool";
 import { UnitBuffer } from "./units";
@@ -60,6 +60,8 @@ export class Pipeline {
   private undrawn = 0;
   /** The tiles of the newest picture whose decoders have finished a chain of theirs. */
   private readonly entered = new Set<number>();
+  /** For each track, the size of its last image. */
+  private readonly pixels = new Map<number, number>();
   /** For each track, the keyframe of the last chain that would not decode. */
   private readonly spoiled = new Map<number, Unit>();
 
@@ -143,9 +145,21 @@ export class Pipeline {
     this.jobs.push(job);
     const { base } = this.pool;
     void base.decode(chain).then((image) => this.onBase(job, base, image));
-    const assigned = this.pool.assign([...this.wanted()].filter((tile) => levels[tile] != null));
+    const assigned = this.pool.assign(this.choose(levels));
     for (const tile of this.entered) if (!assigned.has(tile)) this.entered.delete(tile);
     for (const [tile, decoder] of assigned) this.beginTile(job, tile, levels[tile] ?? 0, decoder);
+  }
+
+  /** The tiles to decode, the most needed first. */
+  private choose(levels: Picture["levels"]): number[] {
+    const tiles = [...this.wanted()].filter((tile) => levels[tile] != null);
+    if (tiles.some((tile) => levels[tile] !== 0)) return tiles;
+    const tracks = [BASE, ...tiles.map((tile) => trackOf(tile, 0))];
+    const pixels = tracks.map((track) => this.pixels.get(track) ?? 0);
+    return tiles.slice(
+      0,
+      Math.max(imagesThatFit(this.device.pixels, this.take.fps, pixels) - 1, 0),
+    );
   }
 
   /** A tile that is slow or broken is left out, so that the base shows there. */
@@ -160,6 +174,7 @@ export class Pipeline {
     }
     job.awaited.add(tile);
     void decoder.decode(chain).then((image) => {
+      if (image) this.pixels.set(track, pixelsOf(image));
       if (image) this.entered.add(tile);
       else if (decoder.isBroken) this.spoiled.set(track, keyframe);
       if (image && this.jobs.includes(job)) job.tiles.set(tile, { level, image });
@@ -175,6 +190,7 @@ export class Pipeline {
       return;
     }
     job.base = image ?? null;
+    if (image) this.pixels.set(BASE, pixelsOf(image));
     if (image) this.meter.onBase(decoder.pending);
     if (decoder.pending === 0) this.depth = DEPTH.least;
     this.advance();

@@ -49,7 +49,7 @@ export type Output = { readonly bytes: Uint8Array<ArrayBuffer> } & (
   | { type: "dial"; conn: number; endpoint: Endpoint }
   | { type: "close" | "send" | "datagram"; conn: number }
   /** Get `/entry` from a relay, or else from the host that the page named. */
-  | { type: "probe"; probe: number; endpoint: Endpoint | null }
+  | { type: "probe"; probe: number; endpoint: Endpoint | null; withCredentials: boolean }
   | { type: "status"; status: NetStatus }
   | ({ type: "link" } & Omit<Link, "transport">)
   | ({ type: "take" } & Take)

@@ -37,18 +37,19 @@ export class Dialer {
   }
 
   /** The answer to `/entry` of a relay, or else of the host that the page named. Empty if none. */
-  async probe(endpoint: Endpoint | null): Promise<string> {
+  async probe(endpoint: Endpoint | null, withCredentials: boolean): Promise<string> {
     const base = endpoint ? this.origin("http", endpoint) : this.invitation.relay;
+    // Requests for one URL would wait for each other at the browser's cache.
+    const options = { cache: "no-store", signal: AbortSignal.timeout(PROBE_MS) } as const;
     try {
-      // Requests for one URL would wait for each other at the browser's cache. Those without
-      // credentials have sockets of their own, so the page's own relay counts as two hosts.
-      const credentials = endpoint ? "omit" : "same-origin";
-      const options = {
-        cache: "no-store",
-        credentials,
-        signal: AbortSignal.timeout(PROBE_MS),
-      } as const;
-      return await (await fetch(new URL("entry", base), options)).text();
+      if (!withCredentials) {
+        return await (
+          await fetch(new URL("entry", base), { ...options, credentials: "omit" })
+        ).text();
+      }
+      // Another origin's answer to such a request cannot be read. That it has come is enough.
+      await fetch(new URL("health", base), { ...options, credentials: "include", mode: "no-cors" });
+      return JSON.stringify({ places: [endpoint] });
     } catch {
       return "";
     }

@@ -171,7 +171,7 @@ export class Driver {
         break;
       }
       case "probe":
-        void this.probe(output.probe, output.endpoint);
+        void this.probe(output);
         break;
       case "status":
         this.setStatus(output.status);
@@ -222,9 +222,13 @@ export class Driver {
     this.connections.set(conn, connection);
   }
 
-  private async probe(probe: number, endpoint: Endpoint | null): Promise<void> {
+  private async probe({
+    probe,
+    endpoint,
+    withCredentials,
+  }: Output & { type: "probe" }): Promise<void> {
     const { client } = this;
-    const body = await this.dialer.probe(endpoint);
+    const body = await this.dialer.probe(endpoint, withCredentials);
     if (client === this.client) this.turn((now) => this.input(now, { probed: { probe, body } }));
   }
 

@@ -53,7 +53,7 @@ export function describeUplink({ bandwidth, levels }: Uplink): string {
       .toLowerCase();
   const [partial, none] = [named("partial"), named("none")];
   return [
-    bandwidth > 0 && `${(bandwidth / 1e6).toFixed(1)} Mbit/s up`,
+    bandwidth > 0 && `${(bandwidth / 1e6).toFixed(bandwidth < 1e8 ? 1 : 0)} Mbit/s up`,
     partial && `${partial} in part`,
     none && `${none} left out`,
     !partial && !none && "all levels",

@@ -1,8 +1,8 @@
 /** The player on devices whose decoders are few, odd or broken, and in a hidden tab. */
 
 import type { Browser, Page } from "playwright-core";
-import { afterAll, afterEach, beforeAll, expect, test } from "vitest";
-import { bareShare, drawnFrames, keepUnits, PHONE, withHardware } from "./devices";
+import { afterAll, afterEach, beforeAll, expect, onTestFinished, test } from "vitest";
+import { bareShare, drawnFrames, keepUnits, LAPTOP, PHONE, withHardware } from "./devices";
 import { Cluster, launch, openPage, PATIENCE_MS, settled } from "./harness";
 
 const SMALL = ["--width", "768", "--keep-size", "--fps", "10"];
@@ -114,6 +114,25 @@ test("a hidden tab takes only the base, and is sharp again when it is shown", as
   expect(await page.evaluate(() => viewer.status)).toBe("live");
   await page.evaluate(hide, false);
   await turnUntilSharp(page, 180, 0);
+});
+
+test("a window of 320x180 takes under a third of what a laptop's does", async () => {
+  const camera = cluster.publish("wide", "--width", "3840", "--keep-size", "--fps", "5");
+  onTestFinished(() => camera.stop());
+  const open = (viewport: typeof PHONE) =>
+    openPage(browser, cluster.link("wide"), { prepare: keepUnits, viewport });
+  const [small, laptop] = await Promise.all([open({ width: 320, height: 180 }), open(LAPTOP)]);
+  // A busy machine is no slow device.
+  await laptop.evaluate(() => void Object.assign(viewer.fixedLimits, { pixelRate: 0 }));
+  await laptop.waitForFunction(() => [...viewer.levels.values()].includes(2));
+  await turnUntilSharp(small, 0, 0);
+  const bytesOf = async (page: Page) => {
+    await page.evaluate(() => void units.splice(0));
+    await page.waitForFunction(() => units.filter(({ track }) => track === 0).length >= 12);
+    return page.evaluate(() => units.reduce((sum, unit) => sum + unit.bytes, 0));
+  };
+  const [few, many] = await Promise.all([bytesOf(small), bytesOf(laptop)]);
+  expect(few).toBeLessThan(many / 3);
 });
 
 test("a page that is refused can supply a fresh token", async () => {

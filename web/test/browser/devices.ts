@@ -45,7 +45,9 @@ function limitDecoders(hardware: Hardware): void {
     }
 
     configure(config: VideoDecoderConfig) {
+      const isFirst = this.real.state === "unconfigured";
       this.real.configure({ ...config, hardwareAcceleration: "no-preference" });
+      if (!isFirst) return;
       if (inSoftware(config)) {
         console.log("prefer-software");
         this.kind = "software";

@@ -5,8 +5,8 @@
 //! abandoned, and a dozen make that half a minute. HTTP requests are not counted, so a browser
 //! first probes relays with `GET /entry`, and dials the first that answers.
 
-use panorelay_proto::machine::Net;
-use panorelay_proto::member::Endpoint;
+use panorelay_proto::machine::{Host, Net};
+use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::quantity::{Time, TimeDelta};
 
 /// How often each host is probed, while hosts have on average no probe unanswered, one, and more.
@@ -35,6 +35,8 @@ pub(super) struct Prober {
     secure: bool,
     /// One for each relay, the latest learned last.
     endpoints: Vec<Endpoint>,
+    /// The relay that answers for the host that the page named.
+    origin: Option<RelayId>,
     is_searching: bool,
     /// The relay that has ended the search by answering.
     found: Option<Endpoint>,
@@ -62,6 +64,7 @@ impl Prober {
         Self {
             secure,
             endpoints: Vec::new(),
+            origin: None,
             is_searching: false,
             found: None,
             probe_at: now,
@@ -105,6 +108,9 @@ impl Prober {
         for endpoint in endpoints {
             self.learn(endpoint);
         }
+        if let (0, [first, ..]) = (probe, endpoints) {
+            self.origin = Some(first.relay);
+        }
         if !self.is_searching {
             return None;
         }
@@ -140,7 +146,7 @@ impl Prober {
 
     fn probe(&mut self, now: Time, net: &mut dyn Net) {
         let probe = self.turn % self.hosts().count();
-        net.probe(probe, self.hosts().nth(probe).flatten());
+        net.probe(probe, self.hosts().nth(probe).unwrap_or_default());
         self.turn += 1;
         self.unanswered += 1;
         self.hurried_probes = self.hurried_probes.saturating_sub(1);
@@ -166,9 +172,13 @@ impl Prober {
         endpoint.web.as_ref().is_some_and(|web| web.name.is_some() || !self.secure)
     }
 
-    /// The hosts to probe: first the one that the page named, which has no endpoint.
-    fn hosts(&self) -> impl Iterator<Item = Option<&Endpoint>> {
-        [None].into_iter().chain(self.endpoints.iter().filter(|it| self.can_probe(it)).map(Some))
+    /// Whom to probe, in turn. Each relay counts as two hosts, for twice the sockets. The one that
+    /// the page named comes first, and stands for one of its relay's two.
+    fn hosts(&self) -> impl Iterator<Item = Host<'_>> {
+        let relays = self.endpoints.iter().filter(|it| self.can_probe(it));
+        let others = relays.clone().filter(|it| Some(it.relay) != self.origin);
+        let host = |with_credentials| move |it| Host { endpoint: Some(it), with_credentials };
+        [Host::default()].into_iter().chain(others.map(host(false))).chain(relays.map(host(true)))
     }
 
     /// The time from one probe to the next, whichever host that is for.

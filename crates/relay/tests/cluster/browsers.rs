@@ -19,8 +19,8 @@ const MAX_SOCKETS: usize = 6;
 /// A request for `/entry`.
 struct Request {
     probe: usize,
-    /// None for the page's own origin, which has sockets of its own.
-    host: Option<RelayId>,
+    /// Whose sockets it uses: a relay's, with credentials or without.
+    host: (RelayId, bool),
     /// When it gets a socket.
     sent: Time,
     answer_at: Option<Time>,
@@ -108,7 +108,10 @@ impl Browser {
         for _ in 0..ms {
             self.world.run(1);
             let now = self.world.now();
-            for (probe, host) in std::mem::take(&mut self.world.wires.far.probes) {
+            for (probe, (relay, with_credentials)) in
+                std::mem::take(&mut self.world.wires.far.probes)
+            {
+                let host = (relay.unwrap_or(self.origin), with_credentials);
                 let before = self.requests.iter().rev().filter(|it| it.host == host);
                 let freed = before.map(|it| it.sent + CONNECT_TIMEOUT).nth(MAX_SOCKETS - 1);
                 let sent = freed.map_or(now, |at| at.max(now));
@@ -127,7 +130,7 @@ impl Browser {
 
     /// Moves a request on, and returns its answer if it has ended.
     fn answer(&self, now: Time, request: &mut Request) -> Option<Vec<Endpoint>> {
-        let relay = request.host.unwrap_or(self.origin);
+        let (relay, with_credentials) = request.host;
         let is_alive = |it: &Party| matches!(it, Party::Shard(id, _) if *id == relay);
         if SYNS_MS.map(TimeDelta::ms).contains(&(now - request.sent))
             && !self.world.wires.far.is_cut
@@ -138,6 +141,8 @@ impl Browser {
         if request.answer_at == Some(now) {
             let mut endpoints: Vec<_> = self.world.members.iter().map(|it| it.place(0)).collect();
             endpoints.rotate_left(relay.0 as usize);
+            // The page cannot read what it asked for with credentials, and learns only who answered.
+            endpoints.truncate(if with_credentials { 1 } else { usize::MAX });
             return Some(endpoints);
         }
         (now - request.sent > CONNECT_TIMEOUT).then(Vec::new)

@@ -11,7 +11,7 @@ use panorelay_client::{camera, viewer};
 use panorelay_proto::access::{Authority, Right, Secret};
 use panorelay_proto::call::CallName;
 use panorelay_proto::catalog::UplinkSummary;
-use panorelay_proto::machine::{ConnId, Event, Machine, Net};
+use panorelay_proto::machine::{ConnId, Event, Host, Machine, Net};
 use panorelay_proto::member::{Endpoint, Member, RelayId};
 use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::recording::RecordMode;
@@ -124,7 +124,7 @@ enum Packet {
 pub struct Far {
     pub party: Option<usize>,
     pub is_cut: bool,
-    pub probes: Vec<(usize, Option<RelayId>)>,
+    pub probes: Vec<(usize, (Option<RelayId>, bool))>,
     pub dialled: Vec<RelayId>,
     /// Its connections whose handshakes have not finished.
     pub unopened: Vec<ConnId>,
@@ -177,8 +177,8 @@ impl Net for Wires {
         }
         conn
     }
-    fn probe(&mut self, probe: usize, endpoint: Option<&Endpoint>) {
-        self.far.probes.push((probe, endpoint.map(|it| it.relay)));
+    fn probe(&mut self, probe: usize, host: Host<'_>) {
+        self.far.probes.push((probe, (host.endpoint.map(|it| it.relay), host.with_credentials)));
     }
     fn close(&mut self, conn: ConnId) {
         self.post(conn, Packet::Closed);
