@@ -249,16 +249,16 @@ test("a device that takes too long over its pictures is held to what it decodes 
   expect(player.device.pixels.rate).toBe(0);
   await player.play(45, TILES);
   // It decodes 200 frames of a megapixel in a second.
-  expect(player.device.pixels.rate / 200e6).toBeCloseTo(0.75, 1);
+  expect(player.device.pixels.rate / 200e6).toBeCloseTo(0.7, 1);
 });
 
 test("a device that is too slow even for the lowest level leaves out the tiles least needed", async () => {
   platform.frameMs = 5;
   const player = new Player();
   player.level = 0;
-  await player.play(120, TILES);
+  await player.play(300, TILES);
   expect((await player.play(300, TILES)).length).toBeGreaterThanOrEqual(298);
-  expect(player.tiles).toBeOneOf([TILES.slice(0, 4), TILES.slice(0, 5)]);
+  expect(player.tiles).toEqual(TILES.slice(0, 4));
 });
 
 test("the buffer keeps a chain for as long as it can be needed, and no longer", () => {

@@ -29,18 +29,22 @@ function levelsOver(spanS: number, throughputAt: (atS: number, level: number) =>
 const changes = (levels: number[]) =>
   levels.filter((level, step) => step && level !== levels[step - 1]).length;
 
-test("a slow device is at the highest level that fits after a second, and stays there", () => {
+test("a slow device is at the highest level that fits within three seconds, and stays there", () => {
   for (const [throughput, level] of [
-    [240e6, 2],
-    [200e6, 1],
+    [270e6, 2],
+    [210e6, 1],
     [100e6, 0],
   ] as const) {
-    expect(new Set(levelsOver(300, () => throughput).slice(2))).toEqual(new Set([level]));
+    expect(new Set(levelsOver(300, () => throughput).slice(6))).toEqual(new Set([level]));
   }
 });
 
 test("a moment of overload changes nothing", () => {
-  expect(changes(levelsOver(30, (atS) => (atS % 2 === 0 ? 50e6 : 400e6)))).toBe(0);
+  expect(changes(levelsOver(30, (atS) => (atS % 3 === 0 ? 50e6 : 500e6)))).toBe(0);
+});
+
+test("a level that fits at rest, but not with turn after turn, is given up", () => {
+  expect(levelsOver(10, (atS) => (atS % 1.5 === 0 ? 150e6 : 300e6)).at(-1)).toBeLessThan(2);
 });
 
 test("the level comes back within two seconds of the device", () => {
@@ -49,7 +53,7 @@ test("the level comes back within two seconds of the device", () => {
 });
 
 test("a level that seems to fit and never does is tried ever more rarely", () => {
-  const levels = levelsOver(600, (_, level) => (level === 0 ? 200e6 : 120e6));
+  const levels = levelsOver(600, (_, level) => (level === 0 ? 210e6 : 120e6));
   expect(changes(levels.slice(-600))).toBeLessThanOrEqual(10);
   expect(changes(levels.slice(-600))).toBeGreaterThan(0);
 });

@@ -51,8 +51,9 @@ export interface LoadSample {
 export interface PixelLimit {
   /** 0 for no limit. */
   readonly rate: number;
-  /** For how long the load has been above {@link OVERUSE}, and below {@link UNDERUSE}. */
-  readonly overusedMs: number;
+  /** The load, smoothed, since the rate last changed. */
+  readonly load: number;
+  /** For how long the load has been below {@link UNDERUSE}. */
   readonly underusedMs: number;
   /** How long underuse must last before the rate is raised. */
   readonly waitMs: number;
@@ -61,11 +62,14 @@ export interface PixelLimit {
 }
 
 /** The load that the rate is set for. The rest is for drawing, and for the chains of a turn. */
-const TARGET_LOAD = 0.75;
-const OVERUSE = 0.95;
+const TARGET_LOAD = 0.7;
+const OVERUSE = 0.85;
 const UNDERUSE = 0.6;
-/** Overuse must last this long. The first picture, or a turn, overloads any device for a moment. */
-const OVERUSE_MS = 1000;
+/**
+ * The time constant of the smoothing, and the most that one sample counts for. The first picture,
+ * or one turn, overloads any device for a moment.
+ */
+const SMOOTHING = { spanMs: 1200, mostLoad: 1.5 };
 /** A cut leaves at most this share of the rate, so that overuse that goes on is cut further. */
 const CUT = 0.8;
 /** A rise smaller than this factor is not worth the risk of a change of level. */
@@ -75,21 +79,23 @@ const PIXEL_WAIT_MS = { first: 1000, longest: 60_000 };
 
 export const NO_PIXEL_LIMIT: PixelLimit = {
   rate: 0,
-  overusedMs: 0,
+  load: 0,
   underusedMs: 0,
   waitMs: PIXEL_WAIT_MS.first,
   raisedMs: undefined,
 };
 
 /** The limit after one more sample. */
-export function afterLoad(limit: PixelLimit, { spanMs, load, throughput }: LoadSample): PixelLimit {
+export function afterLoad(limit: PixelLimit, sample: LoadSample): PixelLimit {
+  const { spanMs, throughput } = sample;
   const { first, longest } = PIXEL_WAIT_MS;
-  const overusedMs = load > OVERUSE ? limit.overusedMs + spanMs : 0;
-  const underusedMs = load < UNDERUSE ? limit.underusedMs + spanMs : 0;
+  const weight = 1 - Math.exp(-spanMs / SMOOTHING.spanMs);
+  const load = limit.load + (Math.min(sample.load, SMOOTHING.mostLoad) - limit.load) * weight;
+  const underusedMs = Math.max(load, sample.load) < UNDERUSE ? limit.underusedMs + spanMs : 0;
   const raisedMs = limit.raisedMs === undefined ? undefined : limit.raisedMs + spanMs;
   const waitMs = raisedMs !== undefined && raisedMs > longest ? first : limit.waitMs;
   const fitting = Math.ceil(throughput * TARGET_LOAD);
-  if (overusedMs >= OVERUSE_MS) {
+  if (load > OVERUSE) {
     return {
       ...NO_PIXEL_LIMIT,
       rate: limit.rate ? Math.min(fitting, Math.ceil(limit.rate * CUT)) : fitting,
@@ -99,7 +105,7 @@ export function afterLoad(limit: PixelLimit, { spanMs, load, throughput }: LoadS
   if (underusedMs >= waitMs && limit.rate > 0 && fitting > limit.rate * LEAST_RISE) {
     return { ...NO_PIXEL_LIMIT, rate: fitting, waitMs, raisedMs: 0 };
   }
-  return { rate: limit.rate, overusedMs, underusedMs, waitMs, raisedMs };
+  return { rate: limit.rate, load, underusedMs, waitMs, raisedMs };
 }
 
 /**

@@ -83,7 +83,7 @@ export class Pipeline {
     this.waiting = picture;
     const sample = this.meter.sample(performance.now(), this.pool.pixels);
     if (sample) this.device.pixels = afterLoad(this.device.pixels, sample);
-    this.watchBase();
+    this.watchForSilence();
     this.advance();
   }
 
@@ -105,12 +105,14 @@ export class Pipeline {
     this.meter = new LoadMeter(1000 / this.take.fps, performance.now(), this.pool.pixels);
   }
 
-  /** Feeds a silent decoder of the base further ahead, and in the end gives it up. */
-  private watchBase(): void {
+  /** Feeds a silent decoder of the base further ahead, and in the end gives any silent one up. */
+  private watchForSilence(): void {
     const { base } = this.pool;
-    if (this.jobs.length < this.depth || this.jobs[0]?.base !== undefined) return;
-    if (this.depth < DEPTH.most && base.silentMs > KEPT_BACK_MS) this.depth++;
-    else if (base.silentMs > SILENCE_MS) base.fail(new Error("the decoder is silent"));
+    const isFull = (decoder: Decoder) => decoder.pending >= this.depth;
+    if (isFull(base) && this.depth < DEPTH.most && base.silentMs > KEPT_BACK_MS) this.depth++;
+    for (const decoder of this.pool.all) {
+      if (isFull(decoder) && decoder.silentMs > SILENCE_MS) decoder.fail(new Error("it is silent"));
+    }
   }
 
   /** Delivers the pictures that are done, in order, and begins the next if there is room. */
@@ -168,10 +170,7 @@ export class Pipeline {
     const chain = this.units.chain(track, job.frame);
     const keyframe = chain?.[0];
     if (!keyframe || this.spoiled.get(track) === keyframe) return;
-    if (decoder.pending >= this.depth) {
-      if (decoder.silentMs > SILENCE_MS) decoder.fail(new Error("the decoder is silent"));
-      return;
-    }
+    if (decoder.pending >= this.depth) return;
     job.awaited.add(tile);
     void decoder.decode(chain).then((image) => {
       if (image) this.pixels.set(track, pixelsOf(image));

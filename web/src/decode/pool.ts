@@ -76,7 +76,8 @@ export class Pool {
     this.forTiles.clear();
   }
 
-  private get all(): Decoder[] {
+  /** The decoders that are open. */
+  get all(): Decoder[] {
     return [...(this.forBase ? [this.forBase] : []), ...this.forTiles.values()];
   }
 

@@ -34,16 +34,20 @@ function deliver(decoded: Decoded): void {
   postMessage(news, { transfer: imagesOf(decoded).map(transferable) });
 }
 
+async function checkHardware(codec: string): Promise<boolean> {
+  const isWrong = await isHardwareWrong(relay, codec);
+  // The check may have held a decoder that the pool was refused.
+  device.decoders = NO_DECODER_LIMIT;
+  return isWrong;
+}
+
 function begin(take: Take): void {
   pipeline?.rest();
   pipeline = undefined;
   postMessage({ type: "take", take } satisfies DecodeNews);
   if (!take.codec) return;
   pipeline = new Pipeline(take, take.codec, device, () => wanted(take), deliver);
-  const [{ pool }, check] = [
-    pipeline,
-    checks.get(take.codec) ?? isHardwareWrong(relay, take.codec),
-  ];
+  const [{ pool }, check] = [pipeline, checks.get(take.codec) ?? checkHardware(take.codec)];
   checks.set(take.codec, check);
   void check.then((isWrong) => (isWrong ? pool.avoidHardware() : undefined));
 }

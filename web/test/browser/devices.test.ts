@@ -47,7 +47,9 @@ test.each(["QuotaExceededError", "EncodingError", "silence"] as const)(
       await turnUntilSharp(page, yawDeg, pitchDeg);
     }
     // After ten seconds a ninth is tried again.
-    expect(await page.evaluate(() => viewer.limits.decoders)).toBeOneOf([8, 9]);
+    await expect
+      .poll(() => page.evaluate(() => viewer.limits.decoders), PATIENTLY)
+      .toBeOneOf([8, 9]);
   },
 );
 

@@ -31,7 +31,7 @@ const WINDOWS = Object.entries({ phone: PHONE, laptop: LAPTOP }).filter(([name])
   (process.env.WINDOWS ?? name).includes(name),
 );
 /** A window that claims this much detail is sent at most that level of the built-in scene at 8K. */
-const FORCED_DETAIL = { low: 1, middle: 15, top: 0 };
+const FORCED_DETAIL = { low: 1, middle: 12, top: 0 };
 const SETTLE_MS = 5000;
 /** A share of a core is had by stopping the browser for the rest of each such period. */
 const PERIOD_MS = 10;
@@ -95,20 +95,23 @@ async function measure(
   await startRecording(page);
   await sleep(5000);
   const take = (await page.evaluate(() => viewer.take)) as Take;
-  const resting = await collect(page);
-  const rest = eyeOf(take, resting);
-  // The highest level that nearly all of the resting view has.
+  const first = await collect(page);
+  for (let turn = 0; turn < turns; turn++) await turnByMouse(page, "drag");
+  const dragged = await collect(page);
+  await sleep(2000);
+  const last = await collect(page);
+  const [settling, rest] = [eyeOf(take, first), eyeOf(take, last)];
+  // The highest level that nearly all of the view has in the end.
   const level =
     [2, 1].find((it) => rest.shares.slice(it + 1).reduce((sum, share) => sum + share) > 0.9) ?? 0;
-  for (let turn = 0; turn < turns; turn++) await turnByMouse(page, "drag");
-  const draws = [...resting, ...(await collect(page))];
+  const draws = [...first, ...dragged, ...last];
   const sharpMs = turnsOf(take, draws, () => level);
   const { fps, longestGapMs, flickerPerMin } = eyeOf(take, draws);
   const { pixelRate } = await page.evaluate(() => viewer.limits);
   await page.close();
   return [
     rest.shares.map((share) => percent(share)).join(", "),
-    `${rest.fps.toFixed(1)}, ${fps.toFixed(1)}`,
+    `${settling.fps.toFixed(1)}, ${fps.toFixed(1)}`,
     inMs(longestGapMs),
     flickerPerMin.toFixed(1),
     `${sharpMs.filter((spanMs) => spanMs <= 150).length} of ${sharpMs.length}`,
@@ -139,8 +142,8 @@ try {
     "Cores",
     "Window",
     "Level",
-    "At rest: base, low, middle, top",
-    "Frames/s: at rest, overall",
+    "In the end: base, low, middle, top",
+    "Frames/s: after 5 s, overall",
     "Longest gap",
     "Flicker",
     "Drags at that level in 150 ms",
