@@ -62,6 +62,9 @@ stood when it was written, so its figures, and the names of files and tests, may
 - [Timing a live input: a jitter buffer before the decoder](live-timing.md)
 - [The built-in scene: rays traced once, and a reel for small machines](built-in-scene.md)
 - [Two viewers, and what holds them together](browser-twin.md)
+- [One viewer, as WebAssembly](browser-wasm.md)
+- [What a device can decode](device-limits.md)
+- [Seams, sound, and measuring in a browser](browser-eye.md)
 - [A browser that has lost its link must not dial](browser-outages.md)
 - [The browser's three threads, and drawing without a GPU](browser-threads.md)
 

@@ -50,3 +50,23 @@ Those runs were made before the native viewer's scouts were ported; `docs/browse
 is half a second, every time, in exchange for keeping datagrams and losing the waits of many seconds. Long outages still have a tail.
 With three relays, 150 ms and the TCP of older kernels, `web/test/world.ts` gives at worst 3 s after cuts of 30 to 60 s, and 10 s if the
 page's own relay has died too. Firefox and Safari have not been measured.
+
+## Outages of minutes
+
+**Problem.** After 105 s offline the picture was up to 30 s behind the network. Doubling the wait spends a host's six sockets in the first
+half minute, and then all six are old together, and send a SYN only every half minute.
+
+**Options,** in a model of the SYNs that leave. Each cell is the mean and the longest wait for the next SYN in seconds, with four relays
+and Linux 6.5 or later, which retries once a second at first.
+
+| Each host is probed | In cuts of 12 to 25 s | Of 50 to 130 s |
+|---|---|---|
+| Half as often for each probe unanswered | 0.2, 0.8 | 1.4, 8.4 |
+| The same, at most every 22 s | 0.2, 0.8 | 1.2, 4.4 |
+| At once, after 12 s, and then every 26 s | 0.3, 1.0 | 0.4, 2.8 |
+
+The last never needs a seventh socket. But in Chromium it made short cuts worse: 1,047 and 1,239 ms after 20 s with the edge dead, where it
+had been about 450. Chromium keeps requests with credentials on sockets of their own, so each relay now counts as two hosts. The answer to
+such a request cannot be read across origins, and need not be: that it came says whom to dial. With both, the same cut took 361 to 552 ms, and
+105 s took 591 to 1,177. **Chosen.** A single relay has only those two sets of sockets, and waits of up to 4 s remain (6 s on older kernels).
+Nothing else that a page can send is both free of penalty and cancellable; an ICE check would be, if relays answered STUN.

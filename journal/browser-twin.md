@@ -1,5 +1,8 @@
 # Two viewers, and what holds them together
 
+The TypeScript twin was last in c52a8b2. [WebAssembly has replaced it](browser-wasm.md); what is said here of pixels and of the
+throttle still holds.
+
 **Problem.** The browser must keep the promises exactly as the native viewer does, since that is the one that the
 simulator and the judge have tried.
 

@@ -6,7 +6,7 @@ failover or to playout had to be made twice.
 
 **The boundary.** The browser lends the Rust viewer a clock, connections and HTTP requests, and gets back units and the frames
 that are due. It reads no packet. A layout crosses as a list of rectangles and an image's size comes from its decoder, so rows of
-unequal tiles, tracks that change size, AV1, a new jitter buffer and a new report all reached the browser without its noticing.
+unequal tiles, tracks that change size, AV1 and a new jitter buffer reached the browser with no protocol code in TypeScript.
 
 - *`wasm-bindgen`* would write the glue and its types. But its command-line tool must match the crate's version exactly, and be
   compiled on every fresh machine. For six functions that pass bytes, that is more to own than it saves. Not tried.
@@ -17,8 +17,7 @@ A panic traps. The network's thread then makes a new instance and joins again.
 
 **What is really the browser's own** is that it [probes by HTTP before it dials](browser-outages.md), and that its handshakes are
 slower. Both are now in the Rust dialer, behind `Discovery::Probe`, and are tested against real relays in virtual time
-(`crates/relay/tests/cluster/browsers.rs`). Two faults in the port showed only there: a blind dial waited for the next probe's
-turn, and the probes of a long outage queued for sockets.
+(`crates/relay/tests/cluster/browsers.rs`). One fault in the port showed only there: a blind dial waited for the next probe's turn.
 
 **Size,** gzipped. I expected the viewer's logic to be the bulk. It is under a tenth.
 
@@ -35,7 +34,7 @@ The module is a file of its own, since base64 in the script would compress worse
 **The compiler.** `scripts/wasm.sh` uses rustup's target. Where that cannot be added it unpacks Debian's `rustc-web`, 870 MB,
 and builds the standard library too, which gives a module of about the same size. `WASM_RUST=debian` forces that way.
 
-**Outages.** `RUNS=3 make measure-outages`, both side by side on a 32-core AMD EPYC at three times its load. The longest gap once the
+**Outages.** `RUNS=3 make measure-outages`, both side by side on a 32-core AMD EPYC that was busy with other work. The longest gap once the
 link is back, in ms; with a `+` the edge died meanwhile, and with two the standby too.
 
 | Cut, s | TypeScript (8a60bcb) | WebAssembly (7d0c432) |

@@ -9,7 +9,7 @@ use crate::codec::Layers;
 use crate::{Codec, Decoder, Error, Picture, Size};
 
 const SIZES: [Size; 2] = [Size { width: 640, height: 640 }, Size { width: 480, height: 368 }];
-/// With four temporal layers, the last frame's chain is 0, 8, 16, 20, 22 and 23.
+/// With four temporal layers, if the codec has as many, the last frame's chain is 0, 8, 16, 20, 22, 23.
 const FRAMES: u32 = 24;
 const LAYERS: Layers = Layers(4);
 const QP: f64 = 28.0;
