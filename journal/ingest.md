@@ -17,7 +17,8 @@ Each candidate was read for what a stranger could do to it before showing a key.
 | libsrt | The reference, but C++ behind `unsafe`, in the process that holds the cluster's keys | Only as the tests' camera, inside ffmpeg |
 
 Publishing needs only a command's name, its transaction and one string, so `rtmp/session.rs` reads those three and never decodes an
-object. It looks at each chunk's header before the library does.
+object. It looks at each chunk's header before the library does. Five minutes of fuzzing each found nothing: 5 million runs of `rtmp` (505 edges, the
+library's among them) and 34 million of `stream_key`.
 
 ## Stream keys
 

@@ -8,9 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, bail};
-use axum::Router;
 use axum::http::{StatusCode, Uri};
-use axum::response::Redirect;
 use axum::routing::get;
 use instant_acme::{
     Account, AuthorizationStatus, ChallengeType, Identifier, NewAccount, NewOrder, Order,
@@ -23,6 +21,7 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::data::{self, Folder};
+use crate::front;
 
 /// How long the authority may take over one whole order.
 const ORDER_TIMEOUT: Duration = Duration::from_secs(120);
@@ -98,15 +97,8 @@ impl Client {
         let answer = async move |axum::extract::Path(token): axum::extract::Path<String>| {
             answers.lock().get(&token).cloned().ok_or(StatusCode::NOT_FOUND)
         };
-        let redirect = async move |uri: Uri| {
-            Redirect::temporary(&format!(
-                "{origin}{}",
-                uri.path_and_query().map_or("/", |it| it.as_str())
-            ))
-        };
-        let router = Router::new()
-            .route("/.well-known/acme-challenge/{token}", get(answer))
-            .fallback(redirect);
+        let router =
+            front::redirect_to(origin).route("/.well-known/acme-challenge/{token}", get(answer));
         let listener = bind_tcp(SocketAddr::new(listen, self.acme.http_port))?.try_into()?;
         let routers = Routers { private: router.clone(), exposed: router };
         tokio::spawn(http::serve(

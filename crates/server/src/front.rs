@@ -51,17 +51,19 @@ pub async fn serve(
     site: Arc<Site>,
     upstreams: Vec<Upstream>,
 ) {
-    let origin = site.origin();
-    let exposed = Router::new().fallback(async move |uri: Uri| {
-        Redirect::temporary(&format!(
-            "{origin}{}",
-            uri.path_and_query().map_or("/", |it| it.as_str())
-        ))
-    });
+    let exposed = redirect_to(site.origin());
     let proxy = Proxy { upstreams, websockets: Room::new(MAX_WEBSOCKETS) };
     let private = Router::new().fallback(forward).with_state(proxy).merge(api::routes(site));
     http::serve(listener, identity, Routers { private, exposed }, Room::new(MAX_CLIENTS), MAX_STAY)
         .await;
+}
+
+/// Sends every request to the same path at `origin`.
+pub fn redirect_to(origin: String) -> Router {
+    Router::new().fallback(async move |uri: Uri| {
+        let path = uri.path_and_query().map_or("/", |path| path.as_str());
+        Redirect::temporary(&format!("{origin}{path}"))
+    })
 }
 
 /// Passes a request to the relay that has the shard it names, or else to the first that answers.
