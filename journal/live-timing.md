@@ -28,8 +28,9 @@ Sound is still the largest part that is ours to pay. At 768 wide on a busy machi
 second change. AAC has the sound of a frame's end some 45 ms after it. Letting pictures go ahead of their sound would save a frame or two, but would take
 them from the viewer's margin for retransmission, which is 80 ms.
 
-All these figures are from a 32-core AMD EPYC with a load average over 100, where 1920 wide gave 415 to 420 ms. Both jitter buffers grow with the
-scheduler's delays, so they are upper bounds.
+All these figures are from a 32-core AMD EPYC with a load average over 100, where 1920 wide gave 399 to 420 ms. Both jitter buffers grow with the
+scheduler's delays, so they are upper bounds. Two such runs at once, at a fixed size, got only 20 to 26 frames/s and fell 10 s behind: that is
+the price of dropping nothing.
 
 Printing the order of chunks for that also showed an old fault: with many cores FLAC's threaded decoder lagged by over a second, the muxer
 stopped waiting, and half a second of a file's sound became silence. Sound is now decoded on one thread.

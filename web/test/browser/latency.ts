@@ -13,9 +13,11 @@ const PROTOCOLS = (process.env.PROTOCOLS ?? "RTMP RTMPS SRT").split(" ");
 const HAS_SOUND = process.env.SOUND !== "no";
 /** The camera sends only so often, as behind a link that stalls. */
 const BURST_MS = Number(process.env.BURST_MS ?? 0);
+/** More settings for the page, such as `delay=shortest`. */
+const SETTINGS = process.env.SETTINGS ?? "";
 const FPS = 30;
 /** Long enough for both jitter buffers to have forgotten the start. */
-const SETTLE_MS = 25_000;
+const SETTLE_MS = 50_000;
 const MEASURE_MS = 15_000;
 /** The picture is painted at one pixel for every 2 degrees, and ffmpeg enlarges it. */
 const PAINTED = { width: 180, height: 90 };
@@ -100,7 +102,7 @@ for (const protocol of PROTOCOLS) {
       await site.push(owner, protocol, SOURCE, { stdio: ["ignore", 1, 2, "pipe", "pipe"] }),
     );
     await owner.close();
-    const page = await site.open(link, { width: 400, height: 300 });
+    const page = await site.open(link.replace("#", `&${SETTINGS}#`), { width: 400, height: 300 });
     await page.waitForFunction(() => viewer.status === "live");
     await sleep(SETTLE_MS);
     await page.evaluate(readClock, SQUARE_DEG);
