@@ -110,6 +110,13 @@ impl Subscribers {
 
     /// Tells a viewer that has just come what the others know.
     pub fn brief(&self, conn: ConnId, cx: &mut Context<'_>) {
+        self.send_notice(conn, cx);
+        if let Some((summary, _)) = self.uplink {
+            cx.net.send(conn, Message::Uplink(summary));
+        }
+    }
+
+    fn send_notice(&self, conn: ConnId, cx: &mut Context<'_>) {
         if self.detour_ms > 0 {
             cx.net.send(conn, Message::Detour { ms: self.detour_ms });
         }
@@ -118,9 +125,6 @@ impl Subscribers {
             (Notice::Live, Some(cache)) => cx.net.send(conn, Message::Take(cache.take().clone())),
             (Notice::Waiting, _) => cx.net.send(conn, Message::Waiting),
             (Notice::Ended, _) => cx.net.send(conn, Message::Ended),
-        }
-        if let Some((summary, _)) = self.uplink {
-            cx.net.send(conn, Message::Uplink(summary));
         }
     }
 
@@ -190,6 +194,6 @@ impl Subscribers {
 
     fn announce(&mut self, notice: Notice, cx: &mut Context<'_>) {
         self.notice = notice;
-        self.seats.iter().for_each(|&(_, conn)| self.brief(conn, cx));
+        self.seats.iter().for_each(|&(_, conn)| self.send_notice(conn, cx));
     }
 }

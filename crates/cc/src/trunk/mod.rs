@@ -160,6 +160,11 @@ impl TrunkSender {
         self.sender.assume(rates);
     }
 
+    /// Sets the rate below which it does not back off for other flows.
+    pub fn set_min_rate(&mut self, rate: Rate) {
+        self.sender.set_min_rate(rate);
+    }
+
     /// Forgets what is in flight, and what waits but for the backlog.
     pub fn restart(&mut self, now: Time) {
         self.sender.restart(now, self.sender.rate());

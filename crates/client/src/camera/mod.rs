@@ -218,6 +218,7 @@ impl Camera {
         if measured.is_none() {
             home.filter.trunk.hold_tiles_until_feedback();
         }
+        home.filter.trunk.set_min_rate(self.cache.take().base_rate * params().min_rate_bases);
         home.filter.watch(self.watched);
         home.filter.leave_out(now, self.tracks.left_out, &self.cache);
         home.alone = alone;

@@ -20,6 +20,8 @@ panorelay_proto::params! {
         encoder_load: f64 = 0.85,
         /// The uplink is taken to be this many times the take's nominal bitrate until it is measured.
         first_guess: f64 = 1.25,
+        /// A trunk does not back off for other flows below this many times the base's bitrate.
+        min_rate_bases: f64 = 2.0,
         /// How long a rise of the bandwidth estimate must last before it is used.
         rise_after: TimeDelta = TimeDelta::ms(300),
         /// The time over which the median of the bandwidth estimate is taken.

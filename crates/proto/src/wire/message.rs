@@ -164,7 +164,7 @@ pub enum Message {
     /// From a camera to its homes, and from relay to relay: where the call lives.
     #[cfg_attr(target_family = "wasm", serde(skip))]
     Homes(Box<Homes>),
-    /// From a camera to its homes, and from there to each relay that pulls: the take's tracks.
+    /// From a camera to its homes, and from there to each relay that pulls tiles: the take's tracks.
     #[cfg_attr(target_family = "wasm", serde(skip))]
     Catalog(Box<Catalog>),
     /// From relay to relay, and from the ingest to the camera: the tracks that viewers are being

@@ -117,7 +117,6 @@ impl Link {
             self.knows = Some(homes.stamp());
             cx.net.send(conn, Message::Homes(Box::new(homes.clone())));
         }
-        self.send_catalog(conn, cache.catalog(), cx);
         let selection = self.selection(homes, cx.shard.summary.max_level);
         if selection.essentials && self.filter.is_none() {
             self.filter = Some(TrunkFilter::new(cx.now, first_rate(homes, cx)));
@@ -128,15 +127,17 @@ impl Link {
             self.holds.take().into_iter().for_each(|holds| filter.on_holds(holds));
             filter.select(cx.now, selection, cache);
         }
+        self.send_catalog(conn, cache.catalog(), cx);
         self.tell_detour(conn, cx);
     }
 
-    /// Sends the catalog, if the far end pulls its take and lacks this version.
+    /// Sends the catalog, if tiles flow to the far end and it lacks this version. With many tiles a
+    /// catalog is as large as a keyframe of the base, so a relay that gets only the base goes without.
     pub fn send_catalog(&mut self, conn: ConnId, catalog: &Catalog, cx: &mut Context<'_>) {
-        let pulls =
-            !self.dialled && self.pull.take == catalog.take && self.pull.want > Want::Nothing;
+        let has_tiles =
+            self.filter.as_ref().is_some_and(|it| it.selection().levels.contains(&true));
         let stamp = (catalog.take, catalog.version);
-        if pulls && catalog.version > 0 && self.catalog_sent < stamp {
+        if has_tiles && catalog.version > 0 && self.catalog_sent < stamp {
             self.catalog_sent = stamp;
             cx.net.send(conn, Message::Catalog(Box::new(catalog.clone())));
         }

@@ -62,13 +62,13 @@ fn a_big_call_spreads_over_every_shard_long_before_any_is_full() {
 }
 
 #[test]
-fn the_catalog_reaches_every_shard_and_viewer_also_after_the_ingest_has_died() {
+fn the_catalog_reaches_every_edge_and_viewer_also_after_the_ingest_has_died() {
     let mut world = running(4, 10_000.0, 360);
     world.kill(ingest(&world));
     world.run(3000);
-    let used = world.hall().into_iter().filter(|(_, call)| call.viewers + call.standbys > 0);
+    let used = world.hall().into_iter().filter(|(_, call)| call.viewers > 0);
     let told: Vec<_> = used.map(|(_, call)| call.uplink.is_some()).collect();
-    assert_eq!(told, [true; 3 * SHARDS]);
+    assert!(told.len() >= 2 * SHARDS && !told.contains(&false), "{told:?}");
     assert!(world.viewers().all(|viewer| viewer.uplink.is_some_and(|it| it.is_complete())));
 }
 
