@@ -71,6 +71,11 @@ than its share, and nothing pulses.
 Levels are filled from the lowest up, and one that would get under 1.5 times the level below is left out. Scaling all three down
 together would give a viewer on a thin link less, for the sake of levels that the uplink cannot make good anyway.
 
+Through tbf at 5 Mbit/s with dips to 1.5, ten viewers had a tile under their gaze in 90% of frames or more in 32 of the 39
+seconds, and all 1,350 frames were saved (`unshare -rn scripts/thin_uplink.py target/debug/panorelay 5:14,1.5:5,5:10,1.5:2,5:8,40:6
+--width 1152 --top-mbps 25 --keep-size --record`; one run, on a busy machine). Each fall cost about a second of tiles. So did one
+recovery, when the link was overfilled; why is not known.
+
 What failed:
 
 - *Averaging complexity only over 48 frames.* A first keyframe that was too large kept the base at its coarsest for five
