@@ -267,7 +267,9 @@ mod tests {
     }
 
     fn invitation(call: &str) -> Value {
-        json!({ "join": { "call": call, "token": "", "secure": false, "delay": "auto", "seed": 1 } })
+        json!({ "join": {
+            "call": call, "token": "", "secure": false, "delay": "auto", "video": true, "seed": 1
+        } })
     }
 
     /// A session that has greeted a relay on connection 1.
