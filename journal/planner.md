@@ -50,7 +50,11 @@ traces. A cell has 400 to 1,500 turns, so a fifth of it is noise. They were take
 | A movement that gathers speed is expected to go farther: `snap` | 2.9 to 1.7 | |
 | A viewer counts on 65% of its share of a short relay, not 80%: `crowd` | | 10.5 to 6.1 |
 
-Most constants hardly matter. Halving or doubling the horizon, the spreads, the damping or the patience moved the mean of five
+The viewport's cover and the focus trade against each other. Counting a share of the viewport double, with a patience of 45 ms,
+halves the bare share (`steady` 0.9 to 0.4%, `snap` 3.6 to 1.8%) and makes a third more turns late. Sending tiles from a chance of 6%,
+not 10%, took `steady` from 0.7 to 0.4% for 3% more bytes and no turns, and was kept.
+
+Most other constants hardly matter. Halving or doubling the horizon, the spreads, the damping or the patience moved the mean of five
 scenarios by under a tenth of itself.
 
 ## What failed
@@ -72,6 +76,7 @@ simply full, and what helped there was to have a cheaper level in hand.
 - **Deep falls.** From 20 Mbit/s to 4, the last round trip's tiles fill the queue for the whole playout delay. That is half of
   the late turns on `swing`.
 - **Links that the focus fills.** On 12x6, at 15 frames/s and in a narrow view, the owed level leaves nothing for entering tiles.
-  On 12x6 the viewport's cover and the focus's level compete outright.
+  At 15 frames/s the synthetic source's true rates are a fifth above its nominal ones, so on some links the focus stays a level
+  below what the judge asks, and the `sharp` guard fails (92% for 95). On 12x6 the viewport's cover and the focus's level compete outright.
 - **Storms.** Nearly half of their late turns are the turn before, which had not been sharp for 300 ms when the head was thrown elsewhere.
   The others need five keyframes at once on a link that the level only just fits.

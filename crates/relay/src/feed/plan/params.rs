@@ -23,7 +23,7 @@ panorelay_proto::params! {
         /// The share of the focus from which a tile counts as looked at.
         noticeable_share: f32 = 0.03,
         /// A tile that is less likely than this to be looked at, or seen, is not sent for that.
-        least_chance: f32 = 0.1,
+        least_chance: f32 = 0.06,
         /// A tile is due once its chance of being looked at is this share of the highest to come.
         ready_share: f32 = 0.3,
         /// What a tile's share of the viewport counts for, beside the chance that it is looked at.

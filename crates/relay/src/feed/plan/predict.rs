@@ -23,7 +23,7 @@ const BRAKING_EXCESS: f32 = 1.2;
 /// A nod goes this share of the distance that a turn at the same speed would.
 const NOD_DAMPING: f32 = 0.8;
 /// The view rests while it is slower than this.
-const RESTING_DEG_S: f32 = 15.0;
+const RESTING_DEG_S: f32 = 25.0;
 /// The moments that are forecast, as shares of the horizon.
 const MOMENTS: [f32; 3] = [0.0, 0.4, 1.0];
 /// Two estimates are alike if they are within two degrees and this share of their spread.

@@ -19,7 +19,7 @@ pub const ALWAYS: [TimeDelta; 2] = [TimeDelta::ZERO, TimeDelta(i64::MAX)];
 const OPTIONAL: f32 = 0.08;
 
 /// A tile that is wholly in view counts as at least this share of the viewport.
-const WHOLE_TILE: f32 = 0.25;
+const WHOLE_TILE: f32 = 0.35;
 
 /// What a request is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
