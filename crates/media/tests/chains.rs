@@ -152,6 +152,8 @@ fn keyframes_sizes_and_quality_follow_a_camera_that_walks_stops_and_walks_on() {
     let [walking, still] = [100..200, 600..700].map(|frames| keyframes(&run.frames[frames]));
     assert!(3 * still < 2 * walking, "{still} keyframes against {walking}");
     assert!(run.frames[1..].chunks(1).all(|frame| keyframes(frame) <= 9), "they are staggered");
+    let busiest = run.frames[572..700].windows(32).map(keyframes).max().unwrap();
+    assert!(2 * busiest < keyframes(&run.frames[572..700]), "{busiest} in a second while still");
 
     let take = run.encoder.take().clone();
     let starting = run.rate(700..730, |_| true) / take.full_rate();
