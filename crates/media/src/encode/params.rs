@@ -21,7 +21,7 @@ panorelay_proto::params! {
         min_qp: f64 = 19.0,
         /// How much coarser that limit is for each level further down. As with a capped CRF, easy
         /// footage then gets a cheaper ladder, whose low level has keyframes that thin links can take.
-        level_qp: f64 = 8.0,
+        level_qp: f64 = 9.0,
         /// How much finer a frame is quantised for each temporal layer above its own.
         layer_qp: f64 = 2.0,
         /// How much finer again the lowest temporal layer is quantised.

@@ -132,6 +132,7 @@ impl Feed {
         let situation = Situation {
             now,
             cache,
+            history: &flow.history,
             view,
             forecast: self.predictor.forecast(lead),
             bandwidth: self.sender.payload_rate(),

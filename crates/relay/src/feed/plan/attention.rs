@@ -50,6 +50,8 @@ pub struct Attention {
     pub seen: [f32; 3],
     /// Whether a resting focus overlaps it, if only at a corner.
     pub touches_focus: bool,
+    /// Its expected share of the viewport a second or two later; 0 unless that was asked for.
+    pub later: f32,
 }
 
 /// The sample points of one layout.
@@ -115,9 +117,15 @@ impl TilePoints {
     }
 
     /// The tiles that matter to a viewer with this forecast and field of view.
-    pub fn attend(&self, forecast: &Forecast, fov_deg: [u8; 2]) -> impl Iterator<Item = Attention> {
+    pub fn attend(
+        &self,
+        forecast: &Forecast,
+        fov_deg: [u8; 2],
+        later: Option<Estimate>,
+    ) -> impl Iterator<Item = Attention> {
         let (outline, is_jumpy) = (Outline::new(fov_deg), forecast.is_jumpy);
         let lenses = forecast.estimates.map(|estimate| Lens::new(&estimate, &outline));
+        let later = later.map(|estimate| Lens::new(&estimate, &outline));
         // Where the focus reaches the viewport's edge, its margin is outside the viewport and may not
         // be sharper than the least sliver inside.
         let is_narrow = outline.half_angles.iter().any(|&half| half < outline.rim + NARROW);
@@ -132,6 +140,7 @@ impl TilePoints {
                 share: [0.0; 3],
                 seen: [0.0; 3],
                 touches_focus: false,
+                later: 0.0,
             };
             for (moment, lens) in lenses.iter().enumerate() {
                 let Some(set) = lens.reaches.iter().position(|&it| lens.overlaps(it, patch)) else {
@@ -154,7 +163,14 @@ impl TilePoints {
                 let share = chance * chance * patch.solid_angle / outline.view_solid_angle;
                 (it.seen[2], it.share[2]) = (it.seen[2].max(chance), it.share[2].max(share));
             }
-            it.look.iter().chain(&it.seen).any(|&chance| chance > NEGLIGIBLE_CHANCE).then_some(it)
+            if let Some(lens) = &later {
+                let coarse = &self.points[patch.points[1].clone()];
+                it.later =
+                    lens.weigh(coarse, SPACINGS_DEG[1], &outline)[1] / outline.view_solid_angle;
+            }
+            let is_likely =
+                it.look.iter().chain(&it.seen).any(|&chance| chance > NEGLIGIBLE_CHANCE);
+            (is_likely || later.is_some()).then_some(it)
         })
     }
 
@@ -343,7 +359,7 @@ mod tests {
     fn attend(layout: Layout, gaze: Gaze, fov_deg: [u8; 2]) -> Vec<Attention> {
         let estimates = [Estimate { gaze, dwell: 1.0, ..Estimate::default() }; 3];
         let forecast = Forecast { estimates, speed_deg_s: 30.0, is_jumpy: false };
-        TilePoints::shared(layout).attend(&forecast, fov_deg).collect()
+        TilePoints::shared(layout).attend(&forecast, fov_deg, None).collect()
     }
 
     fn looked_at(gaze: Gaze) -> Vec<u8> {

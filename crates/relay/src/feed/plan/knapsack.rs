@@ -6,6 +6,7 @@
 use panorelay_proto::unit::Level;
 use smallvec::SmallVec;
 
+use super::Situation;
 use super::attention::Attention;
 use super::link::Outlook;
 use super::offers::{Offer, Offers};
@@ -38,6 +39,9 @@ pub struct Budget {
     pub link: Outlook,
     /// The most bits a second that can be sent, which only the lowest level may count on.
     pub peak: f32,
+    pub is_resting: bool,
+    /// What the headers of one track's units add.
+    pub header_bitrate: f32,
     pub bitrate: f32,
     /// The pixels a second that the viewer can decode, beside the lowest level of all in view.
     pub spare_pixel_rate: f32,
@@ -85,9 +89,30 @@ impl Item {
         self.attention.share.iter().sum::<f32>() / 3.0
     }
 
+    /// Whether its every frame is worth sending. If not, only its chain is kept short.
+    pub fn is_in_view(&self) -> bool {
+        self.seen() >= params().least_seen
+    }
+
+    /// What a step's measured saving counts for: the tile's share of the viewport, now and later.
+    fn weight(&self, is_lowest: bool, is_held: bool, is_resting: bool) -> f32 {
+        let (params, look) = (params(), self.attention.look.iter().sum::<f32>() / 3.0);
+        let mut weight =
+            self.share() * (1.0 + look / 2.0) + params.later_weight * self.attention.later;
+        if is_lowest {
+            weight *= params.cover_weight;
+        }
+        if is_held && is_resting && self.attention.seen[0] >= params.least_chance {
+            weight *= params.rest_weight;
+        }
+        weight
+    }
+
     /// Its claim to one of the viewer's decoders.
     pub fn claim(&self) -> f32 {
-        let worth = self.look().max(self.attention.look[0]) + self.share() * params().view_weight;
+        let worth = self.look().max(self.attention.look[0])
+            + self.share() * params().view_weight
+            + self.attention.later / 2.0;
         if self.held.is_some() { worth * INCUMBENCY } else { worth }
     }
 
@@ -96,7 +121,15 @@ impl Item {
         let least_chance =
             params().least_chance / if self.held >= Some(to) { INCUMBENCY } else { 1.0 };
         let is_for_focus = is_lowest || to <= focus;
-        if is_for_focus && self.look() >= 0.5 {
+        if self.offers.is_measured {
+            // The top level is always optional: its keyframes would crowd out the rest of the view.
+            let is_floor = is_for_focus && to < Level::Top && self.look() >= least_chance;
+            Some(if is_floor || (is_lowest && self.is_in_view()) {
+                Need::Cover
+            } else {
+                Need::Spare
+            })
+        } else if is_for_focus && self.look() >= 0.5 {
             Some(Need::Focus)
         } else if (is_for_focus && self.look() >= least_chance)
             || (is_lowest && self.seen() >= least_chance)
@@ -111,17 +144,31 @@ impl Item {
     }
 
     /// Adds its steps, from the base up to the highest level that could be of use.
-    fn add_steps(&self, item: usize, focus: Level, steps: &mut SmallVec<[Step; 64]>) {
+    fn add_steps(
+        &self,
+        item: usize,
+        focus: Level,
+        budget: &Budget,
+        steps: &mut SmallVec<[Step; 64]>,
+    ) {
         let (mut from, mut below) =
             (None, Offer { error: self.offers.base_error, ..Offer::default() });
         let mut efficiency = f32::INFINITY;
         for to in Level::ALL {
-            let Some(offer) = self.offers.levels[to.index()] else { continue };
+            let Some(mut offer) = self.offers.levels[to.index()] else { continue };
             let Some(need) = self.need(from.is_none(), to, focus) else { break };
             let is_held = self.held >= Some(to);
             let look = if need == Need::Spare { 0.0 } else { self.look() };
-            let worth = (look + self.share() * params().view_weight) * (below.error - offer.error);
-            let worth = if is_held { worth * INCUMBENCY } else { worth };
+            let mut weight = look + self.share() * params().view_weight;
+            if self.offers.is_measured {
+                weight = self.weight(from.is_none(), is_held, budget.is_resting);
+                offer.bitrate = match self.is_in_view() {
+                    true => offer.bitrate + budget.header_bitrate,
+                    false => offer.bitrate * REFERENCE_SHARE,
+                };
+            }
+            let worth =
+                weight * (below.error - offer.error) * if is_held { INCUMBENCY } else { 1.0 };
             let bitrate = offer.bitrate - below.bitrate;
             // A step can only follow the one below it, so it is never ranked above that.
             efficiency = efficiency.min(worth / bitrate.max(1.0));
@@ -132,7 +179,11 @@ impl Item {
                 to,
                 need,
                 bitrate,
-                pixel_rate: if from.is_none() { 0.0 } else { decoding - below.pixel_rate },
+                pixel_rate: if from.is_none() || (self.offers.is_measured && !self.is_in_view()) {
+                    0.0
+                } else {
+                    decoding - below.pixel_rate
+                },
                 merit: if need == Need::Focus {
                     look + self.share() - 2.0 * to.index() as f32
                 } else {
@@ -149,7 +200,7 @@ pub fn fill(items: &mut [Item], focus: Level, mut budget: Budget) {
     let (params, link) = (params(), budget.link);
     let mut steps: SmallVec<[Step; 64]> = SmallVec::new();
     for (index, item) in items.iter().enumerate() {
-        item.add_steps(index, focus, &mut steps);
+        item.add_steps(index, focus, &budget, &mut steps);
     }
     steps.sort_unstable_by(|a, b| {
         a.need.cmp(&b.need).then(b.merit.total_cmp(&a.merit)).then(a.to.cmp(&b.to))
@@ -160,13 +211,15 @@ pub fn fill(items: &mut [Item], focus: Level, mut budget: Budget) {
         let item = &mut items[step.item];
         let is_held = item.held >= Some(step.to);
         let hysteresis = if is_held { params.hysteresis } else { 0.0 };
+        let is_filled = item.offers.is_measured && !link.is_unsteady;
+        let spare_fill = if is_filled { params.measured_fill } else { params.spare_fill };
         let bandwidth = if step.from.is_none() { budget.peak } else { link.present };
         let room = match step.need {
             // Tiles that enter the focus may overfill the link: others are leaving it.
             Need::Focus => bandwidth * (params.cover_fill + params.hysteresis + hysteresis),
             Need::Cover => bandwidth * (params.cover_fill + hysteresis),
-            Need::Spare if is_held => link.present * (params.spare_fill + hysteresis) - insurance,
-            Need::Spare => link.trusted * params.spare_fill - insurance,
+            Need::Spare if is_held => link.present * (spare_fill + hysteresis) - insurance,
+            Need::Spare => link.trusted * spare_fill - insurance,
         };
         // Decoding too has some room left for turns.
         let for_turns =
@@ -204,6 +257,23 @@ pub fn favour_focus(items: &mut [Item]) {
         if item.attention.seen[0] < WELL_SEEN / 2.0 && !item.attention.touches_focus {
             let most = if item.look() >= 0.5 { softest } else { softest.min(Some(Level::Low)) };
             item.level = item.level.min(most);
+        }
+    }
+}
+
+/// The same where errors are measured. A plain tile in the focus then rightly has a low level, so the
+/// limit is the best level that the focus is being sent at.
+pub fn cap_unseen(items: &mut [Item], it: &Situation<'_>) {
+    let recent = it.cache.newest().unwrap_or(0).saturating_sub(2);
+    let in_focus = items.iter().filter(|item| item.attention.look[0] >= 0.5);
+    let sent = |item: &Item| item.level.min(it.history.flowing(item.attention.tile, recent));
+    let best = in_focus.filter_map(sent).max().unwrap_or(Level::Low);
+    for item in items {
+        if it.forecast.is_resting()
+            && item.attention.seen[0] < WELL_SEEN / 2.0
+            && item.attention.look[0] < WELL_SEEN
+        {
+            item.level = item.level.min(Some(best));
         }
     }
 }

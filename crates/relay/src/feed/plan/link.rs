@@ -24,6 +24,8 @@ pub struct Outlook {
     pub has_fallen: bool,
     /// Whether it has changed lately, and so may well fall.
     pub is_unsteady: bool,
+    /// The same, but false for a link that is only new.
+    pub has_changed: bool,
 }
 
 /// The recent history of a link's bandwidth.
@@ -33,6 +35,7 @@ pub struct LinkHistory {
     least: WindowedMin<Rate>,
     most: WindowedMin<Reverse<Rate>>,
     unsteady_until: Time,
+    has_ever_changed: bool,
 }
 
 impl LinkHistory {
@@ -42,6 +45,7 @@ impl LinkHistory {
             least: WindowedMin::new(params().trust_after),
             most: WindowedMin::new(params().trust_after),
             unsteady_until: now + UNSTEADY_FOR,
+            has_ever_changed: false,
         }
     }
 
@@ -57,6 +61,7 @@ impl LinkHistory {
             self.unsteady_until = now + UNSTEADY_FOR;
         }
         let has_fallen = most > bandwidth * CHANGE;
+        self.has_ever_changed |= has_fallen;
         let trusted = if has_fallen { None } else { self.least.get() };
         Outlook {
             present: bandwidth.0 as f32,
@@ -64,6 +69,7 @@ impl LinkHistory {
             trusted: trusted.unwrap_or(Rate::ZERO).0 as f32,
             has_fallen,
             is_unsteady: now < self.unsteady_until,
+            has_changed: now < self.unsteady_until && self.has_ever_changed,
         }
     }
 }

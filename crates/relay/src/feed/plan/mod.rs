@@ -32,6 +32,7 @@ use self::params::params;
 use self::predict::Forecast;
 pub(super) use self::predict::Predictor;
 pub(super) use self::request::{Purpose, TileRequest};
+use super::history::SendHistory;
 
 /// A plan is kept while the forecast stays the same and the bandwidth within this share, but for no
 /// longer than this. It would cost as much as a burst to make one for each.
@@ -39,11 +40,14 @@ const SAME_BANDWIDTH: f64 = 0.05;
 const LONGEST_KEPT: TimeDelta = TimeDelta::ms(150);
 /// For each tile of the focus, this many others are counted at the lowest level, for the viewport.
 const SURROUND: f32 = 1.0 / 3.0;
+/// About what a small unit takes on the wire beside its own bytes.
+const UNIT_HEADER_BYTES: usize = 16;
 
 /// What a plan is made from.
 pub(super) struct Situation<'a> {
     pub now: Time,
     pub cache: &'a Cache,
+    pub history: &'a SendHistory,
     pub view: &'a View,
     pub forecast: Forecast,
     /// The rate at which the link carries units, and whether that has been measured.
@@ -51,6 +55,14 @@ pub(super) struct Situation<'a> {
     pub is_measured: bool,
     /// The viewer's share of its relay's egress.
     pub cap: Rate,
+}
+
+impl Situation<'_> {
+    /// Whether the camera measures what each track is worth. If not, only a level that the whole focus
+    /// has is known to look sharp.
+    fn has_errors(&self) -> bool {
+        !self.cache.catalog().base_mse.is_empty()
+    }
 }
 
 /// The present choice, and what is remembered from one plan to the next.
@@ -115,20 +127,24 @@ impl Plan {
         }) {
             return;
         }
-        let link = self.link.observe(it.now, steady, it.is_measured);
+        let mut link = self.link.observe(it.now, steady, it.is_measured);
+        if it.has_errors() {
+            link.is_unsteady = link.has_changed;
+        }
         let mut items = self.items(it);
         let budget = budget(it, link, &items);
         self.choose_focus_level(it, &budget);
         knapsack::fill(&mut items, self.focus, budget);
-        if it.forecast.is_resting() {
+        if it.forecast.is_resting() && it.has_errors() {
+            knapsack::cap_unseen(&mut items, it);
+        } else if it.forecast.is_resting() {
             knapsack::favour_focus(&mut items);
         }
         self.levels.clear();
         self.levels.extend(items.iter().filter_map(|it| Some((it.attention.tile, it.level?))));
 
         let urgent = self.urgent_level(it.now);
-        let context =
-            request::Context { forecast: &it.forecast, urgent, is_unsteady: link.is_unsteady };
+        let context = request::Context { situation: it, urgent, is_unsteady: link.is_unsteady };
         self.requests.clear();
         for item in &items {
             request::add(item, &context, &mut self.requests);
@@ -155,16 +171,15 @@ impl Plan {
     fn items(&self, it: &Situation<'_>) -> SmallVec<[Item; 32]> {
         let limits = it.view.limits;
         let mut items: SmallVec<[Item; 32]> = SmallVec::new();
-        for attention in self.points.attend(&it.forecast, it.view.fov_deg) {
-            let held = self.levels.iter().find(|&&(tile, _)| tile == attention.tile);
-            let offers = Offers::of(attention.tile, it.cache, limits);
-            items.push(Item {
-                attention,
-                offers,
-                held: held.map(|it| it.1),
-                needed: None,
-                level: None,
-            });
+        let later = it.has_errors().then(|| it.forecast.later());
+        for attention in self.points.attend(&it.forecast, it.view.fov_deg, later) {
+            let held = self.levels.iter().find(|&&(tile, _)| tile == attention.tile).map(|it| it.1);
+            let mut offers = Offers::of(attention.tile, it.cache, limits);
+            if offers.is_measured {
+                let bytes = it.bandwidth.bytes_in(params().longest_keyframe);
+                offers.limit_keyframes(attention.tile, held, bytes, it.cache);
+            }
+            items.push(Item { attention, offers, held, needed: None, level: None });
         }
         if items.len() > limits.tiles() {
             items.sort_unstable_by(|a, b| b.claim().total_cmp(&a.claim()));
@@ -176,8 +191,7 @@ impl Plan {
     /// Finds the highest level that the whole focus can keep wherever it turns. To follow the number
     /// of tiles that happen to be in it would change every tile's level in mid-turn.
     fn choose_focus_level(&mut self, it: &Situation<'_>, budget: &Budget) {
-        let (params, catalog, View { fov_deg, limits, .. }) =
-            (params(), it.cache.catalog(), *it.view);
+        let (params, View { fov_deg, limits, .. }) = (params(), *it.view);
         let tiles = match self.widest_focus {
             Some((fov, tiles)) if fov == fov_deg => tiles,
             _ => self.widest_focus.insert((fov_deg, self.points.widest_focus(fov_deg))).1,
@@ -186,11 +200,7 @@ impl Plan {
         let typical =
             Level::ALL.map(|level| offers::mean(self.points.like_horizon(), level, it.cache));
         let low = typical[Level::Low.index()];
-        let fill = if catalog.base_mse.is_empty() {
-            params.focus_fill
-        } else {
-            params.measured_focus_fill
-        };
+        let fill = if it.has_errors() { params.measured_focus_fill } else { params.focus_fill };
         let fits = |&level: &Level| {
             let offer = typical[level.index()];
             let (bandwidth, hysteresis) = match level <= self.focus {
@@ -230,6 +240,8 @@ fn budget(it: &Situation<'_>, link: Outlook, items: &[Item]) -> Budget {
     Budget {
         link,
         peak: it.bandwidth.min(it.cap).0 as f32,
+        is_resting: it.forecast.is_resting(),
+        header_bitrate: Rate::of(UNIT_HEADER_BYTES, it.cache.take().frame_interval()).0 as f32,
         bitrate: bitrate(Track::BASE) + bitrate(Track::SOUND),
         pixel_limit: it.view.limits.pixel_rate as f32,
         spare_pixel_rate: match it.view.limits.pixel_rate {

@@ -2,7 +2,7 @@
 
 use panorelay_proto::cache::Cache;
 use panorelay_proto::sphere::Tile;
-use panorelay_proto::unit::{Level, Track};
+use panorelay_proto::unit::{Level, Track, UnitId};
 use panorelay_proto::wire::Limits;
 
 /// Where the camera gives no errors, a picture's squared error is taken to fall with this power of
@@ -28,6 +28,8 @@ pub struct Offers {
     /// The error where only the base is shown.
     pub base_error: f32,
     pub levels: [Option<Offer>; 3],
+    /// Whether the errors are the camera's measurements, and not a model's.
+    pub is_measured: bool,
 }
 
 impl Offers {
@@ -43,7 +45,7 @@ impl Offers {
             Some(mse) if is_measured => mse,
             _ => modelled(level.map_or(take.base_rate, |it| take.level_rates[it.index()])),
         };
-        let mut offers = Self { base_error: error(None), levels: [None; 3] };
+        let mut offers = Self { base_error: error(None), levels: [None; 3], is_measured };
         let mut below: Option<Track> = None;
         for level in Level::ALL.into_iter().filter(|&level| info(level).is_sent()) {
             let track = Track::of(tile, level);
@@ -60,6 +62,25 @@ impl Offers {
             });
         }
         offers
+    }
+
+    /// Withdraws each level, but the lowest and the one that is `held`, whose last keyframe had more
+    /// than so many bytes.
+    pub fn limit_keyframes(
+        &mut self,
+        tile: Tile,
+        held: Option<Level>,
+        bytes: usize,
+        cache: &Cache,
+    ) {
+        let lowest = self.nearest(Level::Low);
+        for level in Level::ALL.into_iter().filter(|&level| Some(level) > lowest.max(held)) {
+            let track = Track::of(tile, level);
+            let keyframe = cache.get(UnitId { track, frame: cache.keyframes(track)[0] });
+            if keyframe.is_some_and(|unit| unit.header.size as usize > bytes) {
+                self.levels[level.index()] = None;
+            }
+        }
     }
 
     /// The highest level on offer up to `most`, or else the lowest above it.

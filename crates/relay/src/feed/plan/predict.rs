@@ -54,6 +54,14 @@ pub struct Forecast {
 }
 
 impl Forecast {
+    /// Where the view may be a second or two beyond the forecast. Nothing foretells a new turn, so this
+    /// is the last estimate, far less sure.
+    pub fn later(&self) -> Estimate {
+        let (last, aside) = (self.estimates[2], params().later_spread_deg);
+        let spread_deg = [last.spread_deg[0].hypot(aside), last.spread_deg[1].hypot(aside / 4.0)];
+        Estimate { spread_deg, ..last }
+    }
+
     /// Whether the view is still enough for a tile's fall to catch the eye.
     pub fn is_resting(&self) -> bool {
         self.speed_deg_s < RESTING_DEG_S

@@ -5,8 +5,9 @@
 
 use panorelay_proto::quantity::TimeDelta;
 use panorelay_proto::sphere::Tile;
-use panorelay_proto::unit::Level;
+use panorelay_proto::unit::{Level, Track, UnitId};
 
+use super::Situation;
 use super::attention::Attention;
 use super::knapsack::Item;
 use super::params::params;
@@ -17,6 +18,8 @@ pub const ALWAYS: [TimeDelta; 2] = [TimeDelta::ZERO, TimeDelta(i64::MAX)];
 /// Frames that only make a tile better, or sharp before its time, are worth this share of those that
 /// it needs. Insurance is worth this share of that again.
 const OPTIONAL: f32 = 0.08;
+/// What a share of the viewport is worth where it would show the base, with its many times greater error.
+const SLIVER_WEIGHT: f32 = 30.0;
 
 /// A tile that is wholly in view counts as at least this share of the viewport.
 const WHOLE_TILE: f32 = 0.35;
@@ -56,7 +59,7 @@ impl TileRequest {
 
 /// What the requests of all tiles have in common.
 pub struct Context<'a> {
-    pub forecast: &'a Forecast,
+    pub situation: &'a Situation<'a>,
     /// The level at which a tile that is looked at goes before all else.
     pub urgent: Level,
     /// Whether the link may well fall.
@@ -65,9 +68,12 @@ pub struct Context<'a> {
 
 /// Adds a tile's requests: for the focus, for the viewport, and for whatever it gets beyond those.
 pub fn add(item: &Item, context: &Context<'_>, requests: &mut Vec<TileRequest>) {
+    if item.offers.is_measured {
+        return add_measured(item, context, requests);
+    }
     let (params, Attention { tile, look, share, .. }) = (params(), item.attention);
     let Some(lowest) = item.offers.nearest(Level::Low) else { return };
-    let is_resting = context.forecast.is_resting();
+    let is_resting = context.situation.forecast.is_resting();
     let most_look = item.look().max(look[0]);
     // A tile that is leaving the focus keeps its level until it has left.
     let is_leaving = look[0] >= params.ready_share && look[0] > item.look() && !is_resting;
@@ -79,7 +85,7 @@ pub fn add(item: &Item, context: &Context<'_>, requests: &mut Vec<TileRequest>) 
     {
         // Of the tiles that are surely looked at, the largest go first.
         let worth = most_look * (0.6 + 0.4 * item.share().sqrt());
-        let period = period(look, context.forecast);
+        let period = period(look, &context.situation.forecast);
         requests
             .push(TileRequest { period, ..TileRequest::new(tile, level, Purpose::Enter, worth) });
         if item.level > urgent && !context.is_unsteady {
@@ -112,6 +118,42 @@ pub fn add(item: &Item, context: &Context<'_>, requests: &mut Vec<TileRequest>) 
     add(level, if is_margin { Purpose::Enter } else { Purpose::Improve }, optional);
     if is_visible && context.is_unsteady {
         add(lowest, Purpose::Insure, optional * OPTIONAL);
+    }
+}
+
+/// Adds the requests of a tile whose errors are measured. Any level is then far better than the base,
+/// and the next only somewhat better. So a tile in view is first entered at whichever level is quick.
+fn add_measured(item: &Item, context: &Context<'_>, requests: &mut Vec<TileRequest>) {
+    let (params, it) = (params(), context.situation);
+    let Attention { tile, look, share, later, .. } = item.attention;
+    let Some(level) = item.level.and_then(|level| item.offers.nearest(level)) else { return };
+    let mut add =
+        |level, purpose, worth| requests.push(TileRequest::new(tile, level, purpose, worth));
+    if !item.is_in_view() {
+        return add(level, Purpose::Insure, (share[2] + later) * OPTIONAL);
+    }
+    let (frame, quick) =
+        (it.cache.newest().unwrap_or(0), it.bandwidth.bytes_in(params.quick_entry));
+    let entry_bytes = |&level: &Level| {
+        it.history
+            .lacking_bytes(UnitId { track: Track::of(tile, level), frame }, it.cache)
+            .max(quick)
+    };
+    let offered =
+        Level::ALL[..=level.index()].iter().filter(|it| item.offers.levels[it.index()].is_some());
+    let first = offered.rev().copied().min_by_key(entry_bytes).unwrap_or(level);
+    // The tile in the middle of the view has about a third of it, and is worth 1.
+    let view = share[0].max(share[1]);
+    let worth = (3.0 * view + look[0].max(look[1]) / 3.0).min(1.0);
+    let cover = worth.max((view * SLIVER_WEIGHT).min(0.45));
+    add(level, Purpose::Continue, cover);
+    add(first, Purpose::Enter, cover * 0.9);
+    if level > first {
+        add(level, Purpose::Improve, worth * OPTIONAL);
+    } else if context.is_unsteady
+        && let Some(lowest) = item.offers.nearest(Level::Low).filter(|&it| it < level)
+    {
+        add(lowest, Purpose::Insure, worth * OPTIONAL * OPTIONAL);
     }
 }
 
