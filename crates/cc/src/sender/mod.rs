@@ -289,7 +289,11 @@ impl<T: Clone> Sender<T> {
             };
             let mut free = max_bytes - header_bytes;
             while let Some((unit, rest)) = runs.peek_mut().filter(|it| it.1.header.take == take) {
-                let overhead = rest.overhead();
+                let mut overhead = rest.overhead(media.fragments.last());
+                if overhead + rest.len as usize > free {
+                    // A part of a unit has a longer header than a whole one.
+                    overhead = Fragment { len: 0, ..*rest }.overhead(media.fragments.last());
+                }
                 if free <= overhead {
                     media.padding = std::mem::take(&mut free) as u16;
                     break;

@@ -16,6 +16,11 @@ const SIGNAL: u8 = 8;
 const FEC_SOURCE: u8 = 16;
 const FEC_PARITY: u8 = 17;
 
+/// The flags in a fragment's form, and how many there are.
+const NEW_FRAME: u64 = 1;
+const PARTIAL: u64 = 2;
+const FORM_FLAGS: u32 = 2;
+
 /// Anything that is better lost than late.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Datagram<'a> {
@@ -108,35 +113,68 @@ impl<'a> Fragment<'a> {
         first
     }
 
-    /// The bytes that precede the run on the wire.
-    pub fn overhead(&self) -> usize {
-        self.integers().into_iter().map(width).sum::<usize>() + 6
+    /// The bytes that precede the run on the wire, after the `previous` fragment of its packet.
+    pub fn overhead(&self, previous: Option<&Self>) -> usize {
+        let Header { track, frame, captured, size, .. } = self.header;
+        let form = self.form(previous);
+        let mut bytes = width(size.into()) + width(track.0.into()) + width(form) + 4;
+        if form & NEW_FRAME != 0 {
+            bytes += width(frame.into()) + width(captured.0 as u64);
+        }
+        if form & PARTIAL != 0 {
+            bytes += width(self.offset.into()) + 2;
+        }
+        bytes
     }
 
-    fn integers(&self) -> [u64; 6] {
-        let Header { track, frame, parent, captured, size, .. } = self.header;
-        let back = parent.map_or(0, |parent| frame - parent);
-        let (size, offset) = (size.into(), self.offset.into());
-        [size, offset, track.0.into(), frame.into(), back.into(), captured.0 as u64]
+    /// The distance to the unit's parent, with flags for the fields that follow. On a thin link most
+    /// units are whole and a few dozen bytes long, so a full header would take a tenth of the link.
+    fn form(&self, previous: Option<&Self>) -> u64 {
+        let Header { frame, parent, captured, size, .. } = self.header;
+        let is_same = |it: &Self| (it.header.frame, it.header.captured) == (frame, captured);
+        let new_frame = if previous.is_some_and(is_same) { 0 } else { NEW_FRAME };
+        let partial = if self.len == size { 0 } else { PARTIAL };
+        u64::from(parent.map_or(0, |parent| frame - parent)) << FORM_FLAGS | new_frame | partial
     }
 
-    fn encode(&self, out: &mut Vec<u8>) {
-        put_all(out, self.integers());
-        out.extend_from_slice(&self.header.checksum.to_be_bytes());
-        out.extend_from_slice(&(self.len as u16).to_be_bytes());
+    fn encode(&self, previous: Option<&Self>, out: &mut Vec<u8>) {
+        let Header { track, frame, captured, size, checksum, .. } = self.header;
+        let form = self.form(previous);
+        put_all(out, [size.into(), track.0.into(), form]);
+        if form & NEW_FRAME != 0 {
+            put_all(out, [frame.into(), captured.0 as u64]);
+        }
+        if form & PARTIAL != 0 {
+            put(out, self.offset.into());
+            out.extend_from_slice(&(self.len as u16).to_be_bytes());
+        }
+        out.extend_from_slice(&checksum.to_be_bytes());
         out.extend_from_slice(self.bytes);
     }
 
-    fn decode(take: TakeId, is_hollow: bool, reader: &mut Reader<'a>) -> Result<Self, Malformed> {
-        let (size, offset): (u32, u32) = (reader.unsigned()?, reader.unsigned()?);
-        let (track, frame): (Track, Frame) = (Track(reader.unsigned()?), reader.unsigned()?);
-        let (back, captured): (Frame, Time) = (reader.unsigned()?, Time(reader.unsigned()?));
+    fn decode(
+        take: TakeId,
+        previous: Option<&Self>,
+        is_hollow: bool,
+        reader: &mut Reader<'a>,
+    ) -> Result<Self, Malformed> {
+        let (size, track): (u32, Track) = (reader.unsigned()?, Track(reader.unsigned()?));
+        let form = u64::from(reader.unsigned::<u32>()?);
+        let (frame, captured): (Frame, Time) = match previous {
+            _ if form & NEW_FRAME != 0 => (reader.unsigned()?, Time(reader.unsigned()?)),
+            Some(previous) => (previous.header.frame, previous.header.captured),
+            None => return Err(Malformed("first fragment")),
+        };
+        let (mut offset, mut len) = (0, size);
+        if form & PARTIAL != 0 {
+            offset = reader.unsigned()?;
+            len = u32::from(u16::from_be_bytes([reader.byte()?, reader.byte()?]));
+        }
         let checksum = reader.fixed_u32()?;
-        let len = u32::from(u16::from_be_bytes([reader.byte()?, reader.byte()?]));
         if size > MAX_UNIT_BYTES || len == 0 || offset > size || len > size - offset {
             return Err(Malformed("fragment"));
         }
-        let parent = parent_of(frame, back)?;
+        let parent = parent_of(frame, (form >> FORM_FLAGS) as Frame)?;
         let header = Header { take, track, frame, parent, captured, size, checksum };
         let bytes = reader.bytes(if is_hollow { 0 } else { len as usize })?;
         Ok(Self { header, offset, len, bytes })
@@ -177,16 +215,22 @@ impl<'a> Media<'a> {
 
     /// The size of its payload, were no fragment hollow.
     pub fn payload_len(&self) -> usize {
-        let fragments = self.fragments.iter().map(|part| part.overhead() + part.len as usize);
+        let fragments =
+            self.pairs().map(|(previous, part)| part.overhead(previous) + part.len as usize);
         width(self.take().0) + fragments.sum::<usize>()
     }
 
     /// Appends its *payload*, which is what parity protects: the take and the fragments.
     pub fn encode_payload(&self, out: &mut Vec<u8>) {
         put(out, self.take().0);
-        for fragment in &self.fragments {
-            fragment.encode(out);
+        for (previous, fragment) in self.pairs() {
+            fragment.encode(previous, out);
         }
+    }
+
+    /// Each fragment, after the one before it.
+    fn pairs(&self) -> impl Iterator<Item = (Option<&Fragment<'a>>, &Fragment<'a>)> {
+        std::iter::once(None).chain(self.fragments.iter().map(Some)).zip(&self.fragments)
     }
 
     /// Reads a payload and any zeros after it. Only the simulator has one that `is_hollow`.
@@ -200,7 +244,12 @@ impl<'a> Media<'a> {
         let mut media = Self::empty(number);
         // A fragment starts with its unit's size, which is never 0.
         while reader.0.first().is_some_and(|&byte| byte != 0) {
-            media.fragments.push(Fragment::decode(take, is_hollow, reader)?);
+            media.fragments.push(Fragment::decode(
+                take,
+                media.fragments.last(),
+                is_hollow,
+                reader,
+            )?);
         }
         media.padding = u16::try_from(reader.0.len()).map_err(|_| Malformed("padding"))?;
         Ok(media)
