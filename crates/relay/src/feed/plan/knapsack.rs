@@ -269,10 +269,7 @@ pub fn cap_unseen(items: &mut [Item], it: &Situation<'_>) {
     let sent = |item: &Item| item.level.min(it.history.flowing(item.attention.tile, recent));
     let best = in_focus.filter_map(sent).max().unwrap_or(Level::Low);
     for item in items {
-        if it.forecast.is_resting()
-            && item.attention.seen[0] < WELL_SEEN / 2.0
-            && item.attention.look[0] < WELL_SEEN
-        {
+        if item.attention.seen[0] < WELL_SEEN / 2.0 && !item.attention.touches_focus {
             item.level = item.level.min(Some(best));
         }
     }

@@ -38,9 +38,9 @@ panorelay_proto::params! {
         cover_fill: f32 = 1.0,
         /// How much of it may be filled with higher levels. The rest is left for turns.
         spare_fill: f32 = 0.7,
-        /// The same on a steady link where the camera measures errors. Tiles out of view then hold the
+        /// The same share of a steady link where the camera measures errors. Tiles out of view then hold the
         /// room for turns: they are the first to give way.
-        measured_fill: f32 = 0.95,
+        measured_fill: f32 = 0.9,
         /// With this much of it expected in the viewport, a measured tile is sent in every frame. It is
         /// little, as a sliver of the base can hold more error than all the rest of the view.
         least_seen: f32 = 0.015,
@@ -53,7 +53,7 @@ panorelay_proto::params! {
         /// A tile in view is entered at its planned level only if that takes the link no longer.
         quick_entry: TimeDelta = TimeDelta::ms(100),
         /// A level is not worth having if its keyframe takes the link longer: the base would show.
-        longest_keyframe: TimeDelta = TimeDelta::ms(150),
+        longest_keyframe: TimeDelta = TimeDelta::ms(130),
         /// How much of its share of a short relay a viewer counts on for levels above the lowest.
         /// A share, unlike a link, never has room for the peaks that keyframes make.
         share_fill: f32 = 0.6,

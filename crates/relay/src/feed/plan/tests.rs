@@ -58,6 +58,7 @@ impl Viewer {
             self.plan.follow_gaze(&Situation {
                 now: self.now,
                 cache: &self.cache,
+                history: &SendHistory::new(sample::take().track_count()),
                 view: &view,
                 forecast: predictor.forecast(TimeDelta::ms(40)),
                 bandwidth: Rate::mbps(mbps),
@@ -141,6 +142,23 @@ fn bits_go_to_the_tile_that_has_the_most_error_to_lose() {
     viewer.watch(11.0, 30_000);
     assert_eq!(viewer.level(FOCUS[2]), Some(Top));
     assert!(viewer.level(FOCUS[1]) < Some(Top));
+}
+
+#[test]
+fn with_measured_errors_all_in_view_is_covered_and_the_tiles_beside_it_are_kept_ready() {
+    let mut viewer = Viewer::new(Limits::default());
+    viewer.describe(|_, level, info| info.mse = Some([16.0, 4.0, 1.0][level.index()]));
+    viewer.edit_catalog(|catalog| catalog.base_mse = vec![200.0; 32]);
+    viewer.watch(12.0, 3000);
+    assert!((0.85 * 12.0..1.4 * 12.0).contains(&viewer.mbps()), "{}", viewer.mbps());
+    let purposes = |tile: u8| -> BTreeSet<_> {
+        let requests = viewer.plan.requests.iter().filter(|request| request.tile == Tile(tile));
+        requests.map(|request| request.purpose).collect()
+    };
+    // The view spans 110 degrees, so tiles 10 and 13 have only a sliver of it, and 9 and 14 none.
+    assert!([10, 13].iter().all(|&tile| purposes(tile).contains(&Purpose::Enter)));
+    assert_eq!([9, 14].map(purposes), [(); 2].map(|()| [Purpose::Insure].into()));
+    assert!(viewer.focus().iter().all(|&level| level > viewer.level(Tile(9))));
 }
 
 #[test]
