@@ -4,6 +4,7 @@
 //! alone: a tile that is late shows the base, never an older tile.
 
 mod clock;
+mod decoders;
 mod dependencies;
 mod head;
 mod jitter_buffer;
@@ -140,7 +141,16 @@ impl Playout {
         let buffer = self.buffer.as_mut()?;
         let serialisation = (buffer.take.base_rate * LINK_OVER_BASE).time_for(PACKET_BYTES);
         let path = PathDelays { rtt: self.rtt, upstream: self.inter_region_delay + serialisation };
-        buffer.poll(now, self.head.gaze, path)
+        let (gaze, Settings { fov_deg, limits, .. }) = (self.head.gaze, self.settings);
+        let mut picture = buffer.poll(now, gaze, path)?;
+        decoders::keep_largest(
+            &mut picture.levels,
+            limits.tiles(),
+            buffer.take.layout,
+            gaze,
+            fov_deg,
+        );
+        Some(picture)
     }
 
     /// When a frame that was captured at this time is to be shown, and its sound played.

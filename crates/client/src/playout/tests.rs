@@ -56,6 +56,16 @@ fn frames_are_shown_once_each_and_a_little_slowly_while_the_buffer_fills() {
 }
 
 #[test]
+fn a_device_with_few_decoders_draws_the_tiles_that_fill_its_view() {
+    let mut playout = playout();
+    playout.set_view([90, 90], Limits { decoders: 5, ..Limits::default() });
+    let aside = [Tile(3), Tile(10), Tile(30)].map(|tile| (0, Track::of(tile, Level::Top), 0));
+    let shown = play(&mut playout, &[&aside[..], &punctual(1)].concat());
+    let drawn = (0..32).map(Tile).filter(|tile| shown[0].1.levels[tile.index()].is_some());
+    assert_eq!(drawn.collect::<Vec<_>>(), FOCUS);
+}
+
+#[test]
 fn a_frame_is_shown_once_even_if_an_absurd_number_makes_it_be_forgotten() {
     let mut playout = playout();
     for (frame, captured_us) in [(0, 0), (1001, 0), (0, -40_000)] {

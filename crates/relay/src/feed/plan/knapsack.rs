@@ -110,9 +110,11 @@ impl Item {
 
     /// Its claim to one of the viewer's decoders.
     pub fn claim(&self) -> f32 {
-        let worth = self.look().max(self.attention.look[0])
-            + self.share() * params().view_weight
-            + self.attention.later / 2.0;
+        if self.offers.is_measured {
+            return (self.attention.share[0] + self.attention.share[1] / 2.0)
+                * self.offers.base_error;
+        }
+        let worth = self.look().max(self.attention.look[0]) + self.share() * params().view_weight;
         if self.held.is_some() { worth * INCUMBENCY } else { worth }
     }
 

@@ -183,7 +183,12 @@ impl Plan {
         }
         if items.len() > limits.tiles() {
             items.sort_unstable_by(|a, b| b.claim().total_cmp(&a.claim()));
-            items.truncate(limits.tiles());
+            // A measured tile that is out of view is only kept ready, which takes no decoder.
+            let mut places = 0..limits.tiles();
+            items.retain(|item| {
+                let is_unseen = item.offers.is_measured && !item.is_in_view();
+                places.next().is_some() || (is_unseen && limits.tiles() > 0)
+            });
         }
         items
     }
