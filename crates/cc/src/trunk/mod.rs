@@ -265,10 +265,12 @@ impl TrunkSender {
         self.payload_rate().time_for(live.iter().map(|queue| queue.bytes).sum())
     }
 
-    /// The oldest frame of which a live unit waits, among the tracks that `matter`.
-    pub fn oldest_waiting(&self, matter: impl Fn(Track) -> bool) -> Option<Frame> {
+    /// The oldest frame of which a live unit waits or is unacknowledged, among the tracks that `matter`.
+    pub fn oldest_undelivered(&self, matter: impl Fn(Track) -> bool) -> Option<Frame> {
         let live = self.queues[..Priority::Backlog as usize].iter().flat_map(|queue| &queue.runs);
-        let headers = live.map(|run| &run.unit.unit.header);
+        let in_flight =
+            self.sender.unconfirmed().filter(|it| it.unit.priority != Priority::Backlog);
+        let headers = live.chain(in_flight).map(|run| &run.unit.unit.header);
         headers.filter(|header| matter(header.track)).map(|header| header.frame).min()
     }
 

@@ -26,7 +26,7 @@ pub(super) struct Allocator<'a> {
     /// What the base and the sound take of those, on the way to both homes.
     pub essentials: Rate,
     pub record: RecordMode,
-    /// What a level that is not whole leaves free for a recording's backlog.
+    /// What a level that is not whole leaves free, so that a queue or a recording's backlog drains.
     pub reserve: Rate,
 }
 

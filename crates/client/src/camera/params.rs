@@ -13,6 +13,8 @@ panorelay_proto::params! {
         drop_queue: TimeDelta = TimeDelta::ms(80),
         /// How long a queue must last before it counts against `drop_queue` and `drop_low_queue`.
         drop_after: TimeDelta = TimeDelta::ms(120),
+        /// A level that is not whole leaves room for a lasting queue to drain within this long.
+        drain_within: TimeDelta = TimeDelta::ms(300),
         /// No tile of the low level is dropped while the trunk's queue is shorter than this. That
         /// gives an encoder time to lower its bitrate.
         drop_low_queue: TimeDelta = TimeDelta::ms(200),
@@ -54,8 +56,6 @@ panorelay_proto::params! {
         /// While the camera helps with a rescue that is not late, unsaved frames go first in one of
         /// so many turns.
         saving_turn: usize = 4,
-        /// A frame's recorded level is decided this much more than an RTT after it was sent.
-        decide_after: TimeDelta = TimeDelta::ms(100),
         /// A frame's recorded level is decided after this long even if it has not been delivered.
         decide_within: TimeDelta = TimeDelta::ms(1000),
         /// Minimum time between two messages that tell the recorders of decided levels.

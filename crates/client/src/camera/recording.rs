@@ -26,7 +26,7 @@ impl Recording {
     }
 
     /// Gives each frame the best level that the uplink has carried whole. That is decided only once
-    /// a fall of the uplink would have shown, since a level that is dropped loses its queued units.
+    /// the ingest has acknowledged the frame, since a level that is dropped loses its queued units.
     /// `ingest` is none while the ingest does not answer.
     pub fn decide_levels(
         &mut self,
@@ -42,8 +42,7 @@ impl Recording {
             let best = Level::ALL.into_iter().rfind(is_whole);
             let is_recorded = |track: Track| track.tile().is_none_or(|it| Some(it.1) == best);
             let is_delivered = ingest.is_some_and(|trunk| {
-                now - pushed >= trunk.rtt().unwrap_or_default() + params().decide_after
-                    && trunk.oldest_waiting(is_recorded).is_none_or(|oldest| oldest > frame)
+                trunk.oldest_undelivered(is_recorded).is_none_or(|oldest| oldest > frame)
             });
             if is_delivered {
                 self.uploader.decide(best);

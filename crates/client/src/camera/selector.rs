@@ -89,7 +89,6 @@ impl TrackSelector {
         self.popularity.update(now);
         let Some(bandwidth) = self.bandwidth.get() else { return };
         self.catalog.current.uplink = bandwidth * (trunk.rate() / trunk.payload_rate());
-        let reserved = if self.backpressure.has_backlog { params().backlog_share } else { 0.0 };
         let allocator = Allocator {
             catalog: &self.catalog.current,
             available: self.encoded.without(&self.backpressure.paused),
@@ -98,7 +97,7 @@ impl TrackSelector {
             keep_limit: self.keep_limit(),
             essentials: self.essentials_bitrate() * 2.0,
             record: self.record,
-            reserve: bandwidth * reserved,
+            reserve: bandwidth * self.reserved_share(),
         };
         let chosen = allocator.allocate();
 
@@ -144,6 +143,13 @@ impl TrackSelector {
             Rate::ZERO
         };
         carried.max(self.bandwidth.latest() * params().keep_load)
+    }
+
+    /// The share of the uplink that is needed to drain a lasting queue, or a recording's backlog.
+    fn reserved_share(&self) -> f64 {
+        let queue = self.bandwidth.lasting_queue();
+        let drain = if queue >= params().drop_queue { queue / params().drain_within } else { 0.0 };
+        drain.max(if self.backpressure.has_backlog { params().backlog_share } else { 0.0 })
     }
 
     /// The bitrate of one copy of the base and the sound.
