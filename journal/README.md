@@ -43,6 +43,7 @@ stood when it was written, so its figures, and the names of files and tests, may
 - [Saved frames were lost: a third copy, and who yields to a rescue](recording-losses.md)
 - [Relays as a write-ahead log, and an archive behind them](archive.md)
 - [Saved means held by two at one moment](saved-at-one-moment.md)
+- [Recording at the level that the uplink carries](recording-fit.md)
 - [The camera as a copy: its uplink helps with a rescue](recording-camera.md)
 
 ## The relay as a process
@@ -55,6 +56,7 @@ stood when it was written, so its figures, and the names of files and tests, may
 ## Cameras and browsers
 
 - [Encoding: one OpenH264 for each track, steered from outside](video-encoding.md)
+- [Thin uplinks: the camera leaves out whole tracks](thin-uplinks.md)
 - [The ladder: each track picks its own size](picture-ladder.md)
 - [AV1, and what its chains need](av1.md)
 - [Talking back: soft state through both homes](room.md)
