@@ -47,6 +47,7 @@ traces. A cell has 400 to 1,500 turns, so a fifth of it is noise. They were take
 | A lower level that is warm bridges the wait for a tile's own; the base's head start is 150 ms for 235, and it is booked by its deadlines; the fill is counted as above | 2.4 to 1.1 | 4.1 to 2.6 |
 | No admission, only the order of sending: `still`; a view of 45 by 80 | 4.5 to 5.9; 3.4 to 4.3 | 5.0 to 5.9; 3.4 to 4.2 |
 | No low level kept ready on unsteady links: `swing`; `mobile` | 2.4 to 3.0; 4.0 to 4.8 | the same |
+| That low level goes before optional frames, and a tile leaves a higher level if 100 ms of it cost more than the chain: `swing`, four seeds | 1.45 to 1.2 | 2.4 to 2.3 |
 | A movement that gathers speed is expected to go farther: `snap` | 2.9 to 1.7 | |
 | A viewer counts on 65% of its share of a short relay, not 80%: `crowd` | | 10.5 to 6.1 |
 

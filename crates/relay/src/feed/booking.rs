@@ -18,6 +18,8 @@ use super::window::PlayoutWindow;
 
 /// A lower level stands in until a tile's own is entered, if it costs under this share of that.
 const BRIDGE_SHARE: f32 = 0.2;
+/// A tile stays on a higher level while this much of that costs less than the chain into its own.
+const STAY_FOR: TimeDelta = TimeDelta::ms(100);
 /// A tile that is to fall a level waits this long for a keyframe of that level.
 const FALL_WAIT: TimeDelta = TimeDelta::ms(400);
 /// A unit that is more than this many frames from its parent is one that long chains are made of.
@@ -156,6 +158,8 @@ impl<'a> Booker<'a> {
         let higher = Booking { track, ..own };
         let is_begun = self.history.has(UnitId { track, frame: next });
         let Some(staying) = self.cost(higher, next).or(is_begun.then_some(0.0)) else { return 0 };
+        let staying =
+            staying + self.cache.mean_bytes(track) * (STAY_FOR / window.frame_interval) as f32;
         if self
             .cost(own, next)
             .is_some_and(|leaving| leaving <= staying + self.retransmit_bytes(track))

@@ -16,10 +16,12 @@ use super::predict::Forecast;
 /// The period of a request that is not timed.
 pub const ALWAYS: [TimeDelta; 2] = [TimeDelta::ZERO, TimeDelta(i64::MAX)];
 /// Frames that only make a tile better, or sharp before its time, are worth this share of those that
-/// it needs. Insurance is worth this share of that again.
+/// it needs.
 const OPTIONAL: f32 = 0.08;
 /// What a share of the viewport is worth where it would show the base, with its many times greater error.
 const SLIVER_WEIGHT: f32 = 30.0;
+/// A short chain into the lowest level is worth this many times as much, on a link that may fall.
+const INSURANCE: f32 = 1.5;
 
 /// A tile that is wholly in view counts as at least this share of the viewport.
 const WHOLE_TILE: f32 = 0.35;
@@ -117,7 +119,7 @@ pub fn add(item: &Item, context: &Context<'_>, requests: &mut Vec<TileRequest>) 
     let optional = (item.look() + view) * OPTIONAL;
     add(level, if is_margin { Purpose::Enter } else { Purpose::Improve }, optional);
     if is_visible && context.is_unsteady {
-        add(lowest, Purpose::Insure, optional * OPTIONAL);
+        add(lowest, Purpose::Insure, optional * INSURANCE);
     }
 }
 
