@@ -23,10 +23,12 @@ import sys
 SECOND = 1_000_000
 LONGEST_FREEZE = SECOND // 2
 GAZE_STEP = 5_000
-BASE, FIRST_TILE, LEVELS, TOP = 0, 2, 3, 2
+BASE, SOUND, FIRST_TILE, LEVELS, TOP = 0, 1, 2, 3, 2
+LEVEL_NAMES = ["low", "middle", "top"]
 BASE_SHARE = 1 / 60  # Of the top level's rate.
 CALL_SHARE = 1 + 0.373 + 0.16 + BASE_SHARE
 FAULTS_APART = 10 * SECOND  # Failures this far apart count as one.
+ACK_IN_FLIGHT = SECOND // 2  # A wipe this long before a save fails a holder, if both held the frame.
 AFTERMATH = 2 * SECOND  # A gap that touches this long after a fault or a move is put down to it.
 FOCUS_DEG = 30
 STILL_DEG = 5
@@ -41,7 +43,7 @@ BREACHES = {
     "order": "pictures no newer than the last",
     "corrupt": "displayed units without a whole, true chain",
     "altered": "received units that the camera did not make",
-    "saved_early": "frames called saved before two disks had synced them",
+    "saved_early": "frames called saved before both named holders had them synced at one moment",
     "saved_lost": "saved frames that did not read back whole",
     "misplaced": "units read back out of order, twice or altered",
     "evicted": "admitted viewers that were dropped or refused",
@@ -79,13 +81,18 @@ class History:
         return [f for f in self.run["faults"] if f["at"] <= at < (f["until"] or math.inf)]
 
 
+def track_of(tile, level):
+    return FIRST_TILE + LEVELS * tile + level
+
+
 def made_by(camera):
     """Looks up `[frames back to the parent, size, checksum]` of a unit as the camera made it."""
     takes = {take["take"]: take["units"] for take in camera["takes"]}
 
     def made(take, track, frame):
         frames = takes.get(take, [])
-        return frames[frame][track] if frame < len(frames) and track < len(frames[frame]) else None
+        unit = frames[frame][track] if frame < len(frames) and track < len(frames[frame]) else None
+        return unit if unit and unit[1] > 0 else None  # One of no size was not made.
 
     return made
 
@@ -155,6 +162,7 @@ class Findings:
 
 
 def check_pictures(history, viewer, found, who):
+    """Returns when each unit had arrived with its whole chain."""
     made, arrived = made_by(history.cameras[viewer["call"]]), {}
     for unit in viewer["received"]:
         key = unit["take"], unit["track"], unit["frame"]
@@ -178,6 +186,7 @@ def check_pictures(history, viewer, found, who):
             if whole.get((take, track, part), math.inf) > at:
                 found.breach("corrupt", who, at)
         found.counts.update(pictures=1, units=len(units))
+    return whole
 
 
 def longest_fed(link, needed, start, end):
@@ -232,11 +241,11 @@ def check_admission(history, viewer, found, who):
         found.breach("unanswered", who, since)
 
 
-def check_sacrifice(history, viewer, found, _who):
-    """Looks at every eighth picture, those around faults too."""
+def check_sacrifice(history, viewer, found, whole):
+    """Looks at every eighth picture, those around faults too. Outside the view, a tile that arrived counts, shown or not."""
     camera = history.calls[viewer["call"]]["camera"]
     layout = camera["projection"], *camera["grid"]
-    fov = tuple(history.cohorts[viewer["cohort"]]["fov_deg"])
+    fov = tuple(viewer["fov_deg"])
     for shown in viewer["shown"][::8]:
         now = (shown["at"] - viewer["join"]) // GAZE_STEP
         past = now - SECOND // 2 // GAZE_STEP
@@ -247,63 +256,95 @@ def check_sacrifice(history, viewer, found, _who):
             continue
         viewport, focus = sight(layout, fov, *(2 * round(angle / 200) for angle in viewer["gaze"][now]))
         levels = dict(divmod(track - FIRST_TILE, LEVELS) for track, _ in shown["units"] if track >= FIRST_TILE)
-        outside = max((level for tile, level in levels.items() if tile not in viewport), default=-1)
+        better = range(min(levels.get(tile, -1) for tile in focus) + 1, LEVELS)
+        outside = [tile for tile in range(math.prod(camera["grid"])) if tile not in viewport]
+        keys = ((shown["take"], track_of(tile, level), shown["frame"]) for tile in outside for level in better)
         found.counts["still", viewer["cohort"]] += 1
-        found.counts["outshone", viewer["cohort"]] += outside > min(levels.get(tile, -1) for tile in focus)
+        found.counts["outshone", viewer["cohort"]] += any(whole.get(key, math.inf) <= shown["at"] for key in keys)
 
 
 def check_viewer(history, viewer):
-    found = Findings()
-    for check in check_pictures, check_freezes, check_admission, check_sacrifice:
-        check(history, viewer, found, f"viewer {viewer['viewer']}")
+    found, who = Findings(), f"viewer {viewer['viewer']}"
+    whole = check_pictures(history, viewer, found, who)
+    check_freezes(history, viewer, found, who)
+    check_admission(history, viewer, found, who)
+    check_sacrifice(history, viewer, found, whole)
     return found
 
 
 def disks_of(history, camera, made):
-    """When each disk had each unit's whole chain. A wiped relay comes back with another disk."""
-    wipes = [f for f in history.run["faults"] if f["kind"] == "wipe" and f["until"]]
+    """For each disk: its relay, when it had each unit's whole chain, and when it was wiped."""
+    wipes = [fault for fault in history.run["faults"] if fault["kind"] == "wipe"]
     disks = collections.defaultdict(dict)
     for at, relay, (*key, unit) in camera["synced"]:
         if made(*key) == unit:
-            disk = disks[relay, sum(f["relay"] == relay and f["until"] <= at for f in wipes)]
+            # A wiped relay comes back with another disk.
+            ends = [wipe["at"] for wipe in wipes if wipe["relay"] == relay and at < (wipe["until"] or math.inf)]
+            disk = disks[relay, min(ends, default=math.inf)]
             disk[tuple(key)] = min(at, disk.get(tuple(key), at))
-    return [(relay, chain_times(times, made)) for (relay, _), times in disks.items()]
+    return [(relay, chain_times(times, made), wiped) for (relay, wiped), times in disks.items()]
 
 
-def both_failed(history, saved, read_at):
-    failures = history.down(read_at) + [f for f in history.run["faults"] if f["kind"] == "wipe" and f["at"] > saved["at"]]
+def held_by_both(copies, holders):
+    """The periods in which two distinct holders both had a frame. A copy is (relay, from, until)."""
+    first, second = ([copy for copy in copies if copy[0] == relay] for relay in holders)
+    periods = [(max(a[1], b[1]), min(a[2], b[2])) for a in first for b in second if a[0] != b[0]]
+    return [(since, until) for since, until in periods if since < until]
+
+
+def both_failed(history, saved, together, read_at):
+    def is_after_save(at):
+        in_flight = at >= saved["at"] - ACK_IN_FLIGHT and any(since < at <= until for since, until in together)
+        return at > saved["at"] or in_flight
+
+    failures = history.down(read_at) + [f for f in history.run["faults"] if f["kind"] == "wipe" and is_after_save(f["at"])]
     first, second = ([f["at"] for f in failures if f["relay"] == relay] for relay in saved["holders"])
     return any(abs(a - b) < FAULTS_APART for a in first for b in second)
 
 
-def check_recording(history, camera):
-    found, made, who = Findings(), made_by(camera), f"call {camera['call']}"
-    if not history.calls[camera["call"]]["record"]:
-        return found
-    reading = camera["read_back"] or {"at": 0, "units": []}
+def read_back(camera, made, found, who):
+    """The units that were read back true, in their place and with their whole chains."""
+    reading = camera["read_back"] or {"at": 0, "units": [], "ancestors": []}
     read, last = {}, (-1, -1)
     for take, track, frame, unit in reading["units"]:
         if (take, frame) < last or (take, track, frame) in read or made(take, track, frame) != unit:
             found.breach("misplaced", f"{who}, frame {frame}", reading["at"])
         else:
             read[take, track, frame], last = 0, (take, frame)
-    read, disks = chain_times(read, made), disks_of(history, camera, made)
-    columns, rows = history.calls[camera["call"]]["camera"]["grid"]
-    tracks = [BASE] + [FIRST_TILE + LEVELS * tile + TOP for tile in range(columns * rows)]
+    # Ancestors that came with a change of level complete chains, but stand in for no frame's own units.
+    ancestors = {}
+    for *key, unit in reading["ancestors"]:
+        if made(*key) == unit:
+            ancestors[tuple(key)] = 0
+        else:
+            found.breach("misplaced", f"{who}, ancestor {key}", reading["at"])
+    whole = chain_times(read | ancestors, made)
+    return {key for key in read if whole[key] == 0}, reading["at"]
+
+
+def check_recording(history, camera):
+    found, made, who = Findings(), made_by(camera), f"call {camera['call']}"
+    call = history.calls[camera["call"]]
+    if not call["record"]:
+        return found
+    (read, read_at), disks = read_back(camera, made, found, who), disks_of(history, camera, made)
     for saved in camera["saved"]:
+        take, level = saved["take"], saved["level"] if call["record"] == "fit" else "top"
+        tiles = range(math.prod(call["camera"]["grid"]) if level else 0)
+        tracks = [BASE] + [track_of(tile, LEVEL_NAMES.index(level)) for tile in tiles]
         for frame in range(saved["frames"]["start"], saved["frames"]["end"]):
-            keys = [(saved["take"], track, frame) for track in tracks]
-            copies = [(relay, max(disk.get(key, math.inf) for key in keys) - saved["at"]) for relay, disk in disks]
-            holders = {relay for relay, after in copies if after <= 0}
-            found.counts["third copy"] += len({relay for relay, after in copies if after <= SECOND}) > 2
-            if len(holders & set(saved["holders"])) < 2:
+            keys = [(take, track, frame) for track in tracks + [SOUND] * bool(made(take, SOUND, frame))]
+            copies = [(relay, max(disk.get(key, math.inf) for key in keys), wiped) for relay, disk, wiped in disks]
+            found.counts["third copy"] += len({relay for relay, since, _ in copies if since <= saved["at"] + SECOND}) > 2
+            together = held_by_both(copies, saved["holders"])
+            if not any(since <= saved["at"] for since, _ in together):
                 found.breach("saved_early", f"{who}, frame {frame}", saved["at"])
-            if all(read.get(key) == 0 for key in keys):
+            if read.issuperset(keys):
                 found.counts["read"] += 1
-            elif not both_failed(history, saved, reading["at"]):
+            elif not both_failed(history, saved, together, read_at):
                 found.breach("saved_lost", f"{who}, frame {frame}", saved["at"])
-            found.counts["saved"] += 1
-    time_saving(camera, reading["at"], found)
+            found.counts.update(["saved", level or "base"])
+    time_saving(camera, read_at, found)
     return found
 
 
@@ -352,6 +393,7 @@ def audit(history):
     counts = close(history, found).counts
     print("{admitted} viewers admitted, {refused} refused; {pictures} pictures of {units} units".format_map(counts))
     print("{saved} of {captured} recorded frames saved, {read} read back".format_map(counts))
+    print("saved at the top level {top}, middle {middle}, low {low}, base alone {base}".format_map(counts))
     print("{third copy} had a third copy within a second".format_map(counts))
     pause_ms, wait_ms = (found.longest[name] // 1000 for name in ("saving", "unsaved"))
     print(f"saving paused for at most {pause_ms} ms, and a frame waited at most {wait_ms} ms")
@@ -387,6 +429,10 @@ def spoil(name, viewer, camera):
         case "saved_lost":
             units = camera["read_back"]["units"]
             units.remove(next(unit for unit in units if unit[1:3] == [BASE, saved["frames"]["start"]]))
+        case "saved_lost: level":
+            camera["saved"] = [{**saved, "level": "low" if saved["level"] == "top" else "top"}]
+        case "saved_lost: ancestors":
+            camera["read_back"]["ancestors"] = []
         case "misplaced":
             camera["read_back"]["units"].append(camera["read_back"]["units"].pop(0))
         case "evicted":
@@ -397,27 +443,36 @@ def spoil(name, viewer, camera):
             shown.clear()
         case "sacrifice":
             for each in shown:
-                each["units"] = [[BASE, each["frame"]], [FIRST_TILE + TOP, each["frame"]]]
+                each["units"] = [[BASE, each["frame"]]]
+            take, track = camera["takes"][0], track_of(0, TOP)
+            for frame, units in enumerate(take["units"]):
+                back, size, checksum = units[track]
+                unit = {"at": 0, "take": take["take"], "track": track, "frame": frame, "size": size, "checksum": checksum}
+                viewer["received"].append(unit | {"parent": frame - back if back else None})
 
 
 def doctor(history):
     """Needs a sound history with a recorded call, in a cluster that starts with room."""
-    camera = next(camera for camera in history.cameras if camera["saved"])
-    viewer = history.read("viewers", history.viewers[0])
+    recorded = [camera for camera in history.cameras if camera["saved"]]
+    camera = max(recorded, key=lambda camera: len(camera["read_back"]["ancestors"]))
+    changes_level = ["saved_lost: level", "saved_lost: ancestors"] if camera["read_back"]["ancestors"] else []
+    viewers = (history.read("viewers", number) for number in history.viewers)
+    viewer = next(viewer for viewer in viewers if viewer["call"] == camera["call"])
 
     def counts(viewer, camera):
         found = check_viewer(history, viewer) if viewer else check_recording(history, camera)
         return close(history, found).counts
 
     before, noticed = counts(viewer, None) + counts(None, camera), {}
-    for name in BREACHES:
+    for name in [*BREACHES, *changes_level]:
+        breach = name.partition(":")[0]
         own_viewer = history.read("viewers", viewer["viewer"])
         own_camera = {**camera, "read_back": {**camera["read_back"], "units": list(camera["read_back"]["units"])}}
         spoil(name, own_viewer, own_camera)
-        of_recording = name in ("saved_early", "saved_lost", "misplaced")
-        noticed[name] = counts(None if of_recording else own_viewer, own_camera)[name] > before[name]
+        of_recording = breach in ("saved_early", "saved_lost", "misplaced")
+        noticed[name] = counts(None if of_recording else own_viewer, own_camera)[breach] > before[breach]
     for name, caught in noticed.items():
-        print(f"{name:14}{'caught' if caught else 'MISSED'}")
+        print(f"{name:23}{'caught' if caught else 'MISSED'}")
     return all(noticed.values())
 
 
