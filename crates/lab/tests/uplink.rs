@@ -45,7 +45,9 @@ fn viewers_are_sharp_and_the_recording_is_on_time_at_the_level_that_the_uplink_c
         let (levels, failed) = (saved_levels(&camera), report.guards.failed());
         assert_eq!(levels.len(), camera.takes[0].captured.len());
         assert!(levels[150..].iter().all(|&it| it == Some(level)), "{mbps} Mbit/s: {levels:?}");
-        assert!(!failed.contains(&"saving") && !failed.contains(&"age"), "{}", report.summary());
+        for guard in ["saving", "age", "sacrifice"] {
+            assert!(!failed.contains(&guard), "{}", report.summary());
+        }
         assert!(report.turns.all.within_150ms > 0.8, "{}", report.summary());
     }
 }

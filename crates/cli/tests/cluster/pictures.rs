@@ -125,7 +125,10 @@ fn a_stream_that_stalls_goes_on_in_the_same_take_and_is_given_up_in_the_end() {
 
     let said = succeed(folder, PROGRAM, &format!("recording export hall {relay}"));
     assert_eq!(said.lines().filter(|line| line.contains(" frames (")).count(), 1, "{said}");
-    assert_eq!(probe(folder).as_array().unwrap().len(), 1);
+    let streams = probe(folder);
+    assert_eq!(streams.as_array().unwrap().len(), 1);
+    let frames: u32 = streams[0]["nb_frames"].as_str().unwrap().parse().unwrap();
+    assert!(frames > 60, "{frames} frames, where each half has 50");
 }
 
 #[test]

@@ -23,9 +23,7 @@ impl Viewer {
         }
         let [edge, standby, ..] = &self.paths[..] else { return };
         if should_leave(now, edge, standby) || leads(now, standby, edge) {
-            self.paths.swap(0, 1);
-            self.paths[1].deactivate(now);
-            self.promote(now);
+            self.change_over(now);
         } else if self.doubts(now, edge, standby) {
             self.ask_standby(now);
         } else if was_false_alarm(now, edge, standby) {
@@ -60,6 +58,14 @@ impl Viewer {
         } else if standby.has_camera && now - standby.recovered >= params().edge_head_start {
             self.turn_to(now, 1);
         }
+    }
+
+    /// Makes the standby the edge, and the edge the standby.
+    pub(super) fn change_over(&mut self, now: Time) {
+        self.paths.swap(0, 1);
+        self.paths[1].deactivate(now);
+        self.paths[1].demoted = Some(now);
+        self.promote(now);
     }
 
     /// Makes the first path the edge.

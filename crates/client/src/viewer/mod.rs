@@ -247,7 +247,13 @@ impl Viewer {
             Event::Datagram(Datagram::Media(media)) => self.on_media(now, index, &media, net),
             Event::Datagram(Datagram::Heartbeat(heartbeat)) => {
                 self.seats.on_rtt(now, now - heartbeat.answers);
-                self.paths[index].on_heartbeat(now, heartbeat);
+                let path = &mut self.paths[index];
+                path.on_heartbeat(now, heartbeat);
+                // A former edge is reported as the standby only once it has shown that it is alive.
+                let has_answered = path.demoted.take_if(|at| heartbeat.answers >= *at).is_some();
+                if has_answered && index == 1 && !path.leaving {
+                    self.outputs.extend(path.known_relay().map(Output::Standby));
+                }
             }
             Event::Datagram(Datagram::Signal(signal)) => self.on_signal(signal),
             Event::Datagram(_) => {}

@@ -144,8 +144,7 @@ impl Viewer {
         }
         let is_healthy = now - standby.heard < POLL_INTERVAL && !standby.heartbeat.alone;
         if is_healthy && standby.welcomed.is_some() && !standby.leaving {
-            self.paths.swap(0, 1);
-            self.promote(now);
+            self.change_over(now);
         }
     }
 

@@ -75,6 +75,8 @@ pub(super) struct Path {
     rtt: WindowedMin<TimeDelta>,
     /// The edge that it was last told it stands by for.
     pub beside: Option<RelayId>,
+    /// When it ceased to be the edge, until it has answered as a standby.
+    pub demoted: Option<Time>,
     /// The presence that its relay was last told.
     pub presence: Option<Box<Presence>>,
     /// How long media takes to reach its relay from another region.
@@ -131,6 +133,7 @@ impl Path {
             working: None,
             rtt: WindowedMin::new(RTT_MEMORY),
             beside: None,
+            demoted: None,
             presence: None,
             detour: TimeDelta::ZERO,
             stirred: now,
