@@ -22,6 +22,8 @@ const MIN_SHARE: f64 = 0.01;
 const FOREIGN_SHARE: f64 = 0.15;
 /// The mean queue counts for at most this many times the minimum, which jitter does not raise.
 const MEAN_OVER_MIN: f64 = 3.0;
+/// The share that rises and falls equally fast.
+const EVEN_SHARE: f64 = 0.2;
 /// One interval changes the share by no more than this factor, either way.
 const MAX_STEP: f64 = 1.4;
 /// A queue of this many times its target is congestion, and not mere variation.
@@ -272,7 +274,8 @@ impl Controller {
 
     /// Whether the queue is longer than senders like this one keep it, or has lately overflowed.
     fn suspects_loss_based_flow(&self, now: Time) -> bool {
-        self.queue > params().compete_queue || now < self.overflow_until
+        self.recent_queues.iter().all(|&queue| queue > params().compete_queue)
+            || now < self.overflow_until
     }
 
     fn is_draining(&self) -> bool {
@@ -357,6 +360,9 @@ impl Controller {
             }
         }
         let mut growth = params().delay_gain * (1.0 - self.queue / self.target());
+        // As in AIMD, a small flow gains more from each lull and loses less to each queue.
+        let favour = (EVEN_SHARE / self.share).powf(params().small_flow_bias).clamp(0.5, 2.0);
+        growth *= if growth > 0.0 { favour } else { favour.recip() };
         if self.queue < params().jitter {
             growth += ACCELERATION * f64::from(self.calm_intervals.saturating_sub(CALM_INTERVALS));
         }

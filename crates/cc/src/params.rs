@@ -33,6 +33,8 @@ panorelay_proto::params! {
         target_delay_slope: TimeDelta = TimeDelta::ms(9),
         /// The share's growth in an interval with no queue, and its fall with twice the target.
         delay_gain: f64 = 0.05,
+        /// The power of the share by which a smaller flow rises faster and falls slower.
+        small_flow_bias: f64 = 0.5,
         /// What each interval of slow start multiplies the rate by.
         slow_start_gain: f64 = 1.5,
         /// The intervals without an empty queue after which a sender holds back to empty it.
@@ -42,7 +44,7 @@ panorelay_proto::params! {
         /// A queue that has not drained after backing off for this long and four RTTs belongs to a loss-based flow.
         compete_after: TimeDelta = TimeDelta::ms(1000),
         /// A lasting queue shorter than this is taken for a loss-based flow's only after an overflow.
-        compete_queue: TimeDelta = TimeDelta::ms(80),
+        compete_queue: TimeDelta = TimeDelta::ms(70),
         /// The largest share beside a loss-based flow. Under a half, so that two of ours drain a queue.
         compete_share: f64 = 0.48,
         /// What a loss event multiplies the share by, beside a loss-based flow.
@@ -61,12 +63,14 @@ panorelay_proto::params! {
         max_policer_hold: TimeDelta = TimeDelta::ms(60_000),
         /// The longest wait for a packet that others have overtaken.
         max_reorder_window: TimeDelta = TimeDelta::ms(30),
-        /// What a retransmission takes beyond an RTT: noticing the loss, and waiting for a burst.
+        /// The RTTs of slack that retransmission needs. Over one, since tiles that a turn calls for have less.
+        retransmit_rtts: f64 = 1.5,
+        /// The slack that it needs beyond those: noticing the loss, and waiting for a burst.
         retransmit_margin: TimeDelta = TimeDelta::ms(50),
         /// The ratio of isolated losses below which no parity is sent.
         fec_min_loss: f64 = 0.001,
         /// The packets that one parity packet protects at 1% loss.
-        fec_group_at_one_percent: f64 = 10.0,
+        fec_group_at_one_percent: f64 = 12.0,
         /// The longest that a packet waits for its parity to be sent, however much slack it has.
         fec_max_delay: TimeDelta = TimeDelta::ms(100),
         /// Time without sending after which a tail loss probe goes (as in RFC 8985).

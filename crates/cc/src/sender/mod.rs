@@ -122,7 +122,8 @@ impl<T: Clone> Sender<T> {
     /// and the path loses packets, parity goes with them. The receiver must then use a
     /// [`FecDecoder`](crate::FecDecoder).
     pub fn set_slack(&mut self, slack: TimeDelta) {
-        let is_late = self.rtt().is_some_and(|rtt| rtt + params().retransmit_margin > slack);
+        let needed = self.rtt().unwrap_or_default() * params().retransmit_rtts;
+        let is_late = slack < needed + params().retransmit_margin;
         self.fec.max_delay = is_late.then(|| (slack * 0.5).min(params().fec_max_delay));
     }
 
