@@ -18,6 +18,8 @@ stood when it was written, so its figures, and the names of files and tests, may
 - [Keyframe spacing follows the footage](keyframe-spacing.md)
 - [Delivery: datagrams that we resend ourselves](delivery.md)
 - [Rate control: arrival times, not a congestion window](rate-control.md)
+- [Congestion control: a share of the measured capacity](congestion-control.md)
+- [Forward error correction: XOR parity on long paths](forward-error-correction.md)
 
 ## Through a failure
 

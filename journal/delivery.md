@@ -90,7 +90,7 @@ Scattered loss. Groups of up to 4, or 8 for *late*, not interleaved:
 
 **Chosen: resending alone.** Parity does not bring that corner within the guards, and a relay nearer the viewer does far
 more. It is a known gap all the same: to serve such paths, switch *late* on when the measured round trip exceeds the
-playout delay and losses come singly. That needs a new datagram, and a decoder in both viewers.
+playout delay and losses come singly. [That has since been built](forward-error-correction.md).
 
 ## What the comparison found: freezes on long paths
 

@@ -41,5 +41,5 @@ and needs no model of QUIC's.
   whose link fell just as they changed relay. Heavy loss in several runs now sets the estimate to what came through:
   from 821 ms to 429 at 0.3 Mbit/s.
 
-**Left open.** Half is a fair share beside one download and too much beside ten. Radio links that deliver in batches
-have been met only as rate traces in 100 ms bins, not packet by packet.
+Half is a fair share beside one download and too much beside ten. [A congestion controller](congestion-control.md) has
+since replaced that rule, and measures radios that deliver in batches.

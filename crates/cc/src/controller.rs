@@ -359,7 +359,9 @@ impl Controller {
                 return;
             }
         }
-        let mut growth = params().delay_gain * (1.0 - self.queue / self.target());
+        // A queue that overflows is partly a loss-based flow's. NADA discounts it too.
+        let weight = if now < self.overflow_until { params().lossy_queue_weight } else { 1.0 };
+        let mut growth = params().delay_gain * (1.0 - weight * (self.queue / self.target()));
         // As in AIMD, a small flow gains more from each lull and loses less to each queue.
         let favour = (EVEN_SHARE / self.share).powf(params().small_flow_bias).clamp(0.5, 2.0);
         growth *= if growth > 0.0 { favour } else { favour.recip() };

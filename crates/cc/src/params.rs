@@ -34,7 +34,9 @@ panorelay_proto::params! {
         /// The share's growth in an interval with no queue, and its fall with twice the target.
         delay_gain: f64 = 0.05,
         /// The power of the share by which a smaller flow rises faster and falls slower.
-        small_flow_bias: f64 = 0.5,
+        small_flow_bias: f64 = 0.35,
+        /// How much of the queue counts while an overflow of the buffer is remembered.
+        lossy_queue_weight: f64 = 0.88,
         /// What each interval of slow start multiplies the rate by.
         slow_start_gain: f64 = 1.5,
         /// The intervals without an empty queue after which a sender holds back to empty it.

@@ -1,0 +1,88 @@
+# Congestion control: a share of the measured capacity
+
+**Problem.** [Bursts measure a link's capacity](rate-control.md), and the sender took that for its rate, or half of it beside a
+standing queue, however many others there were. Eight colleagues on 48 Mbit/s filled the buffer and lost a tenth of their packets.
+A policer passes bursts at the line rate, so its viewer lost a third. Reordering counted as loss, a radio's batches as a faster link,
+and a longer route as someone's queue for 30 s.
+
+Figures are from `panorelay sim` with 48 viewers for 40 s (about 850 turns, so a point is noise), and from
+`cargo test -p panorelay-lab --test rate_control -- --nocapture`.
+
+| One cohort of `rough.toml`, with the same planner | Turns in 150 ms, before | After | Congestion loss, before | After |
+|---|---|---|---|---|
+| Eight on one link | 49% | 99% | 11% | 0 |
+| Three on a link that swings | 59% | 96% | 4.5% | 0 |
+| Policed | 28% | 99% | 34% | 0.3% |
+| The route changes | 90% | 99% | 0 | 0 |
+| Radio | 76% | 97% | 6.2% | 0.1% |
+
+## The design
+
+The rate is *capacity times share*. GCC and SCReAM search for the rate itself, and take seconds to climb. We know the capacity
+within 70 ms of a fall and 160 ms of a rise, so only the share has to be searched for, and it may move slowly. It also stays right
+when a shared link swings. Alone on a link the share is 1, and the rate stays within 5% of the truth from 0.3 to 150 Mbit/s.
+
+| Part | From | What it does |
+|---|---|---|
+| A window of one bandwidth-delay product and a burst | SCReAM, BBR | Bounds the queue at once, so that the share need not hurry |
+| A delay target that is higher for a smaller share | NADA, Swift | All who see one queue end at one share |
+| Slow start, for tiles only | TCP | A newcomer does not take the whole capacity |
+| Draining, when the queue has not been empty for 2 s | BBR's ProbeRTT | A latecomer learns the true base delay |
+| Competing: AIMD on loss, up to 0.48 | Copa | Holds its own beside TCP |
+| A limit from what passes between dropped tails | BBR's policer model | Exact to a packet, since the bucket is empty at both ends |
+| A reordering window | RACK | Zero until reordering is seen |
+| Only whole batches are capacity samples | | The first and last batch of a burst are part full |
+| A queue that is flat, and stays when we hold back, is a route | | The base delay is measured anew |
+
+## Beside the kernel's TCP
+
+`unshare -rn scripts/beside_tcp.py PANORELAY MBPS FLOW...`: real processes, tbf with 200 ms of buffer, an RTT of 40 ms. One run each,
+on a busy 32-core AMD EPYC.
+
+| Flows, in order of starting | Mbit/s | Viewers' share | Queue: median, p95 in ms |
+|---|---|---|---|
+| A viewer, CUBIC | 3 | 38% | 154, 194 |
+| CUBIC, a viewer | 3 | 37% | 152, 194 |
+| A viewer, BBR | 3 | 36% | 127, 166 |
+| A viewer alone | 3 | 74% | 7, 21 |
+| Linux's BBR alone | 3 | (99%) | 84, 100 |
+| Four viewers | 20 | 100% | 32, 43 |
+| Four of Linux's BBR | 20 | (99%) | 80, 163 |
+
+Before, a viewer kept 39% beside CUBIC, and WebRTC keeps 16%. Stock BBR fills the link as well, with two to twelve times the queue.
+In the harness, beside eight CUBIC flows we take 14 to 18%, where we took half.
+
+## What failed
+
+- *The minimum delay of an interval as the signal.* A large flow has more packets, so it sees a lower minimum: 12 ms against 18 on one
+  link, and twice the share. The mean is the same for all, but jitter raises it. So it counts up to three times the minimum.
+- *Starting at the capacity.* Each newcomer built a queue, and the next took that for the path's length. An office then kept 100 ms of
+  queue for good, its first three viewers at 2 Mbit/s and its last at 13. Slow start did more against this than draining.
+- *Slow start for the base too* froze trial 4000010624, whose viewer needed a long chain after an outage.
+- *Competing whenever a queue lasts.* Our own kind then take one another for downloads and keep the buffer full between them. It now
+  takes a queue of 70 ms or a loss at the greatest recent delay, and nobody grows while the queue is draining.
+- *Skipping every long gap in a burst* as a pause of the receiver. A radio's batches are all such gaps, and the estimate tripled. Only
+  a rare one is skipped.
+- *Capacity samples across bursts,* which we had, count other flows' packets as our link's time. Without them `swing` and `mobile`
+  were no worse. But under 15 ms of jitter the change detector then fired all the time, so its threshold now follows the noise.
+
+## Firefox
+
+We had guessed coarse timers. They are 1 ms, and do no harm. A log of packet numbers in the page showed runs of exactly ten, always the
+*end* of a burst: Firefox queues ten datagrams between its socket and the page, and discards the oldest. On loopback or a LAN a burst
+arrives at once, so most of it was lost, the base first. Our test for a shallow buffer looks for lost tails, and missed it.
+
+The page could have said that it is Firefox. Instead the sender notices three long bursts in a row that keep only the same number of last
+packets (`receive_queue.rs`), which will also stop applying when Firefox changes. It then paces bursts of half that size, at up to 37 Mbit/s. At
+30 frames/s, about one screen in ten had been sharp. Afterwards all but one of some 200 were. `firefox.test.ts` fails without this.
+
+## Left open
+
+- A sender that starts behind a download never sees the whole queue. In the harness it gets 15 to 35%, where one that was there first gets 34 to 38.
+- Twenty greedy flows on one link, or four on 2 Mbit/s, still fall into competing at times. They then behave like TCP: a full buffer, 1 to 9%
+  loss, and a least share of about 0.4.
+- Shares converge with a time constant of about 5 s. The least share of eight viewers over 34 s is 0.66 to 0.79.
+- A viewer tells a new relay the capacity, not its share. An office that fails over together overshoots once.
+- A longer route on a *shared* link counts as a queue until the base delay expires, after 30 s.
+- The base's recovery (`feed/recovery/`) still has several triggers. One urgency, from the viewer's margin alone, was not built: showing it
+  no worse takes thousands of trials.
