@@ -72,6 +72,32 @@ scenarios by under a tenth of itself.
 **A wrong guess:** that an exact feasibility test would win turns by itself. It won flicker. Turns are lost where the link is
 simply full, and what helped there was to have a cheaper level in hand.
 
+## Real pictures
+
+The rules above, on footage, lost half of the possible gain: +2.0 dB on the hall and +0.3 on the tripod, with 3 and 12% of the
+view bare. They raise the focus first. But a real base is 10 dB below the low level, and each further level only 5 or 6 above
+the last. Where the catalog has errors, the same knapsack is therefore given other weights. Gains are over the H.264 rival
+(`picture.toml`, `picture-2k.toml`), from 48 to 96 viewers and one seed each.
+
+| Change | What it did |
+|---|---|
+| Every tile is an item, weighed also under a lens that is 30 degrees unsure. Tiles out of view get only their lowest temporal layer, and hold the room for turns | Hall +3.1, tripod +2.9 |
+| The link is filled to 90%, not 70 or 80 | Hall +0.7 and +0.3. Filling all of it gained 0.2 more, and cost turns |
+| A tile is sent whole once 1.5% of it is expected in view, not 5% | +0.4 to +0.7. At 15% it lost 0.6 to 1.4: one sliver of the base has more error than the rest of a view at the top level |
+| The focus has a floor, up to the middle level | +0.6 at the second link. With a floor at the top level the tripod's 5th percentile fell by 4 dB |
+| No level whose keyframe takes over 130 ms of the link | Tripod's flicker at the thinnest link 22 to 9. At 100 ms it cost 0.6 dB more |
+| Decoders go to the tiles with the most error to lose, and the viewer draws only as many | `decoders = 8` costs 0.3 to 0.4 dB, not 0.7 to 1.7 |
+
+Weighing the focus more (three times the viewport) gained 0.2 dB on the hall and lost up to 9 points of turns: the tiles beside the focus
+fell to the low level, and then were turned to. A ladder of 5, 12 and 36 Mbit/s was no better than 5, 15 and 45 over eight links from 3 to 25.
+
+Two faults were the encoder's. On still footage every tile's keyframe fell within 30 frames of each 128, as the longest interval kept the
+phases of the first group. And the low level, given its whole bitrate, had keyframes of 9 kB: 210 ms of the thinnest link, so the base showed
+at each. Still tiles now take turns over the whole interval, and each level has a finest quantiser. The tripod's 5th percentile
+rose from -3.1 dB to 0, and its flicker fell from 13 to 8. A low level that is cheaper still (quantiser 42) lost 0.7 dB.
+
+A fragment's header was 16 to 18 bytes, a tenth of the thinnest link, where most units have under 100. It is now 7 for a whole unit of the same frame as the one before.
+
 ## What is left
 
 - **Deep falls.** From 20 Mbit/s to 4, the last round trip's tiles fill the queue for the whole playout delay. That is half of

@@ -3,6 +3,7 @@
 use panorelay_proto::quantity::Rate;
 
 use super::params::params;
+use crate::Codec;
 
 /// The base never takes more than this share of the uplink, so that tiles have room.
 const MAX_BASE_SHARE: f64 = 0.25;
@@ -37,9 +38,10 @@ pub(crate) fn fit(nominal: Ladder, available: Rate, before: Ladder) -> Ladder {
 }
 
 /// The finest quantiser of the base or a level. The highest level that is sent has the finest of all.
-pub(crate) fn min_qp(ladder: &Ladder, rung: usize) -> f64 {
+pub(crate) fn min_qp(ladder: &Ladder, rung: usize, codec: Codec) -> f64 {
     let levels_above = ladder[rung + 1..].iter().filter(|&&rate| rung > 0 && rate > Rate::ZERO);
-    params().min_qp + params().level_qp * levels_above.count() as f64
+    let finest = if codec == Codec::Av1 { params().av1_min_qp } else { params().min_qp };
+    finest + params().level_qp * levels_above.count() as f64
 }
 
 #[cfg(test)]

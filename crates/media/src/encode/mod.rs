@@ -80,6 +80,7 @@ struct Pending {
 pub struct SphereEncoder {
     take: Take,
     format: Format,
+    codec: Codec,
     pool: ThreadPool,
     slots: Vec<TrackSlot>,
     ladder: Ladder,
@@ -143,6 +144,7 @@ impl SphereEncoder {
             .thread_name(|_| "encode".into());
         Ok(Self {
             format: Format { width, ..*format },
+            codec: settings.codec,
             pool: pool.build().map_err(std::io::Error::other)?,
             slots: slots.collect::<Result<_, Error>>()?,
             ladder: nominal(&take),
@@ -202,7 +204,7 @@ impl SphereEncoder {
                 if rung == 0 { track::base_keyframe_frames(self.take.fps) } else { f64::MAX };
             let max_keyframe_bytes = bytes * frames * KEYFRAME_TOLERANCE;
             if bytes > 0.0 {
-                let qp = controller.next_qp(bytes, ladder::min_qp(&self.ladder, rung));
+                let qp = controller.next_qp(bytes, ladder::min_qp(&self.ladder, rung, self.codec));
                 orders[rung] = Some(Order { frame, qp, max_keyframe_bytes });
             }
         }

@@ -19,6 +19,8 @@ panorelay_proto::params! {
         level_step: f64 = 1.5,
         /// The finest quantiser of the highest level, in a frame that no other is predicted from.
         min_qp: f64 = 19.0,
+        /// The same for AV1, whose deeper layers on still footage quantise references more finely.
+        av1_min_qp: f64 = 24.0,
         /// How much coarser that limit is for each level further down. As with a capped CRF, easy
         /// footage then gets a cheaper ladder, whose low level has keyframes that thin links can take.
         level_qp: f64 = 9.0,
