@@ -4,6 +4,7 @@
 //! packets meet a full buffer. The viewer has meanwhile seen the last relay's packets slow down.
 
 use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::wire::{Fec, Media};
 
 use super::PACKET_OVERHEAD_BYTES;
 use super::bandwidth::BandwidthEstimator;
@@ -41,8 +42,14 @@ impl Default for Meter {
 }
 
 impl Meter {
-    /// Notes the arrival of a datagram of so many bytes.
-    pub fn on_packet(&mut self, now: Time, bytes: usize) {
+    /// Notes the arrival of a media packet.
+    pub fn on_media(&mut self, now: Time, media: &Media<'_>) {
+        self.on_packet(now, media.encoded_len());
+        // Parity is as long as a full packet, but may well end its burst.
+        self.was_full &= !matches!(media.fec, Fec::Parity { .. });
+    }
+
+    fn on_packet(&mut self, now: Time, bytes: usize) {
         let (bytes, gap) = (bytes + PACKET_OVERHEAD_BYTES, now - self.last_arrival);
         self.recent_bytes = self.recent_bytes * self.fading(now) + bytes as f64;
         self.last_arrival = now;
@@ -82,6 +89,18 @@ mod tests {
             }
             *now += TimeDelta::ms(20);
         }
+    }
+
+    #[test]
+    fn the_pause_after_a_parity_packet_does_not_count() {
+        let (mut meter, mut now) = (Meter::default(), Time(0));
+        let parity = Media { fec: Fec::Parity { count: 3, xor: vec![0; 1397] }, ..Media::empty(3) };
+        for _ in 0..30 {
+            bursts(&mut meter, &mut now, 1, 2.5);
+            meter.on_media(now, &parity);
+            now += TimeDelta::ms(30);
+        }
+        assert!((meter.rate().as_mbps() - 2.5).abs() < 0.1, "{:?}", meter.rate());
     }
 
     #[test]

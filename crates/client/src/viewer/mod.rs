@@ -333,7 +333,7 @@ impl Viewer {
             return;
         }
         self.paths[index].on_fragments(now, restored);
-        self.meter.on_packet(now, media.encoded_len());
+        self.meter.on_media(now, media);
         self.paths[index].on_media(now, media);
         if let [edge, standby, ..] = &mut self.paths[..]
             && !edge.has_started()
