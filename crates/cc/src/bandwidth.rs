@@ -102,9 +102,9 @@ impl BandwidthEstimator {
         let unusual_noise_us = (self.noise_us - expected_us.min(JITTER_US) * 0.6).max(0.0);
         let threshold_us =
             params().change_threshold.0 as f64 + unusual_noise_us * params().change_noise_gain;
-        // Only early packets measure the noise, so that a link which slows down does not raise it.
-        self.noise_us +=
-            (2.0 * (-surprise_us).clamp(0.0, expected_us) - self.noise_us) * NOISE_WEIGHT;
+        // Only early packets measure the noise, and only so far, so that a real change hardly raises it.
+        let early_us = (-surprise_us).clamp(0.0, expected_us.min(2.0 * JITTER_US));
+        self.noise_us += (2.0 * early_us - self.noise_us) * NOISE_WEIGHT;
         let slower = self.slower.weigh(sample, surprise_us - tolerance_us, threshold_us);
         let faster = self.faster.weigh(sample, -surprise_us - tolerance_us, threshold_us);
         if let Some(since) = slower.or(faster) {

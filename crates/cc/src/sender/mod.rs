@@ -193,10 +193,15 @@ impl<T: Clone> Sender<T> {
 
     /// The same for the little that a viewer cannot do without, which slow start does not hold back.
     pub fn essential_room(&self, now: Time) -> usize {
-        if !self.controller.is_starting(self.capacity()) || self.is_limited() {
+        if !self.essentials_may_overtake() {
             return self.room(now);
         }
         self.room_after(now, self.busy_until, self.link_rate() * PAYLOAD_SHARE)
+    }
+
+    /// Whether slow start is all that paces it.
+    fn essentials_may_overtake(&self) -> bool {
+        self.controller.is_starting(self.capacity()) && !self.is_limited()
     }
 
     fn room_after(&self, now: Time, drained_at: Time, rate: Rate) -> usize {
@@ -214,6 +219,15 @@ impl<T: Clone> Sender<T> {
             return Time::NEVER;
         }
         (self.drained_at() - REFILL_AT.min(self.burst_length() * 0.5)).max(now + TimeDelta(250))
+    }
+
+    /// When to come back for more [`Self::essential_room`], having used all there was.
+    pub fn essential_refill_at(&self, now: Time) -> Time {
+        let refill_at = self.refill_at(now);
+        if self.essentials_may_overtake() && !self.is_stalled(now) {
+            return refill_at.min((self.busy_until - REFILL_AT).max(now + REFILL_AT));
+        }
+        refill_at
     }
 
     /// When the queue will be down to what the controller tolerates.

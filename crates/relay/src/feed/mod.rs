@@ -173,7 +173,12 @@ impl Feed {
             flow.settled = (!starved).then_some(Settled { at: now, newest });
             sent = self.send(now, &mut flow, &burst, conn, net);
             if starved && sent >= link_room {
-                self.deadline = self.deadline.min(self.sender.refill_at(now).max(flow.resumes));
+                let refill_at = if flow.history.debts(Track::BASE).next().is_some() {
+                    self.sender.essential_refill_at(now)
+                } else {
+                    self.sender.refill_at(now)
+                };
+                self.deadline = self.deadline.min(refill_at.max(flow.resumes));
             } else if has_waited && sent > 0 && flow.history.base_lacking(cache) > 0 {
                 self.deadline = now;
             }
