@@ -84,7 +84,7 @@ the last. Where the catalog has errors, the same knapsack is therefore given oth
 | Every tile is an item, weighed also under a lens that is 30 degrees unsure. Tiles out of view get only their lowest temporal layer, and hold the room for turns | Hall +3.1, tripod +2.9 |
 | The link is filled to 90%, not 70 or 80 | Hall +0.7 and +0.3. Filling all of it gained 0.2 more, and cost turns |
 | A tile is sent whole once 1.5% of it is expected in view, not 5% | +0.4 to +0.7. At 15% it lost 0.6 to 1.4: one sliver of the base has more error than the rest of a view at the top level |
-| The focus has a floor, up to the middle level | +0.6 at the second link. With a floor at the top level the tripod's 5th percentile fell by 4 dB |
+| The focus has a floor, up to the middle level | +1.1 at the second link of the hall. Letting it take half of the link, not 40%, gained 0.7 more there and cost turns. With a floor at the top level the tripod's 5th percentile fell by 4 dB |
 | No level whose keyframe takes over 130 ms of the link | Tripod's flicker at the thinnest link 22 to 9. At 100 ms it cost 0.6 dB more |
 | Decoders go to the tiles with the most error to lose, and the viewer draws only as many | `decoders = 8` costs 0.3 to 0.4 dB, not 0.7 to 1.7 |
 

@@ -33,7 +33,7 @@ panorelay_proto::params! {
         /// How much of the link may go to one level for the whole focus, wherever the view turns.
         focus_fill: f32 = 0.85,
         /// The same where the camera measures errors. Tiles then rise above that level by their worth.
-        measured_focus_fill: f32 = 0.5,
+        measured_focus_fill: f32 = 0.4,
         /// How much of the link may be filled to cover the viewport and the margin of the focus.
         cover_fill: f32 = 1.0,
         /// How much of it may be filled with higher levels. The rest is left for turns.
