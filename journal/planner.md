@@ -58,6 +58,25 @@ not 10%, took `steady` from 0.7 to 0.4% for 3% more bytes and no turns, and was 
 Most other constants hardly matter. Halving or doubling the horizon, the spreads, the damping or the patience moved the mean of five
 scenarios by under a tenth of itself.
 
+## On heads that no tuning saw
+
+The published scenarios by `panorelay sim SCENARIO --traces DIR --seed N`, on a third of the head traces that was kept aside. The
+first five rows are the worst of seeds 101 to 103, and the others seed 101. No promise was broken.
+
+| | Turns within 150 ms | Large turns | Flicker | Bare |
+|---|---|---|---|---|
+| `steady` | 99.6% | 99.0% | 0.8 | 0.5% |
+| `swing` | 98.1% | 95.1% | 2.4 | 1.0% |
+| `mobile` | 95.4% | 90.5% | 12.1 | 2.9% |
+| `snap` | 95.5% | | 0.3 | 3.4% |
+| `hands`, the worst cohort | 98.0% | | 0.4 | 1.8% |
+| `storm` | 95.0%; storm turns 88% | | 2.6 | 1.9% |
+| `failover` | 95.2%; storm turns 1% | | 5.5 | 1.6% |
+| `crowd` | | | 6.1 | 1.0% |
+
+`swing` with one change: a cube 97.0%, gaze at 10 Hz 96.9%, a view of 30 by 20 degrees 96.8%, of 45 by 80 93.7%, 12x6 91.3%,
+`still` 90.5%, and 15 frames/s 85.2%. Only the last fails guards: `sharp`, `fair` and `quality`.
+
 ## What failed
 
 | Idea | Result |
@@ -105,5 +124,7 @@ A fragment's header was 16 to 18 bytes, a tenth of the thinnest link, where most
 - **Links that the focus fills.** On 12x6, at 15 frames/s and in a narrow view, the owed level leaves nothing for entering tiles.
   At 15 frames/s the synthetic source's true rates are a fifth above its nominal ones, so on some links the focus stays a level
   below what the judge asks, and the `sharp` guard fails (92% for 95). On 12x6 the viewport's cover and the focus's level compete outright.
+- **A storm as the ingest dies.** Tiles of the frames that were captured during the change of ingest reach viewers too late or not
+  at all, so the focus falls to the base for about 200 ms just after the turn. The playout's holds used to hide that.
 - **Storms.** Nearly half of their late turns are the turn before, which had not been sharp for 300 ms when the head was thrown elsewhere.
   The others need five keyframes at once on a link that the level only just fits.
