@@ -43,4 +43,4 @@ One view can be further off than the mean, since a cell at the edge of a view co
 - The width is chosen by views all round near the horizon, not by a run's gazes. Then a rival depends on the clip and the link alone, and is encoded once.
 - Each is *given* 85% of the link. x264 does not use it all on the tripod: `veryfast` takes 75 to 80% of the link there, and `medium` 70 to 77%.
 
-The hall is its first 129 frames, 4.3 s. At 8K they fill 5.7 GB, and the twelve rivals take hours of one core.
+The hall is its first 129 frames, 4.3 s: about half the way from one arch to the next. At 8K they fill 5.7 GB, and the twelve rivals take hours of one core.
