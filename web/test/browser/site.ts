@@ -52,8 +52,8 @@ export class Site {
     server.run(`ip link add lan type veth peer name lan netns ${client.holder.pid}`);
     // Chromium fails its requests when a link changes, as by getting its carrier or an IPv6 address.
     const up = "ip link set lan addrgenmode none; ip link set lan up";
-    client.run(`${up}; ip addr add 10.77.0.2/24 dev lan`);
-    server.run(`${up}; ip addr add 10.77.0.1/24 dev lan; ip route add default via 10.77.0.2`);
+    client.run(`${up}; ip addr add 192.168.50.2/24 dev lan`);
+    server.run(`${up}; ip addr add 192.168.50.1/24 dev lan; ip route add default via 192.168.50.2`);
     client.run("until ip link show lan | grep -q 'state UP'; do sleep 0.1; done");
 
     const folder = mkdtempSync(join(tmpdir(), "panorelay-site-"));

@@ -4,6 +4,7 @@ use panorelay_client::viewer::{self, Discovery, Output, Viewer};
 use panorelay_proto::machine::{ConnId, Event, Machine};
 use panorelay_proto::member::{Endpoint, RelayId, Web};
 use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::wire::{Datagram, RelayHeartbeat};
 
 use crate::calls::ingest;
 use crate::world::{FAR_DELAY, Party, TOKEN, Watched, World, take};
@@ -89,10 +90,14 @@ impl Browser {
     }
 
     fn close(&mut self, conn: ConnId) {
+        self.tell(conn, Event::Closed);
+    }
+
+    fn tell(&mut self, conn: ConnId, event: Event<'_>) {
         let (now, World { parties, wires, .. }) = (self.world.now(), &mut self.world);
         let Party::Viewer(viewer, _) = &mut parties[self.party] else { unreachable!() };
         wires.sender = self.party;
-        viewer.handle(now, conn, Event::Closed, wires);
+        viewer.handle(now, conn, event, wires);
     }
 
     /// Runs until it has a picture, and returns how many milliseconds that took.
@@ -231,4 +236,52 @@ fn a_browser_that_waits_for_a_camera_outlives_the_relay_that_it_waits_at() {
     browser.world.kill(browser.origin);
     browser.world.add_camera(1, take(1));
     assert!(browser.until_live() <= 4000);
+}
+
+#[test]
+fn the_standby_follows_an_edge_whose_connection_ends_as_it_does_after_nonsense() {
+    let mut browser = Browser::watching(false);
+    let [_, standby] = browser.relays();
+    let [Some((conn, _)), _] = browser.viewer().relays() else { unreachable!() };
+    browser.close(conn);
+    browser.run(2000);
+    assert_eq!(browser.relays()[0], standby);
+    browser.world.assert_all_well(499);
+}
+
+#[test]
+fn a_handshake_outlives_a_false_recovery() {
+    let mut browser = Browser::watching(false);
+    let [Some((conn, _)), _] = browser.viewer().relays() else { unreachable!() };
+    let dead = browser.relays();
+    dead.into_iter().for_each(|relay| browser.world.kill(relay));
+    while browser.failed_handshakes() == 0 {
+        browser.run(1);
+    }
+    // The link delivers what it held from the dead edge.
+    let heartbeat =
+        RelayHeartbeat { answers: browser.world.now(), live: true, ..Default::default() };
+    browser.tell(conn, Event::Datagram(Datagram::Heartbeat(heartbeat)));
+    browser.run(4000);
+    assert!(browser.is_live() && !dead.contains(&browser.relays()[0]));
+    assert_eq!(browser.failed_handshakes(), 0);
+}
+
+#[test]
+fn a_relay_that_is_found_in_an_outage_replaces_no_old_one_unless_it_has_the_base() {
+    let mut browser = Browser::watching(false);
+    let dead = browser.relays();
+    let index =
+        browser.world.parties.iter().position(|it| matches!(it, Party::Camera(..))).unwrap();
+    browser.world.parties[index] = Party::Dead;
+    browser.run(1000);
+    let dialled = browser.world.wires.far.dialled.len();
+    dead.into_iter().for_each(|relay| browser.world.kill(relay));
+    browser.run(4000);
+    assert!(browser.world.wires.far.dialled.len() > dialled, "it found no other relay");
+    assert!(browser.relays().iter().all(|relay| dead.contains(relay)));
+
+    browser.world.add_camera(0, take(2));
+    browser.run(8000);
+    assert!(browser.is_live() && !dead.contains(&browser.relays()[0]));
 }
