@@ -130,6 +130,10 @@ impl Plan {
         let mut link = self.link.observe(it.now, steady, it.is_measured);
         if it.has_errors() {
             link.is_unsteady = link.has_changed;
+            // A link that no burst has filled is never measured, and no tile would rise on it.
+            if !it.is_measured && !link.has_fallen {
+                link.trusted = link.lasting;
+            }
         }
         let mut items = self.items(it);
         let budget = budget(it, link, &items);

@@ -19,6 +19,7 @@ struct Viewer {
     cache: Cache,
     view: View,
     now: Time,
+    is_measured: bool,
     cap: Rate,
 }
 
@@ -26,7 +27,8 @@ impl Viewer {
     fn new(limits: Limits) -> Self {
         let view = View { fov_deg: [110, 100], limits, ..View::default() };
         let (plan, cache) = (Plan::new(Time(0), &sample::take()), sample::cache(8));
-        let mut viewer = Self { plan, cache, view, now: Time(0), cap: Rate::UNLIMITED };
+        let mut viewer =
+            Self { plan, cache, view, is_measured: true, now: Time(0), cap: Rate::UNLIMITED };
         viewer.describe(|_, level, info| info.size = Some([SIDES[level.index()]; 2]));
         viewer
     }
@@ -62,7 +64,7 @@ impl Viewer {
                 view: &view,
                 forecast: predictor.forecast(TimeDelta::ms(40)),
                 bandwidth: Rate::mbps(mbps),
-                is_measured: true,
+                is_measured: self.is_measured,
                 cap: self.cap,
             });
         }
@@ -159,6 +161,14 @@ fn with_measured_errors_all_in_view_is_covered_and_the_tiles_beside_it_are_kept_
     assert!([10, 13].iter().all(|&tile| purposes(tile).contains(&Purpose::Enter)));
     assert_eq!([9, 14].map(purposes), [(); 2].map(|()| [Purpose::Insure].into()));
     assert!(viewer.focus().iter().all(|&level| level > viewer.level(Tile(9))));
+}
+
+#[test]
+fn a_link_too_fast_to_be_measured_gets_the_top_level_of_real_pictures() {
+    let mut viewer = Viewer { is_measured: false, ..Viewer::new(Limits::default()) };
+    viewer.describe(|_, level, info| info.mse = Some([16.0, 4.0, 1.0][level.index()]));
+    viewer.edit_catalog(|catalog| catalog.base_mse = vec![200.0; 32]);
+    assert_eq!(viewer.watch(90.0, 1000).focus(), [Some(Top); 4]);
 }
 
 #[test]
