@@ -168,9 +168,9 @@ impl TilePoints {
                 it.later =
                     lens.weigh(coarse, SPACINGS_DEG[1], &outline)[1] / outline.view_solid_angle;
             }
-            let is_likely =
-                it.look.iter().chain(&it.seen).any(|&chance| chance > NEGLIGIBLE_CHANCE);
-            (is_likely || later.is_some()).then_some(it)
+            let seen_later = it.later * outline.view_solid_angle / patch.solid_angle;
+            let mut chances = it.look.into_iter().chain(it.seen).chain([seen_later]);
+            chances.any(|chance| chance > NEGLIGIBLE_CHANCE).then_some(it)
         })
     }
 
