@@ -43,3 +43,9 @@ The second was chosen, since a middle tile frees only a third as much and most v
 
 With `--record=top` the recording goes before the middle level, but not before the low: putting it first at 80 Mbit/s left 30% of the view bare. If it does not fit beside the low level,
 it is not sent live at all, and goes as backlog, oldest first. Trial 101322, whose top level alone fills its uplink, used to save nothing and now saves late.
+
+## Still open
+
+In trial 6000901053 saving pauses for 6.9 s after a wipe. The ingest's trunk then estimates 13 to 20 of 26 Mbit/s, probably because the camera's other trunk is sending
+backlog and looks like a competing flow. The allocator drops top tiles, which adds to the backlog. With dropping turned off that trial passes, which one trial
+cannot tell from luck. One congestion controller for both trunks (as in RFC 8699) would remove the suspected cause.
