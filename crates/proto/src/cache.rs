@@ -10,6 +10,9 @@ use crate::unit::{Frame, Header, MAX_CHAIN_FRAMES, Track, Unit, UnitId};
 
 /// How far behind the newest frame a viewer can still be showing. Chains are kept for that long.
 const REACH: TimeDelta = TimeDelta::ms(700);
+/// The base is kept this many times as long. A viewer that is back from a short outage can then be sent
+/// a frame that continues its own chain, while a large keyframe is still on its way.
+const BASE_REACHES: Frame = 4;
 /// However odd a camera's frame rate or numbering, no track spans more frames than this.
 const MAX_FRAMES: Frame = 2 * MAX_CHAIN_FRAMES;
 /// However large a camera's units, the cache holds no more than this much of its declared rate.
@@ -124,7 +127,8 @@ impl Cache {
         if track == Track::BASE && self.newest.is_none_or(|newest| frame > newest) {
             self.newest = Some(frame);
         }
-        let oldest_shown = self.newest.unwrap_or(0).saturating_sub(self.reach());
+        let reach = self.reach() * if track == Track::BASE { BASE_REACHES } else { 1 };
+        let oldest_shown = self.newest.unwrap_or(0).saturating_sub(reach);
         let shelf = &mut self.shelves[track.index()];
         self.bytes -= shelf.trim(oldest_shown, frame);
         // Tiles stop at the limit; the base may go on to twice that.

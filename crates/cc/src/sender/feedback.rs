@@ -88,9 +88,9 @@ impl<T: Clone> Sender<T> {
     fn on_delivered(&mut self, packet: Delivery) {
         let capacity = self.capacity();
         if let Some(rate) = self.overrun.on_delivered(packet.bytes, packet.arrived)
-            && rate < self.link_rate() * 0.5
+            && rate < self.share_rate() * 0.5
         {
-            let cut = (rate / self.link_rate()).max(DEEPEST_CUT);
+            let cut = (rate / self.share_rate()).max(DEEPEST_CUT);
             self.capacity = BandwidthEstimator::new(capacity * cut);
         }
         if let Some((bytes, busy)) = self.trains.add(packet, self.capacity()) {

@@ -51,6 +51,7 @@ pub struct Sender<T> {
     fec: FecEncoder,
     /// The lowest rate that sharing the link may bring it to.
     min_rate: Rate,
+    is_urgent: bool,
     /// The limit that a policer or a small receive queue sets, as of the last feedback.
     rate_limit: Rate,
     /// When the modelled link will have passed on all that has been sent.
@@ -77,6 +78,7 @@ impl<T: Clone> Sender<T> {
             receive_queue: ReceiveQueueDetector::default(),
             fec: FecEncoder::new(),
             min_rate: Rate::ZERO,
+            is_urgent: false,
             rate_limit: Rate::UNLIMITED,
             busy_until: now,
             paced_until: now,
@@ -118,6 +120,12 @@ impl<T: Clone> Sender<T> {
         self.min_rate = rate;
     }
 
+    /// Says whether essential data would come too late at [`Self::rate`]. It may then exceed our
+    /// share of the link, and what follows it waits for that much longer.
+    pub fn set_urgent(&mut self, is_urgent: bool) {
+        self.is_urgent = is_urgent;
+    }
+
     /// Says how long before its deadline new data arrives. If that leaves no time to retransmit,
     /// and the path loses packets, parity goes with them. The receiver must then use a
     /// [`FecDecoder`](crate::FecDecoder).
@@ -153,9 +161,15 @@ impl<T: Clone> Sender<T> {
         self.controller.rate(self.capacity()).min(self.rate_limit)
     }
 
-    /// The rate of the modelled link: the same, but for slow start.
-    fn link_rate(&self) -> Rate {
+    /// Our share of the capacity, slow start aside.
+    fn share_rate(&self) -> Rate {
         (self.capacity() * self.controller.share()).min(self.rate_limit)
+    }
+
+    /// The rate of the modelled link, at which essential data may go.
+    fn link_rate(&self) -> Rate {
+        let gain = if self.is_urgent { params().urgent_gain } else { 1.0 };
+        (self.share_rate() * gain).min(self.capacity())
     }
 
     /// The part of [`Self::rate`] that is left for units' own bytes.
@@ -191,17 +205,22 @@ impl<T: Clone> Sender<T> {
         self.room_after(now, self.drained_at(), self.payload_rate())
     }
 
-    /// The same for the little that a viewer cannot do without, which slow start does not hold back.
+    /// The same for the little that a viewer cannot do without, which may be urgent.
     pub fn essential_room(&self, now: Time) -> usize {
         if !self.essentials_may_overtake() {
             return self.room(now);
         }
-        self.room_after(now, self.busy_until, self.link_rate() * PAYLOAD_SHARE)
+        let drained_at = self.busy_until - self.controller.tolerated_queue().max(TimeDelta::ZERO);
+        self.room_after(now, drained_at, self.link_rate() * PAYLOAD_SHARE)
     }
 
-    /// Whether slow start is all that paces it.
+    /// Whether essential data may go faster than [`Self::rate`].
     fn essentials_may_overtake(&self) -> bool {
-        self.controller.is_starting(self.capacity()) && !self.is_limited()
+        self.is_borrowing() || (self.controller.is_starting(self.capacity()) && !self.is_limited())
+    }
+
+    fn is_borrowing(&self) -> bool {
+        self.is_urgent && self.link_rate() > self.share_rate()
     }
 
     fn room_after(&self, now: Time, drained_at: Time, rate: Rate) -> usize {
@@ -242,10 +261,11 @@ impl<T: Clone> Sender<T> {
         self.controller.is_competing()
             || self.controller.is_starting(self.capacity())
             || self.is_limited()
+            || self.is_borrowing()
     }
 
     fn is_limited(&self) -> bool {
-        self.rate_limit <= self.link_rate()
+        self.rate_limit <= self.share_rate()
     }
 
     fn burst_length(&self) -> TimeDelta {

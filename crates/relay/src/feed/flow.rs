@@ -12,6 +12,7 @@ use super::history::SendHistory;
 use super::plan::{Plan, Situation};
 use super::recovery::{Recovery, Redundancy};
 use super::token_bucket::TokenBucket;
+use super::window::PlayoutWindow;
 use super::{Feed, Strategy};
 
 /// The head is foreseen no further ahead than this, however long the link's queue.
@@ -76,6 +77,14 @@ impl Flow {
             return 0;
         }
         earned.min(rate.bytes_in(TRICKLE_SPAN).max(TRICKLE_BYTES))
+    }
+
+    /// Whether what is queued of the base would miss its frame at this `rate`.
+    pub fn is_base_late(&self, window: &PlayoutWindow, rate: Rate) -> bool {
+        let queued = || self.history.debts(Track::BASE);
+        let Some(frame) = queued().map(|run| run.unit.frame).min() else { return false };
+        let bytes: u32 = queued().map(|run| run.len).sum();
+        frame < window.first || rate.time_for(bytes as usize) > window.slack_of(frame)
     }
 
     /// Whether the base is in such trouble that nothing may get in its way.
