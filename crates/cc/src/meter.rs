@@ -21,6 +21,7 @@ const LONGEST_GAP: TimeDelta = TimeDelta::ms(150);
 pub struct Meter {
     estimate: BandwidthEstimator,
     last_arrival: Time,
+    last_number: u64,
     /// The bytes that have come lately, fading with time.
     recent_bytes: f64,
     /// The largest packet lately, as paths differ, and whether the last was as large.
@@ -34,6 +35,7 @@ impl Default for Meter {
         Self {
             estimate: BandwidthEstimator::new(Rate::ZERO),
             last_arrival,
+            last_number: 0,
             recent_bytes,
             full_bytes,
             was_full,
@@ -44,6 +46,9 @@ impl Default for Meter {
 impl Meter {
     /// Notes the arrival of a media packet.
     pub fn on_media(&mut self, now: Time, media: &Media<'_>) {
+        // A single missing packet may have been the short one that ended a burst.
+        self.was_full &= media.number != self.last_number.wrapping_add(2);
+        self.last_number = media.number;
         self.on_packet(now, media.encoded_len());
         // Parity is as long as a full packet, but may well end its burst.
         self.was_full &= !matches!(media.fec, Fec::Parity { .. });

@@ -52,6 +52,8 @@ pub struct Sender<T> {
     /// The lowest rate that sharing the link may bring it to.
     min_rate: Rate,
     is_urgent: bool,
+    /// The parity sent since the caller last asked.
+    parity_bytes: usize,
     /// The limit that a policer or a small receive queue sets, as of the last feedback.
     rate_limit: Rate,
     /// When the modelled link will have passed on all that has been sent.
@@ -79,6 +81,7 @@ impl<T: Clone> Sender<T> {
             fec: FecEncoder::new(),
             min_rate: Rate::ZERO,
             is_urgent: false,
+            parity_bytes: 0,
             rate_limit: Rate::UNLIMITED,
             busy_until: now,
             paced_until: now,
@@ -132,7 +135,14 @@ impl<T: Clone> Sender<T> {
     pub fn set_slack(&mut self, slack: TimeDelta) {
         let needed = self.rtt().unwrap_or_default() * params().retransmit_rtts;
         let is_late = slack < needed + params().retransmit_margin;
-        self.fec.max_delay = is_late.then(|| (slack * 0.5).min(params().fec_max_delay));
+        // Parity would only add to congestion loss.
+        let is_useful = is_late && !self.policer.is_loss_lasting();
+        self.fec.max_delay = is_useful.then(|| (slack * 0.5).min(params().fec_max_delay));
+    }
+
+    /// The bytes of parity sent since the last call, for a caller that budgets what it sends.
+    pub fn take_parity_bytes(&mut self) -> usize {
+        std::mem::take(&mut self.parity_bytes)
     }
 
     /// Keeps its rate within `rates`, which are known from elsewhere.
@@ -372,6 +382,7 @@ impl<T: Clone> Sender<T> {
 
     fn send_parity(&mut self, now: Time, pace: Pace, conn: ConnId, net: &mut dyn Net) {
         if let Some(parity) = self.fec.close(self.history.next_number()) {
+            self.parity_bytes += parity.encoded_len();
             self.on_sent(now, parity.encoded_len(), &parity, pace);
             net.send_datagram(conn, Datagram::Media(parity));
         }

@@ -147,7 +147,7 @@ impl Feed {
     }
 
     /// Sends a burst: the base in any case, and tiles within `cap`. Returns the bytes of units
-    /// sent. Without a cache, call [`Self::idle`].
+    /// and parity sent. Without a cache, call [`Self::idle`].
     pub fn wake(
         &mut self,
         now: Time,
@@ -184,8 +184,10 @@ impl Feed {
             }
         }
         self.sender.probe(now, conn, net);
+        let parity = self.sender.take_parity_bytes();
+        flow.capped.overdraw(parity);
         self.flow = Some(flow);
-        sent
+        sent + parity
     }
 
     /// Sends a burst that has been chosen, and returns its size.
