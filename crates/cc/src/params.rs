@@ -59,7 +59,7 @@ panorelay_proto::params! {
         compete_start_growth: f64 = 0.3,
         /// How long an overflow of the buffer counts as evidence of a loss-based flow.
         compete_memory: TimeDelta = TimeDelta::ms(10_000),
-        /// How many times its share a sender may use, within the capacity, for essential data that is late.
+        /// How many times its share a sender may use, within the capacity and any policer, for essential data that is late.
         urgent_gain: f64 = 2.0,
         /// A rate limit from a policer doubles in this time when first seen.
         policer_hold: TimeDelta = TimeDelta::ms(3000),

@@ -179,7 +179,7 @@ impl<T: Clone> Sender<T> {
     /// The rate of the modelled link, at which essential data may go.
     fn link_rate(&self) -> Rate {
         let gain = if self.is_urgent { params().urgent_gain } else { 1.0 };
-        (self.share_rate() * gain).min(self.capacity())
+        (self.share_rate() * gain).min(self.capacity()).min(self.rate_limit)
     }
 
     /// The part of [`Self::rate`] that is left for units' own bytes.
