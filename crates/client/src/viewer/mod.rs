@@ -315,6 +315,8 @@ impl Viewer {
         match index {
             0 if is_news => self.outputs.push(Output::Moved(relay)),
             1 if is_news => self.outputs.push(Output::Standby(relay)),
+            // A scout may now be worth asking.
+            2.. => self.review_at = self.review_at.min(now),
             _ => {}
         }
     }

@@ -43,8 +43,24 @@ impl Viewer {
                 // The last to shake hands is the least likely to have failed since.
                 self.paths[SCOUTS..].rotate_right(1);
             }
+            self.prefer_welcomed_scout(now);
             self.turn_to(now, SCOUTS);
             self.paths[SCOUTS + 1..].iter_mut().for_each(|scout| scout.poll(now));
+        }
+    }
+
+    /// Stops waiting for the scout that was asked, once one that was greeted later has been welcomed.
+    fn prefer_welcomed_scout(&mut self, now: Time) {
+        let asked = &self.paths[SCOUTS];
+        if asked.welcomed.is_some() || asked.owing(now) <= self.seats.rtt() {
+            return;
+        }
+        let has_overtaken = |scout: &Path| {
+            scout.dialled > asked.dialled && scout.welcomed.is_some() && scout.has_camera
+        };
+        if let Some(index) = self.paths[SCOUTS..].iter().position(has_overtaken) {
+            self.paths[SCOUTS].deactivate(now);
+            self.paths.swap(SCOUTS, SCOUTS + index);
         }
     }
 
