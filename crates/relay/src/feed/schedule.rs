@@ -21,6 +21,9 @@ use super::window::PlayoutWindow;
 const LONG_UNIT: TimeDelta = TimeDelta::ms(150);
 const SHORT_UNIT: TimeDelta = TimeDelta::ms(25);
 
+/// A unit of the base that would lack no more than this is finished, rather than wait for another burst.
+const LAST_PACKET_BYTES: u32 = 1400;
+
 type SendCandidates = SmallVec<[SendCandidate; 32]>;
 
 /// One track's claim on the burst.
@@ -143,7 +146,11 @@ impl<'c> Scheduler<'_, 'c> {
         let Some((run, unit)) = run.and_then(|run| Some((run, self.cache.get(run.unit)?))) else {
             return 0;
         };
-        let len = run.len.min(room.try_into().unwrap_or(u32::MAX));
+        let room = u32::try_from(room).unwrap_or(u32::MAX);
+        let ends_base = run.unit.track == Track::BASE
+            && run.offset + run.len == unit.header.size
+            && run.len <= room.saturating_add(LAST_PACKET_BYTES);
+        let len = if ends_base { run.len } else { run.len.min(room) };
         if len < run.len {
             self.history.owe(Run { offset: run.offset + len, len: run.len - len, ..run });
         }
