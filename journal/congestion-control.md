@@ -87,16 +87,19 @@ packets (`receive_queue.rs`), which will also stop applying when Firefox changes
 - The base's recovery (`feed/recovery/`) still has several triggers. One urgency, from the viewer's margin alone, was not built: showing it
   no worse takes thousands of trials.
 
-## Three trials that passed by luck
+## Trials that passed by luck
 
-The pinned trials 9723, 5000001728 and 5000010209 each froze a viewer on about a third of builds, whatever had changed. To tell a cause from luck, we
-ran each with five harmless variations (`--set cc.max_burst=22.1ms`, and so on) and read the failures burst by burst.
+The pinned trials 9166, 9723, 5000001728 and 5000010209 each froze a viewer on about a third of builds, whatever had changed. To tell a cause from luck, we
+ran each with a few harmless variations (`--set cc.max_burst=22.1ms`, and so on) and read the failures burst by burst.
 
 | Cause | Remedy |
 |---|---|
 | The viewer's meter takes the gap after a full packet for the link's time. A parity packet is full and may end a burst, and a burst's short last packet may be lost. A new relay then started at a seventh of the link | Neither gap is measured |
 | Back from an outage of 1.8 s, a viewer needed a keyframe that took 330 ms of its link, and one lost packet was too many | Relays keep the base for 2.8 s, so a small frame of the viewer's own chain goes first |
 | Parity was not charged to the relay's egress. When its network card dropped packets, parity grew, and it dropped more | Parity is charged, and stops during lasting loss |
-| The controller backed off for those drops, and slowed the keyframe that was already late | A late base may use twice the share |
+| The controller backed off for those drops, and slowed the keyframe that was already late | A late base may use twice the share. Not twice a policer's rate, which froze trial 7000000020 |
+| Back from an outage, a viewer asked the first relay that it reached, which had just been paused, and ignored a second that had answered | It asks the one that has overtaken the other |
+| The last packet of a keyframe waited 19 ms for the next burst | It goes with the rest |
 
-The last two trials then passed all five variations, and 9723 four. There the relay's card still overflows while a recorder copies.
+All then passed in each variation, but two have little slack. In 9723 the relay's card still overflows while a recorder copies, and 9166 needs
+three and a half round trips of 135 ms.
