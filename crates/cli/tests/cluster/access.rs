@@ -149,7 +149,7 @@ fn a_relay_with_another_key_is_not_served() {
     assert!(stage.ask(0, "/status/relay", &token).is_err());
     for token in [token, by_hand(&stage.key(), "*", "peer")] {
         let link =
-            json!({"type": "link", "version": 1, "call": "hall", "token": token, "relay": 9});
+            json!({"type": "link", "version": 2, "call": "hall", "token": token, "relay": 9});
         assert!(stage.first_answer(&link).contains("not signed with a key"));
     }
 }

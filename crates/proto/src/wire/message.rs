@@ -15,7 +15,7 @@ use crate::take::Take;
 use crate::unit::{Frame, TakeId, Track};
 
 /// The protocol's version. The first message of every connection states it.
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 
 /// The longest message that any party reads.
 pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
@@ -399,7 +399,7 @@ mod tests {
     #[test]
     fn a_join_is_flat_json_and_needs_no_ticket() {
         let hello = Hello::new(&"hall".parse().unwrap(), "t");
-        let json = r#"{"type":"join","version":1,"call":"hall","token":"t"}"#;
+        let json = r#"{"type":"join","version":2,"call":"hall","token":"t"}"#;
         assert_eq!(read(json), Ok(Message::Join { hello, ticket: None }));
     }
 
@@ -407,6 +407,6 @@ mod tests {
     fn another_version_is_recognised_whatever_its_shape() {
         let json = r#"{"type":"greet","version":7,"rooms":[1]}"#;
         assert_eq!(read(json), Ok(Message::OtherVersion { version: 7 }));
-        assert_eq!(read(r#"{"type":"greet","version":1}"#), Err(Malformed("message")));
+        assert_eq!(read(r#"{"type":"greet","version":2}"#), Err(Malformed("message")));
     }
 }
