@@ -4,7 +4,7 @@ Commit **b7740d5** is the first that ran `sim` and `bench` from end to end, and 
 It already had chains from the cache, the 270 ms playout and rate control from arrival times, with constants set by hand,
 a keyframe every 32 frames, and every packet passing through quinn.
 
-Measured by `bench`, worst of seeds 271 to 273, as in [performance.md](../docs/performance.md). No run had a violation.
+Measured by `bench`, worst of seeds 271 to 273. No run had a violation.
 Six were void on busy hosts, and were run again on a quiet one.
 
 | | steady | swing | mobile | snap | storm |
@@ -17,7 +17,7 @@ one storm run had a freeze of 572 ms.
 
 On `capacity`, on a quiet 32-core Xeon VM: 3.56, 3.82 and 3.63 Gbit/s a core, or 317 to 334 viewers, in 119 MiB at most.
 
-To measure it again, build that commit and pass it to `scripts/figures.py run --first`.
+To measure it again, build that commit and run its `panorelay bench`.
 
 **What surprised us.** The model behind the design had promised 92% on swing. We think most of the difference is the longer
 playout delay, the holding of a sharp picture, and the margin around the focus: see [scheduling.md](scheduling.md).
