@@ -5,9 +5,10 @@ and checked by scripts written from the definitions and the history's format, be
 
 ```sh
 panorelay bench scenarios/audit.toml --traces DIR --seed N --out out/audit && scripts/audit.py out/audit
-scripts/audit.py out/audit --doctor     # spoils the history in 13 ways, and must notice each
+scripts/audit.py out/audit --doctor     # spoils the history in 13 ways (15 if its level changes), and must notice each
 scripts/audit_commands.py target/release/panorelay
 scripts/audit_calls.py target/release/panorelay
+scripts/audit_archive.py target/release/panorelay
 ```
 
 `audit.toml` wipes, pauses, isolates, drains and kills ingests, recorders and edges, six times in 72 s. It has recording,
@@ -432,3 +433,68 @@ Nothing was loosened. The judge's rules, the link model, the scenarios and the d
 | Trial 5000010209 must pass whole; three more fixed trials; a test of the ledger | Stricter |
 | The door's wait must be at most 75 ms | Stricter: any value passed |
 | Two more seeds of `thin` | Stricter: both freeze a viewer on ec05d95. The test does not ask that anyone is admitted, though its five seeds admit two to five |
+
+## The tenth round
+
+After the new playout, planner and congestion controller, `record = "fit"` and the archive. What the guides newly promise, and what checks it:
+
+| Promise | Check |
+|---|---|
+| Two relays held a saved frame at one moment; it reads back at the level that its save names | `audit.py`, on `audit-fit` |
+| The 500 ms on shared, policed and radio links, with the shortest delay, and with `floor = "low"` | `audit.py`, on `audit-links` and `crowd` |
+| Outside the view, a tile that arrived counts, shown or not | `audit.py` |
+| An archive that is down, damaged or all that is left gives no wrong answer, and a deletion reaches it | `audit_archive.py` |
+| Voices survive a relay's loss; an ingest's failure loses nothing saved | Only the project's own tests |
+
+Dev builds on 6 or 12 cores of a busy 32-core EPYC. New seeds, each run once. Every frame made was saved and read back.
+
+| Commit | Run, seed | Admitted, never | Frames saved | Longest pause in saving | Longest gap | Breaches |
+|---|---|---|---|---|---|---|
+| c2d6ea8 | `audit`, 10570016 | 354, 0 | 3,840 | 0.8 s | 241 ms | none |
+| | `failover`, 11036924: **void**, 8.9 ms late | 485, 0 | 14,249 | 0.8 s | 233 ms | none |
+| | `audit-fit`, 95718267 | 80, 0 | 9,900 | 1.8 s | 92 ms | none |
+| | `audit-links`, 89478217 | 156, 0 | | | 233 ms | none |
+| | `audit-still --whole-keyframes`, 92852456 | 40, 0 | | | 233 ms | none |
+| | `audit-full`, 52645998 | 211, 525 | 780 | 0.7 s | 233 ms | none |
+| | `audit-full-8k`, 29738993 | 571, 610 | 2,340 | 1.0 s | 233 ms | none |
+| | `audit-returns`, 18110826 | 670, 487 | 3,600 | **6.4 s** | 233 ms | none |
+| | `audit-wipes`, 92184865 | 183, 0 | 35,999 | 2.1 s | 260 ms | none |
+| | `audit-uneven`, 69984330 | 992, 0 | 3,200 | 2.1 s | 240 ms | none |
+| | `crowd`, 50360634 | 259, 681 | | | 96 ms | none |
+| | `site`, 32534441, which has no fault | 240, 0 | 14,401 | 0.6 s | 164 ms | none |
+| d27cc9a | `audit`, 43790710: **void**, 5.7 ms late | 380, 0 | 3,840 | 0.9 s | 228 ms | none |
+| | `failover`, 23520461 | 523, 0 | 14,250 | 0.7 s | 115 ms | none |
+| | `audit-fit`, 75113509 | 80, 0 | 9,900 | 1.6 s | 78 ms | none |
+| | `audit-links`, 27520111 | 156, 0 | | | 233 ms | none |
+| | `audit-still --whole-keyframes`, 44274505 | 40, 0 | | | 233 ms | none |
+| | `audit-full`, 91260851 | 225, 503 | 780 | 0.8 s | 131 ms | none |
+| ebae209 | `audit`, 38367939 | 357, 0 | 3,840 | 0.9 s | 234 ms | **`sacrifice` in one cohort** |
+
+The judge counted no violation. On d27cc9a `audit_commands.py` passed 37 of 37, `audit_calls.py` 5 of 5 and `audit_archive.py` 10 of 10.
+All 15 doctored histories were caught, on a simulated `audit-fit`.
+
+**Separate machines,** on 8c7210d: `cluster/power` (seed 48213977) cut down to 4 relays, with 263 viewers, three `"fit"` calls added and an S3 archive.
+One relay was cut off, and two lost power, the first while etcd and the archive were cut off too. There was no breach, the longest gap was 212 ms,
+and all 15,750 frames read back. Then every relay lost power at once, and three cameras were killed before the restart. They had been told of
+373, 368 and 369 saved frames; 374, 372 and 373 were intact. A file written without a sync came back empty.
+
+1. **The order of sacrifice is missed for `audit`'s phones** (a narrow view, 20 reports a second, LTE). The judge's guard gave 98.3 to 98.8% in all three runs,
+   where 99 is asked. `audit.py`, which allows 3 degrees around the view, found 0.75, 0.91 and 1.09% outshone. *Open.*
+2. **Saving can still be late.** `saving` fails in `audit-returns` (70%), `audit-uneven` (97%), `audit-fit` (94 and 96%; a frame waited up to 4.1 s)
+   and on separate machines (97%). *Open.*
+3. **Other guards that fail:** `sharp` and `fair` in `audit`, `audit-links`, `audit-still`, `audit-wipes` and `audit-uneven`; `sharp` in `audit-fit` and `crowd`;
+   `quality` in `audit`, `audit-wipes`, `audit-uneven` and `crowd`; `stall` in `audit-still`, `audit-uneven` and some runs of `audit` and `audit-links`.
+4. **Trial 5000022033** loses 66 saved frames by `audit.py` too. [promises.md](../docs/promises.md) names it. *Open.*
+
+### Changes to tests and instruments since 8a60bcb
+
+The existing scenarios, the trials' seeds and draws, and the limits on violations are unchanged.
+
+| Change | Verdict |
+|---|---|
+| `saved_lost` counts a wipe in the 500 ms before a save, and `saved_early` asks for one moment | Sound. The excuse needs both named holders whole at the wipe, and a second failure, so no loss to one failure hides in it. `saved_early` is stricter. In trial 50004771 the 16 frames were whole on both holders by 9.445 s, and the wipes came at 9.520 and 14.538 |
+| A `"fit"` save is judged at the level that it names; the sync log lists levels and ancestors | As strict: `record = true` is still held to the top level. Trials ignore guards, so only `uplink.rs` would notice too low a level |
+| A stalled stream must export as one take, not two | Was looser: it no longer showed that frames after the stall are recorded. It counts them now |
+| `nothing_behind_a_resting_head_outshines_the_focus` went with the old playout | That playout hid tiles, and the guard is now stricter. But no test asserted the guard; `uplink.rs` does now |
+| The browser client's stories moved to `browsers.rs` | Three were lost and have been put back; two of them wait 4 and 8 s, for 2 and 5. A long outage must heal in 6 s, not 10 |
+| The real encoder no longer cuts the base's keyframes, but the synthetic source does | **Most freeze tests have smaller keyframes, for their base, than ship:** about 0.4 s' worth, against up to 1 s. Hence `--whole-keyframes` above |
