@@ -200,7 +200,7 @@ fn something_malformed_ends_that_connection_alone() {
     world.run(SECOND);
     let id = UnitId { track: Track::BASE, frame: 0 };
     let unit = Unit::seal(TakeId(1), id, None, world.now, vec![1; 9].into());
-    let fragments = [Fragment { offset: 8, ..Fragment::of(&unit, 0, 9) }].into_iter().collect();
+    let fragments = [Fragment { offset: 8, ..Fragment::of(&unit, 0, 5) }].into_iter().collect();
     let media = Datagram::Media(Media::new(0, fragments));
     world.act(first, |net| net.send_datagram(bad_datagram, media));
     world.act(second, |net| net.send(bad_message, message_of(MAX_MESSAGE_BYTES)));
