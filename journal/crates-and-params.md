@@ -34,3 +34,7 @@ parsed each. A viewer's messages now have a stranger's limit of 16 KiB.
 
 With `--floor low` a viewer reserves its base and about a third of the low level. Tiles may fill a relay to 90% where bases may fill it
 to 63%, since only the base's keyframes reach all viewers at once. Counted like bases, `crowd.toml` would admit about 180; so it admits about 250.
+
+**What the change of form cost.** Nothing that three runs can show. `panorelay bench scenarios/capacity.toml`, alternating on a quiet 32-core
+AMD EPYC with seeds 5101 to 5103, gave 428, 444 and 410 viewers a core at 8a60bcb, and 445, 455 and 395 at 7d0c432, which has the split, `Params`
+and the viewer in WebAssembly. So what [performance.md](../docs/performance.md#viewers-for-each-core) shows as lost came later.
