@@ -13,21 +13,21 @@ use panorelay_proto::quantity::{Time, TimeDelta};
 use rustix::event::{PollFd, PollFlags, poll};
 
 use crate::clock;
-use crate::meter::Meter;
-use crate::socket::{Inbox, Socket};
+use crate::socket::{RecvBuffer, Socket};
+use crate::thread_stats::ThreadStats;
 use crate::tls::Trust;
 use crate::transport::{Burst, Config, Host, Sink};
 
-/// Commands waiting for one thread: seconds of the mail between shards.
+/// Commands waiting for one thread: seconds of the messages between shards.
 const MAX_COMMANDS: usize = 1 << 16;
-/// Batches of packets read in one turn. A thread that falls behind reads all that is waiting, so
+/// Batches of packets read in one tick. A thread that falls behind reads all that is waiting, so
 /// that one burst answers several reports; but a flood cannot keep the machine from waking.
 const MAX_BATCHES: usize = 256;
-/// In one turn the machine is woken for at most this long, so that a thread that is behind with its
+/// In one tick the machine is woken for at most this long, so that a thread that is behind with its
 /// sending still hears promptly, and acts on fresh reports.
-const WAKING_TIME: TimeDelta = TimeDelta::ms(3);
+const TIMER_BUDGET: TimeDelta = TimeDelta::ms(3);
 /// But it gets as long as reading took, less this, so that a flood cannot starve it.
-const FAIR_READING: TimeDelta = TimeDelta::ms(6);
+const READ_BUDGET: TimeDelta = TimeDelta::ms(6);
 /// A packet counts as having arrived when the kernel got it, but at most this long ago.
 const MAX_BACKDATING: TimeDelta = TimeDelta::ms(5);
 /// The longest sleep, so that an observer can keep time without a deadline of its own.
@@ -43,30 +43,34 @@ pub struct Stopped;
 /// Reaches a running machine from any thread.
 pub struct Handle<M> {
     commands: Sender<Command<M>>,
-    bell: Arc<Bell>,
-    meter: Arc<Meter>,
+    waker: Arc<Waker>,
+    stats: Arc<ThreadStats>,
 }
 
 /// Wakes the thread, by a system call only if it is waiting on its socket.
-struct Bell {
+struct Waker {
     asleep: AtomicBool,
     stop: AtomicBool,
-    ring: UnixDatagram,
+    notify: UnixDatagram,
 }
 
-impl Bell {
-    fn ring(&self) {
+impl Waker {
+    fn notify(&self) {
         fence(Ordering::SeqCst);
         if self.asleep.load(Ordering::SeqCst) && self.asleep.swap(false, Ordering::SeqCst) {
             // If the socket is full, the thread has been rung already.
-            self.ring.send(&[0]).ok();
+            self.notify.send(&[0]).ok();
         }
     }
 }
 
 impl<M> Clone for Handle<M> {
     fn clone(&self) -> Self {
-        Self { commands: self.commands.clone(), bell: self.bell.clone(), meter: self.meter.clone() }
+        Self {
+            commands: self.commands.clone(),
+            waker: self.waker.clone(),
+            stats: self.stats.clone(),
+        }
     }
 }
 
@@ -90,15 +94,15 @@ impl<M: Machine> Handle<M> {
         self.act(move |now, machine, net| drop(answer.send(question(now, machine, net))))?;
         loop {
             match answered.recv_timeout(clock::duration(MAX_SLEEP)) {
-                Err(error) if error.is_timeout() && !self.bell.stop.load(Ordering::SeqCst) => {}
+                Err(error) if error.is_timeout() && !self.waker.stop.load(Ordering::SeqCst) => {}
                 result => return result.map_err(|_| Stopped),
             }
         }
     }
 
     /// How hard the thread is working.
-    pub fn meter(&self) -> &Meter {
-        &self.meter
+    pub fn stats(&self) -> &ThreadStats {
+        &self.stats
     }
 
     pub(crate) fn command(
@@ -106,7 +110,7 @@ impl<M: Machine> Handle<M> {
         command: impl FnOnce(Time, &mut Host<M>, Sink<'_>) + Send + 'static,
     ) -> Result<(), Stopped> {
         self.commands.try_send(Box::new(command)).map_err(|_| Stopped)?;
-        self.bell.ring();
+        self.waker.notify();
         Ok(())
     }
 }
@@ -117,8 +121,8 @@ pub struct Runner<M> {
     socket: Socket,
     handle: Handle<M>,
     commands: Receiver<Command<M>>,
-    rung: UnixDatagram,
-    /// The least time from one turn to the next.
+    notified: UnixDatagram,
+    /// The least time from one tick to the next.
     tick: TimeDelta,
     now: Time,
 }
@@ -135,13 +139,13 @@ impl<M: Machine + Send + 'static> Runner<M> {
 
     /// Turns are at least `tick` apart, so that one wake-up serves many packets.
     pub fn new(socket: Socket, host: Host<M>, tick: TimeDelta) -> io::Result<Self> {
-        let (ring, rung) = UnixDatagram::pair()?;
-        ring.set_nonblocking(true)?;
-        rung.set_nonblocking(true)?;
-        let bell = Arc::new(Bell { asleep: false.into(), stop: false.into(), ring });
+        let (notify, notified) = UnixDatagram::pair()?;
+        notify.set_nonblocking(true)?;
+        notified.set_nonblocking(true)?;
+        let waker = Arc::new(Waker { asleep: false.into(), stop: false.into(), notify });
         let (sender, commands) = crossbeam_channel::bounded(MAX_COMMANDS);
-        let handle = Handle { commands: sender, bell, meter: Arc::default() };
-        Ok(Self { host, socket, handle, commands, rung, tick, now: clock::now() })
+        let handle = Handle { commands: sender, waker, stats: Arc::default() };
+        Ok(Self { host, socket, handle, commands, notified, tick, now: clock::now() })
     }
 
     /// A handle that works once the thread has started.
@@ -149,7 +153,7 @@ impl<M: Machine + Send + 'static> Runner<M> {
         self.handle.clone()
     }
 
-    /// Starts the thread. It calls `observe` after every turn, to take what the machine has made.
+    /// Starts the thread. It calls `observe` after every tick, to take what the machine has made.
     pub fn spawn(
         self,
         name: &str,
@@ -161,8 +165,8 @@ impl<M: Machine + Send + 'static> Runner<M> {
     }
 
     fn run(mut self, mut observe: impl FnMut(Time, &mut M, &mut dyn Net)) {
-        let mut inbox = Inbox::default();
-        while !self.handle.bell.stop.load(Ordering::SeqCst) {
+        let mut inbox = RecvBuffer::default();
+        while !self.handle.waker.stop.load(Ordering::SeqCst) {
             let started = clock::now();
             let flooded = (0..MAX_BATCHES).all(|_| self.receive(&mut inbox));
             self.now = clock::now();
@@ -170,24 +174,24 @@ impl<M: Machine + Send + 'static> Runner<M> {
             for command in self.commands.try_iter().take(self.commands.len()) {
                 command(now, &mut self.host, sink);
             }
-            self.wake(WAKING_TIME.max(self.now - started - FAIR_READING));
-            self.handle.meter.sent(self.socket.sent_bytes());
+            self.wake(TIMER_BUDGET.max(self.now - started - READ_BUDGET));
+            self.handle.stats.sent(self.socket.sent_bytes());
             let (now, sink) = (self.now, &mut |burst: Burst<'_>| self.socket.send(burst));
             self.host.act(now, sink, |machine, net| observe(now, machine, net));
-            self.handle.meter.worked(clock::now() - started);
+            self.handle.stats.worked(clock::now() - started);
             if !flooded {
-                self.rest(started + self.tick);
+                self.sleep(started + self.tick);
             }
         }
         self.host.shut_down(clock::now(), &mut |burst| self.socket.send(burst));
     }
 
-    fn receive(&mut self, inbox: &mut Inbox) -> bool {
+    fn receive(&mut self, inbox: &mut RecvBuffer) -> bool {
         let read = clock::now();
         self.socket.receive(inbox, |batch| {
             self.host.prefetch_for(batch.iter().map(|(packet, _)| packet.bytes));
             for &(packet, waited) in batch {
-                self.handle.meter.waited(waited);
+                self.handle.stats.waited(waited);
                 self.now = self.now.max(read - waited.min(MAX_BACKDATING));
                 self.host.receive(self.now, packet, &mut |burst| self.socket.send(burst));
             }
@@ -195,41 +199,43 @@ impl<M: Machine + Send + 'static> Runner<M> {
     }
 
     /// Does what is due by now, or as much of it as fits `allowance`.
-    fn wake(&mut self, allowance: TimeDelta) {
+    fn wake(&mut self, budget: TimeDelta) {
         let due = self.now;
-        while self.host.deadline() <= due && self.now - due < allowance {
+        while self.host.deadline() <= due && self.now - due < budget {
             self.now = clock::now();
             self.host.wake(self.now, &mut |burst| self.socket.send(burst));
         }
     }
 
     /// Waits until there is work, and at least until `next_turn`.
-    fn rest(&mut self, next_turn: Time) {
+    fn sleep(&mut self, next_tick: Time) {
         let deadline = self.host.deadline().min(self.now + MAX_SLEEP);
-        clock::sleep_until(next_turn);
-        if deadline <= next_turn {
+        clock::sleep_until(next_tick);
+        if deadline <= next_tick {
             return;
         }
-        let bell = &self.handle.bell;
-        bell.asleep.store(true, Ordering::SeqCst);
+        let waker = &self.handle.waker;
+        waker.asleep.store(true, Ordering::SeqCst);
         fence(Ordering::SeqCst);
-        if self.commands.is_empty() && !bell.stop.load(Ordering::SeqCst) {
-            let mut sources =
-                [PollFd::new(&self.socket, PollFlags::IN), PollFd::new(&self.rung, PollFlags::IN)];
+        if self.commands.is_empty() && !waker.stop.load(Ordering::SeqCst) {
+            let mut sources = [
+                PollFd::new(&self.socket, PollFlags::IN),
+                PollFd::new(&self.notified, PollFlags::IN),
+            ];
             let timeout = clock::duration(deadline - clock::now()).try_into().ok();
-            // A signal only makes for an early turn.
+            // A signal only makes for an early tick.
             poll(&mut sources, timeout.as_ref()).ok();
             if !sources[1].revents().is_empty() {
-                self.rung.recv(&mut [0]).ok();
+                self.notified.recv(&mut [0]).ok();
             }
         }
-        bell.asleep.store(false, Ordering::SeqCst);
+        waker.asleep.store(false, Ordering::SeqCst);
     }
 }
 
 impl<M> Drop for Runner<M> {
     fn drop(&mut self) {
-        self.handle.bell.stop.store(true, Ordering::SeqCst);
+        self.handle.waker.stop.store(true, Ordering::SeqCst);
     }
 }
 
@@ -256,8 +262,8 @@ impl<M> std::ops::Deref for Running<M> {
 
 impl<M> Drop for Running<M> {
     fn drop(&mut self) {
-        self.handle.bell.stop.store(true, Ordering::SeqCst);
-        self.handle.bell.ring();
+        self.handle.waker.stop.store(true, Ordering::SeqCst);
+        self.handle.waker.notify();
         // A panic has been printed already.
         self.thread.take().map(JoinHandle::join);
     }

@@ -41,9 +41,9 @@ pub struct Socket {
 }
 
 /// Room for the packets of one system call. The sockets of a thread can share one.
-pub struct Inbox(Vec<u8>);
+pub struct RecvBuffer(Vec<u8>);
 
-impl Default for Inbox {
+impl Default for RecvBuffer {
     fn default() -> Self {
         Self(vec![0; BATCH_SIZE * JOINED_BYTES])
     }
@@ -103,7 +103,7 @@ impl Socket {
     /// Says whether more may be waiting.
     pub fn receive(
         &self,
-        inbox: &mut Inbox,
+        inbox: &mut RecvBuffer,
         take: impl FnOnce(&[(Packet<'_>, TimeDelta)]),
     ) -> bool {
         let mut rooms = inbox.0.chunks_mut(JOINED_BYTES);

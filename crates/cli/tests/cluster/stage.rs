@@ -12,7 +12,7 @@ use panorelay_node::clock;
 use panorelay_node::http::Client;
 use panorelay_node::local::{LocalCluster, Plan};
 use panorelay_node::relay::ClusterStatus;
-use panorelay_node::socket::{Inbox, Socket};
+use panorelay_node::socket::{RecvBuffer, Socket};
 use panorelay_node::tls::Trust;
 use panorelay_node::transport::{Config, Host};
 use panorelay_proto::access::Right;
@@ -207,7 +207,7 @@ pub struct Puppet<M> {
     pub host: Host<M>,
     pub socket: Socket,
     pub reads: bool,
-    inbox: Inbox,
+    inbox: RecvBuffer,
 }
 
 pub fn socket() -> Socket {
@@ -217,7 +217,7 @@ pub fn socket() -> Socket {
 impl<M: Machine> Puppet<M> {
     pub fn new(machine: M) -> Self {
         let host = Host::new(&Config::client(Trust::loopback()), machine);
-        Self { host, socket: socket(), reads: true, inbox: Inbox::default() }
+        Self { host, socket: socket(), reads: true, inbox: RecvBuffer::default() }
     }
 
     pub fn turn(&mut self) {

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::SystemTime;
 
 use panorelay_node::http::Client;
-use panorelay_node::recording::{Synced, Testimony, operate};
+use panorelay_node::recording::{SyncLogReply, Synced, operate};
 use panorelay_node::tls::Trust;
 use panorelay_proto::member::Member;
 use panorelay_proto::quantity::{Time, TimeDelta};
@@ -52,7 +52,7 @@ pub(super) fn hear(
     cameras: &mut [CameraLog],
 ) -> io::Result<()> {
     let elapsed = start.elapsed().unwrap_or_default();
-    let Testimony { relay, asked, log } =
+    let SyncLogReply { relay, asked, log } =
         serde_json::from_str(&client.get_blocking(witness, "/sync-log")?)?;
     enter_sync_log(relay.0 as usize, &log, asked.checked_sub(elapsed).unwrap_or(start), cameras);
     Ok(())

@@ -3,7 +3,7 @@
 use std::iter::Cycle;
 use std::slice::Iter;
 
-use panorelay_node::socket::Inbox;
+use panorelay_node::socket::RecvBuffer;
 use panorelay_node::transport::{Packet, tag_of};
 use panorelay_proto::prefetch::prefetch;
 use panorelay_proto::quantity::{Time, TimeDelta};
@@ -75,7 +75,7 @@ impl<'a> Worker<'a> {
 
     /// Plays its parties from the start of the run until they have finished.
     pub fn run(mut self, end: Time) -> Part {
-        let (stage, mut inbox) = (self.stage, Inbox::default());
+        let (stage, mut inbox) = (self.stage, RecvBuffer::default());
         // It takes a privilege, and a run can do without.
         rustix::process::nice(NICENESS).ok();
         while stage.now() < Time(0) && !stage.is_abandoned() {
@@ -104,7 +104,7 @@ impl<'a> Worker<'a> {
     }
 
     /// Reads until the socket is empty or time is up, and says whether there may be more.
-    fn listen(&mut self, inbox: &mut Inbox, until: Time) -> bool {
+    fn listen(&mut self, inbox: &mut RecvBuffer, until: Time) -> bool {
         loop {
             let asked = self.stage.now();
             let more = self.outbox.socket.receive(inbox, |batch| {

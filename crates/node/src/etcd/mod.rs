@@ -4,8 +4,8 @@
 //! of etcd, the relay goes on with the last list that it had, which it also keeps in a file.
 
 mod client;
+mod member_list;
 mod proto;
-mod roll;
 
 use std::convert::Infallible;
 use std::io;
@@ -19,8 +19,8 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 pub use tonic::transport::Uri;
 
 use self::client::Client;
+use self::member_list::{MemberList, TICKS_PER_LEASE};
 use self::proto::Record;
-use self::roll::{Roll, TICKS_PER_LEASE};
 use crate::relay::{parse_member, read_members, write_members};
 
 /// Two renewals in a row may then be lost.
@@ -56,12 +56,12 @@ pub struct Membership {
     config: Config,
     relay: Arc<dyn Listed>,
     prefix: String,
-    roll: Roll,
-    /// Whether the roll has changed since the relay was given it.
+    list: MemberList,
+    /// Whether the list has changed since the relay was given it.
     changed: bool,
     client: Option<Client>,
     lease: Option<i64>,
-    /// The revision up to which the roll has every change.
+    /// The revision up to which the list has every change.
     seen: Option<i64>,
     /// The revision at which its own record was last written.
     written: i64,
@@ -71,19 +71,19 @@ impl Membership {
     /// Gives the relay the last known list, if there is one. Fails only on unreadable TLS files.
     pub fn new(config: Config, relay: Arc<dyn Listed>) -> io::Result<Self> {
         config.tls.load()?;
-        let mut roll = Roll::default();
+        let mut list = MemberList::default();
         let last_known = config.last_known.iter().flat_map(|path| read_members(path)).flatten();
-        last_known.for_each(|member| roll.enter(member));
-        relay.set_members(roll.members());
+        last_known.for_each(|member| list.insert(member));
+        relay.set_members(list.members());
         let prefix = format!("/{}/members/", config.cluster);
         let (changed, client, lease, seen, written) = Default::default();
-        Ok(Self { config, relay, prefix, roll, changed, client, lease, seen, written })
+        Ok(Self { config, relay, prefix, list, changed, client, lease, seen, written })
     }
 
     /// Keeps the relay listed and its list current until `stop`, and then takes it out of etcd.
     pub async fn run(mut self, stop: impl Future) {
         tokio::select! {
-            _ = self.persist() => {}
+            _ = self.follow_with_retries() => {}
             _ = stop => {}
         }
         // Having last been seen draining, it is not waited for as one that may have lost touch.
@@ -94,12 +94,12 @@ impl Membership {
         }
     }
 
-    async fn persist(&mut self) -> Infallible {
+    async fn follow_with_retries(&mut self) -> Infallible {
         let mut urls = self.config.urls.clone();
         // Relays spread over etcd's members, and over time when they all have to come back.
         fastrand::shuffle(&mut urls);
         loop {
-            let Err(error) = self.attend(&urls[0]).await;
+            let Err(error) = self.follow(&urls[0]).await;
             self.client = None;
             self.relay.set_etcd_trouble(Some(error.to_string()));
             urls.rotate_left(1);
@@ -109,12 +109,12 @@ impl Membership {
     }
 
     /// Follows one of etcd's members until something fails.
-    async fn attend(&mut self, url: &Uri) -> Result<Infallible, EtcdError> {
+    async fn follow(&mut self, url: &Uri) -> Result<Infallible, EtcdError> {
         self.client = Some(Client::connect(url, &self.config.tls).await?);
         self.renew().await?;
         let seen = match self.seen {
             Some(seen) => seen,
-            None => self.list().await?,
+            None => self.load().await?,
         };
         if self.lease.is_none() {
             self.register().await?;
@@ -135,7 +135,7 @@ impl Membership {
     }
 
     fn client(&mut self) -> &mut Client {
-        self.client.as_mut().expect("it is attending")
+        self.client.as_mut().expect("it is connected")
     }
 
     /// While the lease lives, this is the etcd that was being watched, and the watch can resume.
@@ -152,10 +152,10 @@ impl Membership {
         Ok(())
     }
 
-    async fn list(&mut self) -> Result<i64, EtcdError> {
+    async fn load(&mut self) -> Result<i64, EtcdError> {
         let prefix = self.prefix.clone();
         let listing = self.client().list(&prefix).await?;
-        self.roll.miss_all();
+        self.list.mark_all_absent();
         listing.records.iter().for_each(|record| self.on_record(record));
         Ok(*self.seen.insert(listing.header.revision))
     }
@@ -163,7 +163,7 @@ impl Membership {
     async fn register(&mut self) -> Result<(), EtcdError> {
         let this = self.relay.member();
         let elsewhere = |other: &&Member| other.place(0).address != this.place(0).address;
-        if let Some(other) = self.roll.present(this.id).filter(elsewhere) {
+        if let Some(other) = self.list.present(this.id).filter(elsewhere) {
             let (id, address) = (this.id, other.place(0).address);
             return Err(EtcdError(format!("the relay at {address} has the number {id} already")));
         }
@@ -191,8 +191,8 @@ impl Membership {
         let number = str::from_utf8(&record.key).ok().and_then(|it| it.strip_prefix(&self.prefix));
         let Some(id) = number.and_then(|number| number.parse().ok()).map(RelayId) else { return };
         match parse_member(&record.value) {
-            Ok(member) if member.id == id => self.roll.enter(member),
-            _ if record.value.is_empty() => return self.roll.miss(id),
+            Ok(member) if member.id == id => self.list.insert(member),
+            _ if record.value.is_empty() => return self.list.mark_absent(id),
             _ => return tracing::warn!(relay = id.0, "ignoring a bad member record in etcd"),
         }
         self.changed = true;
@@ -200,8 +200,8 @@ impl Membership {
 
     /// Changes reach the relay once a tick, because each new list has every call ranked anew.
     async fn tick(&mut self, renewed: &mut Instant) -> Result<(), EtcdError> {
-        if self.roll.tick() | std::mem::take(&mut self.changed) {
-            let members = self.roll.members();
+        if self.list.tick() | std::mem::take(&mut self.changed) {
+            let members = self.list.members();
             if let Some(path) = &self.config.last_known
                 && let Err(error) = tokio::task::block_in_place(|| write_members(path, &members))
             {
@@ -210,7 +210,7 @@ impl Membership {
             self.relay.set_members(members);
         }
         let this = self.relay.member();
-        if self.seen >= Some(self.written) && self.roll.present(this.id) != Some(&this) {
+        if self.seen >= Some(self.written) && self.list.present(this.id) != Some(&this) {
             self.renew().await?;
             if self.lease.is_some() {
                 self.register().await?;

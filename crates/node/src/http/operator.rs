@@ -13,7 +13,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use panorelay_proto::access::Right;
 
-use crate::recording::{Testimony, read_sync_log};
+use crate::recording::{SyncLogReply, read_sync_log};
 use crate::relay::Control;
 use crate::runner::Stopped;
 
@@ -35,11 +35,11 @@ async fn metrics(relay: Asked) -> Result<impl IntoResponse, Stopped> {
     Ok(([(CONTENT_TYPE, OPEN_METRICS)], relay.metrics().await?))
 }
 
-async fn testify(relay: Asked, path: Option<PathBuf>) -> Result<Json<Testimony>, StatusCode> {
+async fn testify(relay: Asked, path: Option<PathBuf>) -> Result<Json<SyncLogReply>, StatusCode> {
     let (asked, path) = (SystemTime::now(), path.ok_or(StatusCode::NOT_FOUND)?);
     let log = tokio::task::block_in_place(|| read_sync_log(&path));
     let log = log.map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?;
-    Ok(Json(Testimony { relay: relay.member().id, asked, log }))
+    Ok(Json(SyncLogReply { relay: relay.member().id, asked, log }))
 }
 
 /// The token that a request bears, or an empty one.

@@ -26,7 +26,7 @@ use crate::transport::Tunnel;
 /// Viewers say little. The longest is a first message with its token.
 const MAX_FRAME_BYTES: usize = 16 << 10;
 /// Frames of one viewer on their way to its shard. Beyond it TCP holds the viewer back, so that a
-/// flood cannot crowd out the shard's mail.
+/// flood cannot crowd out the shard's messages.
 const FRAMES_UNDER_WAY: usize = 4;
 /// A browser answers each ping, so this much silence means that it has gone.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);

@@ -19,4 +19,4 @@ pub use fetched::{FetchedWriter, read_fetched};
 pub use record::Record;
 pub(crate) use service::{Tap, start};
 pub use store::{Store, StoreConfig};
-pub use sync_log::{Synced, Testimony, read_sync_log};
+pub use sync_log::{SyncLogReply, Synced, read_sync_log};

@@ -96,7 +96,7 @@ impl Tap {
             self.egress.recalled.add(more);
         }
         let needed = self.egress.need();
-        if let Some(granted) = shard.share_egress(needed, self.recorder.meter().sent_bytes()) {
+        if let Some(granted) = shard.share_egress(needed, self.recorder.stats().sent_bytes()) {
             self.egress.granted.set(granted);
         }
     }

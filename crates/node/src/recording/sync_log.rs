@@ -29,7 +29,7 @@ pub struct Synced {
 
 /// A relay's answer to `GET /sync-log`, which it serves only if it keeps one.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Testimony {
+pub struct SyncLogReply {
     /// Whose log it is.
     pub relay: RelayId,
     /// When the request came, on the log's clock.

@@ -1,4 +1,4 @@
-//! A shard's thread: it carries the shard's mail, and tells it how busy it is.
+//! A shard's thread: it carries the shard's messages, and tells it how busy it is.
 
 use std::io;
 use std::sync::Arc;
@@ -50,56 +50,58 @@ pub(super) fn spawn_all(
     let runners = sockets.into_iter().enumerate().map(prepare).collect::<io::Result<Vec<_>>>()?;
     let shards: Vec<_> = runners.iter().map(Runner::handle).collect();
     let spawn = |(index, runner): (usize, Runner<Shard>)| {
-        let mut chores = Chores::new(index, shards.clone(), outputs.clone());
+        let mut after_poll = AfterPoll::new(index, shards.clone(), outputs.clone());
         runner.spawn(&format!("shard-{index}"), move |now, shard, _| {
-            chores.post_mail(shard);
-            chores.report_load(now, shard);
-            chores.outputs.tap.serve(now, shard);
+            after_poll.forward_messages(shard);
+            after_poll.report_load(now, shard);
+            after_poll.outputs.tap.serve(now, shard);
         })
     };
     runners.into_iter().enumerate().map(spawn).collect()
 }
 
 /// What is done for a shard after each turn.
-struct Chores {
+struct AfterPoll {
     index: usize,
     shards: Vec<Handle<Shard>>,
-    /// One turn's mail for each shard, which travels as one command.
-    bags: Vec<Vec<ShardEnvelope>>,
+    /// One turn's messages for each shard, which travels as one command.
+    batches: Vec<Vec<ShardEnvelope>>,
     window_start: Time,
     busy_before: TimeDelta,
     outputs: Outputs,
 }
 
-impl Chores {
+impl AfterPoll {
     fn new(index: usize, shards: Vec<Handle<Shard>>, outputs: Outputs) -> Self {
-        let bags = shards.iter().map(|_| Vec::new()).collect();
+        let batches = shards.iter().map(|_| Vec::new()).collect();
         Self {
             index,
             shards,
-            bags,
+            batches,
             window_start: clock::now(),
             busy_before: TimeDelta::ZERO,
             outputs,
         }
     }
 
-    fn post_mail(&mut self, shard: &mut Shard) {
-        shard.outbox().for_each(|(to, mail)| self.bags[to].push(mail));
-        for (bag, to) in self.bags.iter_mut().zip(&self.shards).filter(|(bag, _)| !bag.is_empty()) {
-            let bag = std::mem::take(bag);
+    fn forward_messages(&mut self, shard: &mut Shard) {
+        shard.outbox().for_each(|(to, message)| self.batches[to].push(message));
+        for (batch, to) in
+            self.batches.iter_mut().zip(&self.shards).filter(|(batch, _)| !batch.is_empty())
+        {
+            let batch = std::mem::take(batch);
             // It fails only if that shard has stopped, or has been stuck for a minute.
             to.act(|now, shard, net| {
-                bag.into_iter().for_each(|mail| shard.deliver(now, mail, net))
+                batch.into_iter().for_each(|message| shard.deliver(now, message, net))
             })
             .ok();
         }
     }
 
     fn report_load(&mut self, now: Time, shard: &mut Shard) {
-        shard.set_sent_bytes(now, self.shards[self.index].meter().sent_bytes());
+        shard.set_sent_bytes(now, self.shards[self.index].stats().sent_bytes());
         if now - self.window_start >= LOAD_WINDOW {
-            let busy = self.shards[self.index].meter().busy();
+            let busy = self.shards[self.index].stats().busy();
             shard.set_cpu_load(((busy - self.busy_before) / (now - self.window_start)).min(1.0));
             (self.window_start, self.busy_before) = (now, busy);
             for ms in shard.take_turns_ms() {

@@ -38,7 +38,7 @@ pub struct ShardStatus {
     pub connections: usize,
     /// How long its thread has been busy in all.
     pub busy_s: f64,
-    /// See [`crate::meter::Meter::waits_us`].
+    /// See [`crate::meter::ThreadStats::waits_us`].
     pub waits_us: BTreeMap<u32, u64>,
 }
 
@@ -79,7 +79,7 @@ impl Control {
                 answer.send((host.machine().status(), host.connections())).ok();
             })?;
             let (shard, connections) = answered.await.map_err(|_| Stopped)?;
-            let (busy_s, waits_us) = (handle.meter().busy().as_secs(), handle.meter().waits_us());
+            let (busy_s, waits_us) = (handle.stats().busy().as_secs(), handle.stats().waits_us());
             shards.push(ShardStatus { shard, connections, busy_s, waits_us });
         }
         let (answer, answered) = oneshot::channel();

@@ -6,7 +6,7 @@ use std::time::Duration;
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn_proto::{ClientConfig, MtuDiscoveryConfig, ServerConfig, TransportConfig};
 
-use super::lane::{Lending, SecretLog};
+use super::fastpath::{KeyExporting, SecretLog};
 use super::webtransport;
 use crate::tls::{Identity, Trust};
 
@@ -25,25 +25,25 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Well within what the most forgetful NAT remembers.
 const KEEP_ALIVE: Duration = Duration::from_millis(2500);
 /// How long a path that lost large packets is left at a small size.
-const SMALL_PACKET_SPELL: Duration = Duration::from_secs(10);
+const MTU_PROBE_INTERVAL: Duration = Duration::from_secs(10);
 /// Over half of the way from 1,200 bytes to the largest size, so that the first probe is of that.
 const SIZE_STEP_BYTES: u16 = 127;
 /// The longest first message, token and all. It is also the window until that has been accepted.
-pub const MAX_GREETING_BYTES: u32 = 16 << 10;
+pub const MAX_HELLO_BYTES: u32 = 16 << 10;
 /// It allows 40 Mbit/s at 100 ms of round trip.
-const ORDINARY: Terms = Terms {
+const ORDINARY: StreamLimits = StreamLimits {
     window_bytes: 512 << 10,
     unsent_bytes: 4 << 20,
     keeps_buffer: false,
     local_pages_only: false,
 };
 /// It allows 330 Mbit/s, and a backlog well above a recorder's own windows.
-const BULK: Terms =
-    Terms { window_bytes: 4 << 20, unsent_bytes: 128 << 20, keeps_buffer: true, ..ORDINARY };
+const BULK: StreamLimits =
+    StreamLimits { window_bytes: 4 << 20, unsent_bytes: 128 << 20, keeps_buffer: true, ..ORDINARY };
 
 /// What a peer is allowed on its stream.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Terms {
+pub(super) struct StreamLimits {
     /// What may be under way, in each direction.
     pub window_bytes: u32,
     /// A peer that leaves more than this unread is dropped.
@@ -59,7 +59,7 @@ pub(super) struct Terms {
 pub struct Config {
     pub(super) client: ClientConfig,
     pub(super) server: Option<Arc<ServerConfig>>,
-    pub(super) terms: Terms,
+    pub(super) limits: StreamLimits,
 }
 
 impl Config {
@@ -70,9 +70,9 @@ impl Config {
         tls.resumption = rustls::client::Resumption::disabled();
         tls.key_log = Arc::new(SecretLog);
         let tls = QuicClientConfig::try_from(tls).expect("the provider has AES-128-GCM");
-        let mut client = ClientConfig::new(Arc::new(Lending(Arc::new(tls))));
+        let mut client = ClientConfig::new(Arc::new(KeyExporting(Arc::new(tls))));
         client.transport_config(Arc::new(dialling(ORDINARY)));
-        Self { client, server: None, terms: ORDINARY }
+        Self { client, server: None, limits: ORDINARY }
     }
 
     /// For a host that also accepts connections, from native peers and from browsers.
@@ -82,7 +82,7 @@ impl Config {
         tls.send_tls13_tickets = 0;
         tls.key_log = Arc::new(SecretLog);
         let tls = QuicServerConfig::try_from(tls).expect("the provider has AES-128-GCM");
-        let mut server = ServerConfig::with_crypto(Arc::new(Lending(Arc::new(tls))));
+        let mut server = ServerConfig::with_crypto(Arc::new(KeyExporting(Arc::new(tls))));
         let streams =
             accepting(ORDINARY, webtransport::TWO_WAY_STREAMS, webtransport::ONE_WAY_STREAMS);
         server.transport_config(Arc::new(streams));
@@ -91,13 +91,13 @@ impl Config {
 
     /// The same for a host without keys, which the pages of other machines must not reach.
     pub fn for_local_pages(mut self) -> Self {
-        self.terms.local_pages_only = true;
+        self.limits.local_pages_only = true;
         self
     }
 
     /// The same for machines that send bulk as messages.
     pub fn bulk(mut self) -> Self {
-        self.terms = Terms { local_pages_only: self.terms.local_pages_only, ..BULK };
+        self.limits = StreamLimits { local_pages_only: self.limits.local_pages_only, ..BULK };
         self.client.transport_config(Arc::new(dialling(BULK)));
         if let Some(server) = &mut self.server {
             Arc::make_mut(server).transport_config(Arc::new(accepting(BULK, 1, 0)));
@@ -106,19 +106,19 @@ impl Config {
     }
 }
 
-fn accepting(terms: Terms, two_way_streams: u8, one_way_streams: u8) -> TransportConfig {
-    let mut config = dialling(terms);
+fn accepting(limits: StreamLimits, two_way_streams: u8, one_way_streams: u8) -> TransportConfig {
+    let mut config = dialling(limits);
     config
         .max_concurrent_bidi_streams(two_way_streams.into())
         .max_concurrent_uni_streams(one_way_streams.into())
-        .receive_window(MAX_GREETING_BYTES.into());
+        .receive_window(MAX_HELLO_BYTES.into());
     config
 }
 
-fn dialling(Terms { window_bytes, .. }: Terms) -> TransportConfig {
+fn dialling(StreamLimits { window_bytes, .. }: StreamLimits) -> TransportConfig {
     let mut discovery = MtuDiscoveryConfig::default();
     discovery.upper_bound(MAX_PACKET_BYTES).minimum_change(SIZE_STEP_BYTES);
-    discovery.interval(SMALL_PACKET_SPELL).black_hole_cooldown(SMALL_PACKET_SPELL);
+    discovery.interval(MTU_PROBE_INTERVAL).black_hole_cooldown(MTU_PROBE_INTERVAL);
     let mut config = TransportConfig::default();
     config
         .max_concurrent_bidi_streams(0u8.into())

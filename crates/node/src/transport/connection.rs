@@ -9,14 +9,14 @@ use quinn_proto::{
 };
 
 use super::Sink;
-use super::lane::Lane;
+use super::fastpath::FastPath;
 use super::path::Path;
 use super::stream::Stream;
 use super::webtransport::{self, Session};
 use crate::clock;
 
 /// How long a connection may take to open.
-const OPENING_TIME: TimeDelta = TimeDelta::secs(5.0);
+const HANDSHAKE_TIMEOUT: TimeDelta = TimeDelta::secs(5.0);
 /// How long a closed connection tries to deliver its last messages.
 const LINGER: TimeDelta = TimeDelta::secs(1.0);
 /// What fits any path, for when the peer has yet to say.
@@ -38,8 +38,8 @@ pub(super) enum Phase {
 pub(super) struct Connection {
     pub id: ConnId,
     pub phase: Phase,
-    /// Whether quinn has been called in this turn, and so may have events or packets.
-    pub stirred: bool,
+    /// Whether quinn has been called in this tick, and so may have events or packets.
+    pub needs_poll: bool,
     /// Whether QUIC's handshake is over.
     pub established: bool,
     /// Whether it counts as an unfinished handshake.
@@ -69,14 +69,14 @@ impl Connection {
         let mut connection = Self {
             id,
             phase: Phase::Opening,
-            stirred: true,
+            needs_poll: true,
             established: false,
             unfinished: quic.side().is_server(),
             path: Path::new(&quic),
             handle,
             quic: Box::new(quic),
             timeout: Time::NEVER,
-            expires: now + OPENING_TIME,
+            expires: now + HANDSHAKE_TIMEOUT,
             stream,
             readable: false,
             is_browser: false,
@@ -88,12 +88,12 @@ impl Connection {
 
     /// Asks the processor for the keys that open packets.
     pub fn prefetch_for_opening(&self) {
-        self.path.lane.iter().for_each(|lane| lane.keys.prefetch_for_opening());
+        self.path.fast.iter().for_each(|fast| fast.keys.prefetch_for_opening());
     }
 
     /// The same for those that seal them.
     pub fn prefetch_for_sealing(&self) {
-        self.path.lane.iter().for_each(|lane| lane.keys.prefetch_for_sealing());
+        self.path.fast.iter().for_each(|fast| fast.keys.prefetch_for_sealing());
     }
 
     pub fn on_packet(&mut self, event: ConnectionEvent) {
@@ -102,7 +102,8 @@ impl Connection {
     }
 
     pub fn on_timer(&mut self, now: Time) {
-        if self.path.lane.as_ref().is_some_and(Lane::is_spent) && self.phase != Phase::Over {
+        if self.path.fast.as_ref().is_some_and(FastPath::is_exhausted) && self.phase != Phase::Over
+        {
             self.expires = now;
         }
         if self.timeout.min(self.expires) <= now {
@@ -112,20 +113,20 @@ impl Connection {
     }
 
     /// Goes back to the smallest packets, and finds out anew how large they may be.
-    pub fn measure_path(&mut self, now: Time) {
+    pub fn restart_mtu_discovery(&mut self, now: Time) {
         self.quic.path_changed(clock::instant(now));
         self.follow_quinn();
     }
 
     fn follow_quinn(&mut self) {
-        self.stirred = true;
+        self.needs_poll = true;
         self.is_browser |=
             self.path.follow(&mut self.quic).is_some_and(|it| it == webtransport::BROWSER_PROTOCOL);
     }
 
     /// Sends all that quinn has to send.
-    pub fn transmit(&mut self, now: Time, room: &mut Vec<u8>, sink: Sink<'_>) {
-        self.path.transmit(now, &mut self.quic, room, sink);
+    pub fn transmit(&mut self, now: Time, buffer: &mut Vec<u8>, sink: Sink<'_>) {
+        self.path.transmit(now, &mut self.quic, buffer, sink);
         self.timeout = self.quic.poll_timeout().map_or(Time::NEVER, clock::time);
     }
 
@@ -136,7 +137,7 @@ impl Connection {
 
     /// The next thing to tell the machine, other than a datagram.
     pub fn poll(&mut self, now: Time) -> Option<Event<'static>> {
-        if !self.stirred {
+        if !self.needs_poll {
             return None;
         }
         self.try_poll(now).unwrap_or_else(|malformed| self.reject(now, malformed))
@@ -228,7 +229,7 @@ impl Connection {
     pub fn send(&mut self, message: &Message) -> Result<(), Malformed> {
         self.stream.queue(message)?;
         self.stream.write(&mut self.quic, false);
-        self.stirred = true;
+        self.needs_poll = true;
         Ok(())
     }
 
@@ -239,14 +240,14 @@ impl Connection {
 
     pub fn max_datagram(&self) -> usize {
         // A peer that allows less gets nothing, but cannot make its sender divide units into dust.
-        Lane::whole_blocks(self.path.capacity)
+        FastPath::whole_blocks(self.path.capacity)
             .saturating_sub(self.datagram_prefix().len())
             .max(SAFE_DATAGRAM_BYTES)
     }
 
     pub fn deadline(&self, now: Time) -> Time {
-        let lane = self.path.lane.as_ref().map_or(Time::NEVER, |lane| lane.deadline(now));
-        self.timeout.min(self.expires).min(lane)
+        let fast = self.path.fast.as_ref().map_or(Time::NEVER, |fast| fast.deadline(now));
+        self.timeout.min(self.expires).min(fast)
     }
 
     /// Closes it for the machine, which hears no more of it.
@@ -255,7 +256,7 @@ impl Connection {
             self.abort(now, "");
             return;
         }
-        (self.phase, self.expires, self.stirred) = (Phase::Lingering, now + LINGER, true);
+        (self.phase, self.expires, self.needs_poll) = (Phase::Lingering, now + LINGER, true);
         self.stream.write(&mut self.quic, true);
     }
 
@@ -271,7 +272,7 @@ impl Connection {
         let reason = Bytes::copy_from_slice(reason.as_bytes());
         self.quic.close(clock::instant(now), NO_ERROR.into(), reason);
         (self.phase, self.expires) = (Phase::Over, Time::NEVER);
-        (self.stream, self.stirred) = (Stream::default(), true);
+        (self.stream, self.needs_poll) = (Stream::default(), true);
         known.then_some(Event::Closed)
     }
 }

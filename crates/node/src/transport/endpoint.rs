@@ -14,9 +14,9 @@ use quinn_proto::{
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::config::{Config, Terms};
+use super::config::{Config, StreamLimits};
 use super::connection::{Connection, Phase};
-use super::gate::{Burden, Gate, Verdict};
+use super::handshake_limiter::{Decision, HandshakeLimiter, Load};
 use super::ids::Ids;
 use super::stream::Stream;
 use super::tunnel::Tunnel;
@@ -28,7 +28,7 @@ const SLOT_BITS: u32 = u16::BITS;
 const VIEWER_SLOTS: usize = 4;
 
 /// When a connection's timer goes off, and when the connection needs it, which may be later.
-struct Alarm {
+struct Timer {
     armed: Time,
     due: Time,
 }
@@ -40,18 +40,18 @@ pub(super) struct Endpoint {
     pub failed: Vec<ConnId>,
     client: ClientConfig,
     /// None if it accepts no connections.
-    gate: Option<Gate>,
+    limiter: Option<HandshakeLimiter>,
     ids: Ids,
     slots: SmallVec<[Option<Box<Connection>>; VIEWER_SLOTS]>,
     vacant: Vec<usize>,
     slot_by_handle: FxHashMap<ConnectionHandle, usize>,
     /// One for each slot. They lie apart from the connections, which most timers need not touch.
-    alarms: SmallVec<[Alarm; VIEWER_SLOTS]>,
+    alarms: SmallVec<[Timer; VIEWER_SLOTS]>,
     /// An entry is stale unless its time is its slot's `armed`.
     timers: BinaryHeap<Reverse<(Time, usize)>>,
     handshakes: usize,
     serial: u64,
-    terms: Terms,
+    limits: StreamLimits,
 }
 
 impl Endpoint {
@@ -72,7 +72,7 @@ impl Endpoint {
             tunnels: FxHashMap::default(),
             failed: Vec::new(),
             client: config.client.clone(),
-            gate: config.server.is_some().then(Gate::new),
+            limiter: config.server.is_some().then(HandshakeLimiter::new),
             ids,
             slots: SmallVec::new(),
             vacant: Vec::new(),
@@ -81,7 +81,7 @@ impl Endpoint {
             timers: BinaryHeap::new(),
             handshakes: 0,
             serial: 0,
-            terms: config.terms,
+            limits: config.limits,
         }
     }
 
@@ -104,14 +104,15 @@ impl Endpoint {
         incoming: Incoming,
         reply: &mut Vec<u8>,
     ) -> Result<usize, Option<Transmit>> {
-        let (from, proven) = (incoming.remote_address().ip(), incoming.remote_address_validated());
-        let burden = Burden { handshakes: self.handshakes, connections: self.connections() };
-        match self.gate.as_mut().map(|gate| gate.judge(now, from, proven, burden)) {
-            Some(Verdict::Accept) if self.reserve_slot().is_some() => {
+        let (from, validated) =
+            (incoming.remote_address().ip(), incoming.remote_address_validated());
+        let load = Load { handshakes: self.handshakes, connections: self.connections() };
+        match self.limiter.as_mut().map(|limiter| limiter.decide(now, from, validated, load)) {
+            Some(Decision::Accept) if self.reserve_slot().is_some() => {
                 let made = self.quic.accept(incoming, clock::instant(now), reply, None);
                 Ok(self.insert(now, made.map_err(|error| error.response)?))
             }
-            Some(Verdict::Retry) if incoming.may_retry() => {
+            Some(Decision::Retry) if incoming.may_retry() => {
                 Err(self.quic.retry(incoming, reply).ok())
             }
             _ => {
@@ -126,7 +127,7 @@ impl Endpoint {
         if self.vacant.is_empty() && self.slots.len() < 1 << SLOT_BITS {
             self.vacant.push(self.slots.len());
             self.slots.push(None);
-            self.alarms.push(Alarm { armed: Time::NEVER, due: Time::NEVER });
+            self.alarms.push(Timer { armed: Time::NEVER, due: Time::NEVER });
         }
         self.vacant.last().map(|&slot| self.ids.issue_for(slot))
     }
@@ -137,7 +138,7 @@ impl Endpoint {
         (handle, quic): (ConnectionHandle, quinn_proto::Connection),
     ) -> usize {
         let slot = self.vacant.pop().expect("a slot was reserved");
-        let stream = Stream::new(self.terms, quic.side());
+        let stream = Stream::new(self.limits, quic.side());
         let connection = Box::new(Connection::new(now, self.new_id(slot), handle, quic, stream));
         self.handshakes += usize::from(connection.unfinished);
         self.slot_by_handle.insert(handle, slot);
@@ -184,7 +185,7 @@ impl Endpoint {
 
     /// Lets a connection have identifiers from quinn's endpoint, or leave it.
     pub fn exchange(&mut self, slot: usize) {
-        let Some(connection) = self.slots[slot].as_mut().filter(|found| found.stirred) else {
+        let Some(connection) = self.slots[slot].as_mut().filter(|found| found.needs_poll) else {
             return;
         };
         let (over, drained) = (connection.phase == Phase::Over, connection.quic.is_drained());

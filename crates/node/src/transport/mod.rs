@@ -3,20 +3,20 @@
 //! A [`Host`] is a machine with its connections. Whoever owns the socket feeds it, so a link
 //! shaper fits below it, and thousands of hosts can share one socket: see [`tag_of`].
 //!
-//! A packet comes in through `turn`, which has `lane` open it. Its datagrams go straight to the
+//! A packet comes in through `tick`, which has `fast path` open it. Its datagrams go straight to the
 //! machine, and all else to quinn, whose state `connection` turns into events. Bursts leave
 //! through `path`.
 
 mod config;
 mod connection;
 mod endpoint;
-mod gate;
+mod fastpath;
+mod handshake_limiter;
 mod ids;
-mod lane;
 mod path;
 mod stream;
+mod tick;
 mod tunnel;
-mod turn;
 mod webtransport;
 
 use std::net::{IpAddr, SocketAddr};
@@ -24,13 +24,13 @@ use std::net::{IpAddr, SocketAddr};
 pub use config::{Config, MAX_PACKET_BYTES, NATIVE_PROTOCOL};
 use connection::Connection;
 use endpoint::Endpoint;
-pub(crate) use gate::network;
+pub(crate) use handshake_limiter::network;
 pub use ids::tag_of;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::prefetch::prefetch;
 use panorelay_proto::quantity::Time;
+use tick::Tick;
 pub use tunnel::Tunnel;
-use turn::Turn;
 pub(crate) use webtransport::BROWSER_PROTOCOL;
 
 use crate::socket::Batch;
@@ -96,7 +96,7 @@ impl<M: Machine> Host<M> {
         &mut self.machine
     }
 
-    /// Asks the processor for what the next turn of a viewer's host will use.
+    /// Asks the processor for what the next tick of a viewer's host will use.
     pub fn prefetch(&self) {
         self.endpoint.prefetch();
         self.machine.prefetch();
@@ -104,7 +104,7 @@ impl<M: Machine> Host<M> {
 
     /// Takes in one packet.
     pub fn receive(&mut self, now: Time, packet: Packet<'_>, sink: Sink<'_>) {
-        self.turn(now, sink, |machine, net| net.receive(packet, machine));
+        self.tick(now, sink, |machine, net| net.receive(packet, machine));
     }
 
     /// Asks the processor for what taking in these packets needs. It changes nothing.
@@ -119,7 +119,7 @@ impl<M: Machine> Host<M> {
 
     /// Does whatever is due, for the machine and for its connections.
     pub fn wake(&mut self, now: Time, sink: Sink<'_>) {
-        self.turn(now, sink, |machine, net| {
+        self.tick(now, sink, |machine, net| {
             if machine.deadline() <= now {
                 machine.wake(now, net);
             }
@@ -139,12 +139,12 @@ impl<M: Machine> Host<M> {
         sink: Sink<'_>,
         action: impl FnOnce(&mut M, &mut dyn Net) -> T,
     ) -> T {
-        self.turn(now, sink, |machine, net| action(machine, net))
+        self.tick(now, sink, |machine, net| action(machine, net))
     }
 
     /// Tells every peer that this host is gone. The machine hears nothing of it.
     pub fn shut_down(&mut self, now: Time, sink: Sink<'_>) {
-        self.turn(now, sink, |_, net| net.abort_all());
+        self.tick(now, sink, |_, net| net.abort_all());
     }
 
     /// How many connections it has, counting those that are opening or closing.
@@ -161,20 +161,20 @@ impl<M: Machine> Host<M> {
 
     /// Takes in one frame from a tunnel. One that is malformed, or empty, ends the tunnel.
     pub fn receive_frame(&mut self, now: Time, conn: ConnId, frame: &[u8], sink: Sink<'_>) {
-        self.turn(now, sink, |machine, net| match tunnel::decode(frame) {
+        self.tick(now, sink, |machine, net| match tunnel::decode(frame) {
             _ if !net.endpoint.tunnels.contains_key(&conn) => {}
             Ok(event) => machine.handle(now, conn, event, net),
             Err(_) => net.fail(conn),
         });
     }
 
-    fn turn<T>(
+    fn tick<T>(
         &mut self,
         now: Time,
         sink: Sink<'_>,
-        work: impl FnOnce(&mut M, &mut Turn<'_>) -> T,
+        work: impl FnOnce(&mut M, &mut Tick<'_>) -> T,
     ) -> T {
-        let mut net = Turn::new(&mut self.endpoint, now, sink);
+        let mut net = Tick::new(&mut self.endpoint, now, sink);
         let result = work(&mut self.machine, &mut net);
         net.finish(&mut self.machine);
         result

@@ -1,11 +1,11 @@
-//! The way out of a connection: quinn's packets and bursts of datagrams, sealed by the lane.
+//! The way out of a connection: quinn's packets and bursts of datagrams, sealed by the fast path.
 
 use std::net::{IpAddr, SocketAddr};
 
 use panorelay_proto::quantity::Time;
 use panorelay_proto::wire::Datagram;
 
-use super::lane::{Handover, Lane, short_packet_start};
+use super::fastpath::{FastPath, HandshakeResult, short_packet_start};
 use super::{Burst, MAX_PACKET_BYTES, Sink};
 use crate::clock;
 
@@ -27,10 +27,10 @@ impl Draft {
     }
 }
 
-/// A connection's lane, and a copy of what it needs from quinn, whose own state is large and cold.
+/// A connection's fast path, and a copy of what it needs from quinn, whose own state is large and cold.
 pub(super) struct Path {
     /// None until the handshake has made keys.
-    pub lane: Option<Lane>,
+    pub fast: Option<FastPath>,
     pub peer: SocketAddr,
     local_ip: Option<IpAddr>,
     /// Whether the peer's address may change. Only a client's can.
@@ -42,7 +42,7 @@ pub(super) struct Path {
 impl Path {
     pub fn new(quic: &quinn_proto::Connection) -> Self {
         let (peer, local_ip) = (quic.remote_address(), quic.local_ip());
-        Self { lane: None, peer, local_ip, may_move: quic.side().is_server(), capacity: 0 }
+        Self { fast: None, peer, local_ip, may_move: quic.side().is_server(), capacity: 0 }
     }
 
     /// Whether quinn would listen to this address. What it would drop must not be acknowledged.
@@ -54,8 +54,9 @@ impl Path {
     pub fn follow(&mut self, quic: &mut quinn_proto::Connection) -> Option<Vec<u8>> {
         (self.peer, self.capacity) =
             (quic.remote_address(), quic.datagrams().max_size().unwrap_or(0));
-        let Handover { protocol, keys } = self.lane.is_none().then(|| Handover::take(quic))??;
-        self.lane = Some(Lane::new(keys?, self.peer));
+        let HandshakeResult { protocol, keys } =
+            self.fast.is_none().then(|| HandshakeResult::take(quic))??;
+        self.fast = Some(FastPath::new(keys?, self.peer));
         protocol
     }
 
@@ -64,66 +65,67 @@ impl Path {
         &mut self,
         now: Time,
         quic: &mut quinn_proto::Connection,
-        room: &mut Vec<u8>,
+        buffer: &mut Vec<u8>,
         sink: Sink<'_>,
     ) {
-        while let Some(transmit) = quic.poll_transmit(clock::instant(now), BURST_PACKETS, room) {
+        while let Some(transmit) = quic.poll_transmit(clock::instant(now), BURST_PACKETS, buffer) {
             let (to, local_ip) = (transmit.destination, transmit.src_ip);
             let (packet_bytes, mut worth_sending) =
                 (transmit.segment_size.unwrap_or(transmit.size), false);
-            for payload in room.chunks_mut(packet_bytes) {
+            for payload in buffer.chunks_mut(packet_bytes) {
                 let start = short_packet_start(payload);
                 worth_sending |= start != Some(0);
                 if let Some(start) = start {
-                    let lane =
-                        self.lane.as_mut().expect("quinn's keys and the lane's come together");
-                    worth_sending |= lane.carry(&mut payload[start..], to, to == self.peer);
+                    let fast =
+                        self.fast.as_mut().expect("quinn's keys and the fast's come together");
+                    worth_sending |=
+                        fast.seal_for_quinn(&mut payload[start..], to, to == self.peer);
                 }
             }
             if worth_sending {
-                sink(Burst { to, local_ip, bytes: room, packet_bytes });
+                sink(Burst { to, local_ip, bytes: buffer, packet_bytes });
             }
-            room.clear();
+            buffer.clear();
         }
     }
 
-    fn usable_lane(&mut self) -> Option<&mut Lane> {
-        self.lane.as_mut().filter(|lane| lane.proven == self.peer && lane.can_send())
+    fn usable_fast_path(&mut self) -> Option<&mut FastPath> {
+        self.fast.as_mut().filter(|fast| fast.validated == self.peer && fast.can_send())
     }
 
     /// Adds a packet to a burst. One that the path cannot take now is lost like any other.
     pub fn draft(&mut self, prefix: &[u8], datagram: &Datagram<'_>, draft: &mut Draft) {
         let (capacity, start) = (self.capacity, draft.bytes.len());
         if self
-            .usable_lane()
-            .is_some_and(|lane| lane.write(prefix, datagram, capacity, &mut draft.bytes))
+            .usable_fast_path()
+            .is_some_and(|fast| fast.write(prefix, datagram, capacity, &mut draft.bytes))
         {
             draft.sizes.push(draft.bytes.len() - start);
         }
     }
 
     pub fn ack_due(&self) -> Time {
-        self.lane.as_ref().map_or(Time::NEVER, Lane::ack_due)
+        self.fast.as_ref().map_or(Time::NEVER, FastPath::ack_due)
     }
 
     /// Sends an acknowledgement that has found no burst to ride in.
     pub fn acknowledge(&mut self, now: Time, draft: &mut Draft, sink: Sink<'_>) {
-        if let Some(lane) = self.usable_lane().filter(|lane| lane.ack_due() != Time::NEVER) {
-            lane.write_empty(&mut draft.bytes);
+        if let Some(fast) = self.usable_fast_path().filter(|fast| fast.ack_due() != Time::NEVER) {
+            fast.write_empty(&mut draft.bytes);
             draft.sizes.push(draft.bytes.len());
             self.send(now, draft, sink);
         }
-        self.lane.iter_mut().for_each(Lane::forgo_ack);
+        self.fast.iter_mut().for_each(FastPath::skip_ack);
     }
 
     /// Seals and sends a burst, with an acknowledgement in its last packet if there is room.
     pub fn send(&mut self, now: Time, draft: &mut Draft, sink: Sink<'_>) {
-        let (Some(lane), [earlier @ .., last]) = (&mut self.lane, &mut draft.sizes[..]) else {
+        let (Some(fast), [earlier @ .., last]) = (&mut self.fast, &mut draft.sizes[..]) else {
             return;
         };
         let last_start = draft.bytes.len() - *last;
         let largest = earlier.last().copied().unwrap_or(MIN_PACKET_BYTES);
-        lane.add_ack(now, &mut draft.bytes, last_start + largest);
+        fast.add_ack(now, &mut draft.bytes, last_start + largest);
         *last = draft.bytes.len() - last_start;
 
         let (mut bytes, mut sizes) = (&mut draft.bytes[..], &draft.sizes[..]);
@@ -134,9 +136,9 @@ impl Path {
                 equal + usize::from(sizes.get(equal).is_some_and(|&size| size < packet_bytes));
             let (run, rest) = bytes.split_at_mut(sizes[..count].iter().sum());
             if packet_bytes > MIN_PACKET_BYTES {
-                lane.announce_large(equal);
+                fast.announce_large(equal);
             }
-            run.chunks_mut(packet_bytes).for_each(|packet| lane.seal(packet));
+            run.chunks_mut(packet_bytes).for_each(|packet| fast.seal(packet));
             sink(Burst { to: self.peer, local_ip: self.local_ip, bytes: run, packet_bytes });
             (bytes, sizes) = (rest, &sizes[count..]);
         }

@@ -6,22 +6,22 @@ use bytes::{Buf, Bytes, BytesMut};
 use panorelay_proto::wire::{Malformed, Message};
 use quinn_proto::{ReadError, Side, StreamId};
 
-use super::config::{MAX_GREETING_BYTES, Terms};
+use super::config::{MAX_HELLO_BYTES, StreamLimits};
 
 /// Enough for all of a piece but its payload.
 const HEAD_ROOM_BYTES: usize = 40;
 
 /// How far a peer has come with its first message.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum Standing {
-    Stranger,
+enum PeerState {
+    Unauthenticated,
     /// The machine has the message, and closes the connection if it gives no right.
-    Heard,
+    HelloReceived,
     /// Its first message was a viewer's. A viewer has nothing long to say, and parsing a long
     /// message would hold up the shard, so it keeps a stranger's limits.
     Viewer,
     #[default]
-    Known,
+    Trusted,
 }
 
 /// Buffers on both sides of QUIC's, which hold no memory while they are empty.
@@ -38,21 +38,21 @@ pub(super) struct Stream {
     /// What QUIC has yet to take, and its size. Recorded units are shared with QUIC, not copied.
     unsent: VecDeque<Bytes>,
     unsent_bytes: usize,
-    pub terms: Terms,
-    standing: Standing,
+    pub limits: StreamLimits,
+    peer: PeerState,
 }
 
 impl Stream {
-    pub fn new(terms: Terms, side: Side) -> Self {
-        let standing = if side.is_server() { Standing::Stranger } else { Standing::Known };
-        Self { terms, standing, ..Self::default() }
+    pub fn new(limits: StreamLimits, side: Side) -> Self {
+        let peer = if side.is_server() { PeerState::Unauthenticated } else { PeerState::Trusted };
+        Self { limits, peer, ..Self::default() }
     }
 
     pub fn queue(&mut self, message: &Message) -> Result<(), Malformed> {
         let mut head = Vec::with_capacity(HEAD_ROOM_BYTES);
         let payload = message.encode_head(&mut head);
         let unsent_bytes = self.unsent_bytes + head.len() + payload.len();
-        if unsent_bytes > self.terms.unsent_bytes {
+        if unsent_bytes > self.limits.unsent_bytes {
             return Err(Malformed("reading: messages are piling up"));
         }
         self.unsent_bytes = unsent_bytes;
@@ -93,24 +93,24 @@ impl Stream {
         quic: &mut quinn_proto::Connection,
     ) -> Result<Option<Message>, Malformed> {
         let len = self.unread.first_chunk().map_or(0, |len| u32::from_be_bytes(*len));
-        match self.standing {
-            Standing::Stranger | Standing::Viewer if len > MAX_GREETING_BYTES => {
+        match self.peer {
+            PeerState::Unauthenticated | PeerState::Viewer if len > MAX_HELLO_BYTES => {
                 return Err(Malformed("length of message"));
             }
-            Standing::Heard => {
-                quic.set_receive_window(self.terms.window_bytes.into());
-                self.standing = Standing::Known;
+            PeerState::HelloReceived => {
+                quic.set_receive_window(self.limits.window_bytes.into());
+                self.peer = PeerState::Trusted;
             }
             _ => {}
         }
         let Some((message, len)) = Message::decode(&self.unread)? else { return Ok(None) };
         self.unread.advance(len);
-        if self.unread.is_empty() && !self.terms.keeps_buffer {
+        if self.unread.is_empty() && !self.limits.keeps_buffer {
             self.unread = BytesMut::new();
         }
-        if self.standing == Standing::Stranger {
+        if self.peer == PeerState::Unauthenticated {
             let is_viewer = matches!(message, Message::Join { .. });
-            self.standing = if is_viewer { Standing::Viewer } else { Standing::Heard };
+            self.peer = if is_viewer { PeerState::Viewer } else { PeerState::HelloReceived };
         }
         Ok(Some(message))
     }

@@ -66,7 +66,7 @@ impl Session {
         if let Self::Requesting(request) = self {
             match ConnectRequest::decode(&mut &request[..]) {
                 Ok(request)
-                    if messages.terms.local_pages_only && !origin::is_local(&request.headers) =>
+                    if messages.limits.local_pages_only && !origin::is_local(&request.headers) =>
                 {
                     return Err(Malformed("origin: without keys, it must be localhost"));
                 }

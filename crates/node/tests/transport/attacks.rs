@@ -69,10 +69,10 @@ fn a_packet_dressed_as_already_opened_is_not_believed() {
 #[test]
 fn media_cannot_be_aimed_at_an_address_that_does_not_answer() {
     let (mut world, up, down) = World::connected();
-    let home = world.parties[CLIENT].address;
-    world.parties[CLIENT].address = "127.6.6.6:6".parse().unwrap();
+    let home = world.peers[CLIENT].address;
+    world.peers[CLIENT].address = "127.6.6.6:6".parse().unwrap();
     world.act(CLIENT, |net| net.send_datagram(up, datagram(60)));
-    world.parties[CLIENT].address = home;
+    world.peers[CLIENT].address = home;
     world.run(TimeDelta::ms(21));
     let packets = intercept(&mut world);
     world.burst(SERVER, down, 100);
@@ -109,11 +109,11 @@ fn one_shard_cannot_be_asked_to_reset_a_connection_of_another() {
 #[test]
 fn a_stranger_cannot_start_with_a_long_message() {
     let (mut world, up, down) = World::connected();
-    let before = world.parties[CLIENT].packets;
+    let before = world.peers[CLIENT].packets;
     world.act(CLIENT, |net| net.send(up, message_of(900_000)));
     world.run(SECOND);
     assert_eq!(world.probe(SERVER).closed, [down]);
-    assert!(world.parties[CLIENT].packets - before < 20);
+    assert!(world.peers[CLIENT].packets - before < 20);
 }
 
 #[test]

@@ -64,16 +64,16 @@ fn closing_delivers_the_last_message_and_frees_everything() {
     assert_eq!(world.probe(CLIENT).messages, [Message::Leave]);
     assert_eq!(world.probe(CLIENT).closed, [up]);
     assert_eq!(world.probe(SERVER).closed, []);
-    assert!(world.parties.iter().all(|party| party.host.connections() == 0));
+    assert!(world.peers.iter().all(|peer| peer.host.connections() == 0));
 }
 
 #[test]
 fn a_burst_is_one_system_call_and_acknowledgements_ride_along() {
     let (mut world, up, down) = World::connected();
     stream(&mut world, up, down, 60);
-    world.parties.iter_mut().for_each(|party| (party.bursts, party.packets) = (0, 0));
+    world.peers.iter_mut().for_each(|peer| (peer.bursts, peer.packets) = (0, 0));
     stream(&mut world, up, down, 600);
-    let (server, client) = (&world.parties[SERVER], &world.parties[CLIENT]);
+    let (server, client) = (&world.peers[SERVER], &world.peers[CLIENT]);
     assert!(server.bursts <= 612, "{} system calls for 600 bursts", server.bursts);
     assert!(client.packets <= 612, "{} packets for 600 reports", client.packets);
     assert!((1430..=usize::from(MAX_PACKET_BYTES)).contains(&server.largest_packet));
@@ -84,9 +84,9 @@ fn datagrams_are_never_held_back_however_many_are_lost() {
     let (mut world, _, down) = World::connected();
     lose_share(&mut world, 0.3);
     for _ in 0..50 {
-        let before = world.parties[SERVER].packets;
+        let before = world.peers[SERVER].packets;
         world.burst(SERVER, down, 400);
-        assert!(world.parties[SERVER].packets >= before + 400);
+        assert!(world.peers[SERVER].packets >= before + 400);
         world.run(TimeDelta::ms(20));
     }
 }
@@ -151,7 +151,7 @@ fn packets_are_soon_large_again_after_an_outage() {
 fn a_client_that_changes_address_misses_only_what_was_under_way() {
     let (mut world, up, down) = World::connected();
     stream(&mut world, up, down, 60);
-    world.parties[CLIENT].address = "127.9.9.9:9".parse().unwrap();
+    world.peers[CLIENT].address = "127.9.9.9:9".parse().unwrap();
     stream(&mut world, up, down, 60);
     world.run(SECOND);
     let missed = 120 * 16 - world.probe(CLIENT).datagrams;
@@ -171,7 +171,7 @@ fn an_idle_connection_lasts_and_a_dead_one_does_not() {
     world.run(SECOND * 24.0);
     assert_eq!(world.probe(SERVER).closed, [down]);
     assert_eq!(world.probe(CLIENT).closed, [up]);
-    assert!(world.parties.iter().all(|party| party.host.connections() == 0));
+    assert!(world.peers.iter().all(|peer| peer.host.connections() == 0));
 }
 
 #[test]

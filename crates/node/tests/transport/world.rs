@@ -38,7 +38,7 @@ impl Machine for Probe {
     }
 }
 
-pub struct Party {
+pub struct Peer {
     pub host: Host<Probe>,
     pub address: SocketAddr,
     /// System calls, and the packets in them.
@@ -52,15 +52,15 @@ type Loss = Box<dyn FnMut(usize, &[u8]) -> bool>;
 
 pub struct World {
     pub now: Time,
-    pub parties: Vec<Party>,
+    pub peers: Vec<Peer>,
     pub loses: Loss,
     flying: VecDeque<(Time, SocketAddr, SocketAddr, Vec<u8>)>,
 }
 
 impl World {
     pub fn new(identity: Identity, address: &str) -> Self {
-        let (parties, flying) = Default::default();
-        let mut world = Self { now: Time(0), parties, loses: Box::new(|_, _| false), flying };
+        let (peers, flying) = Default::default();
+        let mut world = Self { now: Time(0), peers, loses: Box::new(|_, _| false), flying };
         world.add(&Config::server(identity, Trust::loopback()), address);
         world
     }
@@ -75,30 +75,30 @@ impl World {
     }
 
     fn add(&mut self, config: &Config, address: &str) -> usize {
-        let host = Host::tagged(config, self.parties.len() as u32, Probe::default());
+        let host = Host::tagged(config, self.peers.len() as u32, Probe::default());
         let address = address.parse().unwrap();
-        self.parties.push(Party { host, address, bursts: 0, packets: 0, largest_packet: 0 });
-        self.parties.len() - 1
+        self.peers.push(Peer { host, address, bursts: 0, packets: 0, largest_packet: 0 });
+        self.peers.len() - 1
     }
 
     /// Adds a client. All clients share one address, and are told apart by their tags.
     pub fn dial(&mut self, trust: Trust) -> (usize, ConnId) {
         let client = self.add(&Config::client(trust), "127.0.0.1:2");
-        let server = self.parties[SERVER].address;
+        let server = self.peers[SERVER].address;
         (client, self.act(client, |net| net.dial(server)))
     }
 
-    pub fn probe(&self, party: usize) -> &Probe {
-        self.parties[party].host.machine()
+    pub fn probe(&self, peer: usize) -> &Probe {
+        self.peers[peer].host.machine()
     }
 
-    pub fn act<T>(&mut self, party: usize, action: impl FnOnce(&mut dyn Net) -> T) -> T {
-        self.with(party, |now, host, sink| host.act(now, sink, |_, net| action(net)))
+    pub fn act<T>(&mut self, peer: usize, action: impl FnOnce(&mut dyn Net) -> T) -> T {
+        self.with(peer, |now, host, sink| host.act(now, sink, |_, net| action(net)))
     }
 
     /// Sends so many datagrams, all but the last as large as fits.
-    pub fn burst(&mut self, party: usize, conn: ConnId, count: usize) {
-        self.act(party, |net| {
+    pub fn burst(&mut self, peer: usize, conn: ConnId, count: usize) {
+        self.act(peer, |net| {
             let size = net.max_datagram(conn);
             (1..count).for_each(|_| net.send_datagram(conn, datagram(size)));
             net.send_datagram(conn, datagram(size / 2));
@@ -107,12 +107,12 @@ impl World {
 
     /// Hands the server a packet that seems to be from the first client.
     pub fn inject(&mut self, bytes: &[u8]) {
-        self.inject_from(self.parties[1].address, SERVER, bytes);
+        self.inject_from(self.peers[1].address, SERVER, bytes);
     }
 
-    /// Hands a party a packet from any address.
+    /// Hands a peer a packet from any address.
     pub fn inject_from(&mut self, from: SocketAddr, to: usize, bytes: &[u8]) {
-        self.flying.push_back((self.now + ONE_WAY, from, self.parties[to].address, bytes.to_vec()));
+        self.flying.push_back((self.now + ONE_WAY, from, self.peers[to].address, bytes.to_vec()));
     }
 
     pub fn run(&mut self, span: TimeDelta) {
@@ -122,16 +122,16 @@ impl World {
             while let Some((_, from, to, bytes)) =
                 self.flying.pop_front_if(|next| next.0 <= self.now)
             {
-                let for_server = to == self.parties[SERVER].address;
-                let party = if for_server { SERVER } else { tag_of(&bytes).unwrap() as usize };
-                if self.parties.get(party).is_some_and(|party| party.address == to) {
+                let for_server = to == self.peers[SERVER].address;
+                let peer = if for_server { SERVER } else { tag_of(&bytes).unwrap() as usize };
+                if self.peers.get(peer).is_some_and(|peer| peer.address == to) {
                     let packet = Packet { from, local_ip: None, bytes: &bytes };
-                    self.with(party, |now, host, sink| host.receive(now, packet, sink));
+                    self.with(peer, |now, host, sink| host.receive(now, packet, sink));
                 }
             }
-            for party in 0..self.parties.len() {
-                if self.parties[party].host.deadline() <= self.now {
-                    self.with(party, |now, host, sink| host.wake(now, sink));
+            for peer in 0..self.peers.len() {
+                if self.peers[peer].host.deadline() <= self.now {
+                    self.with(peer, |now, host, sink| host.wake(now, sink));
                 }
             }
         }
@@ -142,16 +142,16 @@ impl World {
         index: usize,
         work: impl FnOnce(Time, &mut Host<Probe>, Sink<'_>) -> T,
     ) -> T {
-        let party = &mut self.parties[index];
-        work(self.now, &mut party.host, &mut |burst: Burst<'_>| {
-            party.bursts += 1;
-            party.largest_packet = party.largest_packet.max(burst.packet_bytes);
+        let peer = &mut self.peers[index];
+        work(self.now, &mut peer.host, &mut |burst: Burst<'_>| {
+            peer.bursts += 1;
+            peer.largest_packet = peer.largest_packet.max(burst.packet_bytes);
             for packet in burst.packets() {
-                party.packets += 1;
+                peer.packets += 1;
                 if !(self.loses)(index, packet) {
                     self.flying.push_back((
                         self.now + ONE_WAY,
-                        party.address,
+                        peer.address,
                         burst.to,
                         packet.into(),
                     ));

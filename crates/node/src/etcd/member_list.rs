@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::quantity::Rate;
 
-/// How often in a lease's life [`Roll::tick`] is called.
+/// How often in a lease's life [`MemberList::tick`] is called.
 pub(super) const TICKS_PER_LEASE: u32 = 20;
 /// Long enough for every relay to find a restored etcd again.
 const GRACE_TICKS: u32 = TICKS_PER_LEASE;
@@ -19,10 +19,10 @@ const FORGET_TICKS: u32 = 60 * TICKS_PER_LEASE;
 const MAX_MEMBERS: usize = 10_000;
 
 #[derive(Debug, Default)]
-pub(super) struct Roll {
+pub(super) struct MemberList {
     entries: BTreeMap<RelayId, Entry>,
     /// Ticks since a member came back in time. While they keep coming, the rest are waited for.
-    calm: u32,
+    quiet_ticks: u32,
 }
 
 #[derive(Debug)]
@@ -32,22 +32,22 @@ struct Entry {
     absent: Option<u32>,
 }
 
-impl Roll {
-    pub fn enter(&mut self, member: Member) {
+impl MemberList {
+    pub fn insert(&mut self, member: Member) {
         if self.entries.len() < MAX_MEMBERS || self.entries.contains_key(&member.id) {
             let before = self.entries.insert(member.id, Entry { member, absent: None });
             if before.is_some_and(|it| it.absent.is_some() && !it.member.draining) {
-                self.calm = 0;
+                self.quiet_ticks = 0;
             }
         }
     }
 
-    pub fn miss(&mut self, relay: RelayId) {
+    pub fn mark_absent(&mut self, relay: RelayId) {
         self.entries.entry(relay).and_modify(|entry| _ = entry.absent.get_or_insert(0));
     }
 
     /// Comes before entering a whole new list.
-    pub fn miss_all(&mut self) {
+    pub fn mark_all_absent(&mut self) {
         self.entries.values_mut().for_each(|entry| entry.absent = Some(0));
     }
 
@@ -62,8 +62,8 @@ impl Roll {
         let missing = working.clone().filter(|entry| entry.absent.is_some()).count();
         // Then it is likelier that etcd is out of their reach than that they have all died.
         let most_are_missing = 2 * missing > working.count();
-        self.calm = self.calm.saturating_add(1);
-        let (settled, mut changed) = (self.calm > GRACE_TICKS && !most_are_missing, false);
+        self.quiet_ticks = self.quiet_ticks.saturating_add(1);
+        let (settled, mut changed) = (self.quiet_ticks > GRACE_TICKS && !most_are_missing, false);
         self.entries.retain(|_, Entry { member, absent }| {
             let Some(ticks) = absent else { return true };
             *ticks += 1;
@@ -90,35 +90,35 @@ mod tests {
         Member::new(RelayId(id), [10, 0, 0, 1].into(), vec![1], Rate::mbps(1e3))
     }
 
-    fn roll_missing(missing: &[u32]) -> Roll {
-        let mut roll = Roll::default();
-        (0..4).for_each(|id| roll.enter(member(id)));
-        missing.iter().for_each(|&id| roll.miss(RelayId(id)));
-        roll
+    fn list_missing(missing: &[u32]) -> MemberList {
+        let mut list = MemberList::default();
+        (0..4).for_each(|id| list.insert(member(id)));
+        missing.iter().for_each(|&id| list.mark_absent(RelayId(id)));
+        list
     }
 
     /// How many changes there are in so many ticks, and who is then gone.
-    fn pass(roll: &mut Roll, ticks: u32) -> (usize, Vec<bool>) {
-        let changes = (0..ticks).filter(|_| roll.tick()).count();
-        (changes, roll.members().iter().map(Member::is_gone).collect())
+    fn pass(list: &mut MemberList, ticks: u32) -> (usize, Vec<bool>) {
+        let changes = (0..ticks).filter(|_| list.tick()).count();
+        (changes, list.members().iter().map(Member::is_gone).collect())
     }
 
     #[test]
     fn a_missing_member_is_waited_for_then_passed_over_then_forgotten() {
-        let mut roll = roll_missing(&[1]);
-        assert_eq!(pass(&mut roll, GRACE_TICKS), (0, vec![false; 4]));
-        assert_eq!(pass(&mut roll, 1), (1, vec![false, true, false, false]));
-        assert_eq!(pass(&mut roll, FORGET_TICKS), (1, vec![false; 3]));
+        let mut list = list_missing(&[1]);
+        assert_eq!(pass(&mut list, GRACE_TICKS), (0, vec![false; 4]));
+        assert_eq!(pass(&mut list, 1), (1, vec![false, true, false, false]));
+        assert_eq!(pass(&mut list, FORGET_TICKS), (1, vec![false; 3]));
     }
 
     #[test]
     fn while_most_are_missing_or_coming_back_none_is_passed_over() {
-        let mut roll = roll_missing(&[1, 2, 3]);
-        assert_eq!(pass(&mut roll, 10 * GRACE_TICKS), (0, vec![false; 4]));
-        roll.enter(member(2));
-        assert_eq!(pass(&mut roll, GRACE_TICKS), (0, vec![false; 4]));
-        assert_eq!(pass(&mut roll, 1), (1, vec![false, true, false, true]));
-        roll.enter(member(3));
-        assert_eq!(roll.members()[3], member(3));
+        let mut list = list_missing(&[1, 2, 3]);
+        assert_eq!(pass(&mut list, 10 * GRACE_TICKS), (0, vec![false; 4]));
+        list.insert(member(2));
+        assert_eq!(pass(&mut list, GRACE_TICKS), (0, vec![false; 4]));
+        assert_eq!(pass(&mut list, 1), (1, vec![false, true, false, true]));
+        list.insert(member(3));
+        assert_eq!(list.members()[3], member(3));
     }
 }

@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use panorelay_proto::quantity::{Time, TimeDelta};
 
 /// With this many handshakes unfinished, a client must first prove its address by a Retry.
-const MAX_UNPROVEN_HANDSHAKES: usize = 256;
+const MAX_UNVALIDATED_HANDSHAKES: usize = 256;
 /// With this many, all must wait.
 const MAX_HANDSHAKES: usize = 4096;
 /// Far more than one core can serve.
@@ -16,13 +16,13 @@ const HANDSHAKE_SPACING: TimeDelta = TimeDelta(700);
 /// One source gets half of that.
 const SOURCE_SPACING: TimeDelta = TimeDelta(1400);
 /// How far ahead of those rates a rush may get.
-const RUSH: TimeDelta = TimeDelta::ms(250);
+const BURST: TimeDelta = TimeDelta::ms(250);
 /// Sources are told apart by a keyed hash, so that the table has a fixed size.
 const SOURCE_BUCKETS: usize = 1024;
 
 /// What to do with a client's first packet.
 #[derive(Debug, PartialEq, Eq)]
-pub(super) enum Verdict {
+pub(super) enum Decision {
     Accept,
     Retry,
     Ignore,
@@ -30,39 +30,39 @@ pub(super) enum Verdict {
 
 /// What a shard already has on its hands.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Burden {
+pub(super) struct Load {
     pub handshakes: usize,
     pub connections: usize,
 }
 
 /// Leaky buckets, each kept as the time at which it will be empty.
-pub(super) struct Gate {
+pub(super) struct HandshakeLimiter {
     all: Time,
     sources: Vec<Time>,
     hasher: RandomState,
 }
 
-impl Gate {
+impl HandshakeLimiter {
     pub fn new() -> Self {
         Self { all: Time(0), sources: vec![Time(0); SOURCE_BUCKETS], hasher: RandomState::new() }
     }
 
-    pub fn judge(&mut self, now: Time, from: IpAddr, proven: bool, burden: Burden) -> Verdict {
+    pub fn decide(&mut self, now: Time, from: IpAddr, validated: bool, load: Load) -> Decision {
         let bucket = self.hasher.hash_one(network(from)) as usize % SOURCE_BUCKETS;
         let source = &mut self.sources[bucket];
         let ahead = self.all.max(*source) - now;
         // Forged addresses can spend only the first half of the rush: everyone's, or a victim's.
-        let calm = burden.handshakes < MAX_UNPROVEN_HANDSHAKES && ahead < RUSH * 0.5;
-        if !proven && !calm {
-            return Verdict::Retry;
+        let calm = load.handshakes < MAX_UNVALIDATED_HANDSHAKES && ahead < BURST * 0.5;
+        if !validated && !calm {
+            return Decision::Retry;
         }
-        let full = burden.handshakes >= MAX_HANDSHAKES || burden.connections >= MAX_CONNECTIONS;
-        if full || ahead > RUSH {
-            return Verdict::Ignore;
+        let full = load.handshakes >= MAX_HANDSHAKES || load.connections >= MAX_CONNECTIONS;
+        if full || ahead > BURST {
+            return Decision::Ignore;
         }
         self.all = self.all.max(now) + HANDSHAKE_SPACING;
         *source = (*source).max(now) + SOURCE_SPACING;
-        Verdict::Accept
+        Decision::Accept
     }
 }
 
@@ -78,33 +78,33 @@ pub(crate) fn network(address: IpAddr) -> u64 {
 mod tests {
     use super::*;
 
-    fn accepted(gate: &mut Gate, now: Time, from: u32, proven: bool) -> bool {
-        gate.judge(now, IpAddr::V4(from.into()), proven, Burden::default()) == Verdict::Accept
+    fn accepted(limiter: &mut HandshakeLimiter, now: Time, from: u32, validated: bool) -> bool {
+        limiter.decide(now, IpAddr::V4(from.into()), validated, Load::default()) == Decision::Accept
     }
 
     #[test]
     fn one_flooding_source_leaves_room_for_others() {
-        let mut gate = Gate::new();
-        let flood = (0..100_000).filter(|&n| accepted(&mut gate, Time(n * 10), 1, true)).count();
+        let mut limiter = HandshakeLimiter::new();
+        let flood = (0..100_000).filter(|&n| accepted(&mut limiter, Time(n * 10), 1, true)).count();
         assert!((700..1000).contains(&flood), "{flood} accepted in a second");
-        let others = (2..52).filter(|&from| accepted(&mut gate, Time(1_000_000), from, true));
+        let others = (2..52).filter(|&from| accepted(&mut limiter, Time(1_000_000), from, true));
         assert!(others.count() >= 45);
     }
 
     #[test]
     fn forged_addresses_leave_room_for_proven_ones() {
-        let mut gate = Gate::new();
-        let flood = (0..100_000).filter(|&n| accepted(&mut gate, Time(n * 10), n as u32, false));
+        let mut limiter = HandshakeLimiter::new();
+        let flood = (0..100_000).filter(|&n| accepted(&mut limiter, Time(n * 10), n as u32, false));
         assert!(flood.count() < 1700);
-        assert!(accepted(&mut gate, Time(1_000_000), 7, true));
+        assert!(accepted(&mut limiter, Time(1_000_000), 7, true));
     }
 
     #[test]
     fn forging_one_address_does_not_shut_its_holder_out() {
-        let mut gate = Gate::new();
+        let mut limiter = HandshakeLimiter::new();
         for n in 0..100_000 {
-            accepted(&mut gate, Time(n * 10), 7, false);
+            accepted(&mut limiter, Time(n * 10), 7, false);
         }
-        assert!((0..50).all(|_| accepted(&mut gate, Time(1_000_000), 7, true)));
+        assert!((0..50).all(|_| accepted(&mut limiter, Time(1_000_000), 7, true)));
     }
 }

@@ -1,4 +1,4 @@
-//! A TLS session that keeps the keys of the established connection for the lane, and gives quinn
+//! A TLS session that keeps the keys of the established connection for the fast path, and gives quinn
 //! stand-ins that encrypt nothing.
 
 use std::any::Any;
@@ -23,7 +23,7 @@ use super::keys::Keys;
 /// The room after an inner packet: enough for the real tag, and for its number to grow.
 const TRAILER_BYTES: usize = TAG_BYTES + NUMBER_BYTES - 1;
 
-/// Ends each packet that the lane hands to quinn. It never leaves this process, so no packet from
+/// Ends each packet that the fast path hands to quinn. It never leaves this process, so no packet from
 /// the network can pass for one that has been opened.
 pub static INNER_MARK: LazyLock<[u8; TRAILER_BYTES]> = LazyLock::new(|| {
     let mut mark = [0; TRAILER_BYTES];
@@ -31,7 +31,7 @@ pub static INNER_MARK: LazyLock<[u8; TRAILER_BYTES]> = LazyLock::new(|| {
     mark
 });
 
-/// What the lane needs to know about a packet of quinn's, left in place of its tag.
+/// What the fast path needs to know about a packet of quinn's, left in place of its tag.
 pub struct Trailer {
     pub number: u64,
     pub header_bytes: usize,
@@ -39,23 +39,23 @@ pub struct Trailer {
 
 impl Trailer {
     pub fn read(packet: &[u8]) -> Self {
-        let &[number @ .., header_bytes] = packet.last_chunk::<9>().expect("quinn left room");
+        let &[number @ .., header_bytes] = packet.last_chunk::<9>().expect("quinn left buffer");
         Self { number: u64::from_be_bytes(number), header_bytes: header_bytes.into() }
     }
 }
 
-struct StandIn;
+struct NullKey;
 
-impl StandIn {
+impl NullKey {
     fn packet_keys() -> KeyPair<Box<dyn PacketKey>> {
         KeyPair { local: Box::new(Self), remote: Box::new(Self) }
     }
 }
 
-impl PacketKey for StandIn {
+impl PacketKey for NullKey {
     fn encrypt(&self, number: u64, packet: &mut [u8], header_bytes: usize) {
-        let [room @ .., last] = packet.last_chunk_mut::<9>().expect("quinn left room");
-        (*room, *last) = (number.to_be_bytes(), header_bytes as u8);
+        let [buffer @ .., last] = packet.last_chunk_mut::<9>().expect("quinn left buffer");
+        (*buffer, *last) = (number.to_be_bytes(), header_bytes as u8);
     }
 
     fn decrypt(&self, _: u64, _: &[u8], payload: &mut BytesMut) -> Result<(), CryptoError> {
@@ -78,7 +78,7 @@ impl PacketKey for StandIn {
     }
 }
 
-impl HeaderKey for StandIn {
+impl HeaderKey for NullKey {
     fn decrypt(&self, _: usize, _: &mut [u8]) {}
 
     fn encrypt(&self, _: usize, _: &mut [u8]) {}
@@ -89,14 +89,14 @@ impl HeaderKey for StandIn {
 }
 
 /// What a connection learns by asking its session for "handshake data".
-pub struct Handover {
+pub struct HandshakeResult {
     /// What ALPN agreed.
     pub protocol: Option<Vec<u8>>,
     /// The real keys, the first time that there are any.
     pub keys: Option<Keys>,
 }
 
-impl Handover {
+impl HandshakeResult {
     pub fn take(quic: &quinn_proto::Connection) -> Option<Self> {
         Some(*quic.crypto_session().handshake_data()?.downcast().ok()?)
     }
@@ -125,22 +125,22 @@ impl rustls::KeyLog for SecretLog {
 }
 
 /// The session that quinn drives.
-struct Lender {
+struct KeyExportingSession {
     tls: Box<dyn Session>,
     side: Side,
     secrets: Secrets,
     /// TLS yields keys twice: for the handshake, then for the connection.
     has_handshake_keys: bool,
-    withheld: Mutex<Option<Keys>>,
+    exported: Mutex<Option<Keys>>,
 }
 
-impl Lender {
+impl KeyExportingSession {
     fn around(tls: Box<dyn Session>, side: Side) -> Box<dyn Session> {
-        let (secrets, withheld) = Default::default();
-        Box::new(Self { tls, side, secrets, has_handshake_keys: false, withheld })
+        let (secrets, exported) = Default::default();
+        Box::new(Self { tls, side, secrets, has_handshake_keys: false, exported })
     }
 
-    /// The lane's keys, in the suite under which they seal as TLS's own key does. That both finds
+    /// The fast path's keys, in the suite under which they seal as TLS's own key does. That both finds
     /// the suite, which quinn does not tell, and proves the secrets to be this session's.
     fn keys_like(&mut self, real: &dyn PacketKey) -> Option<Keys> {
         /// No packet has this number, so its nonce is free.
@@ -158,7 +158,7 @@ impl Lender {
     }
 }
 
-impl Session for Lender {
+impl Session for KeyExportingSession {
     fn read_handshake(&mut self, bytes: &[u8]) -> Result<bool, TransportError> {
         let result = self.tls.read_handshake(bytes);
         for (secret, logged) in self.secrets.iter_mut().zip(LOGGED.take()) {
@@ -172,21 +172,21 @@ impl Session for Lender {
         if !std::mem::replace(&mut self.has_handshake_keys, true) {
             return Some(keys);
         }
-        self.withheld = Mutex::new(Some(self.keys_like(&*keys.packet.local)?));
+        self.exported = Mutex::new(Some(self.keys_like(&*keys.packet.local)?));
         let header: KeyPair<Box<dyn HeaderKey>> =
-            KeyPair { local: Box::new(StandIn), remote: Box::new(StandIn) };
-        Some(crypto::Keys { header, packet: StandIn::packet_keys() })
+            KeyPair { local: Box::new(NullKey), remote: Box::new(NullKey) };
+        Some(crypto::Keys { header, packet: NullKey::packet_keys() })
     }
 
     fn next_1rtt_keys(&mut self) -> Option<KeyPair<Box<dyn PacketKey>>> {
-        Some(StandIn::packet_keys())
+        Some(NullKey::packet_keys())
     }
 
     fn handshake_data(&self) -> Option<Box<dyn Any>> {
         let data = self.tls.handshake_data();
         let data = data.and_then(|data| data.downcast::<HandshakeData>().ok());
-        let keys = self.withheld.lock().ok()?.take();
-        Some(Box::new(Handover { protocol: data.and_then(|data| data.protocol), keys }))
+        let keys = self.exported.lock().ok()?.take();
+        Some(Box::new(HandshakeResult { protocol: data.and_then(|data| data.protocol), keys }))
     }
 
     fn early_crypto(&self) -> Option<(Box<dyn HeaderKey>, Box<dyn PacketKey>)> {
@@ -227,7 +227,7 @@ impl Session for Lender {
     }
 }
 
-/// quinn's parameters, with the lane's delay of acknowledgements, for which it has no setting.
+/// quinn's parameters, with the fast path's delay of acknowledgements, for which it has no setting.
 fn with_ack_delay(params: &TransportParameters) -> TransportParameters {
     const MAX_ACK_DELAY: u8 = 0x0b;
     let mut bytes = vec![MAX_ACK_DELAY, 1, MAX_ACK_DELAY_MS];
@@ -236,10 +236,10 @@ fn with_ack_delay(params: &TransportParameters) -> TransportParameters {
     TransportParameters::read(Side::Client, &mut &bytes[..]).expect("quinn states no delay itself")
 }
 
-/// A TLS configuration whose sessions lend their keys to the lane.
-pub struct Lending<C>(pub Arc<C>);
+/// A TLS configuration whose sessions lend their keys to the fast path.
+pub struct KeyExporting<C>(pub Arc<C>);
 
-impl crypto::ClientConfig for Lending<QuicClientConfig> {
+impl crypto::ClientConfig for KeyExporting<QuicClientConfig> {
     fn start_session(
         self: Arc<Self>,
         version: u32,
@@ -249,17 +249,20 @@ impl crypto::ClientConfig for Lending<QuicClientConfig> {
         self.0
             .clone()
             .start_session(version, name, &with_ack_delay(params))
-            .map(|tls| Lender::around(tls, Side::Client))
+            .map(|tls| KeyExportingSession::around(tls, Side::Client))
     }
 }
 
-impl crypto::ServerConfig for Lending<QuicServerConfig> {
+impl crypto::ServerConfig for KeyExporting<QuicServerConfig> {
     fn start_session(
         self: Arc<Self>,
         version: u32,
         params: &TransportParameters,
     ) -> Box<dyn Session> {
-        Lender::around(self.0.clone().start_session(version, &with_ack_delay(params)), Side::Server)
+        KeyExportingSession::around(
+            self.0.clone().start_session(version, &with_ack_delay(params)),
+            Side::Server,
+        )
     }
 
     fn initial_keys(

@@ -20,7 +20,7 @@ const FIRST_KEY_PACKETS: u64 = 1 << 12;
 /// AES-GCM is good for this many packets under one key. Keys change half way there.
 const MAX_KEY_PACKETS: u64 = 1 << 23;
 /// A connection that has not managed to by now ends, with more to spare than it can send meanwhile.
-const SPENT_KEY_PACKETS: u64 = MAX_KEY_PACKETS / 4 * 3;
+const EXHAUSTED_KEY_PACKETS: u64 = MAX_KEY_PACKETS / 4 * 3;
 /// ChaCha20-Poly1305 withstands this many forgeries, and AES-GCM more.
 const MAX_FORGERIES: u64 = 1 << 36;
 
@@ -95,8 +95,9 @@ impl Keys {
         self.next_number
     }
 
-    pub fn are_spent(&self) -> bool {
-        self.next_number - self.first_sealed >= SPENT_KEY_PACKETS || self.forgeries >= MAX_FORGERIES
+    pub fn are_exhausted(&self) -> bool {
+        self.next_number - self.first_sealed >= EXHAUSTED_KEY_PACKETS
+            || self.forgeries >= MAX_FORGERIES
     }
 
     /// Notes the highest number that the peer has had. Keys change only here, once it has shown
@@ -119,7 +120,7 @@ impl Keys {
         packet[0] = SHORT_HEADER | self.phase;
         packet[number_at..header_bytes].copy_from_slice(&(number as u32).to_be_bytes());
         self.local.packet.seal(number, packet, header_bytes);
-        self.local.header.hide(packet, number_at);
+        self.local.header.protect(packet, number_at);
     }
 
     /// Decrypts a packet's frames into `payload`, and gives its number if it is genuine.
@@ -133,8 +134,12 @@ impl Keys {
             self.forgeries += 1;
             return Ok(None);
         };
-        let lawful = (first_byte ^ SHORT_HEADER) & CONSTANT_BITS == 0 && number < NUMBERS;
-        if lawful && !payload.is_empty() { Ok(Some(number)) } else { Err(Malformed("QUIC packet")) }
+        let is_valid = (first_byte ^ SHORT_HEADER) & CONSTANT_BITS == 0 && number < NUMBERS;
+        if is_valid && !payload.is_empty() {
+            Ok(Some(number))
+        } else {
+            Err(Malformed("QUIC packet"))
+        }
     }
 
     fn decrypt(
@@ -145,7 +150,7 @@ impl Keys {
     ) -> Option<(u8, u64)> {
         const NUMBER_AT: usize = 1 + ID_BYTES;
         let mut head: [u8; NUMBER_AT + NUMBER_BYTES + TAG_BYTES] = *packet.first_chunk()?;
-        self.remote.header.reveal(&mut head, NUMBER_AT);
+        self.remote.header.unprotect(&mut head, NUMBER_AT);
         let header = &head[..=NUMBER_AT + usize::from(head[0] & 0x03)];
         let number = expand(&header[NUMBER_AT..], expected);
         payload.clear();

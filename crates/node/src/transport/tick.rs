@@ -1,4 +1,4 @@
-//! One turn of a host: the packet that it takes in, and the [`Net`] that its machine sees.
+//! One tick of a host: the packet that it takes in, and the [`Net`] that its machine sees.
 
 use std::cell::Cell;
 use std::net::SocketAddr;
@@ -11,7 +11,7 @@ use quinn_proto::{DatagramEvent, Transmit};
 
 use super::connection::Phase;
 use super::endpoint::Endpoint;
-use super::lane::{Opened, short_packet_start};
+use super::fastpath::{Opened, short_packet_start};
 use super::path::Draft;
 use super::{Burst, Packet, Sink, ids};
 use crate::clock;
@@ -22,8 +22,8 @@ struct Scratch {
     opened: Opened,
     draft: Draft,
     /// For quinn's packets.
-    room: Vec<u8>,
-    /// Slots to look at when the turn ends.
+    buffer: Vec<u8>,
+    /// Slots to look at when the tick ends.
     touched: Vec<usize>,
 }
 
@@ -31,7 +31,7 @@ thread_local! {
     static SCRATCH: Cell<Option<Box<Scratch>>> = const { Cell::new(None) };
 }
 
-pub(super) struct Turn<'a> {
+pub(super) struct Tick<'a> {
     pub endpoint: &'a mut Endpoint,
     now: Time,
     sink: Sink<'a>,
@@ -40,7 +40,7 @@ pub(super) struct Turn<'a> {
     drafting: Option<usize>,
 }
 
-impl<'a> Turn<'a> {
+impl<'a> Tick<'a> {
     pub fn new(endpoint: &'a mut Endpoint, now: Time, sink: Sink<'a>) -> Self {
         Self { endpoint, now, sink, scratch: SCRATCH.take().unwrap_or_default(), drafting: None }
     }
@@ -74,8 +74,8 @@ impl<'a> Turn<'a> {
             self.endpoint.get(slot).filter(|it| it.established && it.path.hears(packet.from))?;
         let (conn, prefix, peer) =
             (connection.id, connection.datagram_prefix(), connection.path.peer);
-        let lane = connection.path.lane.as_mut()?;
-        match lane.open(self.now, packet.bytes, opened) {
+        let fast = connection.path.fast.as_mut()?;
+        match fast.open(self.now, packet.bytes, opened) {
             Ok(genuine) => genuine.then_some(())?,
             Err(malformed) => {
                 self.reject(slot, malformed);
@@ -84,13 +84,13 @@ impl<'a> Turn<'a> {
         }
         // Only the newest packet can move a connection to another address.
         let from = if opened.is_newest { packet.from } else { peer };
-        let unsettled = from != peer || peer != lane.proven || connection.phase == Phase::Over;
-        let inner = lane.inner_packet(packet.bytes, opened, unsettled && opened.is_newest);
-        let is_crowded = lane.is_crowded();
-        if opened.has_narrowed {
-            connection.measure_path(self.now);
+        let unsettled = from != peer || peer != fast.validated || connection.phase == Phase::Over;
+        let inner = fast.inner_packet(packet.bytes, opened, unsettled && opened.is_newest);
+        let needs_immediate_ack = fast.needs_immediate_ack();
+        if opened.found_black_hole {
+            connection.restart_mtu_discovery(self.now);
         }
-        if is_crowded {
+        if needs_immediate_ack {
             self.acknowledge(slot);
         }
         if let Some(inner) = inner {
@@ -124,25 +124,31 @@ impl<'a> Turn<'a> {
 
     fn give_quinn(&mut self, packet: Packet<'_>, bytes: BytesMut, machine: &mut impl Machine) {
         self.send_draft();
-        let (at, room) = (clock::instant(self.now), &mut self.scratch.room);
-        let outcome =
-            match self.endpoint.quic.handle(at, packet.from, packet.local_ip, None, bytes, room) {
-                Some(DatagramEvent::ConnectionEvent(handle, event)) => {
-                    let slot =
-                        self.endpoint.slot_with(handle).expect("quinn knows only our connections");
-                    self.endpoint.get(slot).expect("the slot is in use").on_packet(event);
-                    Ok(slot)
-                }
-                Some(DatagramEvent::NewConnection(incoming)) => {
-                    self.endpoint.admit(self.now, incoming, room)
-                }
-                Some(DatagramEvent::Response(reply)) => Err(Some(reply)),
-                None => Err(None),
-            };
+        let (at, buffer) = (clock::instant(self.now), &mut self.scratch.buffer);
+        let outcome = match self.endpoint.quic.handle(
+            at,
+            packet.from,
+            packet.local_ip,
+            None,
+            bytes,
+            buffer,
+        ) {
+            Some(DatagramEvent::ConnectionEvent(handle, event)) => {
+                let slot =
+                    self.endpoint.slot_with(handle).expect("quinn knows only our connections");
+                self.endpoint.get(slot).expect("the slot is in use").on_packet(event);
+                Ok(slot)
+            }
+            Some(DatagramEvent::NewConnection(incoming)) => {
+                self.endpoint.admit(self.now, incoming, buffer)
+            }
+            Some(DatagramEvent::Response(reply)) => Err(Some(reply)),
+            None => Err(None),
+        };
         if let Err(Some(Transmit { destination: to, src_ip: local_ip, size, .. })) = outcome {
-            (self.sink)(Burst { to, local_ip, bytes: &room[..size], packet_bytes: size });
+            (self.sink)(Burst { to, local_ip, bytes: &buffer[..size], packet_bytes: size });
         }
-        room.clear();
+        buffer.clear();
         if let Ok(slot) = outcome {
             self.deliver(slot, machine);
         }
@@ -204,7 +210,7 @@ impl<'a> Turn<'a> {
         }
     }
 
-    /// Sends whatever the turn has left to send.
+    /// Sends whatever the tick has left to send.
     pub fn finish(mut self, machine: &mut impl Machine) {
         while let Some(conn) = self.endpoint.failed.pop() {
             machine.handle(self.now, conn, Event::Closed, &mut self);
@@ -212,9 +218,9 @@ impl<'a> Turn<'a> {
         self.send_draft();
         while let Some(slot) = self.scratch.touched.pop() {
             self.endpoint.exchange(slot);
-            if let Some(connection) = self.endpoint.get(slot).filter(|found| found.stirred) {
-                connection.transmit(self.now, &mut self.scratch.room, self.sink);
-                connection.stirred = false;
+            if let Some(connection) = self.endpoint.get(slot).filter(|found| found.needs_poll) {
+                connection.transmit(self.now, &mut self.scratch.buffer, self.sink);
+                connection.needs_poll = false;
             }
             self.endpoint.rearm(self.now, slot);
         }
@@ -228,7 +234,7 @@ impl<'a> Turn<'a> {
     }
 }
 
-impl Net for Turn<'_> {
+impl Net for Tick<'_> {
     fn dial(&mut self, address: SocketAddr) -> ConnId {
         match self.endpoint.dial(self.now, address) {
             Ok(slot) => {
@@ -274,9 +280,9 @@ impl Net for Turn<'_> {
         let Some(connection) = self.endpoint.get(slot).filter(|it| it.phase == Phase::Open) else {
             return;
         };
-        if starts_burst && connection.stirred {
+        if starts_burst && connection.needs_poll {
             // A message must not be overtaken by the media that it announces.
-            connection.transmit(self.now, &mut self.scratch.room, self.sink);
+            connection.transmit(self.now, &mut self.scratch.buffer, self.sink);
         }
         self.drafting = Some(slot);
         connection.path.draft(connection.datagram_prefix(), &datagram, &mut self.scratch.draft);

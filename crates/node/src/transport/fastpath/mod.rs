@@ -3,21 +3,22 @@
 //! quinn spends more on tracking a packet than the kernel spends on sending it, and `hop` tracks
 //! media anyway. So datagrams never enter quinn. It keeps what is rare and hard: the handshake,
 //! streams, path validation, packet size and closing. Its packets pass through here in the clear,
-//! under *inner* numbers, and leave sealed under the lane's own. On the wire it is plain QUIC.
+//! under *inner* numbers, and leave sealed under the fast path's own. On the wire it is plain QUIC.
 
 mod acks;
+mod black_hole;
 mod cipher;
 mod frames;
 mod keys;
 mod session;
 #[cfg(test)]
 mod tests;
-mod width;
 
 use std::net::SocketAddr;
 use std::ops::Range;
 
-use acks::{Carried, DATAGRAM_ACK_DELAY, Received};
+use acks::{DATAGRAM_ACK_DELAY, QuinnPackets, Received};
+use black_hole::BlackHoleDetector;
 use bytes::BytesMut;
 use cipher::{NUMBER_BYTES, TAG_BYTES};
 pub(super) use frames::short_packet_start;
@@ -26,9 +27,8 @@ use keys::{KEY_PHASE, Keys, SHORT_HEADER};
 use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, Malformed};
 use quinn_proto::ConnectionId;
-pub(super) use session::{Handover, Lending, SecretLog};
+pub(super) use session::{HandshakeResult, KeyExporting, SecretLog};
 use session::{INNER_MARK, Trailer};
-use width::Width;
 
 use super::ids::ID_BYTES;
 
@@ -48,21 +48,21 @@ pub(super) struct Opened {
     /// Whether no packet with a higher number has come.
     pub is_newest: bool,
     /// Whether it showed that large packets no longer reach the peer.
-    pub has_narrowed: bool,
+    pub found_black_hole: bool,
 }
 
 /// One connection's packet protection and numbering, in both directions.
-pub(super) struct Lane {
+pub(super) struct FastPath {
     pub keys: Keys,
     /// The peer's identifier, as in quinn's last packet to it.
     peer_id: Option<ConnectionId>,
     /// The last address at which the peer has shown that it receives. Datagrams go nowhere else.
-    pub proven: SocketAddr,
+    pub validated: SocketAddr,
     /// quinn's latest challenge of another address.
     challenge: Option<(SocketAddr, [u8; 8])>,
     received: Received,
-    carried: Carried,
-    width: Width,
+    quinn_packets: QuinnPackets,
+    black_hole: BlackHoleDetector,
     /// Our identifier in the latest packet that had frames for quinn, after that packet's number.
     /// quinn would drop an overtaken packet whose own had been retired, yet it is acknowledged.
     own_id: (u64, [u8; ID_BYTES]),
@@ -71,16 +71,16 @@ pub(super) struct Lane {
     inner_phase: u8,
 }
 
-impl Lane {
+impl FastPath {
     pub fn new(keys: Keys, peer: SocketAddr) -> Self {
         Self {
             keys,
             peer_id: None,
-            proven: peer,
+            validated: peer,
             challenge: None,
             received: Received::default(),
-            carried: Carried::default(),
-            width: Width::default(),
+            quinn_packets: QuinnPackets::default(),
+            black_hole: BlackHoleDetector::default(),
             own_id: Default::default(),
             inner_number: 0,
             inner_phase: 0,
@@ -91,7 +91,7 @@ impl Lane {
     pub fn open(&mut self, now: Time, packet: &[u8], out: &mut Opened) -> Result<bool, Malformed> {
         out.datagrams.clear();
         out.inner.clear();
-        (out.is_newest, out.has_narrowed) = (false, false);
+        (out.is_newest, out.found_black_hole) = (false, false);
         let expected = self.received.expected();
         let Some(number) = self.keys.open(packet, expected, &mut out.payload)? else {
             return Ok(false);
@@ -105,17 +105,18 @@ impl Lane {
                 (Frame::Padding, _) => {}
                 (Frame::Ack(ack), _) => {
                     self.keys.on_ack(ack.largest)?;
-                    out.has_narrowed |= self.width.has_narrowed(ack);
-                    self.carried.translate(ack, &mut out.inner);
+                    out.found_black_hole |= self.black_hole.found_black_hole(ack);
+                    self.quinn_packets.translate(ack, &mut out.inner);
                 }
                 (Frame::Datagram(bytes), _) => {
-                    self.received.owe_ack(now, DATAGRAM_ACK_DELAY);
+                    self.received.schedule_ack(now, DATAGRAM_ACK_DELAY);
                     out.datagrams.push(bytes);
                 }
                 (frame, whole) => {
-                    self.received.owe_ack(now, TimeDelta::ZERO);
+                    self.received.schedule_ack(now, TimeDelta::ZERO);
                     let answers = |(_, token): &mut _| frame == Frame::PathResponse(*token);
-                    self.proven = self.challenge.take_if(answers).map_or(self.proven, |it| it.0);
+                    self.validated =
+                        self.challenge.take_if(answers).map_or(self.validated, |it| it.0);
                     out.inner.extend_from_slice(&out.payload[whole]);
                 }
             }
@@ -123,7 +124,7 @@ impl Lane {
         Ok(true)
     }
 
-    /// What quinn should see of an opened packet. With `anyway`, there is a packet even if the lane
+    /// What quinn should see of an opened packet. With `anyway`, there is a packet even if the fast path
     /// has dealt with every frame, and it is as large as the real one.
     pub fn inner_packet(&mut self, real: &[u8], opened: &Opened, anyway: bool) -> Option<BytesMut> {
         if opened.inner.is_empty() && !anyway {
@@ -146,7 +147,7 @@ impl Lane {
     }
 
     /// Turns a packet of quinn's into a real one of the same size. Says whether it is worth sending.
-    pub fn carry(&mut self, packet: &mut [u8], to: SocketAddr, is_peer: bool) -> bool {
+    pub fn seal_for_quinn(&mut self, packet: &mut [u8], to: SocketAddr, is_peer: bool) -> bool {
         let Trailer { number: inner_number, header_bytes } = Trailer::read(packet);
         let number_at = header_bytes - 1 - usize::from(packet[0] & 0x03);
         self.inner_phase = packet[0] & KEY_PHASE;
@@ -170,7 +171,7 @@ impl Lane {
         // It speaks of inner numbers, which mean nothing to the peer.
         payload[acks].fill(0);
         if worth_sending {
-            self.carried.push(self.keys.next_number(), inner_number);
+            self.quinn_packets.push(self.keys.next_number(), inner_number);
         }
         self.keys.seal(packet, number_at);
         worth_sending
@@ -178,12 +179,12 @@ impl Lane {
 
     /// Whether packets of its own can be made: quinn has named the peer, and the keys are good.
     pub fn can_send(&self) -> bool {
-        self.peer_id.is_some() && !self.keys.are_spent()
+        self.peer_id.is_some() && !self.keys.are_exhausted()
     }
 
     /// Whether it must end: the peer has long ignored a change of keys, or forgeries abound.
-    pub fn is_spent(&self) -> bool {
-        self.keys.are_spent()
+    pub fn is_exhausted(&self) -> bool {
+        self.keys.are_exhausted()
     }
 
     /// The most bytes, up to `capacity`, with which [`Self::write`] fills whole blocks of the cipher.
@@ -240,13 +241,13 @@ impl Lane {
     }
 
     /// Whether an acknowledgement must leave before any more packets are opened.
-    pub fn is_crowded(&self) -> bool {
-        self.received.is_crowded()
+    pub fn needs_immediate_ack(&self) -> bool {
+        self.received.needs_immediate_ack()
     }
 
     /// Gives up an acknowledgement that cannot be sent. The next one covers the same packets.
-    pub fn forgo_ack(&mut self) {
-        self.received.settle();
+    pub fn skip_ack(&mut self) {
+        self.received.clear_pending_ack();
     }
 
     /// Adds any acknowledgement that is owed to the last packet, if `out` stays within `limit`.
@@ -258,7 +259,7 @@ impl Lane {
         out.truncate(end);
         self.received.write_ack(now, out);
         if out.len() + TAG_BYTES <= limit {
-            self.received.settle();
+            self.received.clear_pending_ack();
         } else {
             out.truncate(end);
         }
@@ -273,6 +274,6 @@ impl Lane {
     /// Notes that the next `count` packets to be sealed are larger than some paths take.
     pub fn announce_large(&mut self, count: usize) {
         let first = self.keys.next_number();
-        self.width.watch(first..first + count as u64);
+        self.black_hole.watch(first..first + count as u64);
     }
 }

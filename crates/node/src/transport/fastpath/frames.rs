@@ -9,7 +9,7 @@ const ACK: u8 = 0x02;
 /// The kind that states its length.
 pub const DATAGRAM: u8 = 0x31;
 
-/// The frames that the lane looks into.
+/// The frames that the fast path looks into.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Frame<'a> {
     Padding,

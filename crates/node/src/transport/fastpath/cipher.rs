@@ -12,7 +12,7 @@ pub const TAG_BYTES: usize = 16;
 /// The most that a packet's number takes. The sample begins this far after the number does.
 pub const NUMBER_BYTES: usize = 4;
 /// The bits of a short header's first byte that are hidden.
-const HIDDEN_BITS: u8 = 0x1f;
+const PROTECTED_BITS: u8 = 0x1f;
 
 /// A cipher for payloads, and the one that goes with it for headers.
 pub type Suite = (&'static aead::Algorithm, &'static quic::Algorithm);
@@ -84,10 +84,10 @@ impl PacketKey {
     /// Encrypts what follows the header, and fills in the tag at the end.
     pub fn seal(&self, number: u64, packet: &mut [u8], header_bytes: usize) {
         let (header, rest) = packet.split_at_mut(header_bytes);
-        let (payload, room) = rest.split_at_mut(rest.len() - TAG_BYTES);
+        let (payload, buffer) = rest.split_at_mut(rest.len() - TAG_BYTES);
         let tag =
             self.key.seal_in_place_separate_tag(self.nonce(number), Aad::from(header), payload);
-        room.copy_from_slice(tag.expect(SIZED).as_ref());
+        buffer.copy_from_slice(tag.expect(SIZED).as_ref());
     }
 
     /// Decrypts a payload and removes its tag, if it is genuine.
@@ -108,12 +108,12 @@ impl PacketKey {
 pub struct HeaderKey(quic::HeaderProtectionKey);
 
 impl HeaderKey {
-    pub fn hide(&self, packet: &mut [u8], number_at: usize) {
+    pub fn protect(&self, packet: &mut [u8], number_at: usize) {
         let (mask, plain) = (self.mask(packet, number_at), packet[0]);
         apply(mask, plain, packet, number_at);
     }
 
-    pub fn reveal(&self, packet: &mut [u8], number_at: usize) {
+    pub fn unprotect(&self, packet: &mut [u8], number_at: usize) {
         let mask = self.mask(packet, number_at);
         apply(mask, packet[0] ^ mask[0], packet, number_at);
     }
@@ -125,7 +125,7 @@ impl HeaderKey {
 
 /// Masks the first byte, and as much of the number as that byte says there is when it is `plain`.
 fn apply([first, rest @ ..]: [u8; 5], plain: u8, packet: &mut [u8], number_at: usize) {
-    packet[0] ^= first & HIDDEN_BITS;
+    packet[0] ^= first & PROTECTED_BITS;
     for (index, mask) in (0..).zip(rest) {
         packet[number_at + usize::from(index)] ^= mask * u8::from(index <= plain & 0x03);
     }
@@ -142,10 +142,10 @@ mod tests {
         let plain = [&[0x42, 0x00, 0xbf, 0xf4, 0x01][..], &[0; TAG_BYTES]].concat();
         let mut packet = plain.clone();
         secret.packet_key().seal(number, &mut packet, 4);
-        secret.header_key().hide(&mut packet, 1);
+        secret.header_key().protect(&mut packet, 1);
         assert_eq!(hex::encode(&packet), "4cfe4189655e5cd55c41f69080575d7999c25a5bfb");
 
-        secret.header_key().reveal(&mut packet, 1);
+        secret.header_key().unprotect(&mut packet, 1);
         let mut payload = packet.split_off(4);
         assert_eq!(secret.packet_key().open(number + 1, &packet, &mut payload.clone()), None);
         secret.packet_key().open(number, &packet, &mut payload).unwrap();

@@ -11,19 +11,19 @@ const STEP: TimeDelta = TimeDelta(250);
 const STEPS: usize = 1000;
 
 /// Totals that one thread writes and any may read.
-pub struct Meter {
+pub struct ThreadStats {
     busy_us: AtomicU64,
     sent_bytes: AtomicU64,
     waits: [AtomicU64; STEPS],
 }
 
-impl Default for Meter {
+impl Default for ThreadStats {
     fn default() -> Self {
         Self { busy_us: 0.into(), sent_bytes: 0.into(), waits: std::array::from_fn(|_| 0.into()) }
     }
 }
 
-impl Meter {
+impl ThreadStats {
     /// How long the thread has had work to do, whether or not it had a core to do it on.
     pub fn busy(&self) -> TimeDelta {
         TimeDelta(self.busy_us.load(Relaxed) as i64)

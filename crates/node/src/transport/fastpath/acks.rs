@@ -18,7 +18,7 @@ const MAX_RUNS: usize = 8;
 /// Delays are stated in units of this.
 const DELAY_UNIT: TimeDelta = TimeDelta(8);
 /// Twice what the largest stream window needs. Any more count as lost.
-const MAX_CARRIED: usize = 8192;
+const MAX_QUINN_PACKETS: usize = 8192;
 
 /// The numbers of the latest packets that came.
 pub struct Received {
@@ -56,12 +56,12 @@ impl Received {
     }
 
     /// Owes an acknowledgement of the packet just inserted, within `delay`.
-    pub fn owe_ack(&mut self, now: Time, delay: TimeDelta) {
+    pub fn schedule_ack(&mut self, now: Time, delay: TimeDelta) {
         self.ack_due = self.ack_due.min(now + delay);
     }
 
     /// Whether so many packets have come that an acknowledgement cannot wait for its time.
-    pub fn is_crowded(&self) -> bool {
+    pub fn needs_immediate_ack(&self) -> bool {
         self.unacknowledged >= ACK_EVERY_PACKETS && self.ack_due != Time::NEVER
     }
 
@@ -82,7 +82,7 @@ impl Received {
     }
 
     /// Owes nothing for now.
-    pub fn settle(&mut self) {
+    pub fn clear_pending_ack(&mut self) {
         (self.unacknowledged, self.ack_due) = (0, Time::NEVER);
     }
 
@@ -100,11 +100,11 @@ impl Received {
 
 /// The real and the inner number of each of quinn's packets that is under way, in order.
 #[derive(Default)]
-pub struct Carried(VecDeque<(u64, u64)>);
+pub struct QuinnPackets(VecDeque<(u64, u64)>);
 
-impl Carried {
+impl QuinnPackets {
     pub fn push(&mut self, number: u64, inner: u64) {
-        if self.0.len() == MAX_CARRIED {
+        if self.0.len() == MAX_QUINN_PACKETS {
             self.0.pop_front();
         }
         self.0.push_back((number, inner));
@@ -156,14 +156,14 @@ mod tests {
 
     #[test]
     fn quinn_hears_only_of_its_own_packets_that_arrived() {
-        let mut carried = Carried::default();
+        let mut quinn_packets = QuinnPackets::default();
         [(10, 0), (11, 1), (50, 2), (70, 3), (90, 4)]
             .into_iter()
-            .for_each(|(n, i)| carried.push(n, i));
+            .for_each(|(n, i)| quinn_packets.push(n, i));
         let (mut real, mut inner) = (Vec::new(), Vec::new());
         Ack::write([60..=80, 0..=49].into_iter(), 0, &mut real);
-        carried.translate(ack(&real), &mut inner);
+        quinn_packets.translate(ack(&real), &mut inner);
         assert_eq!(ack(&inner).runs().collect::<Vec<_>>(), [3..=3, 0..=1]);
-        assert_eq!(carried.0, [(90, 4)]);
+        assert_eq!(quinn_packets.0, [(90, 4)]);
     }
 }

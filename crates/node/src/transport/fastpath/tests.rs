@@ -1,0 +1,88 @@
+//! Packets that only a peer with the keys can make, and that no honest one does.
+
+use super::cipher::{SUITES, Secret};
+use super::frames::{Ack, PING};
+use super::*;
+
+/// The fast path's, and its peer's.
+fn secrets() -> [Secret; 2] {
+    [1, 2].map(|byte| Secret::new(&[byte; 32], SUITES[0]))
+}
+
+fn fast() -> FastPath {
+    FastPath::new(Keys::new(&secrets()), ([127, 0, 0, 1], 1).into())
+}
+
+/// A packet of the peer's, under its first keys.
+fn packet(first_byte: u8, id: u8, number: u32, frames: &[u8]) -> Vec<u8> {
+    let header = [&[first_byte][..], &[id; ID_BYTES], &number.to_be_bytes()].concat();
+    let mut packet = [&header, frames, &[0; TAG_BYTES]].concat();
+    let [_, secret] = secrets();
+    secret.packet_key().seal(number.into(), &mut packet, header.len());
+    secret.header_key().protect(&mut packet, 1 + ID_BYTES);
+    packet
+}
+
+fn open(fast: &mut FastPath, packet: &[u8]) -> Result<bool, Malformed> {
+    fast.open(Time(0), packet, &mut Opened::default())
+}
+
+fn acknowledge(fast: &mut FastPath, number: u32, largest: u64) -> Result<bool, Malformed> {
+    let mut frame = Vec::new();
+    Ack::write([0..=largest].into_iter(), 0, &mut frame);
+    open(fast, &packet(SHORT_HEADER, 0, number, &frame))
+}
+
+/// Seals so many packets, and gives the key phase of the last.
+fn send(fast: &mut FastPath, count: usize) -> u8 {
+    let mut packet = [0; 32];
+    (0..count).for_each(|_| fast.seal(&mut packet));
+    secrets()[0].header_key().unprotect(&mut packet, 1);
+    packet[0] & KEY_PHASE
+}
+
+#[test]
+fn a_packet_with_unlawful_bits_or_no_frames_ends_the_connection() {
+    const SPIN: u8 = 0x20;
+    assert_eq!(open(&mut fast(), &packet(SHORT_HEADER | SPIN, 0, 0, &[PING])), Ok(true));
+    for bit in [0x08, 0x10, 0x40] {
+        assert!(open(&mut fast(), &packet(SHORT_HEADER ^ bit, 0, 0, &[PING])).is_err());
+    }
+    assert!(open(&mut fast(), &packet(SHORT_HEADER, 0, 0, &[])).is_err());
+}
+
+#[test]
+fn a_packet_never_sent_cannot_be_acknowledged() {
+    let mut fast = fast();
+    send(&mut fast, 3);
+    assert_eq!(acknowledge(&mut fast, 0, 2), Ok(true));
+    assert!(acknowledge(&mut fast, 1, 3).is_err());
+}
+
+#[test]
+fn keys_change_only_once_the_peer_has_acknowledged_the_current_ones() {
+    let mut fast = fast();
+    open(&mut fast, &packet(SHORT_HEADER, 0, 0, &[PING])).unwrap();
+    assert_eq!(send(&mut fast, 5000), 0);
+    acknowledge(&mut fast, 1, 4999).unwrap();
+    assert_eq!(send(&mut fast, 1), KEY_PHASE);
+}
+
+#[test]
+fn a_peer_that_acknowledges_nothing_is_given_up_well_before_the_cipher_is() {
+    let mut fast = fast();
+    send(&mut fast, 1 << 22);
+    assert!(!fast.is_exhausted());
+    send(&mut fast, 1 << 21);
+    assert!(fast.is_exhausted());
+}
+
+#[test]
+fn an_overtaken_packet_reaches_quinn_under_an_identifier_that_it_still_knows() {
+    let (mut fast, mut opened) = (fast(), Opened::default());
+    for (id, number) in [(8, 5), (7, 4)] {
+        let real = packet(SHORT_HEADER, id, number, &[PING]);
+        fast.open(Time(0), &real, &mut opened).unwrap();
+        assert_eq!(fast.inner_packet(&real, &opened, false).unwrap()[1], 8);
+    }
+}
