@@ -1,6 +1,5 @@
 //! The `panorelay` command. Each subcommand has a file of its own.
 
-mod allocator;
 mod bench;
 mod chaos;
 mod check;
@@ -30,7 +29,7 @@ use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use crate::failure::{Outcome, bad_input};
 
 #[global_allocator]
-static ALLOCATOR: allocator::Allocator = allocator::Allocator;
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A relay network for live 360-degree video calls.
 #[derive(Parser)]
