@@ -10,7 +10,7 @@ use arbitrary::Arbitrary;
 use panorelay_fuzz::{Splice, member, shard};
 use panorelay_node::tls::{Identity, Trust};
 use panorelay_node::transport::{Burst, Config, Host, NATIVE_PROTOCOL, Packet, Tunnel};
-use panorelay_proto::quantity::Time;
+use panorelay_proto::units::Time;
 use panorelay_proto::wire::{Hello, Message};
 use panorelay_relay::Shard;
 use quinn_proto::crypto::rustls::QuicClientConfig;

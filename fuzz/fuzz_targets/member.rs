@@ -4,7 +4,7 @@
 use panorelay_fuzz::{Splice, member};
 use panorelay_node::relay::parse_member;
 use panorelay_proto::placement;
-use panorelay_proto::quantity::Rate;
+use panorelay_proto::units::Rate;
 use panorelay_relay::admission;
 
 const RECORD: &str = r#"{"id":1,"host":"10.0.0.1","ports":[4433,4434],"recorder_port":4435,

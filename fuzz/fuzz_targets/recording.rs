@@ -14,9 +14,9 @@ use std::sync::Arc;
 use arbitrary::Arbitrary;
 use panorelay_fuzz::{Splice, take};
 use panorelay_node::recording::read_fetched;
-use panorelay_proto::quantity::Time;
 use panorelay_proto::recording::{Manifest, RecordedFrame};
 use panorelay_proto::unit::{Track, Unit, UnitId, checksum};
+use panorelay_proto::units::Time;
 use record::{HEAD_BYTES, Record};
 
 #[derive(Arbitrary, Debug)]

@@ -4,7 +4,7 @@
 use panorelay_fuzz::Splice;
 use panorelay_lab::scenario::Scenario;
 use panorelay_lab::trace::Trace;
-use panorelay_proto::quantity::Time;
+use panorelay_proto::units::Time;
 
 const SCENARIO: &str = include_str!("../../scenarios/failover.toml");
 const TRACE: &str = "ms,yaw,pitch\n0,1.5,-2\n20,3,4e1\n45,5,6\n";

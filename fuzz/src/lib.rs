@@ -3,10 +3,10 @@
 mod tamper;
 mod world;
 
-use panorelay_proto::quantity::Rate;
 use panorelay_proto::sphere::{Layout, Projection};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::TakeId;
+use panorelay_proto::units::Rate;
 pub use tamper::{Plot, Splice};
 pub use world::{Hostile, member, play, shard};
 

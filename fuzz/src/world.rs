@@ -10,10 +10,10 @@ use panorelay_client::{camera, viewer};
 use panorelay_proto::access::Open;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::{Member, RelayId};
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::recording::RecordMode;
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::unit::{Frame, Unit, UnitId};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, Message};
 use panorelay_recorder::{AdminClient, MemoryDisk, Recorder, Request, Task};
 use panorelay_relay as relay;
@@ -156,7 +156,7 @@ pub fn play(hostile: Hostile, plot: Plot) -> usize {
             world.capture(step / STEPS_PER_FRAME);
         }
         if step == READ_STEP {
-            let (entries, token) = (vec![member(0).place(0).address], String::new());
+            let (entries, token) = (vec![member(0).endpoint(0).address], String::new());
             let request = Request { entries, token, call: None, take: None, task: Task::Verify };
             world.operator = Some(AdminClient::new(world.now, request));
         }
@@ -181,7 +181,7 @@ impl World {
             recorder.on_disk(now, disk.boot(), wires.of(port + 1));
             Relay { shard, recorder, disk }
         });
-        let entries: Vec<_> = members.iter().map(|member| member.place(0).address).collect();
+        let entries: Vec<_> = members.iter().map(|member| member.endpoint(0).address).collect();
         let (call, token) = ("hall".parse().unwrap(), String::new());
         let camera = camera::Config { entries, call, token, take: take(), record: RecordMode::Fit };
         let camera::Config { entries, call, token, .. } = camera.clone();

@@ -4,8 +4,8 @@ use std::collections::hash_map::Entry;
 use std::ops::Range;
 
 use panorelay_proto::prefetch::prefetch;
-use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::unit::{Header, TakeId, Unit, UnitId, checksum};
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::Fragment;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;

@@ -3,7 +3,7 @@
 //! Every burst is a probe, so a rise is seen without sending more and a fall without waiting for a
 //! loss. The estimate is a moving average, which a change detector restarts.
 
-use panorelay_proto::quantity::{Rate, TimeDelta};
+use panorelay_proto::units::{Rate, TimeDelta};
 
 use crate::params::params;
 

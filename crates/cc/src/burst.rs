@@ -3,7 +3,7 @@
 //! Random loss hits a burst anywhere, and a buffer that is too shallow drops only its end. So the
 //! loss rates of the two halves of bursts are compared, and bursts shrink while they differ.
 
-use panorelay_proto::quantity::TimeDelta;
+use panorelay_proto::units::TimeDelta;
 
 use crate::params::params;
 

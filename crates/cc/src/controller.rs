@@ -8,7 +8,7 @@
 //! A loss-based flow such as TCP fills the queue however far we back off. Beside one the
 //! controller *competes*, as Copa does: it ignores delay and does AIMD on loss.
 
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::windowed_min::WindowedMin;
 
 use crate::MTU_BYTES;

@@ -3,7 +3,7 @@
 //! A one-way delay is an arrival time on the receiver's clock less a send time on ours, so it
 //! includes the clocks' offset. The offset cancels in a queuing delay.
 
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::windowed_min::WindowedMin;
 
 use crate::params::params;

@@ -7,7 +7,7 @@
 
 use std::collections::VecDeque;
 
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Fec, Media};
 
 use crate::history::Run;

@@ -4,8 +4,8 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 
 use panorelay_proto::cache::Cache;
-use panorelay_proto::quantity::{Rate, Time};
 use panorelay_proto::unit::{Frame, Header, Level, Track, Tracks, Unit};
+use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::{Holds, TransportFeedback};
 
 use crate::trunk::params::params;

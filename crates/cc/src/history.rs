@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use panorelay_proto::prefetch::prefetch;
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::TransportFeedback;
 
 use crate::fec::{PendingRepair, Role};

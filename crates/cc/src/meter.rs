@@ -3,7 +3,7 @@
 //! A relay that takes over has no measure of its own for a round trip, or longer if its first
 //! packets meet a full buffer. The viewer has meanwhile seen the last relay's packets slow down.
 
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Fec, Media};
 
 use super::PACKET_OVERHEAD_BYTES;

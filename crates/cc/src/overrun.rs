@@ -3,7 +3,7 @@
 //! A sender that starts into a full buffer takes the queue for the path's own delay, and gets too
 //! few packets of any one burst through to measure their dispersion.
 
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 /// Loss is measured over at least this long.
 const WINDOW: TimeDelta = TimeDelta::ms(100);

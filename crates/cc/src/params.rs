@@ -1,6 +1,6 @@
 //! The constants of congestion control.
 
-use panorelay_proto::quantity::TimeDelta;
+use panorelay_proto::units::TimeDelta;
 
 panorelay_proto::params! {
     /// How a sender estimates its link, shares it, and detects and repairs loss.

@@ -4,7 +4,7 @@
 //! it. Once its bucket is empty it drops the tail of burst after burst, and what it passes between
 //! two such drops is exactly its rate.
 
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use crate::history::SentPacket;
 use crate::params::params;

@@ -4,7 +4,7 @@
 //! and discards the oldest to make room. Of a longer burst that arrives at once, as on a LAN or from
 //! Wi-Fi, only the last ten survive. No bottleneck drops the head of a burst and spares its tail.
 
-use panorelay_proto::quantity::Time;
+use panorelay_proto::units::Time;
 
 use crate::history::SentPacket;
 

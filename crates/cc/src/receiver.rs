@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use panorelay_proto::prefetch::prefetch_queue;
-use panorelay_proto::quantity::Time;
+use panorelay_proto::units::Time;
 use panorelay_proto::wire::{Media, TransportFeedback};
 
 /// Each packet is described this many times, so that losing feedback seldom costs a resend.

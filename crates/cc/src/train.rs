@@ -4,7 +4,7 @@
 //! spaces them by its rate. A radio, or a busy browser, hands packets over in *batches*
 //! instead. Only a batch in the middle of a train is then known to be full.
 
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use crate::params::params;
 

@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 
 use panorelay_cc::{Assembler, FecDecoder, Receiver, Sender};
 use panorelay_proto::machine::{ConnId, Net};
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::unit::{TakeId, Track, Unit, UnitId};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, Fec, Fragment, Message};
 
 const MAX_DATAGRAM: usize = 1200;

@@ -37,7 +37,7 @@ pub struct Args {
     #[arg(value_parser = address)]
     witness: Vec<SocketAddr>,
     #[command(flatten)]
-    team: Team,
+    drivers: Drivers,
     #[command(flatten)]
     cluster: Cluster,
 }
@@ -47,19 +47,19 @@ const RELAY_HELP: &str = "Drive a running cluster, by the UDP addresses of some 
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Driving from several machines")]
-struct Team {
+struct Drivers {
     /// Wait here for the other drivers, and judge the whole run. Use a trusted network
     #[arg(long, value_name = "IP:PORT", requires_all = ["drivers", "entries"])]
     lead: Option<SocketAddr>,
-    /// How many drivers share the cast, the leader included
+    /// How many drivers share the population, the leader included
     #[arg(long, requires = "lead", value_parser = clap::value_parser!(u16).range(1..))]
     drivers: Option<u16>,
-    /// Play a slice of the cast for the driver that leads there
+    /// Play a slice of the population for the driver that leads there
     #[arg(long, value_name = "HOST:PORT", requires = "entries", conflicts_with = "lead")]
     follow: Option<String>,
 }
 
-impl Team {
+impl Drivers {
     fn role(&self) -> Role {
         match (self.lead.zip(self.drivers), &self.follow) {
             (Some((address, drivers)), _) => Role::Lead { address, drivers: drivers.into() },
@@ -72,7 +72,7 @@ impl Team {
 impl Args {
     fn options(&self, scenario: &Scenario, folder: &Path) -> anyhow::Result<Options> {
         let strategy = self.experiment.strategy();
-        let lacks_witness = self.witness.is_empty() && self.team.follow.is_none();
+        let lacks_witness = self.witness.is_empty() && self.drivers.follow.is_none();
         let relays = if self.cluster.entries.is_empty() && scenario.cluster.regions > 1 {
             return Err(bad_input("one machine is one region: use `sim`, or a running cluster"));
         } else if self.cluster.entries.is_empty() {
@@ -97,7 +97,7 @@ impl Args {
             relays,
             structure: self.experiment.structure(),
             threads: self.threads.map(usize::from),
-            role: self.team.role(),
+            role: self.drivers.role(),
             start: self.start_at,
         })
     }
@@ -110,15 +110,15 @@ fn unix_time(text: &str) -> Result<SystemTime, &'static str> {
 }
 
 pub fn run(args: Args) -> Outcome {
-    let (cast, out) = (args.experiment.cast()?, args.experiment.out.as_deref());
+    let (population, out) = (args.experiment.population()?, args.experiment.out.as_deref());
     // Beside the results if there are any, because the system's temporary files may be in memory.
     let folder = out.map_or_else(std::env::temp_dir, Path::to_owned);
     let folder = tempfile::TempDir::with_prefix_in("relays-", folder)?;
-    let options = args.options(&cast.scenario, folder.path())?;
-    let bar = progress_bar(&cast.scenario.name, cast.scenario.end().0 as u64);
+    let options = args.options(&population.scenario, folder.path())?;
+    let bar = progress_bar(&population.scenario.name, population.scenario.end().0 as u64);
     let (stop, mut told) = (Stop::listen()?, 0);
-    let history = bench::run(&cast, &options, |progress| {
-        show(&bar, &cast.scenario, progress, &mut told);
+    let history = bench::run(&population, &options, |progress| {
+        show(&bar, &population.scenario, progress, &mut told);
         if stop.is_asked() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     });
     bar.finish_and_clear();
@@ -132,8 +132,8 @@ pub fn run(args: Args) -> Outcome {
     };
     let remarks = remarks(&history);
     let status =
-        args.experiment.conclude("bench", &cast, history.run, &history.viewers, &remarks)?;
-    anyhow::ensure!(history.mishaps.is_empty(), "{}", history.mishaps.join("; "));
+        args.experiment.conclude("bench", &population, history.run, &history.viewers, &remarks)?;
+    anyhow::ensure!(history.injected_faults.is_empty(), "{}", history.injected_faults.join("; "));
     Ok(status)
 }
 

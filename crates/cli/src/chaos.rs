@@ -4,7 +4,7 @@ use std::io::{Write, stdout};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use panorelay_lab::chaos::{Sweep, Trial, Verdict};
+use panorelay_lab::chaos::{Sweep, Trial, TrialResult};
 use tracing::Level;
 use tracing::subscriber::with_default;
 
@@ -66,7 +66,7 @@ fn replay(seed: u64, messages: bool, out: Option<&Path>) -> Outcome {
     let folder = out.map(|out| out.join("history"));
     // One thread keeps the log in the same order every time.
     let alone = rayon::ThreadPoolBuilder::new().num_threads(1).build()?;
-    let Verdict { report, wrong, .. } =
+    let TrialResult { report, wrong, .. } =
         alone.install(|| with_default(log, || trial.run(folder.as_deref())))?;
     // The log is long, and often piped into something that stops reading.
     write!(stdout(), "{}", report.summary())?;

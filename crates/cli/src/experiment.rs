@@ -4,9 +4,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressStyle};
-use panorelay_lab::cast::Cast;
 use panorelay_lab::history::{Run, ViewerLog};
 use panorelay_lab::judge::judge;
+use panorelay_lab::population::Population;
 use panorelay_lab::scenario::Scenario;
 use panorelay_lab::source::Structure;
 use panorelay_proto::unit::{Frame, MAX_CHAIN_FRAMES};
@@ -56,16 +56,16 @@ enum Baseline {
 
 impl Experiment {
     /// Reads the scenario and its traces, and makes sure that the results can be written.
-    pub fn cast(&self) -> anyhow::Result<Cast> {
+    pub fn population(&self) -> anyhow::Result<Population> {
         let mut scenario = Scenario::load(&self.scenario).map_err(bad_input)?;
         scenario.seed = self.seed.unwrap_or(scenario.seed);
         scenario.load_footage(self.footage.as_deref()).map_err(bad_input)?;
-        let cast = Cast::new(scenario, self.traces.as_deref()).map_err(bad_input)?;
+        let population = Population::new(scenario, self.traces.as_deref()).map_err(bad_input)?;
         if let Some(out) = &self.out {
             let blame = |error| bad_input(format!("{}: {error}", out.display()));
             std::fs::create_dir_all(out).map_err(blame)?;
         }
-        Ok(cast)
+        Ok(population)
     }
 
     /// How relays choose tiles.
@@ -87,7 +87,7 @@ impl Experiment {
     pub fn conclude(
         &self,
         driver: &str,
-        cast: &Cast,
+        population: &Population,
         run: Run,
         viewers: &[ViewerLog],
         remarks: &str,
@@ -96,7 +96,7 @@ impl Experiment {
         let folder = self.out.as_ref().map(|out| out.join("history"));
         let spinner = ProgressBar::new_spinner().with_message("judging");
         spinner.enable_steady_tick(Duration::from_millis(100));
-        let report = judge(cast, run, viewers, folder.as_deref())?;
+        let report = judge(population, run, viewers, folder.as_deref())?;
         spinner.finish_and_clear();
         println!("{}{remarks}", report.summary());
         if let Some(out) = &self.out {

@@ -11,7 +11,7 @@ use panorelay_ingest::{Config, Ingest, Ports, Tiling};
 use panorelay_node::clock;
 use panorelay_node::keys::Keys;
 use panorelay_node::tls::{Fingerprint, Identity};
-use panorelay_proto::quantity::TimeDelta;
+use panorelay_proto::units::TimeDelta;
 
 use crate::failure::{Outcome, bad_input};
 use crate::options::{self, Roots};

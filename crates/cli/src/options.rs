@@ -4,7 +4,7 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 
 use panorelay_node::tls::{Fingerprint, Trust};
-use panorelay_proto::quantity::{Rate, TimeDelta};
+use panorelay_proto::units::{Rate, TimeDelta};
 
 use crate::failure::bad_input;
 

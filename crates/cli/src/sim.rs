@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use panorelay_lab::sim;
-use panorelay_proto::quantity::Rate;
+use panorelay_proto::units::Rate;
 
 use crate::experiment::{Experiment, progress_bar};
 use crate::failure::Outcome;
@@ -16,16 +16,17 @@ pub struct Args {
 }
 
 pub fn run(Args { experiment }: Args) -> Outcome {
-    let (cast, started) = (experiment.cast()?, Instant::now());
+    let (population, started) = (experiment.population()?, Instant::now());
     let (strategy, structure) = (experiment.strategy(), experiment.structure());
     let options = sim::Options { strategy, structure, ..sim::Options::default() };
-    let bar = progress_bar(&cast.scenario.name, cast.scenario.end().0 as u64);
-    let threads = sim::useful_threads(&cast).min(rayon::current_num_threads());
+    let bar = progress_bar(&population.scenario.name, population.scenario.end().0 as u64);
+    let threads = sim::useful_threads(&population).min(rayon::current_num_threads());
     let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build()?;
-    let history = pool.install(|| sim::run(&cast, &options, |now| bar.set_position(now.0 as u64)));
+    let history =
+        pool.install(|| sim::run(&population, &options, |now| bar.set_position(now.0 as u64)));
     bar.finish_and_clear();
     let remarks = format!("{}\nsimulated in {:.1?}", balance(&history.egress), started.elapsed());
-    experiment.conclude("sim", &cast, history.run, &history.viewers, &remarks)
+    experiment.conclude("sim", &population, history.run, &history.viewers, &remarks)
 }
 
 fn balance(egress: &[Rate]) -> String {

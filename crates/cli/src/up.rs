@@ -7,7 +7,7 @@ use anyhow::ensure;
 use console::style;
 use panorelay_node::local::{LocalCluster, Plan};
 use panorelay_proto::access::Right;
-use panorelay_proto::quantity::Rate;
+use panorelay_proto::units::Rate;
 
 use crate::failure::Outcome;
 use crate::options;

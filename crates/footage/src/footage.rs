@@ -10,10 +10,10 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use panorelay_media::{Codec, Decoder, Picture};
 use panorelay_proto::catalog::{Catalog, TrackInfo};
-use panorelay_proto::quantity::{Rate, Time};
 use panorelay_proto::sphere::{Projection, Tile};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Header, Level, TakeId, Track, Unit};
+use panorelay_proto::units::{Rate, Time};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 

@@ -7,10 +7,10 @@ use cpu_time::ProcessTime;
 use panorelay_media::sound::Sample;
 use panorelay_media::{Advance, Codec, Decoder, Format, Picture, Settings, Source, SphereEncoder};
 use panorelay_proto::catalog::Catalog;
-use panorelay_proto::quantity::{Rate, Time};
 use panorelay_proto::sphere::{Layout, Projection, Tile};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Level, TakeId, Track, Unit};
+use panorelay_proto::units::{Rate, Time};
 use rayon::prelude::*;
 
 use crate::cells::{Errors, POINTS, Reference};

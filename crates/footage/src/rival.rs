@@ -11,8 +11,8 @@ use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
 use panorelay_media::{Picture, Size};
-use panorelay_proto::quantity::Rate;
 use panorelay_proto::sphere::Gaze;
+use panorelay_proto::units::Rate;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 

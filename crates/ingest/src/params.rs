@@ -1,6 +1,6 @@
 //! The constants of the ingest's policies.
 
-use panorelay_proto::quantity::TimeDelta;
+use panorelay_proto::units::TimeDelta;
 
 panorelay_proto::params! {
     /// Whom an ingest admits, and how long it waits for them.

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use panorelay_lab::histogram::Histogram;
 use panorelay_lab::link::{Curve, Link};
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 const ECHO: &str = "10.99.0.2:9000";
 const BACK: &str = "10.99.0.1:9000";

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use panorelay_proto::prefetch::prefetch;
-use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::sphere::{Gaze, wrap_deg};
+use panorelay_proto::units::{Time, TimeDelta};
 use smallvec::SmallVec;
 
 use crate::scenario::{self, Model, Range, Storm, TurnCurve};

@@ -1,6 +1,6 @@
 //! Many spans of time, kept to three digits.
 
-use panorelay_proto::quantity::TimeDelta;
+use panorelay_proto::units::TimeDelta;
 use serde::{Deserialize, Serialize};
 
 /// Counts spans, each rounded up to three decimal digits.

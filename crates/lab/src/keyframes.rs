@@ -4,9 +4,9 @@
 //! chain since the last. The sum is least at an interval that grows with the square root of a
 //! keyframe's size, so footage from a tripod gets few keyframes and busy footage many.
 
-use panorelay_proto::quantity::TimeDelta;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Header, MAX_CHAIN_FRAMES, Track};
+use panorelay_proto::units::TimeDelta;
 
 /// The interval until the footage has been measured, and the shortest ever chosen.
 const FIRST: Frame = 32;

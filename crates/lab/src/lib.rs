@@ -2,7 +2,6 @@
 
 pub mod actor;
 pub mod bench;
-pub mod cast;
 pub mod chaos;
 pub mod head;
 pub mod histogram;
@@ -10,6 +9,7 @@ pub mod history;
 pub mod judge;
 mod keyframes;
 pub mod link;
+pub mod population;
 pub mod report;
 pub mod scenario;
 pub mod sim;

@@ -3,10 +3,10 @@
 use crate::keyframes::{KeyframeIntervals, is_keyframe, keyframe_budget, sharpening_budget};
 use bytes::Bytes;
 use fastrand::Rng;
-use panorelay_proto::quantity::{Rate, Time};
 use panorelay_proto::sphere::Layout;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Header, Level, MAX_UNIT_BYTES, TakeId, Track, Unit, UnitId};
+use panorelay_proto::units::{Rate, Time};
 use serde::{Deserialize, Serialize};
 
 /// Each level's nominal rate as a share of the top level's, lowest first.

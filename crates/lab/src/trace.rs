@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use panorelay_proto::quantity::Time;
+use panorelay_proto::units::Time;
 
 use crate::scenario::BadInput;
 

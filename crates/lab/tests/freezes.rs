@@ -1,16 +1,16 @@
 //! What comes closest to freezing a viewer, in a whole simulated cluster.
 
-use panorelay_lab::cast::Cast;
 use panorelay_lab::judge::judge;
+use panorelay_lab::population::Population;
 use panorelay_lab::scenario::Scenario;
 use panorelay_lab::sim::{self, Options};
 
 const MOVES: &str = include_str!("../../../scenarios/moves.toml");
 
 fn assert_no_violation(scenario: &str) {
-    let cast = Cast::new(Scenario::parse(scenario).unwrap(), None).unwrap();
-    let history = sim::run(&cast, &Options::default(), |_| {});
-    let report = judge(&cast, history.run, &history.viewers, None).unwrap();
+    let population = Population::new(Scenario::parse(scenario).unwrap(), None).unwrap();
+    let history = sim::run(&population, &Options::default(), |_| {});
+    let report = judge(&population, history.run, &history.viewers, None).unwrap();
     assert_eq!(report.violations, Default::default(), "{}", report.summary());
 }
 

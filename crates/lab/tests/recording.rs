@@ -1,14 +1,19 @@
 //! Recordings in a whole simulated cluster, where they must share links with live video.
 
-use panorelay_lab::cast::Cast;
 use panorelay_lab::history::CameraLog;
 use panorelay_lab::judge::judge;
+use panorelay_lab::population::Population;
 use panorelay_lab::scenario::{Scenario, moment};
-use panorelay_lab::sim::{self, Mishap, Options};
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_lab::sim::{self, InjectedFault, Options};
+use panorelay_proto::units::{Time, TimeDelta};
 
 /// Runs one recorded call of 12 Mbit/s, in which no promise may be broken.
-fn run(egress_mbps: u32, call: &str, events: &str, mishaps: Vec<(Time, Mishap)>) -> CameraLog {
+fn run(
+    egress_mbps: u32,
+    call: &str,
+    events: &str,
+    injected_faults: Vec<(Time, InjectedFault)>,
+) -> CameraLog {
     let text = format!(
         "name = 'recording'
         duration_s = 36
@@ -20,10 +25,10 @@ fn run(egress_mbps: u32, call: &str, events: &str, mishaps: Vec<(Time, Mishap)>)
         camera.top_mbps = 12
         {call}"
     );
-    let cast = Cast::new(Scenario::parse(&text).unwrap(), None).unwrap();
-    let history = sim::run(&cast, &Options { mishaps, ..Options::default() }, |_| {});
+    let population = Population::new(Scenario::parse(&text).unwrap(), None).unwrap();
+    let history = sim::run(&population, &Options { injected_faults, ..Options::default() }, |_| {});
     let camera = history.run.cameras[0].clone();
-    let report = judge(&cast, history.run, &history.viewers, None).unwrap();
+    let report = judge(&population, history.run, &history.viewers, None).unwrap();
     assert_eq!(report.exit_code(), 0, "{}", report.summary());
     camera
 }
@@ -68,7 +73,7 @@ fn an_uplink_that_carries_the_recording_but_not_every_track_saves_every_frame() 
 fn a_recording_leaves_either_home_when_its_disk_is_full() {
     let homes = run(1000, "viewers = 2", "", vec![]).homes.pop().unwrap().1;
     for relay in homes {
-        let full = (moment(5.0), Mishap::Disk { relay, full: true });
+        let full = (moment(5.0), InjectedFault::Disk { relay, full: true });
         assert_all_saved(&run(1000, "viewers = 2", "", vec![full]));
     }
 }

@@ -1,7 +1,7 @@
 //! How soon tiles are sharp again when the ingest goes, in a whole simulated cluster.
 
-use panorelay_lab::cast::Cast;
 use panorelay_lab::judge::judge;
+use panorelay_lab::population::Population;
 use panorelay_lab::scenario::Scenario;
 use panorelay_lab::sim::{self, Options};
 
@@ -18,9 +18,9 @@ fn sharp_again_ms(fault: &str, viewers: u64) -> u64 {
         camera = {{ top_mbps = 6, uplink = {{ mbps = 12, rtt_ms = 20 }} }}
         audience = [{{ head = {{ model = 'still' }}, link = {{ mbps = [0.5, 2.5], rtt_ms = 40 }} }}]"
     );
-    let cast = Cast::new(Scenario::parse(&text).unwrap(), None).unwrap();
-    let history = sim::run(&cast, &Options::default(), |_| {});
-    let report = judge(&cast, history.run, &history.viewers, None).unwrap();
+    let population = Population::new(Scenario::parse(&text).unwrap(), None).unwrap();
+    let history = sim::run(&population, &Options::default(), |_| {});
+    let report = judge(&population, history.run, &history.viewers, None).unwrap();
     assert_eq!((report.exit_code(), report.faults[0].viewers), (0, viewers));
     report.faults[0].sharp_again_p99_ms
 }

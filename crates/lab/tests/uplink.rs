@@ -1,8 +1,8 @@
 //! Cameras on uplinks that cannot carry every track, in a whole simulated cluster.
 
-use panorelay_lab::cast::Cast;
 use panorelay_lab::history::CameraLog;
 use panorelay_lab::judge::judge;
+use panorelay_lab::population::Population;
 use panorelay_lab::report::Report;
 use panorelay_lab::scenario::Scenario;
 use panorelay_lab::sim::{self, Options};
@@ -23,10 +23,10 @@ fn run(uplink: &str, record: &str, events: &str) -> (CameraLog, Report) {
         audience = [{{ head = {{ model = 'snap' }}, link = {{ mbps = 5 }} }}]
         camera = {{ top_mbps = 12, uplink = {{ {uplink} }} }}"
     );
-    let cast = Cast::new(Scenario::parse(&text).unwrap(), None).unwrap();
-    let history = sim::run(&cast, &Options::default(), |_| {});
+    let population = Population::new(Scenario::parse(&text).unwrap(), None).unwrap();
+    let history = sim::run(&population, &Options::default(), |_| {});
     let camera = history.run.cameras[0].clone();
-    let report = judge(&cast, history.run, &history.viewers, None).unwrap();
+    let report = judge(&population, history.run, &history.viewers, None).unwrap();
     assert_eq!(report.exit_code(), 0, "{}", report.summary());
     (camera, report)
 }

@@ -5,9 +5,9 @@
 //! The camera stands and then walks, so the track has both hierarchies and more than one size.
 
 use panorelay_media::{Codec, Decoder, Format, Scene, Settings, Source, SphereEncoder};
-use panorelay_proto::quantity::{Rate, Time};
 use panorelay_proto::sphere::{Layout, Projection, Tile};
 use panorelay_proto::unit::{Level, TakeId, Track};
+use panorelay_proto::units::{Rate, Time};
 use serde_json::json;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {

@@ -10,9 +10,9 @@ use std::time::{Duration, Instant};
 use cpu_time::ProcessTime;
 use panorelay_media::{Advance, Format, Input, Scene, Settings, Source, SphereEncoder, params};
 use panorelay_proto::catalog::Catalog;
-use panorelay_proto::quantity::Time;
 use panorelay_proto::sphere::Layout;
 use panorelay_proto::unit::{Header, Level, TakeId, Track};
+use panorelay_proto::units::Time;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let args: Vec<String> = std::env::args().skip(1).collect();

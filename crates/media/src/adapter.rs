@@ -1,7 +1,7 @@
 //! Chooses the width at which the source is painted from how long frames take to encode, as WebRTC's
 //! CPU overuse detector does.
 
-use panorelay_proto::quantity::TimeDelta;
+use panorelay_proto::units::TimeDelta;
 
 use crate::Format;
 

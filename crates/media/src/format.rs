@@ -1,9 +1,9 @@
 //! The sizes and rates of a take's tracks, from the width of the sphere.
 
-use panorelay_proto::quantity::Rate;
 use panorelay_proto::sphere::{Layout, Projection, Tile};
 use panorelay_proto::take::{Pictures, Take};
 use panorelay_proto::unit::TakeId;
+use panorelay_proto::units::Rate;
 
 use crate::encode::params::params;
 use crate::{Codec, Error, Size};

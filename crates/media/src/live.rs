@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::fmt;
 use std::time::Duration;
 
-use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::unit::{TakeId, Unit};
+use panorelay_proto::units::{Time, TimeDelta};
 
 use crate::adapter::ResolutionAdapter;
 use crate::{Advance, Error, Format, Settings, Source, SphereEncoder};

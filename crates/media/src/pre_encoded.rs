@@ -12,9 +12,9 @@ use std::path::Path;
 
 use bytes::{Buf, Bytes};
 use panorelay_proto::catalog::Catalog;
-use panorelay_proto::quantity::Time;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Header, TakeId, Track, Unit, UnitId, checksum};
+use panorelay_proto::units::Time;
 
 use crate::{Codec, Error, Format, Scene, Settings, Source, SphereEncoder, sound};
 

@@ -10,7 +10,7 @@ use std::os::unix::fs::FileExt;
 
 use bytes::{Buf, BufMut, Bytes};
 use opus_rs::{Application, OpusDecoder, OpusEncoder};
-use panorelay_proto::quantity::Rate;
+use panorelay_proto::units::Rate;
 
 use crate::Error;
 

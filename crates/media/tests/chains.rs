@@ -8,9 +8,9 @@ use panorelay_media::{
     Advance, Codec, Decoder, Error, Format, Picture, PreEncodedLoop, Scene, Settings, Size, Source,
     SphereEncoder, stamp,
 };
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::sphere::{Layout, Projection, Tile};
 use panorelay_proto::unit::{Frame, Level, MAX_CHAIN_FRAMES, TakeId, Track, Unit};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 const CODECS: [Codec; 2] = [Codec::H264, Codec::Av1];
 

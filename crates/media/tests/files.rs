@@ -7,11 +7,11 @@ use std::time::Duration;
 use panorelay_media::{
     Advance, Export, Exported, Format, Input, Picture, Settings, Size, Source, SphereEncoder,
 };
-use panorelay_proto::quantity::Time;
 use panorelay_proto::recording::{Intake, Levels, RecordMode};
 use panorelay_proto::sphere::{Layout, Projection};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Level, TakeId, Unit};
+use panorelay_proto::units::Time;
 
 const SIZE: Size = Size { width: 768, height: 384 };
 const ERP: Layout = Layout::grid(Projection::Erp, 4, 2);

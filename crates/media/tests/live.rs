@@ -8,9 +8,9 @@ use panorelay_media::sound::Sample;
 use panorelay_media::{
     Advance, Codec, Decoder, Error, Format, LiveEncoder, Notice, Picture, Settings, Source, Step,
 };
-use panorelay_proto::quantity::Time;
 use panorelay_proto::sphere::{Layout, Projection, Tile};
 use panorelay_proto::unit::TakeId;
+use panorelay_proto::units::Time;
 
 static START: LazyLock<Instant> = LazyLock::new(Instant::now);
 static LABOUR_US: AtomicI64 = AtomicI64::new(0);

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use panorelay_node::etcd::{Config, Listed, Membership};
 use panorelay_node::local::Process;
 use panorelay_proto::member::{Member, RelayId, Web};
-use panorelay_proto::quantity::Rate;
+use panorelay_proto::units::Rate;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;

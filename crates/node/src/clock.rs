@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 
 static START: LazyLock<Instant> = LazyLock::new(Instant::now);
 

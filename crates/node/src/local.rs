@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use panorelay_proto::access::Right;
 use panorelay_proto::member::Member;
-use panorelay_proto::quantity::Rate;
+use panorelay_proto::units::Rate;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::http::Client;
@@ -227,7 +227,7 @@ impl LocalCluster {
 
     /// A UDP address of each relay, for cameras and viewers.
     pub fn entries(&self) -> Vec<SocketAddr> {
-        self.members.iter().map(|member| member.place(0).address).collect()
+        self.members.iter().map(|member| member.endpoint(0).address).collect()
     }
 
     /// Where a relay serves its page.

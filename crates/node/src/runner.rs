@@ -9,7 +9,7 @@ use std::thread::JoinHandle;
 
 use crossbeam_channel::{Receiver, Sender};
 use panorelay_proto::machine::{Machine, Net};
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 use rustix::event::{PollFd, PollFlags, poll};
 
 use crate::clock;

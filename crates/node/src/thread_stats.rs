@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use panorelay_proto::quantity::TimeDelta;
+use panorelay_proto::units::TimeDelta;
 
 /// Waits are counted in steps of this, up to a quarter of a second.
 const STEP: TimeDelta = TimeDelta(250);

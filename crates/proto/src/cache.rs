@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use crate::catalog::Catalog;
-use crate::quantity::TimeDelta;
 use crate::take::Take;
 use crate::unit::{Frame, Header, MAX_CHAIN_FRAMES, Track, Unit, UnitId};
+use crate::units::TimeDelta;
 
 /// How far behind the newest frame a viewer can still be showing. Chains are kept for that long.
 const REACH: TimeDelta = TimeDelta::ms(700);

@@ -8,10 +8,10 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::quantity::Rate;
 use crate::sphere::Tile;
 use crate::take::Take;
 use crate::unit::{Frame, Level, TakeId, Track, Tracks};
+use crate::units::Rate;
 
 /// The largest mean squared error that 8-bit samples can have.
 const MAX_MSE: f32 = 255.0 * 255.0;

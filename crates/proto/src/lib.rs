@@ -15,7 +15,6 @@ pub mod member;
 pub mod params;
 pub mod placement;
 pub mod prefetch;
-pub mod quantity;
 pub mod recording;
 pub mod room;
 #[doc(hidden)]
@@ -23,5 +22,6 @@ pub mod sample;
 pub mod sphere;
 pub mod take;
 pub mod unit;
+pub mod units;
 pub mod windowed_min;
 pub mod wire;

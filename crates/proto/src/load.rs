@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::member::{Member, RelayId};
-use crate::quantity::Rate;
+use crate::units::Rate;
 
 /// How busy a relay is, as it tells the relays that it is linked with for one call.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use crate::member::Endpoint;
-use crate::quantity::Time;
+use crate::units::Time;
 use crate::wire::{Datagram, Message};
 
 /// One connection of one machine. A number is never used twice.

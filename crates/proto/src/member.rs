@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::quantity::Rate;
+use crate::units::Rate;
 
 /// A relay's number. It outlives restarts, because recordings name their holders by it.
 #[derive(
@@ -37,7 +37,7 @@ pub struct Member {
     #[serde(default)]
     pub zone: String,
     /// Relays that are near each other share a region. Cameras and viewers are kept in the one at
-    /// which they knock.
+    /// which they dial.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub region: String,
     /// Whether it is sending its cameras and viewers away.
@@ -90,7 +90,7 @@ impl Member {
     }
 
     /// One of its shards, counting round. It must have one.
-    pub fn place(&self, shard: usize) -> Endpoint {
+    pub fn endpoint(&self, shard: usize) -> Endpoint {
         let address = SocketAddr::new(self.host, self.ports[shard % self.ports.len()]);
         let mut web = self.web.clone();
         if let (Some(web), Some(port)) = (&mut web, self.proxy_port) {

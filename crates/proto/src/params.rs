@@ -6,7 +6,7 @@
 
 use std::sync::OnceLock;
 
-use crate::quantity::{Rate, TimeDelta};
+use crate::units::{Rate, TimeDelta};
 
 /// Declares a policy's `Params`, a function `params()` that returns those in force, and `POLICY`,
 /// through which [`apply`] overrides them.

@@ -46,7 +46,7 @@ pub fn router_shard(call: &CallName, member: &Member) -> usize {
 
 /// Where that shard is.
 pub fn router(call: &CallName, member: &Member) -> Endpoint {
-    member.place(router_shard(call, member))
+    member.endpoint(router_shard(call, member))
 }
 
 /// An exponential draw whose mean is one over the capacity, so that the least of them falls to
@@ -75,7 +75,7 @@ fn mix(value: u64) -> u64 {
 mod tests {
     use super::*;
     use crate::member::RelayId;
-    use crate::quantity::Rate;
+    use crate::units::Rate;
 
     fn members(count: u32) -> Vec<Member> {
         let member = |id| Member::new(RelayId(id), [10, 0, 0, 1].into(), vec![1], Rate::mbps(1e3));

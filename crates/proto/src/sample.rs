@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use crate::cache::Cache;
 use crate::machine::{ConnId, Net};
-use crate::quantity::{Rate, Time};
 use crate::sphere::{Layout, Projection};
 use crate::take::Take;
 use crate::unit::{Frame, Header, TakeId, Track, Unit};
+use crate::units::{Rate, Time};
 use crate::wire::{Datagram, Message};
 
 /// 8 by 4 tiles at 25 frames a second, with the rates of an 8K camera.

@@ -2,9 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::quantity::{Rate, TimeDelta};
 use crate::sphere::Layout;
 use crate::unit::{Level, TakeId, Track};
+use crate::units::{Rate, TimeDelta};
 
 /// The facts that stay fixed for a whole take.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

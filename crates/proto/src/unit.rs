@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::quantity::Time;
 use crate::sphere::Tile;
+use crate::units::Time;
 
 /// A frame's number within its take, from 0. The camera alone numbers frames.
 pub type Frame = u32;

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use crate::prefetch::prefetch;
-use crate::quantity::{Time, TimeDelta};
+use crate::units::{Time, TimeDelta};
 
 /// The least value seen within a sliding window.
 #[derive(Clone, Debug)]

@@ -11,9 +11,9 @@ use panorelay_media::{LiveEncoder, Step};
 use panorelay_node::clock;
 use panorelay_node::runner::{Runner, Running};
 use panorelay_proto::catalog::Catalog;
-use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Level, Track, Unit};
+use panorelay_proto::units::{Time, TimeDelta};
 
 use crate::{Config, Progress, Report};
 

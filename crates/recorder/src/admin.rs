@@ -10,11 +10,11 @@ use panorelay_proto::access::Right;
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::{Member, RelayId};
-use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::recording::{
     ArchiveAnswer, Key, Manifest, RecordedFrame, RecorderHello, RecorderMessage,
 };
 use panorelay_proto::unit::TakeId;
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Message, Refusal};
 
 use crate::arrival::Arrival;

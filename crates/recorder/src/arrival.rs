@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use panorelay_cc::{Assembler, BadUnit};
-use panorelay_proto::quantity::Time;
 use panorelay_proto::recording::{Intake, RecordedFrame};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{MAX_CHAIN_FRAMES, Unit};
+use panorelay_proto::units::Time;
 use panorelay_proto::wire::Piece;
 
 /// One frame that a recorder is sending, piece by piece.

@@ -1,6 +1,6 @@
 //! The recorder's policy constants.
 
-use panorelay_proto::quantity::TimeDelta;
+use panorelay_proto::units::TimeDelta;
 
 panorelay_proto::params! {
     /// When a recorder syncs, replicates and archives.

@@ -1,6 +1,6 @@
 //! Divides a relay's egress among its shards: what each may send on average, and at any moment.
 
-use panorelay_proto::quantity::Rate;
+use panorelay_proto::units::Rate;
 
 use super::copying::Grant;
 use super::egress::{MaxLevel, Usage};

@@ -7,15 +7,15 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::placement::router_shard;
-use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::unit::Unit;
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Message, Refusal};
 
 use super::budget::Budget;
 use super::egress::Summary;
 use super::limits::RateLimit;
-use super::mail::{ShardEnvelope, ShardMessage};
 use super::pacer::Pacer;
+use super::shard_message::{ShardEnvelope, ShardMessage};
 use super::{Config, Counters};
 use crate::params::session::params;
 
@@ -83,16 +83,16 @@ impl ShardState {
         router_shard(call, &self.config.member) == self.config.shard
     }
 
-    pub fn post(&mut self, shard: usize, letter: ShardMessage) {
+    pub fn post(&mut self, shard: usize, message: ShardMessage) {
         if shard == self.config.shard {
-            self.inbox.push_back(letter);
+            self.inbox.push_back(message);
         } else {
-            self.outbox.push((shard, ShardEnvelope(letter)));
+            self.outbox.push((shard, ShardEnvelope(message)));
         }
     }
 
-    pub fn post_to_router(&mut self, call: &CallName, letter: ShardMessage) {
-        self.post(router_shard(call, &self.config.member), letter);
+    pub fn post_to_router(&mut self, call: &CallName, message: ShardMessage) {
+        self.post(router_shard(call, &self.config.member), message);
     }
 }
 

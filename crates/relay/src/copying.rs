@@ -4,7 +4,7 @@
 //! the shards lend it its rate beforehand, and each takes its part back for as long as its bases
 //! queue ([`super::pacer`]).
 
-use panorelay_proto::quantity::{Rate, Time};
+use panorelay_proto::units::{Rate, Time};
 use panorelay_recorder::Need;
 
 use crate::params::egress::params;
@@ -131,7 +131,7 @@ impl Copying {
 
 #[cfg(test)]
 mod tests {
-    use panorelay_proto::quantity::TimeDelta;
+    use panorelay_proto::units::TimeDelta;
 
     use super::*;
 

@@ -7,10 +7,10 @@ use std::collections::BTreeMap;
 
 use panorelay_cc::filter::Selection;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::quantity::{Rate, Time};
 use panorelay_proto::recording::RecordMode;
 use panorelay_proto::sphere::Tile;
 use panorelay_proto::unit::{Level, Track};
+use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::Want;
 
 use super::budget::{self, Budget};
@@ -89,7 +89,7 @@ pub(super) struct Summary {
     pub demand: Rate,
     pub strained: bool,
     /// Whether it was cut off from the other relays, or the last alive, when it last tried them.
-    pub alone: bool,
+    pub partitioned: bool,
     pub work: Vec<u32>,
     pub max_level: MaxLevel,
     pub budgets: Vec<Budget>,
@@ -105,7 +105,7 @@ pub(super) struct Accounts {
     max_level: MaxLevel,
     /// When a higher level cap last would not have fitted.
     held_at: Time,
-    alone: bool,
+    partitioned: bool,
 }
 
 impl Accounts {
@@ -115,7 +115,7 @@ impl Accounts {
             copying: Copying::new(now),
             max_level: MaxLevel::Top,
             held_at: now,
-            alone: false,
+            partitioned: false,
         }
     }
 
@@ -127,7 +127,8 @@ impl Accounts {
         );
         self.move_max_level(now, limit);
         let any = |flag: fn(&Usage) -> bool| self.shards.iter().any(flag);
-        self.alone = (self.alone || any(|shard| shard.unheard)) && !any(|shard| shard.hears);
+        self.partitioned =
+            (self.partitioned || any(|shard| shard.unheard)) && !any(|shard| shard.hears);
 
         let (bases, demand) = (self.sum(|shard| shard.bases), self.sum(|shard| shard.demand));
         let (trunks, all_trunks) = (self.trunks(self.max_level), self.trunks(MaxLevel::Top));
@@ -151,7 +152,7 @@ impl Accounts {
             reserved_for: handover.map(|(edge, _)| edge),
             demand: demand * params().spent_share + all_trunks,
             strained: 2 * self.shards.iter().filter(|it| it.strained).count() > self.shards.len(),
-            alone: self.alone,
+            partitioned: self.partitioned,
             work: self.shards.iter().map(|shard| shard.work).collect(),
             max_level: self.max_level,
             budgets: budget::divide(&self.shards, self.max_level, for_viewers, pace, &copies),
@@ -224,7 +225,7 @@ impl Accounts {
 
 #[cfg(test)]
 mod tests {
-    use panorelay_proto::quantity::TimeDelta;
+    use panorelay_proto::units::TimeDelta;
 
     use super::*;
 

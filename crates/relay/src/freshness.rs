@@ -3,7 +3,7 @@
 //! The viewer that sent it has most likely moved on, and its last word was lost to the full socket.
 //! Media for it would fill a link that another relay is using, and nobody would say stop.
 
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 
 use crate::params::session::params;
 

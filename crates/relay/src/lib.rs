@@ -12,14 +12,14 @@ mod egress;
 pub mod feed;
 mod frames;
 mod freshness;
-mod greeting;
+mod hello;
 mod limits;
-mod mail;
 mod pacer;
 pub mod params;
 mod room;
 mod router;
 mod session;
+mod shard_message;
 mod status;
 mod subscribers;
 mod throttle;
@@ -29,24 +29,24 @@ mod watched;
 
 use std::sync::Arc;
 
-pub use mail::ShardEnvelope;
 use panorelay_proto::access::Authority;
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::Member;
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::recording::RecorderMessage;
 use panorelay_proto::unit::Unit;
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Message, misbehaved};
 use panorelay_recorder::Need;
 use rustc_hash::FxHashMap;
+pub use shard_message::ShardEnvelope;
 pub use status::{CallStatus, Counters, Status};
 
 use self::context::{Context, ShardState};
 use self::egress::Accounts;
-use self::greeting::Party;
-use self::mail::ShardMessage;
+use self::hello::Identity;
 use self::router::{CallRouter, Origin};
+use self::shard_message::ShardMessage;
 use self::timers::Timers;
 use self::viewers::Viewers;
 use crate::admission::{Floor, threshold};
@@ -55,9 +55,9 @@ use crate::feed::Strategy;
 /// How often a shard counts its load and sees to its links.
 const TICK: TimeDelta = TimeDelta::ms(100);
 /// A connection that has not said who it is by now is closed.
-const GREETING_WAIT: TimeDelta = TimeDelta::ms(5000);
+const HELLO_TIMEOUT: TimeDelta = TimeDelta::ms(5000);
 /// The most such connections. Beyond it, new ones are closed at once.
-const MAX_STRANGERS: usize = 1 << 14;
+const MAX_UNAUTHENTICATED: usize = 1 << 14;
 
 /// What a shard is told when it starts.
 #[derive(Clone)]
@@ -82,7 +82,7 @@ pub struct Shard {
     viewers: Viewers,
     calls: Calls,
     /// Connections that have yet to say who they are, and since when.
-    strangers: FxHashMap<ConnId, Time>,
+    unauthenticated: FxHashMap<ConnId, Time>,
     /// Only the first shard keeps these.
     accounts: Option<Accounts>,
     tick_at: Time,
@@ -122,7 +122,7 @@ impl Shard {
         Self {
             viewers: Viewers::new(config.member.capacity),
             calls: Calls { routers, calls, timers: Timers::new() },
-            strangers: FxHashMap::default(),
+            unauthenticated: FxHashMap::default(),
             accounts: (config.shard == 0).then(|| Accounts::new(now, config.member.ports.len())),
             tick_at: now,
             state: ShardState::new(now, config),
@@ -152,8 +152,8 @@ impl Shard {
     }
 
     /// Takes in mail from another shard of this relay.
-    pub fn deliver(&mut self, now: Time, mail: ShardEnvelope, net: &mut dyn Net) {
-        self.state.inbox.push_back(mail.0);
+    pub fn deliver(&mut self, now: Time, envelope: ShardEnvelope, net: &mut dyn Net) {
+        self.state.inbox.push_back(envelope.0);
         self.settle(now, net);
     }
 
@@ -168,8 +168,8 @@ impl Shard {
         if std::mem::replace(&mut self.state.config.member.draining, true) {
             return;
         }
-        let seated = self.viewers.sessions.iter().filter(|(_, session)| session.admitted);
-        seated.for_each(|(&conn, _)| net.send(conn, Message::Leave));
+        let admitted = self.viewers.sessions.iter().filter(|(_, session)| session.admitted);
+        admitted.for_each(|(&conn, _)| net.send(conn, Message::Leave));
         let cx = &mut Context { now, net, shard: &mut self.state };
         self.calls.with_all(|router| router.drain(cx));
         self.settle(now, net);
@@ -214,7 +214,7 @@ impl Shard {
         if summary.strained || config.member.draining { Rate::ZERO } else { room.max(Rate::ZERO) }
     }
 
-    fn greet(&mut self, now: Time, conn: ConnId, first: Message, net: &mut dyn Net) {
+    fn on_hello(&mut self, now: Time, conn: ConnId, first: Message, net: &mut dyn Net) {
         if matches!(first, Message::Recording(_)) {
             let address = self.state.config.member.recorder();
             net.send(conn, RecorderMessage::Elsewhere { address }.into());
@@ -222,38 +222,39 @@ impl Shard {
         }
         let has_room = self.room() > Rate::ZERO;
         let cx = &mut Context { now, net, shard: &mut self.state };
-        let (call, party) = match greeting::identify(first, cx) {
+        let (call, identity) = match hello::identify(first, cx) {
             Ok(identified) => identified,
             Err(refusal) => return cx.refuse(conn, refusal),
         };
-        match party {
-            Party::Newcomer(pass) => self.viewers.receive(conn, call, pass, cx),
-            Party::Viewer(pass) => self.viewers.seat(conn, call, pass, cx),
-            Party::Camera { pass, insist } => {
+        match identity {
+            Identity::Newcomer(credentials) => self.viewers.receive(conn, call, credentials, cx),
+            Identity::Viewer(credentials) => self.viewers.admit(conn, call, credentials, cx),
+            Identity::Camera { credentials, insist } => {
                 cx.net.send(conn, router::candidates(&call, cx.shard));
                 // A call that is here already needs no more room, and its viewers are waiting.
                 let is_known = self.calls.routers.get(&call).is_some_and(|it| it.homes.is_some());
                 let is_welcome = has_room || insist || is_known;
                 if cx.shard.routers(&call) && !cx.shard.is_draining() && is_welcome {
-                    self.calls.with(now, &call, |router| router.add_camera(conn, pass, cx));
+                    self.calls.with(now, &call, |router| router.add_camera(conn, credentials, cx));
                     self.calls.calls.insert(conn, call);
                 } else {
                     cx.net.send(conn, Message::Leave);
-                    self.strangers.insert(conn, now);
+                    self.unauthenticated.insert(conn, now);
                 }
             }
-            Party::Relay(relay) if cx.shard.routers(&call) && relay != cx.shard.id() => {
+            Identity::Relay(relay) if cx.shard.routers(&call) && relay != cx.shard.id() => {
                 self.calls.with(now, &call, |router| router.add_link(conn, relay, cx));
                 self.calls.calls.insert(conn, call);
             }
-            Party::Relay(_) => cx.refuse(conn, misbehaved("the member list is out of date")),
+            Identity::Relay(_) => cx.refuse(conn, misbehaved("the member list is out of date")),
         }
     }
 
     fn tick(&mut self, now: Time, net: &mut dyn Net) {
         self.tick_at = now + TICK;
         let cx = &mut Context { now, net, shard: &mut self.state };
-        let overdue = self.strangers.iter().filter(|&(_, &since)| now - since > GREETING_WAIT);
+        let overdue =
+            self.unauthenticated.iter().filter(|&(_, &since)| now - since > HELLO_TIMEOUT);
         overdue.for_each(|(&conn, _)| cx.close(conn));
         let mut usage = self.viewers.tick(cx);
         self.calls.with_all(|router| router.tick(&mut usage, cx));
@@ -273,22 +274,22 @@ impl Shard {
         loop {
             self.calls.calls.extend(self.state.dialled.drain(..));
             for conn in self.state.closed.drain(..) {
-                self.strangers.remove(&conn);
+                self.unauthenticated.remove(&conn);
                 self.viewers.forget(conn);
                 let call = self.calls.calls.remove(&conn);
                 if let Some(router) = call.and_then(|call| self.calls.routers.get_mut(&call)) {
                     router.forget(conn);
                 }
             }
-            let Some(letter) = self.state.inbox.pop_front() else { return };
-            self.read(now, letter, net);
+            let Some(message) = self.state.inbox.pop_front() else { return };
+            self.read(now, message, net);
         }
     }
 
-    fn read(&mut self, now: Time, letter: ShardMessage, net: &mut dyn Net) {
+    fn read(&mut self, now: Time, message: ShardMessage, net: &mut dyn Net) {
         let cx = &mut Context { now, net, shard: &mut self.state };
         let by_call = &mut self.viewers.by_call;
-        match letter {
+        match message {
             ShardMessage::Usage(shard, usage) => {
                 if let Some(accounts) = &mut self.accounts {
                     accounts.shards[shard] = usage;
@@ -303,7 +304,7 @@ impl Shard {
                 self.calls.with(now, &call, |router| router.on_interest(shard, interest, cx));
             }
             ShardMessage::AssignRequest(call, ask) => {
-                self.calls.with(now, &call, |it| it.on_ask(ask, cx))
+                self.calls.with(now, &call, |it| it.on_assign_request(ask, cx))
             }
             ShardMessage::AssignResponse(conn, answer) => self.viewers.on_answer(conn, answer, cx),
             ShardMessage::Homes(call, homes) => {
@@ -314,8 +315,10 @@ impl Shard {
                     cache.set_catalog(catalog);
                 }
             }
-            ShardMessage::Detour(call, ms) => {
-                by_call.entry(call).and_modify(|subscribers| subscribers.on_detour(ms, cx));
+            ShardMessage::InterRegionDelay(call, ms) => {
+                by_call
+                    .entry(call)
+                    .and_modify(|subscribers| subscribers.on_inter_region_delay(ms, cx));
             }
             ShardMessage::CutOff(call, is_cut_off) => {
                 by_call.entry(call).and_modify(|subscribers| subscribers.is_cut_off = is_cut_off);
@@ -335,7 +338,7 @@ impl Shard {
                     subscribers.room.broadcast(&signal, &self.viewers.sessions, cx);
                 }
             }
-            ShardMessage::Shift(call, shift) => self.viewers.shift(&call, shift, cx),
+            ShardMessage::Migrate(call, migration) => self.viewers.migrate(&call, migration, cx),
             ShardMessage::Units(call, units) => {
                 by_call.entry(call).and_modify(|subscribers| subscribers.on_units(&units, cx));
             }
@@ -351,15 +354,17 @@ impl Machine for Shard {
                 (Some(call), event) => {
                     self.calls.with(now, &call, |router| router.handle(conn, event, cx));
                 }
-                (None, Event::Opened) if self.strangers.len() >= MAX_STRANGERS => cx.close(conn),
-                (None, Event::Opened) => drop(self.strangers.insert(conn, now)),
-                (None, Event::Closed) => drop(self.strangers.remove(&conn)),
+                (None, Event::Opened) if self.unauthenticated.len() >= MAX_UNAUTHENTICATED => {
+                    cx.close(conn)
+                }
+                (None, Event::Opened) => drop(self.unauthenticated.insert(conn, now)),
+                (None, Event::Closed) => drop(self.unauthenticated.remove(&conn)),
                 (None, Event::Message(first)) => {
-                    if self.strangers.remove(&conn).is_some() {
-                        self.greet(now, conn, first, net);
+                    if self.unauthenticated.remove(&conn).is_some() {
+                        self.on_hello(now, conn, first, net);
                     }
                 }
-                // A viewer's first reports may overtake its greeting.
+                // A viewer's first reports may overtake its hello.
                 (None, Event::Datagram(_)) => {}
             }
         }

@@ -1,6 +1,6 @@
 //! What keeps one peer from using more than its share.
 
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 
 /// Allows things at a steady pace, and a burst of them after a rest.
 #[derive(Clone, Copy, Debug)]

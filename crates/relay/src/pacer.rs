@@ -9,7 +9,7 @@ use std::collections::BinaryHeap;
 
 use panorelay_cc::trunk::Limits;
 use panorelay_proto::machine::ConnId;
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use super::budget::Budget;
 use crate::params::egress::params;

@@ -6,17 +6,17 @@ use std::sync::Arc;
 
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::ConnId;
-use panorelay_proto::quantity::Time;
 use panorelay_proto::room::{
     MAX_NAME_CHARS, Participant, ParticipantId, Presence, Role, RoomState, RoomView, Ruling,
 };
+use panorelay_proto::units::Time;
 use panorelay_proto::wire::{Datagram, Message, Reason, Refusal, Signal, SignalBody};
 use rustc_hash::FxHashMap;
 
 use super::context::Context;
 use super::limits::RateLimit;
-use super::mail::ShardMessage;
 use super::session::ViewerSession;
+use super::shard_message::ShardMessage;
 use crate::params::room::params;
 
 type Sessions = FxHashMap<ConnId, ViewerSession>;
@@ -82,12 +82,12 @@ impl Room {
         mut presence: Presence,
         cx: &Context<'_>,
     ) {
-        let printable = presence.name.chars().filter(|letter| !letter.is_control());
+        let printable = presence.name.chars().filter(|message| !message.is_control());
         presence.name = printable.take(MAX_NAME_CHARS).collect();
         let attendee = self.attendees.entry(conn).or_insert_with(|| Attendee {
-            id: session.pass.viewer.into(),
+            id: session.credentials.viewer.into(),
             presence: Presence::default(),
-            token_role: cx.shard.config.authority.role(&session.pass.token),
+            token_role: cx.shard.config.authority.role(&session.credentials.token),
             signals: RateLimit::new(cx.now, params().signal_burst),
             told: None,
         });
@@ -163,7 +163,7 @@ impl Room {
         let mut part = RoomState { rulings: self.known.rulings.clone(), ..RoomState::default() };
         let mut listed = Vec::new();
         for (conn, session) in conns.filter_map(|conn| Some((conn, sessions.get(&conn)?))) {
-            if let Some(refusal) = self.refusal(session.pass.viewer.into()) {
+            if let Some(refusal) = self.refusal(session.credentials.viewer.into()) {
                 cx.refuse(conn, refusal);
                 continue;
             }

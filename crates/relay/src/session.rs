@@ -5,8 +5,8 @@ use panorelay_proto::cache::Cache;
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::sphere::Gaze;
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{
     Constraints, Datagram, Message, Reason, Refusal, RelayHeartbeat, Report, misbehaved,
 };
@@ -14,8 +14,8 @@ use panorelay_proto::wire::{
 use super::context::Context;
 use super::freshness::Freshness;
 use super::limits::RateLimit;
-use super::mail::{AssignRequest, AssignResponse, ShardMessage};
 use super::room::Room;
+use super::shard_message::{AssignRequest, AssignResponse, ShardMessage};
 use super::subscribers::Subscribers;
 use super::timers::Alarm;
 use crate::admission::base_reservation;
@@ -54,7 +54,7 @@ impl Credentials {
 
 pub(super) struct ViewerSession {
     pub call: CallName,
-    pub pass: Credentials,
+    pub credentials: Credentials,
     /// Whether it came with a ticket. Only then is it part of a subscriber list.
     pub admitted: bool,
     /// None until it first asks for media, which most standbys never do.
@@ -76,7 +76,7 @@ pub(super) struct ViewerSession {
     signed: Time,
     /// Whether the last heartbeat said that this relay is alone.
     told_alone: bool,
-    /// Whether its request for seats is with the router. It may have only one there.
+    /// Whether its request for assignments is with the router. It may have only one there.
     asking: bool,
     /// When it arrived, or was last asked to move.
     unsettled: Time,
@@ -89,10 +89,10 @@ pub(super) struct ViewerSession {
 }
 
 impl ViewerSession {
-    pub fn new(now: Time, call: CallName, pass: Credentials, admitted: bool) -> Self {
+    pub fn new(now: Time, call: CallName, credentials: Credentials, admitted: bool) -> Self {
         Self {
             call,
-            pass,
+            credentials,
             admitted,
             feed: None,
             beside: None,
@@ -136,7 +136,7 @@ impl ViewerSession {
 
     /// Whether it can be asked to move now: as the standby `beside` an edge, or else as the edge.
     /// If so, it is not asked again for a while.
-    pub fn agrees_to_shift(&mut self, now: Time, beside: Option<RelayId>, cache: &Cache) -> bool {
+    pub fn agrees_to_migrate(&mut self, now: Time, beside: Option<RelayId>, cache: &Cache) -> bool {
         let is_fast =
             |feed: &Feed| feed.rate() >= base_reservation(cache) * params().migration_headroom;
         let fits = match self.active_feed(now) {
@@ -237,14 +237,14 @@ impl ViewerSession {
             return Err(misbehaved("too many messages"));
         }
         match message {
-            Message::Move(wish) if wish.avoid.len() <= Constraints::MAX_AVOIDED => {
+            Message::Move(constraints) if constraints.avoid.len() <= Constraints::MAX_AVOIDED => {
                 let cost = if cx.shard.gap > TimeDelta::ZERO {
                     params().move_interval * 2.0
                 } else {
                     params().move_interval
                 };
                 if cx.shard.moves.allows(cx.now, cost) {
-                    self.ask(conn, wish, cx);
+                    self.ask(conn, constraints, cx);
                 }
             }
             Message::Standby { beside } => self.beside = Some(beside),
@@ -263,14 +263,14 @@ impl ViewerSession {
         Ok(())
     }
 
-    /// Asks the call's router for seats.
-    pub fn ask(&mut self, conn: ConnId, wish: Constraints, cx: &mut Context<'_>) {
+    /// Asks the call's router for assignments.
+    pub fn ask(&mut self, conn: ConnId, constraints: Constraints, cx: &mut Context<'_>) {
         if !std::mem::replace(&mut self.asking, true) {
             let ask = AssignRequest {
                 shard: cx.shard.config.shard,
                 conn,
                 newcomer: !self.admitted,
-                wish,
+                constraints,
             };
             cx.shard
                 .post_to_router(&self.call, ShardMessage::AssignRequest(self.call.clone(), ask));
@@ -280,14 +280,15 @@ impl ViewerSession {
     pub fn on_answer(&mut self, conn: ConnId, answer: AssignResponse, cx: &mut Context<'_>) {
         self.asking = false;
         match answer {
-            AssignResponse::Seats(places, _) if places.is_empty() && !self.admitted => {
+            AssignResponse::Assigned(endpoints, _) if endpoints.is_empty() && !self.admitted => {
                 let retry_ms = Some(cx.shard.random.u32(params().retry_ms..2 * params().retry_ms));
                 let refusal = Refusal::new(Reason::Full, "the call is full");
                 cx.refuse(conn, Refusal { retry_ms, ..refusal });
             }
-            AssignResponse::Seats(places, take) => {
-                let (ticket, take) = (self.pass.ticket(&self.call, cx), take.map(|take| *take));
-                cx.net.send(conn, Message::Seats { places, ticket, take });
+            AssignResponse::Assigned(endpoints, take) => {
+                let (ticket, take) =
+                    (self.credentials.ticket(&self.call, cx), take.map(|take| *take));
+                cx.net.send(conn, Message::Assignment { endpoints, ticket, take });
                 if !self.admitted {
                     // One connection, one admission.
                     cx.shard.counters.admitted += 1;

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use panorelay_proto::call::CallName;
 use panorelay_proto::catalog::UplinkSummary;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::quantity::Rate;
 use panorelay_proto::unit::TakeId;
+use panorelay_proto::units::Rate;
 use panorelay_proto::wire::Reason;
 use serde::{Deserialize, Serialize};
 
@@ -92,8 +92,8 @@ impl Shard {
         let homes = router.map(|it| &it.homes).or(subscribers.map(|it| &it.homes));
         let cache = router.map(|it| &it.cache).or(subscribers.map(|it| &it.cache));
         let homes = homes.and_then(Option::as_deref);
-        let seats = subscribers.into_iter().flat_map(|subscribers| &subscribers.seats);
-        let sessions = seats.filter_map(|(_, conn)| self.viewers.sessions.get(conn));
+        let conns = subscribers.into_iter().flat_map(|subscribers| &subscribers.conns);
+        let sessions = conns.filter_map(|(_, conn)| self.viewers.sessions.get(conn));
         let present = sessions.filter(|session| session.is_present(self.tick_at));
         let viewers = present.clone().filter(|it| it.active_feed(self.tick_at).is_some()).count();
         let catalog = cache.and_then(Option::as_ref).map(|cache| cache.catalog());

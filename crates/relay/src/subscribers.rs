@@ -10,13 +10,13 @@ use panorelay_proto::catalog::UplinkSummary;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::prefetch::prefetch;
-use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::unit::Unit;
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::Message;
 
 use super::context::Context;
-use super::mail::Interest;
 use super::room::Room;
+use super::shard_message::Interest;
 use crate::params::session::params;
 
 /// A new subscriber list has heard from its router within this time, if the call is on this relay.
@@ -37,7 +37,7 @@ pub(super) struct Subscribers {
     pub homes: Option<Arc<Homes>>,
     pub cache: Option<Cache>,
     pub room: Room,
-    pub seats: BTreeSet<(ViewerId, ConnId)>,
+    pub conns: BTreeSet<(ViewerId, ConnId)>,
     /// What the router was last told, and what is being counted for it now.
     pub told: Interest,
     pub counted: Interest,
@@ -48,26 +48,26 @@ pub(super) struct Subscribers {
     notice: Notice,
     /// The last relay that ceased to be the ingest or a home, and when.
     dropped: Option<(RelayId, Time)>,
-    detour_ms: u16,
+    inter_region_delay_ms: u16,
     /// What viewers were last told of the camera's uplink, and when.
     uplink: Option<(UplinkSummary, Time)>,
 }
 
 impl Subscribers {
     pub fn new(now: Time) -> Self {
-        let (seats, told, counted) = Default::default();
+        let (conns, told, counted) = Default::default();
         Self {
             homes: None,
             cache: None,
             room: Room::default(),
-            seats,
+            conns,
             told,
             counted,
             is_cut_off: false,
             advanced: now,
             notice: Notice::Live,
             dropped: None,
-            detour_ms: 0,
+            inter_region_delay_ms: 0,
             uplink: None,
         }
     }
@@ -100,7 +100,9 @@ impl Subscribers {
     pub fn is_alone(&self, cx: &Context<'_>) -> bool {
         let is_ingest = || self.homes.as_ref().is_some_and(|homes| homes.ingest == cx.shard.id());
         let is_new = self.homes.is_none() && cx.now - self.advanced < ROUTER_WAIT;
-        (self.is_cut_off || cx.shard.summary.alone) && !(is_ingest() && self.is_live()) && !is_new
+        (self.is_cut_off || cx.shard.summary.partitioned)
+            && !(is_ingest() && self.is_live())
+            && !is_new
     }
 
     /// Whether the camera has turned away from a relay `since` some time, as it does from a dead one.
@@ -117,8 +119,8 @@ impl Subscribers {
     }
 
     fn send_notice(&self, conn: ConnId, cx: &mut Context<'_>) {
-        if self.detour_ms > 0 {
-            cx.net.send(conn, Message::Detour { ms: self.detour_ms });
+        if self.inter_region_delay_ms > 0 {
+            cx.net.send(conn, Message::InterRegionDelay { ms: self.inter_region_delay_ms });
         }
         match (self.notice, &self.cache) {
             (Notice::Live, None) => {}
@@ -146,9 +148,11 @@ impl Subscribers {
         }
     }
 
-    pub fn on_detour(&mut self, ms: u16, cx: &mut Context<'_>) {
-        if std::mem::replace(&mut self.detour_ms, ms) != ms {
-            self.seats.iter().for_each(|&(_, conn)| cx.net.send(conn, Message::Detour { ms }));
+    pub fn on_inter_region_delay(&mut self, ms: u16, cx: &mut Context<'_>) {
+        if std::mem::replace(&mut self.inter_region_delay_ms, ms) != ms {
+            self.conns
+                .iter()
+                .for_each(|&(_, conn)| cx.net.send(conn, Message::InterRegionDelay { ms }));
         }
     }
 
@@ -186,7 +190,7 @@ impl Subscribers {
         let Some(summary) = catalog.summary() else { return };
         if self.uplink.is_none_or(|(told, _)| summary.is_news_since(&told)) {
             self.uplink = Some((summary, cx.now));
-            for &(_, conn) in &self.seats {
+            for &(_, conn) in &self.conns {
                 cx.net.send(conn, Message::Uplink(summary));
             }
         }
@@ -194,6 +198,6 @@ impl Subscribers {
 
     fn announce(&mut self, notice: Notice, cx: &mut Context<'_>) {
         self.notice = notice;
-        self.seats.iter().for_each(|&(_, conn)| self.send_notice(conn, cx));
+        self.conns.iter().for_each(|&(_, conn)| self.send_notice(conn, cx));
     }
 }

@@ -1,6 +1,6 @@
 //! What a shard does when its core is short: first fewer bursts, then fewer tiles.
 
-use panorelay_proto::quantity::{Rate, TimeDelta};
+use panorelay_proto::units::{Rate, TimeDelta};
 
 use super::egress::Usage;
 use crate::params::egress::params;

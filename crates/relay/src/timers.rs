@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use panorelay_proto::quantity::Time;
+use panorelay_proto::units::Time;
 use smallvec::SmallVec;
 
 /// All that one wake-up sends is stamped with one time, so it must be short. `hop` would take the

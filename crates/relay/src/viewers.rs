@@ -4,27 +4,29 @@ use panorelay_proto::access::ViewerId;
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event};
 use panorelay_proto::prefetch::prefetch;
-use panorelay_proto::quantity::{Rate, Time};
-use panorelay_proto::wire::{Constraints, Datagram, Message, Reason, Refusal, Shift, misbehaved};
+use panorelay_proto::units::{Rate, Time};
+use panorelay_proto::wire::{
+    Constraints, Datagram, Message, Migration, Reason, Refusal, misbehaved,
+};
 use rustc_hash::FxHashMap;
 
 use super::TICK;
 use super::budget::water_level;
 use super::context::Context;
 use super::egress::Usage;
-use super::mail::{AssignResponse, ShardMessage};
 use super::session::{Credentials, ViewerSession};
+use super::shard_message::{AssignResponse, ShardMessage};
 use super::subscribers::Subscribers;
 use super::throttle::Throttle;
 use super::timers::{Batch, Timers};
 use crate::admission::params::params;
 use crate::feed::Feed;
 
-/// A ticket that is passed around gains next to nothing. One seat would be too few: after an outage
+/// A ticket that is passed around gains next to nothing. One assignment would be too few: after an outage
 /// a viewer dials afresh while its old connection may yet recover.
-const SEATS_PER_TICKET: usize = 2;
-/// How many seats are looked at to find a viewer that can move. Half of them are standbys.
-const SHIFT_TRIES: usize = 64;
+const SESSIONS_PER_TICKET: usize = 2;
+/// How many assignments are looked at to find a viewer that can move. Half of them are standbys.
+const MIGRATION_TRIES: usize = 64;
 
 /// The viewers' side of a shard. It knows the routers only by mail.
 pub(super) struct Viewers {
@@ -35,7 +37,7 @@ pub(super) struct Viewers {
     pub cap: Rate,
     pub is_short: bool,
     /// Who has lately asked to be admitted, and when. Room is kept for each, so each asks once.
-    knocked: FxHashMap<(CallName, ViewerId), Time>,
+    last_join: FxHashMap<(CallName, ViewerId), Time>,
     timers: Timers<ConnId>,
 }
 
@@ -48,7 +50,7 @@ impl Viewers {
             throttle,
             cap,
             is_short: false,
-            knocked: FxHashMap::default(),
+            last_join: FxHashMap::default(),
             timers: Timers::new(),
         }
     }
@@ -58,23 +60,29 @@ impl Viewers {
         &mut self,
         conn: ConnId,
         call: CallName,
-        pass: Credentials,
+        credentials: Credentials,
         cx: &mut Context<'_>,
     ) {
-        let key = (call.clone(), pass.viewer);
-        if self.knocked.contains_key(&key) {
+        let key = (call.clone(), credentials.viewer);
+        if self.last_join.contains_key(&key) {
             let refusal = Refusal::new(Reason::Full, "this viewer has only just been let in");
             let retry_ms = Some(params().assignment_timeout.as_ms() as u32);
             return cx.refuse(conn, Refusal { retry_ms, ..refusal });
         }
-        self.knocked.insert(key, cx.now);
-        let mut session = ViewerSession::new(cx.now, call, pass, false);
+        self.last_join.insert(key, cx.now);
+        let mut session = ViewerSession::new(cx.now, call, credentials, false);
         session.ask(conn, Constraints::default(), cx);
         self.sessions.insert(conn, session);
     }
 
     /// Takes in a viewer with a ticket. This cannot fail: its room was kept when it was admitted.
-    pub fn seat(&mut self, conn: ConnId, call: CallName, pass: Credentials, cx: &mut Context<'_>) {
+    pub fn admit(
+        &mut self,
+        conn: ConnId,
+        call: CallName,
+        credentials: Credentials,
+        cx: &mut Context<'_>,
+    ) {
         // With one copy of the name for all its viewers, it stays in the processor's cache.
         let call = self.by_call.get_key_value(&call).map_or(call, |(name, _)| name.clone());
         let subscribers = self.by_call.entry(call.clone()).or_insert_with(|| {
@@ -83,24 +91,25 @@ impl Viewers {
             cx.shard.post_to_router(&call, interest);
             Subscribers::new(cx.now)
         });
-        if let Some(refusal) = subscribers.room.refusal(pass.viewer.into()) {
+        if let Some(refusal) = subscribers.room.refusal(credentials.viewer.into()) {
             return cx.refuse(conn, refusal);
         }
-        let same =
-            subscribers.seats.range((pass.viewer, ConnId(0))..=(pass.viewer, ConnId(u64::MAX)));
-        if same.clone().count() >= SEATS_PER_TICKET {
+        let same = subscribers
+            .conns
+            .range((credentials.viewer, ConnId(0))..=(credentials.viewer, ConnId(u64::MAX)));
+        if same.clone().count() >= SESSIONS_PER_TICKET {
             let heard = |conn: &ConnId| self.sessions.get(conn).map(|session| session.heard);
             if let Some(quietest) = same.map(|&(_, conn)| conn).min_by_key(heard) {
                 cx.close(quietest);
             }
         }
-        subscribers.seats.insert((pass.viewer, conn));
+        subscribers.conns.insert((credentials.viewer, conn));
         cx.net.send(conn, Message::Welcome { relay: cx.shard.id() });
         subscribers.brief(conn, cx);
         if cx.shard.is_draining() {
             cx.net.send(conn, Message::Leave);
         }
-        self.sessions.insert(conn, ViewerSession::new(cx.now, call, pass, true));
+        self.sessions.insert(conn, ViewerSession::new(cx.now, call, credentials, true));
     }
 
     /// Handles an event, or hands it back if the connection is not a viewer's.
@@ -147,15 +156,15 @@ impl Viewers {
     }
 
     /// Asks one of a call's viewers to move. Viewers' numbers are random, so this draws evenly.
-    pub fn shift(&mut self, call: &CallName, shift: Shift, cx: &mut Context<'_>) {
-        let Some(Subscribers { seats, cache: Some(cache), .. }) = self.by_call.get(call) else {
+    pub fn migrate(&mut self, call: &CallName, migration: Migration, cx: &mut Context<'_>) {
+        let Some(Subscribers { conns, cache: Some(cache), .. }) = self.by_call.get(call) else {
             return;
         };
         let first = (ViewerId(cx.shard.random.u64(..)), ConnId(0));
-        for &(_, conn) in seats.range(first..).chain(seats.range(..first)).take(SHIFT_TRIES) {
+        for &(_, conn) in conns.range(first..).chain(conns.range(..first)).take(MIGRATION_TRIES) {
             let session = self.sessions.get_mut(&conn);
-            if session.is_some_and(|it| it.agrees_to_shift(cx.now, shift.beside, cache)) {
-                return cx.net.send(conn, Message::Shift(shift));
+            if session.is_some_and(|it| it.agrees_to_migrate(cx.now, migration.beside, cache)) {
+                return cx.net.send(conn, Message::Migrate(migration));
             }
         }
     }
@@ -165,7 +174,7 @@ impl Viewers {
             return;
         };
         if let Some(subscribers) = self.by_call.get_mut(&session.call) {
-            subscribers.seats.remove(&(session.pass.viewer, conn));
+            subscribers.conns.remove(&(session.credentials.viewer, conn));
             subscribers.room.forget(conn);
         }
     }
@@ -231,7 +240,7 @@ impl Viewers {
 
     /// Counts the viewers, shares the shard's budget among them, and tells the routers.
     pub fn tick(&mut self, cx: &mut Context<'_>) -> Usage {
-        self.knocked.retain(|_, &mut at| cx.now - at < params().assignment_timeout);
+        self.last_join.retain(|_, &mut at| cx.now - at < params().assignment_timeout);
         let (mut usage, demands) = self.count(cx);
         let egress = cx.shard.summary.budgets[cx.shard.config.shard].viewers;
         let budget = cx.shard.pacer.set_budget(cx.now, egress).min(self.throttle.step(&usage));
@@ -244,7 +253,7 @@ impl Viewers {
         self.is_short = usage.demand > budget;
         self.by_call.retain(|call, subscribers| {
             let counted = std::mem::take(&mut subscribers.counted);
-            if subscribers.seats.is_empty() {
+            if subscribers.conns.is_empty() {
                 let gone = ShardMessage::Interest(call.clone(), cx.shard.config.shard, None);
                 cx.shard.post_to_router(call, gone);
                 return false;
@@ -254,7 +263,7 @@ impl Viewers {
                 tell(call, subscribers, cx);
             }
             subscribers.tick(cx);
-            let conns = subscribers.seats.iter().map(|&(_, conn)| conn);
+            let conns = subscribers.conns.iter().map(|&(_, conn)| conn);
             subscribers.room.tick(call, conns, &self.sessions, cx);
             true
         });
@@ -271,7 +280,7 @@ impl Viewers {
             }
             let subscribers = self.by_call.get_mut(&session.call).filter(|_| session.admitted);
             let Some(subscribers) = subscribers else { continue };
-            session.pass.renew(&session.call, conn, cx);
+            session.credentials.renew(&session.call, conn, cx);
             let rates = subscribers
                 .cache
                 .as_ref()

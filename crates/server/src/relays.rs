@@ -106,7 +106,7 @@ impl Relays {
 
     /// A UDP address of each relay.
     pub fn entries(&self) -> Vec<SocketAddr> {
-        self.relays.iter().map(|relay| relay.member.place(0).address).collect()
+        self.relays.iter().map(|relay| relay.member.endpoint(0).address).collect()
     }
 
     pub fn ports(&self) -> RangeInclusive<u16> {

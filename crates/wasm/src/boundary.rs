@@ -7,11 +7,11 @@ use panorelay_client::playout::Delay;
 use panorelay_proto::catalog::UplinkSummary;
 use panorelay_proto::machine::{ConnId, Host, Net};
 use panorelay_proto::member::{Endpoint, RelayId};
-use panorelay_proto::quantity::{Rate, Time};
 use panorelay_proto::room::{ParticipantId, Presence, RoomView, Ruling};
 use panorelay_proto::sphere::{self, Projection};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, MAX_CHAIN_FRAMES, TakeId, Track};
+use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::{Datagram, Message};
 use serde::{Deserialize, Serialize};
 

@@ -10,7 +10,7 @@
 use std::cell::RefCell;
 
 use panorelay_proto::machine::ConnId;
-use panorelay_proto::quantity::Time;
+use panorelay_proto::units::Time;
 
 use crate::Session;
 

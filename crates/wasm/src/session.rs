@@ -4,9 +4,9 @@ use panorelay_client::viewer::{self, Config, Discovery, RoomEvent, Viewer};
 use panorelay_proto::catalog::UplinkSummary;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::Endpoint;
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::unit::{Header, Level};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, Limits, Message, Stop};
 use serde::Deserialize;
 
@@ -46,7 +46,7 @@ pub struct Session {
 /// The answer to `GET /entry`.
 #[derive(Default, Deserialize)]
 struct Entry {
-    places: Vec<Endpoint>,
+    endpoints: Vec<Endpoint>,
 }
 
 impl Session {
@@ -61,7 +61,7 @@ impl Session {
             (Input::Wake, _) => self.wake(),
             (Input::Probed { probe, body }, Some(viewer)) => {
                 let entry: Entry = serde_json::from_slice(body.as_bytes()).unwrap_or_default();
-                viewer.on_probe_answer(now, probe, &entry.places);
+                viewer.on_probe_answer(now, probe, &entry.endpoints);
             }
             (Input::Turned(sharp_ms), Some(viewer)) => {
                 viewer.turned(TimeDelta::secs(sharp_ms / 1e3))
@@ -277,7 +277,7 @@ mod tests {
         let mut session = Session::default();
         tell(&mut session, invitation("hall"));
         assert_eq!(tell(&mut session, json!("wake"))[0]["type"], "probe");
-        let body = json!({ "places": [{ "relay": 7, "address": "10.0.0.7:443" }] }).to_string();
+        let body = json!({ "endpoints": [{ "relay": 7, "address": "10.0.0.7:443" }] }).to_string();
         tell(&mut session, json!({ "probed": { "probe": 0, "body": body } }));
         assert_eq!(tell(&mut session, json!("wake"))[0]["endpoint"]["relay"], 7);
         assert_eq!(

@@ -1,7 +1,7 @@
 //! What to tell the user about the call, from what the viewer has reported.
 
 use panorelay_client::viewer::Output;
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::Reason;
 use serde::Serialize;
 

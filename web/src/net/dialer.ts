@@ -49,7 +49,7 @@ export class Dialer {
       }
       // Another origin's answer to such a request cannot be read. That it has come is enough.
       await fetch(new URL("health", base), { ...options, credentials: "include", mode: "no-cors" });
-      return JSON.stringify({ places: [endpoint] });
+      return JSON.stringify({ endpoints: [endpoint] });
     } catch {
       return "";
     }

@@ -1,6 +1,6 @@
 //! What a sender learns from transport feedback, and what it then tells its caller about loss.
 
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::TransportFeedback;
 
 use super::{SAFE_QUEUE, Sender};

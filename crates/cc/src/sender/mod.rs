@@ -9,7 +9,7 @@ mod feedback;
 use std::ops::RangeInclusive;
 
 use panorelay_proto::machine::{ConnId, Net};
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, Fec, Fragment, Media};
 
 use crate::bandwidth::BandwidthEstimator;

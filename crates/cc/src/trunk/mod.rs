@@ -7,8 +7,8 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use panorelay_proto::machine::{ConnId, Net};
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::unit::{Frame, Header, Track, Unit};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, Fragment, Media, TransportFeedback};
 
 use self::params::params;

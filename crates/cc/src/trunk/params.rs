@@ -1,7 +1,7 @@
 //! The constants of trunks.
 
-use panorelay_proto::quantity::TimeDelta;
 use panorelay_proto::unit::Frame;
+use panorelay_proto::units::TimeDelta;
 
 panorelay_proto::params! {
     /// How units are queued from a camera to a relay, and between relays.

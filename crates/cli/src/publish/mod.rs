@@ -9,10 +9,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use panorelay_lab::source::Motion;
 use panorelay_proto::call::CallName;
-use panorelay_proto::quantity::{Rate, TimeDelta};
 use panorelay_proto::recording::RecordMode;
 use panorelay_proto::sphere::{Layout, Projection};
 use panorelay_proto::unit::{Frame, MAX_CHAIN_FRAMES};
+use panorelay_proto::units::{Rate, TimeDelta};
 
 use panorelay_node::clock;
 use panorelay_proto::take::Take;

@@ -2,7 +2,7 @@
 
 use panorelay_lab::source::{Footage, Motion, Payload, Source, Structure};
 use panorelay_node::clock;
-use panorelay_proto::quantity::{Rate, TimeDelta};
+use panorelay_proto::units::{Rate, TimeDelta};
 use panorelay_publisher::new_take_id;
 
 use super::{Args, DEFAULT_FPS};

@@ -16,7 +16,7 @@ use panorelay_node::recording::{Archive, ArchiveError, Store, StoreConfig};
 use panorelay_node::relay::{Relay, Settings};
 use panorelay_node::{clock, local, socket};
 use panorelay_proto::member::{Member, RelayId};
-use panorelay_proto::quantity::{Rate, TimeDelta};
+use panorelay_proto::units::{Rate, TimeDelta};
 use panorelay_recorder::{ArchiveMode, Redundancy};
 use panorelay_relay::admission::Floor;
 use panorelay_relay::feed::Strategy;

@@ -4,9 +4,9 @@ use std::io::{self, Write};
 
 use console::{Term, style};
 use panorelay_proto::call::CallName;
-use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::sphere::Layout;
 use panorelay_proto::unit::Level;
+use panorelay_proto::units::{Time, TimeDelta};
 
 use super::sight::{Sight, State, Summary};
 

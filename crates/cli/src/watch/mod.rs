@@ -15,7 +15,7 @@ use panorelay_lab::scenario::{self, Model};
 use panorelay_node::clock;
 use panorelay_node::runner::Runner;
 use panorelay_proto::call::CallName;
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 use sight::{Sight, State};
 
 use crate::failure::Outcome;

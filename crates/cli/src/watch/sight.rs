@@ -6,9 +6,9 @@ use std::fmt;
 use anyhow::bail;
 use panorelay_client::viewer::Output;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::sphere::{Gaze, Layout};
 use panorelay_proto::unit::{Frame, Level};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use serde::Serialize;
 
 /// Rates are taken over this long.

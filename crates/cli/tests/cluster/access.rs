@@ -15,15 +15,21 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
+use crate::live_call::{
+    CAMERA, LiveCall, PATIENCE, PROGRAM, Process, ask, edge, entries, eventually,
+};
 use crate::pki::Authority;
-use crate::stage::{CAMERA, PATIENCE, PROGRAM, Process, Stage, ask, edge, entries, eventually};
 
 /// A cluster with a key, which logs all that it can.
-fn keyed(relays: usize) -> Stage {
-    Stage::with(relays, |plan| Plan { keyed: true, arguments: vec!["--log=trace".into()], ..plan })
+fn keyed(relays: usize) -> LiveCall {
+    LiveCall::with(relays, |plan| Plan {
+        keyed: true,
+        arguments: vec!["--log=trace".into()],
+        ..plan
+    })
 }
 
-impl Stage {
+impl LiveCall {
     fn key(&self) -> String {
         fs::read_to_string(self.cluster.plan().keys_file().unwrap()).unwrap().trim().into()
     }
@@ -62,10 +68,10 @@ fn by_hand(key: &str, call: &str, right: &str) -> String {
 
 #[test]
 fn a_token_opens_only_what_it_names_and_no_secret_is_logged() {
-    let stage = keyed(2);
-    let (key, watch) = (stage.key(), "watch --call hall --json --duration-s 30");
+    let live = keyed(2);
+    let (key, watch) = (live.key(), "watch --call hall --json --duration-s 30");
     let viewer = by_hand(&key, "hall", "watch");
-    stage.start_with(watch, &viewer).sees_more(&Value::Null);
+    live.start_with(watch, &viewer).sees_more(&Value::Null);
 
     for (command, token, why) in [
         (watch, "", "asks for a token"),
@@ -75,19 +81,19 @@ fn a_token_opens_only_what_it_names_and_no_secret_is_logged() {
         (&format!("{CAMERA} --duration-s 30"), &viewer, "right to publish"),
         ("recording list hall", &viewer, "right to read"),
     ] {
-        let said = stage.refusal(command, token);
+        let said = live.refusal(command, token);
         assert!(said.contains(why), "{command}: {said}");
     }
-    assert!(stage.start_with("recording list hall", &by_hand(&key, "hall", "read")).succeeds());
+    assert!(live.start_with("recording list hall", &by_hand(&key, "hall", "read")).succeeds());
 
     for path in ["/status", "/status/relay", "/metrics"] {
         for token in ["", &by_hand(&key, "*", "watch"), &by_hand(&key, "hall", "administer")] {
-            assert!(stage.ask(0, path, token).unwrap_err().contains("token"));
+            assert!(live.ask(0, path, token).unwrap_err().contains("token"));
         }
-        stage.ask(0, path, &by_hand(&key, "*", "administer")).unwrap();
-        stage.ask(0, path, &stage.token("--call * --right monitor")).unwrap();
+        live.ask(0, path, &by_hand(&key, "*", "administer")).unwrap();
+        live.ask(0, path, &live.token("--call * --right monitor")).unwrap();
     }
-    for log in [0, 1].map(|relay| stage.cluster.log(relay)) {
+    for log in [0, 1].map(|relay| live.cluster.log(relay)) {
         // Every token starts so, and so does the JSON in it.
         assert!(log.contains("TRACE") && !log.contains(&key) && !log.contains("eyJ"));
     }
@@ -95,20 +101,20 @@ fn a_token_opens_only_what_it_names_and_no_secret_is_logged() {
 
 #[test]
 fn tokens_that_have_expired_break_no_failover() {
-    let mut stage = keyed(3);
-    let token = stage.token("--call yard --right publish,watch --valid 6s");
+    let mut live = keyed(3);
+    let token = live.token("--call yard --right publish,watch --valid 6s");
     let publish = "publish --call yard --synthetic walk --top-mbps 6 --record";
-    let mut camera = stage.start_with(publish, &token);
-    let mut viewer = stage.start_with("watch --call yard --json", &token);
+    let mut camera = live.start_with(publish, &token);
+    let mut viewer = live.start_with("watch --call yard --json", &token);
     viewer.goes_on();
-    eventually("it expires", || stage.ask(0, "/status", &token).unwrap_err().contains("expired"));
-    assert!(stage.refusal("watch --call yard --duration-s 30", &token).contains("expired"));
+    eventually("it expires", || live.ask(0, "/status", &token).unwrap_err().contains("expired"));
+    assert!(live.refusal("watch --call yard --duration-s 30", &token).contains("expired"));
 
     // In the end neither has a connection left that it made with a good token.
     for victim in 0..3 {
-        stage.cluster.kill(victim).unwrap();
+        live.cluster.kill(victim).unwrap();
         assert_ne!(edge(&viewer.goes_on()), victim);
-        stage.cluster.restart(victim).unwrap();
+        live.cluster.restart(victim).unwrap();
     }
     camera.signal(Signal::INT);
     assert!(camera.succeeds(), "every frame is saved");
@@ -116,18 +122,17 @@ fn tokens_that_have_expired_break_no_failover() {
 
 #[test]
 fn a_key_is_replaced_without_a_restart_and_a_broken_file_changes_nothing() {
-    let mut stage = keyed(2);
-    let (old, new, path) =
-        (stage.key(), Keys::generate(), stage.cluster.plan().keys_file().unwrap());
-    let (mut viewer, _) = stage.watch();
+    let mut live = keyed(2);
+    let (old, new, path) = (live.key(), Keys::generate(), live.cluster.plan().keys_file().unwrap());
+    let (mut viewer, _) = live.watch();
     let all_say = |key: &str, good: bool| {
         let token = by_hand(key, "*", "monitor");
         eventually("keys reload", || {
-            (0..2).all(|at| stage.ask(at, "/metrics", &token).is_ok() == good)
+            (0..2).all(|at| live.ask(at, "/metrics", &token).is_ok() == good)
         });
     };
     fs::write(&path, "too short").unwrap();
-    eventually("it complains", || (0..2).all(|at| stage.cluster.log(at).contains("line 1 is")));
+    eventually("it complains", || (0..2).all(|at| live.cluster.log(at).contains("line 1 is")));
     all_say(&old, true);
     fs::write(&path, format!("{new}\n{old}\n")).unwrap();
     all_say(&new, true);
@@ -136,21 +141,21 @@ fn a_key_is_replaced_without_a_restart_and_a_broken_file_changes_nothing() {
     viewer.goes_on();
 
     // The relays link up again under the new key.
-    stage.cluster.restart(0).unwrap();
-    let _camera = stage.start("publish --call yard --synthetic walk --top-mbps 6");
-    stage.start("watch --call yard --json").sees_more(&Value::Null);
+    live.cluster.restart(0).unwrap();
+    let _camera = live.start("publish --call yard --synthetic walk --top-mbps 6");
+    live.start("watch --call yard --json").sees_more(&Value::Null);
 }
 
 #[test]
 fn a_relay_with_another_key_is_not_served() {
-    let stage = keyed(1);
+    let live = keyed(1);
     let stranger = Keys::parse(&Keys::generate()).unwrap();
     let token = panorelay_proto::access::Authority::peer_token(&stranger);
-    assert!(stage.ask(0, "/status/relay", &token).is_err());
-    for token in [token, by_hand(&stage.key(), "*", "peer")] {
+    assert!(live.ask(0, "/status/relay", &token).is_err());
+    for token in [token, by_hand(&live.key(), "*", "peer")] {
         let link =
-            json!({"type": "link", "version": 2, "call": "hall", "token": token, "relay": 9});
-        assert!(stage.first_answer(&link).contains("not signed with a key"));
+            json!({"type": "link", "version": 3, "call": "hall", "token": token, "relay": 9});
+        assert!(live.first_answer(&link).contains("not signed with a key"));
     }
 }
 
@@ -166,7 +171,7 @@ fn a_renewed_certificate_is_shown_without_a_restart() {
     assert!(believed(Trust::roots("relay.test", Some(&authority.file)).unwrap()));
     assert!(!believed(Trust::roots("other.test", Some(&authority.file)).unwrap()));
 
-    let cluster = format!("--relay {} {roots}", member.place(0).address);
+    let cluster = format!("--relay {} {roots}", member.endpoint(0).address);
     let _camera = Process::start(&format!("{CAMERA} {cluster}"));
     let sharp = |seen: &Value| seen["sharp_frames"].as_u64() > Some(30);
     Process::start(&format!("watch --call hall --json {cluster}")).sees("it is sharp", sharp);
@@ -176,6 +181,6 @@ fn a_renewed_certificate_is_shown_without_a_restart() {
         (Identity::load(&file, &file).unwrap().fingerprint(), Trust::loopback());
     pinned.pin([renewed]);
     eventually("HTTPS shows the new certificate", || believed(pinned.clone()));
-    let pinning = format!("--relay {} --pin {renewed}", member.place(0).address);
+    let pinning = format!("--relay {} --pin {renewed}", member.endpoint(0).address);
     Process::start(&format!("watch --call hall --json {pinning}")).sees("QUIC does too", sharp);
 }

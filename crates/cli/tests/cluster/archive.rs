@@ -11,7 +11,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::stage::{CAMERA, PROGRAM, Process, entries, eventually};
+use crate::live_call::{CAMERA, PROGRAM, Process, entries, eventually};
 
 const LOCATION: &str = "s3://recordings/site";
 /// Where `make test` installs the server.
@@ -56,12 +56,12 @@ impl S3 {
 }
 
 /// Three relays with an archive, which takes a second of each take at a time.
-struct Site {
+struct ArchivedCluster {
     cluster: LocalCluster,
     folder: TempDir,
 }
 
-impl Site {
+impl ArchivedCluster {
     fn new(folder: TempDir, location: &str, variables: Vec<(String, String)>) -> Self {
         let plan = Plan::new(PROGRAM.into(), folder.path().into(), 3);
         let arguments = ["--archive", location, "--set", "recorder.archive_stretch=1000ms"]
@@ -138,7 +138,7 @@ fn bytes_under(folder: &Path) -> u64 {
 #[test]
 fn a_recording_made_across_a_killed_holder_and_a_killed_store_outlives_every_relay() {
     let mut s3 = S3::new();
-    let mut site = Site::new(TempDir::new().unwrap(), LOCATION, s3.variables("secret"));
+    let mut site = ArchivedCluster::new(TempDir::new().unwrap(), LOCATION, s3.variables("secret"));
     let camera = site.publish("publish --call hall --width 384 --grid 2x1 --keep-size");
     site.adds_to("/archived/frames", 30);
     let uploader =
@@ -196,7 +196,7 @@ fn wrong_credentials_stop_a_relay_at_its_start_and_a_store_that_is_down_does_not
 fn a_folder_on_the_relays_own_disk_makes_no_replica_needless() {
     let folder = TempDir::new().unwrap();
     let location = folder.path().join("archive").display().to_string();
-    let site = Site::new(folder, &location, Vec::new());
+    let site = ArchivedCluster::new(folder, &location, Vec::new());
     let camera = site.publish(CAMERA);
     site.adds_to("/saved", 60);
     let frames = finish(camera);

@@ -7,7 +7,7 @@ use std::process::Command;
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::stage::{CAMERA, PROGRAM, Process, eventually};
+use crate::live_call::{CAMERA, PROGRAM, Process, eventually};
 
 /// `up`, and what it printed.
 struct Up {

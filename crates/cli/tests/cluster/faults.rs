@@ -2,22 +2,22 @@
 
 use panorelay_node::local::LocalCluster;
 
-use crate::stage::{Stage, edge, eventually, socket};
+use crate::live_call::{LiveCall, edge, eventually, socket};
 
 /// Does something to the viewer's edge, undoes it, and then does the same to its next edge.
 fn survives(fault: fn(&mut LocalCluster, usize), repair: fn(&mut LocalCluster, usize)) {
-    let mut stage = Stage::new(3);
-    let (mut viewer, mut seen) = stage.watch();
+    let mut live = LiveCall::new(3);
+    let (mut viewer, mut seen) = live.watch();
     for _ in 0..2 {
         let victim = edge(&seen);
-        fault(&mut stage.cluster, victim);
+        fault(&mut live.cluster, victim);
         let moved = viewer.sees("it changes relay", |seen| edge(seen) != victim);
         viewer.sees_more(&moved);
-        repair(&mut stage.cluster, victim);
+        repair(&mut live.cluster, victim);
         seen = viewer.sees("the relay is back", |_| true);
         seen = viewer.sees_more(&seen);
     }
-    stage.watch();
+    live.watch();
 }
 
 #[test]
@@ -50,13 +50,13 @@ fn a_drained_relay_ends_because_everyone_has_left() {
 
 #[test]
 fn a_viewer_keeps_its_connection_when_its_address_changes() {
-    let stage = Stage::new(1);
-    let mut viewer = stage.puppet();
+    let live = LiveCall::new(1);
+    let mut viewer = live.puppet();
     viewer.watches_a_while();
     for _ in 0..3 {
         viewer.socket = socket();
         viewer.watches_a_while();
     }
-    let counters = &stage.cluster.status(0).unwrap().shards[0].shard.counters;
-    assert_eq!((counters.admitted, stage.viewers()), (1, 1));
+    let counters = &live.cluster.status(0).unwrap().shards[0].shard.counters;
+    assert_eq!((counters.admitted, live.viewers()), (1, 1));
 }

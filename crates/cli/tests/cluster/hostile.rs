@@ -5,10 +5,10 @@ use std::net::{TcpStream, UdpSocket};
 
 use panorelay_node::clock;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
-use panorelay_proto::quantity::Time;
+use panorelay_proto::units::Time;
 use panorelay_proto::wire::{Datagram, MAX_MESSAGE_BYTES, Media, Message, Reason, Refusal};
 
-use crate::stage::{Puppet, Stage, edge, eventually};
+use crate::live_call::{LiveCall, Puppet, edge, eventually};
 
 /// Says nothing by itself.
 #[derive(Default)]
@@ -45,14 +45,14 @@ impl Puppet<Mute> {
 
 #[test]
 fn malformed_input_ends_only_its_own_connection() {
-    let stage = Stage::new(2);
-    let (mut viewer, seen) = stage.watch();
-    let target = stage.cluster.entries()[edge(&seen)];
+    let live = LiveCall::new(2);
+    let (mut viewer, seen) = live.watch();
+    let target = live.cluster.entries()[edge(&seen)];
 
     let (udp, mut rng) = (UdpSocket::bind("127.0.0.1:0").unwrap(), fastrand::Rng::with_seed(1));
     let mut noise = |len| std::iter::repeat_with(|| rng.u8(..)).take(len).collect::<Vec<_>>();
     (0..3000).for_each(|len| _ = udp.send_to(&noise(len), target).unwrap());
-    TcpStream::connect(stage.cluster.http(edge(&seen))).unwrap().write_all(&noise(4000)).unwrap();
+    TcpStream::connect(live.cluster.http(edge(&seen))).unwrap().write_all(&noise(4000)).unwrap();
 
     let mut peer = Puppet::new(Mute::default());
     let conns = peer.act(|net| [net.dial(target), net.dial(target)]);
@@ -69,35 +69,35 @@ fn malformed_input_ends_only_its_own_connection() {
 
 #[test]
 fn a_flood_of_handshakes_is_not_remembered_and_keeps_nobody_out() {
-    let stage = Stage::new(2);
-    let (mut viewer, seen) = stage.watch();
+    let live = LiveCall::new(2);
+    let (mut viewer, seen) = live.watch();
     let mut most = 0;
     for _ in 0..100 {
         let mut flooder = Puppet::new(Mute::default());
-        for target in stage.cluster.entries() {
+        for target in live.cluster.entries() {
             flooder.act(|net| (0..50).for_each(|_| _ = net.dial(target)));
         }
-        most = most.max(stage.connections(0));
+        most = most.max(live.connections(0));
     }
     assert!((100..300).contains(&most), "{most} connections for 5,000 handshakes");
-    stage.watch();
+    live.watch();
     viewer.sees_more(&seen);
-    eventually("the handshakes are forgotten", || stage.connections(0) < 20);
+    eventually("the handshakes are forgotten", || live.connections(0) < 20);
 }
 
 #[test]
 fn a_viewer_that_never_reads_is_let_go() {
-    let stage = Stage::new(2);
-    let (mut viewer, seen) = stage.watch();
-    let connections = || stage.connections(0) + stage.connections(1);
+    let live = LiveCall::new(2);
+    let (mut viewer, seen) = live.watch();
+    let connections = || live.connections(0) + live.connections(1);
     let before = connections();
-    let mut deaf = stage.puppet();
+    let mut deaf = live.puppet();
     deaf.watches_a_while();
     assert!(connections() > before);
     deaf.reads = false;
     eventually("the deaf viewer is let go", || {
         deaf.look();
-        stage.viewers() == 1
+        live.viewers() == 1
     });
     viewer.sees_more(&seen);
     drop(deaf);

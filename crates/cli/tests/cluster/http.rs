@@ -11,7 +11,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, Socket, Type};
 use tungstenite::WebSocket;
 
-use crate::stage::{CALL, PATIENCE, Process, Stage, eventually};
+use crate::live_call::{CALL, LiveCall, PATIENCE, Process, eventually};
 
 pub struct Fallback(WebSocket<TcpStream>);
 
@@ -46,31 +46,31 @@ impl Fallback {
     }
 }
 
-fn entry(stage: &Stage) -> Entry {
-    serde_json::from_str(&stage.cluster.get(1, "/entry").unwrap()).unwrap()
+fn entry(live: &LiveCall) -> Entry {
+    serde_json::from_str(&live.cluster.get(1, "/entry").unwrap()).unwrap()
 }
 
 #[test]
 fn a_relay_tells_browsers_where_to_go_and_serves_no_files() {
-    let stage = Stage::new(3);
-    let places = entry(&stage).places;
-    assert_eq!((places.len(), places[0].relay.0), (3, 1));
-    assert!(places.iter().all(|place| place.web.as_ref().unwrap().public_key.is_some()));
-    assert_eq!(stage.cluster.get(0, "/health").unwrap(), "ok\n");
-    assert!(stage.cluster.get(0, "/../../../../etc/passwd").is_err());
+    let live = LiveCall::new(3);
+    let endpoints = entry(&live).endpoints;
+    assert_eq!((endpoints.len(), endpoints[0].relay.0), (3, 1));
+    assert!(endpoints.iter().all(|endpoint| endpoint.web.as_ref().unwrap().public_key.is_some()));
+    assert_eq!(live.cluster.get(0, "/health").unwrap(), "ok\n");
+    assert!(live.cluster.get(0, "/../../../../etc/passwd").is_err());
 }
 
 #[test]
 fn a_websocket_carries_a_viewer_until_it_sends_nonsense() {
-    let stage = Stage::new(2);
+    let live = LiveCall::new(2);
     let hello = Hello::new(&CALL.parse().unwrap(), "");
     let join = Message::Join { hello: hello.clone(), ticket: None };
-    let (places, ticket) =
-        Fallback::open(&entry(&stage).places[0]).join(&join, |message| match message {
-            Message::Seats { places, ticket, .. } => Some((places, ticket)),
+    let (endpoints, ticket) =
+        Fallback::open(&entry(&live).endpoints[0]).join(&join, |message| match message {
+            Message::Assignment { endpoints, ticket, .. } => Some((endpoints, ticket)),
             _ => None,
         });
-    let mut edge = Fallback::open(&places[0]);
+    let mut edge = Fallback::open(&endpoints[0]);
     let join = Message::Join { hello, ticket: Some(ticket) };
     edge.join(&join, |message| matches!(message, Message::Take(_)).then_some(()));
 
@@ -84,11 +84,11 @@ fn a_websocket_carries_a_viewer_until_it_sends_nonsense() {
         let frame = edge.next(1).unwrap();
         matches!(Datagram::decode(&frame), Ok(Datagram::Media(media)) if !media.fragments.is_empty())
     });
-    assert_eq!(stage.viewers(), 1);
+    assert_eq!(live.viewers(), 1);
 
     edge.send(7, b"nonsense");
     while edge.next(1).is_some() {}
-    eventually("the viewer is gone", || stage.viewers() == 0);
+    eventually("the viewer is gone", || live.viewers() == 0);
 }
 
 /// Asks for a WebSocket from an address on loopback. Gives any status, and the connection.
@@ -101,7 +101,7 @@ fn upgrade(relay: &Member, from: [u8; 4], headers: &str) -> (String, TcpStream) 
     let request = format!(
         "GET /ws?shard={} HTTP/1.1\r\nConnection: upgrade\r\nUpgrade: websocket\r\n\
         Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n{headers}\r\n\r\n",
-        relay.place(0).address
+        relay.endpoint(0).address
     );
     stream.write_all(request.as_bytes()).and_then(|()| stream.read_exact(&mut line)).ok();
     (String::from_utf8_lossy(&line[9..]).into(), stream)

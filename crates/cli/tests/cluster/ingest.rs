@@ -12,7 +12,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::stage::{PATIENCE, PROGRAM, Process, eventually};
+use crate::live_call::{PATIENCE, PROGRAM, Process, eventually};
 
 /// A small moving pattern, which any machine can tile.
 pub const PATTERN: &str = "testsrc2=s=768x384:r=10";

@@ -9,8 +9,8 @@ use panorelay_node::tls::Trust;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
+use crate::live_call::{LiveCall, Process, ask, edge, eventually};
 use crate::pki::Authority;
-use crate::stage::{Process, Stage, ask, edge, eventually};
 
 /// One etcd, which lets in only clients whose certificates its authority has signed.
 struct Etcd {
@@ -59,79 +59,80 @@ impl Etcd {
         format!("--etcd-lease-s 2 --etcd-ca {folder}/ca.pem --etcd-certificate {folder}/relay.pem")
     }
 
-    fn stage(&self, relays: usize) -> Stage {
+    fn live(&self, relays: usize) -> LiveCall {
         let arguments = self.arguments().split(' ').map(Into::into).collect();
-        let stage = Stage::with(relays, |plan| Plan { etcd: Some(self.url()), arguments, ..plan });
-        agree(&stage, 0..relays, relays);
-        stage
+        let live =
+            LiveCall::with(relays, |plan| Plan { etcd: Some(self.url()), arguments, ..plan });
+        agree(&live, 0..relays, relays);
+        live
     }
 }
 
 fn all_say(
-    stage: &Stage,
+    live: &LiveCall,
     relays: impl IntoIterator<Item = usize> + Clone,
     what: &str,
     holds: impl Fn(RelayStatus) -> bool,
 ) {
-    let says = |relay| stage.cluster.status(relay).is_ok_and(&holds);
+    let says = |relay| live.cluster.status(relay).is_ok_and(&holds);
     eventually(what, || relays.clone().into_iter().all(says));
 }
 
 /// Waits until some relays follow etcd, and would give work to so many members.
-fn agree(stage: &Stage, relays: impl IntoIterator<Item = usize> + Clone, working: usize) {
+fn agree(live: &LiveCall, relays: impl IntoIterator<Item = usize> + Clone, working: usize) {
     let what = format!("the relays count {working} members");
-    all_say(stage, relays, &what, |it| it.etcd_trouble.is_none() && it.working_members == working);
+    all_say(live, relays, &what, |it| it.etcd_trouble.is_none() && it.working_members == working);
 }
 
 #[test]
 fn an_added_relay_takes_new_calls_and_moves_nobody() {
     let etcd = Etcd::new();
-    let mut stage = etcd.stage(2);
-    let (mut viewer, _) = stage.watch();
-    let homes = || stage.status().calls[0].homes.clone();
+    let mut live = etcd.live(2);
+    let (mut viewer, _) = live.watch();
+    let homes = || live.status().calls[0].homes.clone();
     eventually("the call has two homes", || homes().len() == 2);
     let before = homes();
-    stage.cluster.add(3).unwrap();
-    agree(&stage, 0..5, 5);
+    live.cluster.add(3).unwrap();
+    agree(&live, 0..5, 5);
     viewer.goes_on();
-    assert_eq!(stage.status().calls[0].homes, before);
+    assert_eq!(live.status().calls[0].homes, before);
 
     let camera =
-        |call| stage.start(&format!("publish --call c{call} --synthetic still --top-mbps 1"));
+        |call| live.start(&format!("publish --call c{call} --synthetic still --top-mbps 1"));
     let _cameras: Vec<_> = (0..3).map(camera).collect();
     eventually("a new call lives on a new relay", || {
-        stage.status().calls.iter().flat_map(|call| &call.homes).any(|home| home.0 >= 2)
+        live.status().calls.iter().flat_map(|call| &call.homes).any(|home| home.0 >= 2)
     });
 }
 
 #[test]
 fn dead_and_drained_relays_leave_and_a_restarted_one_returns() {
     let etcd = Etcd::new();
-    let mut stage = etcd.stage(4);
-    stage.cluster.kill(3).unwrap();
-    agree(&stage, 0..3, 3);
-    stage.cluster.drain(2).unwrap();
-    agree(&stage, 0..2, 2);
-    stage.cluster.restart(3).unwrap();
-    agree(&stage, [0, 1, 3], 3);
-    stage.watch();
+    let mut live = etcd.live(4);
+    live.cluster.kill(3).unwrap();
+    agree(&live, 0..3, 3);
+    live.cluster.drain(2).unwrap();
+    agree(&live, 0..2, 2);
+    live.cluster.restart(3).unwrap();
+    agree(&live, [0, 1, 3], 3);
+    live.watch();
 }
 
 #[test]
 fn with_etcd_down_calls_go_on_fail_over_and_start_even_after_a_restart() {
     let mut etcd = Etcd::new();
-    let mut stage = etcd.stage(3);
-    let (mut viewer, _) = stage.watch();
+    let mut live = etcd.live(3);
+    let (mut viewer, _) = live.watch();
     etcd.process = None;
-    all_say(&stage, 0..3, "etcd is missed", |status| status.etcd_trouble.is_some());
+    all_say(&live, 0..3, "etcd is missed", |status| status.etcd_trouble.is_some());
 
     let victim = edge(&viewer.goes_on());
-    stage.cluster.kill(victim).unwrap();
+    live.cluster.kill(victim).unwrap();
     assert_ne!(edge(&viewer.goes_on()), victim);
-    stage.cluster.restart(victim).unwrap();
-    assert_eq!(stage.cluster.status(victim).unwrap().working_members, 3);
+    live.cluster.restart(victim).unwrap();
+    assert_eq!(live.cluster.status(victim).unwrap().working_members, 3);
 
-    let entry = stage.cluster.entries()[victim];
+    let entry = live.cluster.entries()[victim];
     let start = |command| Process::start(&format!("{command} --call yard --relay {entry}"));
     let _camera = start("publish --synthetic walk --top-mbps 6");
     start("watch --json").sees_more(&Default::default());
@@ -140,26 +141,26 @@ fn with_etcd_down_calls_go_on_fail_over_and_start_even_after_a_restart() {
 #[test]
 fn nobody_is_dropped_when_etcd_returns_with_no_lease_left() {
     let mut etcd = Etcd::new();
-    let mut stage = etcd.stage(3);
-    let (mut viewer, _) = stage.watch();
-    let logged = |stage: &Stage| (0..3).map(|relay| stage.cluster.log(relay)).collect::<Vec<_>>();
-    let before = logged(&stage);
+    let mut live = etcd.live(3);
+    let (mut viewer, _) = live.watch();
+    let logged = |live: &LiveCall| (0..3).map(|relay| live.cluster.log(relay)).collect::<Vec<_>>();
+    let before = logged(&live);
 
     // A pause outlasts every lease, because a relay waits longer than that for an answer.
     etcd.signal(Signal::STOP);
-    all_say(&stage, 0..3, "etcd is missed", |status| status.etcd_trouble.is_some());
+    all_say(&live, 0..3, "etcd is missed", |status| status.etcd_trouble.is_some());
     etcd.signal(Signal::CONT);
-    agree(&stage, 0..3, 3);
+    agree(&live, 0..3, 3);
     viewer.goes_on();
 
     etcd.process = None;
-    all_say(&stage, 0..3, "etcd is missed", |status| status.etcd_trouble.is_some());
+    all_say(&live, 0..3, "etcd is missed", |status| status.etcd_trouble.is_some());
     etcd.start("empty");
-    stage.cluster.add(1).unwrap();
-    agree(&stage, 0..4, 4);
+    live.cluster.add(1).unwrap();
+    agree(&live, 0..4, 4);
     viewer.goes_on();
 
-    for (before, log) in before.iter().zip(logged(&stage)) {
+    for (before, log) in before.iter().zip(logged(&live)) {
         let since = &log[before.len()..];
         assert!(since.contains("working=4"), "{since}");
         assert!(!since.contains("working=1") && !since.contains("working=2"), "{since}");
@@ -169,7 +170,7 @@ fn nobody_is_dropped_when_etcd_returns_with_no_lease_left() {
 #[test]
 fn a_relay_without_a_certificate_or_with_anothers_number_stays_out() {
     let etcd = Etcd::new();
-    let stage = etcd.stage(1);
+    let live = etcd.live(1);
     let trusting = format!("--etcd-ca {}/ca.pem", etcd.folder.path().display());
     for (arguments, complaint) in
         [(format!("--id 1 {trusting}"), ""), (format!("--id 0 {}", etcd.arguments()), "number 0")]
@@ -180,7 +181,7 @@ fn a_relay_without_a_certificate_or_with_anothers_number_stays_out() {
             let status: RelayStatus = serde_json::from_str(&status).unwrap();
             status.etcd_trouble.is_some_and(|why| why.contains(complaint))
         });
-        let relays = stage.status().relays;
-        assert!(relays.len() == 1 && relays[0].address == stage.cluster.entries()[0]);
+        let relays = live.status().relays;
+        assert!(relays.len() == 1 && relays[0].address == live.cluster.entries()[0]);
     }
 }

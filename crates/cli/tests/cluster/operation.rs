@@ -9,34 +9,34 @@ use panorelay_node::local;
 use panorelay_node::relay::Health;
 use panorelay_node::tls::Trust;
 use panorelay_proto::member::Member;
-use panorelay_proto::quantity::TimeDelta;
+use panorelay_proto::units::TimeDelta;
 use serde_json::{Value, json};
 use tempfile::NamedTempFile;
 
-use crate::stage::{PROGRAM, Process, Stage, ask, eventually};
+use crate::live_call::{LiveCall, PROGRAM, Process, ask, eventually};
 
 const DEPLOY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
 
 #[test]
 fn status_shows_relays_calls_viewers_and_recordings_that_lack_a_copy() {
-    let mut stage = Stage::new(2);
-    let _camera = stage.start("publish --call yard --synthetic walk --top-mbps 6 --record");
-    let _viewer = stage.watch();
+    let mut live = LiveCall::new(2);
+    let _camera = live.start("publish --call yard --synthetic walk --top-mbps 6 --record");
+    let _viewer = live.watch();
     eventually("both calls show, and both relays record", || {
-        let status = stage.status();
+        let status = live.status();
         let calls = status.calls.iter().filter(|call| call.live && call.homes.len() == 2);
         let calls: Vec<_> = calls.map(|it| (it.call.as_str(), it.viewers, it.recorded)).collect();
-        let records = |relay| stage.cluster.status(relay).unwrap().recorder.takes == 1;
+        let records = |relay| live.cluster.status(relay).unwrap().recorder.takes == 1;
         calls == [("hall", 1, false), ("yard", 0, true)]
             && (status.viewers, status.room_mbps > 0.0) == (1, true)
             && (0..2).all(records)
     });
 
-    stage.cluster.kill(1).unwrap();
-    eventually("the recording lacks a copy", || !stage.status().lacking_copy.is_empty());
-    let health: Vec<_> = stage.status().relays.iter().map(|relay| relay.health).collect();
+    live.cluster.kill(1).unwrap();
+    eventually("the recording lacks a copy", || !live.status().lacking_copy.is_empty());
+    let health: Vec<_> = live.status().relays.iter().map(|relay| relay.health).collect();
     assert_eq!(health, [Health::Ready, Health::Silent]);
-    let dead_first = format!("{},{}", stage.cluster.http(1), stage.cluster.http(0));
+    let dead_first = format!("{},{}", live.cluster.http(1), live.cluster.http(0));
     let output = Command::new(PROGRAM).args(["status", "--http", &dead_first]).output().unwrap();
     let said = String::from_utf8(output.stdout).unwrap();
     for words in ["1 of 2", "silent", "hall", "lack a second copy"] {
@@ -51,14 +51,14 @@ fn metric_names(text: &str) -> BTreeSet<&str> {
 
 #[test]
 fn metrics_count_viewers_turns_and_are_all_that_the_dashboard_and_alerts_name() {
-    let stage = Stage::new(1);
-    let mut viewer = stage.puppet();
+    let live = LiveCall::new(1);
+    let mut viewer = live.puppet();
     viewer.watches_a_while();
     [120, 400].into_iter().for_each(|ms| viewer.host.machine_mut().turned(TimeDelta::ms(ms)));
     let mut metrics = String::new();
     eventually("the turns are counted", || {
         viewer.look();
-        metrics = stage.cluster.get(0, "/metrics").unwrap();
+        metrics = live.cluster.get(0, "/metrics").unwrap();
         metrics.contains("turn_to_sharp_seconds_count 2")
     });
     assert!(metrics.contains("panorelay_turn_to_sharp_seconds_bucket{le=\"0.15\"} 1\n"));
@@ -74,8 +74,8 @@ fn metrics_count_viewers_turns_and_are_all_that_the_dashboard_and_alerts_name() 
 
 #[test]
 fn a_peer_of_another_version_is_told_so() {
-    let answer = Stage::new(1).first_answer(&json!({"type": "greet", "version": 99}));
-    assert!(answer.contains("speaks version 2 of the protocol, not 99"), "{answer}");
+    let answer = LiveCall::new(1).first_answer(&json!({"type": "greet", "version": 99}));
+    assert!(answer.contains("speaks version 3 of the protocol, not 99"), "{answer}");
 }
 
 fn relay(file: &str, variables: &[(&str, &str)]) -> (Command, NamedTempFile) {

@@ -9,7 +9,7 @@ use panorelay_node::local::{LocalCluster, Plan};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::stage::{PROGRAM, Process, entries};
+use crate::live_call::{PROGRAM, Process, entries};
 
 /// A small moving pattern, which any machine can encode.
 const PATTERN: &str = "-v error -f lavfi -i testsrc2=s=768x384:r=25,gblur=sigma=2,scroll=h=0.02";

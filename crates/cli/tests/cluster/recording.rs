@@ -13,16 +13,16 @@ use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::stage::{CAMERA, PROGRAM, Process, entries, eventually};
+use crate::live_call::{CAMERA, PROGRAM, Process, entries, eventually};
 
 /// A cluster that is recording a call, or has.
-struct Studio {
+struct RecordedCall {
     cluster: LocalCluster,
     camera: Process,
     folder: TempDir,
 }
 
-impl Studio {
+impl RecordedCall {
     fn new(relays: usize, arguments: &[&str]) -> Self {
         let folder = TempDir::new().unwrap();
         let plan = Plan::new(PROGRAM.into(), folder.path().into(), relays);
@@ -34,11 +34,11 @@ impl Studio {
 
     /// A take that has ended with every frame saved, how many that is, and its only two holders.
     fn recorded(relays: usize) -> (Self, usize, [usize; 2]) {
-        let mut studio = Self::new(relays, &["--copies", "2"]);
-        studio.saves_more();
-        let frames = studio.finish();
-        let holders = studio.holders();
-        (studio, frames, [holders[0], holders[1]])
+        let mut recorded = Self::new(relays, &["--copies", "2"]);
+        recorded.saves_more();
+        let frames = recorded.finish();
+        let holders = recorded.holders();
+        (recorded, frames, [holders[0], holders[1]])
     }
 
     fn run(&self, arguments: &str) -> Output {
@@ -121,99 +121,99 @@ fn set(frames: &Value) -> FrameSet {
 
 #[test]
 fn a_running_take_loses_nothing_when_each_first_holder_is_wiped_in_turn() {
-    let mut studio = Studio::new(4, &["--copies", "2"]);
-    studio.saves_more();
-    for holder in studio.holders().into_iter().take(2) {
-        studio.cluster.wipe(holder).unwrap();
-        studio.saves_more();
-        studio.gets_two_copies();
+    let mut recorded = RecordedCall::new(4, &["--copies", "2"]);
+    recorded.saves_more();
+    for holder in recorded.holders().into_iter().take(2) {
+        recorded.cluster.wipe(holder).unwrap();
+        recorded.saves_more();
+        recorded.gets_two_copies();
     }
-    let frames = studio.finish();
-    studio.fetches(frames);
+    let frames = recorded.finish();
+    recorded.fetches(frames);
 }
 
 #[test]
 fn a_running_camera_makes_good_the_loss_of_every_disk() {
-    let mut studio = Studio::new(2, &[]);
-    (0..3).for_each(|_| studio.saves_more());
-    (0..2).for_each(|relay| studio.cluster.wipe(relay).unwrap());
-    (0..2).for_each(|relay| studio.cluster.restart(relay).unwrap());
-    studio.gets_two_copies();
-    let frames = studio.finish();
-    studio.fetches(frames);
+    let mut recorded = RecordedCall::new(2, &[]);
+    (0..3).for_each(|_| recorded.saves_more());
+    (0..2).for_each(|relay| recorded.cluster.wipe(relay).unwrap());
+    (0..2).for_each(|relay| recorded.cluster.restart(relay).unwrap());
+    recorded.gets_two_copies();
+    let frames = recorded.finish();
+    recorded.fetches(frames);
 }
 
 #[test]
 fn any_two_of_a_takes_three_holders_may_be_wiped_at_once() {
-    let mut studio = Studio::new(3, &[]);
-    studio.saves_more();
-    let frames = studio.finish();
-    let has_all = |relay: usize| set(&studio.listed()["held"][relay.to_string()]).len() == frames;
+    let mut recorded = RecordedCall::new(3, &[]);
+    recorded.saves_more();
+    let frames = recorded.finish();
+    let has_all = |relay: usize| set(&recorded.listed()["held"][relay.to_string()]).len() == frames;
     eventually("all has three copies", || (0..3).all(has_all));
-    (0..2).for_each(|relay| studio.cluster.wipe(relay).unwrap());
-    studio.fetches(frames);
+    (0..2).for_each(|relay| recorded.cluster.wipe(relay).unwrap());
+    recorded.fetches(frames);
 }
 
 #[test]
 fn a_recording_outlives_a_restart_of_the_whole_cluster_and_is_never_fetched_with_a_silent_gap() {
-    let (mut studio, frames, holders) = Studio::recorded(3);
-    (0..3).for_each(|relay| studio.cluster.kill(relay).unwrap());
-    assert!(studio.fails("list").contains("no relay answered"));
+    let (mut recorded, frames, holders) = RecordedCall::recorded(3);
+    (0..3).for_each(|relay| recorded.cluster.kill(relay).unwrap());
+    assert!(recorded.fails("list").contains("no relay answered"));
 
-    studio.cluster.restart(3 - holders[0] - holders[1]).unwrap();
-    assert!(studio.fails("fetch hall").contains("out of reach"));
-    assert!(!studio.fetched().exists());
+    recorded.cluster.restart(3 - holders[0] - holders[1]).unwrap();
+    assert!(recorded.fails("fetch hall").contains("out of reach"));
+    assert!(!recorded.fetched().exists());
 
-    studio.cluster.restart(holders[1]).unwrap();
-    studio.fetches(frames);
+    recorded.cluster.restart(holders[1]).unwrap();
+    recorded.fetches(frames);
 }
 
 #[test]
 fn an_empty_a_torn_and_a_corrupted_disk_each_catch_up() {
-    let (mut studio, frames, _) = Studio::recorded(2);
-    let mishaps: [fn(File, u64); 3] = [
+    let (mut recorded, frames, _) = RecordedCall::recorded(2);
+    let injected_faults: [fn(File, u64); 3] = [
         |log, _| log.set_len(0).unwrap(),
         |log, len| log.set_len(len / 2 + 1).unwrap(),
         |log, len| (1..4).for_each(|at| log.write_all_at(&[7; 90_000], len * at / 4).unwrap()),
     ];
-    for mishap in mishaps {
-        studio.cluster.kill(0).unwrap();
-        studio.cluster.kill(1).unwrap();
-        mishap(studio.log(0), studio.bytes_on_disk(0));
-        studio.cluster.restart(0).unwrap();
+    for fault in injected_faults {
+        recorded.cluster.kill(0).unwrap();
+        recorded.cluster.kill(1).unwrap();
+        fault(recorded.log(0), recorded.bytes_on_disk(0));
+        recorded.cluster.restart(0).unwrap();
         // Alone, it must not pass off what it has as the whole.
-        studio.fails("fetch hall");
+        recorded.fails("fetch hall");
 
-        studio.cluster.restart(1).unwrap();
-        studio.gets_two_copies();
-        studio.cluster.kill(1).unwrap();
-        studio.fetches(frames);
+        recorded.cluster.restart(1).unwrap();
+        recorded.gets_two_copies();
+        recorded.cluster.kill(1).unwrap();
+        recorded.fetches(frames);
     }
 }
 
 #[test]
 fn a_full_disk_is_refused_aloud_and_the_call_goes_on() {
-    let mut studio = Studio::new(2, &["--recordings-gb", "0.002"]);
-    eventually("the relay says why", || studio.cluster.log(0).contains("the disk is full"));
-    let watch = format!("watch --call hall --json --relay {}", entries(&studio.cluster));
+    let mut recorded = RecordedCall::new(2, &["--recordings-gb", "0.002"]);
+    eventually("the relay says why", || recorded.cluster.log(0).contains("the disk is full"));
+    let watch = format!("watch --call hall --json --relay {}", entries(&recorded.cluster));
     Process::start(&watch).sees_more(&Value::Null);
-    assert!(studio.run("verify hall --two-copies").status.success());
-    assert!((0..2).all(|relay| studio.bytes_on_disk(relay) < 2_100_000));
+    assert!(recorded.run("verify hall --two-copies").status.success());
+    assert!((0..2).all(|relay| recorded.bytes_on_disk(relay) < 2_100_000));
 
-    studio.camera.signal(Signal::INT);
-    assert!(!studio.camera.succeeds(), "the camera knows that not all was saved");
+    recorded.camera.signal(Signal::INT);
+    assert!(!recorded.camera.succeeds(), "the camera knows that not all was saved");
 }
 
 #[test]
 fn a_deleted_recording_stays_deleted_although_a_holder_was_down() {
-    let (mut studio, _, [down, _]) = Studio::recorded(3);
-    studio.cluster.kill(down).unwrap();
-    let output = studio.run("delete hall");
+    let (mut recorded, _, [down, _]) = RecordedCall::recorded(3);
+    recorded.cluster.kill(down).unwrap();
+    let output = recorded.run("delete hall");
     assert!(String::from_utf8(output.stdout).unwrap().contains("will go when it is back"));
-    assert!(studio.bytes_on_disk(down) > 100_000);
+    assert!(recorded.bytes_on_disk(down) > 100_000);
 
-    (0..3).for_each(|relay| studio.cluster.restart(relay).unwrap());
-    assert_eq!(studio.listed(), Value::Null);
-    assert!(studio.fails("fetch hall").contains("has been deleted"));
-    eventually("the frames are gone", || (0..3).all(|relay| studio.bytes_on_disk(relay) < 1000));
+    (0..3).for_each(|relay| recorded.cluster.restart(relay).unwrap());
+    assert_eq!(recorded.listed(), Value::Null);
+    assert!(recorded.fails("fetch hall").contains("has been deleted"));
+    eventually("the frames are gone", || (0..3).all(|relay| recorded.bytes_on_disk(relay) < 1000));
 }

@@ -7,11 +7,11 @@ use std::time::Duration;
 use panorelay_client::viewer::{Config, Viewer};
 use panorelay_node::clock;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
-use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::sphere::Gaze;
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, Message, Start};
 
-use crate::stage::{CALL, Puppet, Stage};
+use crate::live_call::{CALL, LiveCall, Puppet};
 
 const VIEWERS: u32 = 30;
 const DURATION: TimeDelta = TimeDelta::ms(10_000);
@@ -65,15 +65,15 @@ impl Machine for Client {
 
 /// The share of a core that one relay spends on a small call with these viewers.
 fn relay_load(are_hostile: bool) -> f64 {
-    let stage = Stage::new(1);
+    let live = LiveCall::new(1);
     let client = |index: u32| {
         let call = CALL.parse().unwrap();
-        let config = Config::new(stage.cluster.entries(), call, String::new(), index.into());
+        let config = Config::new(live.cluster.entries(), call, String::new(), index.into());
         let viewer = Viewer::new(clock::now(), config);
         Puppet::new(Client { viewer, hostile: are_hostile.then_some(index) })
     };
     let mut clients: Vec<_> = (0..VIEWERS).map(client).collect();
-    let (start, before) = (clock::now(), cpu_s(stage.cluster.pid(0)));
+    let (start, before) = (clock::now(), cpu_s(live.cluster.pid(0)));
     while clock::now() - start < DURATION {
         let yaw_deg = 30.0 * (clock::now() - start).as_secs() as f32;
         for client in &mut clients {
@@ -84,8 +84,8 @@ fn relay_load(are_hostile: bool) -> f64 {
         }
         std::thread::sleep(Duration::from_millis(15));
     }
-    assert_eq!(stage.viewers(), VIEWERS as usize);
-    (cpu_s(stage.cluster.pid(0)) - before) / DURATION.as_secs()
+    assert_eq!(live.viewers(), VIEWERS as usize);
+    (cpu_s(live.cluster.pid(0)) - before) / DURATION.as_secs()
 }
 
 /// The time that a process's threads have run, from the first field of their `schedstat`.

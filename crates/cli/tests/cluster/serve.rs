@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::ingest::{PATTERN, camera, complaint};
-use crate::stage::{Process, eventually};
+use crate::live_call::{Process, eventually};
 
 struct Server {
     process: Process,
@@ -238,7 +238,7 @@ fn a_name_gets_a_certificate_that_is_renewed_for_the_pages_and_the_relays() {
         seen.len() == 3
     });
     let entry = server.ask("GET", "/entry");
-    let relay = text(&entry["places"][0]["address"]);
+    let relay = text(&entry["endpoints"][0]["address"]);
     let (_, token) = text(&call["viewer_link"]).split_once("token=").unwrap();
     let watch = format!(
         "watch --call site --json --relay {relay} --server-name localhost --ca {roots} --token {token}"

@@ -4,10 +4,10 @@
 //! next. A level that does not fit whole goes to the tiles that most viewers look at.
 
 use panorelay_proto::catalog::Catalog;
-use panorelay_proto::quantity::Rate;
 use panorelay_proto::recording::RecordMode;
 use panorelay_proto::sphere::Tile;
 use panorelay_proto::unit::{Level, Track, Tracks};
+use panorelay_proto::units::Rate;
 
 use super::params::params;
 

@@ -1,9 +1,9 @@
 //! Keeps the take's [`Catalog`], and decides when the relays get a new version.
 
 use panorelay_proto::catalog::{Catalog, TrackInfo, UplinkSummary};
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Header, Track};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use super::params::params;
 

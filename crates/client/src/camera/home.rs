@@ -5,8 +5,8 @@ use std::sync::Arc;
 use panorelay_cc::filter::TrunkFilter;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::Endpoint;
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::unit::Unit;
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::TransportFeedback;
 
 use super::params::params;
@@ -22,10 +22,10 @@ enum Health {
 
 pub(super) struct Home {
     pub conn: ConnId,
-    pub place: Endpoint,
+    pub endpoint: Endpoint,
     pub filter: TrunkFilter,
     /// Whether it has said that it is cut off from the other relays.
-    pub alone: bool,
+    pub partitioned: bool,
     /// A home that was told to leave still keeps its place until then.
     pub kept_until: Time,
     adopted: Time,
@@ -37,12 +37,12 @@ pub(super) struct Home {
 }
 
 impl Home {
-    pub fn new(now: Time, conn: ConnId, place: Endpoint, rate: Rate) -> Self {
+    pub fn new(now: Time, conn: ConnId, endpoint: Endpoint, rate: Rate) -> Self {
         Self {
             conn,
-            place,
+            endpoint,
             filter: TrunkFilter::new(now, rate),
-            alone: false,
+            partitioned: false,
             kept_until: now,
             adopted: now,
             unanswered_since: None,
@@ -106,7 +106,7 @@ impl Home {
     fn health(&self, now: Time) -> Health {
         match (self.is_silent(now), self.is_leaving(now)) {
             (true, _) => Health::Silent,
-            (false, _) if self.alone => Health::Partitioned,
+            (false, _) if self.partitioned => Health::Partitioned,
             (false, true) => Health::Leaving,
             (false, false) => Health::Good,
         }
@@ -114,7 +114,7 @@ impl Home {
 
     /// Whether it needs no replacement.
     pub fn is_healthy(&self, now: Time) -> bool {
-        self.is_reachable(now) && !self.is_leaving(now) && !self.alone
+        self.is_reachable(now) && !self.is_leaving(now) && !self.partitioned
     }
 
     /// Whether a new connection to the same relay would gain nothing.

@@ -2,7 +2,7 @@
 //!
 //! The camera is the one party that decides where a call lives, so relays never need to agree.
 //! It sends the ingest every track that fits its uplink (`selector`), and the base to the second
-//! home as well. When the ingest falls silent the two change places, and a new second is sought
+//! home as well. When the ingest falls silent the two change endpoints, and a new second is sought
 //! (`search`). A recorded frame is kept until both homes have it on disk (`uploader`).
 
 mod allocator;
@@ -25,10 +25,10 @@ use panorelay_proto::call::{CallName, Homes};
 use panorelay_proto::catalog::{Budget, Catalog, UplinkSummary};
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::RelayId;
-use panorelay_proto::quantity::Time;
 use panorelay_proto::recording::RecordMode;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Level, Tracks, Unit};
+use panorelay_proto::units::Time;
 use panorelay_proto::wire::{Datagram, Message, Reason, Refusal};
 
 use self::home::Home;
@@ -198,10 +198,10 @@ impl Camera {
     /// Takes on a relay that has agreed to be a home, in place of one that has failed. One that is
     /// `alone` is better only than one that is silent.
     fn adopt(&mut self, now: Time, conn: ConnId, found: Found, net: &mut dyn Net) {
-        let Found { place, alone } = found;
-        let same = self.homes.iter().position(|home| home.place.relay == place.relay);
+        let Found { endpoint, partitioned } = found;
+        let same = self.homes.iter().position(|home| home.endpoint.relay == endpoint.relay);
         let is_kept =
-            |home: &Home| if alone { home.is_reachable(now) } else { home.is_healthy(now) };
+            |home: &Home| if partitioned { home.is_reachable(now) } else { home.is_healthy(now) };
         let is_vacant = |&index: &usize| !self.homes.get(index).is_some_and(is_kept);
         let free = (self.homes.len() < 2).then_some(self.homes.len());
         let index = same.or(free).or([1, 0].into_iter().find(is_vacant));
@@ -209,19 +209,19 @@ impl Camera {
             return net.close(conn);
         };
         if let Some(uploader) = self.uploader() {
-            uploader.redial(now, place.relay, net);
+            uploader.redial(now, endpoint.relay, net);
         }
         // A second path starts at the rate last measured on the first.
         let measured = self.homes.first().map(|home| home.filter.trunk.rate());
         let guess = self.cache.take().full_rate() * params().first_guess;
-        let mut home = Home::new(now, conn, place, measured.unwrap_or(guess));
+        let mut home = Home::new(now, conn, endpoint, measured.unwrap_or(guess));
         if measured.is_none() {
             home.filter.trunk.hold_tiles_until_feedback();
         }
         home.filter.trunk.set_min_rate(self.cache.take().base_rate * params().min_rate_bases);
         home.filter.watch(self.watched);
         home.filter.leave_out(now, self.tracks.left_out, &self.cache);
-        home.alone = alone;
+        home.partitioned = partitioned;
         match self.homes.get_mut(index) {
             Some(old) => net.close(std::mem::replace(old, home).conn),
             None => self.homes.push(home),
@@ -251,7 +251,7 @@ impl Camera {
                 home.filter.select(now, selection, &self.cache);
             }
             if let Some(Recording { uploader, .. }) = &mut self.recording {
-                uploader.set_homes(now, self.homes.iter().map(|home| &home.place), net);
+                uploader.set_homes(now, self.homes.iter().map(|home| &home.endpoint), net);
             }
         }
         if let Some(catalog) = self.tracks.catalog.latest().filter(|_| have_homes_changed) {
@@ -298,7 +298,7 @@ impl Camera {
         recording.decide_levels(now, ingest.map(|home| &home.filter.trunk), &self.tracks);
         recording.uploader.wake(now, net);
         if let Some(relay) = recording.uploader.stuck_home(now)
-            && let Some(home) = self.homes.iter_mut().find(|home| home.place.relay == relay)
+            && let Some(home) = self.homes.iter_mut().find(|home| home.endpoint.relay == relay)
             && self.search.has_choice()
         {
             home.told_to_leave(now);
@@ -311,7 +311,7 @@ impl Camera {
 
     fn announce(&mut self, ended: bool, net: &mut dyn Net) {
         self.announced = self.homes.iter().map(|home| home.conn).collect();
-        let mut relays = self.homes.iter().map(|home| home.place.relay);
+        let mut relays = self.homes.iter().map(|home| home.endpoint.relay);
         let (Some(ingest), second) = (relays.next(), relays.next()) else { return };
         self.epoch += 1;
         let (take, epoch, record) = (self.cache.take().clone(), self.epoch, self.record);
@@ -340,7 +340,9 @@ impl Camera {
                 self.homes.iter_mut().for_each(|home| home.filter.watch(self.watched));
             }
             Event::Message(Message::Holds(holds)) => self.homes[index].filter.on_holds(holds),
-            Event::Message(Message::Alone { alone }) => self.homes[index].alone = alone,
+            Event::Message(Message::Partitioned { partitioned }) => {
+                self.homes[index].partitioned = partitioned
+            }
             Event::Message(Message::Leave) => {
                 self.homes[index].told_to_leave(now);
                 if index == 0 {
@@ -349,7 +351,7 @@ impl Camera {
                 self.review(now, net);
             }
             Event::Closed => {
-                self.search.pass_over(now, self.homes.remove(index).place.relay);
+                self.search.pass_over(now, self.homes.remove(index).endpoint.relay);
                 self.review(now, net);
             }
             Event::Opened | Event::Message(_) | Event::Datagram(_) => {}
@@ -391,8 +393,8 @@ impl Machine for Camera {
                 }
                 self.search.ticket = Some(ticket);
             }
-            (Event::Message(Message::Candidates { places }), _) => {
-                self.search.on_candidates(now, conn, places, net);
+            (Event::Message(Message::Candidates { endpoints }), _) => {
+                self.search.on_candidates(now, conn, endpoints, net);
                 self.review(now, net);
             }
             (event, Some(index)) => self.on_home_event(now, index, event, net),

@@ -1,6 +1,6 @@
 //! The camera's constants.
 
-use panorelay_proto::quantity::TimeDelta;
+use panorelay_proto::units::TimeDelta;
 
 panorelay_proto::params! {
     /// How a camera fits its tracks into its uplink, records them, and chooses its homes.

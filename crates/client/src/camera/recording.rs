@@ -1,10 +1,10 @@
 //! How a recording shares the camera's uplink: the level of each frame, and what is sent again.
 
 use panorelay_cc::trunk::{Priority, TrunkSender};
-use panorelay_proto::quantity::{Rate, Time};
 use panorelay_proto::recording::RecordMode;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Level, Track, Tracks};
+use panorelay_proto::units::{Rate, Time};
 
 use super::home::Home;
 use super::params::params;

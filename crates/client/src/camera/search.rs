@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use panorelay_proto::access::Ticket;
 use panorelay_proto::machine::{ConnId, Event, Net};
 use panorelay_proto::member::{Endpoint, RelayId};
-use panorelay_proto::quantity::{Rate, Time};
+use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::{Hello, Message};
 
 use super::Config;
@@ -28,27 +28,27 @@ pub(super) struct Search {
 /// A connection to a candidate that has not yet agreed to be a home.
 struct Attempt {
     conn: ConnId,
-    place: Endpoint,
+    endpoint: Endpoint,
     /// When it was dialled, or else opened.
     since: Time,
     /// Whether even a busy relay is asked to take the call.
     insist: bool,
     is_open: bool,
     /// Whether its relay has said that it is cut off from the others.
-    alone: bool,
+    partitioned: bool,
 }
 
 impl Attempt {
-    fn new(now: Time, conn: ConnId, place: Endpoint) -> Self {
-        Self { conn, place, since: now, insist: false, is_open: false, alone: false }
+    fn new(now: Time, conn: ConnId, endpoint: Endpoint) -> Self {
+        Self { conn, endpoint, since: now, insist: false, is_open: false, partitioned: false }
     }
 }
 
 /// A relay that has agreed to be a home.
 pub(super) struct Found {
-    pub place: Endpoint,
+    pub endpoint: Endpoint,
     /// Whether it is cut off from the others.
-    pub alone: bool,
+    pub partitioned: bool,
 }
 
 impl Search {
@@ -71,18 +71,21 @@ impl Search {
         &mut self,
         now: Time,
         conn: ConnId,
-        mut places: Vec<Endpoint>,
+        mut endpoints: Vec<Endpoint>,
         net: &mut dyn Net,
     ) {
-        places.truncate(MAX_CANDIDATES);
-        self.tried.retain(|&relay, _| places.iter().any(|place| place.relay == relay));
+        endpoints.truncate(MAX_CANDIDATES);
+        self.tried.retain(|&relay, _| endpoints.iter().any(|endpoint| endpoint.relay == relay));
         let address = self.dialer.address(conn);
-        if let Some(place) = places.iter().take(2).find(|place| Some(place.address) == address) {
+        if let Some(endpoint) =
+            endpoints.iter().take(2).find(|endpoint| Some(endpoint.address) == address)
+        {
             self.dialer.pass(conn, net);
-            self.tried.insert(place.relay, now);
-            self.attempts.push(Attempt { is_open: true, ..Attempt::new(now, conn, place.clone()) });
+            self.tried.insert(endpoint.relay, now);
+            self.attempts
+                .push(Attempt { is_open: true, ..Attempt::new(now, conn, endpoint.clone()) });
         }
-        self.candidates = places;
+        self.candidates = endpoints;
         self.dialer.shut(net);
     }
 
@@ -105,8 +108,8 @@ impl Search {
         self.attempts.extract_if(.., is_over).for_each(|attempt| net.close(attempt.conn));
         let is_cut_off = !homes.iter().any(|home| home.is_reachable(now));
         // A home that has fallen silent alone is most likely dead, so another is tried beside it.
-        let is_doubtful = |place: &Endpoint| {
-            !is_cut_off && homes.iter().any(|home| home.place.relay == place.relay)
+        let is_doubtful = |endpoint: &Endpoint| {
+            !is_cut_off && homes.iter().any(|home| home.endpoint.relay == endpoint.relay)
         };
         let is_pending = |attempt: &&Attempt| {
             let timeout = if running || attempt.is_open {
@@ -114,14 +117,16 @@ impl Search {
             } else {
                 params().first_attempt_delay
             };
-            now - attempt.since < timeout && (attempt.is_open || !is_doubtful(&attempt.place))
+            now - attempt.since < timeout && (attempt.is_open || !is_doubtful(&attempt.endpoint))
         };
         while healthy + self.attempts.iter().filter(is_pending).count() < 2
-            && let Some(place) = self.next(now, homes, is_cut_off)
+            && let Some(endpoint) = self.next(now, homes, is_cut_off)
         {
-            let insist = self.tried.insert(place.relay, now).is_some() || running;
-            self.attempts
-                .push(Attempt { insist, ..Attempt::new(now, net.dial(place.address), place) });
+            let insist = self.tried.insert(endpoint.relay, now).is_some() || running;
+            self.attempts.push(Attempt {
+                insist,
+                ..Attempt::new(now, net.dial(endpoint.address), endpoint)
+            });
         }
         if is_cut_off {
             self.dialer.dial(now + params().candidates_timeout);
@@ -143,17 +148,20 @@ impl Search {
         match (event, attempt) {
             (Event::Opened, Some(index)) => {
                 (self.attempts[index].is_open, self.attempts[index].since) = (true, now);
-                let Attempt { place: Endpoint { relay, .. }, insist, .. } = self.attempts[index];
+                let Attempt { endpoint: Endpoint { relay, .. }, insist, .. } = self.attempts[index];
                 net.send(conn, self.publish_message(insist));
-                let is_twin = |it: &mut Attempt| it.place.relay == relay && it.conn != conn;
+                let is_twin = |it: &mut Attempt| it.endpoint.relay == relay && it.conn != conn;
                 self.attempts.extract_if(.., is_twin).for_each(|twin| net.close(twin.conn));
             }
             (Event::Message(Message::Welcome { relay }), Some(index)) => {
-                let Attempt { place, alone, .. } = self.attempts.remove(index);
-                return Some(Found { place: Endpoint { relay: *relay, ..place }, alone });
+                let Attempt { endpoint, partitioned, .. } = self.attempts.remove(index);
+                return Some(Found {
+                    endpoint: Endpoint { relay: *relay, ..endpoint },
+                    partitioned,
+                });
             }
-            (Event::Message(Message::Alone { alone }), Some(index)) => {
-                self.attempts[index].alone = *alone
+            (Event::Message(Message::Partitioned { partitioned }), Some(index)) => {
+                self.attempts[index].partitioned = *partitioned
             }
             (Event::Message(Message::Leave) | Event::Closed, Some(index)) => {
                 net.close(self.attempts.remove(index).conn);
@@ -177,16 +185,18 @@ impl Search {
     /// A camera that is cut off tries again sooner, since each unanswered handshake slows down.
     fn next(&self, now: Time, homes: &[Home], is_cut_off: bool) -> Option<Endpoint> {
         let retry_after = if is_cut_off { params().attempt_delay } else { params().retry_interval };
-        let tried = |place: &Endpoint| {
-            self.tried.get(&place.relay).filter(|&&at| now - at < params().attempt_memory)
+        let tried = |endpoint: &Endpoint| {
+            self.tried.get(&endpoint.relay).filter(|&&at| now - at < params().attempt_memory)
         };
-        let is_free = |place: &&Endpoint| {
-            !homes.iter().any(|home| home.place.relay == place.relay && home.is_reachable(now))
+        let is_free = |endpoint: &&Endpoint| {
+            !homes
+                .iter()
+                .any(|home| home.endpoint.relay == endpoint.relay && home.is_reachable(now))
                 && (is_cut_off
-                    || self.attempts.iter().all(|attempt| attempt.place.relay != place.relay))
-                && tried(place).is_none_or(|&at| now - at >= retry_after)
+                    || self.attempts.iter().all(|attempt| attempt.endpoint.relay != endpoint.relay))
+                && tried(endpoint).is_none_or(|&at| now - at >= retry_after)
         };
-        self.candidates.iter().filter(is_free).min_by_key(|place| tried(place)).cloned()
+        self.candidates.iter().filter(is_free).min_by_key(|endpoint| tried(endpoint)).cloned()
     }
 
     fn publish_message(&self, insist: bool) -> Message {

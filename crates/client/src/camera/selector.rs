@@ -3,10 +3,10 @@
 use panorelay_cc::filter::TrunkFilter;
 use panorelay_proto::cache::Cache;
 use panorelay_proto::catalog::Budget;
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::recording::RecordMode;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Level, Track, Tracks};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use super::allocator::Allocator;
 use super::catalog::CatalogWriter;

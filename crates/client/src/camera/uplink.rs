@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::sphere::Layout;
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::windowed_min::WindowedMin;
 
 use super::params::params;

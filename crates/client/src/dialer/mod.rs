@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::member::Endpoint;
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use self::probe::Prober;
 
@@ -49,7 +49,7 @@ const MAX_LEARNED: usize = 2;
 pub(crate) struct Dialer {
     entries: Vec<SocketAddr>,
     learned: Vec<SocketAddr>,
-    /// The tries since it began knocking, and since it was made.
+    /// The tries since it began dialling, and since it was made.
     turn: usize,
     dials: usize,
     /// How many of the former have shaken hands.
@@ -130,7 +130,7 @@ impl Dialer {
         self.shut(net);
     }
 
-    /// Starts knocking at `at`, unless it is knocking already.
+    /// Starts dialling at `at`, unless it is dialling already.
     pub fn dial(&mut self, at: Time) {
         if self.next_at == Time::NEVER {
             (self.next_at, self.turn, self.opened) = (at, 0, 0);
@@ -143,13 +143,13 @@ impl Dialer {
         self.dial(at);
     }
 
-    /// Stops knocking, and closes its attempts.
+    /// Stops dialling, and closes its attempts.
     pub fn shut(&mut self, net: &mut dyn Net) {
         self.attempts.drain(..).for_each(|attempt| net.close(attempt.conn));
         self.stop();
     }
 
-    /// Stops knocking, but keeps its latest attempts for a moment. When a link comes back it first
+    /// Stops dialling, but keeps its latest attempts for a moment. When a link comes back it first
     /// delivers what it held, perhaps from a relay that has died since.
     pub fn rest(&mut self, now: Time, net: &mut dyn Net) {
         let old = self.attempts.extract_if(.., |attempt| now - attempt.dialled > SPARE_FOR);

@@ -7,7 +7,7 @@
 
 use panorelay_proto::machine::{Host, Net};
 use panorelay_proto::member::{Endpoint, RelayId};
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 
 /// How often each host is probed, while hosts have on average no probe unanswered, one, and more.
 ///

@@ -5,7 +5,7 @@
 
 use std::cmp::Reverse;
 
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::windowed_min::WindowedMin;
 
 use super::Delay;

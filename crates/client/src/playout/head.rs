@@ -1,7 +1,7 @@
 //! A viewer's gaze and how fast it moves.
 
-use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::sphere::{Gaze, wrap_deg};
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::Stop;
 
 /// Velocity is smoothed over about this long, because sensors sample unevenly.

@@ -5,10 +5,10 @@
 use std::collections::VecDeque;
 
 use panorelay_proto::prefetch::prefetch_queue;
-use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Header, Track};
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::Due;
 
 use super::clock::{PathDelays, PlayoutClock};

@@ -12,10 +12,10 @@ pub mod params;
 mod units;
 
 use panorelay_cc::{Assembler, BadUnit};
-use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Level, TakeId, Track, Unit, UnitId};
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Due, Fragment, Limits, Partial, Start, Stop, View};
 use serde::{Deserialize, Serialize};
 

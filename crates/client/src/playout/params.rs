@@ -1,6 +1,6 @@
 //! The constants of playout. `journal/playout.md` has the measurements behind them.
 
-use panorelay_proto::quantity::TimeDelta;
+use panorelay_proto::units::TimeDelta;
 
 panorelay_proto::params! {
     /// When a viewer shows each frame.

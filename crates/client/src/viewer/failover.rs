@@ -5,7 +5,7 @@
 //! broken link delays both alike, and so moves nobody.
 
 use panorelay_proto::machine::Net;
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::Message;
 
 use super::path::Path;
@@ -31,7 +31,7 @@ impl Viewer {
             self.paths[0].reprieve(now);
         } else if edge.troubled.is_some_and(|since| standby.heartbeat.answers < since)
             || edge.is_late(now, params().inquire_after + self.frame_interval())
-            || (!edge.has_camera && edge.is_unanswered(now, self.seats.rtt()))
+            || (!edge.has_camera && edge.is_unanswered(now, self.assignments.rtt()))
         {
             self.paths[1].poll(now);
         }
@@ -86,7 +86,7 @@ impl Viewer {
     /// Whether the edge seems to have failed, so that the standby is worth asking.
     fn doubts(&self, now: Time, edge: &Path, standby: &Path) -> bool {
         let Some(welcomed) = edge.welcomed else {
-            let is_overdue = edge.is_unanswered(now, self.seats.rtt());
+            let is_overdue = edge.is_unanswered(now, self.assignments.rtt());
             return standby
                 .welcomed
                 .is_some_and(|at| is_overdue || now - at > params().welcome_timeout);
@@ -160,7 +160,7 @@ fn should_leave(now: Time, edge: &Path, standby: &Path) -> bool {
         // A keyframe that is under way would be delayed by a round trip.
         (edge.leaving || is_cut_off) && is_fresh && standby.is_ready(now) && !edge.is_working(now)
     } else {
-        // With no media to go by, the better of two is the one that can still be asked for seats.
+        // With no media to go by, the better of two is the one that can still be asked for assignments.
         let answers = standby.welcomed.is_some() && !standby.leaving && !standby.is_mute(now);
         let is_spent = edge.leaving || is_cut_off || edge.is_gone(now);
         answers && is_spent && (standby.has_camera || !edge.has_camera || edge.is_gone(now))

@@ -1,17 +1,17 @@
 //! A viewer: an edge, a standby, and the playout that they feed.
 //!
-//! `seats` gets it admitted and keeps it supplied with two relays. `failover` decides which of the
-//! two to ask for media. Each is a `path`, and both feed one [`Playout`]. `shift` moves it to
+//! `assignments` gets it admitted and keeps it supplied with two relays. `failover` decides which of the
+//! two to ask for media. Each is a `path`, and both feed one [`Playout`]. `migration` moves it to
 //! a lighter relay. When both have failed, `rejoin` dials afresh and `scouts` picks among those found.
 
+mod assignments;
 mod failover;
+mod migration;
 pub mod params;
 mod path;
 mod rejoin;
 mod room;
 mod scouts;
-mod seats;
-mod shift;
 
 use std::net::SocketAddr;
 
@@ -21,17 +21,17 @@ use panorelay_proto::catalog::UplinkSummary;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::prefetch::{prefetch, prefetch_room};
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::Unit;
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, Fragment, Limits, Media, Message, Reason, Refusal, Stop};
 
+use self::assignments::Assignments;
+use self::migration::PendingMigration;
 use self::path::Path;
 use self::room::Room;
 pub use self::room::RoomEvent;
-use self::seats::Seats;
-use self::shift::Shifting;
 use crate::playout::{Delay, Picture, Playout, Settings};
 
 /// How often it looks at the health of its paths, if nothing else wakes it.
@@ -99,7 +99,7 @@ impl Config {
 /// What a viewer tells the program around it.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Output {
-    /// It has been admitted, and seated on this relay.
+    /// It has been admitted, and assigned on this relay.
     Admitted(RelayId),
     /// Its media now comes from this relay.
     Moved(RelayId),
@@ -130,10 +130,10 @@ pub struct Viewer {
     playout: Playout,
     wants_video: bool,
     room: Room,
-    seats: Seats,
+    assignments: Assignments,
     /// The edge, then the standby, and for a moment scouts if both seem to have failed.
     paths: Vec<Path>,
-    shifting: Option<Shifting>,
+    migrating: Option<PendingMigration>,
     /// Counts the times that it has turned to a relay.
     starts: u32,
     meter: Meter,
@@ -156,9 +156,9 @@ impl Viewer {
             playout: Playout::new(Settings { fov_deg, limits, delay }),
             wants_video: config.video,
             room: Room::new(config.seed),
-            seats: Seats::new(now, config),
+            assignments: Assignments::new(now, config),
             paths: Vec::new(),
-            shifting: None,
+            migrating: None,
             starts: 0,
             meter: Meter::default(),
             heard: now,
@@ -197,7 +197,7 @@ impl Viewer {
 
     /// Takes the answer to a [`Net::probe`]: endpoints, the answering relay's first, or none.
     pub fn on_probe_answer(&mut self, now: Time, probe: usize, endpoints: &[Endpoint]) {
-        self.seats.dialer.on_probe_answer(now, probe, endpoints);
+        self.assignments.dialer.on_probe_answer(now, probe, endpoints);
     }
 
     /// The connections to its edge and to its standby, each once that relay has welcomed it.
@@ -216,8 +216,8 @@ impl Viewer {
     /// Closes its connections, for good.
     pub fn leave(&mut self, net: &mut dyn Net) {
         self.paths.drain(..).for_each(|path| net.close(path.conn));
-        self.give_up_shift(net);
-        self.seats.dialer.shut(net);
+        self.give_up_migration(net);
+        self.assignments.dialer.shut(net);
         self.review_at = Time::NEVER;
     }
 
@@ -246,7 +246,7 @@ impl Viewer {
             Event::Message(message) => self.on_message(now, index, message, net),
             Event::Datagram(Datagram::Media(media)) => self.on_media(now, index, &media, net),
             Event::Datagram(Datagram::Heartbeat(heartbeat)) => {
-                self.seats.on_rtt(now, now - heartbeat.answers);
+                self.assignments.on_rtt(now, now - heartbeat.answers);
                 let path = &mut self.paths[index];
                 path.on_heartbeat(now, heartbeat);
                 // A former edge is reported as the standby only once it has shown that it is alive.
@@ -282,16 +282,18 @@ impl Viewer {
             }
             Message::Uplink(summary) if index == 0 => self.outputs.push(Output::Uplink(summary)),
             Message::Leave => path.on_leave(now),
-            Message::Detour { ms } => path.on_detour(ms),
-            Message::Shift(shift) => self.begin_shift(now, index, &shift, net),
-            Message::Ticket { ticket } => self.seats.ticket = Some(ticket),
+            Message::InterRegionDelay { ms } => path.on_inter_region_delay(ms),
+            Message::Migrate(migration) => self.begin_migration(now, index, &migration, net),
+            Message::Ticket { ticket } => self.assignments.ticket = Some(ticket),
             // Its ticket was no longer good, and it has been admitted afresh.
-            Message::Seats { places, ticket, .. } if path.welcomed.is_none() && index == 0 => {
-                self.take_seats(now, &places, ticket, net);
+            Message::Assignment { endpoints, ticket, .. }
+                if path.welcomed.is_none() && index == 0 =>
+            {
+                self.take_assignment(now, &endpoints, ticket, net);
             }
-            Message::Seats { places, ticket, .. } => {
-                self.seats.ticket = Some(ticket);
-                self.on_spare_seat(now, places, net);
+            Message::Assignment { endpoints, ticket, .. } => {
+                self.assignments.ticket = Some(ticket);
+                self.on_standby_assigned(now, endpoints, net);
             }
             Message::Room(view) => self.outputs.push(Output::Room(RoomEvent::Changed(*view))),
             Message::Refused(refusal) if refusal.reason == Reason::Removed => {
@@ -381,9 +383,9 @@ impl Machine for Viewer {
         self.heard = now;
         if let Some(index) = self.paths.iter().position(|path| path.conn == conn) {
             self.on_path_event(now, index, event, net);
-        } else if self.shifting.as_ref().is_some_and(|it| it.path.conn == conn) {
-            self.on_shift_event(now, event, net);
-        } else if self.seats.dialer.owns(conn) {
+        } else if self.migrating.as_ref().is_some_and(|it| it.path.conn == conn) {
+            self.on_migration_event(now, event, net);
+        } else if self.assignments.dialer.owns(conn) {
             self.on_dialer_event(now, conn, event, net);
         }
     }
@@ -395,20 +397,20 @@ impl Machine for Viewer {
         self.review_at = now + REVIEW_EVERY;
         if let Some(picture) = self.playout.poll(now) {
             self.shown_at = Some(now);
-            self.seats.rejoining.on_picture();
+            self.assignments.rejoining.on_picture();
             self.notice.take_if(|notice| *notice == Output::Waiting);
             self.outputs.push(Output::Picture(picture));
         }
         self.note_outage(now);
-        self.shift(now, net);
+        self.migrate(now, net);
         self.choose_edge(now, net);
-        self.keep_seats(now, net);
+        self.keep_assignments(now, net);
         self.tend_room(now, net);
         self.send_turns(now, net);
         if let Some(edge) = self.paths.first() {
-            self.playout.set_path(self.seats.rtt(), edge.detour);
+            self.playout.set_path(self.assignments.rtt(), edge.inter_region_delay);
         }
-        let paths = self.paths.iter_mut().chain(self.shifting.as_mut().map(|it| &mut it.path));
+        let paths = self.paths.iter_mut().chain(self.migrating.as_mut().map(|it| &mut it.path));
         paths.for_each(|path| path.report(now, &self.playout, self.meter.rate(), net));
     }
 
@@ -416,8 +418,9 @@ impl Machine for Viewer {
         if self.has_left() {
             return Time::NEVER;
         }
-        let own = self.review_at.min(self.playout.deadline()).min(self.seats.dialer.deadline());
-        let paths = self.paths.iter().chain(self.shifting.as_ref().map(|it| &it.path));
+        let own =
+            self.review_at.min(self.playout.deadline()).min(self.assignments.dialer.deadline());
+        let paths = self.paths.iter().chain(self.migrating.as_ref().map(|it| &it.path));
         paths.map(Path::deadline).fold(own, Time::min)
     }
 

@@ -1,7 +1,7 @@
 //! The constants of the policy `failover`.
 
-use panorelay_proto::quantity::TimeDelta;
 use panorelay_proto::unit::Frame;
+use panorelay_proto::units::TimeDelta;
 
 panorelay_proto::params! {
     /// When a viewer reports to its relays, suspects them, and turns to others.

@@ -4,7 +4,7 @@
 //! the picture's way, so it dials no more often than the link can spare.
 
 use panorelay_proto::machine::Net;
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use super::Viewer;
 use super::path::Path;
@@ -42,7 +42,7 @@ impl Rejoining {
 impl Viewer {
     /// Takes its own link to be out if nothing at all has come in the time that every relay had to answer.
     pub(super) fn note_outage(&mut self, now: Time) {
-        let rtt = self.seats.rtt();
+        let rtt = self.assignments.rtt();
         let is_silent = |path: &Path| path.is_unanswered(now, rtt);
         if now - self.heard > rtt + params().answer_margin
             && self.paths.iter().any(is_silent)
@@ -55,16 +55,16 @@ impl Viewer {
     /// Tries the dialer while it is lost and has no scouts.
     pub(super) fn dial_if_lost(&mut self, now: Time, net: &mut dyn Net) {
         if let [edge, standby, ..] = &self.paths[..] {
-            self.seats.rejoining.has_choice |=
+            self.assignments.rejoining.has_choice |=
                 standby.known_relay().is_some_and(|it| it != edge.relay);
         }
         if self.is_whole(now) {
-            self.seats.dialer.shut(net);
+            self.assignments.dialer.shut(net);
         } else if !self.is_lost(now) {
-            self.seats.dialer.rest(now, net);
-        } else if self.seats.ticket.is_some() && !self.has_scouts() {
+            self.assignments.dialer.rest(now, net);
+        } else if self.assignments.ticket.is_some() && !self.has_scouts() {
             let spare = self.rate_for_tries(now);
-            self.seats.dialer.hurry(self.seats.rejoining.allowed_at.max(now), spare);
+            self.assignments.dialer.hurry(self.assignments.rejoining.allowed_at.max(now), spare);
         }
     }
 
@@ -75,7 +75,7 @@ impl Viewer {
         let is_recent =
             |path: &&Path| path.welcomed.is_some() && path.owing(now) < params().brief_outage;
         let is_brief = self.paths.iter().filter(is_recent).count() >= 2;
-        let is_only = self.seats.dialer.knows_one() && !self.seats.rejoining.has_choice;
+        let is_only = self.assignments.dialer.knows_one() && !self.assignments.rejoining.has_choice;
         let link = self.meter.rate().max(take.base_rate * params().least_link);
         link * if is_brief || is_only { params().brief_dial_share } else { params().dial_share }
     }
@@ -83,7 +83,7 @@ impl Viewer {
     /// Whether neither relay is of any use. Two that fall silent together get longer, since the
     /// fault is most likely in the viewer's own link.
     pub(super) fn is_lost(&self, now: Time) -> bool {
-        let rtt = self.seats.rtt();
+        let rtt = self.assignments.rtt();
         match &self.paths[..] {
             [edge, standby, ..] => {
                 is_unaided(now, edge, standby, rtt)
@@ -93,7 +93,7 @@ impl Viewer {
             [edge] => {
                 edge.is_useless(now, rtt)
                     || edge.is_silent(now)
-                    || (self.seats.rejoining.has_choice && edge.is_unanswered(now, rtt))
+                    || (self.assignments.rejoining.has_choice && edge.is_unanswered(now, rtt))
             }
             [] => true,
         }

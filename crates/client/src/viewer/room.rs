@@ -4,9 +4,9 @@
 
 use bytes::Bytes;
 use panorelay_proto::machine::Net;
-use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::room::{ParticipantId, Presence, RoomView, Ruling};
 use panorelay_proto::sphere::Gaze;
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, DuplicateFilter, Message, Signal, SignalBody};
 
 use super::{Output, Viewer};
@@ -130,7 +130,7 @@ impl Viewer {
 
     /// Chooses the edge of a viewer without video: whichever relay answers its reports.
     pub(super) fn follow_heartbeats(&mut self, now: Time) {
-        let rtt = self.seats.rtt();
+        let rtt = self.assignments.rtt();
         let is_due = now - self.room.polled >= POLL_INTERVAL;
         let [edge, others @ ..] = &mut self.paths[..] else { return };
         let is_suspect = edge.is_unanswered(now, rtt) || edge.leaving || edge.heartbeat.alone;

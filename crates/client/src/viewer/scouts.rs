@@ -1,11 +1,11 @@
-//! What a viewer does with the relays that it has found by knocking afresh.
+//! What a viewer does with the relays that it has found by dialling afresh.
 //!
 //! Each handshake that comes through makes a *scout*: one more path, behind the two that may yet
 //! recover. Only the first is asked for media. The others just say how they are, so that the next
 //! try need not be blind. A scout replaces an old path only once it has shown that it has the base.
 
 use panorelay_proto::machine::{ConnId, Net};
-use panorelay_proto::quantity::Time;
+use panorelay_proto::units::Time;
 
 use super::path::Path;
 use super::{Output, Viewer};
@@ -23,21 +23,21 @@ impl Viewer {
 
     /// Greets a relay that has shaken hands. If the edge or the standby is missing, it takes that place.
     pub(super) fn add_scout(&mut self, now: Time, conn: ConnId, net: &mut dyn Net) {
-        self.seats.dialer.take(conn, net);
+        self.assignments.dialer.take(conn, net);
         if self.paths.len() == SCOUTS + MAX_SCOUTS {
             return net.close(conn);
         }
-        self.seats.dialer.rest(now, net);
-        self.seats.rejoining.back_off(now);
-        net.send(conn, self.seats.greeting());
+        self.assignments.dialer.rest(now, net);
+        self.assignments.rejoining.back_off(now);
+        net.send(conn, self.assignments.hello());
         self.paths.push(Path::found(now, conn));
         self.review_at = now;
     }
 
-    /// Closes the scouts that are of no use, seats one that is, or asks them.
+    /// Closes the scouts that are of no use, assignments one that is, or asks them.
     pub(super) fn tend_scouts(&mut self, now: Time, net: &mut dyn Net) {
         self.dismiss_scouts(now, net);
-        self.seat_scout(now, net);
+        self.promote_scout(now, net);
         if self.has_scouts() && self.is_lost(now) {
             if !self.paths[SCOUTS].is_active() {
                 // The last to shake hands is the least likely to have failed since.
@@ -52,7 +52,7 @@ impl Viewer {
     /// Stops waiting for the scout that was asked, once one that was greeted later has been welcomed.
     fn prefer_welcomed_scout(&mut self, now: Time) {
         let asked = &self.paths[SCOUTS];
-        if asked.welcomed.is_some() || asked.owing(now) <= self.seats.rtt() {
+        if asked.welcomed.is_some() || asked.owing(now) <= self.assignments.rtt() {
             return;
         }
         let has_overtaken = |scout: &Path| {
@@ -74,7 +74,7 @@ impl Viewer {
         for index in (SCOUTS..self.paths.len()).rev() {
             let scout = &self.paths[index];
             // Its handshake is behind it, which is half the way to a welcome.
-            let is_vain = scout.is_useless(now, self.seats.rtt() * 0.5);
+            let is_vain = scout.is_useless(now, self.assignments.rtt() * 0.5);
             if is_needless
                 || is_vain
                 || now - scout.dialled > params().candidate_timeout
@@ -106,14 +106,15 @@ impl Viewer {
 
     /// Has a scout that has the base take the place of an old path that has failed. The one that was
     /// asked is given its round trip first.
-    fn seat_scout(&mut self, now: Time, net: &mut dyn Net) {
+    fn promote_scout(&mut self, now: Time, net: &mut dyn Net) {
         let scouts = self.paths.iter().enumerate().skip(SCOUTS);
         let mut good = scouts.filter(|(_, scout)| scout.welcomed.is_some() && scout.is_ready(now));
         let Some((index, scout)) = good.next() else { return };
         let are_mute = self.paths[..SCOUTS].iter().all(|old| old.is_mute(now));
         let takes_over = scout.is_active() || are_mute || self.is_lost(now);
         let first = &self.paths[SCOUTS];
-        if index != SCOUTS && first.is_active() && !first.is_unanswered(now, self.seats.rtt()) {
+        if index != SCOUTS && first.is_active() && !first.is_unanswered(now, self.assignments.rtt())
+        {
             return;
         }
         // The best reason for giving a path up comes first.
@@ -153,7 +154,7 @@ impl Viewer {
     fn is_fit(&self, now: Time, index: usize) -> bool {
         let path = &self.paths[index];
         let is_second = self.paths[..index].iter().any(|other| other.relay == path.relay);
-        !path.is_mute(now) && !path.is_useless(now, self.seats.rtt()) && !is_second
+        !path.is_mute(now) && !path.is_useless(now, self.assignments.rtt()) && !is_second
     }
 
     /// Whether a path leads to a relay that answers on an earlier one.

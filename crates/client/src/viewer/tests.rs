@@ -6,7 +6,7 @@ use panorelay_proto::wire::{Fragment, RelayHeartbeat};
 use super::*;
 
 /// A viewer with two relays, which asked the first for media at time 0.
-fn seated() -> Viewer {
+fn assigned() -> Viewer {
     let config = Config::new(Vec::new(), "call".parse().unwrap(), String::new(), 0);
     let mut viewer = Viewer::new(Time(0), config);
     viewer.begin(sample::take());
@@ -39,7 +39,7 @@ fn asks_standby(mut viewer: Viewer, now: Time) -> bool {
 #[test]
 fn a_silent_edge_is_doubted_sooner_when_the_picture_is_overdue() {
     let asks = |base_at| {
-        let mut viewer = seated();
+        let mut viewer = assigned();
         bring_base(&mut viewer, base_at, 0);
         viewer.paths[0]
             .on_heartbeat(at(300), RelayHeartbeat { live: true, ..RelayHeartbeat::default() });
@@ -51,7 +51,7 @@ fn a_silent_edge_is_doubted_sooner_when_the_picture_is_overdue() {
 #[test]
 fn a_new_edge_is_not_silent_while_the_link_is_still_bringing_media() {
     let asks = |index: Option<usize>| {
-        let mut viewer = seated();
+        let mut viewer = assigned();
         index.into_iter().for_each(|index| bring_base(&mut viewer, at(300), index));
         asks_standby(viewer, at(350))
     };

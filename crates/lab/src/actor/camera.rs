@@ -1,17 +1,17 @@
-//! A camera of the cast: it sends what its source makes, and logs what it made and was told.
+//! A camera of the population: it sends what its source makes, and logs what it made and was told.
 
 use std::sync::Arc;
 
 use panorelay_client::camera::{Camera, Config, Output};
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::Member;
-use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::recording::RecordMode;
 use panorelay_proto::unit::TakeId;
+use panorelay_proto::units::{Time, TimeDelta};
 
 use super::{CameraSource, Clock, call_name, entries};
-use crate::cast::{Cast, stream};
 use crate::history::{CameraLog, Saved};
+use crate::population::{Population, stream};
 use crate::scenario::Record;
 use crate::source::{Payload, Source, Structure};
 
@@ -32,30 +32,35 @@ pub struct CameraActor {
 impl CameraActor {
     /// The source of one of a call's takes.
     pub fn source(
-        cast: &Cast,
+        population: &Population,
         call: usize,
         take: TakeId,
         structure: Structure,
         payload: Payload,
     ) -> std::io::Result<CameraSource> {
-        if let Some(clip) = &cast.spec(call).camera.clip {
+        if let Some(clip) = &population.spec(call).camera.clip {
             return CameraSource::replay(clip.clone(), take, payload)
                 .map_err(std::io::Error::other);
         }
-        let seed = stream(cast.scenario.seed ^ take.0, "source", call as u64).u64(..);
-        let synthetic = cast.spec(call).camera.footage();
+        let seed = stream(population.scenario.seed ^ take.0, "source", call as u64).u64(..);
+        let synthetic = population.spec(call).camera.footage();
         Ok(CameraSource::Synthetic(Source::new(take, synthetic, structure, payload, seed)))
     }
 
     /// How the camera of a call would start, in a cluster that asks for no token.
-    pub fn config(cast: &Cast, call: usize, source: &CameraSource, members: &[Member]) -> Config {
-        let rng = &mut stream(cast.scenario.seed, "camera", call as u64);
+    pub fn config(
+        population: &Population,
+        call: usize,
+        source: &CameraSource,
+        members: &[Member],
+    ) -> Config {
+        let rng = &mut stream(population.scenario.seed, "camera", call as u64);
         Config {
             entries: entries(members, rng),
             call: call_name(call),
             token: String::new(),
             take: source.take().clone(),
-            record: match cast.spec(call).record {
+            record: match population.spec(call).record {
                 Record::Off => RecordMode::Off,
                 Record::Top => RecordMode::Top,
                 Record::Fit => RecordMode::Fit,
@@ -65,24 +70,25 @@ impl CameraActor {
 
     /// It does nothing until `start`. Relays' numbers must be their places in the scenario.
     pub fn new(
-        cast: &Cast,
+        population: &Population,
         call: usize,
         start: Time,
         source: CameraSource,
         config: Config,
         max_drift: f64,
     ) -> Self {
-        let rng = &mut stream(cast.scenario.seed ^ config.take.id.0, "camera's clock", call as u64);
+        let rng =
+            &mut stream(population.scenario.seed ^ config.take.id.0, "camera's clock", call as u64);
         let clock = Clock::draw(max_drift, rng);
         Self {
-            log: CameraLog::new(cast, call),
+            log: CameraLog::new(population, call),
             camera: Camera::new(clock.local(start), config),
             // Cameras that start together are still not in step.
             first_frame: clock.local(start) + source.take().frame_interval() * rng.f64(),
             source,
             clock,
             start,
-            end: cast.scenario.end(),
+            end: population.scenario.end(),
             finished: false,
         }
     }

@@ -1,7 +1,7 @@
 //! A party's own idea of the time.
 
 use fastrand::Rng;
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 
 /// Clocks start up to an hour apart.
 const MAX_OFFSET: TimeDelta = TimeDelta::ms(3_600_000);

@@ -1,4 +1,4 @@
-//! The cast at work: core's cameras and viewers, with the heads, sources and logs around them.
+//! The population at work: core's cameras and viewers, with the heads, sources and logs around them.
 //!
 //! The simulator and the load driver run these same [`Machine`](panorelay_proto::machine::Machine)s.
 //! They are given the run's true time, and show the machine inside a [`Clock`] of its own.
@@ -21,20 +21,20 @@ pub use self::camera::CameraActor;
 pub use self::clock::Clock;
 pub use self::source::CameraSource;
 pub use self::viewer::ViewerActor;
-use crate::cast::Cast;
+use crate::population::Population;
 
 /// How many relays' addresses a party is given, as a name with several records would.
 /// Some may be dead, but no random trial has so many relays that all of these could be.
 const ENTRIES: usize = 6;
 
-/// The name of a call of the cast.
+/// The name of a call of the population.
 pub fn call_name(call: usize) -> CallName {
     format!("call-{call}").parse().expect("letters, digits and a dash are a name")
 }
 
 /// Undoes [`call_name`].
-pub fn calls_by_name(cast: &Cast) -> BTreeMap<CallName, usize> {
-    (0..cast.calls.len()).map(|call| (call_name(call), call)).collect()
+pub fn calls_by_name(population: &Population) -> BTreeMap<CallName, usize> {
+    (0..population.calls.len()).map(|call| (call_name(call), call)).collect()
 }
 
 /// How a call's recording is read back after a run.
@@ -47,5 +47,5 @@ pub fn read_request(call: usize, members: &[Member], token: String) -> Request {
 pub fn entries(members: &[Member], rng: &mut Rng) -> Vec<SocketAddr> {
     let mut chosen = rng.choose_multiple(members, ENTRIES);
     rng.shuffle(&mut chosen);
-    chosen.iter().map(|member| member.place(usize::from(rng.u16(..))).address).collect()
+    chosen.iter().map(|member| member.endpoint(usize::from(rng.u16(..))).address).collect()
 }

@@ -1,14 +1,14 @@
-//! What a viewer of the cast does besides watching, in a call with voices or a "look here".
+//! What a viewer of the population does besides watching, in a call with voices or a "look here".
 
 use panorelay_client::viewer::Viewer;
 use panorelay_proto::machine::Net;
-use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::room::Presence;
 use panorelay_proto::sphere::Gaze;
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::Stop;
 
-use crate::cast::Cast;
 use crate::head::LOOK_HERE_TURN;
+use crate::population::Population;
 
 /// A voice is a packet of this size this often, as the browser's is.
 static VOICE_PACKET: [u8; 40] = [0; 40];
@@ -23,16 +23,16 @@ pub(super) struct Participant {
 
 impl Participant {
     /// Gives a viewer its presence, unless nobody takes part in its call.
-    pub fn new(cast: &Cast, index: usize, viewer: &mut Viewer) -> Option<Self> {
-        let crate::cast::Viewer { call, join, .. } = cast.viewers[index];
-        let voices = cast.spec(call).voices;
-        let storms = cast.scenario.storms().filter(|(_, it)| it.call == call && it.look_here);
+    pub fn new(population: &Population, index: usize, viewer: &mut Viewer) -> Option<Self> {
+        let crate::population::Viewer { call, join, .. } = population.viewers[index];
+        let voices = population.spec(call).voices;
+        let storms = population.scenario.storms().filter(|(_, it)| it.call == call && it.look_here);
         let mut requests: Vec<_> =
             storms.map(|(at, it)| (at, Gaze::new(it.yaw_deg, it.pitch_deg))).collect();
         if voices == 0 && requests.is_empty() {
             return None;
         }
-        let earlier = cast.viewers[..index].iter().filter(|other| other.call == call);
+        let earlier = population.viewers[..index].iter().filter(|other| other.call == call);
         let rank = earlier.take(voices + 1).count();
         let (guide, microphone) = (rank == 0, rank < voices);
         let name = format!("Viewer {index}");

@@ -1,12 +1,12 @@
-//! What a camera of the cast sends: the synthetic source, or prepared footage in a loop.
+//! What a camera of the population sends: the synthetic source, or prepared footage in a loop.
 
 use std::sync::Arc;
 
 use panorelay_footage::Payloads;
 use panorelay_proto::catalog::Catalog;
-use panorelay_proto::quantity::Time;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, TakeId, Unit};
+use panorelay_proto::units::Time;
 
 use crate::scenario::LoadedClip;
 use crate::source::{Payload, Source};

@@ -1,17 +1,17 @@
-//! A viewer of the cast: it joins, looks where its head points, logs what it sees, and leaves.
+//! A viewer of the population: it joins, looks where its head points, logs what it sees, and leaves.
 
 use panorelay_client::viewer::{Config, Output, RoomEvent, Viewer};
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::Member;
-use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::unit::Level;
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Limits, Stop};
 
 use super::participant::{Participant, stop_of_look_here};
 use super::{Clock, call_name, entries};
-use crate::cast::{Cast, stream};
 use crate::head::{Head, Sensor};
 use crate::history::{Note, ViewerLog};
+use crate::population::{Population, stream};
 
 /// One viewer, from its join to its leave.
 pub struct ViewerActor {
@@ -36,40 +36,40 @@ pub struct ViewerActor {
 }
 
 impl ViewerActor {
-    /// How a viewer of the cast would start, in a cluster that asks for no token.
-    pub fn config(cast: &Cast, viewer: usize, members: &[Member]) -> Config {
-        let rng = &mut stream(cast.scenario.seed, "viewer", viewer as u64);
-        let call = call_name(cast.viewers[viewer].call);
+    /// How a viewer of the population would start, in a cluster that asks for no token.
+    pub fn config(population: &Population, viewer: usize, members: &[Member]) -> Config {
+        let rng = &mut stream(population.scenario.seed, "viewer", viewer as u64);
+        let call = call_name(population.viewers[viewer].call);
         let config = Config::new(entries(members, rng), call, String::new(), rng.u64(..));
-        let decoders = cast.cohort(viewer).decoders.unwrap_or(0) as u8;
+        let decoders = population.cohort(viewer).decoders.unwrap_or(0) as u8;
         let limits = Limits { decoders, ..Limits::default() };
         Config {
             limits,
-            delay: cast.cohort(viewer).delay,
-            fov_deg: cast.fov_deg(viewer).map(|deg| deg.ceil() as u8),
+            delay: population.cohort(viewer).delay,
+            fov_deg: population.fov_deg(viewer).map(|deg| deg.ceil() as u8),
             ..config
         }
     }
 
     /// It does nothing until its join. Relays' numbers must be their places in the scenario.
-    pub fn new(cast: &Cast, viewer: usize, config: Config, max_drift: f64) -> Self {
-        let crate::cast::Viewer { join, leave, .. } = cast.viewers[viewer];
-        let rng = &mut stream(cast.scenario.seed, "viewer's clock", viewer as u64);
+    pub fn new(population: &Population, viewer: usize, config: Config, max_drift: f64) -> Self {
+        let crate::population::Viewer { join, leave, .. } = population.viewers[viewer];
+        let rng = &mut stream(population.scenario.seed, "viewer's clock", viewer as u64);
         let clock = Clock::draw(max_drift, rng);
         let mut machine = Viewer::new(clock.local(join), config);
         Self {
-            log: ViewerLog::new(cast, viewer),
-            participant: Participant::new(cast, viewer, &mut machine).map(Box::new),
+            log: ViewerLog::new(population, viewer),
+            participant: Participant::new(population, viewer, &mut machine).map(Box::new),
             stop: None,
             viewer: machine,
             stale: None,
             clock,
-            head: cast.head(viewer),
+            head: population.head(viewer),
             sensor: Sensor::new(
-                cast.cohort(viewer).head.noise_deg,
-                stream(cast.scenario.seed, "sensor", viewer as u64),
+                population.cohort(viewer).head.noise_deg,
+                stream(population.scenario.seed, "sensor", viewer as u64),
             ),
-            look_every: TimeDelta::secs(1.0 / cast.cohort(viewer).gaze_hz),
+            look_every: TimeDelta::secs(1.0 / population.cohort(viewer).gaze_hz),
             next_look: join,
             join,
             leave,

@@ -1,21 +1,21 @@
-//! The load driver: a cast on real sockets, against real relay processes.
+//! The load driver: a population on real sockets, against real relay processes.
 //!
-//! A few [`worker`] threads each play many cameras and viewers, every one a [`party`] behind its
+//! A few [`worker`] threads each play many cameras and viewers, every one a [`client`] behind its
 //! own shaped link. Meanwhile the calling thread strikes the scenario's faults and reads what the
-//! relays use. A [`team`] of drivers on several machines can share one cast.
+//! relays use. A [`drivers`] of drivers on several machines can share one population.
 
-mod agenda;
+mod client;
+mod cluster;
+mod distributed;
+mod event_queue;
 mod outbox;
-mod party;
 mod read_back;
+mod run_state;
 mod script;
-mod site;
-mod stage;
-mod team;
-mod troupe;
 mod usage;
 mod wheel;
 mod worker;
+mod worker_clients;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -26,19 +26,19 @@ use std::time::SystemTime;
 
 use panorelay_node::clock;
 use panorelay_node::tls::Trust;
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_relay::feed::Strategy;
 use serde::{Deserialize, Serialize};
 
+use self::cluster::ClusterUnderTest;
+use self::distributed::Drivers;
+pub use self::distributed::Role;
+use self::run_state::RunState;
 use self::script::Script;
-use self::site::Site;
-use self::stage::Stage;
-pub use self::team::Role;
-use self::team::Team;
 use self::worker::Worker;
-use crate::cast::Cast;
 use crate::histogram::Histogram;
 use crate::history::{CameraLog, Run, Struck, ViewerLog};
+use crate::population::Population;
 use crate::source::Structure;
 
 /// From agreeing on the start to the start: long enough for word to cross any ocean.
@@ -46,7 +46,7 @@ const NOTICE: TimeDelta = TimeDelta::ms(500);
 /// How often progress is told and the relays' use is read.
 const WATCH_EVERY: TimeDelta = TimeDelta::ms(100);
 
-/// How to run a cast.
+/// How to run a population.
 pub struct Options {
     /// What to run it against.
     pub relays: Relays,
@@ -108,10 +108,10 @@ pub struct History {
     /// The most by which any other driver's clock can have differed from the leader's.
     pub clock_error: TimeDelta,
     /// A line for each relay that ended though no fault had struck it, or kept its sync log back.
-    pub mishaps: Vec<String>,
+    pub injected_faults: Vec<String>,
 }
 
-/// What some of the cast saw: a thread's, a driver's, or a whole team's.
+/// What some of the population saw: a thread's, a driver's, or a whole drivers's.
 #[derive(Default, Serialize, Deserialize)]
 struct Part {
     cameras: Vec<CameraLog>,
@@ -136,30 +136,31 @@ impl Part {
     }
 }
 
-/// Plays a cast in real time, unless `watch` breaks off. A follower's history goes to its leader.
+/// Plays a population in real time, unless `watch` breaks off. A follower's history goes to its leader.
 pub fn run(
-    cast: &Cast,
+    population: &Population,
     options: &Options,
     watch: impl FnMut(Progress<'_>) -> ControlFlow<()>,
 ) -> io::Result<Option<History>> {
-    let mut team = Team::meet(&options.role, &cast.scenario)?;
-    let mut site = Site::open(&cast.scenario, &options.relays)?;
-    let troupes = troupe::deal(cast, options, &site.members(), team.slice)?;
-    let stage = Stage::new(cast, team.agree_on_start(|| choose_start(options.start))?);
-    if stage.now() > Time(0) {
+    let mut drivers = Drivers::meet(&options.role, &population.scenario)?;
+    let mut cluster = ClusterUnderTest::open(&population.scenario, &options.relays)?;
+    let groups = worker_clients::deal(population, options, &cluster.members(), drivers.slice)?;
+    let run_state =
+        RunState::new(population, drivers.agree_on_start(|| choose_start(options.start))?);
+    if run_state.now() > Time(0) {
         return Err(io::Error::other("the start had passed before the drivers were ready"));
     }
-    let mut script = Script::new(&cast.scenario);
-    let (outboxes, troupes): (Vec<_>, Vec<_>) =
-        troupes.into_iter().map(|it| (it.outbox, (it.parties, it.shared))).unzip();
+    let mut script = Script::new(&population.scenario);
+    let (outboxes, groups): (Vec<_>, Vec<_>) =
+        groups.into_iter().map(|it| (it.outbox, (it.clients, it.shared))).unzip();
     let part = std::thread::scope(|scope| {
-        let end = cast.scenario.end();
-        let workers = (0..).zip(troupes).map(|(place, (parties, shared))| {
-            Worker::new(&stage, &outboxes, place, parties, shared)
+        let end = population.scenario.end();
+        let workers = (0..).zip(groups).map(|(place, (clients, shared))| {
+            Worker::new(&run_state, &outboxes, place, clients, shared)
         });
         let threads: Vec<_> = workers.map(|worker| scope.spawn(move || worker.run(end))).collect();
-        let directed = direct(&stage, &mut script, &mut site, watch);
-        let directed = directed.inspect_err(|_| stage.abandon());
+        let directed = direct(&run_state, &mut script, &mut cluster, watch);
+        let directed = directed.inspect_err(|_| run_state.abandon());
         let mut whole = Part::default();
         for thread in threads {
             whole.merge(thread.join().map_err(|_| io::Error::other("a driver thread failed"))?);
@@ -167,16 +168,21 @@ pub fn run(
         outboxes.iter().for_each(|outbox| whole.merge(outbox.hand_in()));
         directed.map(|()| whole)
     })?;
-    let Some(mut part) = team.gather(part)? else { return Ok(None) };
+    let Some(mut part) = drivers.gather(part)? else { return Ok(None) };
     part.cameras.sort_by_key(|log| log.call);
     part.viewers.sort_by_key(ViewerLog::viewer);
     let (cameras, faults, lateness) = (part.cameras, script.faults, part.lateness);
-    let mut run = Run { cameras, faults, lateness, ..Run::new(cast, "bench") };
-    let began = SystemTime::now() - clock::duration(stage.now() - Time(0));
-    read_back::read_back(cast, (&options.relays, &site.members()), stage.now(), &mut run.cameras)?;
-    let mishaps = site.close(&mut run, began)?;
+    let mut run = Run { cameras, faults, lateness, ..Run::new(population, "bench") };
+    let began = SystemTime::now() - clock::duration(run_state.now() - Time(0));
+    read_back::read_back(
+        population,
+        (&options.relays, &cluster.members()),
+        run_state.now(),
+        &mut run.cameras,
+    )?;
+    let injected_faults = cluster.close(&mut run, began)?;
     let Part { viewers, load: driver_load, overdue, clock_error, .. } = part;
-    Ok(Some(History { run, viewers, driver_load, overdue, clock_error, mishaps }))
+    Ok(Some(History { run, viewers, driver_load, overdue, clock_error, injected_faults }))
 }
 
 fn choose_start(asked: Option<SystemTime>) -> Time {
@@ -186,15 +192,15 @@ fn choose_start(asked: Option<SystemTime>) -> Time {
 
 /// Plays the script to its end.
 fn direct(
-    stage: &Stage,
+    run_state: &RunState,
     script: &mut Script,
-    site: &mut Site,
+    cluster: &mut ClusterUnderTest,
     mut watch: impl FnMut(Progress<'_>) -> ControlFlow<()>,
 ) -> io::Result<()> {
     while let Some(next) = script.deadline() {
-        stage.sleep_until(next.min(stage.now() + WATCH_EVERY));
-        script.play(stage, site)?;
-        let (now, watching) = (stage.now(), stage.watching());
+        run_state.sleep_until(next.min(run_state.now() + WATCH_EVERY));
+        script.play(run_state, cluster)?;
+        let (now, watching) = (run_state.now(), run_state.watching());
         if watch(Progress { now, watching, faults: &script.faults }).is_break() {
             return Err(io::Error::new(io::ErrorKind::Interrupted, "interrupted"));
         }

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use panorelay_node::socket::Socket;
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 use rustix::io::Errno;
 use rustix::net::{MMsgHdr, SendAncillaryBuffer, SendFlags, SocketAddrAny, sendmmsg};
 
@@ -52,7 +52,7 @@ struct Waiting {
     bytes: Range<usize>,
 }
 
-/// One thread's socket, and all that its parties have sent. Their links' buffers and delays bound it.
+/// One thread's socket, and all that its clients have sent. Their links' buffers and delays bound it.
 pub(super) struct Outbox {
     pub socket: Socket,
     /// The wheel's next tick, for threads that only look.

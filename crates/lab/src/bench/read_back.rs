@@ -8,18 +8,18 @@ use panorelay_node::http::Client;
 use panorelay_node::recording::{SyncLogReply, Synced, operate};
 use panorelay_node::tls::Trust;
 use panorelay_proto::member::Member;
-use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::unit::{Track, UnitId};
+use panorelay_proto::units::{Time, TimeDelta};
 use rayon::prelude::*;
 
 use super::Relays;
 use crate::actor::{call_name, read_request};
-use crate::cast::Cast;
 use crate::history::{CameraLog, Kept, ReadBack};
+use crate::population::Population;
 
 /// Reads every recorded call through the cluster. What a failed read did not bring is lost.
 pub(super) fn read_back(
-    cast: &Cast,
+    population: &Population,
     (relays, members): (&Relays, &[Member]),
     now: Time,
     cameras: &mut [CameraLog],
@@ -28,7 +28,8 @@ pub(super) fn read_back(
         Relays::Local { .. } => (Trust::loopback(), String::new()),
         Relays::Running { trust, token, .. } => (trust.clone(), token.clone()),
     };
-    let recorded = cameras.par_iter_mut().filter(|camera| cast.spec(camera.call).record.is_on());
+    let recorded =
+        cameras.par_iter_mut().filter(|camera| population.spec(camera.call).record.is_on());
     recorded.try_for_each(|camera| {
         let mut read = ReadBack { at: now, ..ReadBack::default() };
         // A cluster that was running already may have other takes of a call of this name.

@@ -3,14 +3,14 @@
 use std::collections::VecDeque;
 use std::io;
 
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 
-use super::site::Site;
-use super::stage::Stage;
+use super::cluster::ClusterUnderTest;
+use super::run_state::RunState;
 use crate::history::Struck;
 use crate::scenario::{Fault, Scenario};
 
-enum Cue {
+enum Step {
     /// Figures count from here.
     Warm,
     Strike(Fault),
@@ -21,7 +21,7 @@ enum Cue {
 
 /// The cues to come, in order of time.
 pub(super) struct Script {
-    cues: VecDeque<(Time, Cue)>,
+    cues: VecDeque<(Time, Step)>,
     /// Every fault so far, with the times at which it really began and ended.
     pub faults: Vec<Struck>,
 }
@@ -29,13 +29,13 @@ pub(super) struct Script {
 impl Script {
     pub fn new(scenario: &Scenario) -> Self {
         let mut script = Self { cues: VecDeque::new(), faults: Vec::new() };
-        script.add(scenario.warm(), Cue::Warm);
-        script.add(scenario.end(), Cue::End);
-        scenario.faults().for_each(|(at, fault)| script.add(at, Cue::Strike(fault.clone())));
+        script.add(scenario.warm(), Step::Warm);
+        script.add(scenario.end(), Step::End);
+        scenario.faults().for_each(|(at, fault)| script.add(at, Step::Strike(fault.clone())));
         script
     }
 
-    fn add(&mut self, at: Time, cue: Cue) {
+    fn add(&mut self, at: Time, cue: Step) {
         self.cues.insert(self.cues.partition_point(|&(other, _)| other <= at), (at, cue));
     }
 
@@ -45,28 +45,28 @@ impl Script {
     }
 
     /// Does all that is due.
-    pub fn play(&mut self, stage: &Stage, site: &mut Site) -> io::Result<()> {
-        site.watch();
-        while let Some((_, cue)) = self.cues.pop_front_if(|(at, _)| *at <= stage.now()) {
+    pub fn play(&mut self, run_state: &RunState, cluster: &mut ClusterUnderTest) -> io::Result<()> {
+        cluster.watch();
+        while let Some((_, cue)) = self.cues.pop_front_if(|(at, _)| *at <= run_state.now()) {
             match cue {
-                Cue::Warm => site.measure(true),
-                Cue::Strike(Fault { kind, relay, for_s }) => {
-                    let relay = stage.aim(relay);
-                    site.settle(relay);
-                    let at = stage.now();
-                    site.strike(kind, relay)?;
+                Step::Warm => cluster.measure(true),
+                Step::Strike(Fault { kind, relay, for_s }) => {
+                    let relay = run_state.aim(relay);
+                    cluster.settle(relay);
+                    let at = run_state.now();
+                    cluster.strike(kind, relay)?;
                     if let Some(secs) = for_s {
-                        self.add(at + TimeDelta::secs(secs), Cue::Recover(self.faults.len()));
+                        self.add(at + TimeDelta::secs(secs), Step::Recover(self.faults.len()));
                     }
                     self.faults.push(Struck { at, kind, relay, until: None });
                 }
-                Cue::Recover(index) => {
+                Step::Recover(index) => {
                     let fault = &mut self.faults[index];
-                    site.recover(fault.kind, fault.relay)?;
-                    fault.until = Some(stage.now());
+                    cluster.recover(fault.kind, fault.relay)?;
+                    fault.until = Some(run_state.now());
                 }
-                Cue::End => {
-                    site.measure(false);
+                Step::End => {
+                    cluster.measure(false);
                     self.cues.clear();
                 }
             }

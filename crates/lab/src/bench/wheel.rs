@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 
 /// Well under the millisecond that any link's jitter is given in, and long enough that one
 /// wake-up and one system call serve many packets.

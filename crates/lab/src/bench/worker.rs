@@ -1,4 +1,4 @@
-//! One thread of the load driver: one socket, and the parties that share it.
+//! One thread of the load driver: one socket, and the clients that share it.
 
 use std::iter::Cycle;
 use std::slice::Iter;
@@ -6,22 +6,22 @@ use std::slice::Iter;
 use panorelay_node::socket::RecvBuffer;
 use panorelay_node::transport::{Packet, tag_of};
 use panorelay_proto::prefetch::prefetch;
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 
 use super::Part;
-use super::agenda::{Agenda, Parcel};
+use super::client::{Actor, ShapedClient};
+use super::event_queue::{EventQueue, PendingPacket};
 use super::outbox::{Bucket, Outbox};
-use super::party::{Actor, Party};
-use super::stage::Stage;
-use super::troupe::SharedLinks;
+use super::run_state::RunState;
 use super::wheel::TICK;
+use super::worker_clients::SharedLinks;
 use crate::link::MTU_BYTES;
 
 /// After the end, for viewers' goodbyes to cross their links.
 const PARTING: TimeDelta = TimeDelta::ms(300);
 /// After the end, the longest that cameras may take to deliver what they hold.
 const LAST_WORDS: TimeDelta = TimeDelta::secs(5.0);
-/// A party with nothing to do still gets a turn this often, which keeps the wheel short.
+/// A client with nothing to do still gets a turn this often, which keeps the wheel short.
 const LONGEST_REST: TimeDelta = TimeDelta::ms(250);
 /// When cores are short the driver goes first. A relay that is kept waiting sheds tiles, and the
 /// figures show it; a driver that is kept waiting leaves no figures at all.
@@ -33,10 +33,10 @@ const BUSY_SHARE: f64 = 0.3;
 const BUSY_REST: TimeDelta = TimeDelta(500);
 
 pub(super) struct Worker<'a> {
-    stage: &'a Stage,
-    parties: Vec<Party>,
+    run_state: &'a RunState,
+    clients: Vec<ShapedClient>,
     shared: SharedLinks,
-    agenda: Agenda,
+    event_queue: EventQueue,
     outbox: &'a Outbox,
     /// Every thread's, without end. It looks at the next after each of its own.
     others: Cycle<Iter<'a, Outbox>>,
@@ -44,27 +44,27 @@ pub(super) struct Worker<'a> {
     written: Bucket,
     /// Room for packets. The last was read a moment ago, so it is in the cache.
     spare: Vec<Vec<u8>>,
-    /// Every packet that the kernel had by then is on its party's link.
+    /// Every packet that the kernel had by then is on its client's link.
     heard: Time,
 }
 
 impl<'a> Worker<'a> {
-    /// For the troupe at this place among the outboxes.
+    /// For the group at this place among the outboxes.
     pub fn new(
-        stage: &'a Stage,
+        run_state: &'a RunState,
         outboxes: &'a [Outbox],
         place: usize,
-        parties: Vec<Party>,
+        clients: Vec<ShapedClient>,
         shared: SharedLinks,
     ) -> Self {
         let mut others = outboxes.iter().cycle();
-        let outbox = others.nth(place).expect("each troupe has an outbox");
-        let agenda = Agenda::new(parties.iter().map(Party::leeway));
+        let outbox = others.nth(place).expect("each group has an outbox");
+        let event_queue = EventQueue::new(clients.iter().map(ShapedClient::leeway));
         Self {
-            stage,
-            parties,
+            run_state,
+            clients,
             shared,
-            agenda,
+            event_queue,
             outbox,
             others,
             written: Bucket::default(),
@@ -73,53 +73,54 @@ impl<'a> Worker<'a> {
         }
     }
 
-    /// Plays its parties from the start of the run until they have finished.
+    /// Plays its clients from the start of the run until they have finished.
     pub fn run(mut self, end: Time) -> Part {
-        let (stage, mut inbox) = (self.stage, RecvBuffer::default());
+        let (run_state, mut inbox) = (self.run_state, RecvBuffer::default());
         // It takes a privilege, and a run can do without.
         rustix::process::nice(NICENESS).ok();
-        while stage.now() < Time(0) && !stage.is_abandoned() {
-            stage.sleep_until(Time(0).min(stage.now() + LONGEST_REST));
+        while run_state.now() < Time(0) && !run_state.is_abandoned() {
+            run_state.sleep_until(Time(0).min(run_state.now() + LONGEST_REST));
         }
-        let has_camera = self.parties.iter().any(|party| matches!(party.actor(), Actor::Camera(_)));
+        let has_camera =
+            self.clients.iter().any(|client| matches!(client.actor(), Actor::Camera(_)));
         let mut busy = TimeDelta::ZERO;
-        while !stage.is_abandoned() && !self.is_finished(end) {
-            let started = stage.now();
-            self.outbox.flush(|| stage.now());
-            self.others.next().into_iter().for_each(|other| other.stand_in(|| stage.now()));
+        while !run_state.is_abandoned() && !self.is_finished(end) {
+            let started = run_state.now();
+            self.outbox.flush(|| run_state.now());
+            self.others.next().into_iter().for_each(|other| other.stand_in(|| run_state.now()));
             // Sending is all that the relays can see, so neither step keeps it waiting for long.
-            let more_packets = self.listen(&mut inbox, stage.now() + TICK);
-            let more_turns = self.take_turns(stage.now() + TICK);
+            let more_packets = self.listen(&mut inbox, run_state.now() + TICK);
+            let more_turns = self.take_turns(run_state.now() + TICK);
             self.outbox.take(&mut self.written);
-            busy += stage.now() - started;
+            busy += run_state.now() - started;
             if !more_packets && !more_turns {
                 // Packets bear the kernel's time of arrival, so none needs to wake the thread.
                 let is_busy = !has_camera && busy > (started - Time(0)) * BUSY_SHARE;
-                stage.sleep_until(
+                run_state.sleep_until(
                     self.outbox.deadline() + if is_busy { BUSY_REST } else { TimeDelta::ZERO },
                 );
             }
         }
-        Part { load: busy / (stage.now() - Time(0)), ..self.hand_in() }
+        Part { load: busy / (run_state.now() - Time(0)), ..self.hand_in() }
     }
 
     /// Reads until the socket is empty or time is up, and says whether there may be more.
     fn listen(&mut self, inbox: &mut RecvBuffer, until: Time) -> bool {
         loop {
-            let asked = self.stage.now();
+            let asked = self.run_state.now();
             let more = self.outbox.socket.receive(inbox, |batch| {
-                let answered = self.stage.now();
+                let answered = self.run_state.now();
                 let tag = |packet: &Packet<'_>| {
                     tag_of(packet.bytes).map_or(usize::MAX, |tag| tag as usize)
                 };
-                batch.iter().for_each(|(packet, _)| self.agenda.prefetch(tag(packet)));
+                batch.iter().for_each(|(packet, _)| self.event_queue.prefetch(tag(packet)));
                 for (packet, waited) in batch {
                     let (sent, from) = (answered - *waited, packet.from);
                     let mut bytes =
                         self.spare.pop().unwrap_or_else(|| Vec::with_capacity(MTU_BYTES));
                     packet.bytes.clone_into(&mut bytes);
                     let leaves = self.shared.admit(tag(packet), sent, bytes.len());
-                    self.agenda.post(tag(packet), Parcel { sent, from, bytes, leaves });
+                    self.event_queue.post(tag(packet), PendingPacket { sent, from, bytes, leaves });
                     self.heard = self.heard.max(sent);
                 }
             });
@@ -134,20 +135,20 @@ impl<'a> Worker<'a> {
 
     /// Gives turns until none is due or time is up, and says whether there may be more.
     fn take_turns(&mut self, until: Time) -> bool {
-        while let Some(tag) = self.agenda.next(self.heard) {
-            self.parties[tag].prefetch();
-            if let Some(upcoming) = self.agenda.upcoming() {
-                prefetch(&self.parties[upcoming]);
-                prefetch(&self.agenda.parcels(upcoming)[..]);
+        while let Some(tag) = self.event_queue.next(self.heard) {
+            self.clients[tag].prefetch();
+            if let Some(upcoming) = self.event_queue.upcoming() {
+                prefetch(&self.clients[upcoming]);
+                prefetch(&self.event_queue.packets(upcoming)[..]);
             }
-            let party = &mut self.parties[tag];
-            self.agenda.parcels(tag).drain(..).for_each(|parcel| party.offer(parcel));
-            let next = party.turn(self.heard, &mut self.written, &mut self.spare);
-            self.agenda.book(tag, next.min(self.heard + LONGEST_REST));
-            if let Some(relays) = party.moved() {
-                self.stage.note_move(party.actor(), relays);
+            let client = &mut self.clients[tag];
+            self.event_queue.packets(tag).drain(..).for_each(|packet| client.offer(packet));
+            let next = client.turn(self.heard, &mut self.written, &mut self.spare);
+            self.event_queue.book(tag, next.min(self.heard + LONGEST_REST));
+            if let Some(relays) = client.moved() {
+                self.run_state.note_move(client.actor(), relays);
             }
-            if self.stage.now() >= until {
+            if self.run_state.now() >= until {
                 return true;
             }
         }
@@ -155,18 +156,18 @@ impl<'a> Worker<'a> {
     }
 
     fn is_finished(&self, end: Time) -> bool {
-        let done = |party: &Party| match party.actor() {
+        let done = |client: &ShapedClient| match client.actor() {
             Actor::Camera(camera) => camera.is_done(),
             Actor::Viewer(viewer) => viewer.has_left(),
         };
         self.heard > end + PARTING
-            && (self.heard > end + LAST_WORDS || self.parties.iter().all(done))
+            && (self.heard > end + LAST_WORDS || self.clients.iter().all(done))
     }
 
     fn hand_in(self) -> Part {
         let mut part = Part::default();
-        for mut party in self.parties {
-            match party.finish() {
+        for mut client in self.clients {
+            match client.finish() {
                 Actor::Camera(camera) => part.cameras.push(std::mem::take(&mut camera.log)),
                 Actor::Viewer(viewer) => part.viewers.push(std::mem::take(&mut viewer.log)),
             }

@@ -3,10 +3,10 @@
 //! Calls are recorded, so bases and copies compete for what a failure leaves. Every relay comes
 //! back, and finds the others still carrying its viewers.
 
-use panorelay_proto::quantity::TimeDelta;
+use panorelay_proto::units::TimeDelta;
 
 use super::draw::{APART_S, Dice, RECOVERY_S, TAIL_S};
-use crate::cast::{Cast, stream};
+use crate::population::{Population, stream};
 use crate::scenario::{Calls, Cluster, Event, Fault, FaultKind, Range, Record, Scenario, Target};
 use crate::sim::Options;
 
@@ -18,8 +18,8 @@ const EGRESS: [f64; 2] = [4.0, 6.0];
 /// The share of the egress of all relays but one that the bases of all who come would take.
 const WANTED: [f64; 2] = [0.4, 0.7];
 
-/// The cast and the options that a seed stands for.
-pub fn draw(seed: u64) -> (Cast, Options) {
+/// The population and the options that a seed stands for.
+pub fn draw(seed: u64) -> (Population, Options) {
     let dice = &mut Dice(stream(seed, "crowds", 0));
     let call = dice.modest_call();
     let (relays, threads) = (dice.pick([3, 3, 4]), dice.pick([1, 2]));
@@ -41,8 +41,8 @@ pub fn draw(seed: u64) -> (Cast, Options) {
     let (name, duration_s) = (format!("chaos {seed}"), events[2].at_s + RECOVERY_S + TAIL_S);
     let scenario = Scenario { name, seed, duration_s, warmup_s: 0.0, cluster, calls, events };
     let lease = dice.chance(0.5).then(|| dice.span(2.0, 6.0));
-    let cast = Cast::new(scenario, None).expect("every draw is a valid scenario");
-    (cast, Options { lease, ..Options::default() })
+    let population = Population::new(scenario, None).expect("every draw is a valid scenario");
+    (population, Options { lease, ..Options::default() })
 }
 
 impl Dice {

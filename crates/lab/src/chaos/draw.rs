@@ -4,15 +4,15 @@
 //! the base with room to spare. Everything else is drawn widely.
 
 use fastrand::Rng;
-use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::sphere::Projection;
+use panorelay_proto::units::{Time, TimeDelta};
 
-use crate::cast::{Cast, Party, stream};
+use crate::population::{ClientId, Population, stream};
 use crate::scenario::{
     Calls, Camera, Cluster, Cohort, Event, Fault, FaultKind, Head, Link, Model, Range, Record,
     Scenario, Storm, Target, moment,
 };
-use crate::sim::{Cut, Mishap, Options, Peers};
+use crate::sim::{Cut, InjectedFault, Options, Peers};
 use crate::source::{Motion, Structure};
 
 /// Second paths have been rebuilt this long after a relay fails or returns.
@@ -22,8 +22,8 @@ pub(super) const APART_S: f64 = 10.0;
 /// Nothing begins so late that its consequences would go unseen.
 pub(super) const TAIL_S: f64 = 2.0;
 
-/// The cast and the options that a seed stands for.
-pub fn draw(seed: u64) -> (Cast, Options) {
+/// The population and the options that a seed stands for.
+pub fn draw(seed: u64) -> (Population, Options) {
     let dice = &mut Dice(stream(seed, "chaos", 0));
     let (mut scenario, mut options) = dice.outline(seed);
     let crowding = &mut Dice(stream(seed, "crowding", 0));
@@ -80,13 +80,14 @@ impl Dice {
         mut scenario: Scenario,
         options: &mut Options,
         crowded: bool,
-    ) -> Cast {
+    ) -> Population {
         self.faults(&mut scenario, options, crowded);
         self.storms(&mut scenario);
-        let mut cast = Cast::new(scenario, None).expect("every draw is a valid scenario");
-        self.upsets(&mut cast, options);
-        self.full_disk(&cast.scenario, options);
-        cast
+        let mut population =
+            Population::new(scenario, None).expect("every draw is a valid scenario");
+        self.upsets(&mut population, options);
+        self.full_disk(&population.scenario, options);
+        population
     }
 
     fn structure(&mut self) -> Structure {
@@ -185,7 +186,9 @@ impl Dice {
         let mut alive: Vec<usize> = (0..scenario.cluster.relays).collect();
         let mut at_s = self.between(1.0, 6.0);
         if options.lease.is_some() && alive.len() > 1 && self.chance(0.4) {
-            options.mishaps.push((moment(at_s), Mishap::Arrive { relay: alive.len() - 1 }));
+            options
+                .injected_faults
+                .push((moment(at_s), InjectedFault::Arrive { relay: alive.len() - 1 }));
             at_s += self.between(if alive.len() > 2 { 0.0 } else { RECOVERY_S }, 6.0);
         }
         while alive.len() > 1 && at_s < scenario.duration_s - TAIL_S {
@@ -202,7 +205,9 @@ impl Dice {
             let for_s = (!for_good).then(|| self.between(0.05, longest_s));
             if self.chance(0.25) {
                 let (cut, span) = (self.cut(), for_s.map(TimeDelta::secs));
-                options.mishaps.push((moment(at_s), Mishap::Partition { relay, cut, span }));
+                options
+                    .injected_faults
+                    .push((moment(at_s), InjectedFault::Partition { relay, cut, span }));
             } else {
                 use FaultKind::{Drain, Isolate, Kill, Pause, Wipe};
                 let kind = self.pick([Kill, Kill, Pause, Isolate, Wipe, Drain]);
@@ -258,28 +263,30 @@ impl Dice {
                 self.range(0.0, scenario.duration_s / 3.0),
             );
             for (at_s, full) in [(during.low, true), (during.high, false)] {
-                options.mishaps.push((moment(at_s), Mishap::Disk { relay, full }));
+                options.injected_faults.push((moment(at_s), InjectedFault::Disk { relay, full }));
             }
         }
     }
 
     /// What befalls cameras and viewers.
-    pub fn upsets(&mut self, cast: &mut Cast, options: &mut Options) {
-        for call in 0..cast.calls.len() {
-            let during = self.interruption(cast.calls[call].start, cast.scenario.end());
+    pub fn upsets(&mut self, population: &mut Population, options: &mut Options) {
+        for call in 0..population.calls.len() {
+            let during = self.interruption(population.calls[call].start, population.scenario.end());
             match self.0.u8(..8) {
-                0 => drop(cast.outages.insert(Party::Camera(call), during)),
+                0 => drop(population.outages.insert(ClientId::Camera(call), during)),
                 1 => {
                     let span = during.end - during.start;
-                    options.mishaps.push((during.start, Mishap::CameraRestart { call, span }));
+                    options
+                        .injected_faults
+                        .push((during.start, InjectedFault::CameraRestart { call, span }));
                 }
                 _ => {}
             }
         }
-        for (index, viewer) in cast.viewers.iter().enumerate() {
+        for (index, viewer) in population.viewers.iter().enumerate() {
             if self.chance(0.05) {
                 let during = self.interruption(viewer.join, viewer.leave);
-                cast.outages.insert(Party::Viewer(index), during);
+                population.outages.insert(ClientId::Viewer(index), during);
             }
         }
     }

@@ -4,17 +4,17 @@
 //! little more than the copying in between needs. Calls are small, so that a trial can be long.
 
 use super::draw::{APART_S, Dice, RECOVERY_S, TAIL_S};
-use crate::cast::{Cast, stream};
+use crate::population::{Population, stream};
 use crate::scenario::{Calls, Cluster, Event, Fault, FaultKind, Record, Scenario, Target, moment};
-use crate::sim::{Mishap, Options};
+use crate::sim::{InjectedFault, Options};
 
 /// How long a loss takes to be noticed, or a relay that is back to be found.
 const NOTICE_S: f64 = 1.5;
 /// The egress that carries a take to all three holders, as a multiple of its top rate.
 const THREE_COPIES: f64 = 2.0;
 
-/// The cast and the options that a seed stands for.
-pub fn draw(seed: u64) -> (Cast, Options) {
+/// The population and the options that a seed stands for.
+pub fn draw(seed: u64) -> (Population, Options) {
     let dice = &mut Dice(stream(seed, "losses", 0));
     let first_s = dice.between(2.0, 16.0);
     let duration_s = first_s + dice.pick([1.0, 1.0, 2.0, 3.0]) * (APART_S + 0.3) + TAIL_S;
@@ -28,9 +28,9 @@ pub fn draw(seed: u64) -> (Cast, Options) {
     let mut options = Options { lease, ..Options::default() };
     let least = dice.losses(first_s, &mut scenario, &mut options);
     scenario.cluster.egress_mbps = (recorded_mbps * least * dice.between(1.5, 2.5)).ceil();
-    let mut cast = Cast::new(scenario, None).expect("every draw is a valid scenario");
-    dice.upsets(&mut cast, &mut options);
-    (cast, options)
+    let mut population = Population::new(scenario, None).expect("every draw is a valid scenario");
+    dice.upsets(&mut population, &mut options);
+    (population, options)
 }
 
 impl Dice {
@@ -74,8 +74,8 @@ impl Dice {
         options: &mut Options,
     ) {
         if self.chance(0.5) {
-            let partition = Mishap::Partition { relay, cut: self.cut(), span: None };
-            options.mishaps.push((moment(at_s), partition));
+            let partition = InjectedFault::Partition { relay, cut: self.cut(), span: None };
+            options.injected_faults.push((moment(at_s), partition));
         } else {
             let kind = self.pick([FaultKind::Kill, FaultKind::Pause, FaultKind::Drain]);
             let fault = Some(Fault { kind, relay, for_s: None });

@@ -19,7 +19,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::Mutex;
 
-use crate::cast::Cast;
+use crate::population::Population;
 use crate::report::Report;
 use crate::sim::{self, ArchiveAudit, Options, Sabotage};
 
@@ -38,14 +38,14 @@ pub const FIRST_ARCHIVE_SEED: u64 = 9_000_000_000;
 
 /// One seed's scenario, with all that befalls it.
 pub struct Trial {
-    cast: Cast,
+    population: Population,
     options: Options,
 }
 
 impl Trial {
     /// The trial that a seed stands for, on a system that may be broken on purpose.
     pub fn new(seed: u64, sabotage: Option<Sabotage>) -> Self {
-        let (cast, options) = match seed {
+        let (population, options) = match seed {
             ..FIRST_LOSS_SEED => draw::draw(seed),
             FIRST_LOSS_SEED..FIRST_RARE_SEED => losses::draw(seed),
             FIRST_RARE_SEED..FIRST_CROWD_SEED => rarities::draw(seed),
@@ -54,39 +54,41 @@ impl Trial {
             FIRST_LOSSLESS_SEED..FIRST_ARCHIVE_SEED => networks::lossless(seed),
             FIRST_ARCHIVE_SEED.. => archives::draw(seed),
         };
-        Self { cast, options: Options { sabotage, ..options } }
+        Self { population, options: Options { sabotage, ..options } }
     }
 
     /// Its scenario as a file would have it, and as comments what a file cannot say.
     pub fn describe(&self) -> String {
-        let mut text = toml::to_string(&self.cast.scenario).unwrap_or_default();
-        let Options { structure, max_drift, lease, mishaps, archive, .. } = &self.options;
+        let mut text = toml::to_string(&self.population.scenario).unwrap_or_default();
+        let Options { structure, max_drift, lease, injected_faults, archive, .. } = &self.options;
         writeln!(text, "\n# {structure:?}\n# drift up to {max_drift}, lease {lease:?}").ok();
         if let Some(archive) = archive {
             writeln!(text, "# {archive:?}").ok();
         }
-        for (at, mishap) in mishaps {
-            writeln!(text, "# at {at}: {mishap:?}").ok();
+        for (at, fault) in injected_faults {
+            writeln!(text, "# at {at}: {fault:?}").ok();
         }
-        for (party, during) in &self.cast.outages {
+        for (party, during) in &self.population.outages {
             writeln!(text, "# {party:?} is cut off from {} to {}", during.start, during.end).ok();
         }
         text
     }
 
     /// Simulates and judges it, and stores its history in `folder` if there is one.
-    pub fn run(&self, folder: Option<&Path>) -> io::Result<Verdict> {
-        let history = sim::run(&self.cast, &self.options, |_| {});
-        let stalls = stalls::counts(&self.cast, &history);
-        let is_crowd = (FIRST_CROWD_SEED..FIRST_ROUGH_SEED).contains(&self.cast.scenario.seed);
+    pub fn run(&self, folder: Option<&Path>) -> io::Result<TrialResult> {
+        let history = sim::run(&self.population, &self.options, |_| {});
+        let stalls = stalls::counts(&self.population, &history);
+        let is_crowd =
+            (FIRST_CROWD_SEED..FIRST_ROUGH_SEED).contains(&self.population.scenario.seed);
         let limit = is_crowd.then_some(crowds::LONGEST_PAUSE);
-        let pauses = limit.map(|limit| ("paused", stalls::pauses(&self.cast, &history, limit)));
+        let pauses =
+            limit.map(|limit| ("paused", stalls::pauses(&self.population, &history, limit)));
         let ArchiveAudit { dropped, dropped_early, unarchived } = history.archive;
-        let report = crate::judge::judge(&self.cast, history.run, &history.viewers, folder)?;
+        let report = crate::judge::judge(&self.population, history.run, &history.viewers, folder)?;
         let counts = report.violations.counts().into_iter().chain(stalls).chain(pauses);
         let counts = counts.chain([("dropped_early", dropped_early), ("unarchived", unarchived)]);
         let wrong = counts.filter(|&(_, count)| count > 0);
-        Ok(Verdict {
+        Ok(TrialResult {
             wrong: wrong.map(|(name, count)| format!("{name} {count}")).collect(),
             report,
             dropped,
@@ -95,7 +97,7 @@ impl Trial {
 }
 
 /// What one trial came to.
-pub struct Verdict {
+pub struct TrialResult {
     /// The judge's report.
     pub report: Report,
     /// Each kind of violation or stall that there was, with its count.
@@ -144,8 +146,8 @@ impl Sweep {
         sweep
     }
 
-    fn add(&mut self, seed: u64, verdict: Option<Verdict>) {
-        let Some(Verdict { report, wrong, dropped }) = verdict else {
+    fn add(&mut self, seed: u64, verdict: Option<TrialResult>) {
+        let Some(TrialResult { report, wrong, dropped }) = verdict else {
             return self.failures.push((seed, "panic".into()));
         };
         self.admitted += report.viewers.admitted;

@@ -1,7 +1,7 @@
 //! Ordinary random scenarios on other networks: rough ones, and ones that lose nothing.
 
 use super::draw::Dice;
-use crate::cast::{Cast, stream};
+use crate::population::{Population, stream};
 use crate::scenario::{Calls, Delay, Link, Range, Record, TurnCurve};
 use crate::sim::Options;
 
@@ -9,7 +9,7 @@ use crate::sim::Options;
 const THIN_UPLINK: [f64; 2] = [0.3, 1.6];
 
 /// A trial with shared, policed, rerouted and radio links, and with thin and swinging uplinks.
-pub fn rough(seed: u64) -> (Cast, Options) {
+pub fn rough(seed: u64) -> (Population, Options) {
     let dice = &mut Dice(stream(seed, "networks", 0));
     let (mut scenario, mut options) = dice.outline(seed);
     for calls in &mut scenario.calls {
@@ -33,7 +33,7 @@ pub fn rough(seed: u64) -> (Cast, Options) {
 }
 
 /// A trial on links without loss, where playout is at its shortest and hides least of a failover.
-pub fn lossless(seed: u64) -> (Cast, Options) {
+pub fn lossless(seed: u64) -> (Population, Options) {
     let dice = &mut Dice(stream(seed, "lossless", 0));
     let (mut scenario, mut options) = dice.outline(seed);
     for calls in &mut scenario.calls {

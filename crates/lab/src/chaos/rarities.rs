@@ -1,10 +1,10 @@
 //! An ordinary random scenario with what those never have: regions, a tour that is evened out,
 //! whole keyframes, or an outage that ends every connection.
 
-use panorelay_proto::quantity::TimeDelta;
+use panorelay_proto::units::TimeDelta;
 
 use super::draw::{Dice, TAIL_S};
-use crate::cast::{Cast, Party, stream};
+use crate::population::{ClientId, Population, stream};
 use crate::scenario::{Calls, Link, Range, Scenario, moment};
 use crate::sim::Options;
 
@@ -26,8 +26,8 @@ enum Rarity {
     WholeKeyframes,
 }
 
-/// The cast and the options that a seed stands for.
-pub fn draw(seed: u64) -> (Cast, Options) {
+/// The population and the options that a seed stands for.
+pub fn draw(seed: u64) -> (Population, Options) {
     use Rarity::{LongOutages, Regions, Tour, WholeKeyframes};
     let dice = &mut Dice(stream(seed, "rarities", 0));
     let (mut scenario, mut options) = dice.outline(seed);
@@ -46,11 +46,11 @@ pub fn draw(seed: u64) -> (Cast, Options) {
     options.structure.whole_keyframes = rarity == WholeKeyframes || dice.chance(0.25);
     // Newcomers knock only in their own region, so each must keep a relay.
     let can_lose_only_one = scenario.cluster.regions > 1;
-    let mut cast = dice.troubles(scenario, &mut options, can_lose_only_one);
+    let mut population = dice.troubles(scenario, &mut options, can_lose_only_one);
     if rarity == LongOutages {
-        dice.long_outages(&mut cast, &options);
+        dice.long_outages(&mut population, &options);
     }
-    (cast, options)
+    (population, options)
 }
 
 impl Dice {
@@ -73,17 +73,20 @@ impl Dice {
         shorten_paths(scenario, share);
     }
 
-    fn long_outages(&mut self, cast: &mut Cast, options: &Options) {
-        let mishaps = options.mishaps.iter().map(|&(at, _)| at);
-        let faults: Vec<_> = cast.scenario.faults().map(|(at, _)| at).chain(mishaps).collect();
-        let latest_s = cast.scenario.duration_s - LONG_OUTAGE_S[1] - TAIL_S;
-        for party in (0..cast.viewers.len()).map(Party::Viewer).chain([Party::Camera(0)]) {
+    fn long_outages(&mut self, population: &mut Population, options: &Options) {
+        let injected_faults = options.injected_faults.iter().map(|&(at, _)| at);
+        let faults: Vec<_> =
+            population.scenario.faults().map(|(at, _)| at).chain(injected_faults).collect();
+        let latest_s = population.scenario.duration_s - LONG_OUTAGE_S[1] - TAIL_S;
+        for party in
+            (0..population.viewers.len()).map(ClientId::Viewer).chain([ClientId::Camera(0)])
+        {
             if self.chance(0.4) {
                 let start = moment(self.between(0.0, latest_s));
                 let span = self.span(LONG_OUTAGE_S[0], LONG_OUTAGE_S[1]);
                 let bare = start + span..start + span + REDIAL;
                 if !faults.iter().any(|at| bare.contains(at)) {
-                    cast.outages.insert(party, start..start + span);
+                    population.outages.insert(party, start..start + span);
                 }
             }
         }

@@ -1,9 +1,9 @@
 //! A system that does nothing breaks no promise. These checks see that it went on working.
 
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 
-use crate::cast::{Cast, Party};
 use crate::history::{CameraLog, ViewerLog};
+use crate::population::{ClientId, Population};
 use crate::scenario::Record;
 use crate::sim::History;
 
@@ -12,15 +12,15 @@ const PATIENCE: TimeDelta = TimeDelta::ms(5000);
 
 /// How many viewers were neither let in nor turned away, and how many recordings had stopped
 /// being saved by the end, each with its name.
-pub fn counts(cast: &Cast, history: &History) -> [(&'static str, u64); 2] {
-    let unanswered = history.viewers.iter().filter(|log| is_unanswered(cast, history, log));
-    let unsaved = history.run.cameras.iter().filter(|log| is_unsaved(cast, history, log));
+pub fn counts(population: &Population, history: &History) -> [(&'static str, u64); 2] {
+    let unanswered = history.viewers.iter().filter(|log| is_unanswered(population, history, log));
+    let unsaved = history.run.cameras.iter().filter(|log| is_unsaved(population, history, log));
     [("unanswered", unanswered.count() as u64), ("unsaved", unsaved.count() as u64)]
 }
 
 /// How often a camera had no frame saved for longer than `limit`, between its first and the end.
-pub fn pauses(cast: &Cast, history: &History, limit: TimeDelta) -> u64 {
-    let end = cast.scenario.end();
+pub fn pauses(population: &Population, history: &History, limit: TimeDelta) -> u64 {
+    let end = population.scenario.end();
     let of_camera = |log: &CameraLog| {
         let saves = log.saved.iter().map(|saved| saved.at).filter(|&at| at < end);
         let saves: Vec<_> = saves.chain([end]).collect();
@@ -29,41 +29,43 @@ pub fn pauses(cast: &Cast, history: &History, limit: TimeDelta) -> u64 {
     history.run.cameras.iter().map(of_camera).sum()
 }
 
-fn is_unanswered(cast: &Cast, history: &History, log: &ViewerLog) -> bool {
-    let viewer = cast.viewers[log.viewer()];
+fn is_unanswered(population: &Population, history: &History, log: &ViewerLog) -> bool {
+    let viewer = population.viewers[log.viewer()];
     let camera = &history.run.cameras[viewer.call];
     let from = viewer.leave - PATIENCE;
     log.notes().is_empty()
         && viewer.join <= from
-        && cast.outage(Party::Viewer(log.viewer())).end <= from
-        && is_filming(cast, camera, from, viewer.leave)
+        && population.outage(ClientId::Viewer(log.viewer())).end <= from
+        && is_filming(population, camera, from, viewer.leave)
 }
 
-fn is_unsaved(cast: &Cast, history: &History, log: &CameraLog) -> bool {
-    let (cluster, end) = (&cast.scenario.cluster, cast.scenario.end());
-    let (spec, from) = (cast.spec(log.call), end - PATIENCE);
+fn is_unsaved(population: &Population, history: &History, log: &CameraLog) -> bool {
+    let (cluster, end) = (&population.scenario.cluster, population.scenario.end());
+    let (spec, from) = (population.spec(log.call), end - PATIENCE);
     let is_well = |&relay: &usize| {
         let mut faults = history.run.faults.iter().filter(|fault| fault.relay == relay);
         faults.all(|fault| fault.until.is_some_and(|until| until <= from))
     };
     // The live tracks come first, and take over 1.55 times the top rate on each hop.
-    let all_mbps: f64 = cast.scenario.calls.iter().map(|calls| calls.camera.top_mbps).sum();
+    let all_mbps: f64 = population.scenario.calls.iter().map(|calls| calls.camera.top_mbps).sum();
     // A recording that may lower its level needs only room for the low one.
     let needed = spec.camera.top_mbps * if spec.record == Record::Fit { 0.3 } else { 2.0 };
-    let uplink = cast.uplink(log.call).rate.steps([from, end]);
+    let uplink = population.uplink(log.call).rate.steps([from, end]);
     let has_room = uplink.iter().all(|&(_, rate)| rate.as_mbps() >= needed)
         && cluster.egress_mbps >= 8.0 * all_mbps;
     spec.record.is_on()
         && has_room
-        && is_filming(cast, log, from, end)
+        && is_filming(population, log, from, end)
         && (0..cluster.relays).filter(is_well).count() >= 2
         && log.saved.last().is_none_or(|saved| saved.at < from)
 }
 
 /// Whether one take ran, on a working uplink, all through a period.
-fn is_filming(cast: &Cast, log: &CameraLog, from: Time, until: Time) -> bool {
-    let (outage, frame) =
-        (cast.outage(Party::Camera(log.call)), cast.spec(log.call).camera.frame_interval());
+fn is_filming(population: &Population, log: &CameraLog, from: Time, until: Time) -> bool {
+    let (outage, frame) = (
+        population.outage(ClientId::Camera(log.call)),
+        population.spec(log.call).camera.frame_interval(),
+    );
     let covers = |captured: &[Time]| {
         captured.first().is_some_and(|&first| first <= from)
             && captured.last().is_some_and(|&last| until <= last + frame * 2.0)

@@ -1,11 +1,11 @@
 //! The promises under random faults, and proof that these trials would notice a broken one.
 
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 
 use super::*;
-use crate::cast::Party;
+use crate::population::ClientId;
 use crate::scenario::{Scenario, moment};
-use crate::sim::Mishap;
+use crate::sim::InjectedFault;
 
 /// Enough trials that every kind of fault meets every role of a relay.
 const SEEDS: Range<u64> = 0..200;
@@ -106,7 +106,7 @@ fn nobody_freezes_on_coming_back_to_a_cluster_that_has_changed() {
 
 #[test]
 fn a_crowd_that_comes_before_the_first_keyframe_is_not_all_let_in() {
-    let Verdict { report, wrong, .. } =
+    let TrialResult { report, wrong, .. } =
         Trial::new(FIRST_CROWD_SEED + 3220, None).run(None).unwrap();
     assert!(wrong.is_empty() && report.viewers.admitted < 220, "{wrong:?} {:?}", report.viewers);
 }
@@ -136,21 +136,25 @@ fn skipping_the_sync_is_caught_and_loses_frames() {
 #[test]
 fn a_cluster_that_answers_nobody_is_caught() {
     let text = "name = 'x'\nduration_s = 9\n[[calls]]\nviewers = 3\nrecord = true";
-    let cast = Cast::new(Scenario::parse(text).unwrap(), None).unwrap();
-    let never_there = |relay| (Time::NEVER, Mishap::Arrive { relay });
-    let options = Options { mishaps: (0..4).map(never_there).collect(), ..Options::default() };
-    assert_eq!(Trial { cast, options }.run(None).unwrap().wrong, ["unanswered 3", "unsaved 1"]);
+    let population = Population::new(Scenario::parse(text).unwrap(), None).unwrap();
+    let never_there = |relay| (Time::NEVER, InjectedFault::Arrive { relay });
+    let options =
+        Options { injected_faults: (0..4).map(never_there).collect(), ..Options::default() };
+    assert_eq!(
+        Trial { population, options }.run(None).unwrap().wrong,
+        ["unanswered 3", "unsaved 1"]
+    );
 }
 
 #[test]
 fn outages_that_outlast_every_connection_heal_by_themselves() {
     let text = "name = 'x'\nduration_s = 42\n[[calls]]\nviewers = 2\nrecord = true\n[calls.camera]\ntop_mbps = 8";
     for (party, until_s) in
-        [(Party::Viewer(0), 36.0), (Party::Viewer(1), 36.9), (Party::Camera(0), 36.0)]
+        [(ClientId::Viewer(0), 36.0), (ClientId::Viewer(1), 36.9), (ClientId::Camera(0), 36.0)]
     {
-        let mut cast = Cast::new(Scenario::parse(text).unwrap(), None).unwrap();
-        cast.outages.insert(party, moment(4.0)..moment(until_s));
-        let verdict = Trial { cast, options: Options::default() }.run(None).unwrap();
+        let mut population = Population::new(Scenario::parse(text).unwrap(), None).unwrap();
+        population.outages.insert(party, moment(4.0)..moment(until_s));
+        let verdict = Trial { population, options: Options::default() }.run(None).unwrap();
         assert!(verdict.wrong.is_empty(), "{party:?}: {:?}", verdict.wrong);
         assert!(verdict.report.longest_freeze_ms > 30_000, "the outage did not happen");
     }
@@ -160,11 +164,13 @@ fn outages_that_outlast_every_connection_heal_by_themselves() {
 fn a_camera_that_restarts_knows_the_relays_that_came_while_it_was_down() {
     let text = "name = 'x'\nduration_s = 14\nevents = [{ at_s = 8, fault = { kind = 'kill', relay = 0 } }]\n\
         cluster = { relays = 2 }\n[[calls]]\nviewers = 1\ncamera = { top_mbps = 8 }";
-    let cast = Cast::new(Scenario::parse(text).unwrap(), None).unwrap();
-    let restart = Mishap::CameraRestart { call: 0, span: TimeDelta::secs(8.0) };
-    let mishaps = vec![(moment(2.0), restart), (moment(3.0), Mishap::Arrive { relay: 1 })];
-    let options = Options { mishaps, lease: Some(TimeDelta::secs(3.0)), ..Options::default() };
-    assert_eq!(Trial { cast, options }.run(None).unwrap().wrong, [""; 0]);
+    let population = Population::new(Scenario::parse(text).unwrap(), None).unwrap();
+    let restart = InjectedFault::CameraRestart { call: 0, span: TimeDelta::secs(8.0) };
+    let injected_faults =
+        vec![(moment(2.0), restart), (moment(3.0), InjectedFault::Arrive { relay: 1 })];
+    let options =
+        Options { injected_faults, lease: Some(TimeDelta::secs(3.0)), ..Options::default() };
+    assert_eq!(Trial { population, options }.run(None).unwrap().wrong, [""; 0]);
 }
 
 #[test]

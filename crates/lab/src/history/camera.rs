@@ -2,14 +2,14 @@
 
 use std::ops::Range;
 
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::unit;
 use panorelay_proto::unit::{Frame, Header, Level, TakeId, Track, Unit, UnitId};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_recorder::Finding;
 use serde::{Deserialize, Serialize};
 
-use super::Meter;
-use crate::cast::Cast;
+use super::ByteSeries;
+use crate::population::Population;
 
 /// Records one call.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -19,7 +19,7 @@ pub struct CameraLog {
     /// Which of the scenario's `[[calls]]` it is one of.
     pub group: usize,
     /// How many viewers it has at a time.
-    pub seats: usize,
+    pub slots: usize,
     /// The uplink's RTT at the start, when nothing is queued.
     pub rtt: TimeDelta,
     /// Each later change of route, with the RTT from then on.
@@ -29,7 +29,7 @@ pub struct CameraLog {
     /// All that the camera made.
     pub takes: Vec<TakeLog>,
     /// The bytes that it offered its uplink.
-    pub sent: Meter,
+    pub sent: ByteSeries,
     /// The relays that it sent to, from each moment on.
     pub homes: Vec<(Time, Vec<usize>)>,
     /// What it was told is saved.
@@ -130,15 +130,15 @@ impl ReadBack {
 }
 
 impl CameraLog {
-    /// An empty log for a call of the cast.
-    pub fn new(cast: &Cast, call: usize) -> Self {
-        let crate::cast::Call { group, seats, start, .. } = cast.calls[call];
-        let link = cast.uplink(call);
-        let uplink = link.rate.steps([start, cast.scenario.end()]);
+    /// An empty log for a call of the population.
+    pub fn new(population: &Population, call: usize) -> Self {
+        let crate::population::Call { group, slots, start, .. } = population.calls[call];
+        let link = population.uplink(call);
+        let uplink = link.rate.steps([start, population.scenario.end()]);
         Self {
             call,
             group,
-            seats,
+            slots,
             rtt: link.rtt,
             reroutes: link.reroutes,
             uplink,

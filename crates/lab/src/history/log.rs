@@ -1,16 +1,16 @@
 //! A viewer's history as it is being made, packed so that 200,000 of them fit in memory.
 
 use panorelay_proto::prefetch::prefetch;
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::sphere::Tile;
 use panorelay_proto::unit;
 use panorelay_proto::unit::{Frame, Level, TakeId, Track, Unit};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::{Note, Received, Shown, Strain, ViewerHistory};
-use crate::cast::Cast;
 use crate::link::Dropped;
+use crate::population::Population;
 
 /// A log grows by this much at a time, so it is never copied and wastes little.
 const CHUNK_BYTES: usize = 8 << 10;
@@ -57,12 +57,12 @@ enum Entry {
 }
 
 impl ViewerLog {
-    /// An empty log for a viewer of the cast.
-    pub fn new(cast: &Cast, viewer: usize) -> Self {
-        Self { viewer, warm: cast.scenario.warm(), ..Self::default() }
+    /// An empty log for a viewer of the population.
+    pub fn new(population: &Population, viewer: usize) -> Self {
+        Self { viewer, warm: population.scenario.warm(), ..Self::default() }
     }
 
-    /// The viewer's number in the cast.
+    /// The viewer's number in the population.
     pub fn viewer(&self) -> usize {
         self.viewer
     }
@@ -168,8 +168,8 @@ impl ViewerLog {
     }
 
     /// Lays the log out beside the viewer's true gaze and link.
-    pub fn unpack(&self, cast: &Cast) -> ViewerHistory {
-        let mut history = truth(cast, self.viewer);
+    pub fn unpack(&self, population: &Population) -> ViewerHistory {
+        let mut history = truth(population, self.viewer);
         (history.notes, history.reports) = (self.notes.clone(), self.reports);
         (history.packets, history.overflowed) = (self.packets, self.overflowed);
         let (mut at, mut take) = (Time(0), TakeId::default());
@@ -206,9 +206,10 @@ impl ViewerLog {
 }
 
 /// What is true of a viewer whatever the relays do.
-fn truth(cast: &Cast, viewer: usize) -> ViewerHistory {
-    let crate::cast::Viewer { call, cohort, join, leave, shared_link } = cast.viewers[viewer];
-    let (head, link) = (cast.head(viewer), cast.link(viewer));
+fn truth(population: &Population, viewer: usize) -> ViewerHistory {
+    let crate::population::Viewer { call, cohort, join, leave, shared_link } =
+        population.viewers[viewer];
+    let (head, link) = (population.head(viewer), population.link(viewer));
     let gaze = (join.0..=leave.0).step_by(ViewerHistory::GAZE_STEP.0 as usize).map(|at| {
         let gaze = head.gaze(Time(at));
         [gaze.yaw_deg, gaze.pitch_deg].map(|angle| (angle * 100.0).round() as i16)
@@ -219,7 +220,7 @@ fn truth(cast: &Cast, viewer: usize) -> ViewerHistory {
         cohort,
         join,
         leave,
-        fov_deg: cast.fov_deg(viewer),
+        fov_deg: population.fov_deg(viewer),
         rtt: link.rtt,
         reroutes: link.reroutes.clone(),
         shared_link,
@@ -238,11 +239,11 @@ mod tests {
     #[test]
     fn a_packet_shaped_ahead_of_the_viewer_does_not_move_its_pictures() {
         let scenario = Scenario::parse("name = 'x'\nduration_s = 9\n[[calls]]").unwrap();
-        let cast = Cast::new(scenario, None).unwrap();
-        let mut log = ViewerLog::new(&cast, 0);
+        let population = Population::new(scenario, None).unwrap();
+        let mut log = ViewerLog::new(&population, 0);
         log.shaped(Time(5_010_000), Err(Dropped::Loss));
         log.shown(Time(5_000_000), TakeId(1), 7, &[Some(Level::Top); 256]);
-        let history = log.unpack(&cast);
+        let history = log.unpack(&population);
         assert_eq!((history.shown[0].at, history.shown[0].units.len()), (Time(5_000_000), 257));
         assert_eq!((history.strains[0].at, history.strains[0].lost), (Time(5_000_000), 1));
     }

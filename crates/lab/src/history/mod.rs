@@ -12,6 +12,6 @@ mod viewer;
 
 pub use self::camera::{CameraLog, Kept, Made, ReadBack, Saved, TakeLog};
 pub use self::log::ViewerLog;
-pub use self::run::{Cost, Crowd, Meter, Run, Struck};
+pub use self::run::{ByteSeries, Cost, Crowd, Run, Struck};
 pub use self::store::{Part, Store};
 pub use self::viewer::{Note, Received, Shown, Strain, ViewerHistory};

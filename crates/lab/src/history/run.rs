@@ -1,11 +1,11 @@
 //! What is true of a run as a whole.
 
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use serde::{Deserialize, Serialize};
 
 use super::{CameraLog, ViewerLog};
-use crate::cast::Cast;
 use crate::histogram::Histogram;
+use crate::population::Population;
 use crate::scenario::{FaultKind, Floor, Scenario};
 
 /// With the low level as the floor, each base counts with this share of the low tiles.
@@ -30,7 +30,7 @@ pub struct Run {
     /// From each report's sending to its use, less the link's delay.
     pub gaze_lag: Histogram,
     /// The bytes that relays sent each other, if the driver can see them.
-    pub between_relays: Option<Meter>,
+    pub between_relays: Option<ByteSeries>,
     /// Who was watching in each [`Crowd::SPAN`], as [`Self::count_in`] found.
     pub crowd: Vec<Crowd>,
 }
@@ -80,11 +80,13 @@ impl Crowd {
 
 impl Run {
     /// A run in which nothing has happened yet.
-    pub fn new(cast: &Cast, driver: &str) -> Self {
+    pub fn new(population: &Population, driver: &str) -> Self {
         Self {
-            scenario: cast.scenario.clone(),
+            scenario: population.scenario.clone(),
             driver: driver.into(),
-            cameras: (0..cast.calls.len()).map(|call| CameraLog::new(cast, call)).collect(),
+            cameras: (0..population.calls.len())
+                .map(|call| CameraLog::new(population, call))
+                .collect(),
             faults: Vec::new(),
             cost: Cost::default(),
             lateness: Histogram::default(),
@@ -95,14 +97,14 @@ impl Run {
     }
 
     /// Adds viewers to the crowd. Every viewer is counted in, once, before any is judged.
-    pub fn count_in(&mut self, cast: &Cast, logs: &[ViewerLog]) {
+    pub fn count_in(&mut self, population: &Population, logs: &[ViewerLog]) {
         let slot = |at: Time| (at.0.max(0) as usize).div_ceil(Crowd::SPAN.0 as usize);
         self.crowd.resize(slot(self.scenario.end()), Crowd::default());
         for log in logs {
             let Some(admitted) = log.admitted() else { continue };
-            let (viewer, link) = (cast.viewers[log.viewer()], cast.link(log.viewer()));
-            let camera = &cast.spec(viewer.call).camera;
-            let base = match cast.scenario.cluster.floor {
+            let (viewer, link) = (population.viewers[log.viewer()], population.link(log.viewer()));
+            let camera = &population.spec(viewer.call).camera;
+            let base = match population.scenario.cluster.floor {
                 Floor::Base => camera.base_rate(),
                 Floor::Low => camera.base_rate() + camera.level_rates()[0] * LOW_FLOOR_SHARE,
             };
@@ -114,11 +116,11 @@ impl Run {
     }
 }
 
-/// Bytes over time, in slots of [`Meter::SLOT`] from the run's start.
+/// Bytes over time, in slots of [`ByteSeries::SLOT`] from the run's start.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Meter(pub Vec<u64>);
+pub struct ByteSeries(pub Vec<u64>);
 
-impl Meter {
+impl ByteSeries {
     /// A tenth of the shortest window over which a rate is judged.
     pub const SLOT: TimeDelta = TimeDelta::ms(10);
 

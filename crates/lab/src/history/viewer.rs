@@ -1,13 +1,13 @@
 //! One viewer's history, laid out for the judge and for readers in other languages.
 
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::unit::{Frame, TakeId, Track};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use serde::{Deserialize, Serialize};
 
 /// All that is true of one viewer, and all that it saw. Every list is in order of time.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ViewerHistory {
-    /// Its number in the cast.
+    /// Its number in the population.
     pub viewer: usize,
     /// Its call's number.
     pub call: usize,

@@ -3,12 +3,12 @@
 //! This is a diagnosis, and no figure depends on it. It takes the moment that made the turn late
 //! and the largest tile of the focus that fell short then, and names the first cause that fits.
 
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::sphere::Tile;
 use panorelay_proto::unit::{Level, Track};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use super::pictures::Picture;
-use super::setting::{CROWDED_PERCENT, Stage};
+use super::setting::{CROWDED_PERCENT, PreparedRun};
 use super::stay::{Moment, Stay};
 use super::turns::Turn;
 use crate::history::Strain;
@@ -26,7 +26,7 @@ const LOW_ESTIMATE: f64 = 0.75;
 const FULL: f64 = 0.75;
 
 /// The cause of a late turn.
-pub fn diagnose(stage: &Stage, stay: &Stay, turn: &Turn) -> Cause {
+pub fn diagnose(prepared: &PreparedRun, stay: &Stay, turn: &Turn) -> Cause {
     let Some(moment) = deciding_moment(stay, turn) else { return Cause::Prediction };
     let (at, setting) = (moment.at, stay.setting);
     let recent = stay.between(at - RECENT, at + TimeDelta(1));
@@ -35,7 +35,7 @@ pub fn diagnose(stage: &Stage, stay: &Stay, turn: &Turn) -> Cause {
     let mut strains = strains.filter(|s| s.at + Strain::SPAN > at - RECENT && s.at <= at);
     let lost = strains.clone().any(|strain| strain.lost > 0);
     let picture = match moment.picture.map(|index| &stay.pictures[index]) {
-        _ if stage.excuses(&stay.faults, [turn.at, at]) => return Cause::Fault,
+        _ if prepared.excuses(&stay.faults, [turn.at, at]) => return Cause::Fault,
         Some(picture) if at >= stay.pictures[0].at + JOINING => picture,
         _ => return Cause::Joining,
     };
@@ -45,7 +45,7 @@ pub fn diagnose(stage: &Stage, stay: &Stay, turn: &Turn) -> Cause {
     if strains.any(|strain| strain.overflowed > 0 || strain.wait >= LONG_WAIT) {
         return Cause::Queue;
     }
-    if stage.is_overloaded(at) {
+    if prepared.is_overloaded(at) {
         return Cause::Overload;
     }
     let estimate =

@@ -1,7 +1,7 @@
 //! When each unit that a party holds could first be decoded.
 
-use panorelay_proto::quantity::Time;
 use panorelay_proto::unit::{Frame, TakeId, Track, UnitId};
+use panorelay_proto::units::Time;
 use rustc_hash::FxHashMap;
 
 use crate::history::{CameraLog, Kept};

@@ -1,6 +1,6 @@
 //! What the eye sees: stalls, judder, flicker, how much is bare, and the picture's age.
 
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 
 use super::pictures::Picture;
 use super::stay::Stay;

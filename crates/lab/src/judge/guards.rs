@@ -1,12 +1,12 @@
 //! Holds each cohort's tally against the guards' limits.
 
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 
 use super::recording;
 use super::tally::{CohortTally, Merge, Share, Tally};
 use super::viewer::{AGE_LIMIT, JOIN_LIMIT};
 use crate::histogram::Histogram;
-use crate::history::{CameraLog, Meter, Run};
+use crate::history::{ByteSeries, CameraLog, Run};
 use crate::report::{Guard, Guards, Limit, Measure};
 use crate::scenario::{Camera, Cohort, Floor, Link};
 
@@ -111,10 +111,10 @@ fn storm_peaks(run: &Run, tally: &Tally, group: usize) -> [Option<f64>; 2] {
 }
 
 /// The highest rate in any `window` of a storm, over the mean before it.
-fn peak(meter: &Meter, started: Time, storm: Time, window: TimeDelta) -> Option<f64> {
+fn peak(meter: &ByteSeries, started: Time, storm: Time, window: TimeDelta) -> Option<f64> {
     let from = started.max(storm - BEFORE_STORM);
     let mean = meter.rate(from, storm - from);
-    let starts = (storm.0..=(storm + STORM_LASTS - window).0).step_by(Meter::SLOT.0 as usize);
+    let starts = (storm.0..=(storm + STORM_LASTS - window).0).step_by(ByteSeries::SLOT.0 as usize);
     let peak = starts.map(|start| meter.rate(Time(start), window)).max()?;
     (mean.0 > 0).then(|| peak / mean)
 }

@@ -27,16 +27,16 @@ use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 
-use panorelay_proto::quantity::Time;
+use panorelay_proto::units::Time;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use self::setting::Stage;
+use self::setting::PreparedRun;
 use self::tally::{Merge, Tally};
 pub(crate) use self::verdict::VOID_LATENESS;
 pub use self::views::{Comparison, verify};
-use crate::cast::Cast;
 use crate::history::{CameraLog, Part, Run, Store, ViewerHistory, ViewerLog};
+use crate::population::Population;
 use crate::report::Report;
 
 /// Of more viewers than this, only a sample is stored.
@@ -56,36 +56,36 @@ struct Index {
 ///
 /// The logs may come in any order, and from several machines.
 pub fn judge(
-    cast: &Cast,
+    population: &Population,
     mut run: Run,
     logs: &[ViewerLog],
     folder: Option<&Path>,
 ) -> io::Result<Report> {
-    run.count_in(cast, logs);
+    run.count_in(population, logs);
     let store = folder.map(Store::create).transpose()?;
     let (mut stored, others): (Vec<_>, Vec<_>) =
-        logs.iter().partition(|log| is_stored(cast, log.viewer()));
+        logs.iter().partition(|log| is_stored(population, log.viewer()));
     stored.sort_by_key(|log| log.viewer());
-    let stage = Stage::new(&run);
-    let others = tally(&stage, &others, false, |log| Ok(log.unpack(cast)))?;
-    let mut all = tally(&stage, &stored, true, |log| {
-        let history = log.unpack(cast);
+    let prepared = PreparedRun::new(&run);
+    let others = tally(&prepared, &others, false, |log| Ok(log.unpack(population)))?;
+    let mut all = tally(&prepared, &stored, true, |log| {
+        let history = log.unpack(population);
         store.iter().try_for_each(|store| store.write(Part::Viewer(history.viewer), &history))?;
         Ok(history)
     })?;
     all.merge(&others);
     let liveliest =
         stored.iter().find(|log| all.liveliest.0.is_some_and(|(_, v)| v == log.viewer()));
-    let sample = liveliest.map(|log| story::sample(&stage, &log.unpack(cast)));
+    let sample = liveliest.map(|log| story::sample(&prepared, &log.unpack(population)));
     let mut report = verdict::reach(&run, &all, sample);
     if let Some(store) = store {
-        views::draw(&stage, &all, &store)?;
-        report.side_by_side = views::load(&stage, &all, &store);
+        views::draw(&prepared, &all, &store)?;
+        report.side_by_side = views::load(&prepared, &all, &store);
         for log in logs.iter().filter(|log| others.wronged.contains(&log.viewer())) {
-            store.write(Part::Viewer(log.viewer()), &log.unpack(cast))?;
+            store.write(Part::Viewer(log.viewer()), &log.unpack(population))?;
         }
         let stored = stored.iter().map(|log| log.viewer()).collect();
-        store_rest(&store, cast, run, &Index { stored, others })?;
+        store_rest(&store, population, run, &Index { stored, others })?;
     }
     Ok(report)
 }
@@ -94,33 +94,33 @@ pub fn judge(
 pub fn check(folder: &Path) -> io::Result<Report> {
     let store = Store::open(folder);
     let (run, index) = (load_run(&store)?, store.read::<Index>(Part::Index)?);
-    let stage = Stage::new(&run);
-    let load = |&viewer: &usize| load_viewer(&store, &stage, viewer);
-    let mut all = tally(&stage, &index.stored, true, load)?;
+    let prepared = PreparedRun::new(&run);
+    let load = |&viewer: &usize| load_viewer(&store, &prepared, viewer);
+    let mut all = tally(&prepared, &index.stored, true, load)?;
     all.merge(&index.others);
     let liveliest = all.liveliest.0.map(|(_, viewer)| load(&viewer)).transpose()?;
     let report =
-        verdict::reach(&run, &all, liveliest.map(|history| story::sample(&stage, &history)));
-    Ok(Report { side_by_side: views::load(&stage, &all, &store), ..report })
+        verdict::reach(&run, &all, liveliest.map(|history| story::sample(&prepared, &history)));
+    Ok(Report { side_by_side: views::load(&prepared, &all, &store), ..report })
 }
 
 /// Tells frame by frame each late turn of a stored viewer, or its one turn nearest to a moment.
 pub fn explain(folder: &Path, viewer: usize, near: Option<Time>) -> io::Result<String> {
     let store = Store::open(folder);
     let run = load_run(&store)?;
-    let stage = Stage::new(&run);
-    story::tell(&stage, &load_viewer(&store, &stage, viewer)?, near).map_err(io::Error::other)
+    let prepared = PreparedRun::new(&run);
+    story::tell(&prepared, &load_viewer(&store, &prepared, viewer)?, near).map_err(io::Error::other)
 }
 
 fn tally<T: Sync>(
-    stage: &Stage,
+    prepared: &PreparedRun,
     viewers: &[T],
     stored: bool,
     history: impl Fn(&T) -> io::Result<ViewerHistory> + Sync,
 ) -> io::Result<Tally> {
-    let empty = || Tally::new(stage.run);
+    let empty = || Tally::new(prepared.run);
     let tallies = viewers.par_iter().try_fold(empty, |mut tally, viewer| {
-        viewer::judge(stage, &history(viewer)?, stored, &mut tally);
+        viewer::judge(prepared, &history(viewer)?, stored, &mut tally);
         Ok(tally)
     });
     tallies.try_reduce(empty, |mut tally, other| {
@@ -129,21 +129,26 @@ fn tally<T: Sync>(
     })
 }
 
-fn is_stored(cast: &Cast, viewer: usize) -> bool {
-    let candidates = cast.calls[cast.calls.len().min(SAMPLE_CALLS) - 1].viewers.end;
-    cast.viewers.len() <= STORE_ALL
+fn is_stored(population: &Population, viewer: usize) -> bool {
+    let candidates = population.calls[population.calls.len().min(SAMPLE_CALLS) - 1].viewers.end;
+    population.viewers.len() <= STORE_ALL
         || viewer < candidates && viewer.is_multiple_of(candidates.div_ceil(SAMPLE_VIEWERS))
 }
 
-fn store_rest(store: &Store, cast: &Cast, mut run: Run, index: &Index) -> io::Result<()> {
+fn store_rest(
+    store: &Store,
+    population: &Population,
+    mut run: Run,
+    index: &Index,
+) -> io::Result<()> {
     let watched: BTreeSet<_> = index
         .stored
         .iter()
         .chain(&index.others.wronged)
-        .map(|&viewer| cast.viewers[viewer].call)
+        .map(|&viewer| population.viewers[viewer].call)
         .collect();
     run.cameras.par_iter_mut().try_for_each(|camera| {
-        if !watched.contains(&camera.call) && !cast.spec(camera.call).record.is_on() {
+        if !watched.contains(&camera.call) && !population.spec(camera.call).record.is_on() {
             camera.takes.clear();
         }
         store.write(Part::Camera(camera.call), camera)
@@ -163,11 +168,11 @@ fn load_run(store: &Store) -> io::Result<Run> {
     Ok(run)
 }
 
-fn load_viewer(store: &Store, stage: &Stage, viewer: usize) -> io::Result<ViewerHistory> {
+fn load_viewer(store: &Store, prepared: &PreparedRun, viewer: usize) -> io::Result<ViewerHistory> {
     let history: ViewerHistory = store.read(Part::Viewer(viewer))?;
-    let is_whole = history.call < stage.run.cameras.len()
-        && history.cohort < stage.settings.len()
-        && [Time(0), history.join, history.leave, stage.run.scenario.end()].is_sorted()
+    let is_whole = history.call < prepared.run.cameras.len()
+        && history.cohort < prepared.settings.len()
+        && [Time(0), history.join, history.leave, prepared.run.scenario.end()].is_sorted()
         && history.fov_deg.iter().all(|deg| (1.0..=179.0).contains(deg))
         && !history.gaze.is_empty()
         && !history.link.is_empty()

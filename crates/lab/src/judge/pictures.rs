@@ -1,7 +1,7 @@
 //! What a viewer's screen showed, and whether each frame of it was whole, single, new and sound.
 
-use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::unit::{Frame, TakeId, Track};
+use panorelay_proto::units::{Time, TimeDelta};
 
 use super::chains::Chains;
 use crate::history::{Shown, ViewerHistory};

@@ -7,9 +7,9 @@ use panorelay_footage::Footage;
 use panorelay_footage::cells::psnr_db;
 use panorelay_footage::rival::{Kind, Rival, still_frame};
 use panorelay_footage::view::Footprints;
-use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::unit::{Frame, Level};
+use panorelay_proto::units::{Time, TimeDelta};
 use serde::{Deserialize, Serialize};
 
 use super::pictures::Grade;

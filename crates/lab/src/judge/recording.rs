@@ -4,8 +4,8 @@ use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::unit::{Frame, Level, TakeId, Track, UnitId};
+use panorelay_proto::units::{Time, TimeDelta};
 
 use super::chains::{Chains, is_genuine};
 use super::setting::{call_used, follows, lowest_uplink, uplink_grade};

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use super::pictures::Grade;
 use super::psnr::Scoring;
@@ -84,7 +84,7 @@ pub fn lowest_uplink(camera: &CameraLog, [from, to]: [Time; 2]) -> Rate {
 }
 
 /// A run, made ready for its viewers to be judged side by side.
-pub struct Stage<'a> {
+pub struct PreparedRun<'a> {
     pub run: &'a Run,
     /// One for each cohort.
     pub settings: Vec<Setting<'a>>,
@@ -92,7 +92,7 @@ pub struct Stage<'a> {
     overloaded: Vec<bool>,
 }
 
-impl<'a> Stage<'a> {
+impl<'a> PreparedRun<'a> {
     pub fn new(run: &'a Run) -> Self {
         let mut settings: Vec<Setting> = Vec::new();
         for (calls, cohort) in run.scenario.cohorts() {

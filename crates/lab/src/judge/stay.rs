@@ -1,10 +1,10 @@
 //! One viewer's stay, cut into moments in which neither the gaze nor the picture changes.
 
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use super::chains::Chains;
 use super::pictures::{self, Grade, Picture};
-use super::setting::{Setting, Stage, lowest_uplink, uplink_grade};
+use super::setting::{PreparedRun, Setting, lowest_uplink, uplink_grade};
 use super::sight::{self, Direction, Sight};
 use crate::history::{CameraLog, Kept, Made, Note, ViewerHistory};
 use crate::link::rtt_at;
@@ -62,8 +62,12 @@ pub struct Stay<'a> {
 }
 
 impl<'a> Stay<'a> {
-    pub fn new(stage: &'a Stage<'a>, setting: &'a Setting<'a>, history: &'a ViewerHistory) -> Self {
-        let camera = &stage.run.cameras[history.call];
+    pub fn new(
+        prepared: &'a PreparedRun<'a>,
+        setting: &'a Setting<'a>,
+        history: &'a ViewerHistory,
+    ) -> Self {
+        let camera = &prepared.run.cameras[history.call];
         let copies = history.received.iter().map(|unit| {
             let made = Made::new(unit.frame, unit.parent, unit.size, unit.checksum);
             (unit.at, Kept(unit.take, unit.track, unit.frame, made))
@@ -78,7 +82,7 @@ impl<'a> Stay<'a> {
             camera,
             // Whoever is shown a picture was let in, whatever the driver noted.
             admitted: admitted.map(|&(at, _)| at).or(pictures.first().map(|picture| picture.at)),
-            faults: stage.faults_touching(history),
+            faults: prepared.faults_touching(history),
             chains,
             pictures,
             moments: Vec::new(),

@@ -2,14 +2,14 @@
 
 use std::fmt::{self, Write};
 
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use super::cause;
 use super::pictures::Picture;
-use super::setting::Stage;
+use super::setting::PreparedRun;
 use super::stay::{Moment, Stay};
 use super::turns::{self, Turn};
-use crate::history::{Meter, Received, Strain, ViewerHistory};
+use crate::history::{ByteSeries, Received, Strain, ViewerHistory};
 use crate::report::{RECEIVED_OVER, Sample, SampleFrame};
 
 /// A turn's story starts so long before its clock, and ends so long after it is sharp or given up.
@@ -27,9 +27,9 @@ with K and its kB for a keyframe. q is the link's queue in ms, if over 30; -N lo
 ";
 
 /// What the report plots of a viewer.
-pub fn sample(stage: &Stage, history: &ViewerHistory) -> Sample {
-    let setting = stage.setting(history);
-    let stay = Stay::new(stage, &setting, history);
+pub fn sample(prepared: &PreparedRun, history: &ViewerHistory) -> Sample {
+    let setting = prepared.setting(history);
+    let stay = Stay::new(prepared, &setting, history);
     let frame = |picture: &Picture| {
         let moment = stay.between(picture.at, picture.until).first()?;
         Some(SampleFrame {
@@ -40,8 +40,8 @@ pub fn sample(stage: &Stage, history: &ViewerHistory) -> Sample {
             owed_grade: moment.owed,
         })
     };
-    let turns = turns::find(&stay, stage.run.scenario.warm());
-    let mut meter = Meter::default();
+    let turns = turns::find(&stay, prepared.run.scenario.warm());
+    let mut meter = ByteSeries::default();
     history.received.iter().for_each(|unit| meter.add(unit.at, unit.size as usize));
     let slots = (history.join.0..history.leave.0).step_by(RECEIVED_OVER.0 as usize).map(Time);
     Sample {
@@ -57,13 +57,13 @@ pub fn sample(stage: &Stage, history: &ViewerHistory) -> Sample {
 
 /// The story of each of a viewer's late turns, or of its one turn nearest to `near`.
 pub fn tell(
-    stage: &Stage,
+    prepared: &PreparedRun,
     history: &ViewerHistory,
     near: Option<Time>,
 ) -> Result<String, fmt::Error> {
-    let setting = stage.setting(history);
-    let stay = Stay::new(stage, &setting, history);
-    let mut turns = turns::find(&stay, stage.run.scenario.warm());
+    let setting = prepared.setting(history);
+    let stay = Stay::new(prepared, &setting, history);
+    let mut turns = turns::find(&stay, prepared.run.scenario.warm());
     let (viewer, count, rtt_ms) = (history.viewer, turns.len(), history.rtt.as_ms());
     match near {
         Some(at) => {
@@ -78,16 +78,16 @@ pub fn tell(
     }
     let mut text = format!("Viewer {viewer}: {count} turns, round trip {rtt_ms:.0} ms.\n{LEGEND}");
     for turn in &turns {
-        tell_turn(&mut text, stage, &stay, turn)?;
+        tell_turn(&mut text, prepared, &stay, turn)?;
     }
     Ok(text)
 }
 
-fn tell_turn(text: &mut String, stage: &Stage, stay: &Stay, turn: &Turn) -> fmt::Result {
+fn tell_turn(text: &mut String, prepared: &PreparedRun, stay: &Stay, turn: &Turn) -> fmt::Result {
     let (at_s, owed) = (turn.at.0 as f64 / 1e6, GRADES[usize::from(turn.owed)]);
     write!(text, "\nTurn at {at_s:.3} s, owed {owed}, sharp after {:.0} ms", turn.took.as_ms())?;
     if turn.is_late() {
-        write!(text, ": {}", cause::diagnose(stage, stay, turn).meaning())?;
+        write!(text, ": {}", cause::diagnose(prepared, stay, turn).meaning())?;
     }
     writeln!(text, "\n     ms    frame   link    est    q     yaw pitch  focus | arrived")?;
     let deciding = cause::deciding_moment(stay, turn).filter(|_| turn.is_late());

@@ -5,13 +5,13 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use panorelay_proto::quantity::TimeDelta;
+use panorelay_proto::units::TimeDelta;
 use serde::{Deserialize, Serialize};
 
 use super::psnr::PsnrTally;
 use super::turns::Turn;
 use crate::histogram::Histogram;
-use crate::history::{Meter, Run};
+use crate::history::{ByteSeries, Run};
 use crate::report::{Cause, Example, Violations};
 
 /// So many late turns of each cause, and so many wronged viewers, are named, for someone to look into.
@@ -51,7 +51,7 @@ merged! {
         /// One for each fault of the run.
         faults: Vec<FaultTally>,
         /// What the viewers of each call with a storm received.
-        storm_egress: BTreeMap<usize, Meter>,
+        storm_egress: BTreeMap<usize, ByteSeries>,
         /// After the warm-up: bytes of units, reports, and time watched.
         bytes: u64,
         reports: u64,
@@ -243,7 +243,7 @@ impl Merge for Histogram {
     }
 }
 
-impl Merge for Meter {
+impl Merge for ByteSeries {
     fn merge(&mut self, other: &Self) {
         Self::merge(self, other);
     }

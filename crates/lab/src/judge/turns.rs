@@ -1,6 +1,6 @@
 //! Turns, and how long each took to become sharp.
 
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use super::pictures::Grade;
 use super::sight;

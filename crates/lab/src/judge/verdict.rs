@@ -1,6 +1,6 @@
 //! Turns the tally of all viewers, and the rest of the run, into the report.
 
-use panorelay_proto::quantity::TimeDelta;
+use panorelay_proto::units::TimeDelta;
 use rayon::prelude::*;
 
 use super::tally::{CohortTally, EyeTally, Merge, Tally, TurnTally};

@@ -2,12 +2,12 @@
 
 use std::cmp::Reverse;
 
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::sphere::Tile;
 use panorelay_proto::unit::{Level, Track};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use super::pictures::Picture;
-use super::setting::{AFTER_FAULT, OWED_PERCENT, Stage, follows};
+use super::setting::{AFTER_FAULT, OWED_PERCENT, PreparedRun, follows};
 use super::stay::{Moment, Stay};
 use super::tally::{CohortTally, Examples, Merge, Most, Share, SharedTally, Tally};
 use super::turns::{self, Turn};
@@ -37,39 +37,39 @@ const HARM_WITHIN: TimeDelta = TimeDelta::ms(1000);
 const RECOVERY_WITHIN: TimeDelta = TimeDelta::ms(5000);
 
 /// Adds a viewer to a tally. Only a `stored` one is named as an example.
-pub fn judge(stage: &Stage, history: &ViewerHistory, stored: bool, tally: &mut Tally) {
-    let setting = stage.setting(history);
-    let stay = &Stay::new(stage, &setting, history);
-    let hearing = Hearing { stage, stay, warm: stage.run.scenario.warm() };
+pub fn judge(prepared: &PreparedRun, history: &ViewerHistory, stored: bool, tally: &mut Tally) {
+    let setting = prepared.setting(history);
+    let stay = &Stay::new(prepared, &setting, history);
+    let check = ViewerCheck { prepared, stay, warm: prepared.run.scenario.warm() };
     let cohort = &mut tally.cohorts[history.cohort];
-    hearing.admission(cohort);
-    hearing.frames(cohort);
-    hearing.moments(cohort);
-    hearing.link(cohort);
-    cohort.eye.merge(&eye::tally(stay, hearing.warm));
+    check.admission(cohort);
+    check.frames(cohort);
+    check.moments(cohort);
+    check.link(cohort);
+    cohort.eye.merge(&eye::tally(stay, check.warm));
     if let Some(scoring) = &setting.scoring {
-        cohort.psnr.add(scoring, stay, hearing.warm, stored);
+        cohort.psnr.add(scoring, stay, check.warm, stored);
     }
-    hearing.turns(stored, tally);
+    check.turns(stored, tally);
     let before = tally.violations;
-    hearing.promises(tally);
+    check.promises(tally);
     if tally.violations != before {
         tally.wronged.merge(&[history.viewer].into());
     }
-    hearing.faults(tally);
-    hearing.traffic(tally);
+    check.faults(tally);
+    check.traffic(tally);
 }
 
-struct Hearing<'a> {
-    stage: &'a Stage<'a>,
+struct ViewerCheck<'a> {
+    prepared: &'a PreparedRun<'a>,
     stay: &'a Stay<'a>,
     warm: Time,
 }
 
-impl Hearing<'_> {
+impl ViewerCheck<'_> {
     /// Whether the guards apply at a moment.
     fn is_guarded(&self, at: Time) -> bool {
-        at >= self.warm && !self.stage.excuses(&self.stay.faults, [at, at])
+        at >= self.warm && !self.prepared.excuses(&self.stay.faults, [at, at])
     }
 
     /// When its first picture is due.
@@ -79,19 +79,19 @@ impl Hearing<'_> {
 
     /// `join`, which is judged from the start, because most viewers join in the warm-up.
     fn admission(&self, cohort: &mut CohortTally) {
-        let (stage, stay, history) = (self.stage, self.stay, self.stay.history);
+        let (prepared, stay, history) = (self.prepared, self.stay, self.stay.history);
         let before_admission = history.notes.iter().take_while(|(_, note)| *note != Note::Admitted);
         let mut refusals = before_admission.filter(|(_, note)| *note == Note::Refused).peekable();
         cohort.admitted += u64::from(stay.admitted.is_some());
         if refusals.peek().is_some() {
-            let is_just = |at| stage.may_refuse(at) || stage.excuses(&stay.faults, [at, at]);
+            let is_just = |at| prepared.may_refuse(at) || prepared.excuses(&stay.faults, [at, at]);
             cohort.refused += 1;
             cohort.wrongly_refused += u64::from(refusals.any(|&(at, _)| !is_just(at)));
             return;
         }
         let (first, deadline) = (stay.pictures.first().map(|first| first.at), self.join_deadline());
         let awaited = [history.join, first.map_or(deadline, |first| first.min(deadline))];
-        if awaited[1] <= history.leave && !stage.excuses(&stay.faults, awaited) {
+        if awaited[1] <= history.leave && !prepared.excuses(&stay.faults, awaited) {
             cohort.join.record(first.map_or(NEVER_SHARP, |first| first - deadline + JOIN_LIMIT));
         }
     }
@@ -152,9 +152,9 @@ impl Hearing<'_> {
             cohort.stall.whole += us;
             cohort.stall.part +=
                 eye::stall(stay, picture, [moment.at, moment.at + moment.span]).0 as u64;
-            let overloaded = self.stage.is_overloaded(moment.at);
+            let overloaded = self.prepared.is_overloaded(moment.at);
             cohort.overloaded.count(us, overloaded);
-            let is_kept = !overloaded || self.stage.run.scenario.cluster.floor == Floor::Low;
+            let is_kept = !overloaded || self.prepared.run.scenario.cluster.floor == Floor::Low;
             if is_kept
                 && !moment.fast
                 && setting.fits(viewport.0.len(), 1, OWED_PERCENT, moment.link)
@@ -208,10 +208,10 @@ impl Hearing<'_> {
             (turns::find(stay, self.warm), &mut tally.cohorts[stay.history.cohort]);
         for turn in &turns {
             cohort.turns.record(turn);
-            tally.by_call_size[usize::from(stay.camera.seats > SMALL_CALL)].record(turn);
+            tally.by_call_size[usize::from(stay.camera.slots > SMALL_CALL)].record(turn);
         }
         for turn in turns.iter().filter(|turn| turn.is_late()) {
-            let late = tally.late.entry(cause::diagnose(self.stage, stay, turn)).or_default();
+            let late = tally.late.entry(cause::diagnose(self.prepared, stay, turn)).or_default();
             late.by_owed[usize::from(turn.owed) - 1] += 1;
             late.by_trend[turn.trend as usize] += 1;
             late.took.record(turn.took);
@@ -219,7 +219,8 @@ impl Hearing<'_> {
                 late.examples.merge(&Examples(vec![Example { viewer, at_ms: turn.at.0 / 1000 }]));
             }
         }
-        let counts = |turn: &&Turn| self.is_guarded(turn.at) && !self.stage.is_overloaded(turn.at);
+        let counts =
+            |turn: &&Turn| self.is_guarded(turn.at) && !self.prepared.is_overloaded(turn.at);
         let counted = turns.iter().filter(counts);
         let (all, late) = (counted.clone().count(), counted.filter(|turn| turn.is_late()).count());
         if all >= FAIR_TURNS {
@@ -273,13 +274,13 @@ impl Hearing<'_> {
     /// What each fault cost the viewer: its stall after any, and more for those that touched it.
     fn faults(&self, tally: &mut Tally) {
         let stay = self.stay;
-        for (fault, cost) in self.stage.run.faults.iter().zip(&mut tally.faults) {
+        for (fault, cost) in self.prepared.run.faults.iter().zip(&mut tally.faults) {
             let period = [fault.at, fault.at + STALL_AFTER_FAULT];
             let stalls = stay.pictures.iter().map(|picture| eye::stall(stay, picture, period).0);
             cost.stall.see(TimeDelta(stalls.sum()));
         }
         for &index in &stay.faults {
-            let (fault, cost) = (&self.stage.run.faults[index], &mut tally.faults[index]);
+            let (fault, cost) = (&self.prepared.run.faults[index], &mut tally.faults[index]);
             let pictures = stay.pictures.iter().filter(|p| follows(fault, [p.at, p.until]));
             pictures.for_each(|picture| cost.longest_gap.see(picture.until - picture.at));
             let watching = stay.pictures.first().is_some_and(|first| first.at <= fault.at);
@@ -304,7 +305,7 @@ impl Hearing<'_> {
         let watched =
             stay.admitted.map_or(TimeDelta::ZERO, |from| history.leave - from.max(self.warm));
         tally.watched_us += watched.0.max(0) as u64;
-        if self.stage.run.scenario.storms().any(|(_, storm)| storm.call == history.call) {
+        if self.prepared.run.scenario.storms().any(|(_, storm)| storm.call == history.call) {
             let meter = tally.storm_egress.entry(history.call).or_default();
             history.received.iter().for_each(|unit| meter.add(unit.at, unit.size as usize));
         }

@@ -10,7 +10,7 @@ use panorelay_footage::view::View;
 use panorelay_footage::{Error, Footage};
 
 use super::psnr::{self, Seen};
-use super::setting::Stage;
+use super::setting::PreparedRun;
 use super::stay::Stay;
 use super::tally::Tally;
 use super::{Index, load_run, load_viewer};
@@ -21,8 +21,8 @@ use crate::report::SideBySide;
 const SHOWN_PIXELS: [usize; 2] = [720, 540];
 
 /// Draws each cohort's typical view beside the H.264 rival's, into the history.
-pub fn draw(stage: &Stage, tally: &Tally, store: &Store) -> io::Result<()> {
-    for (cohort, (setting, found)) in stage.settings.iter().zip(&tally.cohorts).enumerate() {
+pub fn draw(prepared: &PreparedRun, tally: &Tally, store: &Store) -> io::Result<()> {
+    for (cohort, (setting, found)) in prepared.settings.iter().zip(&tally.cohorts).enumerate() {
         let Some(scoring) = &setting.scoring else { continue };
         let (Some(rival), Some((_, seen))) = (scoring.bar(), found.psnr.typical_still()) else {
             continue;
@@ -44,9 +44,9 @@ pub fn draw(stage: &Stage, tally: &Tally, store: &Store) -> io::Result<()> {
 }
 
 /// What [`draw`] left in a history.
-pub fn load(stage: &Stage, tally: &Tally, store: &Store) -> Vec<SideBySide> {
+pub fn load(prepared: &PreparedRun, tally: &Tally, store: &Store) -> Vec<SideBySide> {
     let view = |cohort: usize| {
-        let rival = &stage.settings[cohort].scoring.as_ref()?.bar()?.summary;
+        let rival = &prepared.settings[cohort].scoring.as_ref()?.bar()?.summary;
         let &(gain_db, Seen { viewer, at, .. }) = tally.cohorts[cohort].psnr.typical_still()?;
         let png = std::fs::read(store.side_by_side(cohort)).ok()?;
         Some(SideBySide {
@@ -82,16 +82,17 @@ pub struct Comparison {
 pub fn verify(folder: &Path, root: &Path, count: usize) -> io::Result<Vec<Comparison>> {
     let store = Store::open(folder);
     let (run, index) = (load_run(&store)?, store.read::<Index>(Part::Index)?);
-    let (stage, mut rng) = (Stage::new(&run), fastrand::Rng::with_seed(run.scenario.seed));
+    let (prepared, mut rng) = (PreparedRun::new(&run), fastrand::Rng::with_seed(run.scenario.seed));
     let (mut comparisons, mut loaded) = (Vec::new(), std::collections::BTreeMap::new());
     for draw in 0..count {
         let Some(&viewer) = rng.choice(&index.stored) else { break };
-        let history = load_viewer(&store, &stage, viewer)?;
-        let setting = stage.setting(&history);
+        let history = load_viewer(&store, &prepared, viewer)?;
+        let setting = prepared.setting(&history);
         let (Some(scoring), Some(name)) = (&setting.scoring, &setting.camera.footage) else {
             continue;
         };
-        let frames = psnr::frames_seen(&Stay::new(&stage, &setting, &history), run.scenario.warm());
+        let frames =
+            psnr::frames_seen(&Stay::new(&prepared, &setting, &history), run.scenario.warm());
         let Some(seen) = rng.choice(&frames) else { continue };
         tracing::debug!("view {draw}: viewer {viewer} at {}", seen.at);
         let mut drawn_db = || {

@@ -1,6 +1,6 @@
 //! The narrowest point of a link: a drop-tail queue, or a policer.
 
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use super::{Curve, Dropped, HEADER_BYTES, Link, MTU_BYTES};
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use crate::trace::Trace;
 

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use fastrand::Rng;
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 
 use super::{Bottleneck, HEADER_BYTES, Link, MTU_BYTES, rtt_at};
 

@@ -13,7 +13,7 @@ mod tests;
 use std::sync::Arc;
 
 use fastrand::Rng;
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 pub use self::bottleneck::Bottleneck;
 pub use self::curve::Curve;

@@ -12,7 +12,7 @@ mod turns;
 use std::io;
 use std::path::Path;
 
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use serde::{Deserialize, Serialize};
 
 pub use self::guards::{Guard, Guards, Limit, Measure};

@@ -2,7 +2,7 @@
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
-use panorelay_proto::quantity::{Rate, Time};
+use panorelay_proto::units::{Rate, Time};
 use serde::Serialize;
 
 use super::Report;

@@ -1,6 +1,6 @@
 //! The page's plots, as inline SVG that its style sheet colours.
 
-use panorelay_proto::quantity::{Rate, Time};
+use panorelay_proto::units::{Rate, Time};
 
 use super::{IN_TIME, RECEIVED_OVER, Sample, SampleFrame};
 use crate::histogram::Histogram;

@@ -1,6 +1,6 @@
 //! The report's figures of turn-to-sharp, and its causes of lateness.
 
-use panorelay_proto::quantity::TimeDelta;
+use panorelay_proto::units::TimeDelta;
 use serde::{Deserialize, Serialize};
 
 /// A turn that takes longer to become sharp is late.

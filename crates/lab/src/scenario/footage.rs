@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use panorelay_footage::rival::{Kind, Rival};
 use panorelay_footage::{Error, Footage};
-use panorelay_proto::quantity::Rate;
+use panorelay_proto::units::Rate;
 
 use super::{BadInput, Link, Scenario};
 

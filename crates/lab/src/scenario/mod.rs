@@ -10,8 +10,8 @@ mod values;
 use std::path::Path;
 use std::sync::Arc;
 
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::sphere::{Layout, Projection};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 pub use panorelay_relay::admission::Floor;
 use serde::{Deserialize, Serialize};
 

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use fastrand::Rng;
-use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::recording::Key;
 use panorelay_proto::unit::{Frame, Header};
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_recorder::{ArchiveEvent, ArchiveRequest, MemoryArchive};
 
 use super::recorder::Recording;

@@ -3,11 +3,11 @@
 use std::ops::Range;
 
 use panorelay_proto::machine::Machine;
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use super::host::Host;
+use super::mailboxes::Mailboxes;
 use super::packet::{Address, Packet};
-use super::post::Post;
 use crate::actor::{CameraActor, ViewerActor};
 use crate::link::{Bottleneck, Dropped, HEADER_BYTES, LinkDirection, MTU_BYTES, Shaper};
 
@@ -87,7 +87,7 @@ impl<M: Witness> Client<M> {
     }
 
     /// Runs up to `until`, which is at most one trip over its link after the relays' present.
-    pub fn run(&mut self, relays_now: Time, until: Time, post: &Post) {
+    pub fn run(&mut self, relays_now: Time, until: Time, post: &Mailboxes) {
         post.collect(self.address, relays_now, |packet| self.offer(packet, None));
         while let Some((at, packet)) = self.inbound.pop(until - TimeDelta(1)) {
             self.host.receive(Packet { at, ..packet });
@@ -113,7 +113,7 @@ pub struct SharedLink {
 
 impl SharedLink {
     /// Takes what the relays have sent its viewers through the bottleneck, in order of time.
-    pub fn run(&mut self, relays_now: Time, clients: &mut [Client<ViewerActor>], post: &Post) {
+    pub fn run(&mut self, relays_now: Time, clients: &mut [Client<ViewerActor>], post: &Mailboxes) {
         let mut packets = Vec::new();
         for &viewer in &self.viewers {
             post.collect(clients[viewer].address, relays_now, |it| packets.push((viewer, it)));

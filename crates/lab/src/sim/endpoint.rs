@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, Message};
 use rustc_hash::FxHashMap;
 

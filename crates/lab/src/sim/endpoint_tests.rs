@@ -1,7 +1,7 @@
 //! The stand-in for QUIC must cost what QUIC costs, and be as silent as it is.
 
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::Message;
 
 use super::host::Host;

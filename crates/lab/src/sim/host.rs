@@ -1,7 +1,7 @@
 //! One machine on its socket, in virtual time.
 
 use panorelay_proto::machine::{Machine, Net};
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 
 use super::endpoint::Endpoint;
 use super::packet::{Address, Packet};

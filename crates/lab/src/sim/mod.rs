@@ -9,8 +9,8 @@ mod endpoint;
 #[cfg(test)]
 mod endpoint_tests;
 mod host;
+mod mailboxes;
 mod packet;
-mod post;
 mod program;
 mod read_back;
 mod recorder;
@@ -20,17 +20,17 @@ mod script;
 mod stream;
 mod world;
 
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_relay::feed::Strategy;
 
 pub use self::archive::{ArchiveAudit, ArchiveFault};
 pub use self::relay::{Cut, Peers};
-pub use self::script::Mishap;
+pub use self::script::InjectedFault;
 use self::script::Script;
 use self::world::World;
 use crate::actor::Clock;
-use crate::cast::Cast;
 use crate::history::{Run, ViewerLog};
+use crate::population::Population;
 use crate::source::Structure;
 
 /// The delay from one relay to another, and so how long relays can run without hearing from each
@@ -65,7 +65,7 @@ pub struct Options {
     /// it the list is static.
     pub lease: Option<TimeDelta>,
     /// What happens besides the scenario's events.
-    pub mishaps: Vec<(Time, Mishap)>,
+    pub injected_faults: Vec<(Time, InjectedFault)>,
     /// The archive that relays share, if they have one.
     pub archive: Option<ArchiveOptions>,
     /// What is broken on purpose.
@@ -88,7 +88,7 @@ impl Default for Options {
             structure: Structure::default(),
             max_drift: Clock::CRYSTAL_DRIFT,
             lease: None,
-            mishaps: Vec::new(),
+            injected_faults: Vec::new(),
             archive: None,
             sabotage: None,
             strategy: Strategy::default(),
@@ -109,20 +109,24 @@ pub struct History {
 }
 
 /// The most threads that a run can keep busy. All meet every [`STEP`], and any more only spin.
-pub fn useful_threads(cast: &Cast) -> usize {
+pub fn useful_threads(population: &Population) -> usize {
     /// A step of so many viewers is worth a thread's waking. A camera costs about ten viewers.
     const VIEWERS_PER_THREAD: usize = 100;
-    let viewers: usize = cast.calls.iter().map(|call| call.seats + 10).sum();
+    let viewers: usize = population.calls.iter().map(|call| call.slots + 10).sum();
     viewers.div_ceil(VIEWERS_PER_THREAD)
 }
 
 /// Runs a scenario, and tells `progress` how far it has come.
-pub fn run(cast: &Cast, options: &Options, mut progress: impl FnMut(Time) + Send) -> History {
+pub fn run(
+    population: &Population,
+    options: &Options,
+    mut progress: impl FnMut(Time) + Send,
+) -> History {
     // From inside the pool, handing out work wakes nobody who has nothing to do.
     rayon::scope(|_| {
-        let mut world = World::new(cast, options);
+        let mut world = World::new(population, options);
         let mut script = Script::new(&mut world);
-        let end = cast.scenario.end();
+        let end = population.scenario.end();
         while world.now < end {
             script.play(&mut world);
             world.advance(script.deadline().min(end));

@@ -4,7 +4,7 @@ use std::fmt;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use panorelay_proto::machine::ConnId;
-use panorelay_proto::quantity::{Rate, Time};
+use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::{Media, Message};
 use smallvec::SmallVec;
 

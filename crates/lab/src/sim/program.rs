@@ -5,8 +5,8 @@ use std::sync::Arc;
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::Member;
-use panorelay_proto::quantity::{Rate, Time};
 use panorelay_proto::unit::Unit;
+use panorelay_proto::units::{Rate, Time};
 use panorelay_recorder::ArchiveEvent;
 use panorelay_relay::{Shard, ShardEnvelope};
 

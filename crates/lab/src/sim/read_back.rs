@@ -1,7 +1,7 @@
 //! After the run: every recording is read back through the cluster, as an operator would.
 
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_recorder::AdminClient;
 
 use super::client::{Client, Witness};
@@ -55,9 +55,9 @@ impl World<'_> {
     /// Lets the cameras finish and stops them. Returns their logs, with what the disks synced and
     /// what could then be read.
     pub(super) fn read_back(&mut self, script: &mut Script) -> Vec<CameraLog> {
-        let cast = self.cast;
+        let population = self.population;
         let recorded: Vec<_> =
-            (0..cast.calls.len()).filter(|&it| cast.spec(it).record.is_on()).collect();
+            (0..population.calls.len()).filter(|&it| population.spec(it).record.is_on()).collect();
         self.go_on(script, LAST_WORDS, |world| {
             recorded.iter().all(|&call| world.cameras[call].host.machine.is_done())
         });
@@ -70,7 +70,7 @@ impl World<'_> {
         for Reader { call, read, .. } in self.readers.drain(..).map(|it| it.host.machine) {
             logs[call].read_back = Some(read);
         }
-        let calls = crate::actor::calls_by_name(cast);
+        let calls = crate::actor::calls_by_name(population);
         for (index, relay) in self.relays.iter_mut().enumerate() {
             for (at, call, frame) in relay.drive().synced.drain(..) {
                 let units = frame.units.iter().map(|unit| (at, index, Kept::of(unit)));
@@ -117,7 +117,7 @@ impl World<'_> {
         let read = ReadBack { at: self.now, ..ReadBack::default() };
         let reader = Reader { call, operator: AdminClient::new(self.now, request), read };
         let link = Link { rtt: self.window, ..Link::default() };
-        let host = self.relays.len() + self.cast.calls.len() + self.viewers.len() + call;
+        let host = self.relays.len() + self.population.calls.len() + self.viewers.len() + call;
         Client::new(host, reader, [link.backward(), link.backward()], Time(0)..Time(0))
     }
 }

@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use fastrand::Rng;
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::recording::{FrameSet, Key, RecordedFrame};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_recorder::{DiskEvent, DiskRequest, MemoryDisk, Recorder};
 
 /// An ordinary NVMe drive, for writing and for reading.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use panorelay_proto::member::Member;
-use panorelay_proto::quantity::TimeDelta;
+use panorelay_proto::units::TimeDelta;
 
 use super::packet::Address;
 use crate::scenario::Cluster;

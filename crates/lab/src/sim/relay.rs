@@ -6,7 +6,7 @@ use std::sync::Arc;
 use fastrand::Rng;
 use panorelay_proto::access::Open;
 use panorelay_proto::member::{Member, RelayId};
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_recorder::{ArchiveEvent, ArchiveMode, MemoryDisk, Recorder};
 use panorelay_relay::admission::Floor;
 use panorelay_relay::feed::Strategy;
@@ -14,16 +14,16 @@ use panorelay_relay::{Config, Shard};
 use rayon::prelude::*;
 
 use super::host::Host;
+use super::mailboxes::Mailboxes;
 use super::packet::{Address, Packet};
-use super::post::Post;
 use super::program::{Input, Program, Role};
 use super::recorder::{Drive, Recording};
 use super::regions::Regions;
 use super::{Options, STEP, Sabotage};
 use crate::actor::Clock;
-use crate::cast::stream;
-use crate::history::Meter;
+use crate::history::ByteSeries;
 use crate::link::HEADER_BYTES;
+use crate::population::stream;
 use crate::scenario::Scenario;
 
 /// What is sent beyond the egress limit queues for up to this long, and is then dropped.
@@ -44,7 +44,7 @@ impl Peers {
     /// Everyone.
     pub const ALL: Self = Self { relays: true, clients: true };
 
-    fn include(self, host: u32, post: &Post) -> bool {
+    fn include(self, host: u32, post: &Mailboxes) -> bool {
         if post.is_relay(host) { self.relays } else { self.clients }
     }
 }
@@ -90,7 +90,7 @@ struct Thread {
 }
 
 impl Thread {
-    fn step(&mut self, conditions: Conditions, post: &Post) {
+    fn step(&mut self, conditions: Conditions, post: &Mailboxes) {
         let Conditions { now, state, cut, .. } = conditions;
         let arrivals = post.arrivals(self.address).into_iter();
         let arrivals = arrivals.filter(|packet| !cut.inbound.include(packet.from.host, post));
@@ -116,7 +116,7 @@ impl Thread {
         }
     }
 
-    fn send(&mut self, Conditions { cut, wait, .. }: Conditions, post: &Post) {
+    fn send(&mut self, Conditions { cut, wait, .. }: Conditions, post: &Mailboxes) {
         for burst in self.host.endpoint.sent.chunk_by_mut(|a, b| a.conn == b.conn) {
             burst[0].estimate = self.host.machine.estimate(burst[0].senders_conn());
         }
@@ -144,9 +144,9 @@ pub struct Relay {
     /// Which of its packets are lost.
     pub cut: Cut,
     /// All that it has sent.
-    pub egress: Meter,
+    pub egress: ByteSeries,
     /// The part of that which went to other relays.
-    pub to_relays: Meter,
+    pub to_relays: ByteSeries,
     /// Counts its restarts.
     pub process: u32,
     archive: ArchiveMode,
@@ -171,8 +171,8 @@ impl Relay {
             member: Member { region: Regions::of(&scenario.cluster).name(index), ..member },
             listed: true,
             cut: Cut::default(),
-            egress: Meter::default(),
-            to_relays: Meter::default(),
+            egress: ByteSeries::default(),
+            to_relays: ByteSeries::default(),
             process: 0,
             archive: if options.archive.is_some() {
                 ArchiveMode::Durable
@@ -250,7 +250,7 @@ impl Relay {
     }
 
     /// Runs from `now` for one [`STEP`]. What its threads tell each other arrives in the next.
-    pub fn step(&mut self, now: Time, post: &Post) {
+    pub fn step(&mut self, now: Time, post: &Mailboxes) {
         let wait = self.member.capacity.time_for(self.queued_bytes);
         let recorder_port = self.member.ports.len();
         let conditions = Conditions { now, state: self.state, cut: self.cut, wait, recorder_port };

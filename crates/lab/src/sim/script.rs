@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::unit::TakeId;
+use panorelay_proto::units::{Time, TimeDelta};
 
 use super::relay::{Cut, Peers};
 use super::world::{World, camera};
@@ -12,7 +12,7 @@ use crate::scenario::{Fault, FaultKind, Target};
 
 /// Something that a scenario file cannot ask for.
 #[derive(Clone, Debug, PartialEq)]
-pub enum Mishap {
+pub enum InjectedFault {
     /// Some of a relay's packets are lost. The judge is told that it was isolated.
     Partition {
         /// The relay.
@@ -46,7 +46,7 @@ pub enum Mishap {
 #[derive(Debug)]
 enum Action {
     Fault(Fault),
-    Mishap(Mishap),
+    InjectedFault(InjectedFault),
     /// The end of a fault of this kind on this relay.
     Recover(FaultKind, usize),
     /// A relay's lease has run out.
@@ -58,15 +58,15 @@ enum Action {
 pub struct Script(BTreeMap<Time, Vec<Action>>);
 
 impl Script {
-    /// The world's faults and mishaps. Takes out of it the relays that arrive later.
+    /// The world's faults and injected faults. Takes out of it the relays that arrive later.
     pub fn new(world: &mut World<'_>) -> Self {
         let mut script = Self(BTreeMap::new());
-        for (at, fault) in world.cast.scenario.faults() {
+        for (at, fault) in world.population.scenario.faults() {
             script.add(at, Action::Fault(fault.clone()));
         }
-        for (at, mishap) in &world.options.mishaps {
-            script.add(*at, Action::Mishap(mishap.clone()));
-            if let &Mishap::Arrive { relay } = mishap {
+        for (at, fault) in &world.options.injected_faults {
+            script.add(*at, Action::InjectedFault(fault.clone()));
+            if let &InjectedFault::Arrive { relay } = fault {
                 world.relays[relay].kill();
                 world.list(relay, false);
             }
@@ -92,7 +92,7 @@ impl Script {
                     Action::Fault(Fault { kind, relay, for_s }) => {
                         self.strike(kind, relay, for_s.map(TimeDelta::secs), world);
                     }
-                    Action::Mishap(mishap) => self.befall(mishap, world),
+                    Action::InjectedFault(fault) => self.befall(fault, world),
                     Action::Recover(kind, relay) => recover(kind, relay, world),
                     Action::Expire(relay) => world.list(relay, false),
                 }
@@ -133,20 +133,21 @@ impl Script {
         index
     }
 
-    fn befall(&mut self, mishap: Mishap, world: &mut World<'_>) {
-        match mishap {
-            Mishap::Partition { relay, cut, span } => {
+    fn befall(&mut self, fault: InjectedFault, world: &mut World<'_>) {
+        match fault {
+            InjectedFault::Partition { relay, cut, span } => {
                 let relay = self.strike(FaultKind::Isolate, relay, span, world);
                 world.relays[relay].cut = cut;
             }
-            Mishap::Arrive { relay } => recover(FaultKind::Kill, relay, world),
-            Mishap::Disk { relay, full } => world.relays[relay].drive().disk.full = full,
-            Mishap::CameraRestart { call, span } => {
+            InjectedFault::Arrive { relay } => recover(FaultKind::Kill, relay, world),
+            InjectedFault::Disk { relay, full } => world.relays[relay].drive().disk.full = full,
+            InjectedFault::CameraRestart { call, span } => {
                 // Like any client it was set up with relays' addresses, whether they are up or not.
                 let members = world.relays.iter().map(|relay| relay.member.clone()).collect();
                 let now = world.now;
                 let take = TakeId(now.0 as u64 + 2);
-                let next = camera(world.cast, world.options, &members, call, take, now + span);
+                let next =
+                    camera(world.population, world.options, &members, call, take, now + span);
                 let host = &mut world.cameras[call].host;
                 host.machine.log = host.replace(now, next).log;
             }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::Message;
 
 use super::packet::{HEADER_BYTES, MAX_PAYLOAD_BYTES, Segment};

@@ -3,21 +3,21 @@
 use std::sync::Arc;
 
 use panorelay_proto::member::Member;
-use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::unit::TakeId;
+use panorelay_proto::units::{Time, TimeDelta};
 use rayon::prelude::*;
 
 use super::archive::Archive;
 use super::client::{Client, SharedLink};
-use super::post::Post;
+use super::mailboxes::Mailboxes;
 use super::read_back::Reader;
 use super::regions::Regions;
 use super::relay::Relay;
 use super::{History, Options, STEP, Sabotage};
 use crate::actor::{CameraActor, ViewerActor};
-use crate::cast::{Cast, Party, stream};
-use crate::history::{CameraLog, Meter, Run, Struck};
+use crate::history::{ByteSeries, CameraLog, Run, Struck};
 use crate::link::{Bottleneck, Link};
+use crate::population::{ClientId, Population, stream};
 use crate::source::Payload;
 
 /// Longer windows than this gain nothing, and keep more packets in memory.
@@ -25,7 +25,7 @@ const MAX_WINDOW: TimeDelta = TimeDelta::ms(40);
 
 /// The relays, cameras and viewers of one run.
 pub struct World<'a> {
-    pub(super) cast: &'a Cast,
+    pub(super) population: &'a Population,
     pub(super) options: &'a Options,
     /// The relays have run up to here. Cameras and viewers are up to half a window ahead.
     pub(super) now: Time,
@@ -36,42 +36,46 @@ pub struct World<'a> {
     pub(super) faults: Vec<Struck>,
     shared_links: Vec<SharedLink>,
     pub(super) archive: Option<Archive>,
-    post: Post,
+    post: Mailboxes,
     /// The shortest round trip of any camera or viewer.
     pub(super) window: TimeDelta,
 }
 
 impl<'a> World<'a> {
     /// The world at the start of a run.
-    pub fn new(cast: &'a Cast, options: &'a Options) -> Self {
-        let cluster = &cast.scenario.cluster;
-        let relay = |index| Relay::new(&cast.scenario, index, options);
+    pub fn new(population: &'a Population, options: &'a Options) -> Self {
+        let cluster = &population.scenario.cluster;
+        let relay = |index| Relay::new(&population.scenario, index, options);
         let mut relays: Vec<_> = (0..cluster.relays).map(relay).collect();
         let members: Arc<[Member]> = relays.iter().map(|relay| relay.member.clone()).collect();
         relays.iter_mut().for_each(|relay| relay.set_members(&members));
-        let camera = |call| camera_client(cast, options, &members, call);
-        let viewer = |viewer| viewer_client(cast, options, &members, viewer);
+        let camera = |call| camera_client(population, options, &members, call);
+        let viewer = |viewer| viewer_client(population, options, &members, viewer);
         let (cameras, uplinks): (Vec<_>, Vec<_>) =
-            (0..cast.calls.len()).into_par_iter().map(camera).unzip();
+            (0..population.calls.len()).into_par_iter().map(camera).unzip();
         let (viewers, links): (Vec<_>, Vec<_>) =
-            (0..cast.viewers.len()).into_par_iter().map(viewer).unzip();
+            (0..population.viewers.len()).into_par_iter().map(viewer).unzip();
         let window = uplinks.into_iter().chain(links).fold(MAX_WINDOW, TimeDelta::min);
         // Each call may be read back.
         let clients = 2 * cameras.len() + viewers.len();
-        let post = Post::new(cluster, clients);
+        let post = Mailboxes::new(cluster, clients);
         let (now, readers, faults) = (Time(0), Vec::new(), Vec::new());
         let shared_link = |(index, viewers): (usize, &Vec<usize>)| SharedLink {
-            bottleneck: Bottleneck::new(&cast.shared_link(index)),
+            bottleneck: Bottleneck::new(&population.shared_link(index)),
             viewers: viewers.clone(),
         };
-        let shared_links = cast.shared_links.iter().enumerate().map(shared_link).collect();
+        let shared_links = population.shared_links.iter().enumerate().map(shared_link).collect();
         let archive = options.archive.as_ref().map(|archive| {
             let lies = options.sabotage == Some(Sabotage::ArchiveLies);
-            Archive::new(archive.faults.clone(), lies, stream(cast.scenario.seed, "archive", 0))
+            Archive::new(
+                archive.faults.clone(),
+                lies,
+                stream(population.scenario.seed, "archive", 0),
+            )
         });
         Self {
             archive,
-            cast,
+            population,
             options,
             now,
             relays,
@@ -125,10 +129,10 @@ impl<'a> World<'a> {
 
     /// What happened.
     pub fn into_history(self, cameras: Vec<CameraLog>) -> History {
-        let mut run = Run::new(self.cast, "sim");
+        let mut run = Run::new(self.population, "sim");
         run.cameras = cameras;
         run.faults = self.faults;
-        let mut between_relays = Meter::default();
+        let mut between_relays = ByteSeries::default();
         self.relays.iter().for_each(|relay| between_relays.merge(&relay.to_relays));
         run.between_relays = Some(between_relays);
         let (warm, end) = (run.scenario.warm(), run.scenario.end());
@@ -143,35 +147,41 @@ impl<'a> World<'a> {
 
 /// A call's first camera behind its uplink, and the shortest RTT of that.
 fn camera_client(
-    cast: &Cast,
+    population: &Population,
     options: &Options,
     members: &Arc<[Member]>,
     call: usize,
 ) -> (Client<CameraActor>, TimeDelta) {
-    let actor = camera(cast, options, members, call, TakeId(1), cast.calls[call].start);
-    let link = at_least_a_step(cast.uplink(call));
+    let actor = camera(population, options, members, call, TakeId(1), population.calls[call].start);
+    let link = at_least_a_step(population.uplink(call));
     let (host, directions) =
-        (cast.scenario.cluster.relays + call, [link.backward(), link.forward()]);
-    (Client::new(host, actor, directions, cast.outage(Party::Camera(call))), link.min_rtt())
+        (population.scenario.cluster.relays + call, [link.backward(), link.forward()]);
+    (
+        Client::new(host, actor, directions, population.outage(ClientId::Camera(call))),
+        link.min_rtt(),
+    )
 }
 
 /// A viewer behind its link, and the shortest RTT of that.
 fn viewer_client(
-    cast: &Cast,
+    population: &Population,
     options: &Options,
     members: &Arc<[Member]>,
     viewer: usize,
 ) -> (Client<ViewerActor>, TimeDelta) {
-    let cluster = &cast.scenario.cluster;
-    let host = cluster.relays + cast.calls.len() + viewer;
+    let cluster = &population.scenario.cluster;
+    let host = cluster.relays + population.calls.len() + viewer;
     let near = Regions::of(cluster).near(host, members);
-    let mut config = ViewerActor::config(cast, viewer, &near);
+    let mut config = ViewerActor::config(population, viewer, &near);
     config.standby = options.sabotage != Some(Sabotage::NoStandby);
-    let mut actor = ViewerActor::new(cast, viewer, config, options.max_drift);
+    let mut actor = ViewerActor::new(population, viewer, config, options.max_drift);
     actor.stale = (options.sabotage == Some(Sabotage::StaleTile)).then(Vec::new);
-    let link = at_least_a_step(cast.link(viewer));
+    let link = at_least_a_step(population.link(viewer));
     let directions = [link.forward(), link.backward()];
-    (Client::new(host, actor, directions, cast.outage(Party::Viewer(viewer))), link.min_rtt())
+    (
+        Client::new(host, actor, directions, population.outage(ClientId::Viewer(viewer))),
+        link.min_rtt(),
+    )
 }
 
 /// Parties take turns by steps, so no round trip can be shorter than one.
@@ -184,17 +194,17 @@ fn at_least_a_step(mut link: Link) -> Link {
 
 /// A camera that begins a take at `start`.
 pub fn camera(
-    cast: &Cast,
+    population: &Population,
     options: &Options,
     members: &Arc<[Member]>,
     call: usize,
     take: TakeId,
     start: Time,
 ) -> CameraActor {
-    let source = CameraActor::source(cast, call, take, options.structure, Payload::Hollow)
+    let source = CameraActor::source(population, call, take, options.structure, Payload::Hollow)
         .expect("hollow units are read from no file");
-    let cluster = &cast.scenario.cluster;
+    let cluster = &population.scenario.cluster;
     let near = Regions::of(cluster).near(cluster.relays + call, members);
-    let config = CameraActor::config(cast, call, &source, &near);
-    CameraActor::new(cast, call, start, source, config, options.max_drift)
+    let config = CameraActor::config(population, call, &source, &near);
+    CameraActor::new(population, call, start, source, config, options.max_drift)
 }

@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 
 use panorelay_cc::{Receiver, Sender};
 use panorelay_proto::machine::{ConnId, Net};
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::unit::{Header, TakeId, Track};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, Fragment, Media, Message, TransportFeedback};
 
 use crate::harness::{Flow, InFlight, Path};

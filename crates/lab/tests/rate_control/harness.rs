@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use panorelay_lab::link::{Bottleneck, Link, LinkDirection};
-use panorelay_proto::quantity::{Rate, Time};
+use panorelay_proto::units::{Rate, Time};
 
 /// A sender and its receiver.
 pub trait Flow {

@@ -9,7 +9,7 @@ mod sharing;
 use flows::{Cubic, Ours};
 use harness::{Flow, Trace, run};
 use panorelay_lab::link::{Curve, Link};
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 const RTT: TimeDelta = TimeDelta::ms(40);
 const END_MS: usize = 30_000;

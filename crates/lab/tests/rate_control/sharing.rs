@@ -1,7 +1,7 @@
 //! Several flows on one link.
 
 use panorelay_lab::link::Link;
-use panorelay_proto::quantity::TimeDelta;
+use panorelay_proto::units::TimeDelta;
 
 use crate::flows::{Cubic, Ours};
 use crate::harness::{Flow, Trace, run};

@@ -1,6 +1,6 @@
 //! The bitrate ladder: how the uplink is divided among the base and the levels.
 
-use panorelay_proto::quantity::Rate;
+use panorelay_proto::units::Rate;
 
 use super::params::params;
 use crate::Codec;

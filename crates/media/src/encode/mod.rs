@@ -19,10 +19,10 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use panorelay_proto::catalog::{Catalog, TrackInfo};
-use panorelay_proto::quantity::{Rate, Time};
 use panorelay_proto::sphere::{Layout, Projection, Tile};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Level, TakeId, Track, Unit, UnitId};
+use panorelay_proto::units::{Rate, Time};
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 

@@ -1,7 +1,7 @@
 //! The encoder's constants. Quantisers are on H.264's scale, where 6 more doubles the step.
 
-use panorelay_proto::quantity::{Rate, TimeDelta};
 use panorelay_proto::unit::Frame;
+use panorelay_proto::units::{Rate, TimeDelta};
 
 panorelay_proto::params! {
     /// Rates, sizes, quantisers and keyframes of real pictures.

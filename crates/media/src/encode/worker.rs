@@ -5,9 +5,9 @@ use std::sync::mpsc::Sender;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use panorelay_proto::quantity::Time;
 use panorelay_proto::sphere::{Layout, Tile};
 use panorelay_proto::unit::{TakeId, Track, Unit, UnitId};
+use panorelay_proto::units::Time;
 use rayon::ThreadPool;
 
 use super::track::{self, Encoded, Order, TrackEncoder};

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use panorelay_proto::member::{Member, RelayId};
-use panorelay_proto::quantity::Rate;
+use panorelay_proto::units::Rate;
 
 /// How often in a lease's life [`MemberList::tick`] is called.
 pub(super) const TICKS_PER_LEASE: u32 = 20;

@@ -162,9 +162,9 @@ impl Membership {
 
     async fn register(&mut self) -> Result<(), EtcdError> {
         let this = self.relay.member();
-        let elsewhere = |other: &&Member| other.place(0).address != this.place(0).address;
+        let elsewhere = |other: &&Member| other.endpoint(0).address != this.endpoint(0).address;
         if let Some(other) = self.list.present(this.id).filter(elsewhere) {
-            let (id, address) = (this.id, other.place(0).address);
+            let (id, address) = (this.id, other.endpoint(0).address);
             return Err(EtcdError(format!("the relay at {address} has the number {id} already")));
         }
         let life = self.config.lease;

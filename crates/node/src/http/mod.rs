@@ -44,7 +44,7 @@ const MAX_WEBSOCKETS: usize = 4096;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Entry {
     /// Where to join a call, on different relays. The one that was asked is first.
-    pub places: Vec<Endpoint>,
+    pub endpoints: Vec<Endpoint>,
 }
 
 pub(crate) fn spawn(
@@ -108,6 +108,7 @@ async fn entry(State(control): State<Arc<Control>>) -> Json<Entry> {
     let (this, members) = (control.member(), control.members());
     let others = members.iter().filter(|m| m.id != this.id && !m.draining && !m.ports.is_empty());
     let others = fastrand::choose_multiple(others, MAX_ENTRIES - 1);
-    let places = [&this].into_iter().chain(others).map(|member| member.place(fastrand::usize(..)));
-    Json(Entry { places: places.collect() })
+    let endpoints =
+        [&this].into_iter().chain(others).map(|member| member.endpoint(fastrand::usize(..)));
+    Json(Entry { endpoints: endpoints.collect() })
 }

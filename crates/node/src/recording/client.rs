@@ -4,9 +4,9 @@ use std::io;
 
 use crossbeam_channel::Receiver;
 use panorelay_proto::call::CallName;
-use panorelay_proto::quantity::TimeDelta;
 use panorelay_proto::recording::{Key, Manifest};
 use panorelay_proto::unit::TakeId;
+use panorelay_proto::units::TimeDelta;
 use panorelay_recorder::{AdminClient, AdminError, Finding, Request, Task, read_archive_alone};
 
 use super::archive::{self, Archive, ArchiveReader};

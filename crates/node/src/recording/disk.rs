@@ -5,9 +5,9 @@ use std::thread::{Builder, JoinHandle};
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
-use panorelay_proto::quantity::Rate;
 use panorelay_proto::recording::Key;
 use panorelay_proto::unit::Frame;
+use panorelay_proto::units::Rate;
 use panorelay_recorder::{DiskEvent, DiskRequest};
 
 use super::index::Index;

@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicI64, AtomicUsize};
 
 use crossbeam_channel::Sender;
 use panorelay_proto::call::CallName;
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::unit::Unit;
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_recorder::{ArchiveEvent, DiskEvent, Need, Recorder};
 use panorelay_relay::Shard;
 

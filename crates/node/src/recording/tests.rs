@@ -4,11 +4,11 @@ use std::fs;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use panorelay_proto::quantity::{Rate, Time};
 use panorelay_proto::recording::{FrameSet, Key, Manifest, RecordedFrame};
 use panorelay_proto::sphere::{Layout, Projection};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, TakeId, Track, Unit, UnitId};
+use panorelay_proto::units::{Rate, Time};
 use panorelay_recorder::DiskEvent;
 use tempfile::TempDir;
 

@@ -181,7 +181,7 @@ impl RelayLine {
     fn listed(member: &Member, health: Health) -> Self {
         Self {
             id: member.id,
-            address: member.place(0).address,
+            address: member.endpoint(0).address,
             zone: member.zone.clone(),
             region: member.region.clone(),
             health,

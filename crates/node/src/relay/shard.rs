@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use panorelay_proto::access::Authority;
 use panorelay_proto::member::Member;
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_relay as relay;
 use panorelay_relay::admission::Floor;
 use panorelay_relay::feed::Strategy;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use panorelay_proto::member::Member;
-use panorelay_proto::quantity::Rate;
+use panorelay_proto::units::Rate;
 use panorelay_recorder::RecorderStatus;
 use panorelay_relay::{CallStatus, Status};
 use serde::{Deserialize, Serialize};

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use panorelay_proto::machine::{ConnId, Event};
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Malformed, Message};
 use quinn_proto::{
     ConnectionError, ConnectionEvent, ConnectionHandle, Dir, Side, StreamEvent, StreamId,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::prefetch::prefetch;
-use panorelay_proto::quantity::Time;
+use panorelay_proto::units::Time;
 use quinn_proto::{
     ClientConfig, ConnectError, ConnectionHandle, EndpointConfig, Incoming, Transmit,
 };

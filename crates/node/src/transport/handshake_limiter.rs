@@ -3,7 +3,7 @@
 use std::hash::{BuildHasher, RandomState};
 use std::net::IpAddr;
 
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 
 /// With this many handshakes unfinished, a client must first prove its address by a Retry.
 const MAX_UNVALIDATED_HANDSHAKES: usize = 256;

@@ -28,7 +28,7 @@ pub(crate) use handshake_limiter::network;
 pub use ids::tag_of;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::prefetch::prefetch;
-use panorelay_proto::quantity::Time;
+use panorelay_proto::units::Time;
 use tick::Tick;
 pub use tunnel::Tunnel;
 pub(crate) use webtransport::BROWSER_PROTOCOL;

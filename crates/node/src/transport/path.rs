@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use panorelay_proto::quantity::Time;
+use panorelay_proto::units::Time;
 use panorelay_proto::wire::Datagram;
 
 use super::fastpath::{FastPath, HandshakeResult, short_packet_start};

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use bytes::BytesMut;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
-use panorelay_proto::quantity::Time;
+use panorelay_proto::units::Time;
 use panorelay_proto::wire::{Datagram, Malformed, Message};
 use quinn_proto::{DatagramEvent, Transmit};
 

@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use panorelay_node::tls::{Identity, Trust};
 use panorelay_node::transport::{Config, Host, Packet};
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::Message;
 
 use crate::world::{Probe, SERVER, World, datagram};

@@ -8,8 +8,8 @@ mod world;
 use panorelay_node::tls::{Identity, Trust};
 use panorelay_node::transport::MAX_PACKET_BYTES;
 use panorelay_proto::machine::ConnId;
-use panorelay_proto::quantity::TimeDelta;
 use panorelay_proto::unit::{TakeId, Track, Unit, UnitId};
+use panorelay_proto::units::TimeDelta;
 use panorelay_proto::wire::{
     Datagram, Fragment, MAX_MESSAGE_BYTES, Media, Message, Reason, Refusal,
 };

@@ -9,7 +9,7 @@ use panorelay_node::socket::Socket;
 use panorelay_node::tls::{Identity, Trust};
 use panorelay_node::transport::{Config, Host, NATIVE_PROTOCOL};
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 use quinn::crypto::rustls::QuicClientConfig;
 use quinn::{ClientConfig, Connection, Endpoint};
 use web_transport_proto::ConnectRequest;

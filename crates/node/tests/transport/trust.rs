@@ -1,7 +1,7 @@
 //! Whom a client believes.
 
 use panorelay_node::tls::{Identity, Trust, self_signed_pem};
-use panorelay_proto::quantity::TimeDelta;
+use panorelay_proto::units::TimeDelta;
 
 use crate::world::{ONE_WAY, World};
 

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use panorelay_node::tls::{Identity, Trust};
 use panorelay_node::transport::{Burst, Config, Host, Packet, Sink, tag_of};
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, Media, Message};
 
 pub const SERVER: usize = 0;

@@ -5,8 +5,8 @@ use smallvec::SmallVec;
 use super::bytes::{Reader, put, put_all, width};
 use super::{Malformed, RelayHeartbeat, Report, Signal, TransportFeedback, parent_of};
 use crate::prefetch::prefetch;
-use crate::quantity::Time;
 use crate::unit::{Frame, Header, MAX_UNIT_BYTES, TakeId, Track, Unit};
+use crate::units::Time;
 
 const MEDIA: u8 = 1;
 const REPORT: u8 = 2;

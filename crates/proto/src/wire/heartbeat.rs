@@ -2,7 +2,7 @@
 
 use super::Malformed;
 use super::bytes::{Reader, put, zigzag};
-use crate::quantity::Time;
+use crate::units::Time;
 
 /// The answer to a report that media does not answer: a standby's, a start, or one to an idle edge.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]

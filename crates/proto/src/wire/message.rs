@@ -8,14 +8,14 @@ use crate::call::{CallName, Homes};
 use crate::catalog::{Catalog, UplinkSummary};
 use crate::load::Load;
 use crate::member::{Endpoint, RelayId};
-use crate::quantity::Rate;
 use crate::recording::RecorderMessage;
 use crate::room::{ParticipantId, Presence, RoomState, RoomView, Ruling};
 use crate::take::Take;
 use crate::unit::{Frame, TakeId, Track};
+use crate::units::Rate;
 
 /// The protocol's version. The first message of every connection states it.
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
 
 /// The longest message that any party reads.
 pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
@@ -30,13 +30,13 @@ const PIECE: u8 = 0;
 #[serde(tag = "type", rename_all = "snake_case")]
 pub enum Message {
     /// A viewer's first message. Without a ticket it asks to be admitted, and is answered by
-    /// `Seats`, `Waiting` or `Refused`. With one it is answered by `Welcome`, and may send reports.
+    /// `Assignment`, `Waiting` or `Refused`. With one it is answered by `Welcome`, and may send reports.
     #[cfg_attr(target_family = "wasm", serde(skip_deserializing))]
     Join {
         /// Who asks.
         #[serde(flatten)]
         hello: Hello,
-        /// From `Seats` or `Ticket`.
+        /// From `Assignment` or `Ticket`.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         ticket: Option<Ticket>,
     },
@@ -86,9 +86,9 @@ pub enum Message {
 
     /// To a viewer: where to connect. The first place is its edge, the second its standby. The
     /// answer to `Move` has at most as many as were asked for.
-    Seats {
-        /// Up to two places, on different relays.
-        places: Vec<Endpoint>,
+    Assignment {
+        /// Up to two endpoints, on different relays.
+        endpoints: Vec<Endpoint>,
         /// What admits it there.
         ticket: Ticket,
         /// The call's take, if it has one.
@@ -104,14 +104,14 @@ pub enum Message {
     Ended,
     /// From the ingest to a busy relay, and from there to one viewer: it should put another in that
     /// relay's place once that answers. It may also stay.
-    Shift(Shift),
+    Migrate(Migration),
     /// From a home to a relay of another region, and from there to its viewers: how long media
     /// takes to cross. They shorten their playout delay by it.
-    Detour {
+    InterRegionDelay {
         /// One way, in milliseconds.
         ms: u16,
     },
-    /// From a viewer with a ticket: it wants more places. Answered by `Seats`.
+    /// From a viewer with a ticket: it wants more endpoints. Answered by `Assignment`.
     Move(Constraints),
     /// From a viewer, to its standby: which relay is its edge, so that room is kept for it.
     Standby {
@@ -153,13 +153,13 @@ pub enum Message {
     #[cfg_attr(target_family = "wasm", serde(skip))]
     Candidates {
         /// Some may be dead.
-        places: Vec<Endpoint>,
+        endpoints: Vec<Endpoint>,
     },
     /// From a home to the camera: whether it is cut off from all other relays. If it is, the camera
     /// should look for a better home.
-    Alone {
+    Partitioned {
         /// Whether it is.
-        alone: bool,
+        partitioned: bool,
     },
     /// From a camera to its homes, and from relay to relay: where the call lives.
     #[cfg_attr(target_family = "wasm", serde(skip))]
@@ -197,23 +197,23 @@ pub enum Message {
         /// Which tracks.
         want: Want,
     },
-    /// To a home: a viewer needs seats. Answered by `Seated`.
+    /// To a home: a viewer needs assignments. Answered by `Assigned`.
     #[cfg_attr(target_family = "wasm", serde(skip))]
-    Seat {
+    Assign {
         /// Matches the answer to the question.
-        ask: u64,
+        request_id: u64,
         /// Whether the viewer has yet to be admitted.
         newcomer: bool,
         /// What it needs.
-        wish: Constraints,
+        constraints: Constraints,
     },
-    /// From a home: seats for a viewer. None, for a newcomer, means that the cluster is full.
+    /// From a home: assignments for a viewer. None, for a newcomer, means that the cluster is full.
     #[cfg_attr(target_family = "wasm", serde(skip))]
-    Seated {
+    Assigned {
         /// From the question.
-        ask: u64,
-        /// The seats.
-        places: Vec<Endpoint>,
+        request_id: u64,
+        /// The assignments.
+        endpoints: Vec<Endpoint>,
     },
 
     /// To or from a recorder. A shard only says where its relay's recorder is.
@@ -237,7 +237,7 @@ pub struct Hello {
 }
 
 impl Hello {
-    /// A greeting in this version.
+    /// A hello in this version.
     pub fn new(call: &CallName, token: &str) -> Self {
         Self { version: VERSION, call: call.to_string(), token: token.to_owned() }
     }
@@ -260,15 +260,15 @@ pub struct Holds {
 
 /// One viewer's move to a lighter relay.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Shift {
+pub struct Migration {
     /// Where to.
-    pub place: Endpoint,
+    pub endpoint: Endpoint,
     /// If it is a standby that should move: the edge that its viewer must be on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub beside: Option<RelayId>,
 }
 
-/// The seats that a viewer needs.
+/// The assignments that a viewer needs.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Constraints {
     /// The edge that it is keeping: it needs only a standby. If none, it needs both.
@@ -399,7 +399,7 @@ mod tests {
     #[test]
     fn a_join_is_flat_json_and_needs_no_ticket() {
         let hello = Hello::new(&"hall".parse().unwrap(), "t");
-        let json = r#"{"type":"join","version":2,"call":"hall","token":"t"}"#;
+        let json = r#"{"type":"join","version":3,"call":"hall","token":"t"}"#;
         assert_eq!(read(json), Ok(Message::Join { hello, ticket: None }));
     }
 
@@ -407,6 +407,6 @@ mod tests {
     fn another_version_is_recognised_whatever_its_shape() {
         let json = r#"{"type":"greet","version":7,"rooms":[1]}"#;
         assert_eq!(read(json), Ok(Message::OtherVersion { version: 7 }));
-        assert_eq!(read(r#"{"type":"greet","version":2}"#), Err(Malformed("message")));
+        assert_eq!(read(r#"{"type":"greet","version":3}"#), Err(Malformed("message")));
     }
 }

@@ -14,7 +14,8 @@ mod whole;
 pub use datagram::{Datagram, Fec, Fragment, Media};
 pub use heartbeat::RelayHeartbeat;
 pub use message::{
-    Constraints, Hello, Holds, MAX_MESSAGE_BYTES, Message, Reason, Refusal, Shift, VERSION, Want,
+    Constraints, Hello, Holds, MAX_MESSAGE_BYTES, Message, Migration, Reason, Refusal, VERSION,
+    Want,
 };
 pub use report::{Due, Limits, Partial, Report, Start, Stop, TransportFeedback, View};
 pub use signal::{DuplicateFilter, Signal, SignalBody};

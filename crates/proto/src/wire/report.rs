@@ -6,9 +6,9 @@ use smallvec::SmallVec;
 
 use super::Malformed;
 use super::bytes::{Reader, put, unzigzag, zigzag};
-use crate::quantity::{Rate, Time, TimeDelta};
 use crate::sphere::Gaze;
 use crate::unit::{Frame, TakeId, Track, UnitId};
+use crate::units::{Rate, Time, TimeDelta};
 
 /// When each of a run of media packets arrived. Runs overlap, so that one may be lost.
 #[derive(Clone, Debug, Default, PartialEq)]

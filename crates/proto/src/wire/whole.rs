@@ -3,8 +3,8 @@
 use bytes::{Buf, BufMut, Bytes};
 
 use super::{Fragment, Malformed, parent_of};
-use crate::quantity::Time;
 use crate::unit::{Header, MAX_UNIT_BYTES, TakeId, Track, Unit, checksum};
+use crate::units::Time;
 
 impl Header {
     /// The length of its encoding.

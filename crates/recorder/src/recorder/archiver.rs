@@ -8,9 +8,9 @@ use std::ops::Range;
 
 use panorelay_proto::machine::Net;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::quantity::Time;
 use panorelay_proto::recording::{Archived, FrameSet, Key, Manifest};
 use panorelay_proto::unit::{Frame, MAX_CHAIN_FRAMES};
+use panorelay_proto::units::Time;
 
 use super::Recorder;
 use super::take::TakeState;

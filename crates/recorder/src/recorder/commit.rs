@@ -1,9 +1,9 @@
 //! Group commit: the only way by which a frame comes to be called held.
 
 use panorelay_proto::machine::Net;
-use panorelay_proto::quantity::Time;
 use panorelay_proto::recording::{Key, RecordedFrame};
 use panorelay_proto::unit::Frame;
+use panorelay_proto::units::Time;
 
 use super::Recorder;
 use crate::params::params;

@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 use panorelay_proto::access::{Right, ViewerId};
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event, Net};
-use panorelay_proto::quantity::Time;
 use panorelay_proto::recording::{Archived, Key, Levels, Manifest, RecorderHello, RecorderMessage};
 use panorelay_proto::unit::Frame;
+use panorelay_proto::units::Time;
 use panorelay_proto::wire::{Message, Piece, Reason, Refusal, VERSION, misbehaved};
 
 use super::Recorder;

@@ -4,9 +4,9 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use panorelay_proto::member::RelayId;
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::recording::{FrameSet, Key};
 use panorelay_proto::unit::Frame;
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use super::Recorder;
 use super::rescue::Rescue;

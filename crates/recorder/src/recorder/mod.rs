@@ -20,9 +20,9 @@ use panorelay_proto::access::Authority;
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::{Member, RelayId};
-use panorelay_proto::quantity::{Rate, Time};
 use panorelay_proto::recording::{Key, Manifest, RecordedFrame, RecorderMessage};
 use panorelay_proto::unit::{Frame, Unit};
+use panorelay_proto::units::{Rate, Time};
 use serde::{Deserialize, Serialize};
 
 use self::archiver::Archiver;

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 
 use panorelay_proto::machine::{ConnId, Net};
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::recording::{Key, RecordedFrame, RecorderMessage};
 use panorelay_proto::unit::Frame;
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Message, Piece};
 
 use crate::DiskRequest;

@@ -7,9 +7,9 @@ use crate::params::params;
 use panorelay_proto::access::{Authority, Right};
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::member::{Member, RelayId};
-use panorelay_proto::quantity::Time;
 use panorelay_proto::recording::{Key, RecorderHello, RecorderMessage};
 use panorelay_proto::unit::Frame;
+use panorelay_proto::units::Time;
 
 /// The most frames under way to one peer, however small they are said to be.
 const MAX_IN_FLIGHT: usize = 256;

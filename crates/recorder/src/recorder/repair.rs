@@ -6,9 +6,9 @@
 //! length outlive two failures: hours of it cannot be copied in the ten seconds between them.
 
 use panorelay_proto::member::RelayId;
-use panorelay_proto::quantity::Time;
 use panorelay_proto::recording::{FrameSet, Key, MAX_KEPT_BYTES, ReplicaStatus, Wanted};
 use panorelay_proto::unit::Frame;
+use panorelay_proto::units::Time;
 
 use super::Recorder;
 use super::job::{ReplicationJob, ReplicationJobs};

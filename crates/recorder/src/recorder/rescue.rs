@@ -1,8 +1,8 @@
 //! How the copying of one take's saved frames that have a single copy is getting on.
 
 use crate::params::params;
-use panorelay_proto::quantity::{Rate, Time};
 use panorelay_proto::recording::FrameSet;
+use panorelay_proto::units::{Rate, Time};
 
 #[derive(Debug, Default)]
 pub(super) struct Rescue {

@@ -3,8 +3,8 @@
 use panorelay_proto::machine::{ConnId, Event, Net};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::placement;
-use panorelay_proto::quantity::Time;
 use panorelay_proto::recording::{Key, RecorderMessage, ReplicaStatus};
+use panorelay_proto::units::Time;
 use panorelay_proto::wire::Message;
 
 use super::Recorder;

@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::quantity::{Rate, Time};
 use panorelay_proto::recording::{
     FrameSet, Intake, Levels, Manifest, RecordMode, RecordedFrame, ReplicaStatus, Wanted,
 };
 use panorelay_proto::unit::{Frame, Unit};
+use panorelay_proto::units::{Rate, Time};
 
 use super::rescue::Rescue;
 use crate::params::params;

@@ -1,7 +1,7 @@
 //! One holder is lost after another, with too little time or egress between them.
 
-use panorelay_proto::quantity::Rate;
 use panorelay_proto::recording::FrameSet;
+use panorelay_proto::units::Rate;
 
 use crate::site::{FPS, Site};
 

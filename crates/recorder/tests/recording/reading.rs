@@ -6,8 +6,8 @@ use panorelay_client::camera::Output;
 use panorelay_proto::access::{Authority, Right, Secret};
 use panorelay_proto::call::CallName;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::quantity::Rate;
 use panorelay_proto::recording::{FrameSet, Manifest, RecorderHello, RecorderMessage};
+use panorelay_proto::units::Rate;
 use panorelay_proto::wire::Reason;
 use panorelay_recorder::{AdminError, DiskRequest, Finding, Task, params};
 
@@ -157,7 +157,7 @@ fn a_bad_token_is_refused_at_its_greeting() {
     let mut site = Site::guarded(2, Arc::new(Named));
     site.run(1.0);
     let before = site.connections(0);
-    let hello = r#"{"version": 2, "token": "watch", "right": "read"}"#;
+    let hello = r#"{"version": 3, "token": "watch", "right": "read"}"#;
     site.pester(0, 1, &[RecorderMessage::Hello(serde_json::from_str(hello).unwrap())]);
     site.run(0.1);
     assert_eq!(site.connections(0), before);

@@ -11,11 +11,11 @@ use panorelay_proto::access::{Authority, Open};
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::{Member, RelayId};
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::recording::*;
 use panorelay_proto::sphere::{Layout, Projection};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Header, Level, TakeId, Track, Unit};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, Message};
 use panorelay_recorder::*;
 
@@ -208,7 +208,7 @@ impl Site {
 
     pub fn set_homes(&mut self, homes: &[usize]) {
         self.homes = homes.into();
-        let places: Vec<_> = homes.iter().map(|&home| self.members[home].place(0)).collect();
+        let places: Vec<_> = homes.iter().map(|&home| self.members[home].endpoint(0)).collect();
         self.uploader.as_mut().unwrap().set_homes(self.now, &places, self.wires.of(CAMERA));
     }
 

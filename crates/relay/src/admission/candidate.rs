@@ -1,4 +1,4 @@
-//! One relay as a home sees it: its last load, and the seats that this does not show yet.
+//! One relay as a home sees it: its last load, and the assignments that this does not show yet.
 
 use std::cmp::Ordering;
 use std::collections::VecDeque;
@@ -9,9 +9,9 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::load::Load;
 use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::placement::router_shard;
-use panorelay_proto::quantity::{Rate, Time};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::Level;
+use panorelay_proto::units::{Rate, Time};
 
 use super::AdmissionContext;
 use crate::admission::params::params;
@@ -19,7 +19,7 @@ use crate::admission::params::params;
 #[derive(Debug)]
 pub(super) struct Candidate {
     pub load: Load,
-    /// Its viewers of the call, with the promised seats counted in.
+    /// Its viewers of the call, with the promised assignments counted in.
     pub viewers: u32,
     /// Whether it has been named as a standby, and so pulls the base already.
     pub stands_by: bool,
@@ -27,7 +27,7 @@ pub(super) struct Candidate {
     pub avoided: Option<Time>,
     /// When it was so named, of the times that its load may not show yet.
     named: VecDeque<Time>,
-    /// Seats given that its load does not show yet: when, and on which shard.
+    /// Assignments given that its load does not show yet: when, and on which shard.
     promised: VecDeque<(Time, usize)>,
     /// Each shard's work, likewise.
     work: Vec<u32>,
@@ -64,7 +64,7 @@ impl Candidate {
         &self.load.member.region
     }
 
-    /// Bytewise: the library's comparison of two empty names was most of the cost of a seat.
+    /// Bytewise: the library's comparison of two empty names was most of the cost of an assignment.
     pub fn is_in(&self, region: &str) -> bool {
         self.region().bytes().eq(region.bytes())
     }
@@ -81,16 +81,17 @@ impl Candidate {
 
     /// The share of its egress that is asked for.
     pub fn usage(&self, take: &Take) -> f64 {
-        self.load.demand / self.load.member.capacity + self.seat(take) * self.promised.len() as f64
+        self.load.demand / self.load.member.capacity
+            + self.viewer_share(take) * self.promised.len() as f64
     }
 
     /// What one viewer adds to its usage.
-    pub fn seat(&self, take: &Take) -> f64 {
+    pub fn viewer_share(&self, take: &Take) -> f64 {
         take.level_rates[Level::Top.index()] * params().viewer_share / self.load.member.capacity
     }
 
     /// Its viewers of the call that have come.
-    pub fn seated(&self) -> u32 {
+    pub fn assigned(&self) -> u32 {
         self.load.viewers.iter().sum()
     }
 
@@ -98,7 +99,7 @@ impl Candidate {
         self.load.committed + claim * self.promised.len() as f64
     }
 
-    /// The share of its egress that cannot make way, with the seats that its load does not show yet.
+    /// The share of its egress that cannot make way, with the assignments that its load does not show yet.
     pub fn fullness(&self, claim: Rate) -> f64 {
         (self.load.firm + claim * self.promised.len() as f64) / self.load.member.capacity
     }
@@ -127,7 +128,7 @@ impl Candidate {
 
     /// Whether it seems to be in reach of relays but not of viewers: one has failed, and none is there.
     pub fn is_shunned(&self) -> bool {
-        self.avoided.is_some() && self.seated() == 0
+        self.avoided.is_some() && self.assigned() == 0
     }
 
     /// How ill it would take over one more viewer: 0 with ease, 1 at a pinch, and 2 not at all.
@@ -139,7 +140,7 @@ impl Candidate {
             .count()
     }
 
-    /// Gives a standby's seat, on the shards that the call would use if its edge's `viewers` came.
+    /// Gives a standby's assignment, on the shards that the call would use if its edge's `viewers` came.
     pub fn name_as_standby(
         &mut self,
         now: Time,
@@ -150,7 +151,7 @@ impl Candidate {
         self.stands_by = true;
         self.named.push_back(now);
         let shard = random.choice(self.shards(call, self.viewers.max(viewers)));
-        self.load.member.place(shard.unwrap_or(0))
+        self.load.member.endpoint(shard.unwrap_or(0))
     }
 
     pub fn has_room(
@@ -170,7 +171,7 @@ impl Candidate {
         (first..first + count).map(|shard| shard % all).collect()
     }
 
-    /// Gives a seat on the least busy of the call's shards, or on another that is far less busy.
+    /// Gives an assignment on the least busy of the call's shards, or on another that is far less busy.
     pub fn promise(&mut self, now: Time, call: &CallName) -> Endpoint {
         let usual = self.shards(call, self.viewers);
         let cost = |&shard: &usize| {
@@ -181,7 +182,7 @@ impl Candidate {
         self.promised.push_back((now, shard));
         self.viewers += 1;
         self.work[shard] += 1;
-        self.load.member.place(shard)
+        self.load.member.endpoint(shard)
     }
 }
 

@@ -6,14 +6,14 @@ use fastrand::Rng;
 use panorelay_proto::call::{CallName, Homes};
 use panorelay_proto::load::Load;
 use panorelay_proto::member::{Endpoint, RelayId};
-use panorelay_proto::quantity::{Rate, Time};
 use panorelay_proto::take::Take;
+use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::Constraints;
 
 use super::candidate::{Candidate, by_usage};
 use crate::admission::params::params;
 
-/// What the choice of seats depends on, besides the loads.
+/// What the choice of assignments depends on, besides the loads.
 #[derive(Clone, Copy, Debug)]
 pub struct AdmissionContext<'a> {
     /// The call.
@@ -26,18 +26,18 @@ pub struct AdmissionContext<'a> {
     pub threshold: f64,
 }
 
-/// One viewer's need of seats.
+/// One viewer's need of assignments.
 #[derive(Clone, Debug, Default)]
-pub struct Party {
-    /// Which seats.
-    pub wish: Constraints,
+pub struct Applicant {
+    /// Which assignments.
+    pub constraints: Constraints,
     /// Whether it has yet to be admitted.
     pub newcomer: bool,
     /// That of the relay at which it asks, which is taken to be near it.
     pub region: String,
 }
 
-/// The living relays that a home has heard from, and the seats it has given on each.
+/// The living relays that a home has heard from, and the assignments it has given on each.
 #[derive(Debug, Default)]
 pub struct LoadTable {
     pub(super) relays: BTreeMap<RelayId, Candidate>,
@@ -52,7 +52,7 @@ impl LoadTable {
         }
     }
 
-    /// Whether to consider a relay that the home has not asked. Each adds to the cost of a seat.
+    /// Whether to consider a relay that the home has not asked. Each adds to the cost of an assignment.
     pub fn has_use_for(&self, load: &Load) -> bool {
         self.relays.contains_key(&load.member.id)
             || load.viewers.iter().any(|&viewers| viewers > 0)
@@ -64,7 +64,7 @@ impl LoadTable {
         self.relays.retain(|&id, _| alive(id));
     }
 
-    /// How many relays it could seat viewers on.
+    /// How many relays it could assign viewers on.
     pub fn choices(&self) -> usize {
         self.relays.len()
     }
@@ -86,32 +86,33 @@ impl LoadTable {
         self.within(region).all(|relay| relay.usage(take) > params().crowded_share)
     }
 
-    /// Seats for one viewer: an edge unless it has one, then a standby if there is another relay.
+    /// Assignments for one viewer: an edge unless it has one, then a standby if there is another relay.
     /// Only a newcomer gets none for lack of room.
-    pub fn seat(
+    pub fn assign(
         &mut self,
         now: Time,
         outlook: AdmissionContext<'_>,
-        party: &Party,
+        applicant: &Applicant,
         random: &mut Rng,
     ) -> Vec<Endpoint> {
-        for relay in &party.wish.avoid {
+        for relay in &applicant.constraints.avoid {
             self.relays.entry(*relay).and_modify(|it| it.avoided = Some(now));
         }
-        let mut places = Vec::new();
-        if party.newcomer && self.is_full(outlook) {
-            return places;
+        let mut endpoints = Vec::new();
+        if applicant.newcomer && self.is_full(outlook) {
+            return endpoints;
         }
-        if party.wish.edge.is_none() {
-            let Some(edge) = self.edge(outlook, party, random) else { return places };
-            places.extend(self.relays.get_mut(&edge).map(|edge| edge.promise(now, outlook.call)));
+        if applicant.constraints.edge.is_none() {
+            let Some(edge) = self.edge(outlook, applicant, random) else { return endpoints };
+            endpoints
+                .extend(self.relays.get_mut(&edge).map(|edge| edge.promise(now, outlook.call)));
         }
-        let edge = party.wish.edge.or(places.first().map(|place| place.relay));
+        let edge = applicant.constraints.edge.or(endpoints.first().map(|endpoint| endpoint.relay));
         let per_edge = edge.and_then(|edge| self.relays.get(&edge)).map_or(0, |edge| edge.viewers);
-        let standby = self.standby(outlook, party, edge, random);
+        let standby = self.standby(outlook, applicant, edge, random);
         let standby = standby.and_then(|standby| self.relays.get_mut(&standby));
-        places.extend(standby.map(|it| it.name_as_standby(now, outlook.call, per_edge, random)));
-        places
+        endpoints.extend(standby.map(|it| it.name_as_standby(now, outlook.call, per_edge, random)));
+        endpoints
     }
 
     /// Whether its relays together have promised all that they may, as when one has come back empty
@@ -126,13 +127,13 @@ impl LoadTable {
     fn edge(
         &self,
         outlook: AdmissionContext<'_>,
-        party: &Party,
+        applicant: &Applicant,
         random: &mut Rng,
     ) -> Option<RelayId> {
         let take = &outlook.homes.take;
-        let allowed = self.allowed(outlook, &party.wish, None);
-        let allowed = allowed.filter(|relay| !party.newcomer || relay.has_room(outlook));
-        let remoteness = |it: &&Candidate| (!it.is_in(&party.region), !it.is_edge(outlook));
+        let allowed = self.allowed(outlook, &applicant.constraints, None);
+        let allowed = allowed.filter(|relay| !applicant.newcomer || relay.has_room(outlook));
+        let remoteness = |it: &&Candidate| (!it.is_in(&applicant.region), !it.is_edge(outlook));
         let region = allowed.clone().min_by_key(remoteness)?.region();
         let (old, mut new): (Vec<_>, Vec<_>) =
             allowed.filter(|it| it.is_in(region)).partition(|it| it.is_edge(outlook));
@@ -176,21 +177,21 @@ impl LoadTable {
     fn standby(
         &self,
         outlook: AdmissionContext<'_>,
-        party: &Party,
+        applicant: &Applicant,
         edge: Option<RelayId>,
         random: &mut Rng,
     ) -> Option<RelayId> {
         let take = &outlook.homes.take;
         let class = |it: &Candidate| {
             let strain = it.strain_as_standby(outlook.claim);
-            (it.is_shunned(), strain > 1, !it.is_in(&party.region), strain)
+            (it.is_shunned(), strain > 1, !it.is_in(&applicant.region), strain)
         };
-        let allowed = self.allowed(outlook, &party.wish, edge);
+        let allowed = self.allowed(outlook, &applicant.constraints, edge);
         let best @ (_, are_full, ..) = allowed.clone().map(class).min()?;
 
         let (mut pool, mut others): (Vec<_>, Vec<_>) =
             allowed.filter(|it| class(it) == best).partition(|it| are_full || it.carries(outlook));
-        let lacking = self.spread(&party.region).saturating_sub(pool.len());
+        let lacking = self.spread(&applicant.region).saturating_sub(pool.len());
         if lacking > 0 {
             others.sort_by(by_usage(take));
             pool.extend(others.into_iter().take(lacking));
@@ -219,12 +220,12 @@ impl LoadTable {
     fn allowed<'a>(
         &'a self,
         outlook: AdmissionContext<'a>,
-        wish: &'a Constraints,
+        constraints: &'a Constraints,
         edge: Option<RelayId>,
     ) -> impl Iterator<Item = &'a Candidate> + Clone {
         let can_grow = self.can_feed_another(outlook);
         let is_liked = move |relay: &Candidate| {
-            !wish.avoid.contains(&relay.id()) && (can_grow || relay.carries(outlook))
+            !constraints.avoid.contains(&relay.id()) && (can_grow || relay.carries(outlook))
         };
         let others = self.relays.values().filter(move |relay| Some(relay.id()) != edge);
         let has_choice = others.clone().any(is_liked);

@@ -1,21 +1,21 @@
-//! Whom to admit, and where to seat them.
+//! Whom to admit, and where to assign them.
 //!
 //! A call's home decides both, from the `Load` of each relay that it is linked with. A relay
-//! never refuses a viewer that has been given a seat.
+//! never refuses a viewer that has been given an assignment.
 
 mod candidate;
 mod load_table;
+mod migration;
 pub mod params;
-mod shift;
 #[cfg(test)]
 mod tests;
 
-pub use load_table::{AdmissionContext, LoadTable, Party};
+pub use load_table::{AdmissionContext, Applicant, LoadTable};
 use panorelay_proto::cache::Cache;
 use panorelay_proto::catalog::Catalog;
 use panorelay_proto::member::Member;
-use panorelay_proto::quantity::Rate;
 use panorelay_proto::unit::Level;
+use panorelay_proto::units::Rate;
 use serde::{Deserialize, Serialize};
 
 use crate::admission::params::params;

@@ -1,6 +1,6 @@
 //! The constants of the policy `admission`.
 
-use panorelay_proto::quantity::TimeDelta;
+use panorelay_proto::units::TimeDelta;
 
 panorelay_proto::params! {
     /// Whom a call's home admits, and to which relays it assigns and migrates viewers.

@@ -3,7 +3,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use panorelay_proto::call::Homes;
 use panorelay_proto::load::Load;
 use panorelay_proto::member::{Endpoint, RelayId};
-use panorelay_proto::quantity::Time;
+use panorelay_proto::units::Time;
 use panorelay_proto::wire::Constraints;
 
 use super::*;
@@ -14,7 +14,7 @@ struct Home {
     loads: Vec<Load>,
     load_table: LoadTable,
     random: fastrand::Rng,
-    /// Where the viewers knock.
+    /// Where the viewers dial.
     region: String,
 }
 
@@ -54,11 +54,17 @@ impl Home {
     }
 
     /// The answers to so many viewers who ask at one moment.
-    fn seat(&mut self, count: usize, wish: &Constraints, newcomer: bool) -> Vec<Vec<Endpoint>> {
-        let party = Party { wish: wish.clone(), newcomer, region: self.region.clone() };
+    fn assign(
+        &mut self,
+        count: usize,
+        constraints: &Constraints,
+        newcomer: bool,
+    ) -> Vec<Vec<Endpoint>> {
+        let applicant =
+            Applicant { constraints: constraints.clone(), newcomer, region: self.region.clone() };
         self.ask(|home, outlook| {
             (0..count)
-                .map(|_| home.load_table.seat(Time(0), outlook, &party, &mut home.random))
+                .map(|_| home.load_table.assign(Time(0), outlook, &applicant, &mut home.random))
                 .collect()
         })
     }
@@ -71,12 +77,14 @@ impl Home {
     }
 
     /// How many viewers one round moves.
-    fn shifts(&mut self) -> usize {
-        self.ask(|home, outlook| home.load_table.shifts(Time(0), outlook, &mut home.random).len())
+    fn migrations(&mut self) -> usize {
+        self.ask(|home, outlook| {
+            home.load_table.migrations(Time(0), outlook, &mut home.random).len()
+        })
     }
 
     fn admit(&mut self, count: usize) -> Vec<Vec<Endpoint>> {
-        self.seat(count, &Constraints::default(), true)
+        self.assign(count, &Constraints::default(), true)
     }
 }
 
@@ -89,17 +97,18 @@ fn tally<K: Ord>(keys: impl Iterator<Item = K>) -> BTreeMap<K, usize> {
 
 #[test]
 fn a_small_call_stays_on_one_shard_of_each_home() {
-    let seats = Home::new(5, 6000.0).admit(40);
-    assert!(seats.iter().all(|places| *places == seats[0]));
-    assert_eq!([seats[0][0].relay, seats[0][1].relay], [RelayId(0), RelayId(1)]);
+    let assignments = Home::new(5, 6000.0).admit(40);
+    assert!(assignments.iter().all(|endpoints| *endpoints == assignments[0]));
+    assert_eq!([assignments[0][0].relay, assignments[0][1].relay], [RelayId(0), RelayId(1)]);
 }
 
 #[test]
 fn a_tour_spreads_evenly_over_relays_and_shards_and_would_scatter() {
-    let seats = Home::new(4, 100_000.0).admit(12_000);
-    let shards = tally(seats.iter().map(|places| (places[0].relay, places[0].address)));
+    let assignments = Home::new(4, 100_000.0).admit(12_000);
+    let shards =
+        tally(assignments.iter().map(|endpoints| (endpoints[0].relay, endpoints[0].address)));
     assert!(shards.len() == 12 && shards.values().all(|count| count.abs_diff(1000) < 10));
-    let pairs = tally(seats.iter().map(|places| (places[0].relay, places[1].relay)));
+    let pairs = tally(assignments.iter().map(|endpoints| (endpoints[0].relay, endpoints[1].relay)));
     assert!(pairs.len() == 12 && pairs.values().all(|count| count.abs_diff(1000) < 150));
 }
 
@@ -109,27 +118,32 @@ fn a_relay_that_has_just_restarted_gets_most_new_standbys_of_a_tour() {
     for load in &mut home.loads[..3] {
         (load.demand, load.viewers) = (Rate::mbps(3600.0), vec![100; 3]);
     }
-    let seats = home.seat(300, &Constraints { edge: Some(RelayId(0)), avoid: Vec::new() }, false);
-    assert!(tally(seats.iter().map(|places| places[0].relay))[&RelayId(3)] > 240);
+    let assignments =
+        home.assign(300, &Constraints { edge: Some(RelayId(0)), avoid: Vec::new() }, false);
+    assert!(tally(assignments.iter().map(|endpoints| endpoints[0].relay))[&RelayId(3)] > 240);
 }
 
 #[test]
 fn newcomers_are_refused_while_the_others_could_still_carry_every_base() {
     let mut home = Home::new(3, 450.0);
-    let admitted = home.admit(1200).iter().filter(|places| !places.is_empty()).count();
+    let admitted = home.admit(1200).iter().filter(|endpoints| !endpoints.is_empty()).count();
     assert!((540..600).contains(&admitted), "{admitted} bases of 1 Mbit/s, in two relays' 900");
-    assert_eq!(home.seat(1, &Constraints::default(), false)[0].len(), 2, "a mover is still seated");
+    assert_eq!(
+        home.assign(1, &Constraints::default(), false)[0].len(),
+        2,
+        "a mover is still assigned"
+    );
 }
 
 #[test]
 fn a_seat_that_has_been_taken_is_not_counted_twice() {
     let mut home = Home::new(1, 100.0);
-    assert!(home.admit(40).iter().all(|places| places.len() == 1));
+    assert!(home.admit(40).iter().all(|endpoints| endpoints.len() == 1));
     let shard =
         panorelay_proto::placement::router_shard(&"hall".parse().unwrap(), &home.loads[0].member);
     home.loads[0].viewers[shard] = 40;
     home.loads[0].committed = Rate::mbps(40.0);
-    assert_eq!(home.admit(40).iter().filter(|places| !places.is_empty()).count(), 23);
+    assert_eq!(home.admit(40).iter().filter(|endpoints| !endpoints.is_empty()).count(), 23);
 }
 
 #[test]
@@ -138,16 +152,20 @@ fn relays_that_are_draining_strained_or_spoken_for_get_no_newcomers() {
     home.loads[0].member.draining = true;
     home.loads[1].strained = true;
     home.loads[2].reserved = Rate::mbps(950.0);
-    let edges: BTreeSet<_> = home.admit(200).iter().map(|places| places[0].relay).collect();
+    let edges: BTreeSet<_> = home.admit(200).iter().map(|endpoints| endpoints[0].relay).collect();
     assert_eq!(edges, BTreeSet::from([RelayId(3)]));
 }
 
 #[test]
 fn a_new_standby_is_neither_the_edge_nor_a_relay_to_avoid() {
-    let wish = Constraints { edge: Some(RelayId(1)), avoid: vec![RelayId(0)] };
-    let seats = Home::new(3, 1000.0).seat(20, &wish, false);
-    assert!(seats.iter().all(|places| places.len() == 1 && places[0].relay == RelayId(2)));
-    let last_resort = Home::new(2, 1000.0).seat(1, &wish, false);
+    let constraints = Constraints { edge: Some(RelayId(1)), avoid: vec![RelayId(0)] };
+    let assignments = Home::new(3, 1000.0).assign(20, &constraints, false);
+    assert!(
+        assignments
+            .iter()
+            .all(|endpoints| endpoints.len() == 1 && endpoints[0].relay == RelayId(2))
+    );
+    let last_resort = Home::new(2, 1000.0).assign(1, &constraints, false);
     assert_eq!(last_resort[0][0].relay, RelayId(0), "it may have been restarted");
 }
 
@@ -186,9 +204,9 @@ fn after_a_return() -> Home {
 fn a_relay_that_returns_to_a_full_cluster_takes_standbys_and_no_newcomers() {
     let mut home = after_a_return();
     assert_eq!(home.admit(1), [[]]);
-    let shifts =
-        home.ask(|home, outlook| home.load_table.shifts(Time(0), outlook, &mut home.random));
-    let moves = tally(shifts.iter().map(|(from, it)| (from.0, it.beside, it.place.relay.0)));
+    let migrations =
+        home.ask(|home, outlook| home.load_table.migrations(Time(0), outlook, &mut home.random));
+    let moves = tally(migrations.iter().map(|(from, it)| (from.0, it.beside, it.endpoint.relay.0)));
     let [first, second] = [0, 1].map(|relay| Some(RelayId(relay)));
     assert_eq!(moves, [((0, second, 2), 256), ((1, first, 2), 256)].into());
 }
@@ -198,7 +216,7 @@ fn a_relay_that_has_taken_over_too_many_sheds_them_to_one_that_takes_no_newcomer
     let mut home = after_a_return();
     home.loads.pop();
     (home.loads[0].firm, home.loads[1].firm) = (Rate::mbps(800.0), Rate::mbps(460.0));
-    assert_eq!((home.admit(1), home.shifts()), (vec![vec![]], 150));
+    assert_eq!((home.admit(1), home.migrations()), (vec![vec![]], 150));
 }
 
 #[test]
@@ -206,7 +224,7 @@ fn tours_that_see_the_same_loads_do_not_take_the_same_edges() {
     let tour = |seed| {
         let mut home = Home { random: fastrand::Rng::with_seed(seed), ..Home::new(100, 80_000.0) };
         (0..100).for_each(|relay| home.fill(relay, 0, 20 + relay as u32));
-        home.admit(2500).into_iter().map(|places| places[0].relay)
+        home.admit(2500).into_iter().map(|endpoints| endpoints[0].relay)
     };
     assert!((0..6).flat_map(tour).collect::<BTreeSet<_>>().len() > 50);
 }
@@ -215,7 +233,7 @@ fn tours_that_see_the_same_loads_do_not_take_the_same_edges() {
 fn a_viewer_is_sent_far_only_when_no_near_relay_has_room() {
     let mut home = Home { region: "west".into(), ..Home::new(4, 1000.0) };
     home.loads[2..].iter_mut().for_each(|load| load.member.region = "west".into());
-    assert!(home.admit(100).iter().flatten().all(|place| place.relay >= RelayId(2)));
+    assert!(home.admit(100).iter().flatten().all(|endpoint| endpoint.relay >= RelayId(2)));
     home.loads[2..].iter_mut().for_each(|load| load.strained = true);
     assert_eq!(home.admit(1)[0][0].relay, RelayId(0));
 }
@@ -226,7 +244,7 @@ fn a_tour_closes_its_own_share_of_a_wide_gap_and_leaves_a_narrow_one() {
         let mut home = Home::new(2, mbps);
         home.fill(0, viewers, work);
         home.fill(1, 0, light_work);
-        home.shifts()
+        home.migrations()
     };
     let alone = moved(100, 100, 0, 80_000.0);
     assert!((120..150).contains(&alone), "{alone} of 300");
@@ -243,9 +261,9 @@ fn a_tour_that_has_all_its_edges_takes_on_a_few_idle_relays_but_no_others() {
         (0..32).for_each(|relay| home.fill(relay, 200, 200));
         (32..50).for_each(|relay| home.fill(relay, 0, work));
         home.admit(arriving);
-        let shifts =
-            home.ask(|home, outlook| home.load_table.shifts(Time(0), outlook, &mut home.random));
-        tally(shifts.into_iter().map(|(_, shift)| shift.place.relay)).len()
+        let migrations = home
+            .ask(|home, outlook| home.load_table.migrations(Time(0), outlook, &mut home.random));
+        tally(migrations.into_iter().map(|(_, migration)| migration.endpoint.relay)).len()
     };
     assert!((1..=5).contains(&targets(0, 0)));
     assert_eq!([targets(120, 0), targets(0, 1000)], [0, 0]);

@@ -5,9 +5,9 @@
 //! worthier tile late.
 
 use panorelay_proto::cache::{Cache, Step};
-use panorelay_proto::quantity::{Rate, TimeDelta};
 use panorelay_proto::sphere::{Layout, Tile};
 use panorelay_proto::unit::{Frame, Level, Track, UnitId};
+use panorelay_proto::units::{Rate, TimeDelta};
 use smallvec::SmallVec;
 
 use super::history::SendHistory;

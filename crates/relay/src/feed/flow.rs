@@ -2,9 +2,9 @@
 
 use panorelay_cc::{Run, Sender};
 use panorelay_proto::cache::Cache;
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, TakeId, Track, UnitId};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use super::burst::Burst;
 

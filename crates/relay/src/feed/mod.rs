@@ -21,8 +21,8 @@ use panorelay_cc::{Run, Sender};
 use panorelay_proto::cache::Cache;
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::prefetch::prefetch;
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::unit::{Frame, Track, UnitId};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Due, Report, Start};
 use serde::{Deserialize, Serialize};
 

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use panorelay_cc::Run;
 use panorelay_proto::cache::{Cache, Step};
-use panorelay_proto::quantity::{Rate, TimeDelta};
 use panorelay_proto::unit::{Track, Unit, UnitId};
+use panorelay_proto::units::{Rate, TimeDelta};
 use smallvec::SmallVec;
 
 use super::Strategy;

@@ -1,9 +1,9 @@
 //! How a feed begins: from what the viewer says of its link, and of the units that it holds.
 
 use panorelay_proto::cache::Cache;
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::Track;
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Due, Start};
 
 use super::flow::Flow;

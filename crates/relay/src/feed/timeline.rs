@@ -3,8 +3,8 @@
 //! This is the feasibility test for earliest deadline first: by each deadline, the bytes that go
 //! before it must fit what the link carries until then.
 
-use panorelay_proto::quantity::{Rate, TimeDelta};
 use panorelay_proto::unit::Frame;
+use panorelay_proto::units::{Rate, TimeDelta};
 use smallvec::{SmallVec, smallvec};
 
 use super::window::PlayoutWindow;

@@ -1,6 +1,6 @@
 //! Bytes that may be sent, earned at some rate.
 
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 /// An unused token bucket is kept for this long, and an overdrawn one for this many times as long.
 const MEMORY: TimeDelta = TimeDelta::ms(50);

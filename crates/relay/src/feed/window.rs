@@ -1,8 +1,8 @@
 //! The frames that can still reach a viewer in time, and when each is due.
 
 use panorelay_proto::cache::Cache;
-use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::unit::Frame;
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::Due;
 
 /// No more slack than this is counted on, whatever a viewer claims.

@@ -1,6 +1,6 @@
 //! The constants of the policy `egress`.
 
-use panorelay_proto::quantity::TimeDelta;
+use panorelay_proto::units::TimeDelta;
 
 panorelay_proto::params! {
     /// How a relay shares its egress and its CPU among viewers, other relays and recordings.

@@ -1,6 +1,6 @@
 //! The constants of the policy `peers`.
 
-use panorelay_proto::quantity::TimeDelta;
+use panorelay_proto::units::TimeDelta;
 
 panorelay_proto::params! {
     /// How relays that share a call watch each other.

@@ -1,6 +1,6 @@
 //! The constants of the policy `room`.
 
-use panorelay_proto::quantity::TimeDelta;
+use panorelay_proto::units::TimeDelta;
 
 panorelay_proto::params! {
     /// How relays pass on voices, pointers and the list of participants.

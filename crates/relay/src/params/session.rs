@@ -1,6 +1,6 @@
 //! The constants of the policy `session`.
 
-use panorelay_proto::quantity::TimeDelta;
+use panorelay_proto::units::TimeDelta;
 
 panorelay_proto::params! {
     /// A relay's timeouts and rate limits for each viewer.

@@ -1,4 +1,4 @@
-//! Requests for seats: a home answers them, and any other relay passes them to a home.
+//! Requests for assignments: a home answers them, and any other relay passes them to a home.
 
 use std::collections::BTreeMap;
 
@@ -7,15 +7,15 @@ use panorelay_proto::catalog::Catalog;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::placement;
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Constraints, Message};
 
 use super::CallRouter;
 use super::links::MAX_WIDTH;
 use crate::admission::params::params;
-use crate::admission::{AdmissionContext, LoadTable, Party, threshold};
+use crate::admission::{AdmissionContext, Applicant, LoadTable, threshold};
 use crate::context::Context;
-use crate::mail::{AssignRequest, AssignResponse, ShardMessage};
+use crate::shard_message::{AssignRequest, AssignResponse, ShardMessage};
 
 /// Links that were dialled for a request are kept this long for the next.
 const LINGER: TimeDelta = TimeDelta::ms(2000);
@@ -30,8 +30,8 @@ pub(super) struct AdmissionQueue {
     waiting: BTreeMap<u64, Request>,
     numbered: u64,
     asked_at: Option<Time>,
-    /// When seats are next evened out.
-    pub shift_at: Time,
+    /// When assignments are next evened out.
+    pub migrate_at: Time,
     review_at: Option<Time>,
     /// A width that was needed to find room, and when.
     widened: Option<(usize, Time)>,
@@ -39,7 +39,7 @@ pub(super) struct AdmissionQueue {
 
 struct Request {
     from: Asker,
-    party: Party,
+    applicant: Applicant,
     since: Time,
     /// How many homes it has been passed to, and when last.
     passes: usize,
@@ -94,33 +94,38 @@ impl AdmissionQueue {
 
 impl CallRouter {
     /// Takes a request from a viewer at this relay.
-    pub(crate) fn on_ask(&mut self, ask: AssignRequest, cx: &mut Context<'_>) {
-        let AssignRequest { shard, conn, newcomer, wish } = ask;
+    pub(crate) fn on_assign_request(&mut self, request: AssignRequest, cx: &mut Context<'_>) {
+        let AssignRequest { shard, conn, newcomer, constraints } = request;
         let region = cx.shard.config.member.region.clone();
-        self.enqueue(Asker::Shard(shard, conn), Party { wish, newcomer, region }, cx);
+        self.enqueue(Asker::Shard(shard, conn), Applicant { constraints, newcomer, region }, cx);
     }
 
     /// Takes a request that another relay has passed on.
-    pub(super) fn on_seat(
+    pub(super) fn on_assign(
         &mut self,
-        (conn, ask): (ConnId, u64),
+        (conn, request_id): (ConnId, u64),
         newcomer: bool,
-        wish: Constraints,
+        constraints: Constraints,
         cx: &mut Context<'_>,
     ) {
         if self.admissions.waiting.len() < MAX_WAITING
-            && wish.avoid.len() <= Constraints::MAX_AVOIDED
+            && constraints.avoid.len() <= Constraints::MAX_AVOIDED
         {
             let region = self.links.open.get(&conn).and_then(|link| link.region.clone());
-            let party = Party { wish, newcomer, region: region.unwrap_or_default() };
-            self.enqueue(Asker::Relay(conn, ask), party, cx);
+            let applicant = Applicant { constraints, newcomer, region: region.unwrap_or_default() };
+            self.enqueue(Asker::Relay(conn, request_id), applicant, cx);
         }
     }
 
     /// Takes a home's answer.
-    pub(super) fn on_seated(&mut self, ask: u64, places: Vec<Endpoint>, cx: &mut Context<'_>) {
-        if let Some(request) = self.admissions.waiting.remove(&ask) {
-            self.answer(&request, Some(places), cx);
+    pub(super) fn on_assigned(
+        &mut self,
+        request_id: u64,
+        endpoints: Vec<Endpoint>,
+        cx: &mut Context<'_>,
+    ) {
+        if let Some(request) = self.admissions.waiting.remove(&request_id) {
+            self.answer(&request, Some(endpoints), cx);
         }
     }
 
@@ -140,25 +145,25 @@ impl CallRouter {
             self.admissions.review_at.map(|at| at.min(now + TimeDelta::ms(1)));
     }
 
-    fn enqueue(&mut self, from: Asker, party: Party, cx: &mut Context<'_>) {
+    fn enqueue(&mut self, from: Asker, applicant: Applicant, cx: &mut Context<'_>) {
         let was_busy = self.admissions.is_busy(cx.now);
         self.admissions.asked_at = Some(cx.now);
         if !was_busy {
             self.reconcile(cx);
         }
         self.admissions.numbered += 1;
-        let request = Request { from, party, since: cx.now, passes: 0, passed_at: cx.now };
+        let request = Request { from, applicant, since: cx.now, passes: 0, passed_at: cx.now };
         self.attend(self.admissions.numbered, request, cx);
     }
 
     /// Answers a request, passes it on, or leaves it waiting.
     fn attend(&mut self, number: u64, mut request: Request, cx: &mut Context<'_>) {
         if self.decides(&request, cx) {
-            if let Some(mut places) = self.choose(&request, cx) {
-                let wish = &request.party.wish;
-                let edge = edge_without_standby(wish, &places);
-                places.extend(edge.and_then(|edge| self.guess(edge, wish, cx)));
-                return self.answer(&request, Some(places), cx);
+            if let Some(mut endpoints) = self.choose(&request, cx) {
+                let constraints = &request.applicant.constraints;
+                let edge = edge_without_standby(constraints, &endpoints);
+                endpoints.extend(edge.and_then(|edge| self.guess(edge, constraints, cx)));
+                return self.answer(&request, Some(endpoints), cx);
             }
         } else if cx.now - request.since >= params().newcomer_timeout {
             return self.answer(&request, None, cx);
@@ -169,32 +174,32 @@ impl CallRouter {
         self.admissions.review_at.get_or_insert(cx.now + params().review_interval);
     }
 
-    /// Whether it is for this relay to give the seats: as a home, or for want of one that answers.
+    /// Whether it is for this relay to give the assignments: as a home, or for want of one that answers.
     fn decides(&self, request: &Request, cx: &Context<'_>) -> bool {
-        let (age, is_mover) = (cx.now - request.since, !request.party.newcomer);
+        let (age, is_mover) = (cx.now - request.since, !request.applicant.newcomer);
         let ingest = self.homes.as_ref().map(|homes| homes.ingest);
-        // Neither home sees the other's seats until they are taken, so the second gives few.
+        // Neither home sees the other's assignments until they are taken, so the second gives few.
         let hears_ingest = || ingest.is_some_and(|it| self.links.is_alive(cx.now, it));
         let defers = request.is_local() && age < params().home_timeout && hears_ingest();
         // A home without the camera may have been replaced while it was cut off.
         // One that is alone soon will be, unless the camera finds none better.
         let is_sure = self.has_camera()
-            && (!cx.shard.summary.alone
+            && (!cx.shard.summary.partitioned
                 || ingest == Some(cx.shard.id())
                 || age >= params().newcomer_timeout);
         (self.is_home(cx) && !defers && (is_sure || is_mover))
             || (request.is_local() && is_mover && age >= params().move_timeout)
     }
 
-    /// Seats from the load table, unless it is worth waiting for the load table to grow.
+    /// Assignments from the load table, unless it is worth waiting for the load table to grow.
     fn choose(&mut self, request: &Request, cx: &mut Context<'_>) -> Option<Vec<Endpoint>> {
         let Some(homes) = self.homes.clone() else { return Some(Vec::new()) };
         let may_wait = cx.now - request.since < params().dial_wait;
-        if self.admissions.load_table.is_crowded(&homes.take, &request.party.region) {
+        if self.admissions.load_table.is_crowded(&homes.take, &request.applicant.region) {
             self.widen(params().crowded_width, cx);
         }
         let too_few = self.admissions.load_table.choices()
-            <= self.admissions.load_table.spread(&request.party.region);
+            <= self.admissions.load_table.spread(&request.applicant.region);
         // At the start of a call the camera names its second home a moment after its first.
         let half_named =
             homes.epoch == 1 && homes.second.is_none() && self.admissions.load_table.choices() > 1;
@@ -203,18 +208,22 @@ impl CallRouter {
         }
         let call = self.call.clone();
         let mut outlook = self.outlook(&call, &homes, cx);
-        let is_secondary = request.party.newcomer && self.links.is_alive(cx.now, homes.ingest);
+        let is_secondary = request.applicant.newcomer && self.links.is_alive(cx.now, homes.ingest);
         outlook.claim = outlook.claim * if is_secondary { params().secondary_weight } else { 1.0 };
-        let places =
-            self.admissions.load_table.seat(cx.now, outlook, &request.party, &mut cx.shard.random);
-        if places.is_empty() && request.party.newcomer {
+        let endpoints = self.admissions.load_table.assign(
+            cx.now,
+            outlook,
+            &request.applicant,
+            &mut cx.shard.random,
+        );
+        if endpoints.is_empty() && request.applicant.newcomer {
             // Nobody is refused before every member in reach has had its say, nor on a guess.
             self.widen(MAX_WIDTH, cx);
             let is_guess = is_secondary || self.known_claim(cx).is_none();
             let may_shrink = is_guess && cx.now - request.since < params().newcomer_timeout;
-            return (!may_shrink && !self.links.is_settling(cx.now)).then_some(places);
+            return (!may_shrink && !self.links.is_settling(cx.now)).then_some(endpoints);
         }
-        Some(places)
+        Some(endpoints)
     }
 
     pub(super) fn outlook<'a>(
@@ -239,9 +248,14 @@ impl CallRouter {
 
     /// A standby among the relays that this one cannot reach. The fault may be its own, and then
     /// this is its viewers' only way out.
-    fn guess(&self, edge: RelayId, wish: &Constraints, cx: &Context<'_>) -> Option<Endpoint> {
+    fn guess(
+        &self,
+        edge: RelayId,
+        constraints: &Constraints,
+        cx: &Context<'_>,
+    ) -> Option<Endpoint> {
         let others = self.links.listed().filter(|&relay| relay != edge && relay != cx.shard.id());
-        let relay = others.min_by_key(|relay| wish.avoid.contains(relay))?;
+        let relay = others.min_by_key(|relay| constraints.avoid.contains(relay))?;
         let member = cx.shard.members.iter().find(|it| it.id == relay && !it.ports.is_empty())?;
         Some(placement::router(&self.call, member))
     }
@@ -257,7 +271,7 @@ impl CallRouter {
     }
 
     /// Sends a request to the ingest, and if that is slow or dead, to the other home.
-    fn pass_on(&mut self, ask: u64, request: &mut Request, cx: &mut Context<'_>) {
+    fn pass_on(&mut self, request_id: u64, request: &mut Request, cx: &mut Context<'_>) {
         if request.passes > 0 && cx.now - request.passed_at < params().home_timeout {
             return;
         }
@@ -265,31 +279,35 @@ impl CallRouter {
         homes.sort_by_key(|&home| !self.links.is_alive(cx.now, home));
         let mut conns = homes.into_iter().filter_map(|home| self.links.to(home));
         if let Some(conn) = conns.nth(request.passes) {
-            let (newcomer, wish) = (request.party.newcomer, request.party.wish.clone());
-            cx.net.send(conn, Message::Seat { ask, newcomer, wish });
+            let (newcomer, constraints) =
+                (request.applicant.newcomer, request.applicant.constraints.clone());
+            cx.net.send(conn, Message::Assign { request_id, newcomer, constraints });
             (request.passes, request.passed_at) = (request.passes + 1, cx.now);
         }
     }
 
-    fn answer(&self, request: &Request, places: Option<Vec<Endpoint>>, cx: &mut Context<'_>) {
-        match (request.from, places) {
-            (Asker::Shard(shard, conn), places) => {
+    fn answer(&self, request: &Request, endpoints: Option<Vec<Endpoint>>, cx: &mut Context<'_>) {
+        match (request.from, endpoints) {
+            (Asker::Shard(shard, conn), endpoints) => {
                 let take = self.homes.as_ref().map(|homes| Box::new(homes.take.clone()));
-                let answer = places
-                    .map_or(AssignResponse::Nobody, |places| AssignResponse::Seats(places, take));
+                let answer = endpoints.map_or(AssignResponse::Nobody, |endpoints| {
+                    AssignResponse::Assigned(endpoints, take)
+                });
                 cx.shard.post(shard, ShardMessage::AssignResponse(conn, answer));
             }
-            (Asker::Relay(conn, ask), Some(places)) if self.links.open.contains_key(&conn) => {
-                cx.net.send(conn, Message::Seated { ask, places });
+            (Asker::Relay(conn, request_id), Some(endpoints))
+                if self.links.open.contains_key(&conn) =>
+            {
+                cx.net.send(conn, Message::Assigned { request_id, endpoints });
             }
             (Asker::Relay(..), _) => {}
         }
     }
 }
 
-/// A viewer's edge, if the `places` that answer its wish leave it with no standby.
-fn edge_without_standby(wish: &Constraints, places: &[Endpoint]) -> Option<RelayId> {
-    match (wish.edge, places) {
+/// A viewer's edge, if the `endpoints` that answer its constraints leave it with no standby.
+fn edge_without_standby(constraints: &Constraints, endpoints: &[Endpoint]) -> Option<RelayId> {
+    match (constraints.edge, endpoints) {
         (Some(edge), []) => Some(edge),
         (None, [edge]) => Some(edge.relay),
         _ => None,

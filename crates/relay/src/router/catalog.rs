@@ -7,7 +7,7 @@ use panorelay_proto::wire::{Refusal, misbehaved};
 
 use super::CallRouter;
 use crate::context::Context;
-use crate::mail::ShardMessage;
+use crate::shard_message::ShardMessage;
 
 impl CallRouter {
     /// Adopts a catalog that is newer than the one it has, and passes it on.

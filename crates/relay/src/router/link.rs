@@ -8,9 +8,9 @@ use panorelay_proto::catalog::Catalog;
 use panorelay_proto::load::Load;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::quantity::{Rate, Time};
 use panorelay_proto::recording::RecordMode;
 use panorelay_proto::unit::TakeId;
+use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::{Holds, Message, Want};
 
 use crate::context::Context;
@@ -23,8 +23,8 @@ use crate::watched::Watched;
 const FIRST_RATE: f64 = 3.0;
 /// It always takes it to carry this many times the base, so that a keyframe never crawls.
 const LEAST_RATE: f64 = 8.0;
-/// Every viewer beyond is told of a new detour, so smaller changes than this are not passed on.
-const DETOUR_STEP_MS: u16 = 5;
+/// Every viewer beyond is told of a new inter-region delay, so smaller changes than this are not passed on.
+const INTER_REGION_DELAY_STEP_MS: u16 = 5;
 
 pub(super) struct Link {
     pub relay: RelayId,
@@ -45,8 +45,8 @@ pub(super) struct Link {
     pub holds: Option<Holds>,
     /// The far end's, once it has said.
     pub region: Option<String>,
-    /// The last detour, whichever end sent it.
-    pub detour_ms: u16,
+    /// The last inter-region delay, whichever end sent it.
+    pub inter_region_delay_ms: u16,
     pub receiver: TrunkReceiver,
     pub filter: Option<TrunkFilter>,
 }
@@ -72,7 +72,7 @@ impl Link {
             watched: Watched::default(),
             holds: None,
             region: None,
-            detour_ms: 0,
+            inter_region_delay_ms: 0,
             receiver: TrunkReceiver::default(),
             filter: None,
         }
@@ -128,7 +128,7 @@ impl Link {
             filter.select(cx.now, selection, cache);
         }
         self.send_catalog(conn, cache.catalog(), cx);
-        self.tell_detour(conn, cx);
+        self.tell_inter_region_delay(conn, cx);
     }
 
     /// Sends the catalog, if tiles flow to the far end and it lacks this version. With many tiles a
@@ -150,14 +150,14 @@ impl Link {
         }
     }
 
-    fn tell_detour(&mut self, conn: ConnId, cx: &mut Context<'_>) {
+    fn tell_inter_region_delay(&mut self, conn: ConnId, cx: &mut Context<'_>) {
         let is_far = self.region.as_ref().is_some_and(|it| *it != cx.shard.config.member.region);
         let filter = self.filter.as_ref().filter(|_| is_far);
         let Some(rtt) = filter.and_then(|filter| filter.trunk.rtt()) else { return };
         let ms = (rtt.as_ms() / 2.0) as u16;
-        if ms.abs_diff(self.detour_ms) >= DETOUR_STEP_MS {
-            self.detour_ms = ms;
-            cx.net.send(conn, Message::Detour { ms });
+        if ms.abs_diff(self.inter_region_delay_ms) >= INTER_REGION_DELAY_STEP_MS {
+            self.inter_region_delay_ms = ms;
+            cx.net.send(conn, Message::InterRegionDelay { ms });
         }
     }
 

@@ -8,7 +8,7 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::placement;
-use panorelay_proto::quantity::{Rate, Time};
+use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::{Hello, Message};
 
 use super::link::Link;
@@ -18,7 +18,7 @@ use crate::params::peers::params;
 /// The most members that one call ever considers, however large the cluster.
 pub(super) const MAX_WIDTH: usize = 64;
 
-/// While a tour fills, every relay of the cluster may be linked with its ingest to ask for seats.
+/// While a tour fills, every relay of the cluster may be linked with its ingest to ask for assignments.
 /// So nothing that is done for each packet or each request looks at all links.
 #[derive(Default)]
 pub(super) struct Links {

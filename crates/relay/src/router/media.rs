@@ -5,13 +5,13 @@ use std::sync::Arc;
 use panorelay_cc::filter::holds_of_base;
 use panorelay_proto::cache::Cache;
 use panorelay_proto::machine::ConnId;
-use panorelay_proto::quantity::{Rate, TimeDelta};
 use panorelay_proto::unit::{Header, Track, Unit};
+use panorelay_proto::units::{Rate, TimeDelta};
 use panorelay_proto::wire::{Media, Message, Refusal, Want, misbehaved};
 
 use super::CallRouter;
 use crate::context::Context;
-use crate::mail::ShardMessage;
+use crate::shard_message::ShardMessage;
 
 /// New units are passed on in batches this far apart: waking a shard costs more than a unit does.
 const BATCH: TimeDelta = TimeDelta::ms(2);
@@ -116,8 +116,11 @@ impl CallRouter {
     /// Gives a shard that has just gained a subscriber list all that it has missed.
     pub(super) fn catch_up(&self, shard: usize, cx: &mut Context<'_>) {
         let (Some(homes), Some(cache)) = (&self.homes, &self.cache) else { return };
-        cx.shard.post(shard, ShardMessage::CutOff(self.call.clone(), self.contact.is_lost()));
-        cx.shard.post(shard, ShardMessage::Detour(self.call.clone(), self.detour_ms));
+        cx.shard.post(shard, ShardMessage::CutOff(self.call.clone(), self.partition.is_lost()));
+        cx.shard.post(
+            shard,
+            ShardMessage::InterRegionDelay(self.call.clone(), self.inter_region_delay_ms),
+        );
         let units = cache.take().tracks().flat_map(|track| cache.units(track)).cloned().collect();
         cx.shard.post(shard, ShardMessage::Homes(self.call.clone(), homes.clone()));
         cx.shard.post(shard, ShardMessage::Catalog(self.call.clone(), cache.catalog().clone()));

@@ -6,12 +6,12 @@
 
 mod admissions;
 mod catalog;
-mod contact;
 mod link;
 mod links;
 mod media;
+mod migration;
+mod partition;
 mod room;
-mod shift;
 mod source;
 mod upkeep;
 
@@ -22,22 +22,22 @@ use panorelay_proto::cache::Cache;
 use panorelay_proto::call::{CallName, Homes};
 use panorelay_proto::machine::{ConnId, Event};
 use panorelay_proto::member::RelayId;
-use panorelay_proto::quantity::{Rate, Time};
 use panorelay_proto::unit::Unit;
+use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::{Datagram, Message, Reason, Refusal, TransportFeedback, misbehaved};
 pub(super) use room::Origin;
 pub(super) use source::candidates;
 
 use self::admissions::AdmissionQueue;
-use self::contact::PartitionDetector;
 use self::link::Link;
 use self::links::Links;
+use self::partition::PartitionDetector;
 use self::room::RoomRouter;
 use self::source::Source;
 use super::context::Context;
 use super::limits::RateLimit;
-use super::mail::{Interest, ShardMessage};
 use super::session::Credentials;
+use super::shard_message::{Interest, ShardMessage};
 use super::timers::Alarm;
 use super::watched::Watched;
 
@@ -54,7 +54,7 @@ pub(super) struct CallRouter {
     call: CallName,
     sources: BTreeMap<ConnId, Source>,
     links: Links,
-    contact: PartitionDetector,
+    partition: PartitionDetector,
     admissions: AdmissionQueue,
     /// The call's viewers on each shard of this relay that has any, or standbys.
     by_call: BTreeMap<usize, Interest>,
@@ -67,7 +67,7 @@ pub(super) struct CallRouter {
     watched_at: Option<Time>,
     watched_sent: Time,
     /// What its subscriber lists were last told of the way from the ingest.
-    detour_ms: u16,
+    inter_region_delay_ms: u16,
     essentials: RateLimit,
     room: RoomRouter,
 }
@@ -81,7 +81,7 @@ impl CallRouter {
             call,
             sources: BTreeMap::new(),
             links: Links::default(),
-            contact: PartitionDetector::default(),
+            partition: PartitionDetector::default(),
             admissions: AdmissionQueue::default(),
             by_call: BTreeMap::new(),
             fresh: Vec::new(),
@@ -89,19 +89,19 @@ impl CallRouter {
             advanced: now,
             watched_at: None,
             watched_sent: now,
-            detour_ms: 0,
+            inter_region_delay_ms: 0,
             room: RoomRouter::default(),
             essentials: RateLimit::new(now, media::BASE_BURST),
         }
     }
 
-    pub fn add_camera(&mut self, conn: ConnId, pass: Credentials, cx: &mut Context<'_>) {
+    pub fn add_camera(&mut self, conn: ConnId, credentials: Credentials, cx: &mut Context<'_>) {
         if self.sources.len() >= MAX_SOURCES {
             let stalest = self.sources.iter().min_by_key(|(_, it)| (it.take.is_some(), it.heard));
             stalest.into_iter().for_each(|(&stalest, _)| cx.close(stalest));
         }
-        let mut source = Source::new(pass, cx);
-        source.tell_alone(conn, self.is_alone(cx), cx);
+        let mut source = Source::new(credentials, cx);
+        source.tell_alone(conn, self.is_partitioned(cx), cx);
         cx.net.send(conn, Message::Welcome { relay: cx.shard.id() });
         self.sources.insert(conn, source);
         self.reconcile(cx);
@@ -172,16 +172,16 @@ impl CallRouter {
         let is_spare = self.homes.as_ref().is_some_and(|homes| homes.ingest != cx.shard.id());
         self.links.each_flowing(|conn, link| {
             if link.wake(conn, is_spare, cx) > 0 {
-                self.contact.on_sent(cx.now);
+                self.partition.on_sent(cx.now);
             }
         });
-        self.check_contact(cx);
+        self.check_partition(cx);
     }
 
     pub fn deadline(&self) -> Time {
         let sources = self.sources.values().map(|source| source.receiver.deadline());
         let soonest =
-            self.admissions.deadline().min(self.links.deadline()).min(self.contact.deadline());
+            self.admissions.deadline().min(self.links.deadline()).min(self.partition.deadline());
         sources.chain(self.flush_at).fold(soonest, Time::min)
     }
 
@@ -210,7 +210,7 @@ impl CallRouter {
         if let Some(filter) = &mut link.filter {
             filter.on_feedback(cx.now, arrivals);
         }
-        self.set_contact(PartitionDetector::Answered, cx);
+        self.set_reachable(PartitionDetector::Answered, cx);
     }
 
     fn on_camera_message(
@@ -258,7 +258,7 @@ impl CallRouter {
                 }
             }
             Message::Ping => cx.net.send(conn, Message::Pong),
-            Message::Pong => self.set_contact(PartitionDetector::Answered, cx),
+            Message::Pong => self.set_reachable(PartitionDetector::Answered, cx),
             Message::Homes(homes) => {
                 link.knows = link.knows.max(Some(homes.stamp()));
                 self.learn(*homes, cx)?;
@@ -273,10 +273,14 @@ impl CallRouter {
                 link.watched = Watched::new(tracks, viewers);
             }
             Message::Holds(holds) if !link.dialled => link.on_holds(holds),
-            Message::Seat { ask, newcomer, wish } => self.on_seat((conn, ask), newcomer, wish, cx),
-            Message::Seated { ask, places } => self.on_seated(ask, places, cx),
-            Message::Shift(shift) => self.on_shift(shift, cx),
-            Message::Detour { ms } if link.dialled => link.detour_ms = ms,
+            Message::Assign { request_id, newcomer, constraints } => {
+                self.on_assign((conn, request_id), newcomer, constraints, cx)
+            }
+            Message::Assigned { request_id, endpoints } => {
+                self.on_assigned(request_id, endpoints, cx)
+            }
+            Message::Migrate(migration) => self.on_migration(migration, cx),
+            Message::InterRegionDelay { ms } if link.dialled => link.inter_region_delay_ms = ms,
             Message::RoomState(state) if state.is_valid() => {
                 let origin = if link.dialled { Origin::Home(conn) } else { Origin::Edge(conn) };
                 self.on_room_state(cx.now, origin, state.into());

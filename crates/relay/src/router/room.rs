@@ -5,15 +5,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use panorelay_proto::machine::ConnId;
-use panorelay_proto::quantity::Time;
 use panorelay_proto::room::{ParticipantId, Role, RoomState};
+use panorelay_proto::units::Time;
 use panorelay_proto::wire::{Datagram, DuplicateFilter, Message, Signal, SignalBody, Want};
 
 use super::CallRouter;
 use super::link::Link;
 use crate::context::Context;
-use crate::mail::ShardMessage;
 use crate::params::room::params;
+use crate::shard_message::ShardMessage;
 
 /// Where an account of the room has come from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

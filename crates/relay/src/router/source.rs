@@ -7,8 +7,8 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::Member;
 use panorelay_proto::placement;
-use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::unit::TakeId;
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::Message;
 
 use crate::context::{Context, ShardState};
@@ -16,7 +16,7 @@ use crate::limits::RateLimit;
 use crate::session::Credentials;
 use crate::watched::Watched;
 
-/// How many places a camera is offered. It needs two that are alive.
+/// How many endpoints a camera is offered. It needs two that are alive.
 const CANDIDATES: usize = 8;
 /// A camera that has sent nothing for this long is gone.
 const GONE_AFTER: TimeDelta = TimeDelta::ms(30_000);
@@ -32,22 +32,22 @@ pub(super) struct Source {
     /// What it was last told is being watched.
     pub watched: Watched,
     /// Whether it was last told that this relay is cut off.
-    alone: bool,
-    pass: Credentials,
+    partitioned: bool,
+    credentials: Credentials,
     /// The list from which it was last offered candidates.
     members: Arc<[Member]>,
     messages: RateLimit,
 }
 
 impl Source {
-    pub fn new(pass: Credentials, cx: &Context<'_>) -> Self {
+    pub fn new(credentials: Credentials, cx: &Context<'_>) -> Self {
         Self {
             receiver: TrunkReceiver::default(),
             take: None,
             heard: cx.now,
             watched: Watched::default(),
-            alone: false,
-            pass,
+            partitioned: false,
+            credentials,
             members: cx.shard.members.clone(),
             messages: RateLimit::new(cx.now, MESSAGE_BURST),
         }
@@ -57,9 +57,9 @@ impl Source {
         self.messages.allows(now, MESSAGE_COST)
     }
 
-    pub fn tell_alone(&mut self, conn: ConnId, alone: bool, cx: &mut Context<'_>) {
-        if std::mem::replace(&mut self.alone, alone) != alone {
-            cx.net.send(conn, Message::Alone { alone });
+    pub fn tell_alone(&mut self, conn: ConnId, partitioned: bool, cx: &mut Context<'_>) {
+        if std::mem::replace(&mut self.partitioned, partitioned) != partitioned {
+            cx.net.send(conn, Message::Partitioned { partitioned });
         }
     }
 
@@ -67,7 +67,7 @@ impl Source {
         if cx.now - self.heard > GONE_AFTER {
             return cx.close(conn);
         }
-        self.pass.renew(call, conn, cx);
+        self.credentials.renew(call, conn, cx);
         if !Arc::ptr_eq(&self.members, &cx.shard.members) {
             self.members = cx.shard.members.clone();
             cx.net.send(conn, candidates(call, cx.shard));
@@ -75,8 +75,10 @@ impl Source {
     }
 }
 
-/// Where a call's camera should look for homes: first in the region where it has knocked.
+/// Where a call's camera should look for homes: first in the region where it has dialled.
 pub(crate) fn candidates(call: &CallName, shard: &ShardState) -> Message {
     let best = placement::rank_from(&shard.config.member.region, call, &shard.members, CANDIDATES);
-    Message::Candidates { places: best.into_iter().map(|it| placement::router(call, it)).collect() }
+    Message::Candidates {
+        endpoints: best.into_iter().map(|it| placement::router(call, it)).collect(),
+    }
 }

@@ -7,7 +7,7 @@ use panorelay_cc::filter::holds;
 use panorelay_proto::call::Homes;
 use panorelay_proto::load::Load;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::quantity::TimeDelta;
+use panorelay_proto::units::TimeDelta;
 use panorelay_proto::wire::{Message, Want};
 
 use super::CallRouter;
@@ -15,8 +15,8 @@ use super::admissions::DIRECTORY_WIDTH;
 use crate::admission::base_reservation;
 use crate::context::Context;
 use crate::egress::{MaxLevel, Usage};
-use crate::mail::ShardMessage;
 use crate::params::peers::params;
+use crate::shard_message::ShardMessage;
 use crate::watched::Watched;
 
 /// What is watched and what is held go upstream this often.
@@ -38,7 +38,7 @@ impl CallRouter {
             self.watched_sent = cx.now;
             self.send_watched(cx);
             self.send_holds(cx);
-            self.send_detour(cx);
+            self.send_inter_region_delay(cx);
         }
         self.tick_room(cx);
         self.even_out(cx);
@@ -87,7 +87,7 @@ impl CallRouter {
     }
 
     /// The relays to have dialled: the homes, and as many of the call's best members as it takes
-    /// to be found, to find the homes, or to seat viewers.
+    /// to be found, to find the homes, or to assign viewers.
     fn wanted(&mut self, cx: &Context<'_>) -> Vec<RelayId> {
         let has_subscribers = !self.by_call.is_empty();
         if self.sources.is_empty() && !has_subscribers && !self.admissions.is_busy(cx.now) {
@@ -159,12 +159,12 @@ impl CallRouter {
     }
 
     /// Tells the subscriber lists how far the ingest is, if that has changed.
-    fn send_detour(&mut self, cx: &mut Context<'_>) {
+    fn send_inter_region_delay(&mut self, cx: &mut Context<'_>) {
         let conn = self.homes.as_ref().and_then(|homes| self.links.to(homes.ingest));
-        let ms = conn.map_or(0, |conn| self.links.open[&conn].detour_ms);
-        if std::mem::replace(&mut self.detour_ms, ms) != ms {
+        let ms = conn.map_or(0, |conn| self.links.open[&conn].inter_region_delay_ms);
+        if std::mem::replace(&mut self.inter_region_delay_ms, ms) != ms {
             for &shard in self.by_call.keys() {
-                cx.shard.post(shard, ShardMessage::Detour(self.call.clone(), ms));
+                cx.shard.post(shard, ShardMessage::InterRegionDelay(self.call.clone(), ms));
             }
         }
     }

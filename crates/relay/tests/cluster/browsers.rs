@@ -3,11 +3,11 @@
 use panorelay_client::viewer::{self, Discovery, Output, Viewer};
 use panorelay_proto::machine::{ConnId, Event, Machine};
 use panorelay_proto::member::{Endpoint, RelayId, Web};
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, RelayHeartbeat};
 
 use crate::calls::ingest;
-use crate::world::{FAR_DELAY, Party, TOKEN, Watched, World, take};
+use crate::world::{FAR_DELAY, Node, TOKEN, Watched, World, take};
 
 /// Chromium closes a connection that has been unanswered for about this long.
 const IDLE_TIMEOUT_MS: i64 = 6000;
@@ -30,7 +30,7 @@ struct Request {
 /// A cluster of four relays, and one browser with a round trip of 150 ms to each.
 struct Browser {
     world: World,
-    party: usize,
+    node: usize,
     /// The relay that the page names.
     origin: RelayId,
     requests: Vec<Request>,
@@ -42,12 +42,12 @@ impl Browser {
         let mut world = World::with(4, 1000.0, |member| member.web = Some(Web::default()));
         let mut config = viewer::Config::new(Vec::new(), "hall".parse().unwrap(), TOKEN.into(), 1);
         config.discovery = Discovery::Probe { secure };
-        let party = world.parties.len();
+        let node = world.parties.len();
         world
             .parties
-            .push(Party::Viewer(Box::new(Viewer::new(Time(0), config)), Watched::default()));
-        world.wires.far.party = Some(party);
-        Self { world, party, origin: RelayId(0), requests: Vec::new() }
+            .push(Node::Viewer(Box::new(Viewer::new(Time(0), config)), Watched::default()));
+        world.wires.far.node = Some(node);
+        Self { world, node, origin: RelayId(0), requests: Vec::new() }
     }
 
     fn watching(secure: bool) -> Self {
@@ -59,7 +59,7 @@ impl Browser {
     }
 
     fn viewer(&mut self) -> &mut Viewer {
-        let Party::Viewer(viewer, _) = &mut self.world.parties[self.party] else { unreachable!() };
+        let Node::Viewer(viewer, _) = &mut self.world.parties[self.node] else { unreachable!() };
         viewer
     }
 
@@ -95,8 +95,8 @@ impl Browser {
 
     fn tell(&mut self, conn: ConnId, event: Event<'_>) {
         let (now, World { parties, wires, .. }) = (self.world.now(), &mut self.world);
-        let Party::Viewer(viewer, _) = &mut parties[self.party] else { unreachable!() };
-        wires.sender = self.party;
+        let Node::Viewer(viewer, _) = &mut parties[self.node] else { unreachable!() };
+        wires.sender = self.node;
         viewer.handle(now, conn, event, wires);
     }
 
@@ -136,7 +136,7 @@ impl Browser {
     /// Moves a request on, and returns its answer if it has ended.
     fn answer(&self, now: Time, request: &mut Request) -> Option<Vec<Endpoint>> {
         let (relay, with_credentials) = request.host;
-        let is_alive = |it: &Party| matches!(it, Party::Shard(id, _) if *id == relay);
+        let is_alive = |it: &Node| matches!(it, Node::Shard(id, _) if *id == relay);
         if SYNS_MS.map(TimeDelta::ms).contains(&(now - request.sent))
             && !self.world.wires.far.is_cut
             && self.world.parties.iter().any(is_alive)
@@ -144,7 +144,8 @@ impl Browser {
             request.answer_at.get_or_insert(now + FAR_DELAY * 4.0);
         }
         if request.answer_at == Some(now) {
-            let mut endpoints: Vec<_> = self.world.members.iter().map(|it| it.place(0)).collect();
+            let mut endpoints: Vec<_> =
+                self.world.members.iter().map(|it| it.endpoint(0)).collect();
             endpoints.rotate_left(relay.0 as usize);
             // The page cannot read what it asked for with credentials, and learns only who answered.
             endpoints.truncate(if with_credentials { 1 } else { usize::MAX });
@@ -179,7 +180,7 @@ fn an_edge_that_dies_soon_after_the_standby_is_not_waited_for_as_if_the_link_wer
 
 #[test]
 fn an_outage_of_any_length_costs_no_handshake_and_heals_soon_although_the_edge_has_died() {
-    // The round trips of the probe, the handshake, the greeting and the first frame take 1 s of this.
+    // The round trips of the probe, the handshake, the hello and the first frame take 1 s of this.
     for (cut_s, heal_ms) in [(7, 2000), (20, 2000), (45, 6000), (105, 6000), (300, 6000)] {
         let mut browser = Browser::watching(false);
         let [edge, _] = browser.relays();
@@ -271,9 +272,8 @@ fn a_handshake_outlives_a_false_recovery() {
 fn a_relay_that_is_found_in_an_outage_replaces_no_old_one_unless_it_has_the_base() {
     let mut browser = Browser::watching(false);
     let dead = browser.relays();
-    let index =
-        browser.world.parties.iter().position(|it| matches!(it, Party::Camera(..))).unwrap();
-    browser.world.parties[index] = Party::Dead;
+    let index = browser.world.parties.iter().position(|it| matches!(it, Node::Camera(..))).unwrap();
+    browser.world.parties[index] = Node::Dead;
     browser.run(1000);
     let dialled = browser.world.wires.far.dialled.len();
     dead.into_iter().for_each(|relay| browser.world.kill(relay));

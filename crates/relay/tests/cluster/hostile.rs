@@ -7,16 +7,16 @@ use panorelay_proto::call::Homes;
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::placement::router;
-use panorelay_proto::quantity::{Rate, TimeDelta};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Header, MAX_UNIT_BYTES, TakeId, Track, UnitId, checksum};
+use panorelay_proto::units::{Rate, TimeDelta};
 use panorelay_proto::wire::{
     Constraints, Datagram, Fragment, Hello, Media, Message, Reason, Report, Start,
     TransportFeedback, VERSION, View,
 };
 
 use crate::calls::running;
-use crate::world::{Party, TOKEN, World, take};
+use crate::world::{Node, TOKEN, World, take};
 
 /// The relay's egress: about three times what its honest viewers take.
 const EGRESS_MBPS: f64 = 10.0;
@@ -44,7 +44,7 @@ fn hello(call: &str) -> Hello {
 }
 
 fn heard(world: &World, puppet: usize) -> (&[Message], usize) {
-    let Party::Puppet(messages, bytes) = &world.parties[puppet] else { panic!("not a puppet") };
+    let Node::Puppet(messages, bytes) = &world.parties[puppet] else { panic!("not a puppet") };
     (messages, *bytes)
 }
 
@@ -65,11 +65,13 @@ fn join(world: &mut World, ticket: Option<Ticket>) -> (usize, ConnId) {
 
 fn ticket(world: &mut World) -> Ticket {
     let (puppet, _) = join(world, None);
-    let [Message::Seats { ticket, .. }] = heard(world, puppet).0 else { panic!("not admitted") };
+    let [Message::Assignment { ticket, .. }] = heard(world, puppet).0 else {
+        panic!("not admitted")
+    };
     ticket.clone()
 }
 
-fn seated(world: &mut World) -> (usize, ConnId) {
+fn assigned(world: &mut World) -> (usize, ConnId) {
     let ticket = ticket(world);
     join(world, Some(ticket))
 }
@@ -136,7 +138,7 @@ fn a_newcomer_cannot_pose_as_a_mover_nor_a_viewer_as_a_camera() {
         let good = ticket(world);
         let forged = Ticket(format!("1{}", good.0));
         let (puppet, conn) = join(world, Some(forged));
-        assert!(matches!(heard(world, puppet).0, [Message::Seats { .. }]), "it is a newcomer");
+        assert!(matches!(heard(world, puppet).0, [Message::Assignment { .. }]), "it is a newcomer");
         world.wires.send_datagram(conn, Datagram::Report(report(world)));
         assert_refused(world, (puppet, conn), Reason::Misbehaved);
 
@@ -168,7 +170,7 @@ fn a_token_that_names_its_viewer_holds_two_seats_however_many_tickets_it_collect
         };
         let puppets: Vec<_> = (0..100).map(|_| join(world, None).0).collect();
         let ticket = |&puppet: &usize| match heard(world, puppet).0 {
-            [Message::Seats { ticket, .. }] => Some(ticket.clone()),
+            [Message::Assignment { ticket, .. }] => Some(ticket.clone()),
             _ => None,
         };
         let tickets: Vec<_> = puppets.iter().filter_map(ticket).collect();
@@ -181,7 +183,7 @@ fn a_token_that_names_its_viewer_holds_two_seats_however_many_tickets_it_collect
 #[test]
 fn a_flood_of_reports_is_mostly_dropped() {
     withstand(2, |world| {
-        let (_, conn) = seated(world);
+        let (_, conn) = assigned(world);
         for _ in 0..2000 {
             let report = report(world);
             (0..50).for_each(|_| world.wires.send_datagram(conn, Datagram::Report(report.clone())));
@@ -198,7 +200,7 @@ fn a_flood_of_reports_is_mostly_dropped() {
 #[test]
 fn a_flood_of_messages_ends_the_connection() {
     withstand(1, |world| {
-        let (puppet, conn) = seated(world);
+        let (puppet, conn) = assigned(world);
         (0..1000).for_each(|_| world.wires.send(conn, Message::Move(Default::default())));
         assert_refused(world, (puppet, conn), Reason::Misbehaved);
     });
@@ -207,7 +209,7 @@ fn a_flood_of_messages_ends_the_connection() {
 #[test]
 fn a_viewer_that_never_confirms_anything_is_soon_sent_next_to_nothing() {
     withstand(1, |world| {
-        let (puppet, conn) = seated(world);
+        let (puppet, conn) = assigned(world);
         for _ in 0..500 {
             world.wires.send_datagram(conn, Datagram::Report(report(world)));
             world.run(20);
@@ -219,7 +221,7 @@ fn a_viewer_that_never_confirms_anything_is_soon_sent_next_to_nothing() {
 #[test]
 fn a_viewer_that_lies_about_its_link_and_what_it_holds_gets_only_its_share() {
     withstand(2, |world| {
-        let (puppet, conn) = seated(world);
+        let (puppet, conn) = assigned(world);
         for count in 1..=5000_u32 {
             let holds = (0..64).map(|n| UnitId { track: Track(n * 999), frame: u32::MAX - count });
             let start = Some(Start {
@@ -246,7 +248,7 @@ fn a_start_with_a_new_field_of_view_builds_nothing_large() {
     const STARTS: u32 = 50;
     let allocated = |is_hostile: bool| {
         let mut world = running(1, EGRESS_MBPS, 0);
-        let (_, conn) = seated(&mut world);
+        let (_, conn) = assigned(&mut world);
         let heap = allocation_counter::measure(|| {
             for count in 1..=STARTS {
                 let mut report = report(&world);
@@ -323,14 +325,14 @@ fn a_camera_cannot_fill_memory_with_tiles_orphans_or_units_that_never_end() {
 #[test]
 fn a_rush_for_new_standbys_is_answered_a_few_at_a_time() {
     let mut world = running(2, 1000.0, 1);
-    let crowd: Vec<_> = (0..80).map(|_| seated(&mut world)).collect();
+    let crowd: Vec<_> = (0..80).map(|_| assigned(&mut world)).collect();
     let answers_to_all = |world: &mut World| {
         for &(_, conn) in &crowd {
             world.wires.send(conn, Message::Move(Constraints::default()));
         }
         world.run(300);
         let messages = crowd.iter().flat_map(|&(puppet, _)| heard(world, puppet).0);
-        messages.filter(|message| matches!(message, Message::Seats { .. })).count()
+        messages.filter(|message| matches!(message, Message::Assignment { .. })).count()
     };
     assert_eq!([answers_to_all(&mut world), answers_to_all(&mut world)], [50, 100]);
 }

@@ -2,10 +2,10 @@
 //!
 //! These tell the stories one at a time. `panorelay chaos` mixes them, on imperfect links.
 
+mod assignments;
 mod browsers;
 mod calls;
 mod hostile;
 mod outages;
 mod room;
-mod seats;
 mod world;

@@ -1,24 +1,24 @@
 //! Cameras and viewers whose own links go out, and come back.
 
 use crate::calls::running;
-use crate::world::{Party, World};
+use crate::world::{Node, World};
 
-/// Takes the first party of a kind out of the world for so long.
-fn cut_off(world: &mut World, is_of_kind: fn(&Party) -> bool, ms: i64) {
+/// Takes the first node of a kind out of the world for so long.
+fn cut_off(world: &mut World, is_of_kind: fn(&Node) -> bool, ms: i64) {
     let index = world.parties.iter().position(is_of_kind).unwrap();
-    let party = std::mem::replace(&mut world.parties[index], Party::Dead);
+    let node = std::mem::replace(&mut world.parties[index], Node::Dead);
     world.run(ms);
-    world.parties[index] = party;
+    world.parties[index] = node;
 }
 
-fn is_camera(party: &Party) -> bool {
-    matches!(party, Party::Camera(..))
+fn is_camera(node: &Node) -> bool {
+    matches!(node, Node::Camera(..))
 }
 
 /// How often a viewer has turned to its standby.
 fn takeovers(world: &World) -> u64 {
-    let of_shard = |party: &Party| match party {
-        Party::Shard(_, shard) => shard.status().counters.takeovers,
+    let of_shard = |node: &Node| match node {
+        Node::Shard(_, shard) => shard.status().counters.takeovers,
         _ => 0,
     };
     world.parties.iter().map(of_shard).sum()

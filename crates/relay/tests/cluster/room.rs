@@ -5,37 +5,37 @@ use std::collections::BTreeSet;
 use panorelay_client::viewer::{Config, Output, RoomEvent, Viewer};
 use panorelay_proto::machine::Net;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::quantity::Time;
 use panorelay_proto::room::{ParticipantId, Presence, Role, RoomView, Ruling};
 use panorelay_proto::sphere::Gaze;
+use panorelay_proto::units::Time;
 use panorelay_proto::wire::Reason;
 
 use crate::calls::running;
-use crate::world::{Party, Watched, World};
+use crate::world::{Node, Watched, World};
 
 /// Adds a participant whose token has this role. A guide takes no video.
 fn join(world: &mut World, role: &str, name: &str) -> usize {
     let (token, guide) = (format!("good {role} for {name}"), role == "guide");
     let entry = world.parties.len();
-    let party = world.add_viewer_with(entry, |config| Config { token, video: !guide, ..config });
+    let node = world.add_viewer_with(entry, |config| Config { token, video: !guide, ..config });
     let presence = Presence { name: name.into(), guide, ..Presence::default() };
-    act(world, party, |viewer, _, _| viewer.set_presence(presence));
-    party
+    act(world, node, |viewer, _, _| viewer.set_presence(presence));
+    node
 }
 
-fn act(world: &mut World, party: usize, action: impl FnOnce(&mut Viewer, Time, &mut dyn Net)) {
+fn act(world: &mut World, node: usize, action: impl FnOnce(&mut Viewer, Time, &mut dyn Net)) {
     let now = world.now();
-    let Party::Viewer(viewer, _) = &mut world.parties[party] else { panic!("not a viewer") };
+    let Node::Viewer(viewer, _) = &mut world.parties[node] else { panic!("not a viewer") };
     action(viewer, now, &mut world.wires);
 }
 
-fn watched(world: &World, party: usize) -> &Watched {
-    let Party::Viewer(_, watched) = &world.parties[party] else { panic!("not a viewer") };
+fn watched(world: &World, node: usize) -> &Watched {
+    let Node::Viewer(_, watched) = &world.parties[node] else { panic!("not a viewer") };
     watched
 }
 
-fn room(world: &World, party: usize) -> &RoomView {
-    watched(world, party).rooms.last().expect("it has been told of the room")
+fn room(world: &World, node: usize) -> &RoomView {
+    watched(world, node).rooms.last().expect("it has been told of the room")
 }
 
 fn names(room: &RoomView) -> Vec<&str> {
@@ -57,12 +57,12 @@ fn talk(world: &mut World, speakers: &[usize], ms: i64) {
 }
 
 /// Who was heard, when, and which packet it was.
-fn voices(world: &World, party: usize) -> Vec<(ParticipantId, Time, u32)> {
+fn voices(world: &World, node: usize) -> Vec<(ParticipantId, Time, u32)> {
     let voice = |(at, event): &(Time, RoomEvent)| match *event {
         RoomEvent::Voice { from, index, .. } => Some((from, *at, index)),
         _ => None,
     };
-    watched(world, party).signals.iter().filter_map(voice).collect()
+    watched(world, node).signals.iter().filter_map(voice).collect()
 }
 
 #[test]
@@ -72,20 +72,20 @@ fn the_loss_of_any_relay_interrupts_voices_briefly_and_loses_nobody_from_the_lis
         let people = [("guide", "gus"), ("speaker", "ann"), ("speaker", "bob")];
         let people = people.map(|(role, name)| join(&mut world, role, name));
         world.run(2500);
-        let told = people.map(|party| watched(&world, party).rooms.len() - 1);
+        let told = people.map(|node| watched(&world, node).rooms.len() - 1);
         talk(&mut world, &people[..2], 1000);
         world.kill(RelayId(dead));
         talk(&mut world, &people[..2], 4000);
 
-        for (party, told) in people.into_iter().zip(told) {
-            for view in &watched(&world, party).rooms[told..] {
+        for (node, told) in people.into_iter().zip(told) {
+            for view in &watched(&world, node).rooms[told..] {
                 assert_eq!(names(view), ["ann", "bob", "gus"], "relay {dead} died");
             }
             for speaker in &people[..2] {
                 let id = room(&world, *speaker).you;
                 let heard: Vec<_> =
-                    voices(&world, party).into_iter().filter(|it| it.0 == id).collect();
-                if party == *speaker {
+                    voices(&world, node).into_iter().filter(|it| it.0 == id).collect();
+                if node == *speaker {
                     assert_eq!(heard, [], "it heard itself");
                     continue;
                 }
@@ -125,16 +125,16 @@ fn only_a_guide_rules_and_whoever_is_put_out_stays_out_though_every_home_changes
     let people = [("guide", "gus"), ("speaker", "ann"), ("listener", "lea")];
     let [guide, ann, lea] = people.map(|(role, name)| join(&mut world, role, name));
     world.run(2500);
-    let [ann_id, lea_id] = [ann, lea].map(|party| room(&world, party).you);
+    let [ann_id, lea_id] = [ann, lea].map(|node| room(&world, node).you);
     act(&mut world, ann, |viewer, _, net| viewer.rule(lea_id, Ruling::Allowed, net));
     act(&mut world, ann, |viewer, now, net| viewer.look_here(now, Gaze::default(), net));
     talk(&mut world, &[lea], 1500);
-    assert!([guide, ann, lea].iter().all(|&party| watched(&world, party).signals.is_empty()));
+    assert!([guide, ann, lea].iter().all(|&node| watched(&world, node).signals.is_empty()));
 
     act(&mut world, guide, |viewer, _, net| viewer.rule(lea_id, Ruling::Allowed, net));
     act(&mut world, guide, |viewer, _, net| viewer.rule(ann_id, Ruling::Muted, net));
     world.run(1500);
-    assert_eq!([ann, lea].map(|party| room(&world, party).role), [Role::Listener, Role::Speaker]);
+    assert_eq!([ann, lea].map(|node| room(&world, node).role), [Role::Listener, Role::Speaker]);
     talk(&mut world, &[ann, lea], 200);
     let heard: BTreeSet<_> = voices(&world, guide).iter().map(|it| it.0).collect();
     assert_eq!(heard, [lea_id].into());
@@ -147,8 +147,8 @@ fn only_a_guide_rules_and_whoever_is_put_out_stays_out_though_every_home_changes
     world.run(3000);
     let again = join(&mut world, "speaker", "ann");
     world.run(3000);
-    for party in [ann, again] {
-        let last = watched(&world, party).notes.last();
+    for node in [ann, again] {
+        let last = watched(&world, node).notes.last();
         assert!(
             matches!(last, Some(Output::Dropped(it)) if it.reason == Reason::Removed),
             "{last:?}"

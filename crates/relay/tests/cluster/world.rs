@@ -13,19 +13,19 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::catalog::UplinkSummary;
 use panorelay_proto::machine::{ConnId, Event, Host, Machine, Net};
 use panorelay_proto::member::{Endpoint, Member, RelayId};
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::recording::RecordMode;
 use panorelay_proto::room::{Role, RoomView};
 use panorelay_proto::sphere::{Gaze, Layout, Projection};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, TakeId, Track, Unit, UnitId};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, Message};
 use panorelay_relay as relay;
 use panorelay_relay::admission::Floor;
 use panorelay_relay::{CallStatus, Shard};
 
 const DELAY: TimeDelta = TimeDelta::ms(10);
-/// What packets to and from a [`Far`] party take.
+/// What packets to and from a [`Far`] node take.
 pub const FAR_DELAY: TimeDelta = TimeDelta::ms(75);
 const FRAME: TimeDelta = TimeDelta::ms(40);
 pub const SHARDS: usize = 2;
@@ -87,8 +87,8 @@ fn unit(take: &Take, track: Track, frame: Frame, captured: Time) -> Arc<Unit> {
     Arc::new(Unit::seal(take.id, UnitId { track, frame }, parent, captured, bytes))
 }
 
-/// One party, and what it has told the test.
-pub enum Party {
+/// One node, and what it has told the test.
+pub enum Node {
     Shard(RelayId, Box<Shard>),
     Camera(Box<Camera>, Take, Frame, Vec<camera::Output>),
     Viewer(Box<Viewer>, Watched),
@@ -119,10 +119,10 @@ enum Packet {
     Datagram(Vec<u8>),
 }
 
-/// The one party that may have a long link of its own, and what it has asked of that.
+/// The one node that may have a long link of its own, and what it has asked of that.
 #[derive(Default)]
 pub struct Far {
-    pub party: Option<usize>,
+    pub node: Option<usize>,
     pub is_cut: bool,
     pub probes: Vec<(usize, (Option<RelayId>, bool))>,
     pub dialled: Vec<RelayId>,
@@ -145,7 +145,7 @@ impl Wires {
     fn post(&mut self, from: ConnId, packet: Packet) {
         let to = ConnId(from.0 ^ 1);
         let is_far =
-            |end: ConnId| self.far.party.is_some_and(|it| self.owners[end.0 as usize] == Some(it));
+            |end: ConnId| self.far.node.is_some_and(|it| self.owners[end.0 as usize] == Some(it));
         let delay = match packet {
             _ if !is_far(from) && !is_far(to) => DELAY,
             _ if self.far.is_cut => return,
@@ -171,7 +171,7 @@ impl Net for Wires {
     }
     fn dial_endpoint(&mut self, endpoint: &Endpoint) -> ConnId {
         let conn = self.dial(endpoint.address);
-        if self.far.party == Some(self.sender) {
+        if self.far.node == Some(self.sender) {
             self.far.dialled.push(endpoint.relay);
             self.far.unopened.push(conn);
         }
@@ -201,7 +201,7 @@ pub struct World {
     pub members: Vec<Member>,
     pub floor: Floor,
     pub keys: Arc<Keys>,
-    pub parties: Vec<Party>,
+    pub parties: Vec<Node>,
     pub wires: Wires,
     /// Whether packets from one relay to another are lost.
     pub is_cut: Box<dyn Fn(RelayId, RelayId) -> bool>,
@@ -242,20 +242,20 @@ impl World {
     pub fn start(&mut self, relay: RelayId, list: &Arc<[Member]>) {
         for shard in 0..SHARDS {
             let (member, authority) = (self.members[relay.0 as usize].clone(), self.keys.clone());
-            self.wires.listeners.insert(member.place(shard).address, self.parties.len());
+            self.wires.listeners.insert(member.endpoint(shard).address, self.parties.len());
             let (strategy, seed) = (Default::default(), self.parties.len() as u64);
             let config =
                 relay::Config { member, shard, authority, strategy, floor: self.floor, seed };
             let mut shard = Box::new(Shard::new(self.now(), config));
             shard.set_members(self.now(), list.clone());
-            self.parties.push(Party::Shard(relay, shard));
+            self.parties.push(Node::Shard(relay, shard));
         }
     }
 
     pub fn kill(&mut self, relay: RelayId) {
-        for (index, party) in self.parties.iter_mut().enumerate() {
-            if matches!(party, Party::Shard(id, _) if *id == relay) {
-                *party = Party::Dead;
+        for (index, node) in self.parties.iter_mut().enumerate() {
+            if matches!(node, Node::Shard(id, _) if *id == relay) {
+                *node = Node::Dead;
                 self.wires.listeners.retain(|_, listener| *listener != index);
             }
         }
@@ -267,8 +267,8 @@ impl World {
         relay: RelayId,
         mut act: impl FnMut(Time, &mut Shard, &mut Wires),
     ) {
-        for (index, party) in self.parties.iter_mut().enumerate() {
-            if let Party::Shard(id, shard) = party
+        for (index, node) in self.parties.iter_mut().enumerate() {
+            if let Node::Shard(id, shard) = node
                 && *id == relay
             {
                 self.wires.sender = index;
@@ -279,8 +279,8 @@ impl World {
 
     /// What each living shard that knows of the call `hall` says of it.
     pub fn hall(&self) -> Vec<(RelayId, CallStatus)> {
-        let shards = self.parties.iter().filter_map(|party| match party {
-            Party::Shard(id, shard) => Some((*id, shard.status().calls)),
+        let shards = self.parties.iter().filter_map(|node| match node {
+            Node::Shard(id, shard) => Some((*id, shard.status().calls)),
             _ => None,
         });
         let calls = shards.flat_map(|(id, calls)| calls.into_iter().map(move |call| (id, call)));
@@ -290,14 +290,14 @@ impl World {
     /// The addresses of all relays, this one first.
     fn entries(&self, first: usize) -> Vec<SocketAddr> {
         let members = self.members.iter().cycle().skip(first).take(self.members.len().min(4));
-        members.map(|member| member.place(first).address).collect()
+        members.map(|member| member.endpoint(first).address).collect()
     }
 
     pub fn add_camera(&mut self, entry: usize, take: Take) -> usize {
         let (entries, call, token) = (self.entries(entry), "hall".parse().unwrap(), TOKEN.into());
         let config =
             camera::Config { entries, call, token, take: take.clone(), record: RecordMode::Off };
-        self.add(Party::Camera(Box::new(Camera::new(self.now(), config)), take, 0, Vec::new()))
+        self.add(Node::Camera(Box::new(Camera::new(self.now(), config)), take, 0, Vec::new()))
     }
 
     pub fn add_viewer(&mut self, entry: usize) -> usize {
@@ -311,25 +311,25 @@ impl World {
     ) -> usize {
         let (call, seed) = ("hall".parse().unwrap(), self.parties.len() as u64);
         let config = change(viewer::Config::new(self.entries(entry), call, TOKEN.into(), seed));
-        self.add(Party::Viewer(Box::new(Viewer::new(self.now(), config)), Watched::default()))
+        self.add(Node::Viewer(Box::new(Viewer::new(self.now(), config)), Watched::default()))
     }
 
     /// Connects a new puppet, and sends its first message.
     pub fn add_puppet(&mut self, address: SocketAddr, first: Message) -> (usize, ConnId) {
-        self.wires.sender = self.add(Party::Puppet(Vec::new(), 0));
+        self.wires.sender = self.add(Node::Puppet(Vec::new(), 0));
         let conn = self.wires.dial(address);
         self.wires.send(conn, first);
         (self.wires.sender, conn)
     }
 
-    fn add(&mut self, party: Party) -> usize {
-        self.parties.push(party);
+    fn add(&mut self, node: Node) -> usize {
+        self.parties.push(node);
         self.parties.len() - 1
     }
 
     pub fn viewers(&self) -> impl Iterator<Item = &Watched> {
-        self.parties.iter().filter_map(|party| match party {
-            Party::Viewer(_, watched) => Some(watched),
+        self.parties.iter().filter_map(|node| match node {
+            Node::Viewer(_, watched) => Some(watched),
             _ => None,
         })
     }
@@ -373,7 +373,7 @@ impl World {
     fn deliver(&mut self, conn: ConnId, packet: Packet) {
         let Some(owner) = self.wires.owners[conn.0 as usize] else { return };
         let sender = self.wires.owners[conn.0 as usize ^ 1].map(|it| &self.parties[it]);
-        if let (Some(&Party::Shard(from, _)), &Party::Shard(to, _)) = (sender, &self.parties[owner])
+        if let (Some(&Node::Shard(from, _)), &Node::Shard(to, _)) = (sender, &self.parties[owner])
             && (self.is_cut)(from, to)
         {
             return;
@@ -395,12 +395,12 @@ impl World {
         let (now, net) = (self.wires.now, &mut self.wires);
         net.sender = owner;
         match (&mut self.parties[owner], &packet) {
-            (Party::Shard(_, shard), _) => shard.handle(now, conn, event, net),
-            (Party::Camera(camera, ..), _) => camera.handle(now, conn, event, net),
-            (Party::Viewer(viewer, _), _) => viewer.handle(now, conn, event, net),
-            (Party::Puppet(got, _), Packet::Message(message)) => got.push((**message).clone()),
-            (Party::Puppet(_, total), Packet::Datagram(bytes)) => *total += bytes.len(),
-            (Party::Puppet(..) | Party::Dead, _) => {}
+            (Node::Shard(_, shard), _) => shard.handle(now, conn, event, net),
+            (Node::Camera(camera, ..), _) => camera.handle(now, conn, event, net),
+            (Node::Viewer(viewer, _), _) => viewer.handle(now, conn, event, net),
+            (Node::Puppet(got, _), Packet::Message(message)) => got.push((**message).clone()),
+            (Node::Puppet(_, total), Packet::Datagram(bytes)) => *total += bytes.len(),
+            (Node::Puppet(..) | Node::Dead, _) => {}
         }
     }
 
@@ -413,18 +413,18 @@ impl World {
             }
         };
         match &mut self.parties[index] {
-            Party::Shard(_, shard) => {
+            Node::Shard(_, shard) => {
                 wake(&mut **shard);
                 let (mail, relay): (Vec<_>, _) =
                     (shard.outbox().collect(), self.first_shard(index));
                 for (to, mail) in mail {
                     self.wires.sender = relay + to;
-                    if let Party::Shard(_, shard) = &mut self.parties[relay + to] {
+                    if let Node::Shard(_, shard) = &mut self.parties[relay + to] {
                         shard.deliver(now, mail, &mut self.wires);
                     }
                 }
             }
-            Party::Camera(camera, take, frame, outputs) => {
+            Node::Camera(camera, take, frame, outputs) => {
                 if now.0 % FRAME.0 == 0 {
                     camera.push(now, take.tracks().map(|track| unit(take, track, *frame, now)));
                     *frame += 1;
@@ -432,21 +432,21 @@ impl World {
                 wake(&mut **camera);
                 outputs.extend(camera.outputs());
             }
-            Party::Viewer(viewer, watched) => {
+            Node::Viewer(viewer, watched) => {
                 if now.0 % TimeDelta::ms(20).0 == 0 {
                     viewer.look(now, Gaze::new(45.0, 45.0));
                 }
                 wake(&mut **viewer);
                 viewer.outputs().for_each(|output| watched.note(now, output));
             }
-            Party::Puppet(..) | Party::Dead => {}
+            Node::Puppet(..) | Node::Dead => {}
         }
     }
 
     /// A relay's shards are neighbours among the parties.
     fn first_shard(&self, index: usize) -> usize {
         match &self.parties[index.saturating_sub(1)..=index] {
-            [Party::Shard(before, _), Party::Shard(own, _)] if before == own => index - 1,
+            [Node::Shard(before, _), Node::Shard(own, _)] if before == own => index - 1,
             _ => index,
         }
     }

@@ -4,9 +4,9 @@
 
 use std::sync::Arc;
 
-use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::recording::{FrameSet, ReplicaStatus};
 use panorelay_proto::unit::{Frame, Unit};
+use panorelay_proto::units::{Time, TimeDelta};
 
 use super::Uploader;
 use super::replica::Replica;

@@ -12,12 +12,12 @@ use panorelay_proto::access::{Right, Ticket};
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::{Endpoint, RelayId};
-use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::recording::{
     LevelRun, Manifest, Pair, RecordMode, RecorderHello, RecorderMessage,
 };
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Level, Unit};
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::Message;
 
 use self::confirm::Confirmations;

@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::member::{Endpoint, RelayId};
-use panorelay_proto::quantity::Time;
 use panorelay_proto::recording::{FrameSet, RecorderHello, RecorderMessage, ReplicaStatus};
+use panorelay_proto::units::Time;
 
 use crate::camera::params::params;
 

@@ -4,12 +4,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::recording::{
     FrameSet, Intake, Levels, MAX_KEPT_BYTES, RecordMode, RecordedFrame, Unfinished,
 };
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Level, Unit};
+use panorelay_proto::units::{Time, TimeDelta};
 
 use crate::camera::params::params;
 

@@ -3,9 +3,9 @@
 use panorelay_cc::{FecDecoder, Receiver};
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::member::RelayId;
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::room::Presence;
 use panorelay_proto::unit::{Frame, Header, TakeId, Track};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::windowed_min::WindowedMin;
 use panorelay_proto::wire::{
     Datagram, Fragment, Media, RelayHeartbeat, Report, Start, TransportFeedback,
@@ -33,7 +33,7 @@ pub(super) struct WelcomeTimeout {
 }
 
 impl WelcomeTimeout {
-    /// A QUIC handshake and a greeting take two RTTs. The slack allows for one lost packet.
+    /// A QUIC handshake and a hello take two RTTs. The slack allows for one lost packet.
     const NATIVE: Self = Self { rtts: 2.5, slack: TimeDelta::ms(200) };
     /// A WebSocket takes four RTTs, and is tried only after WebTransport has had a head start.
     pub const BROWSER: Self = Self { rtts: 4.5, slack: TimeDelta::ms(1000) };
@@ -80,7 +80,7 @@ pub(super) struct Path {
     /// The presence that its relay was last told.
     pub presence: Option<Box<Presence>>,
     /// How long media takes to reach its relay from another region.
-    pub detour: TimeDelta,
+    pub inter_region_delay: TimeDelta,
     /// When a packet of media last came, even an empty or an old one.
     stirred: Time,
     /// When the first report since the last answer left.
@@ -135,7 +135,7 @@ impl Path {
             beside: None,
             demoted: None,
             presence: None,
-            detour: TimeDelta::ZERO,
+            inter_region_delay: TimeDelta::ZERO,
             stirred: now,
             owing_since: None,
             is_cut: false,
@@ -308,8 +308,8 @@ impl Path {
         self.owing_since = None;
     }
 
-    pub fn on_detour(&mut self, ms: u16) {
-        self.detour = TimeDelta::ms(ms.into());
+    pub fn on_inter_region_delay(&mut self, ms: u16) {
+        self.inter_region_delay = TimeDelta::ms(ms.into());
     }
 
     /// Its relay has said whether the call has a camera.

@@ -103,9 +103,9 @@ fn links_report_their_drops_and_the_least_share() {
     let mut starved = world.viewer.clone();
     starved.received.truncate(starved.received.len() / 3);
     starved.overflowed = 50;
-    let (stage, mut tally) = (Stage::new(&world.run), Tally::new(&world.run));
+    let (prepared, mut tally) = (PreparedRun::new(&world.run), Tally::new(&world.run));
     for viewer in [&world.viewer, &starved] {
-        viewer::judge(&stage, viewer, true, &mut tally);
+        viewer::judge(&prepared, viewer, true, &mut tally);
     }
     let links = verdict::reach(&world.run, &tally, None).links;
     assert_near(links.congestion_loss, 0.04);

@@ -1,7 +1,7 @@
 //! Recordings that fit the uplink: each save stands for the level that it names.
 
-use panorelay_proto::quantity::Rate;
 use panorelay_proto::unit::{Level, Track};
+use panorelay_proto::units::Rate;
 
 use super::{World, header, ms, tiles_at};
 use crate::history::{CameraLog, Kept};

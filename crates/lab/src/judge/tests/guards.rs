@@ -180,10 +180,10 @@ fn sharp_and_quality_are_waived_while_the_links_exceed_the_egress() {
 fn with_the_low_floor_each_base_counts_with_ten_low_tiles() {
     for (floor, mbps) in [("base", 1.0), ("low", 4.0)] {
         let text = format!("{SCENARIO}[cluster]\nfloor = '{floor}'");
-        let cast = Cast::new(Scenario::parse(&text).unwrap(), None).unwrap();
-        let (mut run, mut log) = (Run::new(&cast, "test"), ViewerLog::new(&cast, 0));
+        let population = Population::new(Scenario::parse(&text).unwrap(), None).unwrap();
+        let (mut run, mut log) = (Run::new(&population, "test"), ViewerLog::new(&population, 0));
         log.note(ms(0), Note::Admitted);
-        run.count_in(&cast, &[log]);
+        run.count_in(&population, &[log]);
         assert_eq!(run.crowd[0].bases, Rate::mbps(mbps));
     }
 }

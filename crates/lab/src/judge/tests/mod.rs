@@ -12,15 +12,15 @@ mod turns;
 
 use std::ops::Range;
 
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::sphere::Tile;
 use panorelay_proto::unit::{Frame, Header, Level, TakeId, Track};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 
-use super::setting::Stage;
+use super::setting::PreparedRun;
 use super::tally::Tally;
 use super::{verdict, viewer};
-use crate::cast::Cast;
 use crate::history::{Kept, Note, ReadBack, Received, Run, Saved, Shown, Struck, ViewerHistory};
+use crate::population::Population;
 use crate::report::Report;
 use crate::scenario::{FaultKind, Scenario};
 
@@ -69,17 +69,18 @@ impl World {
 
     /// The same, with more lines in its scenario.
     fn with(more: &str) -> Self {
-        let cast = Cast::new(Scenario::parse(&format!("{SCENARIO}{more}")).unwrap(), None).unwrap();
+        let population =
+            Population::new(Scenario::parse(&format!("{SCENARIO}{more}")).unwrap(), None).unwrap();
         let viewer = ViewerHistory {
             leave: ms(END_MS),
-            fov_deg: cast.fov_deg(0),
+            fov_deg: population.fov_deg(0),
             rtt: TimeDelta::ms(20),
             gaze: vec![[0, 0]; END_MS as usize / 5 + 1],
             link: vec![(ms(0), Rate::mbps(25.0))],
             notes: vec![(ms(0), Note::Relay(2)), (ms(40), Note::Admitted)],
             ..ViewerHistory::default()
         };
-        let mut world = Self { run: Run::new(&cast, "test"), viewer };
+        let mut world = Self { run: Run::new(&population, "test"), viewer };
         world.run.cameras[0].uses(ms(0), &[0, 1]);
         world.run.cameras[0].read_back =
             Some(ReadBack { at: ms(END_MS + 1000), ..ReadBack::default() });
@@ -169,7 +170,7 @@ impl World {
 
     fn report(&self) -> Report {
         let mut tally = Tally::new(&self.run);
-        viewer::judge(&Stage::new(&self.run), &self.viewer, true, &mut tally);
+        viewer::judge(&PreparedRun::new(&self.run), &self.viewer, true, &mut tally);
         verdict::reach(&self.run, &tally, None)
     }
 

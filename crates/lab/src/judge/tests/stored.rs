@@ -8,14 +8,14 @@ use crate::judge::{check, explain, judge};
 use crate::link::Dropped;
 
 /// A run in which every viewer is sharp but for one second, and each tenth shows a frame twice.
-fn run(viewers: usize, seconds: u32) -> (Cast, Run, Vec<ViewerLog>) {
+fn run(viewers: usize, seconds: u32) -> (Population, Run, Vec<ViewerLog>) {
     let text = format!(
         "name = 'x'\nduration_s = {seconds}\n[[calls]]\nviewers = {viewers}\njoin_over_s = 0\n\
          camera = {{ fps = 25, grid = [1, 1] }}\naudience = [{{ head.every_s = 0.5 }}]"
     );
-    let cast = Cast::new(Scenario::parse(&text).unwrap(), None).unwrap();
-    let mut run = Run::new(&cast, "test");
-    let mut logs: Vec<_> = (0..viewers).map(|viewer| ViewerLog::new(&cast, viewer)).collect();
+    let population = Population::new(Scenario::parse(&text).unwrap(), None).unwrap();
+    let mut run = Run::new(&population, "test");
+    let mut logs: Vec<_> = (0..viewers).map(|viewer| ViewerLog::new(&population, viewer)).collect();
     logs.iter_mut().for_each(|log| log.note(ms(0), Note::Admitted));
     for frame in 0..seconds * 25 {
         let headers =
@@ -31,17 +31,17 @@ fn run(viewers: usize, seconds: u32) -> (Cast, Run, Vec<ViewerLog>) {
             }
         }
     }
-    (cast, run, logs)
+    (population, run, logs)
 }
 
 #[test]
 fn a_stored_history_is_judged_again_to_the_same_report() {
-    let (folder, (cast, run, mut logs)) = (tempfile::tempdir().unwrap(), run(20, 6));
-    let report = judge(&cast, run.clone(), &logs, Some(folder.path())).unwrap();
+    let (folder, (population, run, mut logs)) = (tempfile::tempdir().unwrap(), run(20, 6));
+    let report = judge(&population, run.clone(), &logs, Some(folder.path())).unwrap();
     assert!(report.turns.all.count > 50 && report.violations.order == 2);
     assert_eq!(check(folder.path()).unwrap(), report);
     logs.reverse();
-    assert_eq!(judge(&cast, run, &logs, None).unwrap(), report);
+    assert_eq!(judge(&population, run, &logs, None).unwrap(), report);
 
     let example = report.late[0].examples[0];
     let story = explain(folder.path(), example.viewer, Some(ms(example.at_ms))).unwrap();
@@ -50,8 +50,8 @@ fn a_stored_history_is_judged_again_to_the_same_report() {
 
 #[test]
 fn of_a_crowd_all_are_judged_and_a_sample_is_stored() {
-    let (folder, (cast, run, logs)) = (tempfile::tempdir().unwrap(), run(5010, 1));
-    let report = judge(&cast, run, &logs, Some(folder.path())).unwrap();
+    let (folder, (population, run, logs)) = (tempfile::tempdir().unwrap(), run(5010, 1));
+    let report = judge(&population, run, &logs, Some(folder.path())).unwrap();
     assert_eq!((report.viewers.admitted, report.violations.order), (5010, 501));
     assert!(folder.path().join("viewers").read_dir().unwrap().count() <= 500);
     assert_eq!(check(folder.path()).unwrap(), report);
@@ -59,8 +59,8 @@ fn of_a_crowd_all_are_judged_and_a_sample_is_stored() {
 
 #[test]
 fn the_report_has_the_documented_keys_and_a_page_with_its_plots() {
-    let (folder, (cast, run, logs)) = (tempfile::tempdir().unwrap(), run(2, 6));
-    judge(&cast, run, &logs, None).unwrap().write(folder.path()).unwrap();
+    let (folder, (population, run, logs)) = (tempfile::tempdir().unwrap(), run(2, 6));
+    judge(&population, run, &logs, None).unwrap().write(folder.path()).unwrap();
     let read = |name| std::fs::read_to_string(folder.path().join(name)).unwrap();
     let json: serde_json::Value = serde_json::from_str(&read("report.json")).unwrap();
     let keys = "void viewers/refused turns/storm/within_150ms turns/owed_levels/2 \
@@ -77,8 +77,8 @@ fn the_report_has_the_documented_keys_and_a_page_with_its_plots() {
 
 #[test]
 fn a_damaged_history_is_an_error_that_names_its_file() {
-    let (folder, (cast, run, logs)) = (tempfile::tempdir().unwrap(), run(2, 1));
-    judge(&cast, run, &logs, Some(folder.path())).unwrap();
+    let (folder, (population, run, logs)) = (tempfile::tempdir().unwrap(), run(2, 1));
+    judge(&population, run, &logs, Some(folder.path())).unwrap();
     std::fs::write(folder.path().join("viewers/1.json.gz"), "torn").unwrap();
     assert!(check(folder.path()).unwrap_err().to_string().contains("1.json.gz"));
 }

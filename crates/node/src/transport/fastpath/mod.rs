@@ -24,7 +24,7 @@ use cipher::{NUMBER_BYTES, TAG_BYTES};
 pub(super) use frames::short_packet_start;
 use frames::{Frame, Frames};
 use keys::{KEY_PHASE, Keys, SHORT_HEADER};
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, Malformed};
 use quinn_proto::ConnectionId;
 pub(super) use session::{HandshakeResult, KeyExporting, SecretLog};

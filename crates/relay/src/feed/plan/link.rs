@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::windowed_min::WindowedMin;
 
 use super::params::params;

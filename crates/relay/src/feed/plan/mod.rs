@@ -16,10 +16,10 @@ use std::sync::Arc;
 
 use panorelay_proto::cache::Cache;
 use panorelay_proto::prefetch::prefetch;
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
 use panorelay_proto::sphere::Tile;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Level, Track};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::View;
 use smallvec::SmallVec;
 

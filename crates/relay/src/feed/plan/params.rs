@@ -1,6 +1,6 @@
 //! The constants of planning. `journal/planner.md` has the measurements behind them.
 
-use panorelay_proto::quantity::TimeDelta;
+use panorelay_proto::units::TimeDelta;
 
 panorelay_proto::params! {
     /// Which tiles a viewer is sent, at which levels, and in which order.

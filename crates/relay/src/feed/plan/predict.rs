@@ -3,8 +3,8 @@
 //! One model serves heads, mice and fingers: the present velocity dies away exponentially. The
 //! faster the movement the sooner it does, and sooner still once the movement is seen to brake.
 
-use panorelay_proto::quantity::TimeDelta;
 use panorelay_proto::sphere::{Gaze, wrap_deg};
+use panorelay_proto::units::TimeDelta;
 use panorelay_proto::wire::{Stop, View};
 
 use super::params::params;
@@ -227,7 +227,7 @@ fn offset_deg(from: Gaze, to: Gaze) -> [f32; 2] {
 
 #[cfg(test)]
 mod tests {
-    use panorelay_proto::quantity::Time;
+    use panorelay_proto::units::Time;
 
     use super::*;
 

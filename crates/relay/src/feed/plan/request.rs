@@ -3,9 +3,9 @@
 //! A request's units are ranked by their deadline less the logarithm of its worth. That is the
 //! apparent tardiness cost rule (Vepsalainen and Morton, 1987).
 
-use panorelay_proto::quantity::TimeDelta;
 use panorelay_proto::sphere::Tile;
 use panorelay_proto::unit::{Level, Track, UnitId};
+use panorelay_proto::units::TimeDelta;
 
 use super::Situation;
 use super::attention::Attention;

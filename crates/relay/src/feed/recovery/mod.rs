@@ -8,8 +8,8 @@ pub mod params;
 mod redundancy;
 
 use panorelay_cc::{Run, Sender};
-use panorelay_proto::quantity::TimeDelta;
 use panorelay_proto::unit::{Frame, Track, UnitId};
+use panorelay_proto::units::TimeDelta;
 use panorelay_proto::wire::Due;
 
 use self::params::params;
@@ -103,9 +103,9 @@ impl Recovery {
 #[cfg(test)]
 mod tests {
     use panorelay_proto::machine::ConnId;
-    use panorelay_proto::quantity::{Rate, Time};
     use panorelay_proto::sample;
     use panorelay_proto::sample::Wire;
+    use panorelay_proto::units::{Rate, Time};
 
     use super::*;
 

@@ -1,6 +1,6 @@
 //! The constants of getting the base through loss, and of starting a feed.
 
-use panorelay_proto::quantity::TimeDelta;
+use panorelay_proto::units::TimeDelta;
 
 panorelay_proto::params! {
     /// How a relay keeps a viewer's picture from freezing when the base is lost or late.

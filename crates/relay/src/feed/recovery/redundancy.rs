@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use panorelay_cc::Run;
-use panorelay_proto::quantity::{Time, TimeDelta};
 use panorelay_proto::unit::{Frame, Track, UnitId};
+use panorelay_proto::units::{Time, TimeDelta};
 
 use super::params::params;
 

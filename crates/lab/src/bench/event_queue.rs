@@ -1,18 +1,18 @@
 //! Whose turn comes when, and the packets that wait for it.
 //!
-//! A packet is left here unread. Its party is out of the cache, and is fetched only for a turn.
+//! A packet is left here unread. Its client is out of the cache, and is fetched only for a turn.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use panorelay_proto::prefetch::prefetch_room;
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 
 use super::wheel::Wheel;
 use crate::link::Dropped;
 
 /// A packet from a relay that has yet to enter its link.
-pub(super) struct Parcel {
+pub(super) struct PendingPacket {
     /// When the relay sent it.
     pub sent: Time,
     pub from: SocketAddr,
@@ -21,45 +21,45 @@ pub(super) struct Parcel {
     pub leaves: Option<Result<Time, Dropped>>,
 }
 
-/// What is kept for one party.
-struct Pigeonhole {
+/// What is kept for one client.
+struct ClientSlot {
     /// When its next turn is. An entry of the wheel is stale unless it has this time.
     booked: Time,
-    /// How long a packet may wait for a turn, which is what bounds `parcels`.
+    /// How long a packet may wait for a turn, which is what bounds `packets`.
     leeway: TimeDelta,
-    parcels: Vec<Parcel>,
+    packets: Vec<PendingPacket>,
 }
 
 /// Parties are known by their tags.
-pub(super) struct Agenda {
-    holes: Vec<Pigeonhole>,
+pub(super) struct EventQueue {
+    holes: Vec<ClientSlot>,
     wheel: Wheel<Vec<(Time, usize)>>,
     ready: VecDeque<(Time, usize)>,
 }
 
-impl Agenda {
-    /// For parties whose packets may wait so long. All have a turn at the start.
+impl EventQueue {
+    /// For clients whose packets may wait so long. All have a turn at the start.
     pub fn new(leeways: impl Iterator<Item = TimeDelta>) -> Self {
-        let hole = |leeway| Pigeonhole { booked: Time(0), leeway, parcels: Vec::new() };
+        let hole = |leeway| ClientSlot { booked: Time(0), leeway, packets: Vec::new() };
         let holes: Vec<_> = leeways.map(hole).collect();
         let ready = (0..holes.len()).map(|tag| (Time(0), tag)).collect();
         Self { holes, wheel: Wheel::default(), ready }
     }
 
-    /// Asks the processor for where a party's next packet will be kept.
+    /// Asks the processor for where a client's next packet will be kept.
     pub fn prefetch(&self, tag: usize) {
-        self.holes.get(tag).into_iter().for_each(|hole| prefetch_room(&hole.parcels, 2));
+        self.holes.get(tag).into_iter().for_each(|hole| prefetch_room(&hole.packets, 2));
     }
 
-    /// Keeps a packet for a party's next turn, if there is such a party.
-    pub fn post(&mut self, tag: usize, parcel: Parcel) {
+    /// Keeps a packet for a client's next turn, if there is such a client.
+    pub fn post(&mut self, tag: usize, packet: PendingPacket) {
         let Some(hole) = self.holes.get_mut(tag) else { return };
-        let by = parcel.sent + hole.leeway;
-        hole.parcels.push(parcel);
+        let by = packet.sent + hole.leeway;
+        hole.packets.push(packet);
         self.book(tag, by);
     }
 
-    /// Gives a party a turn by `at`, unless it has an earlier one.
+    /// Gives a client a turn by `at`, unless it has an earlier one.
     pub fn book(&mut self, tag: usize, at: Time) {
         if at < self.holes[tag].booked {
             self.holes[tag].booked = at;
@@ -67,7 +67,7 @@ impl Agenda {
         }
     }
 
-    /// A party whose turn has come.
+    /// A client whose turn has come.
     pub fn next(&mut self, now: Time) -> Option<usize> {
         self.wheel.turn(now, |bucket| self.ready.extend(bucket.drain(..)));
         let mut ready = std::iter::from_fn(|| self.ready.pop_front());
@@ -76,13 +76,13 @@ impl Agenda {
         Some(tag)
     }
 
-    /// The party that is most likely to follow.
+    /// The client that is most likely to follow.
     pub fn upcoming(&self) -> Option<usize> {
         self.ready.iter().find(|&&(at, tag)| self.holes[tag].booked == at).map(|&(_, tag)| tag)
     }
 
-    /// A party's packets, oldest first.
-    pub fn parcels(&mut self, tag: usize) -> &mut Vec<Parcel> {
-        &mut self.holes[tag].parcels
+    /// A client's packets, oldest first.
+    pub fn packets(&mut self, tag: usize) -> &mut Vec<PendingPacket> {
+        &mut self.holes[tag].packets
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::{Mutex, MutexGuard};
 
-use panorelay_proto::quantity::Time;
+use panorelay_proto::units::Time;
 
 use super::STEP;
 use super::packet::{Address, Packet};
@@ -32,7 +32,7 @@ impl Calendar {
 }
 
 /// Every party's box.
-pub struct Post {
+pub struct Mailboxes {
     /// By host, then by port. These packets carry the time of their arrival.
     relays: Vec<Vec<Mutex<Calendar>>>,
     /// By host, after the relays. These packets have yet to enter their receiver's link.
@@ -40,7 +40,7 @@ pub struct Post {
     regions: Regions,
 }
 
-impl Post {
+impl Mailboxes {
     /// Empty boxes.
     pub fn new(cluster: &Cluster, clients: usize) -> Self {
         // Each relay has a recorder besides its shards.

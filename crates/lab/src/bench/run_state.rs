@@ -4,13 +4,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use panorelay_node::clock;
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 
-use super::party::Actor;
-use crate::cast::Cast;
+use super::client::Actor;
+use crate::population::Population;
 use crate::scenario::Target;
 
-pub(super) struct Stage {
+pub(super) struct RunState {
     /// This process's clock at the run's `Time(0)`.
     origin: TimeDelta,
     abandoned: AtomicBool,
@@ -24,11 +24,11 @@ struct Whereabouts {
     edges: Vec<Option<usize>>,
 }
 
-impl Stage {
+impl RunState {
     /// The run begins when this process's clock reads `start`.
-    pub fn new(cast: &Cast, start: Time) -> Self {
-        let homes = vec![[None; 2]; cast.calls.len()];
-        let whereabouts = Whereabouts { homes, edges: vec![None; cast.viewers.len()] };
+    pub fn new(population: &Population, start: Time) -> Self {
+        let homes = vec![[None; 2]; population.calls.len()];
+        let whereabouts = Whereabouts { homes, edges: vec![None; population.viewers.len()] };
         Self { origin: start - Time(0), abandoned: false.into(), whereabouts: whereabouts.into() }
     }
 

@@ -1,19 +1,19 @@
-//! Moves viewers that are seated already, as after a relay has died, come or come back.
+//! Moves viewers that are assigned already, as after a relay has died, come or come back.
 //!
 //! A round has three parts: viewers leave relays that are too full of bases, tours are evened out,
 //! and standbys leave relays that the next failure would make too full.
 
 use fastrand::Rng;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::quantity::{Rate, Time};
-use panorelay_proto::wire::Shift;
+use panorelay_proto::units::{Rate, Time};
+use panorelay_proto::wire::Migration;
 
 use super::candidate::{Candidate, by_usage};
 use super::{AdmissionContext, LoadTable};
 use crate::admission::params::params;
 
 /// Moves, each with the relay that should ask a viewer to make it.
-type Migrations = Vec<(RelayId, Shift)>;
+type Migrations = Vec<(RelayId, Migration)>;
 
 /// A relay, as it will be once the viewers chosen so far have moved.
 struct RelayLoad {
@@ -29,27 +29,27 @@ struct RelayLoad {
 
 impl LoadTable {
     /// One round of moves.
-    pub fn shifts(
+    pub fn migrations(
         &mut self,
         now: Time,
         outlook: AdmissionContext<'_>,
         random: &mut Rng,
     ) -> Migrations {
-        // Taken first: a seat that is promised counts as a viewer in its region.
+        // Taken first: an assignment that is promised counts as a viewer in its region.
         let toured = self.regions().into_iter().filter(|region| self.spread(region) > 1);
         let toured: Vec<_> = toured.map(str::to_owned).collect();
-        let mut shifts = Vec::new();
+        let mut migrations = Vec::new();
         for from in self.ids_where(Candidate::is_overfull) {
-            shifts.extend(self.relieve(now, outlook, from));
+            migrations.extend(self.relieve(now, outlook, from));
         }
         for region in toured {
-            shifts.extend(self.even_out(now, outlook, &region));
+            migrations.extend(self.even_out(now, outlook, &region));
         }
         for from in self.ids_where(|relay| relay.exposure(outlook.claim) > params().overfull_share)
         {
-            shifts.extend(self.spread_standbys(now, outlook, from, random));
+            migrations.extend(self.spread_standbys(now, outlook, from, random));
         }
-        shifts
+        migrations
     }
 
     fn ids_where(&self, test: impl Fn(&Candidate) -> bool) -> Vec<RelayId> {
@@ -73,8 +73,8 @@ impl LoadTable {
     /// Moves a few viewers, of any call, off a relay that is too full of bases, as after a takeover.
     fn relieve(&mut self, now: Time, outlook: AdmissionContext<'_>, from: RelayId) -> Migrations {
         let (claim, full) = (outlook.claim, &self.relays[&from]);
-        let (viewers, region) = (full.seated(), full.region().to_owned());
-        let mut shifts = Vec::new();
+        let (viewers, region) = (full.assigned(), full.region().to_owned());
+        let mut migrations = Vec::new();
         for _ in 0..viewers.div_ceil(params().relief_rounds).min(params().max_migrations) {
             let to = self.lightest(
                 outlook,
@@ -83,9 +83,10 @@ impl LoadTable {
                 |it| it.fullness(claim),
             );
             let Some(to) = to else { break };
-            shifts.push((from, Shift { place: to.promise(now, outlook.call), beside: None }));
+            migrations
+                .push((from, Migration { endpoint: to.promise(now, outlook.call), beside: None }));
         }
-        shifts
+        migrations
     }
 
     /// Moves standbys off a relay that one failure would leave too full. They gather there while a
@@ -98,10 +99,10 @@ impl LoadTable {
         random: &mut Rng,
     ) -> Migrations {
         let (claim, exposed) = (outlook.claim, &self.relays[&from]);
-        let mut shifts = Vec::new();
+        let mut migrations = Vec::new();
         let edge = exposed.load.reserved_for.and_then(|edge| self.relays.get(&edge));
-        let Some(edge) = edge else { return shifts };
-        let (beside, viewers, region) = (edge.id(), edge.seated(), exposed.region().to_owned());
+        let Some(edge) = edge else { return migrations };
+        let (beside, viewers, region) = (edge.id(), edge.assigned(), exposed.region().to_owned());
         let (mut exposure, step) = (exposed.exposure(claim), claim / exposed.load.member.capacity);
         let is_third = |relay: &Candidate| ![from, beside].contains(&relay.id());
         for _ in 0..viewers.div_ceil(params().standby_rounds).min(params().max_migrations) {
@@ -113,15 +114,15 @@ impl LoadTable {
             if to.exposure(claim) + step + params().standby_margin > exposure {
                 break;
             }
-            let place = to.name_as_standby(now, outlook.call, viewers, random);
-            shifts.push((from, Shift { place, beside: Some(beside) }));
+            let endpoint = to.name_as_standby(now, outlook.call, viewers, random);
+            migrations.push((from, Migration { endpoint, beside: Some(beside) }));
         }
-        shifts
+        migrations
     }
 
     /// Moves a tour's viewers from its busiest edges in a region to its lightest.
     fn even_out(&mut self, now: Time, outlook: AdmissionContext<'_>, region: &str) -> Migrations {
-        let mut shifts = Vec::new();
+        let mut migrations = Vec::new();
         let mut pans = self.pans(outlook, region);
         for _ in 0..params().max_migrations {
             pans.sort_by(|a, b| a.usage.total_cmp(&b.usage));
@@ -138,10 +139,12 @@ impl LoadTable {
             }
             (from.usage, from.viewers) = (from.usage - from.step, from.viewers - 1);
             to.usage += to.step;
-            let place = self.relays.get_mut(&to.relay).map(|it| it.promise(now, outlook.call));
-            shifts.extend(place.map(|place| (from.relay, Shift { place, beside: None })));
+            let endpoint = self.relays.get_mut(&to.relay).map(|it| it.promise(now, outlook.call));
+            migrations.extend(
+                endpoint.map(|endpoint| (from.relay, Migration { endpoint, beside: None })),
+            );
         }
-        shifts
+        migrations
     }
 
     /// The call's edges in a region, and the lightest others if it should have more.
@@ -149,15 +152,15 @@ impl LoadTable {
         let take = &outlook.homes.take;
         let mut edges: Vec<_> = self.within(region).filter(|it| it.is_edge(outlook)).collect();
         let demand: Rate = edges.iter().map(|edge| edge.load.demand).sum();
-        let viewers: u32 = edges.iter().map(|edge| edge.seated()).sum();
+        let viewers: u32 = edges.iter().map(|edge| edge.assigned()).sum();
         let each = demand * (1.0 / f64::from(viewers.max(1)));
         self.widen(outlook, region, &mut edges);
         let pan = |relay: &Candidate| RelayLoad {
             relay: relay.id(),
             usage: relay.usage(take),
             step: each / relay.load.member.capacity,
-            margin: relay.seat(take) * params().migrate_margin_viewers,
-            viewers: relay.seated(),
+            margin: relay.viewer_share(take) * params().migrate_margin_viewers,
+            viewers: relay.assigned(),
         };
         edges.into_iter().map(pan).collect()
     }
@@ -171,9 +174,9 @@ impl LoadTable {
     ) {
         let take = &outlook.homes.take;
         let mean = edges.iter().map(|edge| edge.usage(take)).sum::<f64>() / edges.len() as f64;
-        let seated: u32 = edges.iter().map(|edge| edge.seated()).sum();
-        let arriving = edges.iter().map(|edge| edge.viewers).sum::<u32>() - seated;
-        let is_settled = f64::from(arriving) <= f64::from(seated) * params().arriving_share;
+        let assigned: u32 = edges.iter().map(|edge| edge.assigned()).sum();
+        let arriving = edges.iter().map(|edge| edge.viewers).sum::<u32>() - assigned;
+        let is_settled = f64::from(arriving) <= f64::from(assigned) * params().arriving_share;
         let others = self.within(region).filter(|it| !it.is_edge(outlook) && it.has_room(outlook));
         let mut others: Vec<_> = others.collect();
         others.sort_by(by_usage(take));

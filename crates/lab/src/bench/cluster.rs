@@ -10,7 +10,7 @@ use panorelay_node::local::{LocalCluster, Plan};
 use panorelay_node::recording::read_sync_log;
 use panorelay_node::relay::RelayStatus;
 use panorelay_proto::member::{Member, RelayId};
-use panorelay_proto::quantity::{Rate, TimeDelta};
+use panorelay_proto::units::{Rate, TimeDelta};
 use rayon::prelude::*;
 
 use super::Relays;
@@ -25,7 +25,7 @@ const HEARING: std::time::Duration = std::time::Duration::from_secs(10);
 
 /// Faults and cost are of a local cluster only. A running one is its operator's to strike.
 #[derive(Default)]
-pub(super) struct Site {
+pub(super) struct ClusterUnderTest {
     members: Vec<Member>,
     local: Option<LocalCluster>,
     witnesses: Vec<(SocketAddr, Client)>,
@@ -35,7 +35,7 @@ pub(super) struct Site {
     cost: Cost,
     /// How long packets waited for their shards.
     waits: Histogram,
-    mishaps: Vec<String>,
+    injected_faults: Vec<String>,
 }
 
 /// A process's totals when they were last read, and what has been done to it.
@@ -48,7 +48,7 @@ struct Account {
     doomed: bool,
 }
 
-impl Site {
+impl ClusterUnderTest {
     /// Starts the cluster, unless it is running already.
     pub fn open(scenario: &Scenario, relays: &Relays) -> io::Result<Self> {
         match relays {
@@ -81,7 +81,7 @@ impl Site {
         }
     }
 
-    /// Where parties may enter.
+    /// Where clients may enter.
     pub fn members(&self) -> Vec<Member> {
         self.members.clone()
     }
@@ -95,7 +95,8 @@ impl Site {
                     let log = local.log(relay);
                     let panic = log.rfind("panicked").map(|start| &log[start..]);
                     let words = panic.or(log.lines().last()).unwrap_or_default();
-                    self.mishaps.push(format!("relay {relay} ended by itself: {}", words.trim()));
+                    self.injected_faults
+                        .push(format!("relay {relay} ended by itself: {}", words.trim()));
                 }
             } else if let Some(Usage { cpu_s, peak_mib }) = Usage::of(local.pid(relay)) {
                 let used_s = cpu_s - std::mem::replace(&mut account.cpu_s, cpu_s);
@@ -172,7 +173,7 @@ impl Site {
         }
     }
 
-    /// Ends the cluster, enters its accounts in the history, and tells of its mishaps.
+    /// Ends the cluster, enters its accounts in the history, and tells of its injected faults.
     pub fn close(mut self, run: &mut Run, began: SystemTime) -> io::Result<Vec<String>> {
         if let Some(local) = &self.local {
             for relay in 0..self.accounts.len() {
@@ -183,9 +184,9 @@ impl Site {
         let recorded = run.scenario.calls.iter().any(|calls| calls.record.is_on());
         for (witness, client) in self.witnesses.iter().filter(|_| recorded) {
             if let Err(error) = hear((*witness, client), began, &mut run.cameras) {
-                let mishap =
+                let fault =
                     format!("no sync log from {witness}, so its saves count as early: {error}");
-                self.mishaps.push(mishap);
+                self.injected_faults.push(fault);
             }
         }
         run.cost = self.cost;
@@ -193,6 +194,6 @@ impl Site {
         // known for the same report, so every one is charged the driver's 99th percentile.
         let driver = run.lateness.percentile(99);
         self.waits.spans().for_each(|(wait, count)| run.gaze_lag.record_many(wait + driver, count));
-        Ok(self.mishaps)
+        Ok(self.injected_faults)
     }
 }

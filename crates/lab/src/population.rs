@@ -9,7 +9,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use fastrand::Rng;
-use panorelay_proto::quantity::{Rate, Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use crate::head::Head;
 use crate::link::{Curve, Link};
@@ -33,7 +33,7 @@ pub fn stream(seed: u64, purpose: &str, party: u64) -> Rng {
 
 /// Everyone in a run.
 #[derive(Debug)]
-pub struct Cast {
+pub struct Population {
     /// What it was made from.
     pub scenario: Scenario,
     /// By their numbers.
@@ -43,14 +43,14 @@ pub struct Cast {
     /// The viewers behind each shared link, in order.
     pub shared_links: Vec<Vec<usize>>,
     /// When whose link is down altogether. Only the simulator can act on these.
-    pub outages: BTreeMap<Party, Range<Time>>,
+    pub outages: BTreeMap<ClientId, Range<Time>>,
     heads: Folders<2>,
     links: Folders<1>,
 }
 
 /// A camera or a viewer, by its number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Party {
+pub enum ClientId {
     /// The camera of this call.
     Camera(usize),
     /// This viewer.
@@ -65,7 +65,7 @@ pub struct Call {
     /// When its camera starts.
     pub start: Time,
     /// How many viewers it has at a time.
-    pub seats: usize,
+    pub slots: usize,
     /// The numbers of all who ever join it.
     pub viewers: Range<usize>,
 }
@@ -81,11 +81,11 @@ pub struct Viewer {
     pub join: Time,
     /// When it leaves; the run's end if it stays.
     pub leave: Time,
-    /// Its place in [`Cast::shared_links`], if it shares its link.
+    /// Its place in [`Population::shared_links`], if it shares its link.
     pub shared_link: Option<usize>,
 }
 
-impl Cast {
+impl Population {
     /// Expands a scenario. `traces` is the folder under which its traces lie, if it names any.
     pub fn new(scenario: Scenario, traces: Option<&Path>) -> Result<Self, BadInput> {
         scenario.check()?;
@@ -101,27 +101,27 @@ impl Cast {
             for _ in 0..spec.count {
                 let (call, first) = (calls.len(), viewers.len());
                 let rng = &mut stream(scenario.seed, "call", call as u64);
-                let seats = draw_seats(spec, rng);
-                let mut link_of_seat = vec![None; seats];
-                for (join, leave, cohort, seat) in draw_stays(spec, seats, scenario.end(), rng) {
+                let slots = draw_slots(spec, rng);
+                let mut link_of_slot = vec![None; slots];
+                for (join, leave, cohort, slot) in draw_stays(spec, slots, scenario.end(), rng) {
                     let shared = spec.audience[cohort].link.shared;
-                    if shared > 1 && link_of_seat[seat].is_none() {
+                    if shared > 1 && link_of_slot[slot].is_none() {
                         let (link, room) = &mut filling[cohort];
                         if *room == 0 {
                             (*link, *room) = (shared_links.len(), shared);
                             shared_links.push(Vec::new());
                         }
                         *room -= 1;
-                        link_of_seat[seat] = Some(*link);
+                        link_of_slot[slot] = Some(*link);
                     }
-                    let (cohort, shared_link) = (first_cohort + cohort, link_of_seat[seat]);
+                    let (cohort, shared_link) = (first_cohort + cohort, link_of_slot[slot]);
                     if let Some(link) = shared_link {
                         shared_links[link].push(viewers.len());
                     }
                     viewers.push(Viewer { call, cohort, join, leave, shared_link });
                 }
                 let (start, viewers) = (moment(spec.start_s), first..viewers.len());
-                calls.push(Call { group, start, seats, viewers });
+                calls.push(Call { group, start, slots, viewers });
             }
             first_cohort += spec.audience.len();
         }
@@ -136,7 +136,7 @@ impl Cast {
     /// What the scenario says of a viewer.
     pub fn cohort(&self, viewer: usize) -> &scenario::Cohort {
         let cohort = self.scenario.cohorts().nth(self.viewers[viewer].cohort);
-        cohort.expect("the cast was made from these cohorts").1
+        cohort.expect("the population was made from these cohorts").1
     }
 
     /// Makes a viewer's head: the same each time.
@@ -168,7 +168,7 @@ impl Cast {
         if let Some(shared) = shared_link {
             link.rate = self.share_of(shared, [join, leave]);
         }
-        link.with_outage([join, leave], self.outage(Party::Viewer(viewer)))
+        link.with_outage([join, leave], self.outage(ClientId::Viewer(viewer)))
     }
 
     /// Makes a shared link, for its bottleneck: the same each time.
@@ -205,41 +205,41 @@ impl Cast {
         let stay = [self.calls[call].start, self.scenario.end()];
         let rng = &mut stream(self.scenario.seed, "uplink", call as u64);
         Link::draw(spec, DEFAULT_UPLINK_MBPS, self.links.get(&spec.traces), stay, rng)
-            .with_outage(stay, self.outage(Party::Camera(call)))
+            .with_outage(stay, self.outage(ClientId::Camera(call)))
     }
 
     /// When a party's link is down; empty if it never is.
-    pub fn outage(&self, party: Party) -> Range<Time> {
+    pub fn outage(&self, party: ClientId) -> Range<Time> {
         self.outages.get(&party).cloned().unwrap_or_default()
     }
 }
 
 /// The size of a call. With an exponent, the k-th size of the range has the weight k^-exponent.
-fn draw_seats(spec: &Calls, rng: &mut Rng) -> usize {
+fn draw_slots(spec: &Calls, rng: &mut Rng) -> usize {
     let (low, high) = (spec.viewers.low as usize, spec.viewers.high as usize);
     let Some(exponent) = spec.viewers_zipf else {
         return rng.u64(low as u64..=high as u64) as usize;
     };
-    let weights = (low..=high).map(|seats| ((seats - low + 1) as f64).powf(-exponent));
+    let weights = (low..=high).map(|slots| ((slots - low + 1) as f64).powf(-exponent));
     low + pick(weights, rng.f64())
 }
 
-/// Each viewer's join, leave, cohort and seat, in the order of joining.
+/// Each viewer's join, leave, cohort and slot, in the order of joining.
 fn draw_stays(
     spec: &Calls,
-    seats: usize,
+    slots: usize,
     end: Time,
     rng: &mut Rng,
 ) -> Vec<(Time, Time, usize, usize)> {
     let (mut stays, phase) = (Vec::new(), rng.f64());
-    for seat in 0..seats {
-        // Seats are dealt out evenly, so that even a small call has its cohorts' shares.
+    for slot in 0..slots {
+        // Slots are dealt out evenly, so that even a small call has its cohorts' shares.
         let shares = spec.audience.iter().map(|cohort| cohort.share);
-        let cohort = pick(shares, (seat as f64 + phase) / seats as f64);
+        let cohort = pick(shares, (slot as f64 + phase) / slots as f64);
         let mut join = moment(spec.start_s + spec.join_over_s * rng.f64());
         while join < end {
             let leave = spec.stay_s.map_or(end, |s| end.min(join + TimeDelta::secs(s.draw(rng))));
-            stays.push((join, leave, cohort, seat));
+            stays.push((join, leave, cohort, slot));
             join = leave;
         }
     }
@@ -287,61 +287,68 @@ impl<const N: usize> Folders<N> {
 mod tests {
     use super::*;
 
-    fn cast(calls: &str) -> Cast {
+    fn population(calls: &str) -> Population {
         let text = format!("name = 'x'\nduration_s = 60\n[[calls]]\n{calls}");
-        Cast::new(Scenario::parse(&text).unwrap(), None).unwrap()
+        Population::new(Scenario::parse(&text).unwrap(), None).unwrap()
     }
 
     #[test]
     fn churn_keeps_every_seat_filled_and_every_cohort_at_its_share() {
-        let cast =
-            cast("viewers = 40\nstay_s = [5, 9]\naudience = [{share = 0.75}, {share = 0.25}]");
+        let population = population(
+            "viewers = 40\nstay_s = [5, 9]\naudience = [{share = 0.75}, {share = 0.25}]",
+        );
         let at = moment(31.0);
         let present =
-            cast.viewers.iter().filter(|viewer| (viewer.join..viewer.leave).contains(&at));
+            population.viewers.iter().filter(|viewer| (viewer.join..viewer.leave).contains(&at));
         let cohorts: Vec<_> = present.map(|viewer| viewer.cohort).collect();
         assert_eq!((cohorts.len(), cohorts.iter().sum()), (40, 10));
-        assert!(cast.viewers.len() > 300);
+        assert!(population.viewers.len() > 300);
     }
 
     #[test]
     fn a_shared_link_is_divided_among_those_present() {
-        let cast =
-            cast("count = 3\nstay_s = [5, 9]\naudience = [{ link = { shared = 5, mbps = 60 } }]");
+        let population = population(
+            "count = 3\nstay_s = [5, 9]\naudience = [{ link = { shared = 5, mbps = 60 } }]",
+        );
         let is_present = |viewer: usize, at| {
-            (cast.viewers[viewer].join..cast.viewers[viewer].leave).contains(&at)
+            (population.viewers[viewer].join..population.viewers[viewer].leave).contains(&at)
         };
         let mbps = |at: Time| {
             let of_link = |viewers: &Vec<usize>| {
                 let present = viewers.iter().filter(|&&viewer| is_present(viewer, at));
-                present.map(|&viewer| cast.link(viewer).rate.at(at).0.as_mbps()).collect()
+                present.map(|&viewer| population.link(viewer).rate.at(at).0.as_mbps()).collect()
             };
-            cast.shared_links.iter().map(of_link).collect::<Vec<Vec<_>>>()
+            population.shared_links.iter().map(of_link).collect::<Vec<Vec<_>>>()
         };
         assert_eq!(mbps(moment(31.0)), [vec![12.0; 5], vec![12.0; 5], vec![30.0; 2]]);
-        let first = cast.shared_links[0].iter().map(|&viewer| cast.viewers[viewer].join).min();
+        let first =
+            population.shared_links[0].iter().map(|&viewer| population.viewers[viewer].join).min();
         assert_eq!(mbps(first.unwrap())[0], [60.0]);
     }
 
     #[test]
     fn each_viewer_draws_its_field_of_view() {
-        let cast = cast("audience = [{ fov_deg = [[40, 60], 80] }]");
-        let ([one, height], [other, _]) = (cast.fov_deg(0), cast.fov_deg(1));
+        let population = population("audience = [{ fov_deg = [[40, 60], 80] }]");
+        let ([one, height], [other, _]) = (population.fov_deg(0), population.fov_deg(1));
         assert!(one != other && (40.0..60.0).contains(&one) && height == 80.0);
     }
 
     #[test]
     fn zipf_skews_sizes_toward_the_low_end() {
-        let mean = |cast: Cast| cast.viewers.len() as f64 / cast.calls.len() as f64;
-        assert!((mean(cast("count = 3000\nviewers = [4, 40]")) - 22.0).abs() < 0.6);
-        assert!(mean(cast("count = 3000\nviewers = [4, 40]\nviewers_zipf = 1.1")) < 12.0);
+        let mean = |population: Population| {
+            population.viewers.len() as f64 / population.calls.len() as f64
+        };
+        assert!((mean(population("count = 3000\nviewers = [4, 40]")) - 22.0).abs() < 0.6);
+        assert!(mean(population("count = 3000\nviewers = [4, 40]\nviewers_zipf = 1.1")) < 12.0);
     }
 
     #[test]
     fn a_viewer_is_drawn_the_same_each_time_and_unlike_its_neighbour() {
-        let cast = cast("[[calls.audience]]\nlink = { mbps = [3, 25], swing_s = [2, 5] }");
+        let population =
+            population("[[calls.audience]]\nlink = { mbps = [3, 25], swing_s = [2, 5] }");
         let at = moment(20.0);
-        let facts = |viewer| (cast.head(viewer).gaze(at), cast.link(viewer).rate.at(at));
+        let facts =
+            |viewer| (population.head(viewer).gaze(at), population.link(viewer).rate.at(at));
         assert_eq!(facts(1), facts(1));
         assert!(facts(1).0 != facts(2).0 && facts(1).1 != facts(2).1);
     }

@@ -12,19 +12,22 @@ use super::session::Credentials;
 const MAX_TOKEN_BYTES: usize = 4096;
 
 /// Who a connection has proved to be.
-pub(super) enum Party {
+pub(super) enum Identity {
     /// A viewer that has yet to be admitted.
     Newcomer(Credentials),
     /// A viewer with a good ticket.
     Viewer(Credentials),
     Camera {
-        pass: Credentials,
+        credentials: Credentials,
         insist: bool,
     },
     Relay(RelayId),
 }
 
-pub(super) fn identify(first: Message, cx: &mut Context<'_>) -> Result<(CallName, Party), Refusal> {
+pub(super) fn identify(
+    first: Message,
+    cx: &mut Context<'_>,
+) -> Result<(CallName, Identity), Refusal> {
     let (hello, ticket, right) = match &first {
         Message::Join { hello, ticket } => (hello, ticket.as_ref(), Right::Watch),
         Message::Publish { hello, ticket, .. } => (hello, ticket.as_ref(), Right::Publish),
@@ -34,20 +37,22 @@ pub(super) fn identify(first: Message, cx: &mut Context<'_>) -> Result<(CallName
     };
     let call = call(hello)?;
     let admitted = authorise(&call, &hello.token, ticket, right, cx)?;
-    let pass = |viewer| Credentials::new(cx.now, hello.token.clone(), viewer);
-    let party = match (&first, admitted) {
-        (&Message::Link { relay, .. }, _) => Party::Relay(relay),
+    let credentials = |viewer| Credentials::new(cx.now, hello.token.clone(), viewer);
+    let identity = match (&first, admitted) {
+        (&Message::Link { relay, .. }, _) => Identity::Relay(relay),
         (&Message::Publish { insist, .. }, _) => {
-            Party::Camera { pass: pass(ViewerId::CAMERA), insist }
+            Identity::Camera { credentials: credentials(ViewerId::CAMERA), insist }
         }
-        (_, Some(viewer)) => Party::Viewer(pass(viewer)),
+        (_, Some(viewer)) => Identity::Viewer(credentials(viewer)),
         (_, None) => {
             let named = cx.shard.config.authority.viewer(&hello.token);
             let named = named.as_deref().map(ViewerId::named);
-            Party::Newcomer(pass(named.unwrap_or_else(|| ViewerId(cx.shard.random.u64(1..)))))
+            Identity::Newcomer(credentials(
+                named.unwrap_or_else(|| ViewerId(cx.shard.random.u64(1..))),
+            ))
         }
     };
-    Ok((call, party))
+    Ok((call, identity))
 }
 
 fn call(hello: &Hello) -> Result<CallName, Refusal> {

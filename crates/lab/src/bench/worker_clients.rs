@@ -1,4 +1,4 @@
-//! Deals a driver's slice of the cast out to its threads.
+//! Deals a driver's slice of the population out to its threads.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -10,25 +10,25 @@ use panorelay_node::socket::Socket;
 use panorelay_node::tls::Trust;
 use panorelay_node::transport::Config;
 use panorelay_proto::member::Member;
-use panorelay_proto::quantity::Time;
 use panorelay_proto::unit::TakeId;
+use panorelay_proto::units::Time;
 
+use super::client::{Actor, ShapedClient};
+use super::distributed::Slice;
 use super::outbox::Outbox;
-use super::party::{Actor, Party};
-use super::team::Slice;
 use super::{Options, Relays};
 use crate::actor::{CameraActor, Clock, ViewerActor};
-use crate::cast::Cast;
 use crate::link::{Bottleneck, Dropped};
+use crate::population::Population;
 use crate::source::Payload;
 
 /// One thread keeps up with this many viewers on thin links, their handshakes included.
 const THREAD_VIEWERS: usize = 1000;
 
-/// One thread's parties, and the socket that they share. A party's tag is its place.
-pub(super) struct Troupe {
+/// One thread's clients, and the socket that they share. A client's tag is its place.
+pub(super) struct WorkerClients {
     pub outbox: Outbox,
-    pub parties: Vec<Party>,
+    pub clients: Vec<ShapedClient>,
     pub shared: SharedLinks,
 }
 
@@ -37,13 +37,13 @@ pub(super) struct Troupe {
 pub(super) struct SharedLinks {
     /// Each with the time of the last packet that entered it.
     bottlenecks: Vec<(Bottleneck, Time)>,
-    /// By tag, the bottleneck that a party is behind.
+    /// By tag, the bottleneck that a client is behind.
     of_party: Vec<Option<usize>>,
 }
 
 impl SharedLinks {
-    /// When a packet for a party leaves its bottleneck, if that is shared. Packets must be given
-    /// as they are read, because parties take their turns in another order.
+    /// When a packet for a client leaves its bottleneck, if that is shared. Packets must be given
+    /// as they are read, because clients take their turns in another order.
     pub fn admit(&mut self, tag: usize, sent: Time, bytes: usize) -> Option<Result<Time, Dropped>> {
         let (bottleneck, latest) = &mut self.bottlenecks[(*self.of_party.get(tag)?)?];
         *latest = sent.max(*latest);
@@ -54,11 +54,11 @@ impl SharedLinks {
 /// Cameras and then viewers go round the drivers, and each driver's round its threads. Viewers
 /// that share a link stay together.
 pub(super) fn deal(
-    cast: &Cast,
+    population: &Population,
     options: &Options,
     members: &[Member],
     slice: Slice,
-) -> io::Result<Vec<Troupe>> {
+) -> io::Result<Vec<WorkerClients>> {
     let (trust, token, take, shards) = match &options.relays {
         Relays::Local { .. } => {
             let shards = members.iter().map(|member| member.ports.len()).sum();
@@ -70,52 +70,55 @@ pub(super) fn deal(
             (trust.clone(), token.clone(), TakeId(now.as_millis() as u64), 0)
         }
     };
-    let cameras = (slice.index..cast.calls.len()).step_by(slice.of).map(|call| {
-        let source = CameraActor::source(cast, call, take, options.structure, Payload::Random)?;
-        let config = CameraActor::config(cast, call, &source, members);
+    let cameras = (slice.index..population.calls.len()).step_by(slice.of).map(|call| {
+        let source =
+            CameraActor::source(population, call, take, options.structure, Payload::Random)?;
+        let config = CameraActor::config(population, call, &source, members);
         let config = camera::Config { token: token.clone(), ..config };
-        let start = cast.calls[call].start;
-        let actor = CameraActor::new(cast, call, start, source, config, Clock::CRYSTAL_DRIFT);
-        Ok((Actor::Camera(actor.into()), cast.uplink(call), None))
+        let start = population.calls[call].start;
+        let actor = CameraActor::new(population, call, start, source, config, Clock::CRYSTAL_DRIFT);
+        Ok((Actor::Camera(actor.into()), population.uplink(call), None))
     });
     let cameras = cameras.collect::<io::Result<Vec<_>>>()?.into_iter();
     let first_on_link = |viewer: usize| {
-        cast.viewers[viewer].shared_link.map_or(viewer, |link| cast.shared_links[link][0])
+        population.viewers[viewer]
+            .shared_link
+            .map_or(viewer, |link| population.shared_links[link][0])
     };
     let is_ours = |&viewer: &usize| first_on_link(viewer) % slice.of == slice.index;
-    let viewers: Vec<_> = (0..cast.viewers.len()).filter(is_ours).collect();
+    let viewers: Vec<_> = (0..population.viewers.len()).filter(is_ours).collect();
     let viewers = viewers.into_iter().map(|viewer| {
-        let config = ViewerActor::config(cast, viewer, members);
+        let config = ViewerActor::config(population, viewer, members);
         let config = viewer::Config { token: token.clone(), ..config };
-        let actor = ViewerActor::new(cast, viewer, config, Clock::CRYSTAL_DRIFT);
-        (Actor::Viewer(actor), cast.link(viewer), cast.viewers[viewer].shared_link)
+        let actor = ViewerActor::new(population, viewer, config, Clock::CRYSTAL_DRIFT);
+        (Actor::Viewer(actor), population.link(viewer), population.viewers[viewer].shared_link)
     });
 
     let threads = options.threads.unwrap_or_else(|| usual_threads(shards, viewers.len()));
-    let relay = members[0].place(0).address;
-    let troupe = |thread| {
-        Ok(Troupe {
+    let relay = members[0].endpoint(0).address;
+    let group = |thread| {
+        Ok(WorkerClients {
             outbox: Outbox::new(socket(thread, relay)?),
-            parties: Vec::new(),
+            clients: Vec::new(),
             shared: SharedLinks::default(),
         })
     };
-    let mut troupes = (0..threads).map(troupe).collect::<io::Result<Vec<_>>>()?;
+    let mut groups = (0..threads).map(group).collect::<io::Result<Vec<_>>>()?;
     let quic = Config::client(trust);
     let mut bottlenecks = BTreeMap::new();
     for (dealt, (actor, link, shared_link)) in cameras.chain(viewers).enumerate() {
         let thread = shared_link.map_or(dealt, |link| link / slice.of) % threads;
-        let Troupe { parties, shared, .. } = &mut troupes[thread];
+        let WorkerClients { clients, shared, .. } = &mut groups[thread];
         shared.of_party.push(shared_link.map(|link| {
             *bottlenecks.entry(link).or_insert_with(|| {
-                shared.bottlenecks.push((Bottleneck::new(&cast.shared_link(link)), Time(0)));
+                shared.bottlenecks.push((Bottleneck::new(&population.shared_link(link)), Time(0)));
                 shared.bottlenecks.len() - 1
             })
         }));
-        parties.push(Party::new(actor, &link, &quic, parties.len() as u32));
+        clients.push(ShapedClient::new(actor, &link, &quic, clients.len() as u32));
     }
-    troupes.retain(|troupe| !troupe.parties.is_empty());
-    Ok(troupes)
+    groups.retain(|group| !group.clients.is_empty());
+    Ok(groups)
 }
 
 /// The cores that so many shards leave. Shards are seldom all busy, so at least half of them, and

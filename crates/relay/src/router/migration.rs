@@ -1,16 +1,16 @@
-//! The ingest evens out a call's seats, and the relays that have them ask the viewers to move.
+//! The ingest evens out a call's assignments, and the relays that have them ask the viewers to move.
 
-use panorelay_proto::wire::{Message, Shift};
+use panorelay_proto::wire::{Message, Migration};
 
 use super::CallRouter;
 use crate::admission::params::params;
 use crate::context::Context;
-use crate::mail::{Interest, ShardMessage};
+use crate::shard_message::{Interest, ShardMessage};
 
 impl CallRouter {
     /// Starts a round of moves, if this is the ingest and one is due.
     pub(super) fn even_out(&mut self, cx: &mut Context<'_>) {
-        let leads = self.has_camera() && cx.now >= self.admissions.shift_at;
+        let leads = self.has_camera() && cx.now >= self.admissions.migrate_at;
         let Some(homes) = self.homes.clone().filter(|it| leads && it.ingest == cx.shard.id())
         else {
             return;
@@ -18,31 +18,37 @@ impl CallRouter {
 
         let call = self.call.clone();
         let outlook = self.outlook(&call, &homes, cx);
-        let shifts = self.admissions.load_table.shifts(cx.now, outlook, &mut cx.shard.random);
-        let pause = if shifts.is_empty() {
+        let migrations =
+            self.admissions.load_table.migrations(cx.now, outlook, &mut cx.shard.random);
+        let pause = if migrations.is_empty() {
             params().migration_check_interval
         } else {
             params().migration_interval
         };
-        self.admissions.shift_at = cx.now + pause * (1.0 + cx.shard.random.f64());
-        for (from, shift) in shifts {
+        self.admissions.migrate_at = cx.now + pause * (1.0 + cx.shard.random.f64());
+        for (from, migration) in migrations {
             if from == cx.shard.id() {
-                self.on_shift(shift, cx);
+                self.on_migration(migration, cx);
             } else if let Some(conn) = self.links.living(cx.now, from) {
-                cx.net.send(conn, Message::Shift(shift));
+                cx.net.send(conn, Message::Migrate(migration));
             }
         }
     }
 
     /// Passes a move to a shard, drawn by how many of the call's viewers it has, or evenly for a standby.
-    pub(super) fn on_shift(&mut self, shift: Shift, cx: &mut Context<'_>) {
-        let weight =
-            |subscribers: &Interest| if shift.beside.is_some() { 1 } else { subscribers.viewers };
+    pub(super) fn on_migration(&mut self, migration: Migration, cx: &mut Context<'_>) {
+        let weight = |subscribers: &Interest| {
+            if migration.beside.is_some() { 1 } else { subscribers.viewers }
+        };
         let mut left = cx.shard.random.u32(..self.by_call.values().map(weight).sum::<u32>().max(1));
         for (&shard, subscribers) in &self.by_call {
             match left.checked_sub(weight(subscribers)) {
                 Some(rest) => left = rest,
-                None => return cx.shard.post(shard, ShardMessage::Shift(self.call.clone(), shift)),
+                None => {
+                    return cx
+                        .shard
+                        .post(shard, ShardMessage::Migrate(self.call.clone(), migration));
+                }
             }
         }
     }

@@ -1,6 +1,6 @@
-//! Several load drivers on several machines, playing one cast.
+//! Several load drivers on several machines, playing one population.
 //!
-//! One leads. It gives each of the others a slice of the cast and the moment to start, and
+//! One leads. It gives each of the others a slice of the population and the moment to start, and
 //! afterwards takes in their logs. Nothing passes between them during the run. They believe each
 //! other, so the leader's port belongs on a test network.
 
@@ -9,7 +9,7 @@ use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::time::Duration;
 
 use panorelay_node::clock;
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -22,13 +22,13 @@ const CLOCK_SAMPLES: usize = 12;
 const PATIENCE: Duration = Duration::from_secs(120);
 /// How often it looks meanwhile.
 const RETRY: Duration = Duration::from_millis(100);
-/// More than the logs that one machine can hold beside its parties.
+/// More than the logs that one machine can hold beside its clients.
 const MAX_MESSAGE_BYTES: u64 = 1 << 36;
 
 /// What this driver is among the others.
 #[derive(Clone, Debug, Default)]
 pub enum Role {
-    /// It plays the whole cast.
+    /// It plays the whole population.
     #[default]
     Alone,
     /// It waits for the others, plays its slice, and judges the run.
@@ -42,7 +42,7 @@ pub enum Role {
     Follow(String),
 }
 
-/// Every `of`-th party, from `index`.
+/// Every `of`-th client, from `index`.
 #[derive(Clone, Copy, Debug, Serialize, serde::Deserialize)]
 pub(super) struct Slice {
     pub index: usize,
@@ -50,7 +50,7 @@ pub(super) struct Slice {
 }
 
 /// One driver's connections to the others.
-pub(super) struct Team {
+pub(super) struct Drivers {
     pub slice: Slice,
     followers: Vec<TcpStream>,
     leader: Option<TcpStream>,
@@ -65,22 +65,22 @@ struct Offset {
     doubt: TimeDelta,
 }
 
-impl Team {
+impl Drivers {
     /// Waits until all the drivers have met, and checks that they have the same scenario.
     pub fn meet(role: &Role, scenario: &Scenario) -> io::Result<Self> {
         let (slice, offset) = (Slice { index: 0, of: 1 }, Offset::default());
-        let mut team = Self { slice, followers: Vec::new(), leader: None, offset };
+        let mut drivers = Self { slice, followers: Vec::new(), leader: None, offset };
         let scenario = serde_json::to_string(scenario)?;
         match role {
             Role::Alone => {}
-            &Role::Lead { address, drivers } => {
+            &Role::Lead { address, drivers: count } => {
                 let listener = TcpListener::bind(address)?;
                 listener.set_nonblocking(true)?;
-                team.slice.of = drivers;
-                for index in 1..drivers {
+                drivers.slice.of = count;
+                for index in 1..count {
                     let mut follower = persist("a driver", || Ok(listener.accept()?.0))?;
-                    send(&mut follower, &(Slice { index, of: drivers }, &scenario))?;
-                    team.followers.push(follower);
+                    send(&mut follower, &(Slice { index, of: count }, &scenario))?;
+                    drivers.followers.push(follower);
                 }
             }
             Role::Follow(address) => {
@@ -91,10 +91,10 @@ impl Team {
                         "the leading driver has another scenario or seed",
                     ));
                 }
-                (team.slice, team.leader) = (slice, Some(leader));
+                (drivers.slice, drivers.leader) = (slice, Some(leader));
             }
         }
-        Ok(team)
+        Ok(drivers)
     }
 
     /// Once all are ready, gives the start on this process's clock. The leader chooses it.
@@ -192,12 +192,12 @@ mod tests {
         let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
         let scenario = Scenario::parse("name = 'x'\nduration_s = 9\n[[calls]]").unwrap();
         let drive = |role| {
-            let mut team = Team::meet(&role, &scenario).unwrap();
-            let start = team.agree_on_start(|| Time(7_000_000)).unwrap();
+            let mut drivers = Drivers::meet(&role, &scenario).unwrap();
+            let start = drivers.agree_on_start(|| Time(7_000_000)).unwrap();
             // One process has one clock, so the true offset is zero.
-            assert!((start - Time(7_000_000)).0.abs() <= team.offset.doubt.0 + 1);
-            let cameras = vec![CameraLog { call: team.slice.index, ..CameraLog::default() }];
-            team.gather(Part { cameras, ..Part::default() }).unwrap()
+            assert!((start - Time(7_000_000)).0.abs() <= drivers.offset.doubt.0 + 1);
+            let cameras = vec![CameraLog { call: drivers.slice.index, ..CameraLog::default() }];
+            drivers.gather(Part { cameras, ..Part::default() }).unwrap()
         };
         let whole = std::thread::scope(|scope| {
             for _ in 0..2 {

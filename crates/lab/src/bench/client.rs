@@ -1,23 +1,23 @@
 //! One camera or viewer behind its shaped link.
 //!
-//! A party keeps the link model's time, not the wall's: each packet is handed to QUIC at the
+//! A client keeps the link model's time, not the wall's: each packet is handed to QUIC at the
 //! moment that the model says it arrived, and each timer goes off at its own moment. The link's
 //! delay leaves room for that. Nothing that the relays send from now on can arrive sooner than one
-//! delay from now, so a party may be run that far ahead; and nothing that it sends is due at the
+//! delay from now, so a client may be run that far ahead; and nothing that it sends is due at the
 //! relays until one delay later, so it may be left that far behind. One turn therefore does the
-//! work of tens of milliseconds while the party is in the processor's cache.
+//! work of tens of milliseconds while the client is in the processor's cache.
 
 use std::net::SocketAddr;
 
 use panorelay_node::transport::{Burst, Config, Host, Packet};
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::prefetch::prefetch;
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 
-use super::agenda::Parcel;
+use super::event_queue::PendingPacket;
 use super::outbox::Bucket;
 use crate::actor::{CameraActor, ViewerActor};
-use crate::history::Meter;
+use crate::history::ByteSeries;
 use crate::link::{Link, LinkDirection, Shaper};
 
 /// A turn comes this long before it must, so that a crowd of turns makes no packet late.
@@ -25,8 +25,8 @@ const MARGIN: TimeDelta = TimeDelta::ms(6);
 /// A machine that is still due after a wake gets its next this much later, so that time passes.
 const LEAST_STEP: TimeDelta = TimeDelta(50);
 
-/// Either kind of party.
-#[expect(clippy::large_enum_variant, reason = "a viewer lies in its party, to be fetched with it")]
+/// Either kind of client.
+#[expect(clippy::large_enum_variant, reason = "a viewer lies in its client, to be fetched with it")]
 pub(super) enum Actor {
     Camera(Box<CameraActor>),
     Viewer(ViewerActor),
@@ -73,7 +73,7 @@ impl Machine for Actor {
 }
 
 /// An actor, its QUIC connections, and the link that they share.
-pub(super) struct Party {
+pub(super) struct ShapedClient {
     host: Host<Actor>,
     inbound: Shaper<(SocketAddr, Vec<u8>)>,
     outbound: LinkDirection,
@@ -86,15 +86,15 @@ pub(super) struct Party {
     /// When the last packet entered `inbound`.
     offered: Time,
     /// What a camera offered its uplink.
-    sent: Option<Meter>,
+    sent: Option<ByteSeries>,
     relays: [Option<usize>; 2],
 }
 
-impl Party {
+impl ShapedClient {
     /// Packets for it will carry `tag`.
     pub fn new(actor: Actor, link: &Link, quic: &Config, tag: u32) -> Self {
         let (inbound, outbound, sent) = match actor {
-            Actor::Camera(_) => (link.backward(), link.forward(), Some(Meter::default())),
+            Actor::Camera(_) => (link.backward(), link.forward(), Some(ByteSeries::default())),
             Actor::Viewer(_) => (link.forward(), link.backward(), None),
         };
         let delay = TimeDelta(link.min_rtt().0 / 2);
@@ -120,13 +120,13 @@ impl Party {
         self.delay + self.patience
     }
 
-    /// Asks the processor for what a turn uses outside the party's own bytes.
+    /// Asks the processor for what a turn uses outside the client's own bytes.
     pub fn prefetch(&self) {
         self.host.prefetch();
     }
 
     /// Puts a packet on its link, as of the moment that a relay sent it.
-    pub fn offer(&mut self, Parcel { sent, from, bytes, leaves }: Parcel) {
+    pub fn offer(&mut self, PendingPacket { sent, from, bytes, leaves }: PendingPacket) {
         self.offered = self.offered.max(sent);
         let now = self.offered;
         let leaves = leaves.unwrap_or_else(|| self.inbound.link.admit(now, bytes.len()));

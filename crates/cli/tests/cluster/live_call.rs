@@ -123,13 +123,13 @@ impl Drop for Process {
 }
 
 /// A cluster with a live call.
-pub struct Stage {
+pub struct LiveCall {
     pub cluster: LocalCluster,
     _camera: Process,
     _folder: TempDir,
 }
 
-impl Stage {
+impl LiveCall {
     pub fn new(relays: usize) -> Self {
         Self::with(relays, |plan| plan)
     }
@@ -158,7 +158,7 @@ impl Stage {
 
     /// What the first relay answers to a first message, which goes by the WebSocket fallback.
     pub fn first_answer(&self, message: &Value) -> String {
-        let mut fallback = Fallback::open(&self.cluster.members()[0].place(0));
+        let mut fallback = Fallback::open(&self.cluster.members()[0].endpoint(0));
         fallback.send(0, message.to_string().as_bytes());
         String::from_utf8(fallback.next(0).unwrap()).unwrap()
     }

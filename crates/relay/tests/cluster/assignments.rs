@@ -78,7 +78,7 @@ fn cameras_and_viewers_stay_in_the_region_where_they_knock() {
         let [Output::Admitted(edge), Output::Standby(standby)] = viewer.notes[..] else {
             panic!("{:?}", viewer.notes)
         };
-        // The first in a region is seated before its home has heard from a second relay there.
+        // The first in a region is assigned before its home has heard from a second relay there.
         let near = if entry == 0 { &[edge][..] } else { &[edge, standby] };
         assert!(near.iter().all(|&relay| region(relay) == entry as u32 % 2), "{:?}", viewer.notes);
     }
@@ -116,7 +116,10 @@ fn standbys_move_to_a_relay_that_returns_to_a_full_cluster() {
     world.run(10_000);
     world.kill(RelayId(0));
     world.run(700);
-    let seated = edges(&world);
-    let all: usize = seated.values().sum();
-    assert!(seated.len() == 2 && seated.values().all(|&count| count * 3 < all * 2), "{seated:?}");
+    let assigned = edges(&world);
+    let all: usize = assigned.values().sum();
+    assert!(
+        assigned.len() == 2 && assigned.values().all(|&count| count * 3 < all * 2),
+        "{assigned:?}"
+    );
 }

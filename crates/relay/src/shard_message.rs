@@ -9,7 +9,7 @@ use panorelay_proto::member::Endpoint;
 use panorelay_proto::room::RoomState;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::Unit;
-use panorelay_proto::wire::{Constraints, Shift, Signal};
+use panorelay_proto::wire::{Constraints, Migration, Signal};
 
 use super::egress::{Summary, Usage};
 use super::watched::Watched;
@@ -26,7 +26,7 @@ pub(super) enum ShardMessage {
     Summary(Arc<Summary>),
     /// To a call's router: a shard's subscriber list; none once it has gone.
     Interest(CallName, usize, Option<Box<Interest>>),
-    /// To a call's router: a viewer needs seats.
+    /// To a call's router: a viewer needs assignments.
     AssignRequest(CallName, AssignRequest),
     /// From a router: the outcome.
     AssignResponse(ConnId, AssignResponse),
@@ -35,11 +35,11 @@ pub(super) enum ShardMessage {
     /// From a router to each shard with subscribers: a newer catalog.
     Catalog(CallName, Arc<Catalog>),
     /// Likewise: how long media takes from the ingest's region, in milliseconds.
-    Detour(CallName, u16),
+    InterRegionDelay(CallName, u16),
     /// Likewise: whether no other relay answers it.
     CutOff(CallName, bool),
     /// From a router to one such shard: one of its viewers should move.
-    Shift(CallName, Shift),
+    Migrate(CallName, Migration),
     /// To a call's router: what a shard knows of its own viewers.
     RoomUp(CallName, usize, Arc<RoomState>),
     /// From a router to each shard with subscribers: what it knows of everyone.
@@ -59,19 +59,19 @@ pub(super) struct Interest {
     pub watched: Watched,
 }
 
-/// A viewer's request for seats, and where to send the answer.
+/// A viewer's request for assignments, and where to send the answer.
 #[derive(Clone, Debug)]
 pub(super) struct AssignRequest {
     pub shard: usize,
     pub conn: ConnId,
     pub newcomer: bool,
-    pub wish: Constraints,
+    pub constraints: Constraints,
 }
 
 #[derive(Debug)]
 pub(super) enum AssignResponse {
     /// None, for a newcomer, means that the cluster is full.
-    Seats(Vec<Endpoint>, Option<Box<Take>>),
+    Assigned(Vec<Endpoint>, Option<Box<Take>>),
     /// No home has answered.
     Nobody,
 }

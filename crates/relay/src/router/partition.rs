@@ -4,13 +4,13 @@
 //! frame. That does not say which of the two is cut off, so each then pings all its links. Only the
 //! one that nobody answers is alone. While all is well, this costs no packet.
 
-use panorelay_proto::quantity::{Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::Message;
 
 use super::CallRouter;
 use crate::context::Context;
-use crate::mail::ShardMessage;
 use crate::params::peers::params;
+use crate::shard_message::ShardMessage;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum PartitionDetector {
@@ -54,34 +54,36 @@ impl PartitionDetector {
 
 impl CallRouter {
     /// Whether it reaches no other relay, as far as this call or any other has shown.
-    pub(super) fn is_alone(&self, cx: &Context<'_>) -> bool {
-        self.contact.is_lost() || cx.shard.summary.alone
+    pub(super) fn is_partitioned(&self, cx: &Context<'_>) -> bool {
+        self.partition.is_lost() || cx.shard.summary.partitioned
     }
 
     /// Pings every link, if that is due.
-    pub(super) fn check_contact(&mut self, cx: &mut Context<'_>) {
-        if cx.now >= self.contact.deadline() {
+    pub(super) fn check_partition(&mut self, cx: &mut Context<'_>) {
+        if cx.now >= self.partition.deadline() {
             let filters = self.links.open.values().filter_map(|link| link.filter.as_ref());
             let rtt = filters.filter_map(|filter| filter.trunk.rtt()).min();
-            let pinged = self.contact.pinged(cx.now, rtt.unwrap_or(params().initial_rtt));
+            let pinged = self.partition.pinged(cx.now, rtt.unwrap_or(params().initial_rtt));
             self.links.open.keys().for_each(|&conn| cx.net.send(conn, Message::Ping));
-            self.set_contact(pinged, cx);
+            self.set_reachable(pinged, cx);
         }
     }
 
     /// Tells the camera and the subscriber lists at once if contact has been lost or regained.
-    pub(super) fn set_contact(&mut self, contact: PartitionDetector, cx: &mut Context<'_>) {
-        if std::mem::replace(&mut self.contact, contact).is_lost() != contact.is_lost() {
+    pub(super) fn set_reachable(&mut self, partition: PartitionDetector, cx: &mut Context<'_>) {
+        if std::mem::replace(&mut self.partition, partition).is_lost() != partition.is_lost() {
             self.tell_cameras_alone(cx);
             for &shard in self.by_call.keys() {
-                cx.shard.post(shard, ShardMessage::CutOff(self.call.clone(), contact.is_lost()));
+                cx.shard.post(shard, ShardMessage::CutOff(self.call.clone(), partition.is_lost()));
             }
         }
     }
 
     pub(super) fn tell_cameras_alone(&mut self, cx: &mut Context<'_>) {
-        let alone = self.is_alone(cx);
-        self.sources.iter_mut().for_each(|(&conn, source)| source.tell_alone(conn, alone, cx));
+        let partitioned = self.is_partitioned(cx);
+        self.sources
+            .iter_mut()
+            .for_each(|(&conn, source)| source.tell_alone(conn, partitioned, cx));
     }
 }
 
