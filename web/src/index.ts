@@ -7,8 +7,8 @@
 
 import { ViewerElement } from "./ui/element";
 
-export type { Delay, Invitation, Link, Transport, Uplink } from "./mail";
 export type { Level, Limits, Take } from "./media";
+export type { Delay, Invitation, Link, Transport, Uplink } from "./messages";
 export type { Room, RoomEvents } from "./room/room";
 export type { Participant, Presence, Role, RoomView, Ruling } from "./room/types";
 export type { Fov, Gaze } from "./sphere";

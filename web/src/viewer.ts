@@ -6,16 +6,16 @@ import DecodeWorker from "./decode/worker?worker&inline";
 import { Surface } from "./draw/surface";
 import { bindControls } from "./input/controls";
 import { Eye } from "./input/eye";
+import type { Level, Limits, Take } from "./media";
 import {
-  type DecodeNews,
-  type DecodeOrder,
+  type DecodeCommand,
+  type DecodeEvent,
   type Invitation,
   type Link,
-  type NetNews,
-  type NetOrder,
+  type NetCommand,
+  type NetEvent,
   NO_LINK,
-} from "./mail";
-import type { Level, Limits, Take } from "./media";
+} from "./messages";
 import NetWorker from "./net/worker?worker&inline";
 import { Room } from "./room/room";
 import type { RoomInput } from "./room/types";
@@ -44,8 +44,8 @@ export interface ViewerEvents {
 }
 
 /** A worker, and what it may be told. */
-interface Thread<Order> {
-  postMessage(order: Order, transfer?: Transferable[]): void;
+interface Thread<Command> {
+  postMessage(command: Command, transfer?: Transferable[]): void;
 }
 
 /** One call on one canvas, which the user steers by mouse, touch and keys. */
@@ -72,8 +72,8 @@ export class Viewer {
   private drawn: { frame: number | undefined; agoMs: number } = { frame: undefined, agoMs: 0 };
   /** What listeners were last told. */
   private toldStatus: Status | undefined;
-  private net: Thread<NetOrder> | undefined;
-  private decoder: Thread<DecodeOrder> | undefined;
+  private net: Thread<NetCommand> | undefined;
+  private decoder: Thread<DecodeCommand> | undefined;
   /** The pictures that have been decoded since the last redraw. */
   private readonly decoded: Decoded[] = [];
   private learned = { decoders: 0, pixelRate: 0 };
@@ -158,7 +158,7 @@ export class Viewer {
   private start(invitation: Invitation, surface: Surface): void {
     const { signal } = this.life;
     const spawn = (worker: Worker) => {
-      worker.onmessage = ({ data }) => this.hear(data);
+      worker.onmessage = ({ data }) => this.onEvent(data);
       signal.addEventListener("abort", () => worker.terminate());
       return worker;
     };
@@ -190,38 +190,38 @@ export class Viewer {
         return;
       } catch (error) {
         console.warn("panorelay: cannot load", WASM_URL.href, error);
-        this.hear({ type: "status", status: "lost" });
+        this.onEvent({ type: "status", status: "lost" });
         await new Promise((resolve) => setTimeout(resolve, RELOAD_MS));
       }
     }
   }
 
-  private hear(news: NetNews | DecodeNews): void {
-    switch (news.type) {
+  private onEvent(event: NetEvent | DecodeEvent): void {
+    switch (event.type) {
       case "decoded":
-        this.decoded.push(news.decoded);
-        this.learned = news.limits;
+        this.decoded.push(event.decoded);
+        this.learned = event.limits;
         break;
       case "room":
-        this.room.hear(news.output);
+        this.room.hear(event.output);
         break;
       case "sound":
-        this.speaker?.push(news.unit);
+        this.speaker?.push(event.unit);
         break;
       case "due":
-        if (this.take) this.speaker?.onDue(this.take, news.frame);
+        if (this.take) this.speaker?.onDue(this.take, event.frame);
         break;
       case "status":
-        this.netStatus = news.status;
+        this.netStatus = event.status;
         this.drawn = { frame: undefined, agoMs: 0 };
         this.tellChange();
         break;
       case "link":
-        this.link = news.link;
+        this.link = event.link;
         this.tellChange();
         break;
       case "take":
-        if (this.hasVideo) this.begin(news.take);
+        if (this.hasVideo) this.begin(event.take);
     }
   }
 

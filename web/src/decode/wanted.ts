@@ -1,6 +1,6 @@
 /** Which tiles to decode. Those that a relay sends further ahead wait, compressed. */
 
-import type { Sight } from "../mail";
+import type { Viewport } from "../messages";
 import { coverage, type Fov, type Gaze, gaze, type Layout, wrapDeg } from "../sphere";
 
 /** Tiles this far beyond the screen are decoded too: a head turns before the next picture. */
@@ -11,7 +11,7 @@ const LEAD_MS = 100;
 /** The tiles in sight, the largest first, and then those that are about to be. */
 export function wantedTiles(
   layout: Layout,
-  now: Sight,
+  now: Viewport,
   before: Gaze,
   sinceMs: number,
 ): Set<number> {

@@ -4,8 +4,8 @@
  */
 
 import { isHardwareWrong } from "../check/clip";
-import type { DecodeNews, DecodeOrder, Sight } from "../mail";
 import type { Take } from "../media";
+import type { DecodeCommand, DecodeEvent, Viewport } from "../messages";
 import { gaze } from "../sphere";
 import { transferable } from "./image";
 import { type Device, NO_DECODER_LIMIT, NO_PIXEL_LIMIT } from "./limits";
@@ -13,9 +13,9 @@ import { type Decoded, imagesOf, Pipeline } from "./pipeline";
 import { wantedTiles } from "./wanted";
 
 const device: Device = { decoders: NO_DECODER_LIMIT, pixels: NO_PIXEL_LIMIT };
-let sight: Sight = { gaze: gaze(0, 0), fov: [90, 90] };
+let viewport: Viewport = { gaze: gaze(0, 0), fov: [90, 90] };
 /** The gaze when tiles were last chosen. */
-let chosen = { gaze: sight.gaze, atMs: Number.NEGATIVE_INFINITY };
+let chosen = { gaze: viewport.gaze, atMs: Number.NEGATIVE_INFINITY };
 let relay = "";
 /** By codec: whether the hardware has been found to decode a chain wrongly. */
 const checks = new Map<string, Promise<boolean>>();
@@ -24,14 +24,14 @@ let pipeline: Pipeline | undefined;
 
 function wanted({ layout }: Take): Set<number> {
   const before = chosen;
-  chosen = { gaze: sight.gaze, atMs: performance.now() };
-  return wantedTiles(layout, sight, before.gaze, chosen.atMs - before.atMs);
+  chosen = { gaze: viewport.gaze, atMs: performance.now() };
+  return wantedTiles(layout, viewport, before.gaze, chosen.atMs - before.atMs);
 }
 
 function deliver(decoded: Decoded): void {
   const limits = { decoders: device.decoders.most, pixelRate: device.pixels.rate };
-  const news: DecodeNews = { type: "decoded", decoded, limits };
-  postMessage(news, { transfer: imagesOf(decoded).map(transferable) });
+  const event: DecodeEvent = { type: "decoded", decoded, limits };
+  postMessage(event, { transfer: imagesOf(decoded).map(transferable) });
 }
 
 async function checkHardware(codec: string): Promise<boolean> {
@@ -44,7 +44,7 @@ async function checkHardware(codec: string): Promise<boolean> {
 function begin(take: Take): void {
   pipeline?.rest();
   pipeline = undefined;
-  postMessage({ type: "take", take } satisfies DecodeNews);
+  postMessage({ type: "take", take } satisfies DecodeEvent);
   if (!take.codec) return;
   pipeline = new Pipeline(take, take.codec, device, () => wanted(take), deliver);
   const [{ pool }, check] = [pipeline, checks.get(take.codec) ?? checkHardware(take.codec)];
@@ -52,30 +52,30 @@ function begin(take: Take): void {
   void check.then((isWrong) => (isWrong ? pool.avoidHardware() : undefined));
 }
 
-function obey({ data: order }: MessageEvent<DecodeOrder>): void {
-  switch (order.type) {
+function onCommand({ data: command }: MessageEvent<DecodeCommand>): void {
+  switch (command.type) {
     case "listen":
-      order.port.onmessage = obey;
-      relay = order.relay;
+      command.port.onmessage = onCommand;
+      relay = command.relay;
       break;
     case "look":
-      sight = order;
-      if (order.isHidden && !isHidden) pipeline?.rest();
-      isHidden = order.isHidden;
+      viewport = command;
+      if (command.isHidden && !isHidden) pipeline?.rest();
+      isHidden = command.isHidden;
       break;
     case "take":
-      begin(order.take);
+      begin(command.take);
       break;
     case "units":
-      for (const unit of order.units) pipeline?.units.add(unit);
+      for (const unit of command.units) pipeline?.units.add(unit);
       break;
     case "picture":
-      pipeline?.units.advance(order.picture.frame);
-      if (!isHidden) pipeline?.offer(order.picture);
+      pipeline?.units.advance(command.picture.frame);
+      if (!isHidden) pipeline?.offer(command.picture);
       break;
     case "taken":
-      if (order.take === pipeline?.take.id) pipeline?.onTaken();
+      if (command.take === pipeline?.take.id) pipeline?.onTaken();
   }
 }
 
-self.onmessage = obey;
+self.onmessage = onCommand;

@@ -1,8 +1,8 @@
 /** The canvas: its context, its size in pixels, and when it needs drawing. */
 
 import type { Decoded } from "../decode/pipeline";
-import type { Sight } from "../mail";
 import type { Level } from "../media";
+import type { Viewport } from "../messages";
 import type { Fov, Layout } from "../sphere";
 import { Renderer } from "./renderer";
 
@@ -63,7 +63,7 @@ export class Surface {
   }
 
   /** Draws the picture if that would change the canvas, and then returns its frame. */
-  draw({ gaze, fov }: Sight, grid: boolean): number | undefined {
+  draw({ gaze, fov }: Viewport, grid: boolean): number | undefined {
     const { canvas, renderer } = this;
     if (renderer?.frame === undefined || this.gl.isContextLost()) return undefined;
     const fitting = Math.sqrt(this.maxPixels / (canvas.clientWidth * canvas.clientHeight));

@@ -1,6 +1,6 @@
 /** Where the viewer looks, and how widely. */
 
-import type { Stop } from "../mail";
+import type { Stop } from "../messages";
 import { clamp, degrees, type Fov, type Gaze, gaze, radians, wrapDeg } from "../sphere";
 
 /** The angle across the longer side of the screen. */

@@ -1,7 +1,7 @@
 /** The Rust viewer, as WebAssembly. `crates/wasm/src/boundary.rs` is the other side of this file. */
 
-import type { Delay, Link, Stop } from "../mail";
 import type { Limits, Picture, Take, Unit } from "../media";
+import type { Delay, Link, Stop } from "../messages";
 import type { RoomInput, RoomOutput } from "../room/types";
 import type { Fov, Gaze } from "../sphere";
 import type { NetStatus } from "../status";

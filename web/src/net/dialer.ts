@@ -1,8 +1,8 @@
 /** Reaches an endpoint by WebTransport where that works, and else by WebSocket. */
 
-import type { Invitation, Transport } from "../mail";
+import type { Invitation, Transport } from "../messages";
 import type { Endpoint } from "./client";
-import { type Listener, openWebSocket, openWebTransport, type Pipe } from "./pipe";
+import { type Channel, type Listener, openWebSocket, openWebTransport } from "./transport";
 
 /**
  * A network that blocks UDP does so in silence. So a WebSocket is tried too once WebTransport has
@@ -13,7 +13,7 @@ const HEAD_START_MS = { webtransport: 600, websocket: 250 };
 const PROBE_MS = 130_000;
 
 /** One connection to one shard. What is sent on its stream waits until it has opened. */
-export type Connection = Pipe;
+export type Connection = Channel;
 
 /** Dials the relays of one cluster. */
 export class Dialer {
@@ -63,7 +63,7 @@ export class Dialer {
     return `${scheme}${this.isSecure ? "s" : ""}://${hostOf(endpoint)}:${endpoint.web?.http_port}`;
   }
 
-  private open(endpoint: Endpoint, transport: Transport, listener: Listener): Pipe {
+  private open(endpoint: Endpoint, transport: Transport, listener: Listener): Channel {
     const { address, web } = endpoint;
     if (transport === "webtransport") {
       const port = address.slice(address.lastIndexOf(":") + 1);
@@ -77,15 +77,15 @@ export class Dialer {
 const hostOf = ({ address, web }: Endpoint) =>
   web?.name ?? address.slice(0, address.lastIndexOf(":"));
 
-/** Tries one pipe after another without giving up the last, and keeps the first that opens. */
+/** Tries one channel after another without giving up the last, and keeps the first that opens. */
 class Race implements Connection {
-  private readonly running = new Set<Pipe>();
-  private winner: Pipe | undefined;
+  private readonly running = new Set<Channel>();
+  private winner: Channel | undefined;
   private unsent: Uint8Array[] = [];
   private timer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(
-    private readonly untried: ((listener: Listener) => Pipe)[],
+    private readonly untried: ((listener: Listener) => Channel)[],
     private readonly headStartMs: number,
     private readonly owner: Listener,
   ) {
@@ -108,18 +108,18 @@ class Race implements Connection {
   private tryNext(): void {
     const open = this.untried.shift();
     if (!open) return;
-    const pipe: Pipe = open({
-      opened: () => this.running.has(pipe) && this.onOpened(pipe),
-      stream: (bytes) => pipe === this.winner && this.owner.stream(bytes),
-      datagram: (bytes) => pipe === this.winner && this.owner.datagram(bytes),
-      closed: () => this.running.delete(pipe) && this.onClosed(),
+    const channel: Channel = open({
+      opened: () => this.running.has(channel) && this.onOpened(channel),
+      stream: (bytes) => channel === this.winner && this.owner.stream(bytes),
+      datagram: (bytes) => channel === this.winner && this.owner.datagram(bytes),
+      closed: () => this.running.delete(channel) && this.onClosed(),
     });
-    this.running.add(pipe);
+    this.running.add(channel);
     this.timer = setTimeout(() => this.tryNext(), this.headStartMs);
   }
 
-  private onOpened(pipe: Pipe): void {
-    this.keepOnly(pipe);
+  private onOpened(channel: Channel): void {
+    this.keepOnly(channel);
     for (const message of this.unsent.splice(0)) this.send(message);
     this.owner.opened();
   }
@@ -130,11 +130,11 @@ class Race implements Connection {
     if (this.running.size === 0) this.owner.closed();
   }
 
-  private keepOnly(winner: Pipe | undefined): void {
+  private keepOnly(winner: Channel | undefined): void {
     this.winner = winner;
     this.untried.length = 0;
-    for (const pipe of this.running) {
-      if (pipe !== winner && this.running.delete(pipe)) pipe.close();
+    for (const channel of this.running) {
+      if (channel !== winner && this.running.delete(channel)) channel.close();
     }
   }
 }

@@ -1,7 +1,13 @@
 /** Runs the Rust viewer on the browser's clock and connections. */
 
-import { type Feed, type Invitation, type NetNews, type NetOrder, NO_LINK } from "../mail";
 import { SOUND, type Unit } from "../media";
+import {
+  type Invitation,
+  type MediaMessage,
+  type NetCommand,
+  type NetEvent,
+  NO_LINK,
+} from "../messages";
 import type { NetStatus } from "../status";
 import { Client, type Endpoint, type Input, type Micros, type Output } from "./client";
 import { type Connection, Dialer } from "./dialer";
@@ -44,8 +50,8 @@ export class Driver {
   constructor(
     private readonly module: WebAssembly.Module,
     private readonly invitation: Invitation,
-    private readonly post: (news: NetNews) => void,
-    private readonly decoders: { postMessage(feed: Feed, transfer?: Transferable[]): void },
+    private readonly post: (event: NetEvent) => void,
+    private readonly decoders: { postMessage(feed: MediaMessage, transfer?: Transferable[]): void },
   ) {
     this.dialer = new Dialer(invitation);
     this.nextToken = invitation.token ?? "";
@@ -55,33 +61,33 @@ export class Driver {
   }
 
   /** Carries out what the page says. */
-  obey(order: NetOrder): void {
-    switch (order.type) {
+  onCommand(command: NetCommand): void {
+    switch (command.type) {
       case "look":
-        this.turn((now) => {
-          const { gaze, fov, limits, stop } = order;
-          const at = Math.round(order.sampledMs * 1000) + this.lag(now, order.sentMs);
+        this.step((now) => {
+          const { gaze, fov, limits, stop } = command;
+          const at = Math.round(command.sampledMs * 1000) + this.lag(now, command.sentMs);
           this.look = { look: { at, gaze, fov, limits, stop } };
           this.input(now, this.look);
         });
         break;
       case "turned":
-        this.turn((now) => this.input(now, { turned: Math.min(order.sharpMs, 2 ** 31) }));
+        this.step((now) => this.input(now, { turned: Math.min(command.sharpMs, 2 ** 31) }));
         break;
       case "room":
-        if ("presence" in order.input) this.presence = { room: order.input };
-        this.turn((now) => this.input(now, { room: order.input }));
+        if ("presence" in command.input) this.presence = { room: command.input };
+        this.step((now) => this.input(now, { room: command.input }));
         break;
       case "throttle":
-        this.throttle.rate = order.rate;
-        this.throttle.delay = this.upstream.delay = order.delayMs * 500;
+        this.throttle.rate = command.rate;
+        this.throttle.delay = this.upstream.delay = command.delayMs * 500;
         break;
       case "token":
-        this.nextToken = order.token;
+        this.nextToken = command.token;
         this.renewToken();
         break;
       case "suspend":
-        this.suspendedTake = order.take;
+        this.suspendedTake = command.take;
         this.leave(SUSPEND_MS);
         break;
       case "resume":
@@ -96,7 +102,7 @@ export class Driver {
     const [secure, seed] = [relay.startsWith("https:"), Math.floor(Math.random() * 2 ** 32)];
     this.token = this.nextToken;
     this.client = new Client(this.module);
-    this.turn((now) => {
+    this.step((now) => {
       this.input(now, { join: { call, token: this.token, secure, delay, video, seed } });
       this.input(now, this.presence);
       if (this.look) this.input(now, this.look);
@@ -144,14 +150,14 @@ export class Driver {
       if (outputs.some((it) => it.type === "take" && it.id === this.suspendedTake)) {
         this.leave(SUSPEND_MS);
       }
-      for (const output of outputs) if (client === this.client) this.carryOut(output);
+      for (const output of outputs) if (client === this.client) this.onOutput(output);
     } catch (error) {
       console.error("panorelay: starting again after", error);
       this.leave(RESTART_MS);
     }
   }
 
-  private carryOut(output: Output): void {
+  private onOutput(output: Output): void {
     switch (output.type) {
       case "dial":
         this.dial(output.conn, output.endpoint);
@@ -209,11 +215,11 @@ export class Driver {
     // A packet that the throttle holds may outlive its viewer, and the next numbers afresh.
     const tell = (act: (client: Client) => Output[]) => client === this.client && this.call(act);
     const connection = this.dialer.dial(endpoint, {
-      opened: () => this.turn((now) => this.input(now, { opened: conn })),
-      closed: () => this.turn((now) => this.input(now, { closed: conn })),
-      stream: (bytes) => this.turn((now) => tell((it) => it.stream(now, conn, bytes))),
+      opened: () => this.step((now) => this.input(now, { opened: conn })),
+      closed: () => this.step((now) => this.input(now, { closed: conn })),
+      stream: (bytes) => this.step((now) => tell((it) => it.stream(now, conn, bytes))),
       datagram: (bytes) =>
-        this.turn((now) => {
+        this.step((now) => {
           const deliver = (at: Micros) => tell((it) => it.datagram(at, conn, bytes));
           if (this.throttle.isIdle()) deliver(now);
           else this.throttle.offer(now, bytes.length, deliver);
@@ -229,11 +235,11 @@ export class Driver {
   }: Output & { type: "probe" }): Promise<void> {
     const { client } = this;
     const body = await this.dialer.probe(endpoint, withCredentials);
-    if (client === this.client) this.turn((now) => this.input(now, { probed: { probe, body } }));
+    if (client === this.client) this.step((now) => this.input(now, { probed: { probe, body } }));
   }
 
   /** Does something now, after all that came before it and before all that it makes due. */
-  private turn(act: (now: Micros) => void = () => {}): void {
+  private step(act: (now: Micros) => void = () => {}): void {
     const now = clock();
     for (const { at, packet } of this.throttle.crossed(now)) packet(at);
     for (const { packet } of this.upstream.crossed(now)) packet();
@@ -253,7 +259,7 @@ export class Driver {
     this.timerAt = at;
     const fire = () => {
       this.timerAt = Number.POSITIVE_INFINITY;
-      this.turn();
+      this.step();
     };
     this.timer = setTimeout(fire, Math.ceil((at - now) / 1000));
   }

@@ -3,17 +3,22 @@
  * packet may wait for decoding or drawing.
  */
 
-import type { NetOrder } from "../mail";
+import type { NetCommand } from "../messages";
 import { Driver } from "./driver";
 
 let driver: Driver | undefined;
-/** The latest order of each kind that came while the page was loading the viewer. */
-const early = new Map<string, NetOrder>();
+/** The latest command of each kind that came while the page was loading the viewer. */
+const early = new Map<string, NetCommand>();
 
-self.onmessage = ({ data: order }: MessageEvent<NetOrder>) => {
-  if (order.type === "join") {
-    driver = new Driver(order.module, order.invitation, (news) => postMessage(news), order.port);
-    for (const waiting of early.values()) driver.obey(waiting);
-  } else if (driver) driver.obey(order);
-  else early.set(order.type, order);
+self.onmessage = ({ data: command }: MessageEvent<NetCommand>) => {
+  if (command.type === "join") {
+    driver = new Driver(
+      command.module,
+      command.invitation,
+      (event) => postMessage(event),
+      command.port,
+    );
+    for (const waiting of early.values()) driver.onCommand(waiting);
+  } else if (driver) driver.onCommand(command);
+  else early.set(command.type, command);
 };

@@ -1,7 +1,7 @@
 /** The overlay's panel: what the viewer is getting, and from where. */
 
 import { TINTS } from "../draw/renderer";
-import type { Relay, Uplink } from "../mail";
+import type { Relay, Uplink } from "../messages";
 import type { Viewer } from "../viewer";
 
 const LEVEL_NAMES = ["Base", "Low", "Middle", "Top"];

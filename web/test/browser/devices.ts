@@ -1,7 +1,7 @@
 /** Makes Chromium behave as other devices do, and watches what it downloads. */
 
 import type { Page } from "playwright-core";
-import type { DecodeOrder, Feed } from "../../src/mail";
+import type { DecodeCommand, MediaMessage } from "../../src/messages";
 import { coverage, type Layout } from "../../src/sphere";
 
 export const PHONE = { width: 390, height: 844 };
@@ -99,9 +99,9 @@ declare global {
 export function keepUnits(): void {
   globalThis.units = [];
   const { postMessage } = Worker.prototype;
-  Worker.prototype.postMessage = function (order: DecodeOrder, transfer) {
+  Worker.prototype.postMessage = function (order: DecodeCommand, transfer) {
     if (order.type !== "listen") return postMessage.call(this, order, transfer as object);
-    order.port.onmessage = ({ data }: MessageEvent<Feed>) => {
+    order.port.onmessage = ({ data }: MessageEvent<MediaMessage>) => {
       const news = data.type === "units" ? data.units : [];
       units.push(...news.map(({ track, bytes }) => ({ track, bytes: bytes.length })));
       postMessage.call(this, data);

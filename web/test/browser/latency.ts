@@ -4,6 +4,7 @@
  */
 
 import type { ChildProcess } from "node:child_process";
+import { randomBytes } from "node:crypto";
 import type { Writable } from "node:stream";
 import { setTimeout as sleep } from "node:timers/promises";
 import { linkOf, Site } from "./site";
@@ -17,7 +18,7 @@ const BURST_MS = Number(process.env.BURST_MS ?? 0);
 const SETTINGS = process.env.SETTINGS ?? "";
 const FPS = 30;
 /** Long enough for both jitter buffers to have forgotten the start. */
-const SETTLE_MS = 50_000;
+const SETTLE_MS = Number(process.env.SETTLE_S ?? 50) * 1000;
 const MEASURE_MS = 15_000;
 /** The picture is painted at one pixel for every 2 degrees, and ffmpeg enlarges it. */
 const PAINTED = { width: 180, height: 90 };
@@ -57,7 +58,8 @@ async function film(camera: ChildProcess): Promise<void> {
     const seconds = (Date.now() - startMs) / 1000;
     if (seconds * FPS >= frames) pictures?.write(paint(frames++, Date.now()));
     const heard = Math.floor(seconds * 48_000);
-    if (HAS_SOUND) sound?.write(new Uint8Array((heard - samples) * 4));
+    // Silence would be so small in AAC that MPEG-TS gathers a quarter of a second of it in a packet.
+    if (HAS_SOUND) sound?.write(randomBytes((heard - samples) * 4));
     samples = heard;
     if (Date.now() - sentMs >= BURST_MS) {
       sentMs = Date.now();

@@ -1,6 +1,6 @@
 /** One connection to one shard, over either transport. It moves bytes and reads none of them. */
 
-import { weeklyHashes } from "./weekly";
+import { weeklyHashes } from "./certificate";
 
 /** Chromium keeps one unread datagram unless told otherwise. This is a second of a fast link. */
 const UNREAD_DATAGRAMS = 4096;
@@ -11,7 +11,7 @@ const [MESSAGE, DATAGRAM] = [0, 1];
 /** On a stream each message follows its length. A WebSocket frame has its own. */
 const LENGTH_BYTES = 4;
 
-/** What a pipe tells its owner. If one of these throws, the pipe closes. */
+/** What a channel tells its owner. If one of these throws, the channel closes. */
 export interface Listener {
   opened(): void;
   /** The next bytes of the reliable stream. */
@@ -22,7 +22,7 @@ export interface Listener {
 }
 
 /** An attempt at a connection. Nothing may be sent before it has opened. */
-export interface Pipe {
+export interface Channel {
   /** Sends one whole message, with its length. */
   send(message: Uint8Array): void;
   sendDatagram(bytes: Uint8Array): void;
@@ -32,7 +32,11 @@ export interface Pipe {
 const ignore = () => {};
 
 /** Dials by WebTransport. `key` vouches for a relay whose certificate nobody signed. */
-export function openWebTransport(url: string, key: string | undefined, listener: Listener): Pipe {
+export function openWebTransport(
+  url: string,
+  key: string | undefined,
+  listener: Listener,
+): Channel {
   let transport: WebTransport | undefined;
   let stream: WritableStreamDefaultWriter | undefined;
   let datagrams: WritableStreamDefaultWriter | undefined;
@@ -74,7 +78,7 @@ export function openWebTransport(url: string, key: string | undefined, listener:
 }
 
 /** Dials by WebSocket. */
-export function openWebSocket(url: string, listener: Listener): Pipe {
+export function openWebSocket(url: string, listener: Listener): Channel {
   const socket = new WebSocket(url);
   socket.binaryType = "arraybuffer";
   socket.onopen = listener.opened;

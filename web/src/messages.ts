@@ -77,13 +77,13 @@ export const NO_LINK: Link = {
 };
 
 /** A head and a screen, as the page has them now. */
-export interface Sight {
+export interface Viewport {
   readonly gaze: Gaze;
   readonly fov: Fov;
 }
 
 /** From the page to the network's thread. */
-export type NetOrder =
+export type NetCommand =
   | { type: "join"; module: WebAssembly.Module; invitation: Invitation; port: MessagePort }
   /** Its times are on the page's clock. */
   | ({
@@ -92,7 +92,7 @@ export type NetOrder =
       stop: Stop | undefined;
       sampledMs: number;
       sentMs: number;
-    } & Sight)
+    } & Viewport)
   /** For when the present one is refused, or at once if it has been. */
   | { type: "token"; token: string }
   /** Download nothing for as long as the call is in this take. */
@@ -103,7 +103,7 @@ export type NetOrder =
   | { type: "throttle"; rate: number; delayMs: number };
 
 /** From the network's thread to the page. */
-export type NetNews =
+export type NetEvent =
   | { type: "status"; status: NetStatus }
   | { type: "link"; link: Link }
   | { type: "room"; output: RoomOutput }
@@ -112,22 +112,22 @@ export type NetNews =
   | { type: "due"; frame: number };
 
 /** From the network's thread to the decoders', by the port that the page gave each. */
-export type Feed =
+export type MediaMessage =
   | { type: "take"; take: Take }
   | { type: "units"; units: Unit[] }
   /** It is due now, and its units have been sent. */
   | { type: "picture"; picture: Picture };
 
 /** To the decoders' thread. */
-export type DecodeOrder =
-  | Feed
+export type DecodeCommand =
+  | MediaMessage
   | { type: "listen"; port: MessagePort; relay: string }
   /** A hidden page needs no pictures. */
-  | ({ type: "look"; isHidden: boolean } & Sight)
+  | ({ type: "look"; isHidden: boolean } & Viewport)
   /** The page is done with one picture of this take. */
   | { type: "taken"; take: number | undefined };
 
 /** From the decoders' thread to the page. A take comes this way to stay ahead of its pictures. */
-export type DecodeNews =
+export type DecodeEvent =
   | { type: "take"; take: Take }
   | { type: "decoded"; decoded: Decoded; limits: Omit<Limits, "pixelsPerDeg"> };

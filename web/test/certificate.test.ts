@@ -1,5 +1,5 @@
 import { expect, test } from "vitest";
-import { weeklyHashes } from "../src/net/weekly";
+import { weeklyHashes } from "../src/net/certificate";
 
 /** What `crates/node/src/tls/weekly.rs` makes of this key at this time. */
 const [KEY, THEN_MS] = ["07".repeat(91), 1_800_000_000_000];
