@@ -17,7 +17,7 @@ COPY --from=wasm /src/web/generated generated
 RUN npm run build
 
 FROM rust:1-bookworm AS program
-RUN apt-get update && apt-get install -y --no-install-recommends nasm
+RUN apt-get update && apt-get install -y --no-install-recommends cmake nasm
 WORKDIR /src
 COPY Cargo.toml Cargo.lock ./
 COPY crates crates
@@ -27,7 +27,7 @@ RUN cargo build --release --locked -p panorelay
 
 FROM debian:bookworm-slim
 RUN apt-get update \
-    && apt-get install -y --no-install-recommends ca-certificates \
+    && apt-get install -y --no-install-recommends ca-certificates ffmpeg \
     && rm -rf /var/lib/apt/lists/* \
     && useradd --system --uid 4433 panorelay \
     && install -d -o panorelay -m 700 /var/lib/panorelay

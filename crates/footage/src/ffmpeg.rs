@@ -59,7 +59,7 @@ impl Reader {
         let mut process = Process::spawn(|command| {
             command.args(["-threads", "2", "-i"]).arg(path).args(["-map", "0:v:0"]);
             command.args(filter.iter().flat_map(|filter| ["-vf", filter]));
-            command.args(["-vsync", "passthrough", "-pix_fmt", "yuv420p"]);
+            command.args(["-fps_mode", "passthrough", "-pix_fmt", "yuv420p"]);
             command.args(["-f", "yuv4mpegpipe", "pipe:1"]).stdout(Stdio::piped());
         })?;
         let mut output = BufReader::new(process.child.stdout.take().expect("piped above"));

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io::{BufRead, BufReader, ErrorKind};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, ChildStdin, Command};
+use std::sync::LazyLock;
 use std::thread::{self, JoinHandle};
 
 use crate::Error;
@@ -25,6 +26,15 @@ impl Ffmpeg {
         // Ctrl-C is for us, who then end ffmpeg. If we are killed, its closed pipe ends it.
         command.process_group(0);
         command
+    }
+
+    /// The option that sets how frames are timed: `-fps_mode` came in ffmpeg 5.1, and `-vsync` went in 9.
+    pub fn fps_mode() -> &'static str {
+        static HAS_FPS_MODE: LazyLock<bool> = LazyLock::new(|| {
+            let help = Command::new("ffmpeg").args(["-h", "long"]).output();
+            help.is_ok_and(|help| String::from_utf8_lossy(&help.stdout).contains("-fps_mode"))
+        });
+        if *HAS_FPS_MODE { "-fps_mode" } else { "-vsync" }
     }
 
     pub fn spawn(command: &mut Command) -> Result<Self, Error> {

@@ -3,6 +3,7 @@
 mod avi;
 mod fisheye;
 mod jitter_buffer;
+mod mpegts;
 mod probe;
 mod push;
 
@@ -271,7 +272,7 @@ fn output_options(command: &mut Command, colour_filter: &str, fps: Option<f64>) 
     command.args(["-map", "0:v:0", "-map", "0:a:0?", "-vf", colour_filter]);
     command.args(fps.iter().flat_map(|fps| ["-r".into(), fps.to_string()]));
     // Frames are repeated or dropped, and sound is stretched, so that counts alone tell the time.
-    command.args(["-vsync", "cfr", "-c:v", "rawvideo", "-pix_fmt", "yuv420p"]);
+    command.args([Ffmpeg::fps_mode(), "cfr", "-c:v", "rawvideo", "-pix_fmt", "yuv420p"]);
     let resample = "aresample=48000:async=1000:min_hard_comp=0.03:first_pts=0";
     // The muxer writes in the order of timestamps. With the sound's moved a frame earlier, and in
     // small packets, a picture leaves as soon as its own sound is in, and not with the next picture.

@@ -4,7 +4,7 @@ use std::io::{self, Read};
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
-use super::{Input, Probe, check_shape, output_options};
+use super::{Input, Probe, check_shape, mpegts, output_options};
 use crate::Error;
 use crate::ffmpeg::Ffmpeg;
 
@@ -56,9 +56,12 @@ impl<R: Read + Send + 'static> Push<R> {
         let (began, mut prefix) = (Instant::now(), Vec::new());
         for analysis_us in ANALYSIS_US {
             let options = [&["-f", format, "-analyzeduration", analysis_us], &CONFINEMENT[..]];
-            let options = options.concat();
+            let mut options = options.concat();
             if let Some(probe) = Probe::of_stream(&options, &mut prefix, &mut stream)? {
                 check_shape(probe.size, probe.fps)?;
+                if container == Container::MpegTs && mpegts::has_whole_frames(&prefix) {
+                    options.extend(["-fflags", "+noparse"]);
+                }
                 return Ok(Self { stream, prefix, options, probe, began });
             }
         }

@@ -3,6 +3,8 @@
 //! Each peer has a task of its own around `srt-protocol`'s state machines, and the shared task only
 //! sorts datagrams by address. The library panics at some packets, and so ends only their sender.
 
+mod reorder;
+
 use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
@@ -25,6 +27,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use self::reorder::ReorderBuffer;
 use crate::connection::Writer;
 use crate::params::params;
 use crate::registry::{Protocol, Refusal, Registry};
@@ -131,13 +134,21 @@ impl Peer {
     }
 
     async fn receive(&mut self, mut connection: DuplexConnection, writer: Writer) {
+        let settings = connection.settings();
+        let mut reorder = ReorderBuffer::new(settings.init_seq_num, settings.recv_tsbpd_latency);
         let mut input = Input::Timer;
         loop {
+            if let Input::Packet(Ok((Packet::Data(data), _))) = &input
+                && data.dest_sockid == connection.settings().local_sockid
+            {
+                reorder.push(Instant::now(), data.seq_number, data.payload.clone());
+            }
+            while let Some(payload) = reorder.pop(Instant::now()) {
+                writer.write(payload).await;
+            }
             input = match connection.handle_input(Instant::now(), input) {
-                Action::ReleaseData((_, bytes)) => {
-                    writer.write(bytes).await;
-                    Input::DataReleased
-                }
+                // The library acknowledges and asks for retransmissions, but its data comes too late.
+                Action::ReleaseData(_) => Input::DataReleased,
                 Action::SendPacket((packet, _)) => {
                     self.send(&packet).await;
                     Input::PacketSent

@@ -1,0 +1,96 @@
+//! Puts SRT's data packets in order, and passes each on as soon as it can.
+//!
+//! SRT's own delivery (TSBPD, draft-sharabayko-srt section 4.5) is a fixed jitter buffer: it holds
+//! every packet for the whole latency. The decoder's jitter buffer adapts to the link, so here a
+//! packet waits only for a retransmission.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use srt_protocol::packet::SeqNumber;
+
+/// The most packets that wait behind a gap: libsrt's default receive buffer.
+const MAX_WAITING: usize = 8192;
+
+/// A reorder buffer.
+pub struct ReorderBuffer {
+    /// How long a packet waits for those before it.
+    latency: Duration,
+    /// The sequence number that is to be passed on next, and how many came before it.
+    next: SeqNumber,
+    passed: u64,
+    /// Payloads and their arrival times, by their place in the stream.
+    waiting: BTreeMap<u64, (Bytes, Instant)>,
+}
+
+impl ReorderBuffer {
+    /// A buffer for a stream that starts at `first`.
+    pub fn new(first: SeqNumber, latency: Duration) -> Self {
+        Self { latency, next: first, passed: 0, waiting: BTreeMap::new() }
+    }
+
+    /// Takes in a packet, unless it is a duplicate or too late.
+    pub fn push(&mut self, now: Instant, number: SeqNumber, payload: Bytes) {
+        if number >= self.next {
+            let place = self.passed + u64::from(number - self.next);
+            self.waiting.entry(place).or_insert((payload, now));
+        }
+    }
+
+    /// The next payload, if nothing before it is still awaited.
+    pub fn pop(&mut self, now: Instant) -> Option<Bytes> {
+        let is_full = self.waiting.len() > MAX_WAITING;
+        let first = self.waiting.first_entry()?;
+        let missing = *first.key() - self.passed;
+        let (_, arrived) = first.get();
+        if missing > 0 && now < *arrived + self.latency && !is_full {
+            return None;
+        }
+        self.passed += missing + 1;
+        self.next += missing as u32 + 1;
+        Some(first.remove().0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LATENCY: Duration = Duration::from_millis(120);
+
+    /// Delivers packets, as (milliseconds, number), to a stream whose sequence numbers wrap after
+    /// its second. Returns the same for what is passed on.
+    fn passed_on(arrivals: &[(u64, u8)]) -> Vec<(u64, u8)> {
+        let (start, first) = (Instant::now(), SeqNumber::new_truncate(SeqNumber::MAX - 2));
+        let (mut buffer, mut passed) = (ReorderBuffer::new(first, LATENCY), Vec::new());
+        for ms in 0..1000 {
+            let now = start + Duration::from_millis(ms);
+            for &(_, number) in arrivals.iter().filter(|(at, _)| *at == ms) {
+                buffer.push(now, first + u32::from(number), vec![number].into());
+            }
+            while let Some(payload) = buffer.pop(now) {
+                passed.push((ms, payload[0]));
+            }
+        }
+        passed
+    }
+
+    #[test]
+    fn packets_in_order_do_not_wait() {
+        let arrivals = [(0, 0), (5, 1), (9, 2), (20, 3)];
+        assert_eq!(passed_on(&arrivals), arrivals);
+    }
+
+    #[test]
+    fn a_retransmission_is_awaited_and_duplicates_are_dropped() {
+        let arrivals = [(0, 0), (5, 2), (6, 3), (7, 2), (50, 1), (60, 1)];
+        assert_eq!(passed_on(&arrivals), [(0, 0), (50, 1), (50, 2), (50, 3)]);
+    }
+
+    #[test]
+    fn a_gap_is_skipped_after_the_latency() {
+        let arrivals = [(0, 0), (5, 3), (200, 1), (210, 4)];
+        assert_eq!(passed_on(&arrivals), [(0, 0), (125, 3), (210, 4)]);
+    }
+}
