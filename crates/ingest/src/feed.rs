@@ -12,11 +12,11 @@ use panorelay_node::clock;
 use panorelay_proto::call::CallName;
 use panorelay_proto::sphere::Tile;
 
-use crate::CallState;
 use crate::capacity::Grant;
 use crate::connection::{Closer, Connection};
 use crate::params::params;
 use crate::registry::Registry;
+use crate::status::CallState;
 
 /// How long `advance` waits for a connection before it lets the publisher do its other work.
 const CONNECTION_WAIT: Duration = Duration::from_secs(1);

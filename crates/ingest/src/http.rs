@@ -17,7 +17,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use tokio::net::TcpListener;
 
 use crate::registry::Registry;
-use crate::{CallState, Status};
+use crate::status::{CallState, Status};
 
 const MAX_CLIENTS: usize = 64;
 const MAX_STAY: Duration = Duration::from_secs(60);

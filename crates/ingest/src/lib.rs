@@ -10,6 +10,7 @@
 
 mod call;
 mod capacity;
+mod config;
 mod connection;
 mod feed;
 mod http;
@@ -21,71 +22,20 @@ mod srt;
 mod status;
 
 use std::io;
-use std::net::{IpAddr, SocketAddr, TcpListener, UdpSocket};
+use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::sync::Arc;
 
 use panorelay_node::http::Room;
-use panorelay_node::keys::Keys;
-use panorelay_node::tls::{Identity, Trust};
 use panorelay_proto::call::CallName;
-use serde::Serialize;
 use tokio::runtime::Runtime;
 
+pub use self::config::{Config, IsRevoked, Ports, Tiling};
 pub use self::key::StreamKey;
 use self::registry::Registry;
 pub use self::status::{CallState, CallStatus, Status};
 
 /// Connections of each protocol that have not yet shown a stream key.
 const MAX_UNAUTHENTICATED: usize = 256;
-
-/// Says whether a call's stream keys have been withdrawn.
-pub type IsRevoked = Box<dyn Fn(&CallName) -> bool + Send + Sync>;
-
-/// What an ingest is started with.
-pub struct Config {
-    /// The address that its ports are bound to.
-    pub listen: IpAddr,
-    /// Its ports. 0 stands for any that is free.
-    pub ports: Ports,
-    /// Its certificate, for RTMPS and HTTPS.
-    pub identity: Identity,
-    /// The cluster's keys, which check stream keys and sign the cameras' tokens.
-    pub keys: Arc<Keys>,
-    /// Asked of every valid stream key.
-    pub is_revoked: IsRevoked,
-    /// Addresses of any relays of the cluster. There must be one.
-    pub entries: Vec<SocketAddr>,
-    /// Which relays to believe.
-    pub trust: Trust,
-    /// How streams are tiled.
-    pub tiling: Tiling,
-}
-
-/// Where an ingest listens.
-#[derive(Clone, Copy, Debug, Serialize)]
-pub struct Ports {
-    /// RTMP, on TCP.
-    pub rtmp: u16,
-    /// RTMP inside TLS, on TCP.
-    pub rtmps: u16,
-    /// SRT, on UDP.
-    pub srt: u16,
-    /// Status and metrics, on TCP.
-    pub http: Option<u16>,
-}
-
-/// How streams are tiled.
-#[derive(Clone, Copy, Debug)]
-pub struct Tiling {
-    /// The cores that all calls together may keep busy.
-    pub cores: f64,
-    /// The most pixels around the horizon.
-    pub max_width: usize,
-    /// Whether a call keeps its size even if frames are then late.
-    pub keep_size: bool,
-    /// With the field of view of each lens, dual fisheye is stitched. Without, it is refused.
-    pub fisheye_fov_deg: Option<f32>,
-}
 
 /// A running ingest. Dropping it cuts every camera off.
 pub struct Ingest {
@@ -114,7 +64,8 @@ impl Ingest {
         let runtime = builder.worker_threads(2).thread_name("ingest").enable_all().build()?;
         let _entered = runtime.enter();
         let tls = rtmp::tls_acceptor(config.identity.clone());
-        let (registry, room) = (Arc::new(Registry::new(config)), || Room::new(MAX_UNAUTHENTICATED));
+        let (registry, room) =
+            (Arc::new(Registry::new(config, call::spawn)), || Room::new(MAX_UNAUTHENTICATED));
         tokio::spawn(rtmp::listen(rtmp.try_into()?, None, registry.clone(), room()));
         tokio::spawn(rtmp::listen(rtmps.try_into()?, Some(tls), registry.clone(), room()));
         tokio::spawn(srt::listen(srt::prepare(srt)?, registry.clone(), room()));

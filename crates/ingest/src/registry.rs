@@ -1,6 +1,7 @@
 //! The calls of one ingest: whom to admit, which call a connection joins, and how many cores it gets.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -10,8 +11,10 @@ use panorelay_proto::call::CallName;
 use parking_lot::{Condvar, Mutex};
 
 use crate::capacity::{self, Grant};
+use crate::config::Config;
 use crate::connection::{self, Closer, Connection, Writer};
-use crate::{CallState, CallStatus, Config, Status, StreamKey, call};
+use crate::key::StreamKey;
+use crate::status::{CallState, CallStatus, Status};
 
 /// How long an ended call stays in the status, so that its owner can read what went wrong.
 const KEEP_ENDED: Duration = Duration::from_secs(3600);
@@ -40,14 +43,19 @@ pub enum Refusal {
 /// What a call has been told to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stop {
-    /// To tell its viewers that it is over.
+    /// Tell its viewers that the call is over.
     End,
-    /// To leave them waiting for another ingest.
+    /// Leave its viewers waiting for another ingest.
     HandOver,
 }
 
+/// Starts the thread that publishes a call.
+type Spawn = fn(Arc<Registry>, CallName) -> io::Result<()>;
+
+/// The state that all connections and calls of an ingest share.
 pub struct Registry {
     pub config: Config,
+    spawn: Spawn,
     state: Mutex<State>,
     /// Signalled when a call has a new connection, or is to stop.
     changed: Condvar,
@@ -71,10 +79,11 @@ struct Running {
 }
 
 impl Registry {
-    pub fn new(config: Config) -> Self {
+    pub fn new(config: Config, spawn: Spawn) -> Self {
         let status = Status { cores: config.tiling.cores, ..Status::default() };
         Self {
             config,
+            spawn,
             state: Mutex::new(State { status, ..State::default() }),
             changed: Condvar::new(),
         }
@@ -142,7 +151,7 @@ impl Registry {
                     state.status.calls.remove(&old);
                 }
                 let has_room = state.status.cores - state.status.busy_cores() >= MIN_FREE_CORES;
-                if !has_room || call::spawn(self.clone(), call.clone()).is_err() {
+                if !has_room || (self.spawn)(self.clone(), call.clone()).is_err() {
                     let problem = Some(Refusal::Busy.to_string());
                     state
                         .status

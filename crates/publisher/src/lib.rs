@@ -1,68 +1,15 @@
 //! Joins an encoder to a camera on its network thread: what `panorelay publish` and
 //! `panorelay ingest` share.
 
+mod config;
 mod publisher;
 
-use std::net::SocketAddr;
 use std::time::SystemTime;
 
-use panorelay_node::tls::Trust;
-use panorelay_proto::call::CallName;
-use panorelay_proto::recording::RecordMode;
 use panorelay_proto::unit::TakeId;
 
+pub use self::config::{Config, Progress, Report};
 pub use self::publisher::Publisher;
-
-/// Where and how to publish.
-pub struct Config {
-    /// Addresses of any relays of the cluster. There must be one.
-    pub entries: Vec<SocketAddr>,
-    /// Which relays to believe.
-    pub trust: Trust,
-    /// The call.
-    pub call: CallName,
-    /// What gives the right to publish it.
-    pub token: String,
-    /// Whether the cluster is to record it, and at which level.
-    pub record: RecordMode,
-    /// Asked between frames: whether to stop.
-    pub should_stop: Box<dyn Fn() -> bool + Send>,
-    /// Is given whatever the user should hear of.
-    pub report: Box<dyn Fn(Report) + Send>,
-}
-
-/// Something that the user should hear of.
-#[derive(Clone, Debug, PartialEq)]
-pub enum Report {
-    /// A line of news.
-    Notice(String),
-    /// The recording is in danger.
-    Warning(String),
-    /// The totals, every second.
-    Progress(Progress),
-}
-
-/// What a publisher has done since it started, over all its takes.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct Progress {
-    /// For how long it has run.
-    pub seconds: f64,
-    /// Frames given to the camera.
-    pub frames: u64,
-    /// Their size in all tracks.
-    pub bytes: usize,
-    /// How many of them two relays have on disk. None unless the call is recorded.
-    pub saved: Option<u64>,
-}
-
-impl std::fmt::Display for Progress {
-    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { seconds, frames, bytes, saved } = *self;
-        let mbps = bytes as f64 * 8e-6 / seconds;
-        write!(out, "{seconds:.0} s: {frames} frames at {mbps:.1} Mbit/s")?;
-        saved.map_or(Ok(()), |saved| write!(out, ", {saved} saved"))
-    }
-}
 
 /// Milliseconds since 1970, so that a camera that restarts begins a later take.
 pub fn new_take_id() -> TakeId {

@@ -15,13 +15,13 @@ use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Level, Track, Unit};
 use panorelay_proto::units::{Time, TimeDelta};
 
-use crate::{Config, Progress, Report};
+use crate::config::{Config, Progress, Report};
 
-/// Over half an hour of acknowledgements, should the source stall.
+/// The camera's outputs that may queue while the source stalls: over half an hour of acknowledgements.
 const MAX_OUTPUTS: usize = 1 << 16;
 /// How long a relay has to answer at the start, and the last frames to be delivered at the end.
-const PATIENCE: TimeDelta = TimeDelta::secs(10.0);
-/// Short, because between two takes the viewers are waiting too.
+const RELAY_TIMEOUT: TimeDelta = TimeDelta::secs(10.0);
+/// How often an ending take is polled. It is short because viewers wait between two takes.
 const END_POLL: Duration = Duration::from_millis(10);
 const PROGRESS_EVERY: TimeDelta = TimeDelta::secs(1.0);
 /// How often it asks whether to stop, while it waits.
@@ -96,7 +96,7 @@ impl Publisher {
     /// Goes on with a later take. Relays then refuse the last, so that one is first seen saved.
     pub fn begin(&mut self, take: Take) -> anyhow::Result<()> {
         self.camera.act(|now, camera, _| camera.hand_over(now))?;
-        self.see_out()?;
+        self.wait_until_done()?;
         (self.camera, self.outputs) = dial(&self.config, take)?;
         Ok(())
     }
@@ -104,9 +104,9 @@ impl Publisher {
     /// Keeps the user informed until `time`, and says whether the take should go on.
     pub fn wait_until(&mut self, time: Time) -> anyhow::Result<bool> {
         loop {
-            self.hear()?;
+            self.handle_outputs()?;
             let now = clock::now();
-            ensure!(self.live || now < self.started + PATIENCE, "no relay answers");
+            ensure!(self.live || now < self.started + RELAY_TIMEOUT, "no relay answers");
             if now >= self.next_progress {
                 (self.config.report)(Report::Progress(self.progress(now)));
                 self.next_progress = now + PROGRESS_EVERY;
@@ -142,7 +142,7 @@ impl Publisher {
         self.conclude()
     }
 
-    /// The same, but viewers are left waiting for another publisher.
+    /// Like [`Self::finish`], but viewers are left waiting for another publisher.
     pub fn hand_over(self) -> anyhow::Result<()> {
         self.camera.act(|now, camera, _| camera.hand_over(now))?;
         self.conclude()
@@ -150,7 +150,7 @@ impl Publisher {
 
     fn conclude(mut self) -> anyhow::Result<()> {
         let ended = clock::now();
-        self.see_out()?;
+        self.wait_until_done()?;
         ensure!(self.live, "no relay answered");
         self.config.notice(format!("Ended after {}", self.progress(ended)));
         let unsaved = self.frames.saturating_sub(self.saved);
@@ -159,14 +159,14 @@ impl Publisher {
     }
 
     /// Waits for a camera that is ending its take, for as long as it goes on saving frames.
-    fn see_out(&mut self) -> anyhow::Result<()> {
-        let mut gives_up = clock::now() + PATIENCE;
+    fn wait_until_done(&mut self) -> anyhow::Result<()> {
+        let mut gives_up = clock::now() + RELAY_TIMEOUT;
         loop {
             let (done, saved) = (self.camera.ask(|_, camera, _| camera.is_done())?, self.saved);
             std::thread::sleep(END_POLL);
-            self.hear()?;
+            self.handle_outputs()?;
             if self.saved > saved {
-                gives_up = clock::now() + PATIENCE;
+                gives_up = clock::now() + RELAY_TIMEOUT;
             }
             if done || clock::now() >= gives_up {
                 return Ok(());
@@ -174,7 +174,7 @@ impl Publisher {
         }
     }
 
-    fn hear(&mut self) -> anyhow::Result<()> {
+    fn handle_outputs(&mut self) -> anyhow::Result<()> {
         for output in self.outputs.try_iter() {
             match output {
                 Output::Homes { ingest, second } => {

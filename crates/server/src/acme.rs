@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::data::{self, Folder};
-use crate::front;
+use crate::origin::{origin, redirect_to};
 
 /// How long the authority may take over one whole order.
 const ORDER_TIMEOUT: Duration = Duration::from_secs(120);
@@ -73,7 +73,7 @@ impl Acme {
             certificate_file: home.join(format!("{}.pem", self.name)),
             answers: Arc::default(),
         };
-        client.answer_challenges(listen, crate::origin(&self.name, https_port))?;
+        client.answer_challenges(listen, origin(&self.name, https_port))?;
 
         let file = client.certificate_file.clone();
         if validity(&file).is_none_or(|(_, end)| end <= SystemTime::now()) {
@@ -97,8 +97,7 @@ impl Client {
         let answer = async move |axum::extract::Path(token): axum::extract::Path<String>| {
             answers.lock().get(&token).cloned().ok_or(StatusCode::NOT_FOUND)
         };
-        let router =
-            front::redirect_to(origin).route("/.well-known/acme-challenge/{token}", get(answer));
+        let router = redirect_to(origin).route("/.well-known/acme-challenge/{token}", get(answer));
         let listener = bind_tcp(SocketAddr::new(listen, self.acme.http_port))?.try_into()?;
         let routers = Routers { private: router.clone(), exposed: router };
         tokio::spawn(http::serve(

@@ -26,7 +26,7 @@ use tower_http::services::ServeDir;
 use crate::calls::Call;
 use crate::exports::Export;
 use crate::recordings::Recording;
-use crate::{OWNER_RIGHTS, Site};
+use crate::site::{OWNER_RIGHTS, Site};
 
 const DAY_S: u64 = 86_400;
 const MAX_TITLE_CHARS: usize = 100;

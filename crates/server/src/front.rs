@@ -11,7 +11,7 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::extract::{Query, Request, State};
 use axum::http::{StatusCode, Uri};
-use axum::response::{Redirect, Response};
+use axum::response::Response;
 use axum::{Extension, Router};
 use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
@@ -21,8 +21,10 @@ use serde::Deserialize;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::time::timeout;
 
+use crate::api;
+use crate::origin::redirect_to;
 use crate::relays::Upstream;
-use crate::{Site, api};
+use crate::site::Site;
 
 const MAX_CLIENTS: usize = 1024;
 const MAX_WEBSOCKETS: usize = 2048;
@@ -56,14 +58,6 @@ pub async fn serve(
     let private = Router::new().fallback(forward).with_state(proxy).merge(api::routes(site));
     http::serve(listener, identity, Routers { private, exposed }, Room::new(MAX_CLIENTS), MAX_STAY)
         .await;
-}
-
-/// Sends every request to the same path at `origin`.
-pub fn redirect_to(origin: String) -> Router {
-    Router::new().fallback(async move |uri: Uri| {
-        let path = uri.path_and_query().map_or("/", |path| path.as_str());
-        Redirect::temporary(&format!("{origin}{path}"))
-    })
 }
 
 /// Passes a request to the relay that has the shard it names, or else to the first that answers.

@@ -6,19 +6,21 @@
 mod acme;
 mod api;
 mod calls;
+mod config;
 mod data;
 mod exports;
 mod front;
+mod origin;
 pub mod recordings;
 mod relays;
+mod site;
 
 use std::net::{IpAddr, SocketAddr};
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use panorelay_ingest::{Ingest, Ports, Tiling, bind_tcp};
+use panorelay_ingest::{Ingest, Ports, bind_tcp};
 use panorelay_node::keys::Keys;
 use panorelay_node::tls::{Identity, Trust, self_signed_pem};
 use panorelay_proto::access::Right;
@@ -26,64 +28,23 @@ use tokio::runtime::Runtime;
 
 pub use self::acme::Acme;
 use self::calls::Calls;
+pub use self::config::Config;
 use self::data::Folder;
 use self::exports::Exports;
 use self::recordings::Recordings;
 use self::relays::Relays;
+use self::site::{OWNER_RIGHTS, Site};
 
-/// The owner's page hands out the rights to publish and to take part, so its token must have them.
-const OWNER_RIGHTS: [Right; 3] = [Right::Administer, Right::Publish, Right::Guide];
 /// How long the owner's link works. Every start prints a fresh one.
 const OWNER_LINK_LIFE: Duration = Duration::from_secs(3650 * 86_400);
 /// The longest that an expired recording stays.
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(600);
-
-/// What a server is started with.
-pub struct Config {
-    /// The `panorelay` binary.
-    pub program: PathBuf,
-    /// The folder for keys, certificates, calls and recordings.
-    pub data: PathBuf,
-    /// The address that all ports are bound to.
-    pub listen: IpAddr,
-    /// The address at which the relays are listed. With a name, browsers dial that instead.
-    pub address: IpAddr,
-    /// Its name in DNS, and how to get a certificate for that. Without, it signs its own.
-    pub acme: Option<Acme>,
-    /// The TCP port of the pages and the API. 0 stands for any that is free.
-    pub https_port: u16,
-    /// The first of the relays' UDP ports, or 0.
-    pub relay_port: u16,
-    /// The ports for cameras.
-    pub ingest_ports: Ports,
-    /// How cameras' streams are tiled.
-    pub tiling: Tiling,
-    /// How long after its end a recording is deleted.
-    pub keep_recordings: Option<Duration>,
-    /// Where finished stretches of recordings go, if not to a folder beside the relays' own.
-    pub archive: Option<String>,
-}
 
 /// A running server. Dropping it ends everything at once.
 pub struct Server {
     _runtime: Runtime,
     site: Arc<Site>,
     relays: Relays,
-}
-
-/// What the API's handlers share.
-struct Site {
-    /// The name or address in links.
-    host: String,
-    https_port: u16,
-    is_self_signed: bool,
-    keys: Arc<Keys>,
-    calls: Arc<Calls>,
-    ingest: Ingest,
-    recordings: Recordings,
-    keep_recordings: Option<Duration>,
-    exports: Exports,
-    _folder: Folder,
 }
 
 impl Server {
@@ -174,19 +135,6 @@ impl Server {
             self.supervise();
             std::thread::sleep(Duration::from_millis(50));
         }
-    }
-}
-
-impl Site {
-    fn origin(&self) -> String {
-        origin(&self.host, self.https_port)
-    }
-}
-
-fn origin(host: &str, https_port: u16) -> String {
-    match https_port {
-        443 => format!("https://{host}"),
-        port => format!("https://{host}:{port}"),
     }
 }
 

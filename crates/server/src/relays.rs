@@ -14,7 +14,7 @@ use panorelay_node::local::{Process, VARIABLE_PREFIX};
 use panorelay_node::relay::write_members;
 use panorelay_proto::member::Member;
 
-use crate::Config;
+use crate::config::Config;
 use crate::data::Folder;
 
 /// A frame is saved once two relays hold it. On one disk a third would add nothing.

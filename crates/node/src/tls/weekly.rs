@@ -3,7 +3,7 @@
 //! A browser pins a certificate by its hash, and only if that is valid for under 14 days. But
 //! member lists and open pages must name a relay for months. So each week's certificate follows
 //! from the relay's public key alone, and a page works out the hash for itself
-//! (`web/src/net/weekly.ts`). Nobody checks its signature, which is a constant: the handshake
+//! (`web/src/net/certificate.ts`). Nobody checks its signature, which is a constant: the handshake
 //! proves that the relay holds the key.
 
 use rustls::pki_types::CertificateDer;

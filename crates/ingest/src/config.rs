@@ -1,0 +1,58 @@
+//! An ingest's settings.
+
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+
+use panorelay_node::keys::Keys;
+use panorelay_node::tls::{Identity, Trust};
+use panorelay_proto::call::CallName;
+use serde::Serialize;
+
+/// Says whether a call's stream keys have been withdrawn.
+pub type IsRevoked = Box<dyn Fn(&CallName) -> bool + Send + Sync>;
+
+/// What an ingest is started with.
+pub struct Config {
+    /// The address that its ports are bound to.
+    pub listen: IpAddr,
+    /// Its ports. 0 stands for any that is free.
+    pub ports: Ports,
+    /// Its certificate, for RTMPS and HTTPS.
+    pub identity: Identity,
+    /// The cluster's keys, which check stream keys and sign the cameras' tokens.
+    pub keys: Arc<Keys>,
+    /// Asked of every valid stream key.
+    pub is_revoked: IsRevoked,
+    /// Addresses of any relays of the cluster. There must be one.
+    pub entries: Vec<SocketAddr>,
+    /// Which relays to believe.
+    pub trust: Trust,
+    /// How streams are tiled.
+    pub tiling: Tiling,
+}
+
+/// Where an ingest listens.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Ports {
+    /// RTMP, on TCP.
+    pub rtmp: u16,
+    /// RTMP inside TLS, on TCP.
+    pub rtmps: u16,
+    /// SRT, on UDP.
+    pub srt: u16,
+    /// Status and metrics, on TCP.
+    pub http: Option<u16>,
+}
+
+/// How streams are tiled.
+#[derive(Clone, Copy, Debug)]
+pub struct Tiling {
+    /// The cores that all calls together may keep busy.
+    pub cores: f64,
+    /// The most pixels around the horizon.
+    pub max_width: usize,
+    /// Whether a call keeps its size even if frames are then late.
+    pub keep_size: bool,
+    /// With the field of view of each lens, dual fisheye is stitched. Without, it is refused.
+    pub fisheye_fov_deg: Option<f32>,
+}
