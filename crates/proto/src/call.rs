@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::cause::SwitchCause;
 use crate::member::RelayId;
 use crate::recording::RecordMode;
 use crate::take::Take;
@@ -76,6 +77,9 @@ pub struct Homes {
     pub record: RecordMode,
     /// Whether the camera has finished.
     pub ended: bool,
+    /// The relay that this version replaces or demotes, and why. None if no home has failed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaces: Option<(RelayId, SwitchCause)>,
 }
 
 impl Homes {

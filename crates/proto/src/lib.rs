@@ -8,6 +8,7 @@ pub mod access;
 pub mod cache;
 pub mod call;
 pub mod catalog;
+mod cause;
 mod layout;
 pub mod load;
 pub mod machine;

@@ -13,6 +13,7 @@ use panorelay_proto::wire::{Message, Refusal};
 
 use super::budget::Budget;
 use super::egress::Summary;
+use super::events::{EventKind, Events, RelayEvent};
 use super::limits::RateLimit;
 use super::pacer::Pacer;
 use super::shard_message::{ShardEnvelope, ShardMessage};
@@ -31,6 +32,7 @@ pub(super) struct ShardState {
     pub gap: TimeDelta,
     pub random: fastrand::Rng,
     pub counters: Counters,
+    pub events: Events,
     pub outbox: Vec<(usize, ShardEnvelope)>,
     /// Mail to this very shard. It is read before the call that wrote it returns.
     pub inbox: VecDeque<ShardMessage>,
@@ -61,6 +63,7 @@ impl ShardState {
             gap: TimeDelta::ZERO,
             random: fastrand::Rng::with_seed(config.seed),
             counters: Counters::default(),
+            events: Events::default(),
             outbox: Vec::new(),
             inbox: VecDeque::new(),
             dialled: Vec::new(),
@@ -104,6 +107,8 @@ impl Context<'_> {
 
     pub fn refuse(&mut self, conn: ConnId, refusal: Refusal) {
         *self.shard.counters.refused.entry(refusal.reason).or_default() += 1;
+        let event = RelayEvent::new(EventKind::Refusal(refusal.reason));
+        self.shard.events.push(RelayEvent { detail: refusal.detail.clone(), ..event });
         self.net.send(conn, Message::Refused(refusal));
         self.close(conn);
     }

@@ -9,6 +9,7 @@ mod budget;
 mod context;
 mod copying;
 mod egress;
+mod events;
 pub mod feed;
 mod frames;
 mod freshness;
@@ -29,6 +30,7 @@ mod watched;
 
 use std::sync::Arc;
 
+pub use events::{EventKind, RelayEvent, Resource};
 use panorelay_proto::access::Authority;
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
@@ -205,6 +207,11 @@ impl Shard {
     /// The turn-to-sharp times, in milliseconds, that viewers have reported since the last call.
     pub fn take_turns_ms(&mut self) -> Vec<u16> {
         std::mem::take(&mut self.state.turns_ms)
+    }
+
+    /// What has happened since the last call, for the log and the metrics.
+    pub fn take_events(&mut self) -> Vec<RelayEvent> {
+        self.state.events.take()
     }
 
     /// How much more in bases the relay would admit.

@@ -12,6 +12,7 @@ use panorelay_proto::wire::{
 };
 
 use super::context::Context;
+use super::events::{EventKind, RelayEvent};
 use super::freshness::Freshness;
 use super::limits::RateLimit;
 use super::room::Room;
@@ -248,6 +249,10 @@ impl ViewerSession {
                 }
             }
             Message::Standby { beside } => self.beside = Some(beside),
+            Message::Switched { from, cause } => {
+                let kind = EventKind::Failover(cause);
+                cx.shard.events.push(RelayEvent::of_call(kind, &self.call, Some(from)));
+            }
             Message::Presence(presence) => room.on_presence(conn, self, presence, cx),
             Message::Rule { participant, ruling } => room.on_ruling(conn, participant, ruling),
             Message::Gauge => {

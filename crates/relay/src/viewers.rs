@@ -14,6 +14,7 @@ use super::TICK;
 use super::budget::water_level;
 use super::context::Context;
 use super::egress::Usage;
+use super::events::{EventKind, RelayEvent, Resource};
 use super::session::{Credentials, ViewerSession};
 use super::shard_message::{AssignResponse, ShardMessage};
 use super::subscribers::Subscribers;
@@ -243,14 +244,16 @@ impl Viewers {
         self.last_join.retain(|_, &mut at| cx.now - at < params().assignment_timeout);
         let (mut usage, demands) = self.count(cx);
         let egress = cx.shard.summary.budgets[cx.shard.config.shard].viewers;
-        let budget = cx.shard.pacer.set_budget(cx.now, egress).min(self.throttle.step(&usage));
+        let egress = cx.shard.pacer.set_budget(cx.now, egress);
+        let budget = egress.min(self.throttle.step(&usage));
         cx.shard.gap = self.throttle.step_gap();
         usage.behind = cx.shard.pacer.is_behind(cx.now);
         usage.sent = cx.shard.pacer.sent;
         usage.swamped = cx.shard.pacer.is_swamped(cx.now, cx.now - TICK);
         usage.strained = self.throttle.is_strained(&usage);
         self.cap = water_level(demands.into_iter().map(|demand| (demand, 1)), budget);
-        self.is_short = usage.demand > budget;
+        let scarce = if budget < egress { Resource::Cpu } else { Resource::Egress };
+        self.set_short(usage.demand > budget, scarce, cx);
         self.by_call.retain(|call, subscribers| {
             let counted = std::mem::take(&mut subscribers.counted);
             if subscribers.conns.is_empty() {
@@ -268,6 +271,13 @@ impl Viewers {
             true
         });
         usage
+    }
+
+    fn set_short(&mut self, is_short: bool, scarce: Resource, cx: &mut Context<'_>) {
+        if std::mem::replace(&mut self.is_short, is_short) != is_short {
+            let kind = if is_short { EventKind::Shortage(scarce) } else { EventKind::ShortageOver };
+            cx.shard.events.push(RelayEvent::new(kind));
+        }
     }
 
     fn count(&mut self, cx: &mut Context<'_>) -> (Usage, Vec<Rate>) {

@@ -226,22 +226,29 @@ pub fn run(args: Args) -> Outcome {
         ensure!(!relay.has_failed(), "a shard has failed");
         thread::sleep(ASK_EVERY);
     }
-    drain(&relay, args.drain_s);
+    let is_drained = drain(&relay, args.drain_s);
     leave();
+    drop(relay);
+    if is_drained {
+        tracing::info!("drained");
+    } else {
+        tracing::warn!("stopped before everyone had left");
+    }
     Ok(ExitCode::SUCCESS)
 }
 
-fn drain(relay: &Relay, patience: TimeDelta) {
+/// Sends cameras and viewers to other relays. Returns whether all left within `timeout`.
+fn drain(relay: &Relay, timeout: TimeDelta) -> bool {
     tracing::info!("draining; a second signal ends the relay at once");
     relay.control().drain();
-    let deadline = clock::now() + patience;
+    let deadline = clock::now() + timeout;
     while !relay.is_drained() {
         if clock::now() > deadline {
-            return tracing::warn!("stopping before everyone has left");
+            return false;
         }
         thread::sleep(ASK_EVERY);
     }
-    tracing::info!("drained");
+    true
 }
 
 fn obey_supervisor() {

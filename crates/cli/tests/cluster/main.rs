@@ -3,6 +3,7 @@
 mod access;
 mod archive;
 mod commands;
+mod events;
 mod faults;
 mod hostile;
 mod http;

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use panorelay_cc::filter::TrunkFilter;
 use panorelay_proto::machine::ConnId;
-use panorelay_proto::member::Endpoint;
+use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::unit::Unit;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
-use panorelay_proto::wire::TransportFeedback;
+use panorelay_proto::wire::{SwitchCause, TransportFeedback};
 
 use super::params::params;
 
@@ -110,6 +110,16 @@ impl Home {
             (false, true) => Health::Leaving,
             (false, false) => Health::Good,
         }
+    }
+
+    /// Why it is being replaced or demoted, with its relay.
+    pub fn failure(&self, now: Time) -> (RelayId, SwitchCause) {
+        let cause = match self.health(now) {
+            Health::Silent => SwitchCause::Silent,
+            Health::Partitioned => SwitchCause::Partitioned,
+            Health::Leaving | Health::Good => SwitchCause::Leaving,
+        };
+        (self.endpoint.relay, cause)
     }
 
     /// Whether it needs no replacement.

@@ -29,7 +29,7 @@ use panorelay_proto::recording::RecordMode;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Level, Tracks, Unit};
 use panorelay_proto::units::Time;
-use panorelay_proto::wire::{Datagram, Message, Reason, Refusal};
+use panorelay_proto::wire::{Datagram, Message, Reason, Refusal, SwitchCause};
 
 use self::home::Home;
 use self::params::params;
@@ -100,6 +100,8 @@ pub struct Camera {
     homes: Vec<Home>,
     /// The connections that were last told that they are the homes.
     announced: Vec<ConnId>,
+    /// The home that has failed since they were last announced, and how.
+    failed: Option<(RelayId, SwitchCause)>,
     /// How often the homes have changed.
     epoch: u32,
     /// The tracks that any viewer is being sent.
@@ -125,6 +127,7 @@ impl Camera {
             cache: Cache::new(config.take),
             homes: Vec::new(),
             announced: Vec::new(),
+            failed: None,
             epoch: 0,
             watched: Tracks::default(),
             review_at: now,
@@ -223,7 +226,10 @@ impl Camera {
         home.filter.leave_out(now, self.tracks.left_out, &self.cache);
         home.partitioned = partitioned;
         match self.homes.get_mut(index) {
-            Some(old) => net.close(std::mem::replace(old, home).conn),
+            Some(old) => {
+                self.failed = Some(old.failure(now));
+                net.close(std::mem::replace(old, home).conn);
+            }
             None => self.homes.push(home),
         }
     }
@@ -236,9 +242,11 @@ impl Camera {
             second.filter.trunk.assume(uplink * params().second_share..=uplink);
             if second.outranks(now, ingest) {
                 second.filter.trunk.assume(uplink..=uplink);
+                self.failed = Some(ingest.failure(now));
                 std::mem::swap(ingest, second);
             }
             if !ingest.is_silent(now) && second.is_expired(now) {
+                self.failed = Some(second.failure(now));
                 net.close(second.conn);
                 self.homes.pop();
             }
@@ -315,7 +323,8 @@ impl Camera {
         let (Some(ingest), second) = (relays.next(), relays.next()) else { return };
         self.epoch += 1;
         let (take, epoch, record) = (self.cache.take().clone(), self.epoch, self.record);
-        let homes = Box::new(Homes { take, epoch, ingest, second, record, ended });
+        let replaces = self.failed.take();
+        let homes = Box::new(Homes { take, epoch, ingest, second, record, ended, replaces });
         self.homes.iter().for_each(|home| net.send(home.conn, Message::Homes(homes.clone())));
         if !ended {
             self.outputs.push(Output::Homes { ingest, second });
@@ -351,7 +360,9 @@ impl Camera {
                 self.review(now, net);
             }
             Event::Closed => {
-                self.search.pass_over(now, self.homes.remove(index).endpoint.relay);
+                let relay = self.homes.remove(index).endpoint.relay;
+                self.failed = Some((relay, SwitchCause::Closed));
+                self.search.pass_over(now, relay);
                 self.review(now, net);
             }
             Event::Opened | Event::Message(_) | Event::Datagram(_) => {}

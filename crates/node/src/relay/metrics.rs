@@ -37,6 +37,8 @@ impl Control {
         metrics.0.register("build", "Which relay this is, and what it runs", Info::new(labels));
         let help = "From a turn of the head until the view is sharp, as viewers report it";
         metrics.0.register("turn_to_sharp_seconds", help, self.turns.clone());
+        let help = "Failovers, refusals, migrations, changes of home and partitions, by cause";
+        metrics.0.register("events", help, self.event_counts.clone());
         metrics.gauge("ready", "Whether it takes new work", self.is_ready().into());
         metrics.load(&status);
         metrics.uplinks(&status);

@@ -1,6 +1,7 @@
 //! A running relay: a thread and a UDP port for each shard, and an HTTP server beside them.
 
 mod cluster;
+mod event_log;
 mod members;
 mod metrics;
 mod shard;
@@ -24,6 +25,7 @@ pub use status::{RelayStatus, ShardStatus};
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
+use self::event_log::{EventCounts, EventLog};
 use crate::http::{self, Page};
 use crate::keys::Keys;
 use crate::recording::{self, Archive, Store};
@@ -84,6 +86,8 @@ pub struct Relay {
     threads: Vec<Running<Shard>>,
     recorder: Running<Recorder>,
     runtime: Runtime,
+    /// Dropped after the shards, whose last events it waits for.
+    _event_log: EventLog,
 }
 
 /// What any thread may ask of a running relay.
@@ -99,6 +103,7 @@ pub struct Control {
     trust: Trust,
     keys: Option<Arc<Keys>>,
     turns: Histogram,
+    event_counts: EventCounts,
 }
 
 impl Relay {
@@ -122,7 +127,8 @@ impl Relay {
         recorder.set_archive(mode.unwrap_or_default());
         let (recorder, tap) =
             recording::start(recorder, recorder_socket, &transport, store, archive)?;
-        let outputs = shard::Outputs { tap, turns: turns.clone() };
+        let (_event_log, events) = EventLog::start()?;
+        let outputs = shard::Outputs { tap, turns: turns.clone(), events };
         let threads = shard::spawn_all(
             &member,
             sockets,
@@ -141,10 +147,11 @@ impl Relay {
             trust,
             keys,
             turns,
+            event_counts: outputs.events.counts.clone(),
         });
         let runtime = http_runtime()?;
         http::spawn(runtime.handle(), listener, control.clone(), settings.page, settings.sync_log)?;
-        Ok(Self { control, threads, recorder, runtime })
+        Ok(Self { control, threads, recorder, runtime, _event_log })
     }
 
     /// What other threads may ask of it.

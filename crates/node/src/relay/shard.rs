@@ -12,6 +12,7 @@ use panorelay_relay::feed::Strategy;
 use panorelay_relay::{Shard, ShardEnvelope};
 use prometheus_client::metrics::histogram::Histogram;
 
+use super::event_log::EventSink;
 use crate::clock;
 use crate::recording::Tap;
 use crate::runner::{Handle, Runner, Running};
@@ -22,6 +23,8 @@ use crate::transport::{Config, Host};
 const TICK: TimeDelta = TimeDelta::ms(2);
 /// Long enough to span several frames, whose arrival makes the work uneven.
 const LOAD_WINDOW: TimeDelta = TimeDelta::ms(200);
+/// Events that follow others this closely are held back, and logged as one line with a count.
+const EVENT_INTERVAL: TimeDelta = TimeDelta::ms(1000);
 
 /// Where every shard leaves what is not for the network.
 #[derive(Clone)]
@@ -30,6 +33,8 @@ pub(super) struct Outputs {
     pub tap: Tap,
     /// The turn-to-sharp times that viewers report.
     pub turns: Histogram,
+    /// What an operator would ask about.
+    pub events: EventSink,
 }
 
 /// Starts a shard on each socket, in a thread of its own.
@@ -54,6 +59,7 @@ pub(super) fn spawn_all(
         runner.spawn(&format!("shard-{index}"), move |now, shard, _| {
             after_poll.forward_messages(shard);
             after_poll.report_load(now, shard);
+            after_poll.report_events(now, shard);
             after_poll.outputs.tap.serve(now, shard);
         })
     };
@@ -68,6 +74,7 @@ struct AfterPoll {
     batches: Vec<Vec<ShardEnvelope>>,
     window_start: Time,
     busy_before: TimeDelta,
+    next_events_at: Time,
     outputs: Outputs,
 }
 
@@ -80,6 +87,7 @@ impl AfterPoll {
             batches,
             window_start: clock::now(),
             busy_before: TimeDelta::ZERO,
+            next_events_at: clock::now(),
             outputs,
         }
     }
@@ -95,6 +103,15 @@ impl AfterPoll {
                 batch.into_iter().for_each(|message| shard.deliver(now, message, net))
             })
             .ok();
+        }
+    }
+
+    fn report_events(&mut self, now: Time, shard: &mut Shard) {
+        if now >= self.next_events_at {
+            for event in shard.take_events() {
+                self.next_events_at = now + EVENT_INTERVAL;
+                self.outputs.events.record(event);
+            }
         }
     }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Malformed, Piece};
+use super::{Malformed, MigrationCause, Piece, SwitchCause};
 use crate::access::Ticket;
 use crate::call::{CallName, Homes};
 use crate::catalog::{Catalog, UplinkSummary};
@@ -117,6 +117,14 @@ pub enum Message {
     Standby {
         /// The edge.
         beside: RelayId,
+    },
+    /// From a viewer, to its new edge: which relay it has left and why, for the log and the metrics.
+    #[cfg_attr(target_family = "wasm", serde(skip_deserializing))]
+    Switched {
+        /// Its former edge.
+        from: RelayId,
+        /// Why it left that.
+        cause: SwitchCause,
     },
     /// From a viewer: how long its latest turns took to become sharp, for the relay's metrics.
     Turns {
@@ -266,6 +274,8 @@ pub struct Migration {
     /// If it is a standby that should move: the edge that its viewer must be on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub beside: Option<RelayId>,
+    /// Why the viewer should move.
+    pub cause: MigrationCause,
 }
 
 /// The assignments that a viewer needs.

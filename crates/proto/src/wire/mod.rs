@@ -11,6 +11,7 @@ mod report;
 mod signal;
 mod whole;
 
+pub use crate::cause::{MigrationCause, SwitchCause};
 pub use datagram::{Datagram, Fec, Fragment, Media};
 pub use heartbeat::RelayHeartbeat;
 pub use message::{

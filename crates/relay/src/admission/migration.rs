@@ -6,7 +6,7 @@
 use fastrand::Rng;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::units::{Rate, Time};
-use panorelay_proto::wire::Migration;
+use panorelay_proto::wire::{Migration, MigrationCause};
 
 use super::candidate::{Candidate, by_usage};
 use super::{AdmissionContext, LoadTable};
@@ -83,8 +83,14 @@ impl LoadTable {
                 |it| it.fullness(claim),
             );
             let Some(to) = to else { break };
-            migrations
-                .push((from, Migration { endpoint: to.promise(now, outlook.call), beside: None }));
+            migrations.push((
+                from,
+                Migration {
+                    endpoint: to.promise(now, outlook.call),
+                    beside: None,
+                    cause: MigrationCause::Overload,
+                },
+            ));
         }
         migrations
     }
@@ -115,7 +121,14 @@ impl LoadTable {
                 break;
             }
             let endpoint = to.name_as_standby(now, outlook.call, viewers, random);
-            migrations.push((from, Migration { endpoint, beside: Some(beside) }));
+            migrations.push((
+                from,
+                Migration {
+                    endpoint,
+                    beside: Some(beside),
+                    cause: MigrationCause::StandbyOverload,
+                },
+            ));
         }
         migrations
     }
@@ -140,9 +153,10 @@ impl LoadTable {
             (from.usage, from.viewers) = (from.usage - from.step, from.viewers - 1);
             to.usage += to.step;
             let endpoint = self.relays.get_mut(&to.relay).map(|it| it.promise(now, outlook.call));
-            migrations.extend(
-                endpoint.map(|endpoint| (from.relay, Migration { endpoint, beside: None })),
-            );
+            if let Some(endpoint) = endpoint {
+                let cause = MigrationCause::Imbalance;
+                migrations.push((from.relay, Migration { endpoint, beside: None, cause }));
+            }
         }
         migrations
     }

@@ -44,8 +44,15 @@ impl Home {
     fn ask<T>(&mut self, ask: impl FnOnce(&mut Self, AdmissionContext<'_>) -> T) -> T {
         let take = panorelay_proto::sample::take();
         let (ingest, second) = (RelayId(0), Some(RelayId(1)));
-        let homes =
-            &Homes { take, epoch: 1, ingest, second, record: Default::default(), ended: false };
+        let homes = &Homes {
+            take,
+            epoch: 1,
+            ingest,
+            second,
+            record: Default::default(),
+            ended: false,
+            replaces: None,
+        };
         let members: Vec<_> = self.loads.iter().map(|load| load.member.clone()).collect();
         let (call, threshold) = (&"hall".parse().unwrap(), threshold(&members, Rate::ZERO));
         let outlook = AdmissionContext { call, homes, claim: homes.take.base_rate, threshold };

@@ -13,6 +13,7 @@ use panorelay_proto::wire::{Hello, Message};
 
 use super::link::Link;
 use crate::context::Context;
+use crate::events::{EventKind, RelayEvent};
 use crate::params::peers::params;
 
 /// The most members that one call ever considers, however large the cluster.
@@ -31,6 +32,8 @@ pub(super) struct Links {
     met: BTreeMap<RelayId, Member>,
     /// The relays that it wants to have dialled.
     sought: BTreeMap<RelayId, Sought>,
+    /// The relays that have been reported as silent, and have not been heard since.
+    silent: BTreeSet<RelayId>,
     ranking: Ranking,
 }
 
@@ -94,6 +97,22 @@ impl Links {
     /// A link on which a relay has lately spoken, whoever dialled it.
     pub fn living(&self, now: Time, relay: RelayId) -> Option<ConnId> {
         self.with(relay).find(|(_, link)| link.is_alive(now)).map(|(conn, _)| conn)
+    }
+
+    /// Records an event for each relay that has fallen silent or come back since the last call.
+    pub fn report_silence(&mut self, call: &CallName, cx: &mut Context<'_>) {
+        for link in self.open.values() {
+            let kind = if link.is_alive(cx.now) {
+                self.silent.remove(&link.relay).then_some(EventKind::PeerBack)
+            } else if link.heard.is_some() && !self.is_alive(cx.now, link.relay) {
+                self.silent.insert(link.relay).then_some(EventKind::PeerSilent)
+            } else {
+                None
+            };
+            if let Some(kind) = kind {
+                cx.shard.events.push(RelayEvent::of_call(kind, call, Some(link.relay)));
+            }
+        }
     }
 
     /// Whether a relay has had time to answer, and has not.

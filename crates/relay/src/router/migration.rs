@@ -5,6 +5,7 @@ use panorelay_proto::wire::{Message, Migration};
 use super::CallRouter;
 use crate::admission::params::params;
 use crate::context::Context;
+use crate::events::{EventKind, RelayEvent};
 use crate::shard_message::{Interest, ShardMessage};
 
 impl CallRouter {
@@ -27,6 +28,8 @@ impl CallRouter {
         };
         self.admissions.migrate_at = cx.now + pause * (1.0 + cx.shard.random.f64());
         for (from, migration) in migrations {
+            let kind = EventKind::Migration(migration.cause);
+            cx.shard.events.push(RelayEvent::of_call(kind, &self.call, Some(from)));
             if from == cx.shard.id() {
                 self.on_migration(migration, cx);
             } else if let Some(conn) = self.links.living(cx.now, from) {

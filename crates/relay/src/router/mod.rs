@@ -35,6 +35,7 @@ use self::partition::PartitionDetector;
 use self::room::RoomRouter;
 use self::source::Source;
 use super::context::Context;
+use super::events::{EventKind, RelayEvent};
 use super::limits::RateLimit;
 use super::session::Credentials;
 use super::shard_message::{Interest, ShardMessage};
@@ -308,6 +309,12 @@ impl CallRouter {
                 let filters = self.links.open.values_mut().filter_map(|it| it.filter.as_mut());
                 filters.for_each(|filter| filter.shut());
             }
+        }
+        if let Some((relay, cause)) = homes.replaces
+            && homes.ingest == cx.shard.id()
+        {
+            let event = RelayEvent::of_call(EventKind::HomeChange(cause), &self.call, Some(relay));
+            cx.shard.events.push(event);
         }
         let homes = self.homes.insert(Arc::new(homes));
         for &shard in self.by_call.keys() {

@@ -9,6 +9,7 @@ use panorelay_proto::wire::Message;
 
 use super::CallRouter;
 use crate::context::Context;
+use crate::events::{EventKind, RelayEvent};
 use crate::params::peers::params;
 use crate::shard_message::ShardMessage;
 
@@ -72,6 +73,9 @@ impl CallRouter {
     /// Tells the camera and the subscriber lists at once if contact has been lost or regained.
     pub(super) fn set_reachable(&mut self, partition: PartitionDetector, cx: &mut Context<'_>) {
         if std::mem::replace(&mut self.partition, partition).is_lost() != partition.is_lost() {
+            let kind =
+                if partition.is_lost() { EventKind::Partitioned } else { EventKind::Rejoined };
+            cx.shard.events.push(RelayEvent::of_call(kind, &self.call, None));
             self.tell_cameras_alone(cx);
             for &shard in self.by_call.keys() {
                 cx.shard.post(shard, ShardMessage::CutOff(self.call.clone(), partition.is_lost()));

@@ -29,6 +29,7 @@ impl CallRouter {
     pub(crate) fn tick(&mut self, usage: &mut Usage, cx: &mut Context<'_>) {
         usage.hears |= self.links.hears(cx.now);
         usage.unheard |= self.links.has_tried(cx.now);
+        self.links.report_silence(&self.call, cx);
         for (&conn, source) in &mut self.sources {
             source.tick(&self.call, conn, cx);
         }

@@ -87,6 +87,7 @@ fn publish(world: &mut World, take: Take) -> (usize, ConnId) {
         second: None,
         record: Default::default(),
         ended: false,
+        replaces: None,
     };
     world.wires.send(conn, Message::Homes(Box::new(homes)));
     world.run(50);
