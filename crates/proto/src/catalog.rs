@@ -1,10 +1,12 @@
 //! What a take's tracks are at present: which are sent, what they cost and how good they look.
 //!
 //! The idea is that of the catalog in Media over QUIC (draft-ietf-moq-msf). The camera alone writes
-//! it, and relays keep the highest version that they have seen.
+//! it, and relays keep the highest version that they have seen. It travels as differences: with 256
+//! tiles a whole one has 17 kB, and five a second to two homes would fill half of a thin uplink.
 
 use std::fmt;
 use std::ops::Range;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -163,6 +165,64 @@ impl Catalog {
     }
 }
 
+/// How a [`Catalog`] differs from the last one on its connection, or at first from the nominal one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CatalogUpdate {
+    /// The take that it describes.
+    pub take: TakeId,
+    /// The new [`Catalog::version`].
+    pub version: u32,
+    /// The new [`Catalog::uplink`].
+    pub uplink: Rate,
+    /// The entries that have changed.
+    pub tracks: Vec<(Track, TrackInfo)>,
+    /// The new [`Catalog::base_mse`], if it has changed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub base_mse: Option<Vec<f32>>,
+}
+
+impl CatalogUpdate {
+    /// What becomes of `old`, unless that lacks one of the tracks. `old` may be newer than the
+    /// version that the sender compared with, as when it came from the other home.
+    pub fn apply_to(self, old: &Catalog) -> Option<Catalog> {
+        let mut new = old.clone();
+        (new.take, new.version, new.uplink) = (self.take, self.version, self.uplink);
+        for (track, info) in self.tracks {
+            *new.tracks.get_mut(track.index())? = info;
+        }
+        if let Some(base_mse) = self.base_mse {
+            new.base_mse = base_mse;
+        }
+        Some(new)
+    }
+}
+
+/// Remembers which catalog one connection has carried, in order to send only differences.
+#[derive(Debug, Default)]
+pub struct CatalogSender {
+    sent: Option<Arc<Catalog>>,
+}
+
+impl CatalogSender {
+    /// The update that brings the far end to the `new` catalog of `take`, if it lacks that version.
+    pub fn update(&mut self, new: &Arc<Catalog>, take: &Take) -> Option<CatalogUpdate> {
+        let sent = self.sent.as_ref().filter(|sent| sent.take == new.take);
+        if new.version <= sent.map_or(0, |sent| sent.version) {
+            return None;
+        }
+        let old = sent.cloned().unwrap_or_else(|| Arc::new(Catalog::nominal(take)));
+        self.sent = Some(new.clone());
+        let changed = take.tracks().filter(|&track| new.track(track) != old.track(track));
+        Some(CatalogUpdate {
+            take: new.take,
+            version: new.version,
+            uplink: new.uplink,
+            tracks: changed.map(|track| (track, new.track(track).clone())).collect(),
+            base_mse: (new.base_mse != old.base_mse).then(|| new.base_mse.clone()),
+        })
+    }
+}
+
 /// What a camera asks of its encoder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Budget {
@@ -241,6 +301,25 @@ mod tests {
         let json = serde_json::to_string(&catalog).unwrap();
         assert!(json.len() < 3500, "{} bytes", json.len());
         assert_eq!(serde_json::from_str::<Catalog>(&json).unwrap(), catalog);
+    }
+
+    #[test]
+    fn an_update_carries_only_what_has_changed_since_the_last() {
+        let (take, mut sender) = (sample::take(), CatalogSender::default());
+        let (mut written, mut read) = (Catalog::nominal(&take), Catalog::nominal(&take));
+        for track in [7, 9] {
+            written.version += 1;
+            written.tracks[track].frames = 0..40;
+            let catalog = Arc::new(written.clone());
+            let update = sender.update(&catalog, &take).unwrap();
+            assert_eq!((update.tracks.len(), sender.update(&catalog, &take)), (1, None));
+            read = update.apply_to(&read).unwrap();
+            assert_eq!(read, written);
+        }
+        let mut late = CatalogSender::default().update(&Arc::new(written), &take).unwrap();
+        assert_eq!(late.clone().apply_to(&Catalog::nominal(&take)), Some(read.clone()));
+        late.tracks[0].0 = Track(5000);
+        assert_eq!(late.apply_to(&read), None);
     }
 
     #[test]

@@ -1,5 +1,7 @@
 //! Keeps the take's [`Catalog`], and decides when the relays get a new version.
 
+use std::sync::Arc;
+
 use panorelay_proto::catalog::{Catalog, TrackInfo, UplinkSummary};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Header, Track};
@@ -14,8 +16,10 @@ pub(super) struct CatalogWriter {
     /// The catalog as it is now.
     pub current: Catalog,
     /// The version that the relays have.
-    published: Catalog,
+    published: Arc<Catalog>,
     published_at: Time,
+    /// When a version last had the figures of every track.
+    figures_at: Time,
     /// The last summary that was reported, and when.
     reported: Option<(UplinkSummary, Time)>,
     /// Whether the encoder reports bitrates. If it does not, they are measured from the units.
@@ -32,8 +36,9 @@ impl CatalogWriter {
         let window = (params().bitrate_window / take.frame_interval()).max(1.0) as Frame;
         Self {
             current: Catalog::nominal(take),
-            published: Catalog::nominal(take),
+            published: Arc::new(Catalog::nominal(take)),
             published_at: now,
+            figures_at: now,
             reported: None,
             is_described: false,
             // The nominal bitrate stands in for the first half of the window.
@@ -43,9 +48,9 @@ impl CatalogWriter {
         }
     }
 
-    /// The newest version, unless that is the nominal one, which relays assume by themselves.
-    pub fn latest(&self) -> Option<&Catalog> {
-        (self.published.version > 0).then_some(&self.published)
+    /// The newest version for the relays. They assume the first, the nominal one, by themselves.
+    pub fn published(&self) -> &Arc<Catalog> {
+        &self.published
     }
 
     /// Takes the encoder's account of its tracks.
@@ -82,21 +87,31 @@ impl CatalogWriter {
 
     /// Makes a new version if enough has changed since the last, and says whether it did.
     pub fn publish(&mut self, now: Time) -> bool {
-        let age = now - self.published_at;
-        let pairs = || self.current.tracks.iter().zip(&self.published.tracks);
-        let is_due = if age < params().catalog_interval {
-            false
-        } else if pairs().any(|(new, old)| new.frames != old.frames) {
-            true
-        } else {
-            age >= self.figures_interval() && self.have_figures_moved()
-        };
-        if is_due {
-            self.current.version += 1;
-            self.published.clone_from(&self.current);
-            self.published_at = now;
+        if now - self.published_at < params().catalog_interval {
+            return false;
         }
-        is_due
+        let may_have_figures =
+            self.published.version == 0 || now - self.figures_at >= self.figures_interval();
+        let with_figures = may_have_figures && self.have_figures_moved();
+        let mut pairs = self.current.tracks.iter().zip(&self.published.tracks);
+        if !with_figures && pairs.all(|(new, old)| new.frames == old.frames) {
+            return false;
+        }
+        self.current.version += 1;
+        let published = Arc::make_mut(&mut self.published);
+        (published.version, published.uplink) = (self.current.version, self.current.uplink);
+        // Only entries that change are sent, so figures wait for their own, rarer versions.
+        for (old, new) in published.tracks.iter_mut().zip(&self.current.tracks) {
+            if with_figures || new.frames != old.frames || new.size != old.size {
+                old.clone_from(new);
+            }
+        }
+        if with_figures {
+            published.base_mse.clone_from(&self.current.base_mse);
+            self.figures_at = now;
+        }
+        self.published_at = now;
+        true
     }
 
     /// The summary of the published version, if it is time to tell people of it.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use panorelay_cc::filter::TrunkFilter;
+use panorelay_proto::catalog::CatalogSender;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::unit::Unit;
@@ -24,6 +25,7 @@ pub(super) struct Home {
     pub conn: ConnId,
     pub endpoint: Endpoint,
     pub filter: TrunkFilter,
+    pub catalog_sent: CatalogSender,
     /// Whether it has said that it is cut off from the other relays.
     pub partitioned: bool,
     /// A home that was told to leave still keeps its place until then.
@@ -42,6 +44,7 @@ impl Home {
             conn,
             endpoint,
             filter: TrunkFilter::new(now, rate),
+            catalog_sent: CatalogSender::default(),
             partitioned: false,
             kept_until: now,
             adopted: now,

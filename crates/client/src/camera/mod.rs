@@ -262,9 +262,7 @@ impl Camera {
                 uploader.set_homes(now, self.homes.iter().map(|home| &home.endpoint), net);
             }
         }
-        if let Some(catalog) = self.tracks.catalog.latest().filter(|_| have_homes_changed) {
-            self.send_catalog(catalog, net);
-        }
+        self.send_catalog(net);
         self.search.seek(now, &self.homes, self.epoch > 0, net);
     }
 
@@ -287,16 +285,19 @@ impl Camera {
     fn publish_catalog(&mut self, now: Time, net: &mut dyn Net) {
         if self.homes.first().is_some_and(|home| !home.is_silent(now))
             && self.tracks.catalog.publish(now)
-            && let Some(catalog) = self.tracks.catalog.latest()
         {
-            self.send_catalog(catalog, net);
+            self.send_catalog(net);
         }
         self.outputs.extend(self.tracks.catalog.report(now).map(Output::Uplink));
     }
 
-    fn send_catalog(&self, catalog: &Catalog, net: &mut dyn Net) {
-        for home in &self.homes {
-            net.send(home.conn, Message::Catalog(Box::new(catalog.clone())));
+    /// Brings each home up to the newest published version of the catalog.
+    fn send_catalog(&mut self, net: &mut dyn Net) {
+        let (catalog, take) = (self.tracks.catalog.published(), self.cache.take());
+        for home in &mut self.homes {
+            if let Some(update) = home.catalog_sent.update(catalog, take) {
+                net.send(home.conn, Message::Catalog(Box::new(update)));
+            }
         }
     }
 

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::{Malformed, MigrationCause, Piece, SwitchCause};
 use crate::access::Ticket;
 use crate::call::{CallName, Homes};
-use crate::catalog::{Catalog, UplinkSummary};
+use crate::catalog::{CatalogUpdate, UplinkSummary};
 use crate::load::Load;
 use crate::member::{Endpoint, RelayId};
 use crate::recording::RecorderMessage;
@@ -174,7 +174,7 @@ pub enum Message {
     Homes(Box<Homes>),
     /// From a camera to its homes, and from there to each relay that pulls tiles: the take's tracks.
     #[cfg_attr(target_family = "wasm", serde(skip))]
-    Catalog(Box<Catalog>),
+    Catalog(Box<CatalogUpdate>),
     /// From relay to relay, and from the ingest to the camera: the tracks that viewers are being
     /// sent, which go first when a link is short.
     #[cfg_attr(target_family = "wasm", serde(skip))]

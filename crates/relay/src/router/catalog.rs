@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use panorelay_proto::catalog::Catalog;
+use panorelay_proto::catalog::CatalogUpdate;
 use panorelay_proto::wire::{Refusal, misbehaved};
 
 use super::CallRouter;
@@ -13,22 +13,23 @@ impl CallRouter {
     /// Adopts a catalog that is newer than the one it has, and passes it on.
     pub(super) fn on_catalog(
         &mut self,
-        catalog: Catalog,
+        update: CatalogUpdate,
         cx: &mut Context<'_>,
     ) -> Result<(), Refusal> {
         // The sender may not have heard yet that a later take has begun.
-        let Some(cache) = self.cache.as_mut().filter(|it| it.take().id == catalog.take) else {
+        let Some(cache) = self.cache.as_mut().filter(|it| it.take().id == update.take) else {
             return Ok(());
         };
-        if !catalog.is_valid_for(cache.take()) {
+        let catalog = update.apply_to(cache.catalog());
+        let Some(catalog) = catalog.filter(|it| it.is_valid_for(cache.take())) else {
             return Err(misbehaved("the catalog does not fit its take"));
-        }
+        };
         let catalog = Arc::new(catalog);
         if cache.set_catalog(catalog.clone()) {
             for &shard in self.by_call.keys() {
                 cx.shard.post(shard, ShardMessage::Catalog(self.call.clone(), catalog.clone()));
             }
-            self.links.each_flowing(|conn, link| link.send_catalog(conn, &catalog, cx));
+            self.links.each_flowing(|conn, link| link.send_catalog(conn, cache, cx));
         }
         Ok(())
     }

@@ -4,7 +4,7 @@ use panorelay_cc::filter::{Selection, TrunkFilter, holds};
 use panorelay_cc::trunk::TrunkReceiver;
 use panorelay_proto::cache::Cache;
 use panorelay_proto::call::Homes;
-use panorelay_proto::catalog::Catalog;
+use panorelay_proto::catalog::CatalogSender;
 use panorelay_proto::load::Load;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
@@ -34,8 +34,7 @@ pub(super) struct Link {
     pub heard: Option<Time>,
     /// The newest [`Homes`] that the far end is known to have.
     pub knows: Option<(TakeId, u32)>,
-    /// The take and version of the last catalog sent to the far end.
-    pub catalog_sent: (TakeId, u32),
+    pub catalog_sent: CatalogSender,
     pub load_sent: Option<Time>,
     /// The last pull, whichever end sent it.
     pub pull: Pull,
@@ -127,19 +126,17 @@ impl Link {
             self.holds.take().into_iter().for_each(|holds| filter.on_holds(holds));
             filter.select(cx.now, selection, cache);
         }
-        self.send_catalog(conn, cache.catalog(), cx);
+        self.send_catalog(conn, cache, cx);
         self.tell_inter_region_delay(conn, cx);
     }
 
     /// Sends the catalog, if tiles flow to the far end and it lacks this version. With many tiles a
     /// catalog is as large as a keyframe of the base, so a relay that gets only the base goes without.
-    pub fn send_catalog(&mut self, conn: ConnId, catalog: &Catalog, cx: &mut Context<'_>) {
+    pub fn send_catalog(&mut self, conn: ConnId, cache: &Cache, cx: &mut Context<'_>) {
         let has_tiles =
             self.filter.as_ref().is_some_and(|it| it.selection().levels.contains(&true));
-        let stamp = (catalog.take, catalog.version);
-        if has_tiles && catalog.version > 0 && self.catalog_sent < stamp {
-            self.catalog_sent = stamp;
-            cx.net.send(conn, Message::Catalog(Box::new(catalog.clone())));
+        if has_tiles && let Some(update) = self.catalog_sent.update(cache.catalog(), cache.take()) {
+            cx.net.send(conn, Message::Catalog(Box::new(update)));
         }
     }
 
