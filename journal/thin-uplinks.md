@@ -47,4 +47,7 @@ tiles a second old. A partial level now leaves room to drain it in 300 ms. On an
 - **How full.** Adding tracks up to 95% of the uplink in place of 90% gained no turns below 95 Mbit/s, and lengthened the automatic playout delay by up to 10 ms. It is 92%.
 - **How firmly a tile keeps its level.** A challenger must be twice as popular. At 20 Mbit/s, 1.5 times gave a flicker of 5.6 and 2.5 times 2.7, with no fewer sharp turns.
 - **The catalog's size** was a wrong guess. It is 3 kB for 32 tiles but 17 kB for 256, and sending it to every relay of the call froze viewers on relays of 3 Mbit/s
-  (trial 20000088). It now goes only where tiles go, and versions that change only figures take at most 1% of the uplink. Deltas would be the next step.
+  (trial 20000088). It now goes only where tiles go, and versions that change only figures take at most 1% of the uplink. That was not enough.
+  Versions in which tracks start or stop still went whole, five a second to two homes, outside congestion control. On 2.7 Mbit/s (trial 7000003085) the trunk took
+  their queue for another flow's and lowered its share, which stopped more tracks, which made more versions: it fell to 0.26 Mbit/s and two viewers froze.
+  A connection now carries only the entries that differ from its last. In that trial the share of the view at the base went from 58 to 38%.

@@ -27,6 +27,9 @@ pub struct Args {
     /// Run this one seed, and print its scenario, its log and its report
     #[arg(long, value_name = "SEED", conflicts_with_all = ["seeds", "from"])]
     replay: Option<u64>,
+    /// List the seeds that had gaps of over 300 ms too
+    #[arg(long, conflicts_with = "replay")]
+    gaps: bool,
     /// Add every message that anyone sends to the log of a replay
     #[arg(long, requires = "replay")]
     messages: bool,
@@ -35,18 +38,25 @@ pub struct Args {
     out: Option<PathBuf>,
 }
 
-pub fn run(Args { seeds, from, replay: seed, messages, out }: Args) -> Outcome {
+pub fn run(Args { seeds, from, replay: seed, gaps, messages, out }: Args) -> Outcome {
     if let Some(seed) = seed {
         return replay(seed, messages, out.as_deref());
     }
     let seeds = u64::from(seeds).min(u64::MAX - from);
     let bar = progress_bar("chaos", seeds);
-    let Sweep { failures, admitted, refused, faults, .. } =
+    let Sweep { failures, long_gaps, admitted, refused, faults, .. } =
         Sweep::run(from..from + seeds, None, || bar.inc(1));
     bar.finish_and_clear();
     for (seed, what) in &failures {
         println!("seed {seed}: {what}");
     }
+    if gaps {
+        for (seed, count) in &long_gaps {
+            println!("gaps {seed}: {count}");
+        }
+    }
+    let gap_count: u64 = long_gaps.iter().map(|(_, count)| count).sum();
+    println!("{gap_count} gaps over 300 ms, in {} trials", long_gaps.len());
     println!("{faults} faults, {admitted} viewers admitted, {refused} refused");
     println!("{} passed, {} failed", seeds - failures.len() as u64, failures.len());
     if failures.is_empty() {

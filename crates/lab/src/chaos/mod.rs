@@ -111,6 +111,8 @@ pub struct TrialResult {
 pub struct Sweep {
     /// Each seed that broke a promise, stalled or panicked, in order, with what went wrong.
     pub failures: Vec<(u64, String)>,
+    /// Each seed that had gaps of over 300 ms, in order, with how many.
+    pub long_gaps: Vec<(u64, u64)>,
     /// Viewers admitted.
     pub admitted: u64,
     /// Viewers refused.
@@ -143,6 +145,7 @@ impl Sweep {
         });
         let mut sweep = sweep.into_inner().expect("adding up never panics");
         sweep.failures.sort();
+        sweep.long_gaps.sort();
         sweep
     }
 
@@ -154,6 +157,9 @@ impl Sweep {
         self.refused += report.viewers.refused;
         self.dropped += dropped;
         self.faults += report.faults.len();
+        if report.long_gaps > 0 {
+            self.long_gaps.push((seed, report.long_gaps));
+        }
         if !wrong.is_empty() {
             self.failures.push((seed, wrong.join(", ")));
         }

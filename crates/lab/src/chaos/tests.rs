@@ -73,6 +73,12 @@ fn trials_that_once_froze_a_viewer_pass() {
     }
 }
 
+/// Whole catalogs of 256 tiles once filled this camera's thin uplink, and held up the base.
+#[test]
+fn the_catalog_leaves_a_thin_uplink_to_the_media() {
+    assert_eq!(Trial::new(FIRST_ROUGH_SEED + 3085, None).run(None).unwrap().wrong, [""; 0]);
+}
+
 /// The last two relays are wiped 13 s apart, and their egress cannot carry the take in between.
 #[test]
 fn a_trial_that_only_the_cameras_help_can_pass_loses_nothing() {

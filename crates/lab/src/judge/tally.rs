@@ -48,6 +48,7 @@ merged! {
         /// The first few viewers to whom a promise was broken.
         wronged: BTreeSet<usize>,
         longest_gap: Most<TimeDelta>,
+        long_gaps: u64,
         /// One for each fault of the run.
         faults: Vec<FaultTally>,
         /// What the viewers of each call with a storm received.

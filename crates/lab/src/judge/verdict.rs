@@ -48,6 +48,7 @@ pub fn reach(run: &Run, tally: &Tally, sample: Option<Sample>) -> Report {
         violations,
         wronged: tally.wronged.iter().copied().collect(),
         longest_freeze_ms: whole_ms(tally.longest_gap.0),
+        long_gaps: tally.long_gaps,
         eye: eye(&everyone.eye),
         picture,
         links: links(&everyone),

@@ -18,6 +18,8 @@ use crate::scenario::Floor;
 
 /// A longer gap breaks the promise of a whole sphere.
 const LONGEST_GAP: TimeDelta = TimeDelta::ms(500);
+/// A longer gap is counted as a near miss of that promise.
+const LONG_GAP: TimeDelta = TimeDelta::ms(300);
 /// A first picture is due this long after asking, and three round trips.
 pub const JOIN_LIMIT: TimeDelta = TimeDelta::ms(1000);
 /// A frame may be this old when it is displayed.
@@ -246,7 +248,12 @@ impl ViewerCheck<'_> {
         let gaps = stay.pictures.iter().map(|picture| [picture.at, picture.until]).chain(blank);
         for [from, until] in gaps {
             tally.longest_gap.see(until - from);
-            if until - from > LONGEST_GAP && self.is_freeze(from, until) {
+            if until - from > LONG_GAP && self.is_freeze(from, until, LONG_GAP) {
+                let (viewer, ms) = (history.viewer, (until - from).as_ms());
+                tracing::debug!("{from} viewer {viewer} had a gap of {ms:.0} ms");
+                tally.long_gaps += 1;
+            }
+            if until - from > LONGEST_GAP && self.is_freeze(from, until, LONGEST_GAP) {
                 let ViewerHistory { viewer, call, rtt, .. } = history;
                 let rtt_ms = rtt.as_ms();
                 tracing::debug!(
@@ -257,8 +264,8 @@ impl ViewerCheck<'_> {
         }
     }
 
-    /// Whether a gap has too long a stretch in which there were frames, and links to carry them.
-    fn is_freeze(&self, from: Time, until: Time) -> bool {
+    /// Whether a gap has a stretch over `limit` in which there were frames, and links to carry them.
+    fn is_freeze(&self, from: Time, until: Time, limit: TimeDelta) -> bool {
         let enough = self.stay.setting.base * 2.0;
         let silences = silences(self.stay.camera, enough);
         let is_thin = |&Moment { at, link, .. }: &Moment| {
@@ -267,7 +274,7 @@ impl ViewerCheck<'_> {
         let lasts =
             |moments: &[Moment]| TimeDelta(moments.iter().map(|moment| moment.span.0).sum());
         // A camera too slow for the limit has its own pace, and half a frame of slack.
-        let longest = LONGEST_GAP.max(self.stay.setting.camera.frame_interval() * 1.5);
+        let longest = limit.max(self.stay.setting.camera.frame_interval() * 1.5);
         self.stay.between(from, until).split(is_thin).any(|stretch| lasts(stretch) > longest)
     }
 

@@ -58,6 +58,9 @@ pub struct Report {
     pub wronged: Vec<usize>,
     /// The longest that any viewer went without a newer frame.
     pub longest_freeze_ms: u64,
+    /// Gaps of over 300 ms that no thin link or silent camera excuses: the near misses of a freeze.
+    #[serde(default)]
+    pub long_gaps: u64,
     /// What the eye sees.
     pub eye: Eye,
     /// With footage: viewport PSNR, and the gain over ordinary streams.
