@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::call::CallName;
-use crate::room::Role;
+use crate::room::{ParticipantId, Role};
 
 /// What a token allows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -147,6 +147,13 @@ impl Ticket {
 
 fn seal(secret: &Secret, claim: &str, call: &CallName, token: &str) -> blake3::Hash {
     blake3::keyed_hash(secret, format!("{call} {claim} {token}").as_bytes())
+}
+
+impl From<ViewerId> for ParticipantId {
+    /// Keeps 48 bits, which JavaScript's numbers hold exactly.
+    fn from(viewer: ViewerId) -> Self {
+        Self(viewer.0 & ((1 << 48) - 1))
+    }
 }
 
 #[cfg(test)]

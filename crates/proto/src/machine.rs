@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use crate::member::Endpoint;
+use crate::recording::RecorderMessage;
 use crate::units::Time;
 use crate::wire::{Datagram, Message};
 
@@ -70,4 +71,11 @@ pub trait Machine {
     fn prefetch(&self) {}
     /// The same for a datagram on each of these connections.
     fn prefetch_for(&self, _conns: &[ConnId]) {}
+}
+
+impl RecorderMessage {
+    /// Sends the message on a connection.
+    pub fn send(self, conn: ConnId, net: &mut dyn Net) {
+        net.send(conn, self.into());
+    }
 }

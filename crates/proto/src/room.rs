@@ -7,7 +7,6 @@ use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
-use crate::access::ViewerId;
 use crate::sphere::Gaze;
 
 /// In a call of up to so many viewers, each is listed and can see where the others look.
@@ -24,13 +23,6 @@ pub const HEAT_GRID: [usize; 2] = [24, 12];
 /// One person in a call. It stays the same when they change relay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ParticipantId(pub u64);
-
-impl From<ViewerId> for ParticipantId {
-    /// Keeps 48 bits, which JavaScript's numbers hold exactly.
-    fn from(viewer: ViewerId) -> Self {
-        Self(viewer.0 & ((1 << 48) - 1))
-    }
-}
 
 /// What a participant may do. Each role includes those before it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

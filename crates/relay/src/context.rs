@@ -11,13 +11,14 @@ use panorelay_proto::unit::Unit;
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Message, Refusal};
 
+use super::Counters;
 use super::budget::Budget;
+use super::config::Config;
 use super::egress::Summary;
 use super::events::{EventKind, Events, RelayEvent};
 use super::limits::RateLimit;
 use super::pacer::Pacer;
 use super::shard_message::{ShardEnvelope, ShardMessage};
-use super::{Config, Counters};
 use crate::params::session::params;
 
 /// The part of a shard that belongs to no one call.

@@ -6,8 +6,10 @@
 
 pub mod admission;
 mod budget;
+mod config;
 mod context;
 mod copying;
+mod counters;
 mod egress;
 mod events;
 pub mod feed;
@@ -30,8 +32,6 @@ mod watched;
 
 use std::sync::Arc;
 
-pub use events::{EventKind, RelayEvent, Resource};
-use panorelay_proto::access::Authority;
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::Member;
@@ -41,9 +41,9 @@ use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Message, misbehaved};
 use panorelay_recorder::Need;
 use rustc_hash::FxHashMap;
-pub use shard_message::ShardEnvelope;
-pub use status::{CallStatus, Counters, Status};
 
+pub use self::config::Config;
+use self::config::TICK;
 use self::context::{Context, ShardState};
 use self::egress::Accounts;
 use self::hello::Identity;
@@ -51,32 +51,16 @@ use self::router::{CallRouter, Origin};
 use self::shard_message::ShardMessage;
 use self::timers::Timers;
 use self::viewers::Viewers;
-use crate::admission::{Floor, threshold};
-use crate::feed::Strategy;
+use crate::admission::threshold;
+pub use counters::Counters;
+pub use events::{EventKind, RelayEvent, Resource};
+pub use shard_message::ShardEnvelope;
+pub use status::{CallStatus, Status};
 
-/// How often a shard counts its load and sees to its links.
-const TICK: TimeDelta = TimeDelta::ms(100);
 /// A connection that has not said who it is by now is closed.
 const HELLO_TIMEOUT: TimeDelta = TimeDelta::ms(5000);
 /// The most such connections. Beyond it, new ones are closed at once.
 const MAX_UNAUTHENTICATED: usize = 1 << 14;
-
-/// What a shard is told when it starts.
-#[derive(Clone)]
-pub struct Config {
-    /// This relay. It has a shard for each port, and its capacity is its egress limit.
-    pub member: Member,
-    /// Which of those shards this is.
-    pub shard: usize,
-    /// Who may do what.
-    pub authority: Arc<dyn Authority>,
-    /// How viewers are fed.
-    pub strategy: Strategy,
-    /// The least quality that admission keeps room for. All relays of a cluster should agree.
-    pub floor: Floor,
-    /// Should differ from shard to shard and from run to run.
-    pub seed: u64,
-}
 
 /// One core's share of a relay.
 pub struct Shard {
@@ -412,6 +396,8 @@ mod tests {
     use super::budget::Budget;
     use super::egress::Summary;
     use super::*;
+    use crate::admission::Floor;
+    use crate::feed::Strategy;
 
     #[test]
     fn a_shard_takes_a_new_pace_at_once_and_not_at_its_next_tick() {

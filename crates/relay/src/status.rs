@@ -1,16 +1,16 @@
 //! What a shard says about itself.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use panorelay_proto::call::CallName;
 use panorelay_proto::catalog::UplinkSummary;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::Rate;
-use panorelay_proto::wire::Reason;
 use serde::{Deserialize, Serialize};
 
 use super::Shard;
+use super::counters::Counters;
 
 /// One shard at one moment. A relay's status is the sum of its shards'.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -50,27 +50,6 @@ pub struct CallStatus {
     pub standbys: usize,
     /// The size of its cache. Shards of one relay share the units themselves.
     pub cache_bytes: usize,
-}
-
-/// Totals since a shard started.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Counters {
-    /// Viewers' reports used.
-    pub reports: u64,
-    /// Viewers' reports dropped for coming too fast.
-    pub reports_dropped: u64,
-    /// Newcomers admitted.
-    pub admitted: u64,
-    /// Refusals sent.
-    pub refused: BTreeMap<Reason, u64>,
-    /// Times that a viewer on standby here asked for media.
-    pub takeovers: u64,
-    /// Bytes of media sent to viewers.
-    pub bytes_to_viewers: u64,
-    /// Bytes of media sent to other relays.
-    pub bytes_to_relays: u64,
-    /// Bytes of new units received from cameras and other relays.
-    pub bytes_in: u64,
 }
 
 impl Shard {

@@ -10,8 +10,8 @@ use panorelay_proto::wire::{
 };
 use rustc_hash::FxHashMap;
 
-use super::TICK;
 use super::budget::water_level;
+use super::config::TICK;
 use super::context::Context;
 use super::egress::Usage;
 use super::events::{EventKind, RelayEvent, Resource};

@@ -1,148 +1,15 @@
 //! `panorelay publish`: a camera.
 
+mod args;
 mod pictures;
 mod synthetic;
 
-use std::path::PathBuf;
 use std::process::ExitCode;
-use std::sync::atomic::{AtomicU64, Ordering};
 
-use panorelay_lab::source::Motion;
-use panorelay_proto::call::CallName;
-use panorelay_proto::recording::RecordMode;
-use panorelay_proto::sphere::{Layout, Projection};
-use panorelay_proto::unit::{Frame, MAX_CHAIN_FRAMES};
-use panorelay_proto::units::{Rate, TimeDelta};
+use panorelay_proto::units::Rate;
 
-use panorelay_node::clock;
-use panorelay_proto::take::Take;
-use panorelay_publisher::{Config, Publisher, Report};
-
+pub use self::args::Args;
 use crate::failure::{Outcome, bad_input};
-use crate::options::{self, Cluster};
-use crate::signals::Stop;
-
-const DEFAULT_FPS: f64 = 30.0;
-const PROGRESS_EVERY_S: u64 = 5;
-
-/// Be the camera of a call
-#[derive(clap::Args)]
-pub struct Args {
-    /// An equirectangular video that ffmpeg can open: a file, rtsp://, rtmp://, srt:// or
-    /// /dev/video0. For a camera that pushes, see `ingest` [default: a built-in walk through a hall]
-    input: Option<String>,
-    /// The call's name
-    #[arg(long)]
-    call: CallName,
-    /// Have the cluster record it: at the best level that the uplink carries (`fit`, the default),
-    /// or at the `top` level however late that makes it
-    #[arg(long, value_name = "LEVEL", num_args = 0..=1, require_equals = true)]
-    #[arg(default_missing_value = "fit", value_parser = record_mode)]
-    record: Option<RecordMode>,
-    /// Stop after so long [default: at Ctrl-C]
-    #[arg(long, value_name = "SECONDS", value_parser = options::seconds)]
-    duration_s: Option<TimeDelta>,
-    /// How the sphere is flattened: erp (equirectangular) or eac (a cube's faces, 3 by 2)
-    #[arg(long, default_value = "erp", value_parser = options::word::<Projection>)]
-    projection: Projection,
-    /// The tiles: so many across and down, as in 8x4, or so many in each row, as in 3,8,3:37 where
-    /// the polar rows are 37 degrees high [default: 6,12,6:45; 6x4 for a cube; 8x4 if synthetic]
-    #[arg(long)]
-    grid: Option<Layout>,
-    /// The codec: h264, which every browser decodes, or av1, which looks better and takes more CPU
-    #[arg(long, default_value = "h264", conflicts_with_all = ["pre_encoded", "synthetic"])]
-    codec: panorelay_media::Codec,
-    /// Frames a second [default: the input's, or 30]
-    #[arg(long)]
-    fps: Option<f64>,
-    /// The whole sphere's rate at the top level [default: to suit the size; 45 for 8K]
-    #[arg(long, value_name = "MBPS", value_parser = options::mbps)]
-    top_mbps: Option<Rate>,
-    /// The most pixels around the horizon [default: the input's, or 3840]
-    #[arg(long, value_name = "PIXELS", value_parser = clap::value_parser!(u16).range(..=16_384))]
-    width: Option<u16>,
-    /// Never lower the size, even if the machine cannot keep up
-    #[arg(long)]
-    keep_size: bool,
-    /// Give each track a keyframe every so many frames [default: as the footage calls for]
-    #[arg(long, value_name = "FRAMES")]
-    #[arg(value_parser = clap::value_parser!(Frame).range(1..=i64::from(MAX_CHAIN_FRAMES)))]
-    keyframe_every: Option<Frame>,
-    /// Play a file over and over
-    #[arg(long = "loop", requires = "input")]
-    repeat: bool,
-    /// Options for ffmpeg to open the input with, such as "-rtsp_transport tcp"
-    #[arg(long, value_name = "OPTIONS", requires = "input", allow_hyphen_values = true)]
-    #[arg(default_value = "", hide_default_value = true)]
-    ffmpeg_options: String,
-    /// If the input is dual fisheye, stitch it: each lens sees this much [default: refuse it]
-    #[arg(long, value_name = "DEGREES", requires = "input", value_parser = options::lens_fov)]
-    fisheye_fov: Option<f32>,
-    /// Give up when the input has given no picture for so long
-    #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = options::seconds)]
-    patience_s: TimeDelta,
-    /// Burn the frame's number and the level into every tile, for tests
-    #[arg(long)]
-    stamp: bool,
-    /// Encode the built-in walk once, into this file, and replay it: then it takes almost no CPU
-    #[arg(alias = "reel")]
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["input", "stamp", "keyframe_every"])]
-    pre_encoded: Option<PathBuf>,
-    /// Send units without pictures, sized like footage that is: still, walk or busy
-    #[arg(long, value_name = "MOTION", value_parser = options::word::<Motion>)]
-    #[arg(conflicts_with_all = ["input", "stamp", "keyframe_every", "pre_encoded", "width"])]
-    synthetic: Option<Motion>,
-    #[command(flatten)]
-    cluster: Cluster,
-}
-
-fn record_mode(text: &str) -> Result<RecordMode, &'static str> {
-    match text {
-        "fit" => Ok(RecordMode::Fit),
-        "top" => Ok(RecordMode::Top),
-        _ => Err("it is `fit` or `top`"),
-    }
-}
-
-impl Args {
-    fn layout(&self) -> Layout {
-        let usual = match self.projection {
-            _ if self.synthetic.is_some() => Layout::grid(self.projection, 8, 4),
-            Projection::Eac => Layout::grid(self.projection, 6, 4),
-            Projection::Erp => Layout::DEFAULT,
-        };
-        let mut layout = self.grid.unwrap_or(usual);
-        layout.projection = self.projection;
-        layout
-    }
-
-    /// Starts dialling, with a publisher that reports on the terminal and stops at Ctrl-C.
-    fn start(&self, take: Take) -> anyhow::Result<Publisher> {
-        let (stop, ends) = (Stop::listen()?, self.duration_s.map(|length| clock::now() + length));
-        let reports = AtomicU64::new(1);
-        let report = move |report| match report {
-            Report::Notice(text) => println!("{text}"),
-            Report::Warning(text) => eprintln!("WARNING: {text}"),
-            Report::Progress(progress) => {
-                if reports.fetch_add(1, Ordering::Relaxed).is_multiple_of(PROGRESS_EVERY_S) {
-                    println!("{progress}");
-                }
-            }
-        };
-        let config = Config {
-            entries: self.cluster.entries.clone(),
-            trust: self.cluster.trust()?,
-            call: self.call.clone(),
-            token: self.cluster.token.clone(),
-            record: self.record.unwrap_or_default(),
-            should_stop: Box::new(move || {
-                stop.is_asked() || ends.is_some_and(|ends| clock::now() >= ends)
-            }),
-            report: Box::new(report),
-        };
-        Publisher::start(config, take)
-    }
-}
 
 pub fn run(args: Args) -> Outcome {
     let sane_fps = args.fps.is_none_or(|fps| (0.1..=480.0).contains(&fps));

@@ -11,7 +11,7 @@ use panorelay_media::{
 use panorelay_node::clock;
 use panorelay_publisher::new_take_id;
 
-use super::{Args, DEFAULT_FPS};
+use super::args::{Args, DEFAULT_FPS};
 use crate::failure::bad_input;
 
 /// The scene is painted finely enough for 4K.

@@ -5,7 +5,7 @@ use panorelay_node::clock;
 use panorelay_proto::units::{Rate, TimeDelta};
 use panorelay_publisher::new_take_id;
 
-use super::{Args, DEFAULT_FPS};
+use super::args::{Args, DEFAULT_FPS};
 
 /// What an 8K camera sends.
 const DEFAULT_RATE: Rate = Rate::mbps(60.0);

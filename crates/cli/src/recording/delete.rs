@@ -4,7 +4,8 @@ use std::process::ExitCode;
 
 use panorelay_recorder::{Finding, Task};
 
-use super::{Target, read, relays};
+use super::read;
+use super::target::{Target, relays};
 use crate::failure::Outcome;
 
 /// Erase a recording for good. A relay that is down erases its copy when it returns

@@ -10,7 +10,8 @@ use panorelay_node::recording::{Record, read_fetched};
 use panorelay_proto::take::Take;
 use panorelay_recorder::Account;
 
-use super::{Target, fetch, read};
+use super::target::Target;
+use super::{fetch, read};
 use crate::failure::{Outcome, bad_input};
 use crate::signals::Stop;
 

@@ -10,8 +10,8 @@ use panorelay_node::recording::FetchedWriter;
 use panorelay_recorder::Task;
 use tempfile::NamedTempFile;
 
-use super::Target;
 use super::read::{self, Reading};
+use super::target::Target;
 use crate::failure::{Outcome, bad_input};
 
 /// Copy a recording into a file. It fails, and leaves no file, unless every saved frame is there

@@ -6,7 +6,8 @@ use panorelay_proto::call::CallName;
 use panorelay_recorder::{Account, Copies, Finding, Listing, Task};
 use serde_json::json;
 
-use super::{Source, read, relays};
+use super::read;
+use super::target::{Source, relays};
 use crate::failure::Outcome;
 
 /// Show the recorded takes, where they are, and whether each has two copies
@@ -22,7 +23,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Outcome {
-    for finding in super::start(&args.source, args.call, None, Task::List)? {
+    for finding in super::target::start(&args.source, args.call, None, Task::List)? {
         match finding? {
             Finding::Listed(listing) if args.json => print_json(&listing),
             Finding::Listed(listing) => print_table(&listing),

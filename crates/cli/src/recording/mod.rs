@@ -6,15 +6,10 @@ mod export;
 mod fetch;
 mod list;
 mod read;
+mod target;
 mod verify;
 
-use panorelay_node::recording::{Archive, Findings, operate, operate_on_archive};
-use panorelay_proto::call::CallName;
-use panorelay_proto::unit::TakeId;
-use panorelay_recorder::{Finding, Request, Task};
-
-use crate::failure::{Outcome, bad_input};
-use crate::options::Cluster;
+use crate::failure::Outcome;
 
 /// List, fetch, export, verify and delete recordings, during a call or after it
 #[derive(clap::Args)]
@@ -42,74 +37,4 @@ pub fn run(args: Args) -> Outcome {
         Command::Delete(args) => delete::run(args),
         Command::Expire(args) => expire::run(args),
     }
-}
-
-/// Which recording a command is about.
-#[derive(clap::Args)]
-struct Target {
-    /// The call
-    call: CallName,
-    /// Only this take, as `recording list` numbers it. May be repeated [default: every take of the call]
-    #[arg(long)]
-    take: Vec<u64>,
-    #[command(flatten)]
-    source: Source,
-}
-
-/// Where recordings are looked for.
-#[derive(clap::Args)]
-#[command(mut_arg("entries", |relay| relay.required(false).required_unless_present("archive")))]
-struct Source {
-    /// Ask no relay, and use this archive alone, as when every relay is gone
-    #[arg(long, value_name = "URL")]
-    archive: Option<String>,
-    #[command(flatten)]
-    cluster: Cluster,
-}
-
-impl Target {
-    /// The findings for each take in turn, or for the whole call.
-    fn start(&self, task: Task) -> impl Iterator<Item = anyhow::Result<Finding>> {
-        let takes = self.take.iter().map(|&take| Some(TakeId(take)));
-        takes.chain(self.take.is_empty().then_some(None)).flat_map(move |take| {
-            let (findings, error) = match start(&self.source, Some(self.call.clone()), take, task) {
-                Ok(findings) => (Some(findings), None),
-                Err(error) => (None, Some(Err(error))),
-            };
-            findings.into_iter().flatten().map(|finding| Ok(finding?)).chain(error)
-        })
-    }
-
-    fn not_found(&self) -> anyhow::Error {
-        let take: String = self.take.iter().map(|take| format!(" take {take}")).collect();
-        if let Some(archive) = &self.source.archive {
-            return anyhow::anyhow!("{archive} has no recording of {}{take}", self.call);
-        }
-        anyhow::anyhow!("no relay that answered has a recording of {}{take}", self.call)
-    }
-}
-
-fn start(
-    Source { archive, cluster }: &Source,
-    call: Option<CallName>,
-    take: Option<TakeId>,
-    task: Task,
-) -> anyhow::Result<Findings> {
-    if let Some(location) = archive {
-        let is_folder = !location.contains("://");
-        if is_folder && !std::path::Path::new(location).is_dir() {
-            return Err(bad_input(format!("{location} is no folder")));
-        }
-        let archive =
-            Archive::open(location).map_err(|error| bad_input(format!("{location}: {error}")))?;
-        return Ok(operate_on_archive(archive, call, take, task)?);
-    }
-    let (entries, token) = (cluster.entries.clone(), cluster.token.clone());
-    Ok(operate(Request { entries, token, call, take, task }, cluster.trust()?)?)
-}
-
-/// `relay 2`, or `relays 0, 3`.
-fn relays<T: ToString>(ids: impl IntoIterator<Item = T>) -> String {
-    let ids: Vec<_> = ids.into_iter().map(|id| id.to_string()).collect();
-    format!("relay{} {}", if ids.len() == 1 { "" } else { "s" }, ids.join(", "))
 }

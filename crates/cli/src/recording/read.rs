@@ -3,12 +3,11 @@
 use anyhow::{bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use panorelay_node::recording::Record;
-use panorelay_proto::recording::Manifest;
-use panorelay_proto::recording::{ArchiveAnswer, FrameSet};
+use panorelay_proto::recording::{ArchiveAnswer, FrameSet, Manifest};
 use panorelay_proto::unit::Level;
 use panorelay_recorder::{Account, Finding, Listing, Task};
 
-use super::{Target, relays};
+use super::target::{Target, relays};
 
 /// What came of reading a recording.
 pub struct Reading {

@@ -4,7 +4,8 @@ use std::process::ExitCode;
 
 use panorelay_recorder::Task;
 
-use super::{Target, read};
+use super::read;
+use super::target::Target;
 use crate::failure::Outcome;
 
 /// Read and check every copy of a recording. It fails if a saved frame is missing

@@ -13,7 +13,7 @@ use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::units::{Rate, TimeDelta};
 use rayon::prelude::*;
 
-use super::Relays;
+use super::options::Relays;
 use super::read_back::{enter_sync_log, hear};
 use super::usage::Usage;
 use crate::histogram::Histogram;

@@ -13,7 +13,7 @@ use panorelay_proto::units::{Time, TimeDelta};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::Part;
+use super::part::Part;
 use crate::scenario::Scenario;
 
 /// The quickest of so many exchanges sets a follower's clock.

@@ -8,7 +8,9 @@ mod client;
 mod cluster;
 mod distributed;
 mod event_queue;
+mod options;
 mod outbox;
+mod part;
 mod read_back;
 mod run_state;
 mod script;
@@ -19,70 +21,27 @@ mod worker_clients;
 
 use std::collections::BTreeMap;
 use std::io;
-use std::net::SocketAddr;
 use std::ops::ControlFlow;
-use std::path::PathBuf;
 use std::time::SystemTime;
 
 use panorelay_node::clock;
-use panorelay_node::tls::Trust;
 use panorelay_proto::units::{Time, TimeDelta};
-use panorelay_relay::feed::Strategy;
-use serde::{Deserialize, Serialize};
 
 use self::cluster::ClusterUnderTest;
 use self::distributed::Drivers;
 pub use self::distributed::Role;
+pub use self::options::{Options, Relays};
+use self::part::Part;
 use self::run_state::RunState;
 use self::script::Script;
 use self::worker::Worker;
-use crate::histogram::Histogram;
-use crate::history::{CameraLog, Run, Struck, ViewerLog};
+use crate::history::{Run, Struck, ViewerLog};
 use crate::population::Population;
-use crate::source::Structure;
 
 /// From agreeing on the start to the start: long enough for word to cross any ocean.
 const NOTICE: TimeDelta = TimeDelta::ms(500);
 /// How often progress is told and the relays' use is read.
 const WATCH_EVERY: TimeDelta = TimeDelta::ms(100);
-
-/// How to run a population.
-pub struct Options {
-    /// What to run it against.
-    pub relays: Relays,
-    /// How cameras encode.
-    pub structure: Structure,
-    /// The driver's threads; by default, one for each core that no shard needs.
-    pub threads: Option<usize>,
-    /// Whether other drivers take part.
-    pub role: Role,
-    /// When to start, so that whoever strikes a running cluster's faults knows when they are due.
-    pub start: Option<SystemTime>,
-}
-
-/// The cluster under test.
-pub enum Relays {
-    /// The scenario's cluster, started on this machine and struck by its faults.
-    Local {
-        /// The `panorelay` binary.
-        program: PathBuf,
-        /// An empty folder for the relays' disks and logs.
-        folder: PathBuf,
-        /// How they choose tiles.
-        strategy: Strategy,
-    },
-    /// One that somebody else runs. They must strike the scenario's faults, at its times.
-    Running {
-        /// The address of one or more relays.
-        entries: Vec<SocketAddr>,
-        /// Which certificates to believe.
-        trust: Trust,
-        /// What gives the right to publish and watch every call.
-        token: String,
-        /// The HTTP address of every relay, to ask how long packets waited and what it synced when.
-        witnesses: Vec<SocketAddr>,
-    },
-}
 
 /// How far a run has got.
 #[derive(Clone, Copy, Debug)]
@@ -109,31 +68,6 @@ pub struct History {
     pub clock_error: TimeDelta,
     /// A line for each relay that ended though no fault had struck it, or kept its sync log back.
     pub injected_faults: Vec<String>,
-}
-
-/// What some of the population saw: a thread's, a driver's, or a whole drivers's.
-#[derive(Default, Serialize, Deserialize)]
-struct Part {
-    cameras: Vec<CameraLog>,
-    viewers: Vec<ViewerLog>,
-    lateness: Histogram,
-    overdue: BTreeMap<i64, u64>,
-    load: f64,
-    clock_error: TimeDelta,
-}
-
-impl Part {
-    fn merge(&mut self, other: Self) {
-        self.cameras.extend(other.cameras);
-        self.viewers.extend(other.viewers);
-        self.lateness.merge(&other.lateness);
-        other
-            .overdue
-            .into_iter()
-            .for_each(|(at_s, count)| *self.overdue.entry(at_s).or_default() += count);
-        self.load = self.load.max(other.load);
-        self.clock_error = self.clock_error.max(other.clock_error);
-    }
 }
 
 /// Plays a population in real time, unless `watch` breaks off. A follower's history goes to its leader.

@@ -15,7 +15,7 @@ use panorelay_proto::units::{Time, TimeDelta};
 use rustix::io::Errno;
 use rustix::net::{MMsgHdr, SendAncillaryBuffer, SendFlags, SocketAddrAny, sendmmsg};
 
-use super::Part;
+use super::part::Part;
 use super::wheel::Wheel;
 use crate::histogram::Histogram;
 use crate::judge::VOID_LATENESS;

@@ -12,7 +12,7 @@ use panorelay_proto::unit::{Track, UnitId};
 use panorelay_proto::units::{Time, TimeDelta};
 use rayon::prelude::*;
 
-use super::Relays;
+use super::options::Relays;
 use crate::actor::{call_name, read_request};
 use crate::history::{CameraLog, Kept, ReadBack};
 use crate::population::Population;

@@ -8,10 +8,10 @@ use panorelay_node::transport::{Packet, tag_of};
 use panorelay_proto::prefetch::prefetch;
 use panorelay_proto::units::{Time, TimeDelta};
 
-use super::Part;
 use super::client::{Actor, ShapedClient};
 use super::event_queue::{EventQueue, PendingPacket};
 use super::outbox::{Bucket, Outbox};
+use super::part::Part;
 use super::run_state::RunState;
 use super::wheel::TICK;
 use super::worker_clients::SharedLinks;

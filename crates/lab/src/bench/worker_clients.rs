@@ -15,8 +15,8 @@ use panorelay_proto::units::Time;
 
 use super::client::{Actor, ShapedClient};
 use super::distributed::Slice;
+use super::options::{Options, Relays};
 use super::outbox::Outbox;
-use super::{Options, Relays};
 use crate::actor::{CameraActor, Clock, ViewerActor};
 use crate::link::{Bottleneck, Dropped};
 use crate::population::Population;

@@ -2,8 +2,9 @@
 
 use panorelay_proto::units::{Time, TimeDelta};
 
+use super::merge::Merge;
 use super::recording;
-use super::tally::{CohortTally, Merge, Share, Tally};
+use super::tally::{CohortTally, Share, Tally};
 use super::viewer::{AGE_LIMIT, JOIN_LIMIT};
 use crate::histogram::Histogram;
 use crate::history::{ByteSeries, CameraLog, Run};

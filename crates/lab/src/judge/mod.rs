@@ -8,12 +8,16 @@ mod cause;
 mod chains;
 mod eye;
 mod guards;
+mod merge;
 mod pictures;
 mod psnr;
+mod psnr_tally;
 mod recording;
+mod scoring;
 mod setting;
 mod sight;
 mod stay;
+mod stored;
 mod story;
 mod tally;
 #[cfg(test)]
@@ -29,13 +33,14 @@ use std::path::Path;
 
 use panorelay_proto::units::Time;
 use rayon::prelude::*;
-use serde::{Deserialize, Serialize};
 
+use self::merge::Merge;
 use self::setting::PreparedRun;
-use self::tally::{Merge, Tally};
+use self::stored::{Index, load_run, load_viewer};
+use self::tally::Tally;
 pub(crate) use self::verdict::VOID_LATENESS;
 pub use self::views::{Comparison, verify};
-use crate::history::{CameraLog, Part, Run, Store, ViewerHistory, ViewerLog};
+use crate::history::{Part, Run, Store, ViewerHistory, ViewerLog};
 use crate::population::Population;
 use crate::report::Report;
 
@@ -44,13 +49,6 @@ const STORE_ALL: usize = 5000;
 /// A sample has about so many viewers, from so many calls: each needs its camera's units stored.
 const SAMPLE_VIEWERS: usize = 500;
 const SAMPLE_CALLS: usize = 32;
-
-/// Which viewers a history holds, and what was found of the others before they were forgotten.
-#[derive(Serialize, Deserialize)]
-struct Index {
-    stored: Vec<usize>,
-    others: Tally,
-}
 
 /// Judges a run that has ended, and stores its history in `folder` if there is one.
 ///
@@ -156,27 +154,4 @@ fn store_rest(
     run.scenario.store_footage(&store.footage()).map_err(io::Error::other)?;
     store.write(Part::Run, &run)?;
     store.write(Part::Index, index)
-}
-
-fn load_run(store: &Store) -> io::Result<Run> {
-    let mut run: Run = store.read(Part::Run)?;
-    run.scenario.check().map_err(io::Error::other)?;
-    run.scenario.load_footage(Some(&store.footage())).map_err(io::Error::other)?;
-    let calls = 0..run.scenario.calls.iter().map(|calls| calls.count).sum();
-    let cameras = calls.into_par_iter().map(|call| store.read::<CameraLog>(Part::Camera(call)));
-    run.cameras = cameras.collect::<io::Result<_>>()?;
-    Ok(run)
-}
-
-fn load_viewer(store: &Store, prepared: &PreparedRun, viewer: usize) -> io::Result<ViewerHistory> {
-    let history: ViewerHistory = store.read(Part::Viewer(viewer))?;
-    let is_whole = history.call < prepared.run.cameras.len()
-        && history.cohort < prepared.settings.len()
-        && [Time(0), history.join, history.leave, prepared.run.scenario.end()].is_sorted()
-        && history.fov_deg.iter().all(|deg| (1.0..=179.0).contains(deg))
-        && !history.gaze.is_empty()
-        && !history.link.is_empty()
-        && history.shown.is_sorted_by_key(|shown| shown.at);
-    let broken = || io::Error::other(format!("the history of viewer {viewer} makes no sense"));
-    is_whole.then_some(history).ok_or_else(broken)
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use super::pictures::Grade;
-use super::psnr::Scoring;
+use super::scoring::Scoring;
 use super::sight::Sights;
 use crate::history::{CameraLog, Crowd, Note, Run, Struck, ViewerHistory};
 use crate::scenario::{Camera, Cohort};

@@ -8,19 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use panorelay_proto::units::TimeDelta;
 use serde::{Deserialize, Serialize};
 
-use super::psnr::PsnrTally;
+use super::merge::{Examples, Merge, Most};
+use super::psnr_tally::PsnrTally;
 use super::turns::Turn;
 use crate::histogram::Histogram;
 use crate::history::{ByteSeries, Run};
-use crate::report::{Cause, Example, Violations};
-
-/// So many late turns of each cause, and so many wronged viewers, are named, for someone to look into.
-const EXAMPLES: usize = 8;
-
-/// Can take in another of its kind.
-pub trait Merge {
-    fn merge(&mut self, other: &Self);
-}
+use crate::report::{Cause, Violations};
 
 /// Defines a struct that merges field by field.
 macro_rules! merged {
@@ -195,88 +188,5 @@ impl Share {
     /// From 0 to 1, unless nothing was counted.
     pub fn value(&self) -> Option<f64> {
         (self.whole > 0).then(|| self.part as f64 / self.whole as f64)
-    }
-}
-
-/// The greatest seen.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Most<T>(pub T);
-
-impl<T: Copy + Ord> Most<T> {
-    pub fn see(&mut self, value: T) {
-        self.0 = self.0.max(value);
-    }
-}
-
-impl<T: Copy + Ord> Merge for Most<T> {
-    fn merge(&mut self, other: &Self) {
-        self.see(other.0);
-    }
-}
-
-/// The first few, by viewer and time.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Examples(pub Vec<Example>);
-
-impl Merge for Examples {
-    fn merge(&mut self, other: &Self) {
-        self.0.extend(&other.0);
-        self.0.sort();
-        self.0.truncate(EXAMPLES);
-    }
-}
-
-impl Merge for BTreeSet<usize> {
-    fn merge(&mut self, other: &Self) {
-        *self = self.union(other).copied().take(EXAMPLES).collect();
-    }
-}
-
-impl Merge for u64 {
-    fn merge(&mut self, other: &Self) {
-        *self += other;
-    }
-}
-
-impl Merge for Histogram {
-    fn merge(&mut self, other: &Self) {
-        Self::merge(self, other);
-    }
-}
-
-impl Merge for ByteSeries {
-    fn merge(&mut self, other: &Self) {
-        Self::merge(self, other);
-    }
-}
-
-impl Merge for Violations {
-    fn merge(&mut self, other: &Self) {
-        self.sphere += other.sphere;
-        self.freeze += other.freeze;
-        self.mixed += other.mixed;
-        self.order += other.order;
-        self.corrupt += other.corrupt;
-        self.saved_early += other.saved_early;
-        self.saved_lost += other.saved_lost;
-        self.evicted += other.evicted;
-    }
-}
-
-impl<T: Merge> Merge for Vec<T> {
-    fn merge(&mut self, other: &Self) {
-        self.iter_mut().zip(other).for_each(|(ours, theirs)| ours.merge(theirs));
-    }
-}
-
-impl<T: Merge, const N: usize> Merge for [T; N] {
-    fn merge(&mut self, other: &Self) {
-        self.iter_mut().zip(other).for_each(|(ours, theirs)| ours.merge(theirs));
-    }
-}
-
-impl<K: Copy + Ord, T: Default + Merge> Merge for BTreeMap<K, T> {
-    fn merge(&mut self, other: &Self) {
-        other.iter().for_each(|(&key, theirs)| self.entry(key).or_default().merge(theirs));
     }
 }

@@ -3,7 +3,8 @@
 use panorelay_proto::units::TimeDelta;
 use rayon::prelude::*;
 
-use super::tally::{CohortTally, EyeTally, Merge, Tally, TurnTally};
+use super::merge::Merge;
+use super::tally::{CohortTally, EyeTally, Tally, TurnTally};
 use super::{guards, recording};
 use crate::histogram::Histogram;
 use crate::history::Run;

@@ -6,10 +6,11 @@ use panorelay_proto::sphere::Tile;
 use panorelay_proto::unit::{Level, Track};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 
+use super::merge::{Examples, Merge, Most};
 use super::pictures::Picture;
 use super::setting::{AFTER_FAULT, OWED_PERCENT, PreparedRun, follows};
 use super::stay::{Moment, Stay};
-use super::tally::{CohortTally, Examples, Merge, Most, Share, SharedTally, Tally};
+use super::tally::{CohortTally, Share, SharedTally, Tally};
 use super::turns::{self, Turn};
 use super::{cause, eye};
 use crate::history::{CameraLog, Note, ViewerHistory};

@@ -9,11 +9,11 @@ use panorelay_footage::drawing::Sphere;
 use panorelay_footage::view::View;
 use panorelay_footage::{Error, Footage};
 
-use super::psnr::{self, Seen};
+use super::psnr_tally::Seen;
 use super::setting::PreparedRun;
 use super::stay::Stay;
+use super::stored::{Index, load_run, load_viewer};
 use super::tally::Tally;
-use super::{Index, load_run, load_viewer};
 use crate::history::{Part, Store};
 use crate::report::SideBySide;
 
@@ -91,8 +91,10 @@ pub fn verify(folder: &Path, root: &Path, count: usize) -> io::Result<Vec<Compar
         let (Some(scoring), Some(name)) = (&setting.scoring, &setting.camera.footage) else {
             continue;
         };
-        let frames =
-            psnr::frames_seen(&Stay::new(&prepared, &setting, &history), run.scenario.warm());
+        let frames = super::psnr_tally::frames_seen(
+            &Stay::new(&prepared, &setting, &history),
+            run.scenario.warm(),
+        );
         let Some(seen) = rng.choice(&frames) else { continue };
         tracing::debug!("view {draw}: viewer {viewer} at {}", seen.at);
         let mut drawn_db = || {

@@ -2,7 +2,8 @@
 
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 
-use super::{Curve, Dropped, HEADER_BYTES, Link, MTU_BYTES};
+use super::Curve;
+use super::profile::{HEADER_BYTES, Link, MTU_BYTES};
 
 /// A packet that would wait this long for the link to come back is as good as lost.
 const HORIZON: TimeDelta = TimeDelta::ms(120_000);
@@ -130,4 +131,14 @@ impl Queue {
         let (rate, until) = if at < self.present.1 { self.present } else { self.rate.at(at) };
         (rate.as_mbps(), until.0 as f64)
     }
+}
+
+/// Why a packet never arrives.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Dropped {
+    /// It found the buffer full or no token, or was larger than [`MTU_BYTES`].
+    Overflow,
+    /// It took its turn on the link and was lost on the way.
+    Loss,
 }

@@ -5,20 +5,12 @@ use std::collections::VecDeque;
 use fastrand::Rng;
 use panorelay_proto::units::{Time, TimeDelta};
 
-use super::{Bottleneck, HEADER_BYTES, Link, MTU_BYTES, rtt_at};
+use super::Bottleneck;
+use super::bottleneck::Dropped;
+use super::profile::{HEADER_BYTES, Link, MTU_BYTES, rtt_at};
 
 /// A reordered packet is held so much longer.
 const REORDER_DELAY: TimeDelta = TimeDelta::ms(10);
-
-/// Why a packet never arrives.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Dropped {
-    /// It found the buffer full or no token, or was larger than [`MTU_BYTES`].
-    Overflow,
-    /// It took its turn on the link and was lost on the way.
-    Loss,
-}
 
 /// One direction of a link.
 #[derive(Clone, Debug)]
@@ -137,5 +129,17 @@ impl<P> Shaper<P> {
     /// When the next packet arrives.
     pub fn deadline(&self) -> Time {
         self.flying.front().map_or(Time::NEVER, |(arrives, _)| *arrives)
+    }
+}
+
+impl Link {
+    /// The way that media flows: down to a viewer, or up from a camera. It has the bottleneck.
+    pub fn forward(&self) -> LinkDirection {
+        LinkDirection::new(self, Some(Bottleneck::new(self)), self.seed)
+    }
+
+    /// The way that reports flow: the same delay, jitter and loss, at any rate.
+    pub fn backward(&self) -> LinkDirection {
+        LinkDirection::new(self, None, !self.seed)
     }
 }

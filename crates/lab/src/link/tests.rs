@@ -1,6 +1,13 @@
 //! Each key of a link does what it says.
 
+use std::sync::Arc;
+
+use fastrand::Rng;
+use panorelay_proto::units::{Rate, Time, TimeDelta};
+
 use super::*;
+use crate::scenario::{self, Range};
+use crate::trace::Trace;
 
 /// With its headers, 10,000 bits: a millisecond at 10 Mbit/s.
 const PAYLOAD: usize = 1250 - HEADER_BYTES;

@@ -1,7 +1,8 @@
 //! `report.html`: one file, with no script and nothing to fetch.
 
+use super::data::{Report, Sample};
+use super::plot;
 use super::tables::{self, Table, percent};
-use super::{Report, Sample, plot};
 
 /// The whole page.
 pub fn page(report: &Report) -> String {

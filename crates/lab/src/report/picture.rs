@@ -5,9 +5,6 @@ use base64::engine::general_purpose::STANDARD;
 use panorelay_proto::units::{Rate, Time};
 use serde::Serialize;
 
-use super::Report;
-use super::tables::Table;
-
 /// The figures of one cohort, or of all.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct PictureQuality {
@@ -68,46 +65,6 @@ pub struct SideBySide {
     pub gain_db: f32,
     /// Ours on the left.
     pub png: Vec<u8>,
-}
-
-/// A row for all viewers of footage, and one for each cohort if there are several.
-pub fn table(report: &Report) -> Table {
-    let mut table = Table::new(&[
-        "Viewport PSNR, dB",
-        "mean",
-        "p5",
-        "over H.264",
-        "at p5",
-        "over AV1",
-        "over x264 medium",
-        "base/low/mid/top %",
-        "Mbit/s",
-    ]);
-    let cohorts = report.cohorts.iter().filter(|_| report.cohorts.len() > 1);
-    let cohorts = cohorts.map(|cohort| (cohort.name.as_str(), cohort.picture));
-    for (name, picture) in [("all", report.picture)].into_iter().chain(cohorts) {
-        let Some(PictureQuality { viewport_psnr_db, p5_db, gain, viewport_levels, received_mbps }) =
-            picture
-        else {
-            continue;
-        };
-        let signed = |gain: Option<f64>| gain.map_or("no rival".into(), |db| format!("{db:+.2}"));
-        table.push(
-            &[
-                &name,
-                &format!("{viewport_psnr_db:.2}"),
-                &format!("{p5_db:.2}"),
-                &signed(gain.gain_h264_db),
-                &signed(gain.p5_gain_h264_db),
-                &signed(gain.gain_av1_db),
-                &signed(gain.gain_x264_medium_db),
-                &viewport_levels.map(|share| format!("{:.0}", share * 100.0)).join("/"),
-                &format!("{received_mbps:.2}"),
-            ],
-            false,
-        );
-    }
-    table
 }
 
 /// The page's section of views side by side; empty if there are none.

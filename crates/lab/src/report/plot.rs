@@ -2,7 +2,8 @@
 
 use panorelay_proto::units::{Rate, Time};
 
-use super::{IN_TIME, RECEIVED_OVER, Sample, SampleFrame};
+use super::IN_TIME;
+use super::data::{RECEIVED_OVER, Sample, SampleFrame};
 use crate::histogram::Histogram;
 
 const WIDTH: f64 = 1000.0;

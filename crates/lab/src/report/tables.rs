@@ -2,7 +2,9 @@
 
 use std::fmt;
 
-use super::{Eye, Figures, Limit, Links, Report};
+use super::data::{Eye, Links, Report};
+use super::picture::PictureQuality;
+use super::{Figures, Limit};
 
 /// Rows of text under a row of headings. The first column names each row; the rest are figures.
 pub struct Table {
@@ -44,8 +46,7 @@ impl fmt::Display for Table {
 
 /// Every table that has something in it.
 pub fn all(report: &Report) -> Vec<Table> {
-    let tables = [turns, super::picture::table, cohorts, late, guards, faults, cost]
-        .map(|table| table(report));
+    let tables = [turns, picture, cohorts, late, guards, faults, cost].map(|table| table(report));
     tables.into_iter().filter(|table| !table.rows.is_empty()).collect()
 }
 
@@ -216,6 +217,46 @@ fn cost(report: &Report) -> Table {
     ];
     for (name, value, digits) in figures.into_iter().filter(|&(_, value, _)| value > 0.0) {
         table.push(&[&name, &format!("{value:.digits$}")], false);
+    }
+    table
+}
+
+/// A row for all viewers of footage, and one for each cohort if there are several.
+fn picture(report: &Report) -> Table {
+    let mut table = Table::new(&[
+        "Viewport PSNR, dB",
+        "mean",
+        "p5",
+        "over H.264",
+        "at p5",
+        "over AV1",
+        "over x264 medium",
+        "base/low/mid/top %",
+        "Mbit/s",
+    ]);
+    let cohorts = report.cohorts.iter().filter(|_| report.cohorts.len() > 1);
+    let cohorts = cohorts.map(|cohort| (cohort.name.as_str(), cohort.picture));
+    for (name, picture) in [("all", report.picture)].into_iter().chain(cohorts) {
+        let Some(PictureQuality { viewport_psnr_db, p5_db, gain, viewport_levels, received_mbps }) =
+            picture
+        else {
+            continue;
+        };
+        let signed = |gain: Option<f64>| gain.map_or("no rival".into(), |db| format!("{db:+.2}"));
+        table.push(
+            &[
+                &name,
+                &format!("{viewport_psnr_db:.2}"),
+                &format!("{p5_db:.2}"),
+                &signed(gain.gain_h264_db),
+                &signed(gain.p5_gain_h264_db),
+                &signed(gain.gain_av1_db),
+                &signed(gain.gain_x264_medium_db),
+                &viewport_levels.map(|share| format!("{:.0}", share * 100.0)).join("/"),
+                &format!("{received_mbps:.2}"),
+            ],
+            false,
+        );
     }
     table
 }

@@ -4,6 +4,7 @@
 
 mod audience;
 mod check;
+mod clip;
 mod footage;
 mod values;
 
@@ -16,7 +17,7 @@ pub use panorelay_relay::admission::Floor;
 use serde::{Deserialize, Serialize};
 
 pub use self::audience::{Cohort, Delay, Head, Link, Model, TurnCurve};
-pub use self::footage::LoadedClip;
+pub use self::clip::LoadedClip;
 pub use self::values::{Range, Record, Target};
 use crate::source::{Footage, Motion};
 

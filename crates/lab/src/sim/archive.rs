@@ -9,6 +9,7 @@ use panorelay_proto::unit::{Frame, Header};
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_recorder::{ArchiveEvent, ArchiveRequest, MemoryArchive};
 
+use super::faults::ArchiveFault;
 use super::recorder::Recording;
 use super::relay::Relay;
 
@@ -17,19 +18,6 @@ const UPLOAD_MS: Range<i64> = 50..600;
 const REQUEST_MS: Range<i64> = 2..20;
 /// How much longer a slow archive takes, and how long a client waits for an answer that is lost.
 const SLOW_MS: Range<i64> = 1000..9000;
-
-/// What is wrong with the archive for a while.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ArchiveFault {
-    /// It refuses every request.
-    Down,
-    /// It does nothing until the fault is over.
-    Stalled,
-    /// It does each request at once, and answers late.
-    AnswersLate,
-    /// It answers each request with an error, and does it some seconds later all the same.
-    ActsLate,
-}
 
 /// What a run did with its archive.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -8,7 +8,7 @@ use std::sync::{Mutex, MutexGuard};
 
 use panorelay_proto::units::Time;
 
-use super::STEP;
+use super::options::STEP;
 use super::packet::{Address, Packet};
 use super::regions::Regions;
 use crate::scenario::Cluster;

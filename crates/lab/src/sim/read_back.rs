@@ -1,10 +1,10 @@
 //! After the run: every recording is read back through the cluster, as an operator would.
 
-use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_recorder::AdminClient;
 
-use super::client::{Client, Witness};
+use super::client::Client;
+use super::reader::Reader;
 use super::script::Script;
 use super::world::World;
 use crate::actor::read_request;
@@ -17,39 +17,6 @@ const LAST_WORDS: TimeDelta = TimeDelta::ms(5000);
 const ARCHIVED_WITHIN: TimeDelta = TimeDelta::ms(60_000);
 /// What a read has not brought by then counts as lost.
 const LONGEST_READ: TimeDelta = TimeDelta::ms(3_600_000);
-
-/// An operator that notes what it reads.
-pub struct Reader {
-    call: usize,
-    operator: AdminClient,
-    read: ReadBack,
-}
-
-impl Witness for Reader {}
-
-impl Reader {
-    fn collect(&mut self, now: Time, net: &mut dyn Net) {
-        while let Some(Ok(finding)) = self.operator.poll(now, net) {
-            self.read.add(&finding);
-        }
-    }
-}
-
-impl Machine for Reader {
-    fn handle(&mut self, now: Time, conn: ConnId, event: Event<'_>, net: &mut dyn Net) {
-        self.operator.handle(now, conn, event, net);
-        self.collect(now, net);
-    }
-
-    fn wake(&mut self, now: Time, net: &mut dyn Net) {
-        self.operator.wake(now, net);
-        self.collect(now, net);
-    }
-
-    fn deadline(&self) -> Time {
-        self.operator.deadline()
-    }
-}
 
 impl World<'_> {
     /// Lets the cameras finish and stops them. Returns their logs, with what the disks synced and

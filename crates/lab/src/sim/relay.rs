@@ -13,13 +13,15 @@ use panorelay_relay::feed::Strategy;
 use panorelay_relay::{Config, Shard};
 use rayon::prelude::*;
 
+use super::faults::Cut;
+use super::faults::Peers;
 use super::host::Host;
 use super::mailboxes::Mailboxes;
+use super::options::{Options, STEP, Sabotage};
 use super::packet::{Address, Packet};
 use super::program::{Input, Program, Role};
 use super::recorder::{Drive, Recording};
 use super::regions::Regions;
-use super::{Options, STEP, Sabotage};
 use crate::actor::Clock;
 use crate::history::ByteSeries;
 use crate::link::HEADER_BYTES;
@@ -30,33 +32,6 @@ use crate::scenario::Scenario;
 const EGRESS_BUFFER: TimeDelta = TimeDelta::ms(50);
 /// How many packets the kernel keeps for a thread that is not reading: about 8 MiB of them.
 const SOCKET_BUFFER_PACKETS: usize = 4000;
-
-/// Whom a relay cannot reach, or cannot hear.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Peers {
-    /// The other relays.
-    pub relays: bool,
-    /// Cameras and viewers.
-    pub clients: bool,
-}
-
-impl Peers {
-    /// Everyone.
-    pub const ALL: Self = Self { relays: true, clients: true };
-
-    fn include(self, host: u32, post: &Mailboxes) -> bool {
-        if post.is_relay(host) { self.relays } else { self.clients }
-    }
-}
-
-/// Which of a relay's packets are lost.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Cut {
-    /// Those from these peers.
-    pub inbound: Peers,
-    /// Those to these peers.
-    pub outbound: Peers,
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum State {
@@ -327,5 +302,11 @@ impl Relay {
             thread.inputs.clear();
             thread.unread.clear();
         }
+    }
+}
+
+impl Peers {
+    fn include(self, host: u32, post: &Mailboxes) -> bool {
+        if post.is_relay(host) { self.relays } else { self.clients }
     }
 }

@@ -5,43 +5,10 @@ use std::collections::BTreeMap;
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::{Time, TimeDelta};
 
-use super::relay::{Cut, Peers};
+use super::faults::{Cut, InjectedFault, Peers};
 use super::world::{World, camera};
 use crate::history::Struck;
 use crate::scenario::{Fault, FaultKind, Target};
-
-/// Something that a scenario file cannot ask for.
-#[derive(Clone, Debug, PartialEq)]
-pub enum InjectedFault {
-    /// Some of a relay's packets are lost. The judge is told that it was isolated.
-    Partition {
-        /// The relay.
-        relay: Target,
-        /// Which packets.
-        cut: Cut,
-        /// For how long; for good if none.
-        span: Option<TimeDelta>,
-    },
-    /// A relay that was not there before starts, and joins the member list.
-    Arrive {
-        /// Its index.
-        relay: usize,
-    },
-    /// A relay's disk fills up, or has room again.
-    Disk {
-        /// Its index.
-        relay: usize,
-        /// Whether it refuses frames from now on.
-        full: bool,
-    },
-    /// A camera dies, and later begins a new take.
-    CameraRestart {
-        /// Its call.
-        call: usize,
-        /// How much later.
-        span: TimeDelta,
-    },
-}
 
 #[derive(Debug)]
 enum Action {

@@ -4,18 +4,18 @@ use std::sync::Arc;
 
 use panorelay_proto::member::Member;
 use panorelay_proto::unit::TakeId;
-use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use rayon::prelude::*;
 
-use super::archive::Archive;
+use super::archive::{Archive, ArchiveAudit};
 use super::client::{Client, SharedLink};
 use super::mailboxes::Mailboxes;
-use super::read_back::Reader;
+use super::options::{Options, STEP, Sabotage};
+use super::reader::Reader;
 use super::regions::Regions;
 use super::relay::Relay;
-use super::{History, Options, STEP, Sabotage};
 use crate::actor::{CameraActor, ViewerActor};
-use crate::history::{ByteSeries, CameraLog, Run, Struck};
+use crate::history::{ByteSeries, CameraLog, Run, Struck, ViewerLog};
 use crate::link::{Bottleneck, Link};
 use crate::population::{ClientId, Population, stream};
 use crate::source::Payload;
@@ -207,4 +207,16 @@ pub fn camera(
     let near = Regions::of(cluster).near(cluster.relays + call, members);
     let config = CameraActor::config(population, call, &source, &near);
     CameraActor::new(population, call, start, source, config, options.max_drift)
+}
+
+/// What a run leaves for the judge.
+pub struct History {
+    /// The cameras and the faults.
+    pub run: Run,
+    /// Every viewer.
+    pub viewers: Vec<ViewerLog>,
+    /// What became of the archive.
+    pub archive: ArchiveAudit,
+    /// Each relay's mean egress after the warm-up, headers included.
+    pub egress: Vec<Rate>,
 }

@@ -7,10 +7,9 @@ use serde::{Deserialize, Serialize};
 use super::{FrameSet, Key, Levels, Manifest, Unfinished};
 use crate::access::{Right, Ticket};
 use crate::call::CallName;
-use crate::machine::{ConnId, Net};
 use crate::member::{Member, RelayId};
 use crate::unit::Frame;
-use crate::wire::{Message, VERSION};
+use crate::wire::VERSION;
 
 /// One message about recordings.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -230,18 +229,5 @@ impl ReplicaStatus {
         let words = self.unfinished.iter().map(|frame| 2 + frame.has.len());
         let sets = [&self.held, &self.coming, &self.wanted.lost, &self.wanted.single];
         350 + 12 * words.chain(sets.map(FrameSet::run_count)).sum::<usize>()
-    }
-}
-
-impl RecorderMessage {
-    /// Sends the message on a connection.
-    pub fn send(self, conn: ConnId, net: &mut dyn Net) {
-        net.send(conn, self.into());
-    }
-}
-
-impl From<RecorderMessage> for Message {
-    fn from(note: RecorderMessage) -> Self {
-        Self::Recording(Box::new(note))
     }
 }

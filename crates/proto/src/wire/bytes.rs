@@ -1,6 +1,6 @@
 //! The integers that datagrams are made of.
 
-use super::Malformed;
+use crate::unit::{Frame, MAX_CHAIN_FRAMES};
 
 /// No integer on the wire reaches this, so that sums of them cannot overflow, and JavaScript's
 /// numbers hold them.
@@ -82,3 +82,19 @@ impl<'a> Reader<'a> {
         self.unsigned().map(unzigzag)
     }
 }
+
+/// Bytes that are not what the protocol says. They end the connection that carried them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed {0}")]
+pub struct Malformed(pub &'static str);
+
+/// The parent of a frame that is predicted from `back` frames before. 0 stands for a keyframe.
+pub(super) fn parent_of(frame: Frame, back: Frame) -> Result<Option<Frame>, Malformed> {
+    if back > frame.min(MAX_CHAIN_FRAMES) || frame >= 1 << 31 {
+        return Err(Malformed("frame or parent"));
+    }
+    Ok((back > 0).then(|| frame - back))
+}
+
+/// The protocol's version. The first message of every connection states it.
+pub const VERSION: u32 = 3;

@@ -2,8 +2,8 @@
 
 use smallvec::SmallVec;
 
-use super::bytes::{Reader, put, put_all, width};
-use super::{Malformed, RelayHeartbeat, Report, Signal, TransportFeedback, parent_of};
+use super::bytes::{Malformed, Reader, parent_of, put, put_all, width};
+use super::{RelayHeartbeat, Report, Signal, TransportFeedback};
 use crate::prefetch::prefetch;
 use crate::unit::{Frame, Header, MAX_UNIT_BYTES, TakeId, Track, Unit};
 use crate::units::Time;

@@ -1,7 +1,6 @@
 //! A relay's heartbeat of life to a viewer.
 
-use super::Malformed;
-use super::bytes::{Reader, put, zigzag};
+use super::bytes::{Malformed, Reader, put, zigzag};
 use crate::units::Time;
 
 /// The answer to a report that media does not answer: a standby's, a start, or one to an idle edge.

@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Malformed, MigrationCause, Piece, SwitchCause};
+use super::bytes::{Malformed, VERSION};
+use super::{MigrationCause, Piece, SwitchCause};
 use crate::access::Ticket;
 use crate::call::{CallName, Homes};
 use crate::catalog::{CatalogUpdate, UplinkSummary};
@@ -13,9 +14,6 @@ use crate::room::{ParticipantId, Presence, RoomState, RoomView, Ruling};
 use crate::take::Take;
 use crate::unit::{Frame, TakeId, Track};
 use crate::units::Rate;
-
-/// The protocol's version. The first message of every connection states it.
-pub const VERSION: u32 = 3;
 
 /// The longest message that any party reads.
 pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
@@ -394,6 +392,17 @@ impl Message {
         }
         let Versioned { version } = serde_json::from_slice(json).ok()?;
         (version != VERSION).then_some(Self::OtherVersion { version })
+    }
+}
+
+/// The refusal of a peer that has broken the protocol.
+pub fn misbehaved(what: impl ToString) -> Refusal {
+    Refusal::new(Reason::Misbehaved, what)
+}
+
+impl From<RecorderMessage> for Message {
+    fn from(message: RecorderMessage) -> Self {
+        Self::Recording(Box::new(message))
     }
 }
 

@@ -4,8 +4,7 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
-use super::Malformed;
-use super::bytes::{Reader, put, unzigzag, zigzag};
+use super::bytes::{Malformed, Reader, put, unzigzag, zigzag};
 use crate::sphere::Gaze;
 use crate::unit::{Frame, TakeId, Track, UnitId};
 use crate::units::{Rate, Time, TimeDelta};

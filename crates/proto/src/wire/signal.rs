@@ -4,8 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
-use super::Malformed;
-use super::bytes::{Reader, put, zigzag};
+use super::bytes::{Malformed, Reader, put, zigzag};
 use crate::room::ParticipantId;
 use crate::sphere::Gaze;
 

@@ -2,7 +2,8 @@
 
 use bytes::{Buf, BufMut, Bytes};
 
-use super::{Fragment, Malformed, parent_of};
+use super::Fragment;
+use super::bytes::{Malformed, parent_of};
 use crate::unit::{Header, MAX_UNIT_BYTES, TakeId, Track, Unit, checksum};
 use crate::units::Time;
 

@@ -1,0 +1,49 @@
+//! How the load driver is to run a scenario.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::SystemTime;
+
+use panorelay_node::tls::Trust;
+use panorelay_relay::feed::Strategy;
+
+use super::distributed::Role;
+use crate::source::Structure;
+
+/// How to run a population.
+pub struct Options {
+    /// What to run it against.
+    pub relays: Relays,
+    /// How cameras encode.
+    pub structure: Structure,
+    /// The driver's threads; by default, one for each core that no shard needs.
+    pub threads: Option<usize>,
+    /// Whether other drivers take part.
+    pub role: Role,
+    /// When to start, so that whoever strikes a running cluster's faults knows when they are due.
+    pub start: Option<SystemTime>,
+}
+
+/// The cluster under test.
+pub enum Relays {
+    /// The scenario's cluster, started on this machine and struck by its faults.
+    Local {
+        /// The `panorelay` binary.
+        program: PathBuf,
+        /// An empty folder for the relays' disks and logs.
+        folder: PathBuf,
+        /// How they choose tiles.
+        strategy: Strategy,
+    },
+    /// One that somebody else runs. They must strike the scenario's faults, at its times.
+    Running {
+        /// The address of one or more relays.
+        entries: Vec<SocketAddr>,
+        /// Which certificates to believe.
+        trust: Trust,
+        /// What gives the right to publish and watch every call.
+        token: String,
+        /// The HTTP address of every relay, to ask how long packets waited and what it synced when.
+        witnesses: Vec<SocketAddr>,
+    },
+}

@@ -1,0 +1,41 @@
+//! A client that reads one recording back through the cluster, and notes what it finds.
+
+use panorelay_proto::machine::{ConnId, Event, Machine, Net};
+use panorelay_proto::units::Time;
+use panorelay_recorder::AdminClient;
+
+use super::client::Witness;
+use crate::history::ReadBack;
+
+/// An operator that notes what it reads.
+pub struct Reader {
+    pub call: usize,
+    pub operator: AdminClient,
+    pub read: ReadBack,
+}
+
+impl Witness for Reader {}
+
+impl Reader {
+    fn collect(&mut self, now: Time, net: &mut dyn Net) {
+        while let Some(Ok(finding)) = self.operator.poll(now, net) {
+            self.read.add(&finding);
+        }
+    }
+}
+
+impl Machine for Reader {
+    fn handle(&mut self, now: Time, conn: ConnId, event: Event<'_>, net: &mut dyn Net) {
+        self.operator.handle(now, conn, event, net);
+        self.collect(now, net);
+    }
+
+    fn wake(&mut self, now: Time, net: &mut dyn Net) {
+        self.operator.wake(now, net);
+        self.collect(now, net);
+    }
+
+    fn deadline(&self) -> Time {
+        self.operator.deadline()
+    }
+}

@@ -1,0 +1,27 @@
+//! What a shard counts for the metrics.
+
+use std::collections::BTreeMap;
+
+use panorelay_proto::wire::Reason;
+use serde::{Deserialize, Serialize};
+
+/// Totals since a shard started.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Counters {
+    /// Viewers' reports used.
+    pub reports: u64,
+    /// Viewers' reports dropped for coming too fast.
+    pub reports_dropped: u64,
+    /// Newcomers admitted.
+    pub admitted: u64,
+    /// Refusals sent.
+    pub refused: BTreeMap<Reason, u64>,
+    /// Times that a viewer on standby here asked for media.
+    pub takeovers: u64,
+    /// Bytes of media sent to viewers.
+    pub bytes_to_viewers: u64,
+    /// Bytes of media sent to other relays.
+    pub bytes_to_relays: u64,
+    /// Bytes of new units received from cameras and other relays.
+    pub bytes_in: u64,
+}
