@@ -5,7 +5,18 @@ WEB_SOURCES := $(shell find web -type f -not -path 'web/node_modules/*' -not -pa
 WASM := web/generated/panorelay.wasm
 WASM_SOURCES := Cargo.lock $(shell find $(addprefix crates/,proto cc client wasm) -type f)
 
-.PHONY: build serve measure-latency page demo measure-browser measure-delay measure-devices measure-outages test lint test-rust test-web tools s3-server
+# COMMAND:DEBIAN_PACKAGE. OpenH264 is C++. Without nasm it still builds, silently, but takes twice the CPU.
+BUILD_TOOLS := c++:g++ nasm:nasm cmake:cmake perl:perl python3:python3
+RUST_TEST_TOOLS := etcd:etcd-server ffmpeg:ffmpeg pebble:pebble curl:curl
+WEB_TEST_TOOLS := chromium:chromium ffmpeg:ffmpeg ip:iproute2 firefox-esr:firefox-esr Xvfb:xvfb
+
+# Tools from crates.io go under target/, unless the machine has them.
+INSTALL := cargo install --quiet --locked --debug --root target/tools
+DENY := $(if $(shell command -v cargo-deny),,target/tools/bin/cargo-deny)
+NEXTEST := $(if $(shell command -v cargo-nextest),,target/tools/bin/cargo-nextest)
+export PATH := $(PATH):$(abspath target/tools/bin)
+
+.PHONY: build serve measure-latency page demo measure-browser measure-delay measure-devices measure-outages test check lint style test-binaries test-rust test-web tools s3-server
 
 ## The binary, with the viewer's page inside it.
 build: tools web/dist/index.html
@@ -46,31 +57,50 @@ measure-latency: build
 	PANORELAY=$(abspath $(PANORELAY)) npm --prefix web run latency
 
 ## Formatting, lints and all tests: exactly what CI runs.
-test: lint test-rust test-web
+test:
+	scripts/need.sh $(BUILD_TOOLS) $(RUST_TEST_TOOLS) $(WEB_TEST_TOOLS)
+	$(MAKE) -j4 lint test-binaries s3-server
+	scripts/test.sh virtual-time real-time web bench
 
-lint: tools web/dist/index.html
+## The lints and the quick tests, for before each commit.
+check: style test-binaries
+	scripts/test.sh quick
+	npm --prefix web test -- --project unit
+
+lint: style $(DENY)
+	RUSTDOCFLAGS="-D warnings" cargo doc --workspace --exclude panorelay-fuzz --no-deps --locked
+	cargo deny --locked check --hide-inclusion-graph licenses bans sources
+
+style: tools web/dist/index.html
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 	npm --prefix web run check
+
+test-rust: test-binaries s3-server
+	scripts/need.sh $(RUST_TEST_TOOLS)
+	scripts/test.sh virtual-time real-time bench
+
+test-web: test-binaries
+	scripts/need.sh $(WEB_TEST_TOOLS)
+	scripts/test.sh web
+
+test-binaries: tools web/dist/index.html $(NEXTEST)
+	cargo test --workspace --locked --no-run
 
 ## An S3 server for the archive's tests.
 s3-server: target/tools/bin/s3s-fs
 
 target/tools/bin/s3s-fs:
-	cargo install s3s-fs@0.14.1 --locked --debug --features binary --root target/tools
+	$(INSTALL) s3s-fs@0.14.1 --features binary
 
-test-rust: tools s3-server web/dist/index.html
-	scripts/need.sh etcd:etcd-server ffmpeg:ffmpeg pebble:pebble curl:curl
-	cargo test --workspace --locked
+target/tools/bin/cargo-deny:
+	$(INSTALL) cargo-deny@0.22.3
 
-test-web: tools web/dist/index.html
-	scripts/need.sh chromium:chromium ffmpeg:ffmpeg ip:iproute2 firefox-esr:firefox-esr Xvfb:xvfb
-	cargo build --workspace --locked --bin panorelay --example chains
-	npm --prefix web test
+target/tools/bin/cargo-nextest:
+	$(INSTALL) cargo-nextest@0.9.143
 
-# OpenH264 is C++. Without nasm it still builds, silently, but takes twice the CPU.
 tools:
-	scripts/need.sh c++:g++ nasm:nasm cmake:cmake perl:perl
+	scripts/need.sh $(BUILD_TOOLS)
 
 ## The player and its page, in web/dist.
 page: web/dist/index.html

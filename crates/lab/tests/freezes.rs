@@ -14,6 +14,17 @@ fn assert_no_violation(scenario: &str) {
     assert_eq!(report.violations, Default::default(), "{}", report.summary());
 }
 
+/// Runs the seeds side by side, each on one thread: small scenarios gain little from more.
+fn assert_no_violation_on(seeds: &[u64], scenario: &str) {
+    std::thread::scope(|scope| {
+        for seed in seeds {
+            let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+            let seeded = format!("seed = {seed}\n{scenario}");
+            scope.spawn(move || pool.install(|| assert_no_violation(&seeded)));
+        }
+    });
+}
+
 #[test]
 fn nobody_freezes_who_is_drained_as_the_link_falls() {
     assert_no_violation(MOVES);
@@ -51,16 +62,12 @@ fn a_standby_that_takes_up_an_offer_becomes_the_edge() {
 fn the_frames_that_sharpen_a_huge_keyframe_freeze_nobody() {
     let still = include_str!("../../../scenarios/audit-still.toml");
     let still = still.replace("fps = 30", "fps = 15");
-    [1003, 1027, 1040]
-        .iter()
-        .for_each(|seed| assert_no_violation(&format!("seed = {seed}\n{still}")));
+    assert_no_violation_on(&[1003, 1027, 1040], &still);
 }
 
 /// On these seeds the ingest dies just after a keyframe.
 #[test]
 fn homes_on_thin_egress_share_the_sending_of_a_keyframe() {
     let thin = include_str!("../../../scenarios/thin.toml");
-    [30, 77, 83, 2029, 2323]
-        .iter()
-        .for_each(|seed| assert_no_violation(&format!("seed = {seed}\n{thin}")));
+    assert_no_violation_on(&[30, 77, 83, 2029, 2323], thin);
 }

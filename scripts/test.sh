@@ -1,0 +1,60 @@
+#!/usr/bin/env bash
+# Usage: test.sh SUITE...
+# Runs the given suites, all of them even if one fails. The Makefile builds what they need first.
+#
+#   virtual-time  The crates without I/O, and the simulator. Heavy, and exact however busy the machine is
+#   real-time     All other Rust tests: real processes, sockets, disks and encoders
+#   web           The player, in real browsers
+#   bench         The load driver against real relays. It times freezes, so it always runs alone
+#   quick         The Rust tests of `make check`
+set -uo pipefail
+cd "$(dirname "$0")/.."
+
+virtual_time='package(/^panorelay-(proto|cc|client|relay|recorder|wasm|lab)$/)'
+bench='binary_id(panorelay::bench)'
+long_simulations='package(panorelay-lab) & (test(/^chaos::/) | (kind(test) - binary(rate_control)))'
+quick="($virtual_time | kind(lib) | binary(transport)) - ($long_simulations)"
+
+# The whole workspace is always named, since a part of it would be built again with other features.
+rust() { cargo nextest run --workspace --locked --no-fail-fast -E "$1"; }
+
+run() {
+  case $1 in
+    # Each test is a process with a thread pool of its own, so the pools are kept small.
+    virtual-time) RAYON_NUM_THREADS=4 rust "$virtual_time" && cargo test --workspace --locked --doc --quiet ;;
+    real-time) rust "not ($virtual_time | $bench)" ;;
+    web) npm --prefix web test ;;
+    bench) rust "$bench" ;;
+    quick) RAYON_NUM_THREADS=1 rust "$quick" ;;
+    *) echo "There is no suite $1" >&2 && return 2 ;;
+  esac
+}
+
+# On a large machine the simulations run beside the other suites, on half its cores and at the lowest priority.
+spare_cores=$(python3 -c '
+import os
+cores = sorted(getattr(os, "sched_getaffinity", lambda _: [])(0))
+print(",".join(map(str, cores[len(cores) // 2 :])) if len(cores) >= 16 else "")')
+
+failed=()
+simulations=
+finish_simulations() {
+  [ -n "$simulations" ] || return 0
+  wait "$simulations" || failed+=(virtual-time)
+  simulations=
+  cat target/virtual-time.log
+}
+
+for suite in "$@"; do
+  if [ "$suite" = virtual-time ] && [ $# -gt 1 ] && [ -n "$spare_cores" ]; then
+    nice -n 19 taskset -c "$spare_cores" scripts/test.sh virtual-time >target/virtual-time.log 2>&1 &
+    simulations=$!
+    continue
+  fi
+  [ "$suite" != bench ] || finish_simulations
+  run "$suite" || failed+=("$suite")
+done
+finish_simulations
+
+[ ${#failed[@]} -eq 0 ] || echo "FAILED: ${failed[*]}" >&2
+exit ${#failed[@]}
