@@ -16,7 +16,8 @@ use crate::failure::{Outcome, bad_input};
 use crate::options::{Cluster, address};
 use crate::signals::Stop;
 
-/// Enough to tell a rush of joins, a storm or a fault from a machine that is slow throughout.
+/// How many of the driver's latest-running seconds are listed: enough to tell a burst of joins, a
+/// storm or a fault from a machine that is slow throughout.
 const WORST_SECONDS: usize = 6;
 
 /// Run a scenario against real relay processes, and judge it
@@ -28,7 +29,8 @@ pub struct Args {
     /// Threads for cameras and viewers [default: the cores that the relays leave]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,
-    /// Start at this Unix time, to be in step with whoever strikes a running cluster's faults
+    /// Start at this Unix time, to be in step with a script that injects faults into a running
+    /// cluster
     #[arg(long, value_name = "SECONDS", requires = "entries", conflicts_with = "follow")]
     #[arg(value_parser = unix_time)]
     start_at: Option<SystemTime>,
@@ -51,10 +53,10 @@ struct Drivers {
     /// Wait here for the other drivers, and judge the whole run. Use a trusted network
     #[arg(long, value_name = "IP:PORT", requires_all = ["drivers", "entries"])]
     lead: Option<SocketAddr>,
-    /// How many drivers share the population, the leader included
+    /// How many drivers share the scenario's cameras and viewers, the leader included
     #[arg(long, requires = "lead", value_parser = clap::value_parser!(u16).range(1..))]
     drivers: Option<u16>,
-    /// Play a slice of the population for the driver that leads there
+    /// Play a share of the cameras and viewers for the driver that leads at this address
     #[arg(long, value_name = "HOST:PORT", requires = "entries", conflicts_with = "lead")]
     follow: Option<String>,
 }
@@ -111,7 +113,8 @@ fn unix_time(text: &str) -> Result<SystemTime, &'static str> {
 
 pub fn run(args: Args) -> Outcome {
     let (population, out) = (args.experiment.population()?, args.experiment.out.as_deref());
-    // Beside the results if there are any, because the system's temporary files may be in memory.
+    // Recordings go beside the results if there are any, because the system's temporary folder may
+    // be in memory.
     let folder = out.map_or_else(std::env::temp_dir, Path::to_owned);
     let folder = tempfile::TempDir::with_prefix_in("relays-", folder)?;
     let options = args.options(&population.scenario, folder.path())?;
@@ -133,11 +136,11 @@ pub fn run(args: Args) -> Outcome {
     let remarks = remarks(&history);
     let status =
         args.experiment.conclude("bench", &population, history.run, &history.viewers, &remarks)?;
-    anyhow::ensure!(history.injected_faults.is_empty(), "{}", history.injected_faults.join("; "));
+    anyhow::ensure!(history.errors.is_empty(), "{}", history.errors.join("; "));
     Ok(status)
 }
 
-/// Moves the bar, and tells of the faults after the first `told`.
+/// Updates the progress bar, and prints the faults after the first `told`.
 fn show(bar: &ProgressBar, scenario: &Scenario, progress: Progress<'_>, told: &mut usize) {
     bar.set_position(progress.now.0.max(0) as u64);
     bar.set_message(format!("{}: {} watching", scenario.name, progress.watching));

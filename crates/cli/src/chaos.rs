@@ -17,10 +17,10 @@ pub struct Args {
     /// How many seeds to try
     #[arg(long, value_name = "N", default_value_t = 1000)]
     seeds: u32,
-    /// The first of them. From 4000000000 on, recordings lose one holder after another. From
-    /// 5000000000 on, there are regions, tours, whole keyframes and very long outages. From
-    /// 6000000000 on, the cluster is full. From 7000000000 on, links are rough and uplinks thin. From
-    /// 8000000000 on, links lose nothing and playout is short. From 9000000000 on, there is an
+    /// The first seed. From 4000000000 on, recordings lose one replica after another. From
+    /// 5000000000 on, there are regions, large calls, whole keyframes and very long outages. From
+    /// 6000000000 on, the cluster is full. From 7000000000 on, links are rough and uplinks thin.
+    /// From 8000000000 on, links lose nothing and playout is short. From 9000000000 on, there is an
     /// archive that fails too
     #[arg(long, value_name = "SEED", default_value_t = 0)]
     from: u64,

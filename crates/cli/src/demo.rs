@@ -73,7 +73,7 @@ fn start_camera(cluster: &LocalCluster, more: &[String]) -> anyhow::Result<Proce
     command.args(["publish", "--call", CALL, "--relay", &entries.join(",")]).args(more);
     command.env("PANORELAY_TOKEN", cluster.token(&[Right::Publish])?);
     println!("Starting the camera. A scene that is new to it takes a minute or two.");
-    // Its running figures would scroll the link away.
+    // The camera's progress lines would scroll the link away.
     Ok(Process(command.stdout(Stdio::null()).spawn()?))
 }
 

@@ -31,7 +31,7 @@ pub struct Experiment {
     /// Replaces the scenario's seed
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
-    /// Has the relays do as other systems do, for comparison
+    /// Make the relays choose tiles as other systems do, for comparison
     #[arg(long)]
     baseline: Option<Baseline>,
     /// Frames between keyframes: one number, or four for the base and the low, middle and top levels
@@ -106,7 +106,7 @@ impl Experiment {
         Ok(report.exit_code().into())
     }
 
-    /// Heads the report: the driver's name, any baseline, and any overridden parameters.
+    /// The report's heading: the driver's name, any baseline, and any overridden parameters.
     fn heading(&self, driver: &str) -> String {
         let driver = [&[driver.to_owned()], panorelay_proto::params::applied()].concat().join(", ");
         match self.baseline {

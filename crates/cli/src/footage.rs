@@ -31,9 +31,10 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Encode a clip, played to and fro, as `publish` would, and score every unit
+    /// Encode a clip, looped forwards and backwards, as `publish` would, and score every unit
     Prepare(Prepare),
-    /// Encode and score the rivals for the steady links of a scenario, unless they exist
+    /// Encode and score the ordinary streams that a scenario's steady links are compared with,
+    /// unless they exist
     Rivals {
         /// The scenario file
         scenario: PathBuf,
@@ -62,18 +63,18 @@ enum Command {
 
 #[derive(clap::Args)]
 struct Prepare {
-    /// What scenarios will call it
+    /// The name by which scenarios refer to the clip
     name: panorelay_proto::call::CallName,
     /// An equirectangular video that ffmpeg can open [default: the built-in hall]
     input: Option<PathBuf>,
     /// An ffmpeg filter to pass it through, such as "scale=3840:1920"
     #[arg(long, requires = "input")]
     filter: Option<String>,
-    /// The hall's pixels around the horizon
+    /// The built-in scene's pixels around the horizon
     #[arg(long, value_name = "PIXELS", default_value = "7680", conflicts_with = "input")]
     #[arg(value_parser = clap::value_parser!(u16).range(256..=16_384))]
     width: u16,
-    /// Have the camera in the hall stand still from one second until another
+    /// Have the built-in scene's camera stand still from one second until another
     #[arg(long, num_args = 2, value_names = ["FROM", "UNTIL"], conflicts_with = "input")]
     stop_s: Vec<f64>,
     /// The most frames to take. All are held in memory: 44 MB each at 8K

@@ -44,7 +44,7 @@ pub struct Args {
     #[arg(long, value_name = "HOST:PORT", env = "PANORELAY_RELAY", value_delimiter = ',')]
     #[arg(required = true, value_parser = options::address)]
     relay: Vec<SocketAddr>,
-    /// Believe the relays' self-signed certificates with these SHA-256 hashes
+    /// Trust the relays' self-signed certificates with these SHA-256 hashes
     #[arg(long, value_name = "HASH", env = "PANORELAY_PIN", value_delimiter = ',')]
     pin: Vec<Fingerprint>,
     #[command(flatten)]
@@ -55,7 +55,7 @@ pub struct Args {
     pub logs: logging::Args,
 }
 
-/// The flags that `serve` has too.
+/// The flags for incoming cameras, which `ingest` and `serve` share.
 #[derive(clap::Args)]
 #[command(next_help_heading = "Cameras")]
 pub struct Cameras {
@@ -127,7 +127,7 @@ pub fn run(args: Args) -> Outcome {
         thread::sleep(ASK_EVERY);
         if read.elapsed() > relay::READ_SECRETS_EVERY {
             read = Instant::now();
-            // While a file is broken, what it last held stands.
+            // While a file is unreadable or invalid, its last good contents stay in use.
             if Keys::load(&args.keys).is_ok_and(|latest| keys.replace(latest)) {
                 tracing::info!("keys reloaded");
             }

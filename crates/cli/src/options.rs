@@ -25,7 +25,7 @@ pub struct Cluster {
     #[arg(long, env = "PANORELAY_TOKEN", default_value = "", hide_env_values = true)]
     #[arg(hide_default_value = true)]
     pub token: String,
-    /// Believe the relays' self-signed certificates with these SHA-256 hashes
+    /// Trust the relays' self-signed certificates with these SHA-256 hashes
     #[arg(long, value_name = "HASH", env = "PANORELAY_PIN", value_delimiter = ',')]
     pin: Vec<Fingerprint>,
     #[command(flatten)]
@@ -33,7 +33,7 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Which relays to believe.
+    /// Which relays' certificates to trust.
     pub fn trust(&self) -> anyhow::Result<Trust> {
         self.roots.trust_for(&self.entries, &self.pin)
     }
@@ -42,7 +42,7 @@ impl Cluster {
 /// How to verify relays whose certificates an authority has signed.
 #[derive(Clone, clap::Args)]
 pub struct Roots {
-    /// Believe relays whose certificates are signed for this name, which all must bear
+    /// Trust relays whose certificates are signed for this name, which all must bear
     #[arg(long, value_name = "NAME", env = "PANORELAY_SERVER_NAME")]
     pub server_name: Option<String>,
     /// The authorities that sign them, as PEM [default: the system's]
@@ -51,7 +51,7 @@ pub struct Roots {
 }
 
 impl Roots {
-    /// Which relays a client that dials `entries` believes.
+    /// Which certificates a client that dials `entries` trusts.
     pub fn trust_for(&self, entries: &[SocketAddr], pins: &[Fingerprint]) -> anyhow::Result<Trust> {
         let local = entries.iter().all(|entry| entry.ip().is_loopback());
         if !local && pins.is_empty() && self.server_name.is_none() {
@@ -62,7 +62,7 @@ impl Roots {
         Ok(trust)
     }
 
-    /// Which relays to believe, before any are pinned.
+    /// Which certificates to trust, before any are pinned.
     pub fn trust(&self) -> anyhow::Result<Trust> {
         let Some(name) = &self.server_name else { return Ok(Trust::loopback()) };
         Trust::roots(name, self.ca.as_deref()).map_err(bad_input)

@@ -1,4 +1,4 @@
-//! Ctrl-C and SIGTERM, as something that a command's loop can ask about.
+//! Ctrl-C and SIGTERM, as a flag that a command's loop can poll.
 
 use std::io;
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use std::time::Duration;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::flag;
 
-/// How often a command that has nothing else to do asks.
+/// How often a command that has nothing else to do polls the flag.
 pub const ASK_EVERY: Duration = Duration::from_millis(50);
 /// What shells report for a process that Ctrl-C ended.
 const INTERRUPTED: i32 = 130;

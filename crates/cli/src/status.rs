@@ -14,9 +14,10 @@ use panorelay_node::relay::{CallLine, ClusterStatus, Health, RelayLine};
 use crate::failure::Outcome;
 use crate::options::Cluster;
 
-/// The relay waits for silent members, some at a time, before it answers.
-const PATIENCE: Duration = Duration::from_secs(20);
-/// Longer lists are cut short. The JSON has everything.
+/// The timeout of the request. It is long because the relay first waits for its silent members, a
+/// few at a time.
+const TIMEOUT: Duration = Duration::from_secs(20);
+/// The most lines in each list. The JSON has everything.
 const MAX_LINES: usize = 20;
 
 /// Show the cluster: relays, calls, viewers, room left, and recordings that lack a second copy
@@ -44,7 +45,7 @@ pub fn run(args: Args) -> Outcome {
 
 fn fetch(cluster: &Cluster) -> anyhow::Result<ClusterStatus> {
     let (trust, token) = (cluster.trust()?, cluster.token.clone());
-    let (client, mut failures) = (Client { trust, token, patience: PATIENCE }, Vec::new());
+    let (client, mut failures) = (Client { trust, token, patience: TIMEOUT }, Vec::new());
     for &relay in &cluster.entries {
         match client.get_blocking(relay, "/status") {
             Ok(json) => return Ok(serde_json::from_str(&json)?),

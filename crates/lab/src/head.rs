@@ -11,10 +11,10 @@ use smallvec::SmallVec;
 use crate::scenario::{self, Model, Range, Storm, TurnCurve};
 use crate::trace::Trace;
 
-/// A made-up turn ends within this of the horizon.
+/// The pitch at which a modelled turn ends.
 const PITCH_DEG: Range = Range { low: -20.0, high: 20.0 };
 const ANY_YAW_DEG: Range = Range { low: -180.0, high: 180.0 };
-/// A quick glance, unless the scenario says otherwise.
+/// How long a snap turn takes, unless the scenario says otherwise.
 const SNAP_MS: Range = Range::exactly(240.0);
 /// Slow enough that a wandering head is mostly under 100 degrees a second, and so is judged.
 const WANDER_MS: Range = Range::exactly(2500.0);
@@ -29,7 +29,7 @@ const SETTLE: TimeDelta = TimeDelta::ms(2000);
 /// One head, for the whole of a viewer's stay.
 #[derive(Clone, Debug)]
 pub struct Head {
-    /// Each lasts until the next starts. A recorded head has few.
+    /// The head's moves. Each lasts until the next starts. A recorded head has few.
     moves: SmallVec<[(Time, Move); 4]>,
     storms: Vec<[Time; 2]>,
     curve: TurnCurve,
@@ -39,7 +39,7 @@ pub struct Head {
 enum Move {
     /// Turns by so much, and then rests.
     Turn { from: Gaze, by_deg: [f32; 2], takes: TimeDelta },
-    /// Plays a trace to and fro. The offset in pitch fades.
+    /// Plays a trace forwards and backwards. The offset in pitch fades.
     Play { trace: Arc<Trace<2>>, from: TimeDelta, offset_deg: [f32; 2] },
 }
 
@@ -79,7 +79,7 @@ impl Head {
         head
     }
 
-    /// Where it points.
+    /// Where the head points at a moment.
     pub fn gaze(&self, at: Time) -> Gaze {
         let (current, elapsed) = self.move_at(at);
         match current {
@@ -95,7 +95,7 @@ impl Head {
         }
     }
 
-    /// Asks the processor for the part of its trace that a moment falls in.
+    /// Prefetches the part of the head's trace that a moment falls in.
     pub fn prefetch(&self, at: Time) {
         if let (Move::Play { trace, from, .. }, elapsed) = self.move_at(at) {
             let row = trace.row_near(fold(trace, *from + elapsed));
@@ -157,7 +157,7 @@ pub struct Sensor {
 }
 
 impl Sensor {
-    /// One whose errors have this standard deviation.
+    /// A sensor whose errors have this standard deviation.
     pub fn new(noise_deg: f64, rng: Rng) -> Self {
         Self { noise_deg: noise_deg as f32, rng }
     }
@@ -190,7 +190,7 @@ fn minimum_jerk(share: f64) -> f32 {
     t * t * t * (10.0 - 15.0 * t + 6.0 * t * t)
 }
 
-/// The moment of a trace that is reached by playing it to and fro for so long.
+/// The position in a trace after it has been played forwards and backwards for so long.
 fn fold(trace: &Trace<2>, played: TimeDelta) -> Time {
     let end = trace.end().0;
     Time(end - (played.0 % (2 * end) - end).abs())

@@ -1,9 +1,9 @@
-//! Many spans of time, kept to three digits.
+//! A histogram of durations, kept to three significant digits.
 
 use panorelay_proto::units::TimeDelta;
 use serde::{Deserialize, Serialize};
 
-/// Counts spans, each rounded up to three decimal digits.
+/// Counts durations, each rounded up to three decimal digits.
 ///
 /// So a round limit such as 150 ms is compared exactly, and the order of merging changes nothing.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -42,7 +42,7 @@ impl Histogram {
         self.spans().take_while(|&(span, _)| span <= limit).map(|(_, count)| count).sum()
     }
 
-    /// The least span that so many percent are no longer than; zero if it is empty.
+    /// The given percentile; zero if the histogram is empty.
     pub fn percentile(&self, percent: u64) -> TimeDelta {
         let (rank, mut seen) = ((self.count() * percent).div_ceil(100), 0);
         let reached = self.spans().find(|&(_, count)| {

@@ -13,7 +13,7 @@ const FIRST: Frame = 32;
 const SHORTEST: Frame = 8;
 /// Sizes are judged once they have been seen for a whole round of the temporal layers or two.
 const FIRST_FRAMES: Frame = 8;
-/// Each change of interval costs some early keyframes, so small ones are not made.
+/// The least factor by which the interval is changed, since each change costs some early keyframes.
 const WORTHWHILE: f32 = 1.2;
 /// The interval at 30 frames a second if keyframes cost no more than other frames, for the base and
 /// each level. The base is seldom entered, and thin links need few bytes more than short chains.
@@ -33,7 +33,7 @@ const SHARPENING_SPAN: TimeDelta = TimeDelta::ms(800);
 /// With keyframes closer together than this, the picture would never be sharp again.
 const REFINING_FRAMES: Frame = 16;
 
-/// A mean that follows the last few dozen values.
+/// An exponentially weighted mean of the last few dozen values.
 #[derive(Clone, Copy, Debug, Default)]
 struct Mean {
     value: f32,

@@ -1,7 +1,8 @@
-//! Who takes part in a run, and when: a scenario and its seed, expanded.
+//! The cameras and viewers of a run, and when they come and go: a scenario and its seed, expanded.
 //!
-//! Each party draws from a stream of its own, so its head and link can be made when it joins, on
-//! any thread or machine, and adding a call to a scenario changes nobody in the calls before it.
+//! Each client draws from a random stream of its own, so its head and link can be made when it
+//! joins, on any thread or machine, and adding a call to a scenario changes nobody in the calls
+//! before it.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -19,7 +20,7 @@ use crate::trace::Trace;
 const DEFAULT_LINK_MBPS: f64 = 25.0;
 const DEFAULT_UPLINK_MBPS: f64 = 150.0;
 
-/// The independent stream of draws for one purpose and one party of a run.
+/// The independent random stream for one purpose and one client of a run.
 pub fn stream(seed: u64, purpose: &str, party: u64) -> Rng {
     // SplitMix64's finaliser: neighbouring inputs give unrelated outputs.
     let mix = |state: u64, word: u64| {
@@ -34,15 +35,16 @@ pub fn stream(seed: u64, purpose: &str, party: u64) -> Rng {
 /// Everyone in a run.
 #[derive(Debug)]
 pub struct Population {
-    /// What it was made from.
+    /// The scenario that was expanded.
     pub scenario: Scenario,
-    /// By their numbers.
+    /// The calls, by their numbers.
     pub calls: Vec<Call>,
-    /// By their numbers: call by call, and within a call in the order of joining.
+    /// The viewers, by their numbers: call by call, and within a call in the order of joining.
     pub viewers: Vec<Viewer>,
     /// The viewers behind each shared link, in order.
     pub shared_links: Vec<Vec<usize>>,
-    /// When whose link is down altogether. Only the simulator can act on these.
+    /// The period in which each client's link is down altogether. Only the simulator can act on
+    /// these.
     pub outages: BTreeMap<ClientId, Range<Time>>,
     heads: Folders<2>,
     links: Folders<1>,
@@ -208,7 +210,7 @@ impl Population {
             .with_outage(stay, self.outage(ClientId::Camera(call)))
     }
 
-    /// When a party's link is down; empty if it never is.
+    /// When a client's link is down; empty if it never is.
     pub fn outage(&self, party: ClientId) -> Range<Time> {
         self.outages.get(&party).cloned().unwrap_or_default()
     }
@@ -247,7 +249,7 @@ fn draw_stays(
     stays
 }
 
-/// The weight in which a point falls, given as a share of them all.
+/// The index of the weight in which a point falls. The point is given as a share of all weights.
 fn pick(weights: impl Iterator<Item = f64> + Clone, share: f64) -> usize {
     let mut left = share * weights.clone().sum::<f64>();
     let last = weights.clone().count() - 1;

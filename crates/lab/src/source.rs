@@ -23,7 +23,7 @@ const CUT_COST: f64 = 1.02;
 /// halved has two. `journal/base-keyframes.md` has the measurements.
 const STEP_COST: f64 = 0.18;
 
-/// How much the footage moves, which decides how dear a keyframe is.
+/// How much the footage moves, which decides how large a keyframe is beside other frames.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Motion {
@@ -81,7 +81,7 @@ impl Footage {
 pub struct Structure {
     /// Three temporal layers, or each frame predicted from the one before.
     pub layers: bool,
-    /// Never cut a keyframe of the base down to its [`keyframe_budget`]. Without layers none is.
+    /// Never cut a keyframe of the base down to its budget. Without layers none is cut anyway.
     pub whole_keyframes: bool,
     /// Frames from one keyframe to the next, for the base and then each level, lowest first.
     /// Where none is given, it follows the footage.
@@ -97,7 +97,7 @@ impl Default for Structure {
 /// What is inside a unit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Payload {
-    /// Nothing: it has only a size. For the simulator.
+    /// No bytes: the unit has only a size. For the simulator.
     Hollow,
     /// Random bytes of its own.
     Random,

@@ -71,7 +71,7 @@ impl<const N: usize> Trace<N> {
         self.end
     }
 
-    /// The row that a time would fall in if all were evenly spaced, as they nearly are.
+    /// The row that a time would fall in if all rows were evenly spaced, as they nearly are.
     pub fn row_near(&self, time: Time) -> usize {
         let last = self.times.len() - 1;
         ((time.0 as f64 / self.end().0 as f64 * last as f64) as usize).min(last)

@@ -9,15 +9,15 @@ use crate::room::{ParticipantId, Role};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Right {
-    /// To be a call's camera.
+    /// To publish as a call's camera.
     Publish,
-    /// To be its viewer.
+    /// To watch a call.
     Watch,
-    /// To watch it, and to speak and point in it.
+    /// To watch a call, and to speak and point in it.
     Speak,
-    /// To speak in it, and to be its guide.
+    /// To speak in a call, and to act as its guide.
     Guide,
-    /// To read its recordings.
+    /// To read a call's recordings.
     Read,
     /// To see the cluster's status and metrics.
     Monitor,
@@ -45,15 +45,16 @@ impl std::fmt::Display for Right {
     }
 }
 
-/// A secret that all relays of a cluster share.
+/// A MAC key that all relays of a cluster share.
 pub type Secret = [u8; 32];
 
-/// The relay's keys and calendar, which the core cannot have of its own.
+/// Verifies tokens, and supplies the keys and the wall-clock time that I/O-free code cannot get
+/// itself.
 pub trait Authority: Send + Sync {
-    /// Whether a token has a right that [includes](Right::includes) this one in a call. If not,
-    /// says why, in words that its bearer sees.
+    /// Checks that `token` grants `right` in `call`, or a right that [includes](Right::includes)
+    /// it. The error is shown to the token's bearer.
     fn check(&self, token: &str, call: &CallName, right: Right) -> Result<(), String>;
-    /// The one viewer that a good token is for, if it names one.
+    /// The viewer that a valid token is bound to, if it names one.
     fn viewer(&self, _token: &str) -> Option<String> {
         None
     }
@@ -96,15 +97,17 @@ impl Authority for Open {
     }
 }
 
-/// Stands for one admission of one viewer.
+/// Identifies one admission of one viewer to a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ViewerId(pub u64);
 
 impl ViewerId {
-    /// Cameras' tickets bear this number, which no viewer's does: one cannot stand in for the other.
+    /// The number in cameras' tickets. No viewer has it, so a viewer's ticket cannot be used to
+    /// publish.
     pub const CAMERA: Self = Self(0);
 
-    /// The same for all admissions of a viewer that tokens name, so that more tickets gain it nothing.
+    /// The id of a viewer whose token names it. It is the same at each admission, so collecting
+    /// more tickets gains the viewer no more sessions.
     pub fn named(name: &str) -> Self {
         let hash = blake3::hash(name.as_bytes());
         Self(hash.as_bytes()[..8].iter().fold(0, |id, &byte| id << 8 | u64::from(byte)).max(1))
@@ -133,7 +136,7 @@ impl Ticket {
         Self(format!("{claim}.{}", seal(&secret, &claim, call, token)))
     }
 
-    /// Whom it admits, if it is genuine, unexpired, and for this call and token.
+    /// The viewer that the ticket admits, if it is genuine, unexpired, and for this call and token.
     pub fn check(&self, keys: &dyn Authority, call: &CallName, token: &str) -> Option<ViewerId> {
         let (claim, mark) = self.0.rsplit_once('.')?;
         let (viewer, expiry_s) = claim.split_once('.')?;

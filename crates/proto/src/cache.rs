@@ -8,28 +8,30 @@ use crate::take::Take;
 use crate::unit::{Frame, Header, MAX_CHAIN_FRAMES, Track, Unit, UnitId};
 use crate::units::TimeDelta;
 
-/// How far behind the newest frame a viewer can still be showing. Chains are kept for that long.
+/// The farthest that a viewer's playout may lag behind the newest frame. The cache keeps the chains
+/// of all frames within this time.
 const REACH: TimeDelta = TimeDelta::ms(700);
-/// The base is kept this many times as long. A viewer that is back from a short outage can then be sent
-/// a frame that continues its own chain, while a large keyframe is still on its way.
+/// The base is kept for this many times [`REACH`]. A viewer that is back from a short outage can
+/// then be sent a frame that continues its own chain, while a large keyframe is still on its way.
 const BASE_REACHES: Frame = 4;
 /// However odd a camera's frame rate or numbering, no track spans more frames than this.
 const MAX_FRAMES: Frame = 2 * MAX_CHAIN_FRAMES;
 /// However large a camera's units, the cache holds no more than this much of its declared rate.
 const MAX_CONTENT: TimeDelta = TimeDelta::ms(12_000);
 
-/// How many of the base's keyframes their mean size is taken over.
+/// How many of the base's keyframes their mean size is averaged over.
 const KEYFRAMES_AVERAGED: u32 = 16;
-/// On footage taken at a walk, a keyframe is this many frames' worth. Keyframes are seconds apart,
-/// so no less is assumed until a few have been seen.
+/// A keyframe's size in mean frames, on footage taken at a walk. Keyframes are seconds apart, so no
+/// less is assumed until a few have been seen.
 const USUAL_KEYFRAME_FRAMES: f64 = 10.5;
 const KEYFRAMES_TRUSTED: u32 = 3;
-/// A keyframe that was cut is sharpened this many frames later. That comes before a full relay has
-/// finished with the keyframe, and counts for this share of its size.
-const LONG_STEP: Frame = 4;
+/// The encoder caps the size of a base keyframe, and refines it in the next frame of temporal layer
+/// 0, this many frames later. A full relay is then still sending the keyframe, so [`SHARPENING_SHARE`]
+/// of the refining frame's size counts as part of the keyframe's burst.
+const TL0_INTERVAL: Frame = 4;
 const SHARPENING_SHARE: f32 = 0.75;
 
-/// A unit's place in its chain, and its size: all that choosing it takes.
+/// A unit's parent and size: all that a scheduler needs in order to choose it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Step {
     /// The unit.
@@ -40,22 +42,22 @@ pub struct Step {
     pub size: u32,
 }
 
-/// A unit, beside a copy of its [`Step`]. Chains are walked for every viewer and frame, and four
-/// of these share a line of the processor's cache, where each unit has one of its own.
+/// A cached unit, with a copy of its [`Step`] inline. Chains are walked for every viewer and frame,
+/// and four of these share a CPU cache line, where following each unit's pointer would miss.
 #[derive(Clone, Debug)]
-struct Held {
+struct CachedUnit {
     unit: Arc<Unit>,
     size: u32,
-    /// How far back its parent is; 0 for a keyframe.
+    /// The distance to the unit's parent, in frames; 0 for a keyframe.
     back: Frame,
 }
 
 /// One track's units, by frame. Units arrive out of order, so there may be holes.
 #[derive(Debug, Default)]
-struct Shelf {
+struct TrackBuffer {
     first: Frame,
-    units: VecDeque<Option<Held>>,
-    /// No chain that anyone can still need goes back beyond this frame.
+    units: VecDeque<Option<CachedUnit>>,
+    /// The oldest frame that any chain still in use can depend on.
     floor: Frame,
     /// Mean bytes a frame, over about the last two chains.
     mean_bytes: f32,
@@ -64,32 +66,33 @@ struct Shelf {
     keyframes: [Frame; 2],
 }
 
-/// Each track of a take, back to the keyframe before the oldest frame that anyone may be showing.
+/// A GOP cache: each track of a take, back to the keyframe before the oldest frame that any viewer
+/// may be showing.
 #[derive(Debug)]
 pub struct Cache {
     take: Take,
     catalog: Arc<Catalog>,
-    shelves: Vec<Shelf>,
+    buffers: Vec<TrackBuffer>,
     newest: Option<Frame>,
     bytes: usize,
-    /// The base's keyframes: their mean size, and how many that is of.
+    /// The mean size of the base's keyframes, and how many have been averaged.
     base_keyframes: (f32, u32),
 }
 
 impl Cache {
     /// An empty cache for a valid take.
     pub fn new(take: Take) -> Self {
-        let shelves = (0..take.track_count()).map(|_| Shelf::default()).collect();
+        let buffers = (0..take.track_count()).map(|_| TrackBuffer::default()).collect();
         let catalog = Arc::new(Catalog::nominal(&take));
-        Self { take, catalog, shelves, newest: None, bytes: 0, base_keyframes: (0.0, 0) }
+        Self { take, catalog, buffers, newest: None, bytes: 0, base_keyframes: (0.0, 0) }
     }
 
-    /// The take that it holds.
+    /// The take whose units the cache holds.
     pub fn take(&self) -> &Take {
         &self.take
     }
 
-    /// The newest catalog that it has been given, or else the take's nominal one.
+    /// The newest catalog that has been set, or else the take's nominal one.
     pub fn catalog(&self) -> &Arc<Catalog> {
         &self.catalog
     }
@@ -108,12 +111,12 @@ impl Cache {
         self.newest
     }
 
-    /// How many frames behind the newest it can still give a chain into.
+    /// How many frames behind the newest the cache still has a whole chain for.
     pub fn reach(&self) -> Frame {
         ((REACH / self.take.frame_interval()) as Frame).clamp(2, MAX_CHAIN_FRAMES)
     }
 
-    /// The size of all that it holds.
+    /// The total size of the cached units.
     pub fn bytes(&self) -> usize {
         self.bytes
     }
@@ -121,7 +124,7 @@ impl Cache {
     /// Keeps a unit. False if it is held already, too old, over the limit or not of this take.
     pub fn insert(&mut self, unit: Arc<Unit>) -> bool {
         let Header { take, track, frame, size, parent, .. } = unit.header;
-        if take != self.take.id || track.index() >= self.shelves.len() || frame == Frame::MAX {
+        if take != self.take.id || track.index() >= self.buffers.len() || frame == Frame::MAX {
             return false;
         }
         if track == Track::BASE && self.newest.is_none_or(|newest| frame > newest) {
@@ -129,11 +132,11 @@ impl Cache {
         }
         let reach = self.reach() * if track == Track::BASE { BASE_REACHES } else { 1 };
         let oldest_shown = self.newest.unwrap_or(0).saturating_sub(reach);
-        let shelf = &mut self.shelves[track.index()];
-        self.bytes -= shelf.trim(oldest_shown, frame);
+        let buffer = &mut self.buffers[track.index()];
+        self.bytes -= buffer.trim(oldest_shown, frame);
         // Tiles stop at the limit; the base may go on to twice that.
         let limit = self.take.full_rate().bytes_in(MAX_CONTENT) << u32::from(track.is_essential());
-        if self.bytes + size as usize > limit || !shelf.put(unit) {
+        if self.bytes + size as usize > limit || !buffer.put(unit) {
             return false;
         }
         self.bytes += size as usize;
@@ -143,13 +146,14 @@ impl Cache {
         true
     }
 
-    /// Adds a unit of the base to the mean, if it is a keyframe or the first that sharpens one.
+    /// Updates the mean size of the base's keyframes, if `unit` is one or is the frame that refines
+    /// one.
     fn weigh_keyframes(&mut self, frame: Frame, parent: Option<Frame>, bytes: f32) {
         let is_keyframe = |frame| {
-            self.shelves[0].get(frame).is_some_and(|held| held.unit.header.parent.is_none())
+            self.buffers[0].get(frame).is_some_and(|held| held.unit.header.parent.is_none())
         };
         let sharpens =
-            parent.is_some_and(|parent| frame - parent == LONG_STEP && is_keyframe(parent));
+            parent.is_some_and(|parent| frame - parent == TL0_INTERVAL && is_keyframe(parent));
         let (mean, count) = &mut self.base_keyframes;
         if parent.is_none() {
             *count = (*count + 1).min(KEYFRAMES_AVERAGED);
@@ -159,7 +163,7 @@ impl Cache {
         }
     }
 
-    /// The usual burst at a keyframe of the base: erring high while few have been seen.
+    /// The expected burst at a keyframe of the base. It errs high while few have been seen.
     pub fn base_keyframe_bytes(&self) -> usize {
         let (mean, count) = self.base_keyframes;
         let guess =
@@ -167,7 +171,7 @@ impl Cache {
         if count < KEYFRAMES_TRUSTED { guess.max(mean as usize) } else { mean as usize }
     }
 
-    /// Whether it has had a keyframe of the base to go by.
+    /// Whether any keyframe of the base has been measured.
     pub fn knows_base_keyframes(&self) -> bool {
         let (_, count) = self.base_keyframes;
         count > 0
@@ -175,15 +179,16 @@ impl Cache {
 
     /// One unit, if held.
     pub fn get(&self, id: UnitId) -> Option<&Arc<Unit>> {
-        Some(&self.shelves.get(id.track.index())?.get(id.frame)?.unit)
+        Some(&self.buffers.get(id.track.index())?.get(id.frame)?.unit)
     }
 
-    /// The same as [`Self::chain`], without touching the units themselves.
+    /// A unit's chain, newest first, as [`Step`]s. Unlike [`Self::chain`], it does not touch the
+    /// units.
     pub fn steps(&self, id: UnitId) -> impl Iterator<Item = Step> {
-        let (shelf, mut next) = (self.shelves.get(id.track.index()), Some(id.frame));
+        let (buffer, mut next) = (self.buffers.get(id.track.index()), Some(id.frame));
         std::iter::from_fn(move || {
             let frame = next?;
-            let &Held { size, back, .. } = shelf?.get(frame)?;
+            let &CachedUnit { size, back, .. } = buffer?.get(frame)?;
             next = (back > 0).then(|| frame - back);
             Some(Step { id: UnitId { frame, ..id }, parent: next, size })
         })
@@ -197,29 +202,31 @@ impl Cache {
 
     /// Every unit held of a track, oldest first.
     pub fn units(&self, track: Track) -> impl DoubleEndedIterator<Item = &Arc<Unit>> {
-        let shelf = self.shelves.get(track.index()).into_iter();
-        shelf.flat_map(|shelf| shelf.units.iter().flatten()).map(|held| &held.unit)
+        let buffer = self.buffers.get(track.index()).into_iter();
+        buffer.flat_map(|buffer| buffer.units.iter().flatten()).map(|held| &held.unit)
     }
 
-    /// A track's last keyframe, and its next if it keeps its spacing.
+    /// A track's last keyframe, and the predicted next one if the keyframe interval stays the same.
     pub fn keyframes(&self, track: Track) -> [Frame; 2] {
-        let [last, before] = self.shelves.get(track.index()).map_or([0; 2], |it| it.keyframes);
+        let [last, before] = self.buffers.get(track.index()).map_or([0; 2], |it| it.keyframes);
         [last, last.saturating_add(last - before)]
     }
 
     /// One more than the newest frame held of a track; 0 if there has been none.
     pub fn end_of(&self, track: Track) -> Frame {
-        self.shelves.get(track.index()).map_or(0, |shelf| shelf.first + shelf.units.len() as Frame)
+        self.buffers
+            .get(track.index())
+            .map_or(0, |buffer| buffer.first + buffer.units.len() as Frame)
     }
 
     /// What a track has lately cost, in bytes a frame.
     pub fn mean_bytes(&self, track: Track) -> f32 {
-        self.shelves.get(track.index()).map_or(0.0, |shelf| shelf.mean_bytes)
+        self.buffers.get(track.index()).map_or(0.0, |buffer| buffer.mean_bytes)
     }
 }
 
-impl Shelf {
-    fn get(&self, frame: Frame) -> Option<&Held> {
+impl TrackBuffer {
+    fn get(&self, frame: Frame) -> Option<&CachedUnit> {
         self.units.get(frame.checked_sub(self.first)? as usize)?.as_ref()
     }
 
@@ -246,7 +253,7 @@ impl Shelf {
             return false;
         }
         let back = parent.map_or(0, |parent| frame.saturating_sub(parent));
-        self.units[index] = Some(Held { unit, size, back });
+        self.units[index] = Some(CachedUnit { unit, size, back });
         if parent.is_none() && frame > self.keyframes[0] {
             self.keyframes = [frame, self.keyframes[0]];
         }
@@ -302,7 +309,7 @@ mod tests {
         let mut cache = Cache::new(sample::take());
         for frame in (1..9000).step_by(2).chain([1 << 30, 7]) {
             cache.insert(Arc::new(sample::unit(Track(5), frame)));
-            assert!(cache.shelves[5].units.len() <= MAX_FRAMES as usize);
+            assert!(cache.buffers[5].units.len() <= MAX_FRAMES as usize);
         }
         assert_eq!(cache.units(Track(5)).count(), 1);
     }

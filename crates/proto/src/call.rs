@@ -59,19 +59,19 @@ impl fmt::Display for CallName {
     }
 }
 
-/// Where a call lives. Only its camera writes this, and relays pass on the newest they have seen,
-/// so two parties cannot stay in disagreement. It holds no addresses: a camera must not be able to
-/// make relays dial a stranger.
+/// Which relays are a call's homes. Only its camera writes this record, and relays gossip the
+/// newest version that they have seen, so they need no consensus. It holds relay ids and no
+/// addresses: a camera must not be able to make relays dial an arbitrary host.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Homes {
     /// The camera's take.
     pub take: Take,
-    /// Counts the camera's changes of mind within the take.
+    /// The record's version within the take. The camera raises it with each change of homes.
     pub epoch: u32,
     /// The home to which the camera sends every track.
     pub ingest: RelayId,
-    /// The home to which it sends the base alone, and the recorder of a recorded call. None while
-    /// only one relay answers.
+    /// The home to which the camera sends only the base. It also holds the second replica of a
+    /// recording. None while only one relay answers.
     pub second: Option<RelayId>,
     /// Whether the take is recorded, and at which level.
     pub record: RecordMode,
@@ -83,7 +83,7 @@ pub struct Homes {
 }
 
 impl Homes {
-    /// Orders the versions of this record: the greatest is the truth.
+    /// A key that orders the versions of this record: the greatest is the current one.
     pub fn stamp(&self) -> (TakeId, u32) {
         (self.take.id, self.epoch)
     }
@@ -93,7 +93,7 @@ impl Homes {
         std::iter::once(self.ingest).chain(self.second)
     }
 
-    /// Whether a relay is one of them.
+    /// Whether `relay` is one of the homes.
     pub fn include(&self, relay: RelayId) -> bool {
         self.relays().any(|home| home == relay)
     }

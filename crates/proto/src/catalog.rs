@@ -99,7 +99,7 @@ impl Catalog {
         Self { take: take.id, version: 0, uplink: Rate::ZERO, tracks, base_mse: Vec::new() }
     }
 
-    /// Whether it can describe `take`. Checked wherever one arrives from the network.
+    /// Whether the catalog fits `take`. Checked wherever one arrives from the network.
     pub fn is_valid_for(&self, take: &Take) -> bool {
         let is_rate = |rate: Rate| (Rate::ZERO..=Rate::UNLIMITED).contains(&rate);
         let is_mse = |mse: &f32| (0.0..=MAX_MSE).contains(mse);
@@ -153,7 +153,7 @@ impl Catalog {
         self.tracks.iter().filter(|info| info.is_sent()).map(|info| info.bitrate).sum()
     }
 
-    /// What people are told of it, once the uplink has been measured.
+    /// The summary that is shown to people, once the uplink has been measured.
     pub fn summary(&self) -> Option<UplinkSummary> {
         let coverage = |level| match self.level(level).filter(|info| info.is_sent()).count() {
             0 => Coverage::None,
@@ -182,8 +182,9 @@ pub struct CatalogUpdate {
 }
 
 impl CatalogUpdate {
-    /// What becomes of `old`, unless that lacks one of the tracks. `old` may be newer than the
-    /// version that the sender compared with, as when it came from the other home.
+    /// The catalog that results from this update to `old`; none if `old` lacks one of its tracks.
+    /// `old` may be newer than the version that the sender compared with, as when it came from the
+    /// other home.
     pub fn apply_to(self, old: &Catalog) -> Option<Catalog> {
         let mut new = old.clone();
         (new.take, new.version, new.uplink) = (self.take, self.version, self.uplink);
@@ -259,8 +260,8 @@ impl UplinkSummary {
         self.levels == [Coverage::Whole; 3]
     }
 
-    /// Whether someone who was last told `before` should be told this. The bandwidth matters only
-    /// while it holds something back, and then only if it has changed by a quarter.
+    /// Whether this summary differs enough from `before` to be announced. The bandwidth matters
+    /// only while it holds something back, and then only if it has changed by a quarter.
     pub fn is_news_since(&self, before: &Self) -> bool {
         let (now, then) = (self.bandwidth, before.bandwidth);
         let has_moved = now.max(then) > now.min(then) * 1.25;

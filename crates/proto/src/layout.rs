@@ -36,9 +36,9 @@ pub struct PolarRows {
 /// One row of equal tiles.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Row {
-    /// The indices of its tiles, from left to right.
+    /// The indices of the row's tiles, from left to right.
     pub tiles: Range<usize>,
-    /// Its top and bottom edge, where the picture runs from 0 to 1.
+    /// The row's top and bottom edge, where the picture runs from 0 to 1.
     pub down: Range<f64>,
 }
 
@@ -51,7 +51,7 @@ impl Layout {
     pub const DEFAULT: Self =
         Self::with_poles(12, 1, PolarRows { columns: 6, height_deg: USUAL_POLAR_DEG });
 
-    /// Equal rectangles, so many across and down.
+    /// A uniform grid of so many columns and rows.
     pub const fn grid(projection: Projection, columns: u16, rows: u16) -> Self {
         Self { projection, columns, rows, poles: None }
     }
@@ -139,7 +139,7 @@ impl Layout {
     }
 }
 
-/// As [`FromStr`] reads it. The projection is left out.
+/// Writes the layout as [`FromStr`] reads it. The projection is left out.
 impl fmt::Display for Layout {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Some(poles) = self.poles else { return write!(out, "{}x{}", self.columns, self.rows) };

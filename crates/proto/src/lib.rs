@@ -1,8 +1,10 @@
-//! What every party agrees on: units, identifiers, the sphere, tokens and the wire formats.
+//! What cameras, relays and viewers agree on: units, identifiers, the sphere, tokens and the wire
+//! formats.
 //!
-//! This crate and the four on top of it (`cc`, `client`, `recorder` and `relay`) do no I/O: time and
-//! messages go in, messages and deadlines come out. So the same code runs in a relay process, in a
-//! browser and in the simulator. `ARCHITECTURE.md` follows one unit through them.
+//! This crate and the four on top of it (`cc`, `client`, `recorder` and `relay`) are sans-I/O: time
+//! and messages go in, messages and deadlines come out. So the same code runs in a relay process,
+//! in a browser and in the simulator. `ARCHITECTURE.md` defines the terms (take, unit, chain, home,
+//! edge), and follows one unit from camera to screen.
 
 pub mod access;
 pub mod cache;

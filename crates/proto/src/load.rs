@@ -5,24 +5,26 @@ use serde::{Deserialize, Serialize};
 use crate::member::{Member, RelayId};
 use crate::units::Rate;
 
-/// How busy a relay is, as it tells the relays that it is linked with for one call.
+/// A relay's load report, sent to each relay that it is linked with for one call.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Load {
-    /// The relay, in its own words.
+    /// The sender's own entry of the member list.
     pub member: Member,
-    /// Its viewers' reserved bitrates, and what it sends to other relays, live or as copies.
+    /// The committed egress: the bitrates reserved for the relay's viewers, plus its live and
+    /// replication traffic to other relays.
     pub committed: Rate,
-    /// The part of that which cannot make way: all but tiles that are not recorded.
+    /// The part of `committed` that cannot be shed: everything but tiles that are not recorded.
     #[serde(default)]
     pub firm: Rate,
-    /// The bases that it would take over if the worst one of the other relays died.
+    /// Egress held in reserve for failover: the bases that the relay would take over if the worst
+    /// one of the other relays died.
     pub reserved: Rate,
-    /// Which relay that is.
+    /// The relay whose death `reserved` provides for.
     #[serde(default)]
     pub reserved_for: Option<RelayId>,
-    /// All that it would send if it had no limit.
+    /// The egress that the relay would use if it had no limit.
     pub demand: Rate,
-    /// Whether it is so short of CPU that it can take no newcomers.
+    /// Whether the relay is so short of CPU that it can take no newcomers.
     pub strained: bool,
     /// Each shard's work for all calls, counted in viewers.
     pub work: Vec<u32>,
@@ -31,7 +33,8 @@ pub struct Load {
 }
 
 impl Load {
-    /// Whether it can be reckoned with. Checked wherever one arrives from the network.
+    /// Whether the report's fields are within their limits. Checked wherever one arrives from the
+    /// network.
     pub fn is_valid(&self) -> bool {
         let shards = self.member.ports.len();
         let rates = [self.member.capacity, self.committed, self.firm, self.reserved, self.demand];

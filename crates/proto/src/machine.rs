@@ -1,4 +1,5 @@
-//! What joins a state machine to the world, be it QUIC on a socket or the simulator.
+//! The sans-I/O interface between a state machine and its driver: QUIC on a socket, a browser or
+//! the simulator.
 
 use std::net::SocketAddr;
 
@@ -7,7 +8,7 @@ use crate::recording::RecorderMessage;
 use crate::units::Time;
 use crate::wire::{Datagram, Message};
 
-/// One connection of one machine. A number is never used twice.
+/// Identifies one connection of one machine. An id is never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnId(pub u64);
 
@@ -16,20 +17,22 @@ pub struct ConnId(pub u64);
 pub enum Event<'a> {
     /// The handshake finished, whichever side dialled.
     Opened,
-    /// The peer closed it, it timed out, it never opened, or the peer sent something malformed.
+    /// The connection ended: the peer closed it, it timed out, it never opened, or the peer sent
+    /// something malformed.
     Closed,
-    /// The next message of its ordered, reliable stream.
+    /// The next message of the connection's ordered, reliable stream.
     Message(Message),
-    /// A datagram, which may have been lost, repeated or overtaken instead.
+    /// An unreliable datagram. Datagrams may be lost, duplicated or reordered.
     Datagram(Datagram<'a>),
 }
 
-/// Whom a browser asks in [`Net::probe`].
+/// The host to which a browser sends the HTTP request of [`Net::probe`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Host<'a> {
     /// A relay; none for the host that the page named.
     pub endpoint: Option<&'a Endpoint>,
-    /// Whether to ask as if with cookies. Browsers keep such requests on sockets of their own.
+    /// Whether to set `fetch`'s `credentials: "include"`. Browsers keep such requests in a separate
+    /// connection pool, which gives a probe a fresh socket.
     pub with_credentials: bool,
 }
 
@@ -40,36 +43,36 @@ pub struct Host<'a> {
 pub trait Net {
     /// Starts a connection. [`Event::Opened`] or [`Event::Closed`] follows.
     fn dial(&mut self, address: SocketAddr) -> ConnId;
-    /// Starts a connection to a relay whose name and key are known. A browser needs those.
+    /// Starts a connection to a relay whose name and certificate are known, which a browser needs.
     fn dial_endpoint(&mut self, endpoint: &Endpoint) -> ConnId {
         self.dial(endpoint.address)
     }
-    /// Asks by HTTP where to enter the cluster. Only a browser does so, and hands the answer to its
-    /// viewer with the same number.
+    /// Requests `GET /entry`, which lists relays to dial. Only a browser's driver does so, and it
+    /// hands the answer to the viewer with the same probe number.
     fn probe(&mut self, _probe: usize, _host: Host<'_>) {}
-    /// Ends a connection, after a short try at delivering its messages. No event follows.
+    /// Closes a connection, after briefly trying to deliver its pending messages. No event follows.
     fn close(&mut self, conn: ConnId);
-    /// Sends a message, reliably and in order. Before the connection opens, it waits.
+    /// Sends a message, reliably and in order. It is queued until the connection opens.
     fn send(&mut self, conn: ConnId, message: Message);
     /// Sends a datagram now. Those sent one after another on a connection leave as one burst.
     fn send_datagram(&mut self, conn: ConnId, datagram: Datagram<'_>);
     /// The largest encoded datagram that fits one packet of this connection.
     fn max_datagram(&self, conn: ConnId) -> usize;
-    /// Asks the processor for what sending on a connection needs. It changes nothing.
+    /// A hint to prefetch into the CPU cache the state that sending on `conn` needs.
     fn prefetch(&self, _conn: ConnId) {}
 }
 
-/// A camera, a relay's shard or a viewer.
+/// A sans-I/O state machine: a camera, a viewer, a relay's shard or a recorder.
 pub trait Machine {
-    /// Takes in one event. `now` never goes back.
+    /// Handles one event. `now` is monotonic.
     fn handle(&mut self, now: Time, conn: ConnId, event: Event<'_>, net: &mut dyn Net);
-    /// Does whatever is due. Harmless when nothing is.
+    /// Runs the timers that are due. A spurious call is harmless.
     fn wake(&mut self, now: Time, net: &mut dyn Net);
     /// When [`Self::wake`] is next needed. Any call on the machine may change it.
     fn deadline(&self) -> Time;
-    /// Asks the processor for the state that its next calls will use. It changes nothing.
+    /// A hint to prefetch into the CPU cache the state that the machine's next calls will use.
     fn prefetch(&self) {}
-    /// The same for a datagram on each of these connections.
+    /// A hint to prefetch the state that a datagram on each of `conns` will use.
     fn prefetch_for(&self, _conns: &[ConnId]) {}
 }
 

@@ -22,7 +22,7 @@ impl fmt::Display for RelayId {
 /// One relay, as the member list describes it. Being listed does not mean being alive.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
-    /// Its number.
+    /// The relay's id.
     pub id: RelayId,
     /// Where cameras, viewers and other relays reach it.
     pub host: IpAddr,
@@ -31,22 +31,23 @@ pub struct Member {
     /// The UDP port of its recorder.
     #[serde(default)]
     pub recorder_port: u16,
-    /// Its egress limit, traffic to other relays included.
+    /// The relay's egress limit, traffic to other relays included.
     pub capacity: Rate,
     /// Relays that may fail together share a zone.
     #[serde(default)]
     pub zone: String,
-    /// Relays that are near each other share a region. Cameras and viewers are kept in the one at
-    /// which they dial.
+    /// Relays that are near each other share a region. Cameras and viewers stay in the region of
+    /// the relay that they first dial.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub region: String,
-    /// Whether it is sending its cameras and viewers away.
+    /// Whether the relay is sending its cameras and viewers away, before it stops.
     #[serde(default)]
     pub draining: bool,
-    /// What a browser needs besides.
+    /// The name, certificate and HTTP port that a browser needs to reach the relay.
     #[serde(default)]
     pub web: Option<Web>,
-    /// The TCP port that browsers dial in place of its own, if a reverse proxy stands before it.
+    /// The TCP port that browsers dial in place of `http_port`, if the relay is behind a reverse
+    /// proxy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub proxy_port: Option<u16>,
 }
@@ -55,7 +56,8 @@ impl Member {
     /// The most shards in one relay.
     pub const MAX_SHARDS: usize = 256;
 
-    /// A relay in no particular place, which serves no browsers. Its recorder follows its shards.
+    /// A relay with no zone or region, which serves no browsers. Its recorder's port follows its
+    /// shards'.
     pub fn new(id: RelayId, host: IpAddr, ports: Vec<u16>, capacity: Rate) -> Self {
         let recorder_port = ports.last().map_or(0, |last| last.wrapping_add(1));
         let (zone, region) = Default::default();
@@ -73,13 +75,14 @@ impl Member {
         }
     }
 
-    /// Whether its record can be used. One that comes from a file or the network may be anything.
+    /// Whether the entry's fields are within their limits. One from a file or the network may be
+    /// anything.
     pub fn is_valid(&self) -> bool {
         (1..=Self::MAX_SHARDS).contains(&self.ports.len())
             && (Rate::ZERO..=Rate::UNLIMITED).contains(&self.capacity)
     }
 
-    /// Whether it is listed only in case it still serves someone: it has left etcd.
+    /// Whether the relay has left etcd, and is listed only in case it still serves someone.
     pub fn is_gone(&self) -> bool {
         self.draining && self.capacity == Rate::ZERO
     }
@@ -89,7 +92,7 @@ impl Member {
         SocketAddr::new(self.host, self.recorder_port)
     }
 
-    /// One of its shards, counting round. It must have one.
+    /// The endpoint of shard `shard`, modulo the number of shards. Panics if there are none.
     pub fn endpoint(&self, shard: usize) -> Endpoint {
         let address = SocketAddr::new(self.host, self.ports[shard % self.ports.len()]);
         let mut web = self.web.clone();
@@ -103,16 +106,17 @@ impl Member {
 /// What a browser needs to reach a relay.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Web {
-    /// The name on its certificate, to dial in place of its address.
+    /// The DNS name on the relay's certificate, to dial in place of its address.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub name: Option<String>,
-    /// The SHA-256 of its certificate in hexadecimal, if no authority has signed that.
+    /// The SHA-256 of the relay's certificate in hexadecimal, if that is self-signed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub certificate_hash: Option<String>,
-    /// The certificate's key in hexadecimal, likewise. Browsers pin by this, and others by the hash.
+    /// The public key of a self-signed certificate, in hexadecimal. Browsers pin this, and other
+    /// clients the hash.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub public_key: Option<String>,
-    /// The TCP port of its page and its WebSocket fallback.
+    /// The TCP port of the relay's page and of its WebSocket fallback.
     pub http_port: u16,
 }
 
@@ -126,7 +130,7 @@ pub struct Endpoint {
     /// The UDP port of the relay's recorder.
     #[serde(default)]
     pub recorder_port: u16,
-    /// What a browser needs besides.
+    /// The name, certificate and HTTP port that a browser needs to reach the relay.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub web: Option<Web>,
 }

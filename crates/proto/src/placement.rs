@@ -1,4 +1,5 @@
-//! Where a call belongs: the same answer on every relay, without a word between them.
+//! Which relays and shards a call belongs on. Every relay computes the same answer, without
+//! coordination.
 
 use crate::call::CallName;
 use crate::member::{Endpoint, Member};
@@ -11,7 +12,7 @@ pub fn rank<'a>(call: &CallName, members: &'a [Member], count: usize) -> Vec<&'a
     rank_among(call, members.iter(), count)
 }
 
-/// The same, but those of one region come before all others.
+/// The best `count` members for a call as [`rank`] orders them, but with those of `region` first.
 pub fn rank_from<'a>(
     region: &str,
     call: &CallName,
@@ -44,7 +45,7 @@ pub fn router_shard(call: &CallName, member: &Member) -> usize {
     (mix(!key(call) ^ u64::from(member.id.0)) % member.ports.len() as u64) as usize
 }
 
-/// Where that shard is.
+/// The endpoint of the shard that holds a call's router on `member`.
 pub fn router(call: &CallName, member: &Member) -> Endpoint {
     member.endpoint(router_shard(call, member))
 }

@@ -1,7 +1,8 @@
-//! Asks the processor for memory that is about to be used.
+//! Software prefetching of memory that is about to be used.
 //!
-//! A thread that serves a thousand viewers finds each one out of its cache. Used one after another,
-//! a viewer's hundred lines cost a hundred waits; asked for together, they cost a few.
+//! A thread that serves a thousand viewers finds each one's state evicted from the CPU cache.
+//! Touched one after another, a viewer's hundred cache lines cost a hundred misses; prefetched
+//! together, the misses overlap.
 //!
 //! The `unsafe` is sound because the instruction is only a hint: it reads and writes nothing that
 //! the program can see, never faults, and is part of every x86-64.
@@ -18,14 +19,14 @@ pub fn prefetch<T: ?Sized>(value: &T) {
     lines(std::ptr::from_ref(value).cast(), size_of_val(value));
 }
 
-/// The same for where the next so many items of a vector will go.
+/// Prefetches the spare capacity where a vector's next items will go.
 #[inline]
 pub fn prefetch_room<T>(vector: &Vec<T>, items: usize) {
     let items = items.min(vector.capacity() - vector.len());
     lines(vector.as_ptr_range().end.cast(), items * size_of::<T>());
 }
 
-/// The same for all that a queue holds.
+/// Prefetches every item of a queue.
 #[inline]
 pub fn prefetch_queue<T>(queue: &VecDeque<T>) {
     let (front, back) = queue.as_slices();

@@ -43,13 +43,13 @@ pub enum Role {
 pub struct Presence {
     /// What others see it called. Plain text, cut to [`MAX_NAME_CHARS`].
     pub name: String,
-    /// Whether it acts as the guide, if its token allows that.
+    /// Whether the viewer acts as the guide, if its token allows that.
     pub guide: bool,
     /// Whether its hand is raised.
     pub hand: bool,
     /// Whether its microphone is on.
     pub microphone: bool,
-    /// Whether it wants voices on this connection although it takes no video on it.
+    /// Whether the viewer wants voices on this connection although it takes no video on it.
     pub listening: bool,
 }
 
@@ -74,11 +74,11 @@ pub struct Participant {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Ruling {
-    /// It may speak, whatever its token says.
+    /// The participant may speak, whatever their token says.
     Allowed,
-    /// It may not.
+    /// The participant may not speak.
     Muted,
-    /// It is put out of the call, and not let in again.
+    /// The participant is put out of the call, and not let in again.
     Removed,
 }
 
@@ -134,7 +134,7 @@ impl RoomState {
         self.heat[cell(down, rows) * columns + cell(across, columns)] += 1;
     }
 
-    /// Adds the state of other viewers than those counted so far.
+    /// Adds the state of a disjoint set of viewers, such as another shard's.
     pub fn add(&mut self, other: &Self) {
         self.audience = self.audience.saturating_add(other.audience);
         self.heat.resize(self.heat.len().max(other.heat.len()), 0);
@@ -145,7 +145,7 @@ impl RoomState {
         self.adopt(&other.rulings);
     }
 
-    /// Takes in another account of the same viewers, such as the other home's.
+    /// Merges another view of the same viewers, such as the other home's.
     pub fn union(&mut self, other: &Self) {
         if other.audience > self.audience {
             self.audience = other.audience;
@@ -177,7 +177,7 @@ impl RoomState {
         all.truncate(MAX_RULINGS);
     }
 
-    /// Makes a ruling, which replaces any about the same participant but a removal.
+    /// Makes a ruling. It replaces any earlier one about the same participant, except a removal.
     pub fn rule(&mut self, participant: ParticipantId, ruling: Ruling) {
         let newest = self.rulings.iter().map(|it| it.version).max().unwrap_or(0);
         self.adopt(&[VersionedRuling { participant, version: newest.saturating_add(1), ruling }]);

@@ -24,7 +24,8 @@ pub fn take() -> Take {
     }
 }
 
-/// A hollow unit of three temporal layers, with a keyframe every 32 frames.
+/// A unit without payload bytes, of a stream with three temporal layers and a keyframe every 32
+/// frames.
 pub fn unit(track: Track, frame: Frame) -> Unit {
     let (parent, size) = match frame {
         _ if frame.is_multiple_of(32) => (None, 10_000),
@@ -47,7 +48,7 @@ pub fn cache(newest: Frame) -> Cache {
     cache
 }
 
-/// Counts packets.
+/// A network for tests, which only counts the packets sent to it.
 pub struct Wire(pub usize);
 
 impl Net for Wire {

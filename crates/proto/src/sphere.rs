@@ -26,7 +26,7 @@ impl Gaze {
         Self { yaw_deg: wrap_deg(yaw_deg), pitch_deg: pitch_deg.clamp(-90.0, 90.0) }
     }
 
-    /// The size on the sphere of a small change of yaw and pitch from here.
+    /// The arc length in degrees of a small change of yaw and pitch from this gaze.
     pub fn length_deg(self, [yaw, pitch]: [f32; 2]) -> f32 {
         let across = yaw * self.pitch_deg.to_radians().cos();
         (across * across + pitch * pitch).sqrt()
@@ -104,7 +104,7 @@ impl Projection {
 pub struct Tile(pub u8);
 
 impl Tile {
-    /// For tables with an entry for each tile.
+    /// The tile's index in a table with an entry for each tile.
     pub fn index(self) -> usize {
         self.0.into()
     }

@@ -9,7 +9,7 @@ use crate::units::{Rate, TimeDelta};
 /// The facts that stay fixed for a whole take.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Take {
-    /// Its number.
+    /// The take's id.
     pub id: TakeId,
     /// How the sphere is tiled.
     pub layout: Layout,
@@ -19,13 +19,13 @@ pub struct Take {
     pub base_rate: Rate,
     /// The whole sphere's nominal rate at each level, lowest first.
     pub level_rates: [Rate; 3],
-    /// How to decode it. The synthetic source has no pictures.
+    /// How to decode the take's video. None for the synthetic source, which has no pictures.
     pub pictures: Option<Pictures>,
     /// Whether each frame has a unit on [`Track::SOUND`].
     pub sound: bool,
 }
 
-/// What a decoder needs to know. Relays pass it on unread.
+/// A decoder's configuration. Relays pass it on unread.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pictures {
     /// A WebCodecs codec string. Units are Annex B, with parameter sets in every keyframe.
@@ -37,7 +37,7 @@ pub struct Pictures {
 }
 
 impl Take {
-    /// Whether a relay can carry it. Checked wherever one arrives from the network.
+    /// Whether the take is within a relay's limits. Checked wherever one arrives from the network.
     pub fn is_valid(&self) -> bool {
         let sane = |rate: &Rate| (Rate(1)..=Rate::mbps(2000.0)).contains(rate);
         self.layout.is_valid()

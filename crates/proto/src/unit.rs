@@ -25,9 +25,9 @@ pub struct TakeId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Level {
-    /// The cheapest.
+    /// The lowest level.
     Low,
-    /// Between the two.
+    /// The level between the other two.
     Middle,
     /// The camera's full resolution.
     Top,
@@ -37,12 +37,12 @@ impl Level {
     /// Every level, lowest first.
     pub const ALL: [Self; 3] = [Self::Low, Self::Middle, Self::Top];
 
-    /// What people call it.
+    /// The level's name in logs and reports.
     pub fn name(self) -> &'static str {
         ["low", "middle", "top"][self.index()]
     }
 
-    /// For tables with an entry for each level.
+    /// The level's index in a table with an entry for each level.
     #[inline]
     pub fn index(self) -> usize {
         self as usize
@@ -54,7 +54,7 @@ impl Level {
 pub struct Track(pub u16);
 
 impl Track {
-    /// The whole sphere, soft.
+    /// The whole sphere at low resolution, which every viewer always gets.
     pub const BASE: Self = Self(0);
     /// The sound that goes with each frame. Every unit of it is a keyframe.
     pub const SOUND: Self = Self(1);
@@ -72,13 +72,13 @@ impl Track {
         Some((Tile((index / 3) as u8), Level::ALL[usize::from(index % 3)]))
     }
 
-    /// Whether this is the base or the sound, which are never sacrificed.
+    /// Whether this is the base or the sound, which are never dropped to save bandwidth.
     #[inline]
     pub fn is_essential(self) -> bool {
         self <= Self::SOUND
     }
 
-    /// For tables with an entry for each track.
+    /// The track's index in a table with an entry for each track.
     #[inline]
     pub fn index(self) -> usize {
         self.0.into()
@@ -107,7 +107,7 @@ impl Tracks {
         Self(std::array::from_fn(|index| self.0[index] & !other.0[index]))
     }
 
-    /// Adds all of another.
+    /// Adds every track of `other`.
     pub fn merge(&mut self, other: &Self) {
         self.0.iter_mut().zip(other.0).for_each(|(word, more)| *word |= more);
     }
@@ -138,7 +138,7 @@ pub struct UnitId {
     pub frame: Frame,
 }
 
-/// All of a unit but its bytes.
+/// A unit's metadata: everything but its payload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Header {
     /// Its take.
@@ -151,9 +151,9 @@ pub struct Header {
     pub parent: Option<Frame>,
     /// When the frame was captured, on the camera's clock. Never negative.
     pub captured: Time,
-    /// How many bytes it has: from 1 to [`MAX_UNIT_BYTES`].
+    /// The payload's length: from 1 to [`MAX_UNIT_BYTES`].
     pub size: u32,
-    /// The CRC-32C of its bytes.
+    /// The CRC-32C of the payload.
     pub checksum: u32,
 }
 
@@ -168,7 +168,7 @@ impl Header {
 /// One frame of one track. Any copy is as good as any other.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Unit {
-    /// What it is.
+    /// The unit's metadata.
     pub header: Header,
     /// The codec's bytes. The simulator's units are *hollow*: they have a size and no bytes.
     pub bytes: Bytes,

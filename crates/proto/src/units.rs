@@ -1,4 +1,4 @@
-//! Moments, spans of time and bit rates.
+//! Units of measure: instants, durations and bitrates.
 
 use std::fmt;
 use std::iter::Sum;
@@ -6,9 +6,9 @@ use std::ops::{Add, AddAssign, Div, Mul, Neg, Sub, SubAssign};
 
 use serde::{Deserialize, Serialize};
 
-/// A moment on one party's own monotonic clock, in microseconds.
+/// An instant on one host's own monotonic clock, in microseconds.
 ///
-/// No two parties' clocks are assumed to agree.
+/// No two hosts' clocks are assumed to agree.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -26,7 +26,7 @@ impl fmt::Display for Time {
     }
 }
 
-/// The signed distance between two moments, in microseconds.
+/// A signed duration, in microseconds.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -61,7 +61,7 @@ impl TimeDelta {
     }
 }
 
-/// Bits a second.
+/// A bitrate, in bits a second.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]

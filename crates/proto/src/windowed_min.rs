@@ -1,4 +1,4 @@
-//! The least of the recent values of a series.
+//! A windowed minimum filter, as BBR uses for the RTT.
 
 use std::collections::VecDeque;
 
@@ -9,12 +9,13 @@ use crate::units::{Time, TimeDelta};
 #[derive(Clone, Debug)]
 pub struct WindowedMin<T> {
     window: TimeDelta,
-    /// Ascending in both time and value: each may yet become the least.
+    /// The values that may yet become the minimum, ascending in both time and value.
     candidates: VecDeque<(Time, T)>,
 }
 
 impl<T: Copy + Ord> WindowedMin<T> {
-    /// Values this close in time are merged, which bounds the number of candidates.
+    /// Values within this fraction of the window of each other are merged, which bounds the number
+    /// of candidates.
     const SLOTS: i64 = 16;
 
     /// A filter that has seen no value.
@@ -38,13 +39,13 @@ impl<T: Copy + Ord> WindowedMin<T> {
         }
     }
 
-    /// Asks the processor for the two ends, which are all that a call looks at as a rule.
+    /// Prefetches the first and the last candidate, which are all that most calls look at.
     #[inline]
     pub fn prefetch(&self) {
         self.candidates.front().into_iter().chain(self.candidates.back()).for_each(prefetch);
     }
 
-    /// The least as of the last push.
+    /// The minimum as of the last push.
     #[inline]
     pub fn get(&self) -> Option<T> {
         self.candidates.front().map(|&(_, value)| value)

@@ -1,4 +1,4 @@
-//! What every part of a shard may use.
+//! The state and the network that every part of a shard may use.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -27,7 +27,7 @@ pub(super) struct ShardState {
     pub members: Arc<[Member]>,
     pub summary: Arc<Summary>,
     pub pacer: Pacer,
-    /// For its viewers' requests for new standbys.
+    /// Limits how fast the shard's viewers are found new standbys.
     pub moves: RateLimit,
     /// The least time between two bursts to one viewer.
     pub gap: TimeDelta,
@@ -35,16 +35,18 @@ pub(super) struct ShardState {
     pub counters: Counters,
     pub events: Events,
     pub outbox: Vec<(usize, ShardEnvelope)>,
-    /// Mail to this very shard. It is read before the call that wrote it returns.
+    /// Messages from this shard to itself. They are handled before the call that posted them
+    /// returns.
     pub inbox: VecDeque<ShardMessage>,
-    /// Connections that have been dialled for a call, or closed, and must be filed so.
+    /// Connections that have just been dialled for a call, or closed. The shard updates its indexes
+    /// from these two lists.
     pub dialled: Vec<(ConnId, CallName)>,
     pub closed: Vec<ConnId>,
     pub recorded: Vec<(CallName, Arc<Unit>)>,
     pub turns_ms: Vec<u16>,
 }
 
-/// One call into a shard.
+/// What is passed down during one call into a shard: the time, the network and the shared state.
 pub(super) struct Context<'a> {
     pub now: Time,
     pub net: &'a mut dyn Net,

@@ -1,7 +1,7 @@
-//! Tells a report that has lain in a socket, while its relay was paused, from one just sent.
+//! Detects stale reports: those that waited in the socket's buffer while the relay was paused.
 //!
-//! The viewer that sent it has most likely moved on, and its last word was lost to the full socket.
-//! Media for it would fill a link that another relay is using, and nobody would say stop.
+//! The viewer that sent one has most likely failed over, and its request to stop was lost to the
+//! full buffer. Sending it media would congest a link that another relay is now using.
 
 use panorelay_proto::units::{Time, TimeDelta};
 
@@ -9,13 +9,15 @@ use crate::params::session::params;
 
 #[derive(Debug, Default)]
 pub(super) struct Freshness {
-    /// Of the last fresh report: its arrival on our clock, less its sending on the viewer's.
+    /// The one-way delay of the last fresh report, including the unknown offset between the two
+    /// clocks.
     delay: Option<TimeDelta>,
     stale_since: Option<Time>,
 }
 
 impl Freshness {
-    /// Whether a report that was `sent` then shows that the viewer is there now.
+    /// Whether a report that was `sent` at this time of the viewer's clock arrived without undue
+    /// delay.
     pub fn is_fresh(&mut self, now: Time, sent: Time) -> bool {
         let is_late =
             self.delay.is_some_and(|usual| now - sent > usual + params().stale_report_delay);

@@ -1,4 +1,4 @@
-//! A connection's first message: who is it, and may it?
+//! Authenticates and authorises a connection by its first message.
 
 use panorelay_proto::access::{Right, Ticket, ViewerId};
 use panorelay_proto::call::CallName;
@@ -8,7 +8,7 @@ use panorelay_proto::wire::{Hello, Message, Reason, Refusal, VERSION, misbehaved
 use super::context::Context;
 use super::session::Credentials;
 
-/// Tokens are kept for as long as their connections, so they cannot be of any length.
+/// The longest token. A token is kept for as long as its connection, so it needs a limit.
 const MAX_TOKEN_BYTES: usize = 4096;
 
 /// Who a connection has proved to be.
@@ -62,7 +62,7 @@ fn call(hello: &Hello) -> Result<CallName, Refusal> {
     hello.call.parse().map_err(|error| Refusal::new(Reason::BadCall, error))
 }
 
-/// Returns whom the ticket admits. One that is no good counts as none, and the token decides.
+/// Checks the ticket, or failing that the token. Returns the viewer that a valid ticket admits.
 fn authorise(
     call: &CallName,
     token: &str,

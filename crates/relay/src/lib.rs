@@ -1,8 +1,9 @@
-//! A relay, as one state machine for each shard.
+//! A relay, as one sans-I/O state machine for each shard.
 //!
-//! A shard has two sides. Its `viewers` holds viewers, of any call. Its `router`s hold cameras and
-//! links to other relays, for the calls that hash to this shard. The two sides talk only by
-//! `mail`, even on one shard, so a call spreads over shards without any other mechanism.
+//! A shard has two sides. `viewers` holds viewer sessions, of any call. A `router` holds the camera
+//! and the links to other relays, for each call that hashes to this shard. The two sides talk only
+//! by `shard_message`, even on one shard, so a call spreads over shards without any other
+//! mechanism.
 
 pub mod admission;
 mod budget;
@@ -59,7 +60,7 @@ pub use status::{CallStatus, Status};
 
 /// A connection that has not said who it is by now is closed.
 const HELLO_TIMEOUT: TimeDelta = TimeDelta::ms(5000);
-/// The most such connections. Beyond it, new ones are closed at once.
+/// The most connections that have not yet authenticated. Beyond it, new ones are closed at once.
 const MAX_UNAUTHENTICATED: usize = 1 << 14;
 
 /// One core's share of a relay.
@@ -122,7 +123,7 @@ impl Shard {
         }
     }
 
-    /// Tells it the share of the last moments, from 0 to 1, for which its thread was busy.
+    /// Sets the share of recent time, from 0 to 1, for which the shard's thread was busy.
     pub fn set_cpu_load(&mut self, busy: f64) {
         self.viewers.throttle.busy = busy;
     }
@@ -132,19 +133,19 @@ impl Shard {
         self.state.pacer.reconcile(now, sent_bytes);
     }
 
-    /// The mail that it has written, with the shard that each is for. Any call may add some.
+    /// Takes the messages for other shards, each with its destination. Any call may add some.
     pub fn outbox(&mut self) -> impl Iterator<Item = (usize, ShardEnvelope)> + '_ {
         self.state.outbox.drain(..)
     }
 
-    /// Takes in mail from another shard of this relay.
+    /// Handles a message from another shard of this relay.
     pub fn deliver(&mut self, now: Time, envelope: ShardEnvelope, net: &mut dyn Net) {
         self.state.inbox.push_back(envelope.0);
         self.settle(now, net);
     }
 
-    /// The units of recorded tracks that have reached it as a home, for the relay's disk. They may
-    /// be old, or repeated.
+    /// Takes the units of recorded tracks that have reached the shard as a home, for the recorder.
+    /// They may be old, or duplicates.
     pub fn recorded(&mut self) -> impl Iterator<Item = (CallName, Arc<Unit>)> + '_ {
         self.state.recorded.drain(..)
     }
@@ -173,7 +174,7 @@ impl Shard {
         self.state.pacer.recalled(now)
     }
 
-    /// Whether nobody depends on it any longer.
+    /// Whether no camera or viewer depends on the shard any longer.
     pub fn is_drained(&self) -> bool {
         let needs_it =
             |session: &session::ViewerSession| session.admitted && session.is_present(self.tick_at);
@@ -181,7 +182,7 @@ impl Shard {
             && !self.calls.routers.values().any(CallRouter::has_camera)
     }
 
-    /// What it takes a viewer's link to carry, if it feeds one on this connection.
+    /// The bandwidth estimate of the viewer on `conn`, if it is being sent media.
     pub fn estimate(&self, conn: ConnId) -> Option<Rate> {
         Some(
             self.viewers.sessions.get(&conn)?.feed.as_ref().filter(|feed| feed.is_active())?.rate(),
@@ -260,7 +261,8 @@ impl Shard {
         }
     }
 
-    /// Files the connections that were dialled or closed, and reads the mail, until none is left.
+    /// Indexes the connections that were dialled or closed, and handles the shard's messages to
+    /// itself, until none is left.
     fn settle(&mut self, now: Time, net: &mut dyn Net) {
         loop {
             self.calls.calls.extend(self.state.dialled.drain(..));

@@ -1,32 +1,33 @@
-//! What keeps one peer from using more than its share.
+//! A rate limiter, which keeps one peer from using more than its share.
 
 use panorelay_proto::units::{Time, TimeDelta};
 
-/// Allows things at a steady pace, and a burst of them after a rest.
+/// A token bucket in the form of GCRA, whose costs and burst are durations.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct RateLimit {
-    /// When all that has been allowed would be done, at the steady pace.
+    /// The theoretical arrival time: when all that has been allowed would be done at the steady
+    /// rate.
     done_at: Time,
     burst: TimeDelta,
 }
 
 impl RateLimit {
-    /// A quota that can save up for `burst`, and starts rested.
+    /// A limiter that allows bursts of up to `burst`, and starts full.
     pub fn new(now: Time, burst: TimeDelta) -> Self {
         Self { done_at: now, burst }
     }
 
-    /// Counts something that has been done, whether or not there was room.
+    /// Charges `cost`, whether or not the limit allows it.
     pub fn spend(&mut self, now: Time, cost: TimeDelta) {
         self.done_at = self.done_at.max(now) + cost;
     }
 
-    /// From when it is no longer overdrawn.
+    /// When the limiter will no longer be overdrawn.
     pub fn free_at(&self) -> Time {
         self.done_at - self.burst
     }
 
-    /// Whether there is room for something that takes `cost` at the steady pace.
+    /// Charges `cost` if the limit allows it, and returns whether it did.
     pub fn allows(&mut self, now: Time, cost: TimeDelta) -> bool {
         let done_at = self.done_at.max(now) + cost;
         let allowed = done_at - now <= self.burst;

@@ -1,4 +1,5 @@
-//! One viewer's connection to a shard: a newcomer at the door, a standby, or a viewer being fed.
+//! One viewer's connection to a shard: a newcomer awaiting admission, a standby, or a viewer being
+//! sent media.
 
 use panorelay_proto::access::{Ticket, ViewerId};
 use panorelay_proto::cache::Cache;
@@ -23,7 +24,7 @@ use crate::admission::base_reservation;
 use crate::feed::Feed;
 use crate::params::session::params;
 
-/// The most turns kept until they are collected.
+/// The most turn-to-sharp samples that are kept until the driver collects them.
 const MAX_TURNS_KEPT: usize = 1 << 16;
 
 /// A token and the admission that goes with it: all that is needed to issue a ticket.
@@ -34,7 +35,7 @@ pub(super) struct Credentials {
 }
 
 impl Credentials {
-    /// A pass whose bearer is sent a fresh ticket at the first chance.
+    /// Credentials whose bearer is sent a fresh ticket at the first chance.
     pub fn new(now: Time, token: String, viewer: ViewerId) -> Self {
         Self { token, viewer, renew_at: now }
     }
@@ -56,32 +57,32 @@ impl Credentials {
 pub(super) struct ViewerSession {
     pub call: CallName,
     pub credentials: Credentials,
-    /// Whether it came with a ticket. Only then is it part of a subscriber list.
+    /// Whether the viewer came with a ticket. Only then is it among the call's subscribers.
     pub admitted: bool,
-    /// None until it first asks for media, which most standbys never do.
+    /// What sends the viewer media. None until it first asks for any, which most standbys never do.
     pub feed: Option<Box<Feed>>,
-    /// Its edge, if this is its standby.
+    /// The viewer's edge, if this relay is its standby.
     pub beside: Option<RelayId>,
     pub alarm: Alarm,
-    /// Its place in the pacer's queue, while it is there.
+    /// The session's key in the pacer's queue, while it waits there.
     pub turn: Option<Time>,
-    /// When its last fresh report came.
+    /// When the viewer's last fresh report came.
     pub heard: Time,
-    /// Where it last looked.
+    /// Where the viewer last looked.
     pub gaze: Gaze,
     freshness: Freshness,
-    /// When it last reported without a start.
+    /// When the viewer last sent a report without a start.
     settled: Time,
-    /// When it was last sent anything, and when a heartbeat.
+    /// When the viewer was last sent anything, and when it was last sent a heartbeat.
     spoke: Time,
     signed: Time,
-    /// Whether the last heartbeat said that this relay is alone.
+    /// Whether the last heartbeat said that this relay is partitioned.
     told_alone: bool,
-    /// Whether its request for assignments is with the router. It may have only one there.
+    /// Whether a request for an assignment is pending at the router. A session may have only one.
     asking: bool,
-    /// When it arrived, or was last asked to move.
+    /// When the viewer arrived, or was last asked to migrate.
     unsettled: Time,
-    /// The count of its last start.
+    /// The `count` of the viewer's last start.
     start: u32,
     starts: RateLimit,
     bytes: RateLimit,
@@ -116,12 +117,12 @@ impl ViewerSession {
         }
     }
 
-    /// Its feed, if it is being sent media.
+    /// The session's feed, if the viewer is being sent media.
     pub fn active_feed(&self, now: Time) -> Option<&Feed> {
         self.feed.as_deref().filter(|feed| feed.is_active() && self.is_heard(now))
     }
 
-    /// Whether its reports are arriving.
+    /// Whether the viewer's reports are arriving.
     pub fn is_heard(&self, now: Time) -> bool {
         now - self.heard < params().report_timeout
     }
@@ -130,13 +131,13 @@ impl ViewerSession {
         now - self.heard > params().idle_timeout
     }
 
-    /// Whether it still seems to be there, and so would notice this relay stopping.
+    /// Whether the viewer still seems to be there, and so would notice this relay stopping.
     pub fn is_present(&self, now: Time) -> bool {
         now - self.heard < params().report_timeout * 3.0
     }
 
-    /// Whether it can be asked to move now: as the standby `beside` an edge, or else as the edge.
-    /// If so, it is not asked again for a while.
+    /// Whether the viewer can be asked to migrate now: to move its standby if `beside` is its edge,
+    /// or else to move its edge. If so, it is not asked again for a while.
     pub fn agrees_to_migrate(&mut self, now: Time, beside: Option<RelayId>, cache: &Cache) -> bool {
         let is_fast =
             |feed: &Feed| feed.rate() >= base_reservation(cache) * params().migration_headroom;
@@ -295,7 +296,7 @@ impl ViewerSession {
                     (self.credentials.ticket(&self.call, cx), take.map(|take| *take));
                 cx.net.send(conn, Message::Assignment { endpoints, ticket, take });
                 if !self.admitted {
-                    // One connection, one admission.
+                    // `asking` stays set, so that one connection cannot be admitted twice.
                     cx.shard.counters.admitted += 1;
                     self.asking = true;
                 }
@@ -309,12 +310,13 @@ impl ViewerSession {
         }
     }
 
-    /// When its next burst is due.
+    /// When the viewer's next burst is due.
     pub fn deadline(&self, now: Time) -> Time {
         self.active_feed(now).map_or(Time::NEVER, Feed::deadline).max(self.bytes.free_at())
     }
 
-    /// Joins the pacer's queue, ahead of all who are further from a freeze, or moves well up in it.
+    /// Queues the session in the pacer, ahead of all who are further from a freeze. If it is queued
+    /// already, it moves up only for a clear gain.
     pub fn wait(&mut self, conn: ConnId, subscribers: Option<&Subscribers>, cx: &mut Context<'_>) {
         let feed =
             self.feed.as_ref().zip(subscribers.and_then(|subscribers| subscribers.cache.as_ref()));
@@ -325,7 +327,7 @@ impl ViewerSession {
         }
     }
 
-    /// Sends a burst, and returns its size. One that has had to wait has no tiles.
+    /// Sends a burst, and returns its size. A burst that had to wait in the pacer carries no tiles.
     pub fn serve(
         &mut self,
         conn: ConnId,

@@ -1,4 +1,4 @@
-//! What the shards of one relay say to each other. They share nothing else that changes.
+//! Messages between the shards of one relay. Shards share no other mutable state.
 
 use std::sync::Arc;
 
@@ -20,25 +20,26 @@ pub struct ShardEnvelope(pub(super) ShardMessage);
 
 #[derive(Debug)]
 pub(super) enum ShardMessage {
-    /// To the first shard: what a shard would send.
+    /// To the first shard: a shard's demand for egress.
     Usage(usize, Usage),
-    /// From the first shard: what each may send.
+    /// From the first shard: each shard's share of the egress.
     Summary(Arc<Summary>),
-    /// To a call's router: a shard's subscriber list; none once it has gone.
+    /// To a call's router: what a shard's subscribers watch; none once the last has gone.
     Interest(CallName, usize, Option<Box<Interest>>),
-    /// To a call's router: a viewer needs assignments.
+    /// To a call's router: a viewer needs an edge or a standby.
     AssignRequest(CallName, AssignRequest),
-    /// From a router: the outcome.
+    /// From a router: the answer to an `AssignRequest`.
     AssignResponse(ConnId, AssignResponse),
-    /// From a router to each shard with a subscriber list.
+    /// From a router to each shard with subscribers: the call's homes.
     Homes(CallName, Arc<Homes>),
     /// From a router to each shard with subscribers: a newer catalog.
     Catalog(CallName, Arc<Catalog>),
-    /// Likewise: how long media takes from the ingest's region, in milliseconds.
+    /// From a router to each shard with subscribers: the delay from the ingest's region, in
+    /// milliseconds.
     InterRegionDelay(CallName, u16),
-    /// Likewise: whether no other relay answers it.
+    /// From a router to each shard with subscribers: whether no other relay answers the router.
     CutOff(CallName, bool),
-    /// From a router to one such shard: one of its viewers should move.
+    /// From a router to one shard with subscribers: one of its viewers should migrate.
     Migrate(CallName, Migration),
     /// To a call's router: what a shard knows of its own viewers.
     RoomUp(CallName, usize, Arc<RoomState>),
@@ -48,11 +49,11 @@ pub(super) enum ShardMessage {
     SignalUp(CallName, Signal),
     /// From a router to each shard with subscribers: anyone's signal.
     SignalDown(CallName, Signal),
-    /// From a router to each: new units.
+    /// From a router to each shard with subscribers: new units.
     Units(CallName, Arc<[Arc<Unit>]>),
 }
 
-/// One shard's subscriber list for one call.
+/// How many viewers one shard has in one call, and which tracks they are being sent.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct Interest {
     pub viewers: u32,

@@ -15,15 +15,15 @@ use super::counters::Counters;
 /// One shard at one moment. A relay's status is the sum of its shards'.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
-    /// The calls that it has any part in.
+    /// The calls in which the shard has a router or viewers.
     pub calls: Vec<CallStatus>,
-    /// How much more in bases the whole relay would admit. The same on every shard.
+    /// How much more bitrate the whole relay would reserve for newcomers. The same on every shard.
     pub room: Rate,
-    /// The rate to which a short egress or CPU holds each viewer; none if neither is short.
+    /// The bitrate to which a shortage of egress or CPU caps each viewer; none if neither is short.
     pub cap: Option<Rate>,
-    /// Whether it is sending everyone away.
+    /// Whether the relay is sending everyone away.
     pub draining: bool,
-    /// Totals since it started.
+    /// Totals since the shard started.
     pub counters: Counters,
 }
 
@@ -36,7 +36,7 @@ pub struct CallStatus {
     pub take: Option<TakeId>,
     /// The home that gets every track from the camera, if known.
     pub ingest: Option<RelayId>,
-    /// The other home, which is the recorder if the call is recorded.
+    /// The other home.
     pub second: Option<RelayId>,
     /// Whether it is recorded.
     pub record: bool,
@@ -44,16 +44,16 @@ pub struct CallStatus {
     pub camera: bool,
     /// What the camera's uplink carries, once the camera has said.
     pub uplink: Option<UplinkSummary>,
-    /// The viewers that this shard is sending to.
+    /// How many viewers this shard is sending to.
     pub viewers: usize,
-    /// The viewers whose standby it is.
+    /// How many viewers have this shard as their standby.
     pub standbys: usize,
     /// The size of its cache. Shards of one relay share the units themselves.
     pub cache_bytes: usize,
 }
 
 impl Shard {
-    /// What it is doing.
+    /// A snapshot of the shard, for the operator.
     pub fn status(&self) -> Status {
         let (routers, viewers) = (&self.calls.routers, &self.viewers);
         let calls: BTreeSet<_> = routers.keys().chain(viewers.by_call.keys()).collect();

@@ -19,7 +19,8 @@ use super::room::Room;
 use super::shard_message::Interest;
 use crate::params::session::params;
 
-/// A new subscriber list has heard from its router within this time, if the call is on this relay.
+/// How long new subscribers wait to hear from the call's router before they conclude that there is
+/// no camera.
 const ROUTER_WAIT: TimeDelta = TimeDelta::ms(30);
 
 /// Minimum time between two summaries of the uplink, each of which goes to every viewer.
@@ -43,7 +44,7 @@ pub(super) struct Subscribers {
     pub counted: Interest,
     /// Whether no other relay answers the router.
     pub is_cut_off: bool,
-    /// When the base last advanced.
+    /// When the last new frame of the base arrived.
     advanced: Time,
     notice: Notice,
     /// The last relay that ceased to be the ingest or a home, and when.
@@ -72,7 +73,7 @@ impl Subscribers {
         }
     }
 
-    /// Whether it could feed a viewer now.
+    /// Whether the cache has a live base to send to a viewer now.
     pub fn is_live(&self) -> bool {
         self.notice == Notice::Live && self.cache.as_ref().and_then(Cache::newest).is_some()
     }
@@ -85,18 +86,18 @@ impl Subscribers {
         })
     }
 
-    /// Whether it has stopped expecting more of the take.
+    /// Whether the shard has stopped expecting more of the take.
     pub fn is_dry(&self) -> bool {
         self.notice != Notice::Live
     }
 
-    /// Whether its frames are too old to send. Another relay may have newer ones.
+    /// Whether the cached frames are too old to send. Another relay may have newer ones.
     pub fn is_stale(&self) -> bool {
         self.notice == Notice::Waiting
     }
 
-    /// Whether its viewers would do better at a relay that is in touch with others. They would not
-    /// while this one is the ingest: the camera leaves first, if it finds a better.
+    /// Whether this relay is partitioned, so that its viewers would do better elsewhere. That does
+    /// not hold while it is the ingest: the camera leaves first, if it finds a better one.
     pub fn is_alone(&self, cx: &Context<'_>) -> bool {
         let is_ingest = || self.homes.as_ref().is_some_and(|homes| homes.ingest == cx.shard.id());
         let is_new = self.homes.is_none() && cx.now - self.advanced < ROUTER_WAIT;
@@ -105,12 +106,13 @@ impl Subscribers {
             && !is_new
     }
 
-    /// Whether the camera has turned away from a relay `since` some time, as it does from a dead one.
+    /// Whether the camera has demoted or replaced `relay` after `since`, as it does with a dead
+    /// one.
     pub fn has_dropped(&self, relay: RelayId, since: Time) -> bool {
         self.dropped.is_some_and(|(dropped, at)| dropped == relay && at >= since)
     }
 
-    /// Tells a viewer that has just come what the others know.
+    /// Sends a new viewer the state that the others have been told already.
     pub fn brief(&self, conn: ConnId, cx: &mut Context<'_>) {
         self.send_notice(conn, cx);
         if let Some((summary, _)) = self.uplink {
@@ -159,7 +161,7 @@ impl Subscribers {
     pub fn on_units(&mut self, units: &[Arc<Unit>], cx: &mut Context<'_>) {
         let Some(cache) = &mut self.cache else { return };
         let before = cache.newest();
-        // They were written on another core.
+        // The units were written on another core, so they are not in this one's cache.
         units.iter().for_each(|unit| prefetch(&**unit));
         for unit in units {
             cache.insert(unit.clone());

@@ -5,23 +5,24 @@ use panorelay_proto::units::{Rate, TimeDelta};
 use super::egress::Usage;
 use crate::params::egress::params;
 
-/// Before that it sends fewer and larger bursts, as a burst costs more than its bytes do: one for
-/// each report, every second, or every third. With one burst lost, a viewer would take any longer
-/// silence for a failure. A gap just short of a frame would fall in step with the camera, and age
-/// the picture.
+/// The least gaps between a viewer's bursts, from no shortage to the worst: a burst for each
+/// report, every second one, or every third. A burst costs more CPU than its bytes do, so bursts
+/// are thinned before tiles are. With a longer gap, one lost burst would look like a failure to the
+/// viewer. A gap just short of a frame would fall in step with the camera, and age the picture.
 const GAPS: [TimeDelta; 3] = [TimeDelta::ZERO, TimeDelta::ms(20), TimeDelta::ms(45)];
 
-/// What a shard's core can send, once it has been found short.
+/// Limits a shard's bitrate and its rate of bursts to what its core can send.
 #[derive(Debug, Default)]
 pub(super) struct Throttle {
     pub busy: f64,
     budget: Option<Rate>,
-    /// How many ticks of low load it is from needing no gap.
+    /// How many ticks of low load it takes until bursts need no gap.
     pressure: usize,
 }
 
 impl Throttle {
-    /// Takes one step toward the rate that keeps the core busy but not late, and returns it.
+    /// Adjusts the bitrate limit toward the one that keeps the core busy but not late, and returns
+    /// it.
     pub fn step(&mut self, usage: &Usage) -> Rate {
         let present = self.budget.unwrap_or(usage.demand).min(usage.demand);
         if self.busy > params().shed_above_cpu {
@@ -33,7 +34,7 @@ impl Throttle {
         self.budget.unwrap_or(Rate::UNLIMITED)
     }
 
-    /// Takes one step toward the gap between a viewer's bursts that the core affords, and returns it.
+    /// Adjusts the gap between a viewer's bursts toward what the core affords, and returns it.
     pub fn step_gap(&mut self) -> TimeDelta {
         if self.busy > params().widen_above_cpu {
             self.pressure = (self.pressure + params().widen_ticks)

@@ -1,4 +1,4 @@
-//! A shard's deadlines, so that a wake-up costs only as much as is due.
+//! A shard's timer heap, so that a wake-up costs only as much as is due.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -6,26 +6,26 @@ use std::collections::BinaryHeap;
 use panorelay_proto::units::Time;
 use smallvec::SmallVec;
 
-/// All that one wake-up sends is stamped with one time, so it must be short. `hop` would take the
-/// rest of a long one for a queue on the link.
+/// The most timers handled in one wake-up. All that it sends gets one timestamp, so congestion
+/// control would mistake a long wake-up for queueing delay.
 const MAX_AT_ONCE: usize = 48;
 
-/// As many things as one wake-up deals with, off the heap.
+/// A list with inline room for what one wake-up handles.
 pub(super) type Batch<T> = SmallVec<[T; MAX_AT_ONCE]>;
 
-/// One thing's place in [`Timers`].
+/// The deadline for which one owner has an entry in [`Timers`].
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Alarm(Time);
 
 impl Alarm {
     pub const OFF: Self = Self(Time::NEVER);
 
-    /// Whether an entry for `at` is the one that counts.
+    /// Whether a heap entry for `at` is this alarm's current one, and not stale.
     pub fn is_for(self, at: Time) -> bool {
         self.0 == at
     }
 
-    /// The same, and if so, the alarm is now off.
+    /// Whether a heap entry for `at` is this alarm's current one. If so, the alarm is cleared.
     pub fn rings(&mut self, at: Time) -> bool {
         let rings = self.is_for(at);
         if rings {
@@ -35,7 +35,8 @@ impl Alarm {
     }
 }
 
-/// Entries are never moved or removed: an alarm may ring early, and a stale entry rings nothing.
+/// A heap of deadlines with lazy deletion: entries are never moved or removed, so an alarm may fire
+/// early, and a stale entry is ignored.
 #[derive(Debug)]
 pub(super) struct Timers<K>(BinaryHeap<Reverse<(Time, K)>>);
 
@@ -44,7 +45,7 @@ impl<K: Ord + Clone> Timers<K> {
         Self(BinaryHeap::new())
     }
 
-    /// Makes an alarm ring by `at`.
+    /// Makes an alarm fire no later than `at`.
     pub fn set(&mut self, key: &K, alarm: &mut Alarm, at: Time) {
         if at < alarm.0 {
             *alarm = Alarm(at);
@@ -56,7 +57,8 @@ impl<K: Ord + Clone> Timers<K> {
         self.0.peek().map_or(Time::NEVER, |entry| entry.0.0)
     }
 
-    /// Removes what is due, up to a limit. What is then set for `now` waits for the next call.
+    /// Removes the entries that are due, up to a limit. Timers that are then set for `now` wait for
+    /// the next call.
     pub fn take_due(&mut self, now: Time) -> Batch<(Time, K)> {
         let due = || (self.next() <= now).then(|| self.0.pop()).flatten().map(|entry| entry.0);
         std::iter::from_fn(due).take(MAX_AT_ONCE).collect()

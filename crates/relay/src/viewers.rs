@@ -23,21 +23,23 @@ use super::timers::{Batch, Timers};
 use crate::admission::params::params;
 use crate::feed::Feed;
 
-/// A ticket that is passed around gains next to nothing. One assignment would be too few: after an outage
-/// a viewer dials afresh while its old connection may yet recover.
+/// The most sessions that one ticket may hold on a shard, so that sharing a ticket gains next to
+/// nothing. One would be too few: after an outage a viewer redials while its old connection may yet
+/// recover.
 const SESSIONS_PER_TICKET: usize = 2;
-/// How many assignments are looked at to find a viewer that can move. Half of them are standbys.
+/// How many sessions are tried to find a viewer that can migrate. Half of them are standbys.
 const MIGRATION_TRIES: usize = 64;
 
-/// The viewers' side of a shard. It knows the routers only by mail.
+/// The viewer sessions of a shard. They reach the routers only by shard messages.
 pub(super) struct Viewers {
     pub sessions: FxHashMap<ConnId, ViewerSession>,
     pub by_call: FxHashMap<CallName, Subscribers>,
     pub throttle: Throttle,
-    /// The most that one viewer is sent, and whether that holds any of them back.
+    /// The bitrate cap for each viewer, and whether it holds any of them back.
     pub cap: Rate,
     pub is_short: bool,
-    /// Who has lately asked to be admitted, and when. Room is kept for each, so each asks once.
+    /// When each viewer last asked to be admitted. Capacity is reserved for each request, so a
+    /// viewer may not repeat it at once.
     last_join: FxHashMap<(CallName, ViewerId), Time>,
     timers: Timers<ConnId>,
 }
@@ -84,7 +86,7 @@ impl Viewers {
         credentials: Credentials,
         cx: &mut Context<'_>,
     ) {
-        // With one copy of the name for all its viewers, it stays in the processor's cache.
+        // All viewers of a call share one copy of its name, which then stays in the CPU cache.
         let call = self.by_call.get_key_value(&call).map_or(call, |(name, _)| name.clone());
         let subscribers = self.by_call.entry(call.clone()).or_insert_with(|| {
             let interest =
@@ -204,7 +206,8 @@ impl Viewers {
         }
     }
 
-    /// Each step follows one pointer for all the viewers, so that they wait for memory together.
+    /// Prefetches the sessions of `conns`. Each step follows one pointer for all of them, so that
+    /// their cache misses overlap.
     pub fn prefetch_for_reports(&self, conns: &[ConnId]) {
         let sessions: Batch<&ViewerSession> =
             conns.iter().filter_map(|it| self.sessions.get(it)).collect();

@@ -9,9 +9,9 @@ use panorelay_recorder::{Account, Finding, Listing, Task};
 
 use super::target::{Target, relays};
 
-/// What came of reading a recording.
+/// The result of reading a recording.
 pub struct Reading {
-    /// One for each take, oldest first.
+    /// What was found of each take, oldest first.
     pub accounts: Vec<Account>,
     /// Why this may not be all that was saved. Empty if it is.
     pub gaps: Vec<String>,
@@ -69,7 +69,7 @@ pub fn read(
     Ok(reading)
 }
 
-/// Counts frames, once it has been given a length.
+/// A progress bar in frames, which is drawn once it has been given a length.
 pub fn progress_bar() -> anyhow::Result<ProgressBar> {
     let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} frames, {eta} left")?;
     Ok(ProgressBar::no_length().with_style(style))
@@ -114,7 +114,7 @@ pub fn gaps(account: &Account) -> Vec<String> {
     gaps
 }
 
-/// What is worth knowing of a take although no saved frame is missing for it.
+/// Warnings about a take that do not mean that a saved frame is missing.
 pub fn remarks(Account { never_saved, single, silent, .. }: &Account) -> Vec<String> {
     let never = (!never_saved.is_empty()).then(|| format!("frames {never_saved} were never saved"));
     let single = (!single.is_empty()).then(|| format!("frames {single} lack a second copy"));

@@ -32,7 +32,7 @@ pub(super) struct Source {
 }
 
 impl Target {
-    /// The findings for each take in turn, or for the whole call.
+    /// Starts a task, and yields its findings for each take in turn, or for the whole call.
     pub(super) fn start(&self, task: Task) -> impl Iterator<Item = anyhow::Result<Finding>> {
         let takes = self.take.iter().map(|&take| Some(TakeId(take)));
         takes.chain(self.take.is_empty().then_some(None)).flat_map(move |take| {
@@ -72,7 +72,7 @@ pub(super) fn start(
     Ok(operate(Request { entries, token, call, take, task }, cluster.trust()?)?)
 }
 
-/// `relay 2`, or `relays 0, 3`.
+/// Names relays for people: `relay 2`, or `relays 0, 3`.
 pub(super) fn relays<T: ToString>(ids: impl IntoIterator<Item = T>) -> String {
     let ids: Vec<_> = ids.into_iter().map(|id| id.to_string()).collect();
     format!("relay{} {}", if ids.len() == 1 { "" } else { "s" }, ids.join(", "))

@@ -14,7 +14,7 @@ use clap::{Arg, ArgMatches, Command};
 use panorelay_node::local::VARIABLE_PREFIX;
 use toml::{Table, Value};
 
-/// Gives each of the `relay` subcommand's flags its variable.
+/// Gives each of the `relay` subcommand's flags its environment variable.
 pub fn with_variables(program: Command) -> Command {
     let name = |long: &str| format!("{VARIABLE_PREFIX}{}", long.to_uppercase().replace('-', "_"));
     program.mut_subcommand("relay", |relay| {
@@ -28,7 +28,7 @@ pub fn with_variables(program: Command) -> Command {
 /// The process's arguments and, if they start a relay, the flags that its file stands for.
 pub fn arguments(program: &Command) -> anyhow::Result<Vec<OsString>> {
     let mut arguments: Vec<_> = env::args_os().collect();
-    // Whatever is wrong with them is reported when they are parsed in earnest.
+    // Errors in the arguments are ignored here, and reported by the full parse that follows.
     let given = program.clone().ignore_errors(true).try_get_matches_from(&arguments);
     let Some(given) = given.as_ref().ok().and_then(|it| it.subcommand_matches("relay")) else {
         return Ok(arguments);
@@ -56,7 +56,8 @@ fn check_variables(program: &Command) -> anyhow::Result<()> {
 fn read(path: &Path, relay: &Command, given: &ArgMatches) -> anyhow::Result<Vec<OsString>> {
     let text = fs::read_to_string(path)?;
     let table: Table = text.parse().map_err(|error: toml::de::Error| {
-        // Its own message would quote the line, which is a secret if this is the wrong file.
+        // The TOML parser's own message would quote the line, which is a secret if this is the
+        // wrong file.
         let before = text.get(..error.span().unwrap_or_default().start).unwrap_or_default();
         anyhow::anyhow!("line {}: {}", before.split('\n').count(), error.message())
     })?;

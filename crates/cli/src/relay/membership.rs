@@ -45,7 +45,7 @@ fn url(text: &str) -> Result<Uri, &'static str> {
 }
 
 impl Args {
-    /// What the list in the file says of a relay.
+    /// A relay's entry in the member list's file, if it has one.
     pub fn listed(&self, relay: RelayId) -> anyhow::Result<Option<Member>> {
         let members = match self.members.as_deref().map(read_members) {
             Some(Err(error)) if self.etcd.is_empty() => return Err(bad_input(error)),

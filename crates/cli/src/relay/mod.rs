@@ -66,7 +66,8 @@ pub struct Args {
     /// Relays that may fail together share a zone
     #[arg(long, default_value = "", hide_default_value = true)]
     zone: String,
-    /// Relays that are near each other share a region, and keep those who knock at them within it
+    /// Relays that are near each other share a region. Clients stay in the region that they first
+    /// dial
     #[arg(long, default_value = "", hide_default_value = true)]
     region: String,
     /// Keep recordings in this folder, which no other relay may use [default: refuse to record]
@@ -155,7 +156,8 @@ impl Args {
         })
     }
 
-    /// An archive that is down must not keep a relay from serving calls. One that refuses it is a mistake.
+    /// Opens the archive. One that is down must not keep a relay from serving calls, but one that
+    /// refuses access is a mistake in the configuration.
     fn archive(&self, location: &str) -> anyhow::Result<(Archive, ArchiveMode)> {
         let blame = |error| bad_input(format!("cannot archive to {location}: {error}"));
         let archive = Archive::open(location).map_err(blame)?;

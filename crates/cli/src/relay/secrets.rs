@@ -13,7 +13,8 @@ use panorelay_node::tls::Identity;
 use crate::failure::bad_input;
 use crate::options::Roots;
 
-/// Reading needs no signal, so it also works where files are swapped under a container.
+/// How often the files are polled. Unlike a signal, polling also works where files are swapped
+/// under a container.
 pub const READ_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, clap::Args)]
@@ -54,7 +55,8 @@ impl Args {
         Identity::load(chain, self.certificate_key.as_ref().unwrap_or(chain)).map_err(bad_input)
     }
 
-    /// Follows the files on a thread of its own. While one is broken, what it last held stands.
+    /// Reloads the files on a thread of its own. While one is invalid, its last good contents stay
+    /// in use.
     pub fn follow(&self, settings: &Settings) {
         let (files, keys, identity) =
             (self.clone(), settings.keys.clone(), settings.identity.clone());

@@ -22,13 +22,13 @@ use crate::failure::Outcome;
 use crate::options::{self, Cluster};
 use crate::signals::Stop;
 
-/// The head is sampled as often as a headset would.
+/// How often the gaze is sampled: as often as a headset would.
 const LOOK_EVERY: TimeDelta = TimeDelta::secs(1.0 / 60.0);
-/// A made-up head is drawn in advance, and repeats after this long.
+/// The modelled head's movements are drawn in advance, and repeat after this long.
 const HEAD_LIFE: TimeDelta = TimeDelta::secs(3600.0);
 /// How long a relay has to answer at the start.
-const PATIENCE: TimeDelta = TimeDelta::secs(10.0);
-/// Seconds of units and pictures, should the terminal stall.
+const ANSWER_TIMEOUT: TimeDelta = TimeDelta::secs(10.0);
+/// The most outputs that wait for the display: a few seconds' worth, should the terminal stall.
 const MAX_OUTPUTS: usize = 1 << 14;
 
 /// Watch a call without a screen, and print what arrives
@@ -76,7 +76,7 @@ pub fn run(args: Args) -> Outcome {
         sight.look(now, gaze);
         outputs.try_iter().try_for_each(|(at, output)| sight.see(at, output))?;
         let answered = sight.summary.state != State::Connecting;
-        ensure!(answered || now < started + PATIENCE, "no relay answers");
+        ensure!(answered || now < started + ANSWER_TIMEOUT, "no relay answers");
         display.update(now, &sight)?;
         clock::sleep_until(now + LOOK_EVERY);
     }

@@ -11,7 +11,7 @@ use panorelay_proto::unit::{Frame, Level};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use serde::Serialize;
 
-/// Rates are taken over this long.
+/// The window over which the bitrate and the frame rate are averaged.
 const WINDOW: TimeDelta = TimeDelta::secs(1.0);
 
 /// Where a viewer stands with its call.
@@ -54,7 +54,7 @@ pub struct Summary {
     pub mbps: f64,
     /// How many frames have been shown.
     pub frames: u64,
-    /// In how many of them the tile under the gaze was above the base.
+    /// How many frames were shown with a tile, and not just the base, under the gaze.
     pub sharp_frames: u64,
     /// The longest time from one frame to the next, or to now.
     pub longest_gap_ms: f64,
@@ -66,7 +66,7 @@ pub struct Summary {
 pub struct Sight {
     pub summary: Summary,
     pub layout: Option<Layout>,
-    /// Of the frame on show.
+    /// The level of each tile in the frame on show.
     pub levels: Vec<Option<Level>>,
     started: Time,
     last_shown: Option<Time>,
@@ -89,7 +89,7 @@ impl Sight {
         }
     }
 
-    /// Moves on to a new moment and gaze.
+    /// Advances to a new time and gaze.
     pub fn look(&mut self, now: Time, gaze: Gaze) {
         self.units.retain(|&(at, _)| now - at < WINDOW);
         self.pictures.retain(|&at| now - at < WINDOW);
@@ -100,7 +100,7 @@ impl Sight {
         self.note_gap(now);
     }
 
-    /// Takes in one output. A refusal that is final is an error.
+    /// Handles one output of the viewer. A refusal that is final is an error.
     pub fn see(&mut self, at: Time, output: Output) -> anyhow::Result<()> {
         let summary = &mut self.summary;
         match output {

@@ -171,15 +171,15 @@ fn a_recording_outlives_a_restart_of_the_whole_cluster_and_is_never_fetched_with
 #[test]
 fn an_empty_a_torn_and_a_corrupted_disk_each_catch_up() {
     let (mut recorded, frames, _) = RecordedCall::recorded(2);
-    let injected_faults: [fn(File, u64); 3] = [
+    let damages: [fn(File, u64); 3] = [
         |log, _| log.set_len(0).unwrap(),
         |log, len| log.set_len(len / 2 + 1).unwrap(),
         |log, len| (1..4).for_each(|at| log.write_all_at(&[7; 90_000], len * at / 4).unwrap()),
     ];
-    for fault in injected_faults {
+    for damage in damages {
         recorded.cluster.kill(0).unwrap();
         recorded.cluster.kill(1).unwrap();
-        fault(recorded.log(0), recorded.bytes_on_disk(0));
+        damage(recorded.log(0), recorded.bytes_on_disk(0));
         recorded.cluster.restart(0).unwrap();
         // Alone, it must not pass off what it has as the whole.
         recorded.fails("fetch hall");

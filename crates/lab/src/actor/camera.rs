@@ -1,4 +1,4 @@
-//! A camera of the population: it sends what its source makes, and logs what it made and was told.
+//! A scenario's camera: it sends what its source makes, and logs what it made and was told.
 
 use std::sync::Arc;
 
@@ -17,13 +17,14 @@ use crate::source::{Payload, Source, Structure};
 
 /// One take of one call, from its start to the end of the run.
 pub struct CameraActor {
-    /// What it has made and been told. The driver adds what it offered its uplink.
+    /// What the camera has made and been told. The driver adds what it offered its uplink.
     pub log: CameraLog,
     camera: Camera,
     source: CameraSource,
     clock: Clock,
     start: Time,
-    /// Frame 0's moment on its own clock; the rest follow at that clock's pace.
+    /// The capture time of frame 0, on the camera's own clock. Later frames follow at that clock's
+    /// pace.
     first_frame: Time,
     end: Time,
     finished: bool,
@@ -68,7 +69,7 @@ impl CameraActor {
         }
     }
 
-    /// It does nothing until `start`. Relays' numbers must be their places in the scenario.
+    /// A camera that does nothing until `start`. Each relay's id must be its index in the scenario.
     pub fn new(
         population: &Population,
         call: usize,
@@ -93,7 +94,7 @@ impl CameraActor {
         }
     }
 
-    /// Whether the run has ended and all that it made has been delivered.
+    /// Whether the run has ended and all that the camera made has been delivered.
     pub fn is_done(&self) -> bool {
         self.camera.is_done()
     }
@@ -109,7 +110,7 @@ impl CameraActor {
             + TimeDelta::secs(f64::from(self.source.next_frame()) / self.source.take().fps)
     }
 
-    /// When it next captures a frame or finishes.
+    /// When the camera next captures a frame, or finishes.
     fn next_cue(&self) -> Time {
         if self.finished { Time::NEVER } else { self.clock.truth(self.next_frame()).min(self.end) }
     }

@@ -1,4 +1,4 @@
-//! A party's own idea of the time.
+//! Each simulated host's own clock, with an offset and a drift.
 
 use fastrand::Rng;
 use panorelay_proto::units::{Time, TimeDelta};
@@ -14,20 +14,20 @@ pub struct Clock {
 }
 
 impl Clock {
-    /// What a cheap crystal gains or loses: 50 millionths.
+    /// The drift of a cheap crystal: 50 ppm.
     pub const CRYSTAL_DRIFT: f64 = 50e-6;
 
-    /// Any clock that gains or loses at most `max_drift` seconds a second.
+    /// A random clock that gains or loses at most `max_drift` seconds a second.
     pub fn draw(max_drift: f64, rng: &mut Rng) -> Self {
         Self { offset: MAX_OFFSET * rng.f64(), drift: max_drift * (2.0 * rng.f64() - 1.0) }
     }
 
-    /// What it reads at a true moment.
+    /// What the clock reads at a true time.
     pub fn local(self, now: Time) -> Time {
         now + self.offset + TimeDelta(now.0) * self.drift
     }
 
-    /// A true moment by which it reads `local`, at most a few microseconds after the first.
+    /// The true time by which the clock reads `local`, at most a few microseconds late.
     pub fn truth(self, local: Time) -> Time {
         let elapsed = TimeDelta((local - self.offset).0);
         Time(elapsed.0 + 2) - elapsed * (self.drift / (1.0 + self.drift))

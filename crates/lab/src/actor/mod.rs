@@ -1,7 +1,9 @@
-//! The population at work: core's cameras and viewers, with the heads, sources and logs around them.
+//! A scenario's cameras and viewers: the product's own clients, with modelled heads and sources,
+//! and logs.
 //!
-//! The simulator and the load driver run these same [`Machine`](panorelay_proto::machine::Machine)s.
-//! They are given the run's true time, and show the machine inside a [`Clock`] of its own.
+//! The simulator and the load driver run these same
+//! [`Machine`](panorelay_proto::machine::Machine)s. They are given the run's true time, and pass
+//! the client inside the time of its own [`Clock`].
 
 mod camera;
 mod clock;
@@ -23,11 +25,11 @@ pub use self::source::CameraSource;
 pub use self::viewer::ViewerActor;
 use crate::population::Population;
 
-/// How many relays' addresses a party is given, as a name with several records would.
-/// Some may be dead, but no random trial has so many relays that all of these could be.
+/// How many relays' addresses a client is given, as by a DNS name with several records. Some may be
+/// dead, but no random trial has so many relays that all of these could be.
 const ENTRIES: usize = 6;
 
-/// The name of a call of the population.
+/// The name of the call with this number.
 pub fn call_name(call: usize) -> CallName {
     format!("call-{call}").parse().expect("letters, digits and a dash are a name")
 }
@@ -43,7 +45,7 @@ pub fn read_request(call: usize, members: &[Member], token: String) -> Request {
     Request { entries, token, call: Some(call_name(call)), take: None, task: Task::Fetch }
 }
 
-/// A few relays to enter by, whether alive or not.
+/// A few relays' addresses for a client to dial first, whether they are alive or not.
 pub fn entries(members: &[Member], rng: &mut Rng) -> Vec<SocketAddr> {
     let mut chosen = rng.choose_multiple(members, ENTRIES);
     rng.shuffle(&mut chosen);

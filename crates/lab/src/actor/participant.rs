@@ -1,4 +1,4 @@
-//! What a viewer of the population does besides watching, in a call with voices or a "look here".
+//! What a scenario's viewer does besides watching, in a call with voices or a guide's "look here".
 
 use panorelay_client::viewer::Viewer;
 use panorelay_proto::machine::Net;
@@ -17,7 +17,7 @@ const VOICE_INTERVAL: TimeDelta = TimeDelta::ms(20);
 /// The call's first viewer is its guide, and its first `voices` viewers talk all the time.
 pub(super) struct Participant {
     speak_at: Time,
-    /// The "look here"s that it has yet to send, the last first.
+    /// The "look here" requests that the guide has yet to send, the last first.
     requests: Vec<(Time, Gaze)>,
 }
 
@@ -42,8 +42,8 @@ impl Participant {
         Some(Self { speak_at: if microphone { join } else { Time::NEVER }, requests })
     }
 
-    /// Says what is due at the true time `now`, which is `local` on the viewer's clock. Returns where its
-    /// own view will stop, if it has said "look here".
+    /// Sends what is due at the true time `now`, which is `local` on the viewer's clock. Returns
+    /// where the guide's own view will stop, if it has sent "look here".
     pub fn wake(
         &mut self,
         [now, local]: [Time; 2],

@@ -1,4 +1,4 @@
-//! What a camera of the population sends: the synthetic source, or prepared footage in a loop.
+//! What a scenario's camera sends: the synthetic source, or prepared footage in a loop.
 
 use std::sync::Arc;
 
@@ -19,7 +19,7 @@ pub enum CameraSource {
     Footage {
         /// What is played.
         clip: Arc<LoadedClip>,
-        /// None if the units are to be hollow.
+        /// The units' bytes. None in the simulator, where units have only a size.
         payloads: Option<Payloads>,
         /// What the camera declares.
         take: Take,
@@ -29,7 +29,7 @@ pub enum CameraSource {
 }
 
 impl CameraSource {
-    /// Begins a take of a clip. Unless they are to be hollow, its units have their real bytes.
+    /// Begins a take of a clip, with or without the units' real bytes.
     pub fn replay(
         clip: Arc<LoadedClip>,
         id: TakeId,
@@ -56,7 +56,7 @@ impl CameraSource {
         }
     }
 
-    /// The encoder's account of its tracks as of the next frame, if there was a real encoder.
+    /// The encoder's catalog as of the next frame, if there was a real encoder.
     pub fn catalog(&self) -> Option<Catalog> {
         match self {
             Self::Synthetic(_) => None,

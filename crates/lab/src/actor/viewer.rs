@@ -1,4 +1,4 @@
-//! A viewer of the population: it joins, looks where its head points, logs what it sees, and leaves.
+//! A scenario's viewer: it joins, looks where its head points, logs what it sees, and leaves.
 
 use panorelay_client::viewer::{Config, Output, RoomEvent, Viewer};
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
@@ -30,13 +30,14 @@ pub struct ViewerActor {
     next_look: Time,
     join: Time,
     leave: Time,
-    /// Kept, because drivers ask several times for each call. Never, once it has left.
+    /// The cached deadline, since drivers ask for it several times per event. Never, once the
+    /// viewer has left.
     deadline: Time,
     edge: Option<usize>,
 }
 
 impl ViewerActor {
-    /// How a viewer of the population would start, in a cluster that asks for no token.
+    /// The configuration of a scenario's viewer, in a cluster that asks for no token.
     pub fn config(population: &Population, viewer: usize, members: &[Member]) -> Config {
         let rng = &mut stream(population.scenario.seed, "viewer", viewer as u64);
         let call = call_name(population.viewers[viewer].call);
@@ -51,7 +52,8 @@ impl ViewerActor {
         }
     }
 
-    /// It does nothing until its join. Relays' numbers must be their places in the scenario.
+    /// A viewer that does nothing until it joins. Each relay's id must be its index in the
+    /// scenario.
     pub fn new(population: &Population, viewer: usize, config: Config, max_drift: f64) -> Self {
         let crate::population::Viewer { join, leave, .. } = population.viewers[viewer];
         let rng = &mut stream(population.scenario.seed, "viewer's clock", viewer as u64);

@@ -1,11 +1,12 @@
 //! One camera or viewer behind its shaped link.
 //!
-//! A client keeps the link model's time, not the wall's: each packet is handed to QUIC at the
-//! moment that the model says it arrived, and each timer goes off at its own moment. The link's
-//! delay leaves room for that. Nothing that the relays send from now on can arrive sooner than one
-//! delay from now, so a client may be run that far ahead; and nothing that it sends is due at the
-//! relays until one delay later, so it may be left that far behind. One turn therefore does the
-//! work of tens of milliseconds while the client is in the processor's cache.
+//! A client runs on the link model's time, not on wall-clock time: each packet is handed to QUIC at
+//! the moment that the model says it arrived, and each timer fires at its own moment. The link's
+//! delay leaves room for that, like lookahead in a parallel discrete-event simulation. Nothing that
+//! the relays send from now on can arrive sooner than one delay from now, so a client may be run
+//! that far ahead; and nothing that it sends is due at the relays until one delay later, so it may
+//! be left that far behind. One poll therefore does the work of tens of milliseconds while the
+//! client is in the CPU cache.
 
 use std::net::SocketAddr;
 
@@ -20,9 +21,10 @@ use crate::actor::{CameraActor, ViewerActor};
 use crate::history::ByteSeries;
 use crate::link::{Link, LinkDirection, Shaper};
 
-/// A turn comes this long before it must, so that a crowd of turns makes no packet late.
+/// A client is polled this long before it must be, so that many polls at once make no packet late.
 const MARGIN: TimeDelta = TimeDelta::ms(6);
-/// A machine that is still due after a wake gets its next this much later, so that time passes.
+/// A machine that is still due after a wake is next woken this much later, so that time always
+/// advances.
 const LEAST_STEP: TimeDelta = TimeDelta(50);
 
 /// Either kind of client.
@@ -40,7 +42,7 @@ impl Actor {
         }
     }
 
-    /// The relays that it depends on: a viewer's edge, or a camera's homes.
+    /// The relays that the client depends on: a viewer's edge, or a camera's homes.
     fn relays(&self) -> [Option<usize>; 2] {
         match self {
             Self::Camera(camera) => [0, 1].map(|home| camera.homes().get(home).copied()),
@@ -77,11 +79,11 @@ pub(super) struct ShapedClient {
     host: Host<Actor>,
     inbound: Shaper<(SocketAddr, Vec<u8>)>,
     outbound: LinkDirection,
-    /// The least that a packet takes either way.
+    /// The link's least one-way delay.
     delay: TimeDelta,
-    /// How long work may wait for more.
-    patience: TimeDelta,
-    /// The moment that it has reached.
+    /// How long pending work may wait, to be batched with more.
+    batch_delay: TimeDelta,
+    /// The model time that the client has been run to.
     now: Time,
     /// When the last packet entered `inbound`.
     offered: Time,
@@ -91,7 +93,7 @@ pub(super) struct ShapedClient {
 }
 
 impl ShapedClient {
-    /// Packets for it will carry `tag`.
+    /// A client whose packets will carry `tag`.
     pub fn new(actor: Actor, link: &Link, quic: &Config, tag: u32) -> Self {
         let (inbound, outbound, sent) = match actor {
             Actor::Camera(_) => (link.backward(), link.forward(), Some(ByteSeries::default())),
@@ -103,7 +105,7 @@ impl ShapedClient {
             inbound: Shaper::new(inbound),
             outbound,
             delay,
-            patience: (delay - MARGIN).max(TimeDelta::ZERO),
+            batch_delay: (delay - MARGIN).max(TimeDelta::ZERO),
             now: Time(0),
             offered: Time(0),
             sent,
@@ -115,12 +117,12 @@ impl ShapedClient {
         self.host.machine()
     }
 
-    /// How long after a relay sent it a packet needs a turn, at the soonest.
+    /// How long after a relay has sent a packet the client must be polled, at the soonest.
     pub fn leeway(&self) -> TimeDelta {
-        self.delay + self.patience
+        self.delay + self.batch_delay
     }
 
-    /// Asks the processor for what a turn uses outside the client's own bytes.
+    /// Prefetches the heap memory that a poll uses.
     pub fn prefetch(&self) {
         self.host.prefetch();
     }
@@ -136,16 +138,16 @@ impl ShapedClient {
         }
     }
 
-    /// Lives through all that is certain, given every packet that relays sent before `heard`.
-    /// Says by when it wants its next turn. The packets that it has read go to `spare`.
-    pub fn turn(&mut self, heard: Time, out: &mut Bucket, spare: &mut Vec<Vec<u8>>) -> Time {
+    /// Runs the client as far as is safe, given that every packet that relays sent before `heard`
+    /// has been offered. Returns when it must next be polled. Used packet buffers go to `spare`.
+    pub fn poll(&mut self, heard: Time, out: &mut Bucket, spare: &mut Vec<Vec<u8>>) -> Time {
         self.inbound.due_by(heard + self.delay).for_each(|(_, bytes)| prefetch(&bytes[..]));
         let mut earliest_wake = self.now;
         loop {
             let wake = self.host.deadline().max(earliest_wake);
             let next = wake.min(self.inbound.deadline());
             if next > heard + self.delay {
-                return next + self.patience;
+                return next + self.batch_delay;
             }
             self.now = self.now.max(next);
             let now = self.now;
@@ -169,13 +171,13 @@ impl ShapedClient {
         }
     }
 
-    /// The relays that it depends on, if they have changed since this was last asked.
+    /// The relays that the client depends on, if they have changed since the last call.
     pub fn moved(&mut self) -> Option<[Option<usize>; 2]> {
         let relays = self.actor().relays();
         (std::mem::replace(&mut self.relays, relays) != relays).then_some(relays)
     }
 
-    /// Its actor, with all that the link knows added to the log.
+    /// Returns the client's actor, with the link's statistics added to its log.
     pub fn finish(&mut self) -> &mut Actor {
         let actor = self.host.machine_mut();
         if let Actor::Camera(camera) = actor {

@@ -1,4 +1,4 @@
-//! The cluster under test: its faults, and an account of what its relays use.
+//! The cluster under test: injects its faults, and measures what its relays use.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -21,21 +21,23 @@ use crate::history::{Cost, Run};
 use crate::scenario::{FaultKind, Scenario};
 
 /// How long a relay on another machine gets to answer.
-const HEARING: std::time::Duration = std::time::Duration::from_secs(10);
+const WITNESS_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(10);
 
-/// Faults and cost are of a local cluster only. A running one is its operator's to strike.
+/// The relays of one run. Faults and cost apply only to a local cluster; an external one gets its
+/// faults from its operator.
 #[derive(Default)]
 pub(super) struct ClusterUnderTest {
     members: Vec<Member>,
     local: Option<LocalCluster>,
     witnesses: Vec<(SocketAddr, Client)>,
-    /// By relay, for its present process; or by witness.
+    /// What each relay's present process has used. For an external cluster, one entry for each
+    /// witness.
     accounts: Vec<Account>,
     measuring: bool,
     cost: Cost,
     /// How long packets waited for their shards.
     waits: Histogram,
-    injected_faults: Vec<String>,
+    errors: Vec<String>,
 }
 
 /// A process's totals when they were last read, and what has been done to it.
@@ -44,7 +46,7 @@ struct Account {
     cpu_s: f64,
     waits_us: BTreeMap<u32, u64>,
     paused: bool,
-    /// Whether its end would be no surprise.
+    /// Whether a fault has been injected that may end the process, so that its exit is no crash.
     doomed: bool,
 }
 
@@ -71,8 +73,11 @@ impl ClusterUnderTest {
                     Member::new(RelayId::default(), entry.ip(), vec![entry.port()], Rate::ZERO)
                 };
                 let members = entries.iter().map(member).collect();
-                let client =
-                    Client { trust: trust.clone(), token: token.clone(), patience: HEARING };
+                let client = Client {
+                    trust: trust.clone(),
+                    token: token.clone(),
+                    patience: WITNESS_TIMEOUT,
+                };
                 let accounts = vec![Account::default(); witnesses.len()];
                 let witnesses =
                     witnesses.iter().map(|&witness| (witness, client.clone())).collect();
@@ -95,8 +100,7 @@ impl ClusterUnderTest {
                     let log = local.log(relay);
                     let panic = log.rfind("panicked").map(|start| &log[start..]);
                     let words = panic.or(log.lines().last()).unwrap_or_default();
-                    self.injected_faults
-                        .push(format!("relay {relay} ended by itself: {}", words.trim()));
+                    self.errors.push(format!("relay {relay} ended by itself: {}", words.trim()));
                 }
             } else if let Some(Usage { cpu_s, peak_mib }) = Usage::of(local.pid(relay)) {
                 let used_s = cpu_s - std::mem::replace(&mut account.cpu_s, cpu_s);
@@ -106,7 +110,7 @@ impl ClusterUnderTest {
         }
     }
 
-    /// Asks a relay how long packets have waited for it, which its death would take with it.
+    /// Collects a relay's histogram of packet waits, which would be lost if it were killed.
     pub fn settle(&mut self, relay: usize) {
         let awake = self.local.as_ref().filter(|_| !self.accounts[relay].paused);
         if let Some(Ok(status)) = awake.map(|local| local.status(relay)) {
@@ -127,7 +131,7 @@ impl ClusterUnderTest {
         }
     }
 
-    /// Begins or ends the period that the accounts are of.
+    /// Begins or ends the period that is measured.
     pub fn measure(&mut self, measuring: bool) {
         (0..self.accounts.len()).for_each(|relay| self.settle(relay));
         let ask = |(witness, client): &(SocketAddr, Client)| {
@@ -173,7 +177,8 @@ impl ClusterUnderTest {
         }
     }
 
-    /// Ends the cluster, enters its accounts in the history, and tells of its injected faults.
+    /// Stops the cluster, enters what it used in the history, and returns a line for each thing
+    /// that went wrong.
     pub fn close(mut self, run: &mut Run, began: SystemTime) -> io::Result<Vec<String>> {
         if let Some(local) = &self.local {
             for relay in 0..self.accounts.len() {
@@ -184,9 +189,9 @@ impl ClusterUnderTest {
         let recorded = run.scenario.calls.iter().any(|calls| calls.record.is_on());
         for (witness, client) in self.witnesses.iter().filter(|_| recorded) {
             if let Err(error) = hear((*witness, client), began, &mut run.cameras) {
-                let fault =
+                let error =
                     format!("no sync log from {witness}, so its saves count as early: {error}");
-                self.injected_faults.push(fault);
+                self.errors.push(error);
             }
         }
         run.cost = self.cost;
@@ -194,6 +199,6 @@ impl ClusterUnderTest {
         // known for the same report, so every one is charged the driver's 99th percentile.
         let driver = run.lateness.percentile(99);
         self.waits.spans().for_each(|(wait, count)| run.gaze_lag.record_many(wait + driver, count));
-        Ok(self.injected_faults)
+        Ok(self.errors)
     }
 }

@@ -1,8 +1,8 @@
-//! Several load drivers on several machines, playing one population.
+//! Several load drivers on several machines, running one scenario.
 //!
-//! One leads. It gives each of the others a slice of the population and the moment to start, and
-//! afterwards takes in their logs. Nothing passes between them during the run. They believe each
-//! other, so the leader's port belongs on a test network.
+//! One leads. It gives each of the others a slice of the cameras and viewers and the moment to
+//! start, and afterwards collects their logs. Nothing passes between them during the run. They do
+//! not authenticate each other, so the leader's port belongs on a test network.
 
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
@@ -16,29 +16,29 @@ use serde::de::DeserializeOwned;
 use super::part::Part;
 use crate::scenario::Scenario;
 
-/// The quickest of so many exchanges sets a follower's clock.
+/// How many exchanges a follower's clock offset is measured with. As in NTP, the quickest counts.
 const CLOCK_SAMPLES: usize = 12;
 /// How long a driver waits for another to appear or to answer.
-const PATIENCE: Duration = Duration::from_secs(120);
-/// How often it looks meanwhile.
+const TIMEOUT: Duration = Duration::from_secs(120);
+/// How often a driver retries while it waits for another.
 const RETRY: Duration = Duration::from_millis(100);
-/// More than the logs that one machine can hold beside its clients.
+/// The longest message between drivers: more than the logs that one machine can hold.
 const MAX_MESSAGE_BYTES: u64 = 1 << 36;
 
-/// What this driver is among the others.
+/// This driver's role among the others.
 #[derive(Clone, Debug, Default)]
 pub enum Role {
-    /// It plays the whole population.
+    /// The only driver.
     #[default]
     Alone,
-    /// It waits for the others, plays its slice, and judges the run.
+    /// Waits for the other drivers, runs its own slice, and judges the run.
     Lead {
         /// Where it listens for them.
         address: SocketAddr,
         /// How many drivers there are, itself included.
         drivers: usize,
     },
-    /// It plays a slice for the leader at this host and port.
+    /// Runs a slice for the leader at this host and port.
     Follow(String),
 }
 
@@ -61,7 +61,7 @@ pub(super) struct Drivers {
 #[derive(Clone, Copy, Default)]
 struct Offset {
     ahead: TimeDelta,
-    /// Half the round trip: the most that it can be wrong by, if all the delay is one way.
+    /// The offset's largest possible error: half the RTT, if all the delay is one way.
     doubt: TimeDelta,
 }
 
@@ -97,7 +97,8 @@ impl Drivers {
         Ok(drivers)
     }
 
-    /// Once all are ready, gives the start on this process's clock. The leader chooses it.
+    /// Waits until all drivers are ready, and returns the start time on this process's clock. The
+    /// leader chooses it.
     pub fn agree_on_start(&mut self, choose: impl FnOnce() -> Time) -> io::Result<Time> {
         if let Some(leader) = &mut self.leader {
             self.offset = ask_the_time(leader)?;
@@ -109,10 +110,10 @@ impl Drivers {
         Ok(start)
     }
 
-    /// The leader gets everyone's parts as one. The others hand theirs over.
+    /// Returns all drivers' results merged, on the leader. A follower sends its own, and gets none.
     pub fn gather(mut self, mut part: Part) -> io::Result<Option<Part>> {
         if let Some(leader) = &mut self.leader {
-            // Its turn comes when those before it have been heard, however long their logs.
+            // The leader reads its followers one after another, however long their logs take.
             leader.set_read_timeout(None)?;
             let after = ask_the_time(leader)?;
             let drift = TimeDelta((after.ahead - self.offset.ahead).0.abs());
@@ -132,7 +133,7 @@ fn persist(
     whom: &str,
     mut attempt: impl FnMut() -> io::Result<TcpStream>,
 ) -> io::Result<TcpStream> {
-    let give_up = std::time::Instant::now() + PATIENCE;
+    let give_up = std::time::Instant::now() + TIMEOUT;
     let stream = loop {
         match attempt() {
             Ok(stream) => break stream,
@@ -142,7 +143,7 @@ fn persist(
     };
     stream.set_nonblocking(false)?;
     stream.set_nodelay(true)?;
-    stream.set_read_timeout(Some(PATIENCE))?;
+    stream.set_read_timeout(Some(TIMEOUT))?;
     Ok(stream)
 }
 

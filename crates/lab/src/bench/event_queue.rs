@@ -1,6 +1,6 @@
-//! Whose turn comes when, and the packets that wait for it.
+//! When each client is next polled, and the packets that wait for that.
 //!
-//! A packet is left here unread. Its client is out of the cache, and is fetched only for a turn.
+//! Packets are kept here unread, because their client is out of the CPU cache until it is polled.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -17,20 +17,21 @@ pub(super) struct PendingPacket {
     pub sent: Time,
     pub from: SocketAddr,
     pub bytes: Vec<u8>,
-    /// When it leaves the bottleneck, if that is shared and so has already taken it in.
+    /// When the packet leaves the bottleneck, if that is shared and so has admitted it already.
     pub leaves: Option<Result<Time, Dropped>>,
 }
 
 /// What is kept for one client.
 struct ClientSlot {
-    /// When its next turn is. An entry of the wheel is stale unless it has this time.
+    /// When the client is next polled. An entry of the timer wheel is stale unless it has this
+    /// time.
     booked: Time,
-    /// How long a packet may wait for a turn, which is what bounds `packets`.
+    /// How long a packet may wait for a poll, which is what bounds `packets`.
     leeway: TimeDelta,
     packets: Vec<PendingPacket>,
 }
 
-/// Parties are known by their tags.
+/// The schedule of one thread's clients, which are identified by their tags.
 pub(super) struct EventQueue {
     holes: Vec<ClientSlot>,
     wheel: Wheel<Vec<(Time, usize)>>,
@@ -38,7 +39,7 @@ pub(super) struct EventQueue {
 }
 
 impl EventQueue {
-    /// For clients whose packets may wait so long. All have a turn at the start.
+    /// A queue for clients whose packets may each wait so long. All are polled at the start.
     pub fn new(leeways: impl Iterator<Item = TimeDelta>) -> Self {
         let hole = |leeway| ClientSlot { booked: Time(0), leeway, packets: Vec::new() };
         let holes: Vec<_> = leeways.map(hole).collect();
@@ -46,12 +47,12 @@ impl EventQueue {
         Self { holes, wheel: Wheel::default(), ready }
     }
 
-    /// Asks the processor for where a client's next packet will be kept.
+    /// Prefetches the place where a client's next packet will be kept.
     pub fn prefetch(&self, tag: usize) {
         self.holes.get(tag).into_iter().for_each(|hole| prefetch_room(&hole.packets, 2));
     }
 
-    /// Keeps a packet for a client's next turn, if there is such a client.
+    /// Keeps a packet for a client's next poll, if there is such a client.
     pub fn post(&mut self, tag: usize, packet: PendingPacket) {
         let Some(hole) = self.holes.get_mut(tag) else { return };
         let by = packet.sent + hole.leeway;
@@ -59,7 +60,7 @@ impl EventQueue {
         self.book(tag, by);
     }
 
-    /// Gives a client a turn by `at`, unless it has an earlier one.
+    /// Schedules a client's poll by `at`, unless it has an earlier one.
     pub fn book(&mut self, tag: usize, at: Time) {
         if at < self.holes[tag].booked {
             self.holes[tag].booked = at;
@@ -67,16 +68,16 @@ impl EventQueue {
         }
     }
 
-    /// A client whose turn has come.
+    /// A client whose poll is due.
     pub fn next(&mut self, now: Time) -> Option<usize> {
-        self.wheel.turn(now, |bucket| self.ready.extend(bucket.drain(..)));
+        self.wheel.advance(now, |bucket| self.ready.extend(bucket.drain(..)));
         let mut ready = std::iter::from_fn(|| self.ready.pop_front());
         let (_, tag) = ready.find(|&(at, tag)| self.holes[tag].booked == at)?;
         self.holes[tag].booked = Time::NEVER;
         Some(tag)
     }
 
-    /// The client that is most likely to follow.
+    /// The client that is most likely to be polled next.
     pub fn upcoming(&self) -> Option<usize> {
         self.ready.iter().find(|&&(at, tag)| self.holes[tag].booked == at).map(|&(_, tag)| tag)
     }

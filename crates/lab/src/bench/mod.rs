@@ -1,8 +1,8 @@
-//! The load driver: a population on real sockets, against real relay processes.
+//! The load driver: a scenario's cameras and viewers on real sockets, against real relay processes.
 //!
-//! A few [`worker`] threads each play many cameras and viewers, every one a [`client`] behind its
-//! own shaped link. Meanwhile the calling thread strikes the scenario's faults and reads what the
-//! relays use. A [`drivers`] of drivers on several machines can share one population.
+//! A few `worker` threads each run many cameras and viewers, every one a `client` behind its own
+//! shaped link. Meanwhile the calling thread injects the scenario's faults and measures what the
+//! relays use. Drivers on several machines can share one scenario (`distributed`).
 
 mod client;
 mod cluster;
@@ -38,9 +38,9 @@ use self::worker::Worker;
 use crate::history::{Run, Struck, ViewerLog};
 use crate::population::Population;
 
-/// From agreeing on the start to the start: long enough for word to cross any ocean.
+/// How far ahead the start is set: long enough for a message to reach a driver on any continent.
 const NOTICE: TimeDelta = TimeDelta::ms(500);
-/// How often progress is told and the relays' use is read.
+/// How often progress is reported and the relays' resource use is read.
 const WATCH_EVERY: TimeDelta = TimeDelta::ms(100);
 
 /// How far a run has got.
@@ -66,11 +66,13 @@ pub struct History {
     pub overdue: BTreeMap<i64, u64>,
     /// The most by which any other driver's clock can have differed from the leader's.
     pub clock_error: TimeDelta,
-    /// A line for each relay that ended though no fault had struck it, or kept its sync log back.
-    pub injected_faults: Vec<String>,
+    /// A line for each relay that exited without an injected fault, or did not hand over its sync
+    /// log.
+    pub errors: Vec<String>,
 }
 
-/// Plays a population in real time, unless `watch` breaks off. A follower's history goes to its leader.
+/// Runs a scenario in real time, unless `watch` breaks off. A follower's history goes to its
+/// leader.
 pub fn run(
     population: &Population,
     options: &Options,
@@ -114,9 +116,9 @@ pub fn run(
         run_state.now(),
         &mut run.cameras,
     )?;
-    let injected_faults = cluster.close(&mut run, began)?;
+    let errors = cluster.close(&mut run, began)?;
     let Part { viewers, load: driver_load, overdue, clock_error, .. } = part;
-    Ok(Some(History { run, viewers, driver_load, overdue, clock_error, injected_faults }))
+    Ok(Some(History { run, viewers, driver_load, overdue, clock_error, errors }))
 }
 
 fn choose_start(asked: Option<SystemTime>) -> Time {

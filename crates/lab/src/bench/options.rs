@@ -10,9 +10,9 @@ use panorelay_relay::feed::Strategy;
 use super::distributed::Role;
 use crate::source::Structure;
 
-/// How to run a population.
+/// The load driver's settings.
 pub struct Options {
-    /// What to run it against.
+    /// The cluster to run against.
     pub relays: Relays,
     /// How cameras encode.
     pub structure: Structure,
@@ -20,26 +20,27 @@ pub struct Options {
     pub threads: Option<usize>,
     /// Whether other drivers take part.
     pub role: Role,
-    /// When to start, so that whoever strikes a running cluster's faults knows when they are due.
+    /// When to start, so that whoever injects an external cluster's faults knows when they are due.
     pub start: Option<SystemTime>,
 }
 
 /// The cluster under test.
 pub enum Relays {
-    /// The scenario's cluster, started on this machine and struck by its faults.
+    /// The scenario's cluster, started on this machine, with the scenario's faults injected.
     Local {
         /// The `panorelay` binary.
         program: PathBuf,
         /// An empty folder for the relays' disks and logs.
         folder: PathBuf,
-        /// How they choose tiles.
+        /// How the relays choose tiles.
         strategy: Strategy,
     },
-    /// One that somebody else runs. They must strike the scenario's faults, at its times.
+    /// An external cluster. Its operator must inject the scenario's faults, at the scenario's
+    /// times.
     Running {
         /// The address of one or more relays.
         entries: Vec<SocketAddr>,
-        /// Which certificates to believe.
+        /// Which certificates to trust.
         trust: Trust,
         /// What gives the right to publish and watch every call.
         token: String,

@@ -1,7 +1,7 @@
 //! Packets on their way to the relays, held until their links deliver them.
 //!
-//! Most are here tens of milliseconds before they are due. So when a thread is kept off its core,
-//! any other can send them on time.
+//! Most are queued tens of milliseconds before they are due. So when a thread is descheduled, any
+//! other can send them on time.
 
 use std::collections::BTreeMap;
 use std::io::IoSlice;
@@ -22,10 +22,11 @@ use crate::judge::VOID_LATENESS;
 
 /// Packets for one system call. More would save little, and blur the moment that each left.
 const BATCH_PACKETS: usize = 64;
-/// An outbox that is this far behind has lost its thread, which never rests for so long.
-const NEGLECT: TimeDelta = TimeDelta(1500);
+/// An outbox that is this far behind has a stalled thread, since a running one never sleeps so
+/// long.
+const STALLED_AFTER: TimeDelta = TimeDelta(1500);
 
-/// Packets, end to end.
+/// A batch of packets, stored back to back.
 #[derive(Default)]
 pub(super) struct Bucket {
     bytes: Vec<u8>,
@@ -55,7 +56,7 @@ struct Waiting {
 /// One thread's socket, and all that its clients have sent. Their links' buffers and delays bound it.
 pub(super) struct Outbox {
     pub socket: Socket,
-    /// The wheel's next tick, for threads that only look.
+    /// The wheel's next tick, for other threads to read without the lock.
     deadline: AtomicI64,
     /// Held while sending, which keeps packets in order.
     contents: Mutex<Contents>,
@@ -94,16 +95,16 @@ impl Outbox {
         self.send_due(&mut self.contents(), clock);
     }
 
-    /// The same for another thread, if that has stalled. Never waits for it.
-    pub fn stand_in(&self, clock: impl Fn() -> Time) {
-        if clock() - self.deadline() > NEGLECT
+    /// Sends what is due on behalf of a stalled thread. It never waits for the lock.
+    pub fn flush_if_stalled(&self, clock: impl Fn() -> Time) {
+        if clock() - self.deadline() > STALLED_AFTER
             && let Ok(mut contents) = self.contents.try_lock()
         {
             self.send_due(&mut contents, clock);
         }
     }
 
-    /// How late its packets were.
+    /// Adds how late the outbox's packets were to the results.
     pub fn hand_in(&self) -> Part {
         let Contents { lateness, overdue, .. } = std::mem::take(&mut *self.contents());
         Part { lateness, overdue, ..Part::default() }
@@ -111,7 +112,7 @@ impl Outbox {
 
     fn send_due(&self, contents: &mut Contents, clock: impl Fn() -> Time) {
         let Contents { wheel, lateness, overdue } = contents;
-        wheel.turn(clock(), |bucket| {
+        wheel.advance(clock(), |bucket| {
             for batch in bucket.packets.chunks(BATCH_PACKETS) {
                 send(&self.socket, &bucket.bytes, batch);
                 let now = clock();
@@ -153,7 +154,7 @@ fn send(socket: &Socket, bytes: &[u8], batch: &[Waiting]) {
         done += match sendmmsg(socket, &mut headers[done..], SendFlags::empty()) {
             Ok(sent) => sent,
             Err(Errno::INTR) => 0,
-            // The first of them has no route or no room, and is lost as on any network.
+            // The first packet has no route or no room, and is lost as on any network.
             Err(_) => 1,
         };
     }
@@ -166,15 +167,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_stand_in_sends_only_what_has_been_neglected_and_counts_it_as_late() {
+    fn a_flush_if_stalled_sends_only_what_has_been_neglected_and_counts_it_as_late() {
         let relay = UdpSocket::bind("127.0.0.1:0").unwrap();
         let to = relay.local_addr().unwrap();
         let outbox = Outbox::new(Socket::towards(to).unwrap());
         let mut bucket = Bucket::default();
         [1, 9].into_iter().for_each(|ms| bucket.push(Time(ms * 1000), to, &[ms as u8]));
         outbox.take(&mut bucket);
-        outbox.stand_in(|| Time(1200));
-        outbox.stand_in(|| Time(7000));
+        outbox.flush_if_stalled(|| Time(1200));
+        outbox.flush_if_stalled(|| Time(7000));
         let Part { lateness, overdue, .. } = outbox.hand_in();
         assert_eq!((lateness.count(), lateness.percentile(100)), (1, TimeDelta::ms(6)));
         assert_eq!(overdue, [(0, 1)].into());

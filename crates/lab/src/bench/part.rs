@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::histogram::Histogram;
 use crate::history::{CameraLog, ViewerLog};
 
-/// What some of the population saw: a thread's, a driver's, or a whole drivers's.
+/// What some of the cameras and viewers saw: those of one thread, one driver or all drivers.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Part {
     pub cameras: Vec<CameraLog>,

@@ -45,8 +45,8 @@ pub(super) fn read_back(
 
 /// Fetches the sync log of a relay on another machine, and enters it in the history.
 ///
-/// Its clock is taken to have read `asked` when the request left, so its syncs seem earlier than
-/// they were by the time that the request took.
+/// The relay's clock is taken to have read `asked` when the request left, so its syncs seem earlier
+/// than they were by the time that the request took.
 pub(super) fn hear(
     (witness, client): (SocketAddr, &Client),
     start: SystemTime,

@@ -18,9 +18,9 @@ pub(super) struct RunState {
 }
 
 struct Whereabouts {
-    /// By call.
+    /// Each call's homes.
     homes: Vec<[Option<usize>; 2]>,
-    /// By viewer.
+    /// Each viewer's edge.
     edges: Vec<Option<usize>>,
 }
 

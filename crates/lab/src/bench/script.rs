@@ -1,4 +1,4 @@
-//! What is done to the cluster, and when.
+//! The timeline of a run: the end of the warm-up, each fault and its end, and the finish.
 
 use std::collections::VecDeque;
 use std::io;
@@ -11,7 +11,7 @@ use crate::history::Struck;
 use crate::scenario::{Fault, Scenario};
 
 enum Step {
-    /// Figures count from here.
+    /// The warm-up ends, and figures count from here.
     Warm,
     Strike(Fault),
     /// The end of the fault at this place in [`Script::faults`].
@@ -19,7 +19,7 @@ enum Step {
     End,
 }
 
-/// The cues to come, in order of time.
+/// The steps to come, in order of time.
 pub(super) struct Script {
     cues: VecDeque<(Time, Step)>,
     /// Every fault so far, with the times at which it really began and ended.
@@ -39,7 +39,7 @@ impl Script {
         self.cues.insert(self.cues.partition_point(|&(other, _)| other <= at), (at, cue));
     }
 
-    /// When the next cue is; none after the end.
+    /// When the next step is due; none after the end.
     pub fn deadline(&self) -> Option<Time> {
         self.cues.front().map(|&(at, _)| at)
     }

@@ -12,10 +12,11 @@ pub(super) struct Usage {
 }
 
 impl Usage {
-    /// None if the process is gone.
+    /// Reads a process's usage; none if it is gone.
     pub fn of(pid: u32) -> Option<Self> {
         let stat = read_to_string(format!("/proc/{pid}/stat")).ok()?;
-        // The name before them may hold anything. See proc_pid_stat(5): fields 14 and 15.
+        // The process's name, before these fields, may hold anything. See proc_pid_stat(5): fields
+        // 14 and 15.
         let mut ticks = stat.rsplit_once(')')?.1.split_whitespace().skip(11).map(str::parse::<u64>);
         let ticks = ticks.next()?.ok()? + ticks.next()?.ok()?;
         let status = read_to_string(format!("/proc/{pid}/status")).ok()?;

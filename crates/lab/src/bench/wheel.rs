@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use panorelay_proto::units::{Time, TimeDelta};
 
-/// Well under the millisecond that any link's jitter is given in, and long enough that one
-/// wake-up and one system call serve many packets.
+/// The wheel's resolution: well under the millisecond that any link's jitter is given in, and long
+/// enough that one wake-up and one system call serve many packets.
 pub(super) const TICK: TimeDelta = TimeDelta(250);
 
 /// One bucket for each tick to come. It is as long as the furthest thing filed.
@@ -32,7 +32,7 @@ impl<B: Default> Wheel<B> {
     }
 
     /// Hands over every bucket that is due, in order. Each must be left empty, and is used again.
-    pub fn turn(&mut self, now: Time, mut empty: impl FnMut(&mut B)) {
+    pub fn advance(&mut self, now: Time, mut empty: impl FnMut(&mut B)) {
         while self.next() <= now {
             if let Some(mut bucket) = self.buckets.pop_front() {
                 empty(&mut bucket);
@@ -52,7 +52,7 @@ mod tests {
         let mut wheel = Wheel::<Vec<i64>>::default();
         let due = |wheel: &mut Wheel<_>, now| {
             let mut out = Vec::new();
-            wheel.turn(Time(now), |bucket| out.append(bucket));
+            wheel.advance(Time(now), |bucket| out.append(bucket));
             out
         };
         [9000, 1100, 1200, 1000].into_iter().for_each(|at| wheel.at(Time(at)).push(at));

@@ -17,14 +17,14 @@ use super::wheel::TICK;
 use super::worker_clients::SharedLinks;
 use crate::link::MTU_BYTES;
 
-/// After the end, for viewers' goodbyes to cross their links.
-const PARTING: TimeDelta = TimeDelta::ms(300);
+/// How long after the end the viewers' closing packets get to cross their links.
+const CLOSE_TIME: TimeDelta = TimeDelta::ms(300);
 /// After the end, the longest that cameras may take to deliver what they hold.
-const LAST_WORDS: TimeDelta = TimeDelta::secs(5.0);
-/// A client with nothing to do still gets a turn this often, which keeps the wheel short.
+const FLUSH_TIMEOUT: TimeDelta = TimeDelta::secs(5.0);
+/// An idle client is still polled this often, which keeps the timer wheel short.
 const LONGEST_REST: TimeDelta = TimeDelta::ms(250);
-/// When cores are short the driver goes first. A relay that is kept waiting sheds tiles, and the
-/// figures show it; a driver that is kept waiting leaves no figures at all.
+/// The driver's priority. When cores are short it goes first: a starved relay sheds tiles, and the
+/// figures show it, but a starved driver leaves no figures at all.
 const NICENESS: i32 = -5;
 /// Waking for every tick takes a twentieth of a core. A thread that has been busy for this share of
 /// the run sleeps this much longer, and its packets count as late by as much. One with a camera
@@ -38,18 +38,19 @@ pub(super) struct Worker<'a> {
     shared: SharedLinks,
     event_queue: EventQueue,
     outbox: &'a Outbox,
-    /// Every thread's, without end. It looks at the next after each of its own.
+    /// An endless cycle of all threads' outboxes. After each flush of its own, the thread checks
+    /// the next for a stall.
     others: Cycle<Iter<'a, Outbox>>,
-    /// What the last turns sent. It goes to the outbox together, under one lock.
+    /// What the last polls sent. It goes to the outbox together, under one lock.
     written: Bucket,
-    /// Room for packets. The last was read a moment ago, so it is in the cache.
+    /// Spare packet buffers. The last was used a moment ago, so it is in the CPU cache.
     spare: Vec<Vec<u8>>,
-    /// Every packet that the kernel had by then is on its client's link.
+    /// Every packet that the kernel had received by this time has been put on its client's link.
     heard: Time,
 }
 
 impl<'a> Worker<'a> {
-    /// For the group at this place among the outboxes.
+    /// A worker for the clients whose outbox has this index.
     pub fn new(
         run_state: &'a RunState,
         outboxes: &'a [Outbox],
@@ -73,10 +74,10 @@ impl<'a> Worker<'a> {
         }
     }
 
-    /// Plays its clients from the start of the run until they have finished.
+    /// Runs the thread's clients from the start of the run until they have finished.
     pub fn run(mut self, end: Time) -> Part {
         let (run_state, mut inbox) = (self.run_state, RecvBuffer::default());
-        // It takes a privilege, and a run can do without.
+        // Raising the priority takes a privilege, and a run can do without.
         rustix::process::nice(NICENESS).ok();
         while run_state.now() < Time(0) && !run_state.is_abandoned() {
             run_state.sleep_until(Time(0).min(run_state.now() + LONGEST_REST));
@@ -87,13 +88,16 @@ impl<'a> Worker<'a> {
         while !run_state.is_abandoned() && !self.is_finished(end) {
             let started = run_state.now();
             self.outbox.flush(|| run_state.now());
-            self.others.next().into_iter().for_each(|other| other.stand_in(|| run_state.now()));
+            self.others
+                .next()
+                .into_iter()
+                .for_each(|other| other.flush_if_stalled(|| run_state.now()));
             // Sending is all that the relays can see, so neither step keeps it waiting for long.
             let more_packets = self.listen(&mut inbox, run_state.now() + TICK);
-            let more_turns = self.take_turns(run_state.now() + TICK);
+            let more_polls = self.poll_clients(run_state.now() + TICK);
             self.outbox.take(&mut self.written);
             busy += run_state.now() - started;
-            if !more_packets && !more_turns {
+            if !more_packets && !more_polls {
                 // Packets bear the kernel's time of arrival, so none needs to wake the thread.
                 let is_busy = !has_camera && busy > (started - Time(0)) * BUSY_SHARE;
                 run_state.sleep_until(
@@ -133,8 +137,8 @@ impl<'a> Worker<'a> {
         }
     }
 
-    /// Gives turns until none is due or time is up, and says whether there may be more.
-    fn take_turns(&mut self, until: Time) -> bool {
+    /// Polls clients until none is due or time is up, and says whether there may be more.
+    fn poll_clients(&mut self, until: Time) -> bool {
         while let Some(tag) = self.event_queue.next(self.heard) {
             self.clients[tag].prefetch();
             if let Some(upcoming) = self.event_queue.upcoming() {
@@ -143,7 +147,7 @@ impl<'a> Worker<'a> {
             }
             let client = &mut self.clients[tag];
             self.event_queue.packets(tag).drain(..).for_each(|packet| client.offer(packet));
-            let next = client.turn(self.heard, &mut self.written, &mut self.spare);
+            let next = client.poll(self.heard, &mut self.written, &mut self.spare);
             self.event_queue.book(tag, next.min(self.heard + LONGEST_REST));
             if let Some(relays) = client.moved() {
                 self.run_state.note_move(client.actor(), relays);
@@ -160,8 +164,8 @@ impl<'a> Worker<'a> {
             Actor::Camera(camera) => camera.is_done(),
             Actor::Viewer(viewer) => viewer.has_left(),
         };
-        self.heard > end + PARTING
-            && (self.heard > end + LAST_WORDS || self.clients.iter().all(done))
+        self.heard > end + CLOSE_TIME
+            && (self.heard > end + FLUSH_TIMEOUT || self.clients.iter().all(done))
     }
 
     fn hand_in(self) -> Part {

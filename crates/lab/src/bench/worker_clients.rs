@@ -1,4 +1,4 @@
-//! Deals a driver's slice of the population out to its threads.
+//! Divides a driver's cameras and viewers among its threads.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -25,7 +25,7 @@ use crate::source::Payload;
 /// One thread keeps up with this many viewers on thin links, their handshakes included.
 const THREAD_VIEWERS: usize = 1000;
 
-/// One thread's clients, and the socket that they share. A client's tag is its place.
+/// One thread's clients, and the socket that they share. A client's tag is its index.
 pub(super) struct WorkerClients {
     pub outbox: Outbox,
     pub clients: Vec<ShapedClient>,
@@ -35,24 +35,24 @@ pub(super) struct WorkerClients {
 /// The bottlenecks that one thread's viewers share.
 #[derive(Default)]
 pub(super) struct SharedLinks {
-    /// Each with the time of the last packet that entered it.
+    /// Each bottleneck, with the time of the last packet that entered it.
     bottlenecks: Vec<(Bottleneck, Time)>,
     /// By tag, the bottleneck that a client is behind.
-    of_party: Vec<Option<usize>>,
+    of_client: Vec<Option<usize>>,
 }
 
 impl SharedLinks {
     /// When a packet for a client leaves its bottleneck, if that is shared. Packets must be given
-    /// as they are read, because clients take their turns in another order.
+    /// as they are read, because clients are polled in another order.
     pub fn admit(&mut self, tag: usize, sent: Time, bytes: usize) -> Option<Result<Time, Dropped>> {
-        let (bottleneck, latest) = &mut self.bottlenecks[(*self.of_party.get(tag)?)?];
+        let (bottleneck, latest) = &mut self.bottlenecks[(*self.of_client.get(tag)?)?];
         *latest = sent.max(*latest);
         Some(bottleneck.admit(*latest, bytes))
     }
 }
 
-/// Cameras and then viewers go round the drivers, and each driver's round its threads. Viewers
-/// that share a link stay together.
+/// Deals cameras and then viewers round-robin to the drivers, and this driver's to its threads.
+/// Viewers that share a link stay together.
 pub(super) fn deal(
     population: &Population,
     options: &Options,
@@ -64,7 +64,7 @@ pub(super) fn deal(
             let shards = members.iter().map(|member| member.ports.len()).sum();
             (Trust::loopback(), String::new(), TakeId(1), shards)
         }
-        // It may remember these calls from an earlier run.
+        // An external cluster may remember these calls from an earlier run.
         Relays::Running { trust, token, .. } => {
             let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
             (trust.clone(), token.clone(), TakeId(now.as_millis() as u64), 0)
@@ -109,7 +109,7 @@ pub(super) fn deal(
     for (dealt, (actor, link, shared_link)) in cameras.chain(viewers).enumerate() {
         let thread = shared_link.map_or(dealt, |link| link / slice.of) % threads;
         let WorkerClients { clients, shared, .. } = &mut groups[thread];
-        shared.of_party.push(shared_link.map(|link| {
+        shared.of_client.push(shared_link.map(|link| {
             *bottlenecks.entry(link).or_insert_with(|| {
                 shared.bottlenecks.push((Bottleneck::new(&population.shared_link(link)), Time(0)));
                 shared.bottlenecks.len() - 1
@@ -121,8 +121,9 @@ pub(super) fn deal(
     Ok(groups)
 }
 
-/// The cores that so many shards leave. Shards are seldom all busy, so at least half of them, and
-/// up to two thirds for a crowd. Threads beyond the need only get in the shards' way.
+/// The default number of threads: the cores that the shards leave. Shards are seldom all busy, so
+/// it is at least half of the cores, and up to two thirds for a crowd. More threads than needed
+/// only get in the shards' way.
 fn usual_threads(shards: usize, viewers: usize) -> usize {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let for_crowd = viewers.div_ceil(THREAD_VIEWERS).min(cores * 2 / 3);

@@ -1,4 +1,5 @@
-//! Recordings that lose one holder after another, while their archive stalls, fails and answers late.
+//! Recordings that lose one replica after another, while their archive stalls, fails and answers
+//! late.
 
 use panorelay_proto::units::TimeDelta;
 

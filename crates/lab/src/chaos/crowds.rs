@@ -15,7 +15,7 @@ use crate::sim::Options;
 pub const LONGEST_PAUSE: TimeDelta = TimeDelta::ms(4000);
 /// A relay's egress, as a multiple of the top rate. The least can copy all that a third failure needs.
 const EGRESS: [f64; 2] = [4.0, 6.0];
-/// The share of the egress of all relays but one that the bases of all who come would take.
+/// The bases of all arriving viewers, as a share of the egress of all relays but one.
 const WANTED: [f64; 2] = [0.4, 0.7];
 
 /// The population and the options that a seed stands for.
@@ -46,7 +46,7 @@ pub fn draw(seed: u64) -> (Population, Options) {
 }
 
 impl Dice {
-    /// One that is cheap to simulate, whose uplink carries every track.
+    /// A call that is cheap to simulate, whose uplink carries every track.
     fn modest_call(&mut self) -> Calls {
         loop {
             let call = self.calls();

@@ -15,11 +15,11 @@ use crate::scenario::{
 use crate::sim::{Cut, InjectedFault, Options, Peers};
 use crate::source::{Motion, Structure};
 
-/// Second paths have been rebuilt this long after a relay fails or returns.
+/// Standbys and second homes have been re-established this long after a relay fails or returns.
 pub(super) const RECOVERY_S: f64 = 4.0;
-/// Failures this far apart count as one.
+/// Failures this far apart are separate single failures, which the promises cover.
 pub(super) const APART_S: f64 = 10.0;
-/// Nothing begins so late that its consequences would go unseen.
+/// No fault begins within this time of the end, where its consequences would go unseen.
 pub(super) const TAIL_S: f64 = 2.0;
 
 /// The population and the options that a seed stands for.
@@ -37,7 +37,7 @@ pub fn draw(seed: u64) -> (Population, Options) {
 pub(super) struct Dice(pub Rng);
 
 impl Dice {
-    /// Rounded, so that a printed scenario is easy to read.
+    /// A uniform draw, rounded so that a printed scenario is easy to read.
     pub fn between(&mut self, low: f64, high: f64) -> f64 {
         ((low + (high - low) * self.0.f64()) * 1e3).round() / 1e3
     }
@@ -59,7 +59,7 @@ impl Dice {
         choices[self.0.usize(..N)]
     }
 
-    /// Calls and a cluster, to which nothing happens yet.
+    /// Draws calls and a cluster, without any events.
     pub fn outline(&mut self, seed: u64) -> (Scenario, Options) {
         let duration_s = self.between(10.0, 24.0);
         let calls: Vec<_> = (0..self.pick([1, 1, 2, 3])).map(|_| self.calls()).collect();
@@ -74,7 +74,7 @@ impl Dice {
         (Scenario { name, seed, duration_s, warmup_s: 0.0, cluster, calls, events }, options)
     }
 
-    /// Adds all that befalls them.
+    /// Adds the faults and other events to a scenario.
     pub fn troubles(
         &mut self,
         mut scenario: Scenario,
@@ -104,7 +104,7 @@ impl Dice {
         Cluster { relays, threads, egress_mbps: (ample * share).ceil(), ..Cluster::default() }
     }
 
-    /// About what the bases alone need, so that newcomers must be refused.
+    /// An egress of about what the bases alone need, so that newcomers must be refused.
     fn scarce_egress_mbps(&mut self, calls: &[Calls]) -> f64 {
         let mut bases = |calls: &Calls| {
             calls.camera.base_rate().as_mbps() * (8.0 + calls.viewers.high * self.between(0.2, 2.0))
@@ -126,7 +126,7 @@ impl Dice {
         }
     }
 
-    /// Ones that are cheap to simulate, with at most so many viewers.
+    /// Draws calls that are cheap to simulate, with at most so many viewers.
     pub fn light_calls(&mut self, viewers: f64) -> Calls {
         loop {
             let calls = self.calls();
@@ -151,7 +151,7 @@ impl Dice {
         Camera { projection, grid, fps, top_mbps, motion, uplink, ..Camera::default() }
     }
 
-    /// All of a link but its rate.
+    /// Draws every property of a link but its rate.
     fn path(&mut self) -> Link {
         let far = self.chance(0.3);
         Link {
@@ -248,7 +248,7 @@ impl Dice {
         }
     }
 
-    /// A while within a stay.
+    /// Draws a period within a client's stay.
     fn interruption(&mut self, from: Time, until: Time) -> std::ops::Range<Time> {
         let start = from + (until - from) * self.between(0.0, 1.0);
         let longest_s = self.pick([1.0, 3.0, 13.0]);
@@ -268,7 +268,7 @@ impl Dice {
         }
     }
 
-    /// What befalls cameras and viewers.
+    /// Draws the faults of cameras and viewers.
     pub fn upsets(&mut self, population: &mut Population, options: &mut Options) {
         for call in 0..population.calls.len() {
             let during = self.interruption(population.calls[call].start, population.scenario.end());

@@ -23,20 +23,20 @@ use crate::population::Population;
 use crate::report::Report;
 use crate::sim::{self, ArchiveAudit, Options, Sabotage};
 
-/// Seeds from this one on stand for trials in which recordings lose one holder after another.
+/// Seeds from this one on stand for trials in which recordings lose one replica after another.
 pub const FIRST_LOSS_SEED: u64 = 4_000_000_000;
-/// Those from this one on have regions, tours, whole keyframes or very long outages.
+/// Seeds from this one on have regions, large calls, whole keyframes or very long outages.
 pub const FIRST_RARE_SEED: u64 = 5_000_000_000;
-/// In those from this one on, the cluster is full.
+/// Seeds from this one on have a full cluster.
 pub const FIRST_CROWD_SEED: u64 = 6_000_000_000;
-/// Those from this one on have shared, policed, rerouted and radio links, and thin uplinks.
+/// Seeds from this one on have shared, policed, rerouted and radio links, and thin uplinks.
 pub const FIRST_ROUGH_SEED: u64 = 7_000_000_000;
-/// Those from this one on have links without loss, and either playout delay.
+/// Seeds from this one on have links without loss, and either playout delay.
 pub const FIRST_LOSSLESS_SEED: u64 = 8_000_000_000;
-/// Those from this one on have an archive, which has faults of its own.
+/// Seeds from this one on have an archive, which has faults of its own.
 pub const FIRST_ARCHIVE_SEED: u64 = 9_000_000_000;
 
-/// One seed's scenario, with all that befalls it.
+/// One seed's scenario, with all its faults.
 pub struct Trial {
     population: Population,
     options: Options,
@@ -57,7 +57,7 @@ impl Trial {
         Self { population, options: Options { sabotage, ..options } }
     }
 
-    /// Its scenario as a file would have it, and as comments what a file cannot say.
+    /// The trial as a scenario file, with comments for the faults that a file cannot describe.
     pub fn describe(&self) -> String {
         let mut text = toml::to_string(&self.population.scenario).unwrap_or_default();
         let Options { structure, max_drift, lease, injected_faults, archive, .. } = &self.options;
@@ -74,7 +74,7 @@ impl Trial {
         text
     }
 
-    /// Simulates and judges it, and stores its history in `folder` if there is one.
+    /// Simulates and judges the trial, and stores its history in `folder` if there is one.
     pub fn run(&self, folder: Option<&Path>) -> io::Result<TrialResult> {
         let history = sim::run(&self.population, &self.options, |_| {});
         let stalls = stalls::counts(&self.population, &history);
@@ -96,7 +96,7 @@ impl Trial {
     }
 }
 
-/// What one trial came to.
+/// The result of one trial.
 pub struct TrialResult {
     /// The judge's report.
     pub report: Report,
@@ -106,7 +106,7 @@ pub struct TrialResult {
     pub dropped: u64,
 }
 
-/// What many trials came to.
+/// The results of many trials.
 #[derive(Debug, Default)]
 pub struct Sweep {
     /// Each seed that broke a promise, stalled or panicked, in order, with what went wrong.

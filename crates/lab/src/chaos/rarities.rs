@@ -1,5 +1,5 @@
-//! An ordinary random scenario with what those never have: regions, a tour that is evened out,
-//! whole keyframes, or an outage that ends every connection.
+//! An ordinary random scenario with one rare feature added: regions, a large call that is
+//! rebalanced, whole keyframes, or an outage that ends every connection.
 
 use panorelay_proto::units::TimeDelta;
 
@@ -10,14 +10,16 @@ use crate::sim::Options;
 
 /// The longest round trip that the promises cover, the way between two regions included.
 const FURTHEST_MS: f64 = 150.0;
-/// The longest from which they cover a new connection, which takes three before a keyframe begins.
+/// The longest RTT at which the promises cover a new connection, which takes three RTTs before a
+/// keyframe begins.
 const REDIAL_FROM_MS: f64 = 75.0;
 /// A connection ends after 30 s of silence. Some outages are over just before that.
 const LONG_OUTAGE_S: [f64; 2] = [28.0, 34.0];
-/// One who dials afresh has a standby within this time. A relay's failure before that is a second one.
+/// A viewer that redials has a standby within this time. A relay's failure before that counts as a
+/// second fault.
 const REDIAL: TimeDelta = TimeDelta::ms(1000);
 
-/// What a trial must have. It may have regions or whole keyframes besides.
+/// The rare feature that a trial must have. It may have regions or whole keyframes besides.
 #[derive(Clone, Copy, PartialEq)]
 enum Rarity {
     Tour,
@@ -44,7 +46,7 @@ pub fn draw(seed: u64) -> (Population, Options) {
         dice.regions(&mut scenario);
     }
     options.structure.whole_keyframes = rarity == WholeKeyframes || dice.chance(0.25);
-    // Newcomers knock only in their own region, so each must keep a relay.
+    // Newcomers dial only their own region, so each region must keep a relay.
     let can_lose_only_one = scenario.cluster.regions > 1;
     let mut population = dice.troubles(scenario, &mut options, can_lose_only_one);
     if rarity == LongOutages {

@@ -1,4 +1,5 @@
-//! A system that does nothing breaks no promise. These checks see that it went on working.
+//! Liveness checks. A system that does nothing breaks no promise, so these see that it went on
+//! working.
 
 use panorelay_proto::units::{Time, TimeDelta};
 
@@ -7,8 +8,9 @@ use crate::population::{ClientId, Population};
 use crate::scenario::Record;
 use crate::sim::History;
 
-/// Several times what joining or finding a new pair of holders should take.
-const PATIENCE: TimeDelta = TimeDelta::ms(5000);
+/// How long a client may make no progress: several times what joining or finding new replicas
+/// should take.
+const STALL_LIMIT: TimeDelta = TimeDelta::ms(5000);
 
 /// How many viewers were neither let in nor turned away, and how many recordings had stopped
 /// being saved by the end, each with its name.
@@ -32,7 +34,7 @@ pub fn pauses(population: &Population, history: &History, limit: TimeDelta) -> u
 fn is_unanswered(population: &Population, history: &History, log: &ViewerLog) -> bool {
     let viewer = population.viewers[log.viewer()];
     let camera = &history.run.cameras[viewer.call];
-    let from = viewer.leave - PATIENCE;
+    let from = viewer.leave - STALL_LIMIT;
     log.notes().is_empty()
         && viewer.join <= from
         && population.outage(ClientId::Viewer(log.viewer())).end <= from
@@ -41,7 +43,7 @@ fn is_unanswered(population: &Population, history: &History, log: &ViewerLog) ->
 
 fn is_unsaved(population: &Population, history: &History, log: &CameraLog) -> bool {
     let (cluster, end) = (&population.scenario.cluster, population.scenario.end());
-    let (spec, from) = (population.spec(log.call), end - PATIENCE);
+    let (spec, from) = (population.spec(log.call), end - STALL_LIMIT);
     let is_well = |&relay: &usize| {
         let mut faults = history.run.faults.iter().filter(|fault| fault.relay == relay);
         faults.all(|fault| fault.until.is_some_and(|until| until <= from))

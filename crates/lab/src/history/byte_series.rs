@@ -8,10 +8,10 @@ use serde::{Deserialize, Serialize};
 pub struct ByteSeries(pub Vec<u64>);
 
 impl ByteSeries {
-    /// A tenth of the shortest window over which a rate is judged.
+    /// The length of a slot: a tenth of the shortest window over which a rate is judged.
     pub const SLOT: TimeDelta = TimeDelta::ms(10);
 
-    /// So many bytes passed.
+    /// Counts bytes at a moment.
     pub fn add(&mut self, now: Time, bytes: usize) {
         let slot = Self::slot(now);
         self.0.resize(self.0.len().max(slot + 1), 0);

@@ -11,14 +11,14 @@ use serde::{Deserialize, Serialize};
 use super::ByteSeries;
 use crate::population::Population;
 
-/// Records one call.
+/// The log of one call's camera and recording.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CameraLog {
     /// The call's number.
     pub call: usize,
     /// Which of the scenario's `[[calls]]` it is one of.
     pub group: usize,
-    /// How many viewers it has at a time.
+    /// How many viewers the call has at a time.
     pub slots: usize,
     /// The uplink's RTT at the start, when nothing is queued.
     pub rtt: TimeDelta,
@@ -28,11 +28,11 @@ pub struct CameraLog {
     pub uplink: Vec<(Time, Rate)>,
     /// All that the camera made.
     pub takes: Vec<TakeLog>,
-    /// The bytes that it offered its uplink.
+    /// The bytes that the camera offered its uplink.
     pub sent: ByteSeries,
-    /// The relays that it sent to, from each moment on.
+    /// The camera's homes, from each moment on.
     pub homes: Vec<(Time, Vec<usize>)>,
-    /// What it was told is saved.
+    /// What the camera was told is saved.
     pub saved: Vec<Saved>,
     /// When which relay's disk was seen to have synced which unit.
     pub synced: Vec<(Time, usize, Kept)>,
@@ -71,11 +71,11 @@ impl Made {
 /// The camera came to count some frames as saved.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Saved {
-    /// When.
+    /// When the camera counted them.
     pub at: Time,
     /// Their take.
     pub take: TakeId,
-    /// Which.
+    /// The frames.
     pub frames: Range<Frame>,
     /// The level that their tiles are said to have; none for the base and the sound alone.
     #[serde(default = "top_level")]
@@ -99,7 +99,7 @@ impl Kept {
         Self(header.take, header.track, header.frame, made)
     }
 
-    /// Unless the unit is hollow, its checksum is worked out anew.
+    /// A unit with its checksum computed anew, if it has a payload.
     pub fn of(Unit { header, bytes }: &Unit) -> Self {
         let checksum = if bytes.is_empty() { header.checksum } else { unit::checksum(bytes) };
         Self::of_header(&Header { checksum, ..*header })
@@ -109,9 +109,9 @@ impl Kept {
 /// A recording, read through the cluster after the run.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ReadBack {
-    /// When. A relay whose fault had not ended by then was down.
+    /// When the recording was read. A relay whose fault had not ended by then was down.
     pub at: Time,
-    /// In the order in which they came.
+    /// The units, in the order in which they came.
     pub units: Vec<Kept>,
     /// The units of earlier frames that came with frames just after a change of level.
     #[serde(default)]
@@ -146,7 +146,7 @@ impl CameraLog {
         }
     }
 
-    /// The camera made a unit, of a frame that was truly captured at `captured`.
+    /// Logs a unit of a frame that was truly captured at `captured`.
     pub fn made(&mut self, captured: Time, header: &Header) {
         if self.takes.last().is_none_or(|take| take.take != header.take) {
             self.takes.push(TakeLog { take: header.take, ..TakeLog::default() });
@@ -163,7 +163,7 @@ impl CameraLog {
         units[header.track.index()] = Kept::of_header(header).3;
     }
 
-    /// The camera now sends to these relays.
+    /// Logs a change of the camera's homes.
     pub fn uses(&mut self, now: Time, homes: &[usize]) {
         if self.homes.last().is_none_or(|(_, last)| last != homes) {
             self.homes.push((now, homes.to_vec()));

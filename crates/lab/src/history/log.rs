@@ -18,9 +18,10 @@ const CHUNK_BYTES: usize = 8 << 10;
 const MAX_ENTRY_BYTES: usize = 640;
 /// About what a viewer logs in one round trip.
 const PREFETCHED_BYTES: usize = 192;
-/// A shorter wait is a burst passing, not a queue, and is not worth the memory.
+/// The least queueing delay that is logged. A shorter one is a burst passing, and not worth the
+/// memory.
 const NOTABLE_WAIT: TimeDelta = TimeDelta::ms(30);
-/// Estimates are only plotted and compared roughly.
+/// How often the bandwidth estimate is logged. It is only plotted and compared roughly.
 const ESTIMATE_EVERY: TimeDelta = TimeDelta::ms(50);
 
 /// Records one viewer. Each unit takes about 13 bytes. For each method, `now` never goes back.
@@ -35,7 +36,7 @@ pub struct ViewerLog {
     /// Entries, each after the time since the one before. That may be negative, because a driver
     /// shapes packets ahead of the viewer.
     chunks: Vec<Vec<u8>>,
-    /// The chunk that follows those, and how much of it has been written.
+    /// The chunk being written, and how much of it is used.
     open: Vec<u8>,
     written: usize,
     last_entry: Time,
@@ -67,22 +68,22 @@ impl ViewerLog {
         self.viewer
     }
 
-    /// When it was first let in, if it was.
+    /// When the viewer was first admitted, if it was.
     pub fn admitted(&self) -> Option<Time> {
         self.notes.iter().find(|(_, note)| *note == Note::Admitted).map(|&(at, _)| at)
     }
 
-    /// All that befell it.
+    /// The viewer's admissions, refusals and changes of relay.
     pub fn notes(&self) -> &[(Time, Note)] {
         &self.notes
     }
 
-    /// Something befell it.
+    /// Logs an admission, a refusal or a change of relay.
     pub fn note(&mut self, now: Time, note: Note) {
         self.notes.push((now, note));
     }
 
-    /// A unit arrived whole. Unless it is hollow, its checksum is worked out anew.
+    /// Logs a unit that arrived whole. If it has a payload, its checksum is computed anew.
     pub fn received(&mut self, now: Time, Unit { header, bytes }: &Unit) {
         let checksum = if bytes.is_empty() { header.checksum } else { unit::checksum(bytes) };
         let back = header.parent.map(|parent| header.frame.wrapping_sub(parent));
@@ -101,12 +102,12 @@ impl ViewerLog {
         self.push(now, Entry::Shown(frame, levels.iter().enumerate().filter_map(track).collect()));
     }
 
-    /// It sent a report of its gaze to the relay that serves it.
+    /// Logs that the viewer sent a report to its edge.
     pub fn reported(&mut self, now: Time) {
         self.reports += u64::from(now >= self.warm);
     }
 
-    /// Optional: what its relay takes the link's rate to be. May be called as often as is handy.
+    /// Logs the relay's estimate of the link's bandwidth. It may be called at any rate, or never.
     pub fn estimated(&mut self, now: Time, rate: Rate) {
         if now >= self.next_estimate {
             self.next_estimate = now + ESTIMATE_EVERY;
@@ -114,7 +115,7 @@ impl ViewerLog {
         }
     }
 
-    /// A packet for it entered its link, where it waited so long or was dropped.
+    /// Logs a packet that entered the viewer's link: how long it queued, or that it was dropped.
     pub fn shaped(&mut self, now: Time, fate: Result<TimeDelta, Dropped>) {
         if now >= self.warm {
             self.packets += 1;
@@ -135,7 +136,7 @@ impl ViewerLog {
         }
     }
 
-    /// Asks the processor for where the next entries will go.
+    /// Prefetches the place where the next entries will go.
     pub fn prefetch(&self) {
         prefetch(self.open[self.written..].get(..PREFETCHED_BYTES).unwrap_or_default());
     }

@@ -2,7 +2,7 @@
 //!
 //! A driver keeps one [`ViewerLog`] for each viewer and one [`Run`], which holds a [`CameraLog`]
 //! for each call, and hands them to the judge. Every time is true time since the run's start,
-//! whatever a party's own clock says. Relays are named by their index.
+//! whatever a host's own clock says. Relays are named by their index.
 
 mod byte_series;
 mod camera;

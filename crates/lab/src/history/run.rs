@@ -19,14 +19,14 @@ pub struct Run {
     pub scenario: Scenario,
     /// What ran it, in a few words for the report's heading: "sim", "bench, keyframe baseline".
     pub driver: String,
-    /// One for each call, by its number. They are stored apart.
+    /// A log for each call, by its number. They are stored in files of their own.
     #[serde(skip)]
     pub cameras: Vec<CameraLog>,
     /// Every fault, in order of time.
     pub faults: Vec<Struck>,
     /// What the relays used, by the operating system's account.
     pub cost: Cost,
-    /// How late the load driver did what it did. It stays empty in a simulation.
+    /// How late the load driver sent its packets. It stays empty in a simulation.
     pub lateness: Histogram,
     /// From each report's sending to its use, less the link's delay.
     pub gaze_lag: Histogram,
@@ -36,12 +36,12 @@ pub struct Run {
     pub crowd: Vec<Crowd>,
 }
 
-/// A fault, as it struck.
+/// A fault, as it was injected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Struck {
-    /// When.
+    /// When the fault began.
     pub at: Time,
-    /// What.
+    /// The kind of fault.
     pub kind: FaultKind,
     /// Which relay.
     pub relay: usize,
@@ -75,7 +75,7 @@ pub struct Crowd {
 }
 
 impl Crowd {
-    /// The crowd is counted this often.
+    /// How often the admitted viewers are summed up.
     pub const SPAN: TimeDelta = TimeDelta::ms(100);
 }
 
@@ -97,7 +97,7 @@ impl Run {
         }
     }
 
-    /// Adds viewers to the crowd. Every viewer is counted in, once, before any is judged.
+    /// Adds viewers to [`Self::crowd`]. Every viewer is added once, before any is judged.
     pub fn count_in(&mut self, population: &Population, logs: &[ViewerLog]) {
         let slot = |at: Time| (at.0.max(0) as usize).div_ceil(Crowd::SPAN.0 as usize);
         self.crowd.resize(slot(self.scenario.end()), Crowd::default());

@@ -31,7 +31,7 @@ pub struct ViewerHistory {
     pub storms: Vec<[Time; 2]>,
     /// Its link's true rate, from each moment on.
     pub link: Vec<(Time, Rate)>,
-    /// What befell it.
+    /// Its admissions, refusals and changes of relay.
     pub notes: Vec<(Time, Note)>,
     /// Every unit that arrived whole.
     pub received: Vec<Received>,
@@ -54,17 +54,17 @@ impl ViewerHistory {
     pub const GAZE_STEP: TimeDelta = TimeDelta::ms(5);
 }
 
-/// Something that befell a viewer.
+/// A change in a viewer's relation to the cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Note {
-    /// From now on it asks to join at this relay, or takes its media from it. Not its standby.
+    /// From now on the viewer asks to join at this relay, or has it as its edge.
     Relay(usize),
-    /// A relay let it in.
+    /// A relay admitted the viewer.
     Admitted,
-    /// A relay turned it away. After an admission, that is an eviction.
+    /// A relay refused the viewer. After an admission, that is an eviction.
     Refused,
-    /// The cluster put it out, or it gave up.
+    /// The cluster put the viewer out, or it gave up.
     Dropped,
 }
 
@@ -90,7 +90,7 @@ pub struct Received {
 /// A frame as it was displayed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shown {
-    /// When.
+    /// When the frame was displayed.
     pub at: Time,
     /// Its take.
     pub take: TakeId,
@@ -100,10 +100,10 @@ pub struct Shown {
     pub units: Vec<(Track, Frame)>,
 }
 
-/// How a link fared over a short while.
+/// A link's queueing and loss over one short interval.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Strain {
-    /// When the while began.
+    /// When the interval began.
     pub at: Time,
     /// The longest that a packet waited in the queue.
     pub wait: TimeDelta,
@@ -114,6 +114,6 @@ pub struct Strain {
 }
 
 impl Strain {
-    /// How long a while is.
+    /// The length of an interval.
     pub const SPAN: TimeDelta = TimeDelta::ms(50);
 }

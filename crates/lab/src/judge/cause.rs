@@ -14,15 +14,16 @@ use super::turns::Turn;
 use crate::history::Strain;
 use crate::report::{Cause, IN_TIME};
 
-/// What is on the screen was sent in about this long before.
+/// How far before a late turn the link's state is looked at: about the age of what is on the
+/// screen.
 const RECENT: TimeDelta = TimeDelta::ms(400);
 /// A viewer is still joining for this long after its first picture.
 const JOINING: TimeDelta = TimeDelta::ms(1000);
-/// A wait this long takes most of the time that a unit has to arrive.
+/// A queueing delay this long takes most of the time that a unit has to arrive.
 const LONG_WAIT: TimeDelta = TimeDelta::ms(100);
 /// An estimate under this share of the true rate is to blame for what was not sent.
 const LOW_ESTIMATE: f64 = 0.75;
-/// A link whose units took this share of it had no room for more, headers considered.
+/// A link is full if units took this share of it, since headers take the rest.
 const FULL: f64 = 0.75;
 
 /// The cause of a late turn.

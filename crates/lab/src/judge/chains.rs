@@ -1,4 +1,4 @@
-//! When each unit that a party holds could first be decoded.
+//! When each unit that a viewer or a disk holds could first be decoded.
 
 use panorelay_proto::unit::{Frame, TakeId, Track, UnitId};
 use panorelay_proto::units::Time;

@@ -1,4 +1,4 @@
-//! What the eye sees: stalls, judder, flicker, how much is bare, and the picture's age.
+//! What the eye sees: stalls, judder, flicker, how much shows only the base, and the picture's age.
 
 use panorelay_proto::units::{Time, TimeDelta};
 
@@ -7,20 +7,21 @@ use super::stay::Stay;
 use super::tally::EyeTally;
 use crate::report::NEVER_SHARP;
 
-/// A picture stalls for all the time by which it stays beyond so many frame intervals.
+/// A picture counts as stalled for the time that it stays beyond this many frame intervals.
 const STALL_FRAMES: f64 = 1.5;
-/// Motion is even if a picture's age is within so much of every other's in so long before.
+/// Motion is even if a picture's age is within this much of every other's in the window before it.
 const EVEN_WITHIN: TimeDelta = TimeDelta::ms(50);
 const EVEN_OVER: TimeDelta = TimeDelta::ms(1000);
-/// Playout may settle for so long after the first picture.
+/// Playout gets this long after the first picture to settle, before evenness is judged.
 const SETTLING: TimeDelta = TimeDelta::ms(2000);
-/// A tile may fall if the link's rate is at most this share of its highest in so long before...
+/// A tile's drop to a lower level is no flicker if the link has fallen to this share of its recent
+/// peak, and the tile then stays down.
 const FALLEN_LINK: f64 = 0.9;
 const FALLEN_OVER: TimeDelta = TimeDelta::ms(1500);
-/// ... and the tile does not rise again within so long.
+/// How long a tile must stay at its lower level for a fallen link to excuse the drop.
 const STAYS_DOWN: TimeDelta = TimeDelta::ms(1000);
 
-/// How much of a period a picture spent beyond its time.
+/// How much of a period a picture spent stalled.
 pub fn stall(stay: &Stay, picture: &Picture, [from, until]: [Time; 2]) -> TimeDelta {
     let due = picture.at + stay.setting.camera.frame_interval() * STALL_FRAMES;
     (until.min(picture.until) - from.max(due)).max(TimeDelta::ZERO)

@@ -1,4 +1,4 @@
-//! Holds each cohort's tally against the guards' limits.
+//! Checks each cohort's tally against the guards: the conditions under which a figure counts.
 
 use panorelay_proto::units::{Time, TimeDelta};
 
@@ -11,7 +11,7 @@ use crate::history::{ByteSeries, CameraLog, Run};
 use crate::report::{Guard, Guards, Limit, Measure};
 use crate::scenario::{Camera, Cohort, Floor, Link};
 
-/// A storm is judged for so long, against the mean of so long before.
+/// How long a storm's traffic is judged for. It is compared with the mean of the period before.
 const STORM_LASTS: TimeDelta = TimeDelta::ms(2000);
 const BEFORE_STORM: TimeDelta = TimeDelta::ms(5000);
 /// A link whose RTT can exceed this has the limits for link traces.

@@ -8,7 +8,7 @@ use crate::histogram::Histogram;
 use crate::history::ByteSeries;
 use crate::report::{Example, Violations};
 
-/// Can take in another of its kind.
+/// A result that can absorb another of its kind, in any order.
 pub trait Merge {
     fn merge(&mut self, other: &Self);
 }
@@ -68,10 +68,10 @@ impl<K: Copy + Ord, T: Default + Merge> Merge for BTreeMap<K, T> {
     }
 }
 
-/// So many late turns of each cause, and so many wronged viewers, are named, for someone to look into.
+/// How many examples a report names, of each cause of late turns and of viewers with a violation.
 pub(super) const EXAMPLES: usize = 8;
 
-/// The greatest seen.
+/// The maximum of the values seen.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Most<T>(pub T);
 
@@ -87,7 +87,7 @@ impl<T: Copy + Ord> Merge for Most<T> {
     }
 }
 
-/// The first few, by viewer and time.
+/// The first few examples, by viewer and time.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Examples(pub Vec<Example>);
 

@@ -1,8 +1,8 @@
 //! Judges a history by the definitions of `docs/measuring.md`.
 //!
-//! The judge takes nobody's word: it has its own geometry and its own check of chains, and works
-//! from the true gaze, the true link, what the camera made and what each viewer received. Each
-//! viewer is judged alone, into a tally that adds up the same in any order.
+//! The judge trusts nothing that the system reports: it has its own geometry and its own check of
+//! chains, and works from the true gaze, the true link, what the camera made and what each viewer
+//! received. Each viewer is judged alone, into a tally that adds up the same in any order.
 
 mod cause;
 mod chains;
@@ -102,7 +102,7 @@ pub fn check(folder: &Path) -> io::Result<Report> {
     Ok(Report { side_by_side: views::load(&prepared, &all, &store), ..report })
 }
 
-/// Tells frame by frame each late turn of a stored viewer, or its one turn nearest to a moment.
+/// Describes frame by frame each late turn of a stored viewer, or its one turn nearest to a moment.
 pub fn explain(folder: &Path, viewer: usize, near: Option<Time>) -> io::Result<String> {
     let store = Store::open(folder);
     let run = load_run(&store)?;

@@ -1,4 +1,5 @@
-//! What a viewer's screen showed, and whether each frame of it was whole, single, new and sound.
+//! What a viewer's screen showed: whether each frame had its base, came from one source frame, was
+//! newer than the last and could be decoded.
 
 use panorelay_proto::unit::{Frame, TakeId, Track};
 use panorelay_proto::units::{Time, TimeDelta};

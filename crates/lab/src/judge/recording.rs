@@ -15,7 +15,8 @@ use crate::scenario::{FaultKind, Record};
 
 /// A frame should be saved within this long of its capture.
 const SAVED_WITHIN: TimeDelta = TimeDelta::ms(1000);
-/// Failures this far apart count as one: there was time to make a new second copy.
+/// Failures this far apart are separate single failures: there was time to make a new second
+/// replica.
 const REPAIRED_AFTER: TimeDelta = TimeDelta::ms(10_000);
 /// The longest that an acknowledgement is taken to be on its way to the camera.
 const ACK_IN_FLIGHT: TimeDelta = TimeDelta::ms(500);

@@ -19,7 +19,7 @@ pub struct Scoring<'a> {
 }
 
 impl<'a> Scoring<'a> {
-    /// None if the camera is synthetic.
+    /// The scoring of one cohort; none if its camera is synthetic.
     pub fn new(camera: &'a Camera, cohort: &Cohort, fov_deg: [f32; 2]) -> Option<Self> {
         let clip = camera.clip.as_ref()?;
         Some(Self {

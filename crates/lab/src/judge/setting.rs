@@ -11,9 +11,10 @@ use super::sight::Sights;
 use crate::history::{CameraLog, Crowd, Note, Run, Struck, ViewerHistory};
 use crate::scenario::{Camera, Cohort};
 
-/// Guards rest for so long after a fault.
+/// Guards are suspended for this long after a fault.
 pub const AFTER_FAULT: TimeDelta = TimeDelta::ms(2000);
-/// The usual focus must fit this share of the link, in percent, for a level to be owed.
+/// A level is owed if the base and a usual focus at that level fit this share of the link, in
+/// percent.
 pub const OWED_PERCENT: i64 = 70;
 /// A focus that touches more tiles than usual must fit this share.
 pub const CROWDED_PERCENT: i64 = 90;
@@ -29,7 +30,7 @@ pub struct Setting<'a> {
     pub base: Rate,
     /// One tile's nominal rate at each grade.
     pub tile_rates: [Rate; 4],
-    /// With footage.
+    /// How views are scored, if the camera plays footage.
     pub scoring: Option<Scoring<'a>>,
 }
 
@@ -166,13 +167,13 @@ impl<'a> PreparedRun<'a> {
         faults.filter(|(_, fault)| touches(fault)).map(|(index, _)| index).collect()
     }
 
-    /// Whether any of a period lies in the rest after one of these faults.
+    /// Whether any of a period lies in the grace period after one of these faults.
     pub fn excuses(&self, faults: &[usize], period: [Time; 2]) -> bool {
         faults.iter().any(|&index| follows(&self.run.faults[index], period))
     }
 }
 
-/// Whether any of a period lies in the rest after a fault.
+/// Whether any of a period lies in the grace period after any fault.
 pub fn follows(fault: &Struck, [from, to]: [Time; 2]) -> bool {
     fault.at <= to && from < fault.at + AFTER_FAULT
 }

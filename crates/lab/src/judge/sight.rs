@@ -1,8 +1,8 @@
 //! Which tiles a gaze takes in, and how much of each.
 //!
 //! This geometry is the judge's own: it shares only conventions with the relays'. A region is a
-//! lattice of points weighted by solid angle, and a dense rim of weightless ones, which find the
-//! tiles that it barely touches.
+//! lattice of points weighted by solid angle, plus a dense border of weightless points, which find
+//! the tiles that it barely touches.
 
 use std::f32::consts::{FRAC_PI_2, PI};
 use std::sync::OnceLock;
@@ -66,7 +66,7 @@ pub struct Sight {
     pub viewport: Shares,
 }
 
-/// Every sight of one layout through one field of view, each worked out when first needed.
+/// A cache of the [`Sight`] of every gaze, for one layout and one field of view.
 #[derive(Debug)]
 pub struct Sights {
     layout: Layout,
@@ -193,7 +193,7 @@ fn place_on_erp([x, y, z]: [f32; 3]) -> [f32; 2] {
     [0.5 + atan2(x, z) / (2.0 * PI), 0.5 - atan2(y, (x * x + z * z).sqrt()) / PI]
 }
 
-/// The same on a cube.
+/// How far across and down an equi-angular cube's picture a vector of any length points.
 #[inline(always)]
 fn place_on_eac([x, y, z]: [f32; 3]) -> [f32; 2] {
     let depth = x.abs().max(y.abs()).max(z.abs());

@@ -1,4 +1,4 @@
-//! One viewer's stay, cut into moments in which neither the gaze nor the picture changes.
+//! One viewer's session, cut into moments in which neither the gaze nor the picture changes.
 
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 
@@ -14,12 +14,13 @@ const STEP: TimeDelta = ViewerHistory::GAZE_STEP;
 /// A head is fast if it covered [`FAST_DEG`] in this long: 100 degrees a second.
 const SPEED_OVER: TimeDelta = TimeDelta::ms(50);
 const FAST_DEG: f32 = 5.0;
-/// A head is still if it has stayed within so much of where it is for so long.
+/// A head is still if it has stayed within this angle of where it is, for [`STILL_FOR`].
 const STILL_DEG: f32 = 5.0;
 const STILL_FOR: TimeDelta = TimeDelta::ms(500);
 /// This much of the focus must show a level for the focus to have it.
 const SHARP_SHARE: f32 = 0.95;
-/// What is owed follows the link's lowest rate from so long before to so long after.
+/// The level owed follows the link's lowest rate in a window around the moment: from this long
+/// before, to [`OWED_AFTER`] after.
 const OWED_BEFORE: TimeDelta = TimeDelta::ms(1000);
 const OWED_AFTER: TimeDelta = TimeDelta::ms(500);
 
@@ -56,7 +57,7 @@ pub struct Stay<'a> {
     pub pictures: Vec<Picture>,
     /// From its admission until it left.
     pub moments: Vec<Moment<'a>>,
-    /// What its pictures broke.
+    /// The promises that the viewer's pictures broke.
     pub violations: Violations,
     directions: Vec<Direction>,
 }
@@ -182,7 +183,8 @@ impl<'a> Stay<'a> {
         Some(picture.at - self.camera.captured(picture.take, picture.frame)?)
     }
 
-    /// The same less one-way propagation: on the uplink at its capture, and on the link as it appeared.
+    /// A picture's age less one-way propagation: on the uplink at its capture, and on the link as
+    /// it appeared.
     pub fn net_age(&self, picture: &Picture) -> Option<TimeDelta> {
         let (age, camera, viewer) = (self.age(picture)?, self.camera, self.history);
         let uplink = rtt_at(camera.rtt, &camera.reroutes, picture.at - age);

@@ -1,4 +1,4 @@
-//! One viewer up close: the data for its plots, and a late turn told frame by frame.
+//! One viewer in detail: the data for its plots, and a late turn described frame by frame.
 
 use std::fmt::{self, Write};
 
@@ -12,11 +12,12 @@ use super::turns::{self, Turn};
 use crate::history::{ByteSeries, Received, Strain, ViewerHistory};
 use crate::report::{RECEIVED_OVER, Sample, SampleFrame};
 
-/// A turn's story starts so long before its clock, and ends so long after it is sharp or given up.
+/// How long before a turn's clock starts its description begins. It ends [`AFTER`] after the
+/// turn is sharp or given up.
 const BEFORE: TimeDelta = TimeDelta::ms(600);
 const AFTER: TimeDelta = TimeDelta::ms(100);
 const LONGEST: TimeDelta = TimeDelta::ms(1200);
-/// The base, then each level.
+/// The character that stands for the base, and for each level.
 const GRADES: [char; 4] = ['b', 'l', 'm', 'T'];
 
 const LEGEND: &str = "\

@@ -146,7 +146,7 @@ merged! {
 }
 
 merged! {
-    /// So much, out of so much.
+    /// A ratio, kept as its numerator and denominator.
     Share {
         part: u64,
         whole: u64,
@@ -154,7 +154,7 @@ merged! {
 }
 
 impl Tally {
-    /// Of no viewers.
+    /// The tally of no viewers.
     pub fn new(run: &Run) -> Self {
         Self {
             cohorts: run.scenario.cohorts().map(|_| CohortTally::default()).collect(),
@@ -179,7 +179,7 @@ impl TurnTally {
 }
 
 impl Share {
-    /// Counts so much more, as part of the share or not.
+    /// Adds an amount to the denominator, and to the numerator too if it is part of the share.
     pub fn count(&mut self, amount: u64, is_part: bool) {
         self.part += if is_part { amount } else { 0 };
         self.whole += amount;

@@ -8,16 +8,16 @@ use super::stay::{Moment, Stay};
 use crate::report::{IN_TIME, NEVER_SHARP, Trend};
 
 const TURN_DEG: f32 = 30.0;
-/// A large turn covers so much in so long.
+/// A turn is large if it covers this angle in [`LARGE_WITHIN`].
 const LARGE_DEG: f32 = 60.0;
 const LARGE_WITHIN: TimeDelta = TimeDelta::ms(500);
 /// Sharpness must last this long.
 const LASTS: TimeDelta = TimeDelta::ms(300);
-/// It must begin within this long.
-const PATIENCE: TimeDelta = TimeDelta::ms(2000);
+/// A turn that is not sharp within this long is counted as never sharp.
+const GIVE_UP_AFTER: TimeDelta = TimeDelta::ms(2000);
 /// The head's speed is taken over 50 ms, so its clock may start that long after a storm's turn.
 const STORM_SLACK: TimeDelta = TimeDelta::ms(60);
-/// A turn's link fell or rose if it changed by this factor, from so long before to so long after.
+/// A turn's link fell or rose if its rate changed by this factor in the window around the turn.
 const TREND_FACTOR: f64 = 1.25;
 const TREND_BEFORE: TimeDelta = TimeDelta::ms(2000);
 const TREND_AFTER: TimeDelta = TimeDelta::ms(500);
@@ -55,9 +55,9 @@ pub fn find(stay: &Stay, warm: Time) -> Vec<Turn> {
             continue;
         }
         (origin, turning) = (direction, false);
-        if at >= warm && at + PATIENCE + LASTS <= stay.history.leave {
+        if at >= warm && at + GIVE_UP_AFTER + LASTS <= stay.history.leave {
             let in_storm = |&[begins, ends]: &[Time; 2]| begins <= at && at <= ends + STORM_SLACK;
-            let sharp = sharp_from(&stay.moments[index..], at + PATIENCE, |_| moment.owed);
+            let sharp = sharp_from(&stay.moments[index..], at + GIVE_UP_AFTER, |_| moment.owed);
             turns.push(Turn {
                 at,
                 owed: moment.owed,

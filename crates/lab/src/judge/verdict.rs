@@ -10,7 +10,8 @@ use crate::histogram::Histogram;
 use crate::history::Run;
 use crate::report::{self, Figures, Gain, Guards, PictureQuality, Report, Sample, Turns, Viewers};
 
-/// A driver that ran later than this at p99 measured itself.
+/// A run is void if the driver sent packets later than this at p99: it then measured the driver,
+/// not the relays.
 pub(crate) const VOID_LATENESS: TimeDelta = TimeDelta::ms(5);
 
 /// The report of a run.
@@ -173,7 +174,8 @@ fn whole_ms(span: TimeDelta) -> u64 {
     (span.0.max(0) as u64).div_ceil(1000)
 }
 
-/// The histogram rounds 9,999 ms up, and this takes it back.
+/// A turn's time in the report. The histogram rounds the 9,999 ms of a turn that was never sharp
+/// up, and this undoes that.
 fn took_ms(spans: &Histogram, percent: u64) -> u64 {
     whole_ms(spans.percentile(percent).min(report::NEVER_SHARP))
 }

@@ -80,7 +80,8 @@ impl ViewerCheck<'_> {
         self.stay.history.join + JOIN_LIMIT + self.stay.history.rtt * 3.0
     }
 
-    /// `join`, which is judged from the start, because most viewers join in the warm-up.
+    /// Judges the `join` guard. It applies from the start, because most viewers join in the
+    /// warm-up.
     fn admission(&self, cohort: &mut CohortTally) {
         let (prepared, stay, history) = (self.prepared, self.stay, self.stay.history);
         let before_admission = history.notes.iter().take_while(|(_, note)| *note != Note::Admitted);
@@ -99,7 +100,8 @@ impl ViewerCheck<'_> {
         }
     }
 
-    /// `age`, `sacrifice`, `decoders`, and the frames of `smooth` and `stall`.
+    /// Judges the guards `age`, `sacrifice` and `decoders`, and counts the frames for `smooth` and
+    /// `stall`.
     fn frames(&self, cohort: &mut CohortTally) {
         let stay = self.stay;
         for shown in &stay.history.shown {
@@ -144,7 +146,8 @@ impl ViewerCheck<'_> {
         !(0..picture.grades.len()).filter(is_outside).any(has_better)
     }
 
-    /// `sharp`, `quality`, and the time of `smooth` and `stall`: all from the first picture on.
+    /// Judges the guards `sharp` and `quality`, and counts the time for `smooth` and `stall`: all
+    /// from the first picture on.
     fn moments(&self, cohort: &mut CohortTally) {
         let (stay, setting) = (self.stay, self.stay.setting);
         let [mut shown_bits, mut link_bits, mut top_bits] = [0.0; 3];
@@ -204,7 +207,7 @@ impl ViewerCheck<'_> {
         counted.map(|&(_, size)| u64::from(size)).sum()
     }
 
-    /// Turn-to-sharp, why it was late, and `fair`.
+    /// Judges turn-to-sharp, why late turns were late, and the `fair` guard.
     fn turns(&self, stored: bool, tally: &mut Tally) {
         let (stay, viewer) = (self.stay, self.stay.history.viewer);
         let (turns, cohort) =
@@ -234,7 +237,7 @@ impl ViewerCheck<'_> {
         }
     }
 
-    /// `freeze` and `evicted`, beside what the pictures themselves broke.
+    /// Counts the violations `freeze` and `evicted`, beside those of the pictures themselves.
     fn promises(&self, tally: &mut Tally) {
         let (stay, history) = (self.stay, self.stay.history);
         tally.violations.merge(&stay.violations);
@@ -243,7 +246,7 @@ impl ViewerCheck<'_> {
             admitted < at && at < history.leave && matches!(note, Note::Refused | Note::Dropped)
         };
         tally.violations.evicted += u64::from(history.notes.iter().any(is_out));
-        // Waiting for a first picture is `join`'s business, unless none ever comes.
+        // The wait for a first picture is judged by the `join` guard, unless none ever comes.
         let due = self.join_deadline() + (admitted - history.join);
         let blank = stay.pictures.is_empty().then_some([due, history.leave]);
         let gaps = stay.pictures.iter().map(|picture| [picture.at, picture.until]).chain(blank);
@@ -305,7 +308,7 @@ impl ViewerCheck<'_> {
         }
     }
 
-    /// What the viewer cost, and its part in `storm`.
+    /// Counts the viewer's traffic, and its part in the `storm` guard.
     fn traffic(&self, tally: &mut Tally) {
         let (stay, history) = (self.stay, self.stay.history);
         tally.bytes += self.bytes_received();

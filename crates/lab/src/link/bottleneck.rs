@@ -19,7 +19,7 @@ pub struct Bottleneck {
 }
 
 impl Bottleneck {
-    /// That of a link, idle.
+    /// An idle bottleneck for a link.
     pub fn new(link: &Link) -> Self {
         if !link.policed {
             return Self { policer: None, queue: Queue::new(link.rate.clone(), link.buffer) };
@@ -137,8 +137,9 @@ impl Queue {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Dropped {
-    /// It found the buffer full or no token, or was larger than [`MTU_BYTES`].
+    /// The packet found the buffer full or no token, or was larger than
+    /// [`MTU_BYTES`](super::MTU_BYTES).
     Overflow,
-    /// It took its turn on the link and was lost on the way.
+    /// The packet crossed the bottleneck and was lost on the way.
     Loss,
 }

@@ -13,11 +13,11 @@ pub enum Curve {
     Steps(Arc<[(Time, Rate)]>),
     /// A recorded link, looped.
     Trace {
-        /// In kilobits a second.
+        /// The trace, in kilobits a second.
         trace: Arc<Trace<1>>,
-        /// How far into it the run starts.
+        /// How far into the trace the run starts.
         shift: TimeDelta,
-        /// The least and the most.
+        /// The lowest and the highest rate that the trace is clamped to.
         clamp: [Rate; 2],
     },
 }

@@ -97,7 +97,7 @@ pub struct Shaper<P> {
 }
 
 impl<P> Shaper<P> {
-    /// An empty one.
+    /// A shaper with no packets in flight.
     pub fn new(link: LinkDirection) -> Self {
         Self { link, flying: VecDeque::new() }
     }

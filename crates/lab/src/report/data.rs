@@ -16,21 +16,21 @@ pub struct Report {
     pub name: String,
     /// The seed that was used.
     pub seed: u64,
-    /// What ran it.
+    /// Which driver ran the scenario, with any baseline or overrides.
     pub driver: String,
-    /// How long it lasted.
+    /// How long the run lasted.
     pub duration_s: f64,
     /// Whether the load driver ran too late for anything here to count.
     pub void: bool,
-    /// How late it ran.
+    /// How late the load driver sent its packets, at p99.
     pub driver_late_p99_ms: f64,
-    /// Who got in.
+    /// How many viewers were admitted and refused.
     pub viewers: Viewers,
     /// Turn-to-sharp.
     pub turns: Turns,
-    /// The same in calls of up to 40 viewers.
+    /// Turn-to-sharp in calls of up to 40 viewers.
     pub small_calls: Calls,
-    /// The same in larger ones.
+    /// Turn-to-sharp in calls of more than 40 viewers.
     pub large_calls: Calls,
     /// Why turns were late, the commonest cause first.
     pub late: Vec<Late>,
@@ -76,9 +76,9 @@ pub struct Report {
 /// Viewers that were let in, and viewers that were turned away. One that tried again may be both.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Viewers {
-    /// Let in.
+    /// How many were admitted.
     pub admitted: u64,
-    /// Turned away on asking to join.
+    /// How many were refused on asking to join.
     pub refused: u64,
 }
 
@@ -94,7 +94,7 @@ pub struct Calls {
 pub struct Cohort {
     /// Where the scenario describes it.
     pub name: String,
-    /// Who got in.
+    /// How many of its viewers were admitted and refused.
     pub viewers: Viewers,
     /// Its turns.
     pub turns: Turns,
@@ -171,9 +171,9 @@ impl Violations {
 /// What one fault cost the viewers that it touched.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Fault {
-    /// When it struck.
+    /// When the fault began.
     pub at_s: f64,
-    /// What it was.
+    /// The kind of fault.
     pub kind: FaultKind,
     /// Which relay it struck.
     pub relay: usize,
@@ -185,16 +185,16 @@ pub struct Fault {
     pub stall_ms: u64,
     /// From the fault until the focus was sharp again, for the median viewer.
     pub sharp_again_p50_ms: u64,
-    /// The same at p99.
+    /// From the fault until the focus was sharp again, at p99.
     pub sharp_again_p99_ms: u64,
 }
 
 /// The viewers' reports.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Gaze {
-    /// From all viewers together.
+    /// Reports a second, from all viewers together.
     pub updates_per_s: u64,
-    /// From sending to use, less the link's delay.
+    /// From a report's sending to its use, less the link's delay, at p99.
     pub lag_p99_ms: f64,
 }
 
@@ -212,7 +212,7 @@ pub struct Cost {
     pub egress_gbit: f64,
     /// User and system time of all relay processes.
     pub relay_cpu_s: f64,
-    /// The one over the other.
+    /// `egress_gbit` over `relay_cpu_s`.
     pub gbit_per_core: f64,
     /// Seconds watched for each second of CPU.
     pub viewers_per_core: f64,

@@ -22,12 +22,12 @@ impl Guards {
         cohorts.cloned().reduce(combine).unwrap_or_default()
     }
 
-    /// The names of those that do not hold.
+    /// The names of the guards that do not hold.
     pub fn failed(&self) -> Vec<&'static str> {
         self.0.iter().filter(|(_, guard)| !guard.ok).map(|&(name, _)| name).collect()
     }
 
-    /// The names of those that were waived.
+    /// The names of the guards that were waived.
     pub fn waived(&self) -> Vec<&'static str> {
         self.0.iter().filter(|(_, guard)| guard.waived).map(|&(name, _)| name).collect()
     }
@@ -48,12 +48,12 @@ pub struct Guard {
     pub waived: bool,
     /// Its first measure's value; 0 if there was nothing to measure.
     pub value: f64,
-    /// One or two.
+    /// The guard's one or two measures.
     pub measures: Vec<Measure>,
 }
 
 impl Guard {
-    /// From its measures.
+    /// A guard that holds if all these measures do.
     pub fn new(measures: Vec<Measure>) -> Self {
         let value = measures.first().and_then(|measure| measure.value).unwrap_or(0.0);
         let waived = measures.iter().any(|measure| measure.waived_share > 0.0);
@@ -64,7 +64,7 @@ impl Guard {
 /// One figure with a limit.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Measure {
-    /// What it is.
+    /// The measure's name.
     pub name: &'static str,
     /// Whether it is within its limit.
     pub ok: bool,
@@ -72,7 +72,7 @@ pub struct Measure {
     pub value: Option<f64>,
     /// The share of the time for which it was waived. The value is of the rest.
     pub waived_share: f64,
-    /// What it may be.
+    /// The limit that the value must keep.
     #[serde(flatten)]
     pub limit: Limit,
 }
@@ -97,8 +97,8 @@ impl Measure {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Limit {
-    /// It may be no more.
+    /// An upper bound.
     AtMost(f64),
-    /// It may be no less.
+    /// A lower bound.
     AtLeast(f64),
 }

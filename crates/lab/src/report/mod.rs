@@ -36,7 +36,8 @@ impl Report {
         format!("{}\n{tables}\n{}\n", self.heading(), self.verdict())
     }
 
-    /// 3 if the run is void, or else 1 if a promise was broken, or else 0.
+    /// The process's exit status: 3 if the run is void, or else 1 if a promise was broken, or else
+    /// 0.
     pub fn exit_code(&self) -> u8 {
         if self.void { 3 } else { u8::from(self.violations != Violations::default()) }
     }

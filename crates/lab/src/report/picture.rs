@@ -10,9 +10,9 @@ use serde::Serialize;
 pub struct PictureQuality {
     /// The mean over source frames and viewers.
     pub viewport_psnr_db: f64,
-    /// The 5th percentile of the same.
+    /// The 5th percentile of viewport PSNR.
     pub p5_db: f64,
-    /// Over the rivals. For all cohorts together, the mean of theirs.
+    /// The gain over the rivals. For all cohorts together, the mean of theirs.
     #[serde(flatten)]
     pub gain: Gain,
     /// The mean share of the viewport that showed the base, and each level, lowest first.
@@ -63,7 +63,7 @@ pub struct SideBySide {
     pub at: Time,
     /// The whole view's gain.
     pub gain_db: f32,
-    /// Ours on the left.
+    /// The two views as one PNG, ours on the left.
     pub png: Vec<u8>,
 }
 

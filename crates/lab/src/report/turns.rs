@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 /// A turn that takes longer to become sharp is late.
 pub const IN_TIME: TimeDelta = TimeDelta::ms(150);
-/// What a wait that was given up counts as.
+/// The time that is counted for a turn that never became sharp.
 pub const NEVER_SHARP: TimeDelta = TimeDelta::ms(9999);
 
 /// Turn-to-sharp for each kind of turn.
@@ -28,7 +28,7 @@ pub struct Turns {
 /// Turn-to-sharp of some turns. All zero if there were none.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Figures {
-    /// How many.
+    /// How many turns were late for this cause.
     pub count: u64,
     /// The share that were in time.
     pub within_150ms: f64,
@@ -58,7 +58,7 @@ impl<T> From<[T; 3]> for ByLevel<T> {
 /// What a link did from 2 s before a turn to 0.5 s after it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Trend {
-    /// Neither of the others.
+    /// It neither fell nor rose.
     Steady,
     /// It lost over a fifth of its rate.
     Fell,
@@ -86,9 +86,9 @@ impl<T> From<[T; 3]> for ByTrend<T> {
 /// The late turns of one cause.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Late {
-    /// Why.
+    /// Why they were late.
     pub cause: Cause,
-    /// How many.
+    /// How many turns were late for this cause.
     pub count: u64,
     /// Their share of all turns, late or not.
     pub share_of_turns: f64,
@@ -142,7 +142,7 @@ pub enum Cause {
 }
 
 impl Cause {
-    /// In a few words.
+    /// The cause in a few words.
     pub fn meaning(self) -> &'static str {
         match self {
             Self::Fault => "a relay had just failed",

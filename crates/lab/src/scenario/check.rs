@@ -4,9 +4,9 @@ use std::ops::RangeInclusive;
 
 use super::{BadInput, Calls, Camera, Event, Head, Link, Range, Scenario, Target};
 
-/// Keeps every moment of a run far from overflow.
+/// The longest run, which keeps every moment far from overflow.
 const DAY_S: f64 = 86_400.0;
-/// Ten times the whole target: more is a slip of the finger, and would exhaust memory.
+/// The most viewers in a scenario. More is a typing error, and would exhaust memory.
 const MAX_VIEWERS: f64 = 2e6;
 
 type Checked = Result<(), BadInput>;

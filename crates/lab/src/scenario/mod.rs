@@ -1,4 +1,4 @@
-//! A scenario file: the cluster, the calls, their audiences, and what befalls them.
+//! A scenario file: the cluster, the calls, their audiences, and the storms and faults.
 //!
 //! `docs/measuring.md` lists every key with its default.
 
@@ -35,9 +35,9 @@ pub fn moment(secs: f64) -> Time {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Scenario {
-    /// Heads the report.
+    /// The name that heads the report.
     pub name: String,
-    /// Every draw follows from it.
+    /// The seed from which every random draw follows.
     #[serde(default = "first_seed")]
     pub seed: u64,
     /// How long the run lasts.
@@ -108,9 +108,9 @@ impl Scenario {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Cluster {
-    /// How many.
+    /// How many relays there are.
     pub relays: usize,
-    /// Shards in each.
+    /// How many shards each relay has.
     pub threads: usize,
     /// Each relay's limit, traffic to other relays included.
     pub egress_mbps: f64,
@@ -139,7 +139,7 @@ impl Default for Cluster {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Calls {
-    /// How many.
+    /// How many calls there are in the group.
     pub count: usize,
     /// How many viewers each has at a time.
     pub viewers: Range,
@@ -257,7 +257,7 @@ impl Camera {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Event {
-    /// When.
+    /// When the event happens.
     pub at_s: f64,
     /// Many heads turn.
     pub storm: Option<Storm>,
@@ -273,9 +273,9 @@ pub struct Storm {
     pub call: usize,
     /// The share of its viewers that turn.
     pub share: f64,
-    /// Where to.
+    /// The yaw that they turn to.
     pub yaw_deg: f32,
-    /// Where to.
+    /// The pitch that they turn to.
     pub pitch_deg: f32,
     /// They all arrive within so long of the event.
     pub within_ms: f64,
@@ -303,12 +303,12 @@ impl Default for Storm {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Fault {
-    /// What.
+    /// The kind of fault.
     pub kind: FaultKind,
-    /// To which.
+    /// The relay that it strikes.
     #[serde(default)]
     pub relay: Target,
-    /// It comes back after so long; never without it.
+    /// The relay comes back after so long; never without it.
     pub for_s: Option<f64>,
 }
 
@@ -316,14 +316,14 @@ pub struct Fault {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum FaultKind {
-    /// It dies, and nobody is told.
+    /// The relay dies, and nobody is told.
     Kill,
-    /// It stops, and later goes on where it was.
+    /// The relay stops, and later goes on where it was.
     Pause,
-    /// It lives, and all its packets are lost.
+    /// The relay lives, and all its packets are lost.
     Isolate,
-    /// It dies, and its disk is erased.
+    /// The relay dies, and its disk is erased.
     Wipe,
-    /// It is asked to hand over its work and leave.
+    /// The relay is asked to hand over its work and leave.
     Drain,
 }

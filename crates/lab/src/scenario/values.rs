@@ -14,7 +14,7 @@ pub struct Range {
 }
 
 impl Range {
-    /// Always this.
+    /// A range of one value.
     pub const fn exactly(value: f64) -> Self {
         Self { low: value, high: value }
     }
@@ -107,7 +107,7 @@ pub enum Target {
     Busiest,
     /// The home to which this call's camera sends all its tracks.
     Ingest(usize),
-    /// The holder of this call's recording that is not its ingest.
+    /// The replica of this call's recording that is not its ingest.
     Recorder(usize),
 }
 

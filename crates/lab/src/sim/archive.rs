@@ -1,4 +1,4 @@
-//! The object store that all relays share, which takes time and has its bad spells.
+//! The simulated object store that all relays share, with its latency and its faults.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -42,7 +42,7 @@ pub struct Archive {
     faults: Vec<(Range<Time>, ArchiveFault)>,
     /// Sabotage: it confirms uploads and does not keep them.
     lies: bool,
-    /// Each with its relay and the process of that relay which asked.
+    /// The pending steps, each with the relay that asked and that relay's restart count.
     steps: BTreeMap<Time, Vec<(usize, u32, Step)>>,
     pub audit: ArchiveAudit,
     rng: Rng,
@@ -89,7 +89,7 @@ impl Archive {
         }
     }
 
-    /// How many frames on the disks of running relays it lacks.
+    /// How many frames on the disks of running relays the archive lacks.
     pub fn lacks(&self, relays: &mut [Relay]) -> u64 {
         let mut lacking = 0;
         for relay in relays.iter_mut().filter(|relay| relay.is_running()) {
@@ -100,7 +100,7 @@ impl Archive {
         lacking as u64
     }
 
-    /// Whether it has a frame, and every ancestor of it that the dropping relay still has.
+    /// Whether the archive has a frame, and every ancestor of it that the dropping relay still has.
     fn is_safe(&self, key: &Key, frame: Frame, dropper: &Recording) -> bool {
         let Some(whole) = self.objects.frame(key, frame) else { return false };
         whole.split().1.iter().all(|unit| {

@@ -13,11 +13,11 @@ use crate::link::{Bottleneck, Dropped, HEADER_BYTES, LinkDirection, MTU_BYTES, S
 
 /// A machine that keeps a record of what its link does.
 pub trait Witness: Machine {
-    /// A packet for it entered its link, where it waited so long or was dropped.
+    /// Logs a packet that entered the client's link: how long it queued, or that it was dropped.
     fn inbound(&mut self, _now: Time, _fate: Result<TimeDelta, Dropped>) {}
-    /// A relay takes its link to carry so much.
+    /// Logs a relay's estimate of the link's bandwidth.
     fn estimated(&mut self, _now: Time, _rate: Rate) {}
-    /// It offered its link a packet.
+    /// Logs a packet that the client offered its link.
     fn outbound(&mut self, _now: Time, _bytes: usize) {}
 }
 
@@ -37,7 +37,7 @@ impl Witness for CameraActor {
     }
 }
 
-/// A party outside the cluster.
+/// A host outside the cluster: a camera, a viewer or a reader of recordings.
 pub struct Client<M> {
     /// Its machine and its socket.
     pub host: Host<M>,

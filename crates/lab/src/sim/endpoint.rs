@@ -1,4 +1,4 @@
-//! What stands in for QUIC: connections over simulated packets, for one [`Machine`].
+//! A model of QUIC: connections over simulated packets, for one [`Machine`].
 
 use std::net::SocketAddr;
 
@@ -12,11 +12,11 @@ use super::stream::Stream;
 
 /// A connection ends when nothing has been heard on it for this long.
 const IDLE_TIMEOUT: TimeDelta = TimeDelta::ms(30_000);
-/// Or for this long, if it has yet to open.
+/// A connection that has not opened ends when nothing has been heard on it for this long.
 const HANDSHAKE_TIMEOUT: TimeDelta = TimeDelta::ms(10_000);
 /// A side that has sent nothing for this long sends a ping.
 const KEEP_ALIVE: TimeDelta = TimeDelta::ms(2500);
-/// How often connections are checked against those two.
+/// How often connections are checked for the idle timeout and the keep-alive.
 const SWEEP: TimeDelta = TimeDelta::ms(250);
 /// How long a closed connection goes on trying to deliver its messages.
 const LINGER: TimeDelta = TimeDelta::ms(1000);
@@ -72,7 +72,7 @@ impl Endpoint {
         self.connections.clear();
     }
 
-    /// Moves its time on, if that is not past already, and gives the present.
+    /// Advances the endpoint's time, unless that is later already, and returns it.
     pub fn advance(&mut self, to: Time) -> Time {
         self.now = self.now.max(to);
         self.now
@@ -110,7 +110,7 @@ impl Endpoint {
         }
     }
 
-    /// Answers the first packet of a handshake. Any other stranger is met with silence.
+    /// Answers the first packet of a handshake. Other packets of unknown connections are ignored.
     fn accept(&mut self, Packet { from, conn, body, .. }: Packet) {
         let Body::Segment(hello @ Segment { number: 0, .. }) = body else { return };
         if conn.0 & ACCEPTED == 0 {

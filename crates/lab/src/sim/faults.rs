@@ -4,7 +4,7 @@ use panorelay_proto::units::TimeDelta;
 
 use crate::scenario::Target;
 
-/// Something that a scenario file cannot ask for.
+/// A fault that a scenario file cannot ask for.
 #[derive(Clone, Debug, PartialEq)]
 pub enum InjectedFault {
     /// Some of a relay's packets are lost. The judge is told that it was isolated.
@@ -40,13 +40,13 @@ pub enum InjectedFault {
 /// What is wrong with the archive for a while.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ArchiveFault {
-    /// It refuses every request.
+    /// The archive refuses every request.
     Down,
-    /// It does nothing until the fault is over.
+    /// The archive does nothing until the fault is over.
     Stalled,
-    /// It does each request at once, and answers late.
+    /// The archive does each request at once, and answers late.
     AnswersLate,
-    /// It answers each request with an error, and does it some seconds later all the same.
+    /// The archive answers each request with an error, and does it some seconds later all the same.
     ActsLate,
 }
 

@@ -11,9 +11,9 @@ const TICK: TimeDelta = TimeDelta(100);
 
 /// A machine, its connections and its timer.
 pub struct Host<M> {
-    /// What it runs.
+    /// The state machine that the host runs.
     pub machine: M,
-    /// What that speaks through.
+    /// The machine's connections.
     pub endpoint: Endpoint,
     woken: Time,
 }

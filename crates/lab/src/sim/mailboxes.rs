@@ -1,6 +1,6 @@
-//! Where packets wait between parties that run on different threads.
+//! Where packets wait between hosts that run on different threads.
 //!
-//! Threads fill a box in any order. Each box is sorted by time and then by sender before it is
+//! Threads fill a mailbox in any order. Each is sorted by time and then by sender before it is
 //! read, and one sender's packets stay as it sent them, so the order read is always the same.
 
 use std::collections::VecDeque;
@@ -31,7 +31,7 @@ impl Calendar {
     }
 }
 
-/// Every party's box.
+/// Every host's mailbox.
 pub struct Mailboxes {
     /// By host, then by port. These packets carry the time of their arrival.
     relays: Vec<Vec<Mutex<Calendar>>>,

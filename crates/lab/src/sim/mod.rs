@@ -1,4 +1,4 @@
-//! The simulator: core's own machines on a modelled network, in virtual time.
+//! The simulator: the product's own state machines on a modelled network, in virtual time.
 //!
 //! It uses every thread of the current `rayon` pool, and one seed gives one history however many
 //! those are. `docs/simulator.md` says what is modelled and what is not.
@@ -33,7 +33,8 @@ pub use self::world::History;
 use self::world::World;
 use crate::population::Population;
 
-/// The most threads that a run can keep busy. All meet every [`STEP`], and any more only spin.
+/// The most threads that a run can keep busy. All synchronise at every step, and any more only
+/// spin.
 pub fn useful_threads(population: &Population) -> usize {
     /// A step of so many viewers is worth a thread's waking. A camera costs about ten viewers.
     const VIEWERS_PER_THREAD: usize = 100;

@@ -16,7 +16,7 @@ pub(super) const STEP: TimeDelta = TimeDelta::ms(2);
 pub enum Sabotage {
     /// Viewers keep no second connection.
     NoStandby,
-    /// The first relay vouches for frames without keeping them, so they have only one holder.
+    /// The first relay confirms frames without keeping them, so they have only one replica.
     OneHolder,
     /// Every relay takes its writes for synced, and never syncs.
     NoSync,
@@ -26,7 +26,7 @@ pub enum Sabotage {
     StaleTile,
 }
 
-/// What a scenario leaves open.
+/// The settings of a simulation that a scenario file does not give.
 #[derive(Clone, Debug)]
 pub struct Options {
     /// How relays choose tiles.

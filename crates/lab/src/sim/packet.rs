@@ -8,7 +8,7 @@ use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::{Media, Message};
 use smallvec::SmallVec;
 
-/// QUIC's short header (1 + 8 + 2), its seal (16) and a frame's own header (3).
+/// QUIC's short header (1 + 8 + 2), its AEAD tag (16) and a frame's own header (3).
 pub const HEADER_BYTES: usize = 30;
 /// The most that one packet carries after its headers.
 pub const MAX_PAYLOAD_BYTES: usize = 1400;
@@ -80,7 +80,7 @@ impl Packet {
 /// What a packet carries.
 #[derive(Debug)]
 pub enum Body {
-    /// A datagram of hollow fragments.
+    /// A media datagram, whose fragments have sizes and no bytes.
     Media(Media<'static>),
     /// Any other datagram, as its real bytes, so that it is rounded as on a real wire.
     Feedback(SmallVec<[u8; 128]>),

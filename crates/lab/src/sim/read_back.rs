@@ -12,7 +12,7 @@ use crate::history::{CameraLog, Kept, ReadBack};
 use crate::link::Link;
 
 /// The longest that cameras may take, after the end, to have their last frames saved.
-const LAST_WORDS: TimeDelta = TimeDelta::ms(5000);
+const FLUSH_TIMEOUT: TimeDelta = TimeDelta::ms(5000);
 /// What a healthy archive still lacks after so long is counted as left behind.
 const ARCHIVED_WITHIN: TimeDelta = TimeDelta::ms(60_000);
 /// What a read has not brought by then counts as lost.
@@ -25,7 +25,7 @@ impl World<'_> {
         let population = self.population;
         let recorded: Vec<_> =
             (0..population.calls.len()).filter(|&it| population.spec(it).record.is_on()).collect();
-        self.go_on(script, LAST_WORDS, |world| {
+        self.go_on(script, FLUSH_TIMEOUT, |world| {
             recorded.iter().all(|&call| world.cameras[call].host.machine.is_done())
         });
         let mut logs: Vec<_> = self.cameras.drain(..).map(|it| it.host.machine.log).collect();
@@ -47,7 +47,7 @@ impl World<'_> {
         logs
     }
 
-    /// Waits until the archive is well and has all that is on running relays.
+    /// Waits until the archive has no fault and holds all that is on running relays.
     fn let_archive_catch_up(&mut self, script: &mut Script) {
         let Some(options) = &self.options.archive else { return };
         let well_at = options.faults.iter().map(|(during, _)| during.end).fold(self.now, Time::max);
@@ -78,7 +78,8 @@ impl World<'_> {
         }
     }
 
-    /// Each call's reader has the host after the viewers' that bears its number.
+    /// The reader of a call's recording. Readers' hosts follow the viewers', in the order of the
+    /// calls.
     fn reader(&self, call: usize) -> Client<Reader> {
         let request = read_request(call, &self.members(), String::new());
         let read = ReadBack { at: self.now, ..ReadBack::default() };

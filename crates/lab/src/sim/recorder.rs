@@ -9,12 +9,13 @@ use panorelay_proto::recording::{FrameSet, Key, RecordedFrame};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_recorder::{DiskEvent, DiskRequest, MemoryDisk, Recorder};
 
-/// An ordinary NVMe drive, for writing and for reading.
+/// The throughput of an ordinary NVMe drive, for writing and for reading.
 const RATE: Rate = Rate::mbps(8000.0);
 /// A sync takes from a millisecond to this long, evenly drawn.
 const SLOWEST_SYNC: TimeDelta = TimeDelta::ms(20);
 
-/// What outlives a relay's process. Every death of the process is taken for a loss of power.
+/// A relay's disk, which outlives its process. Every death of the process is taken for a loss of
+/// power.
 #[derive(Debug, Default)]
 pub struct Drive {
     /// Its contents.

@@ -34,7 +34,7 @@ impl Regions {
         if from.host % self.count == to.host % self.count { TimeDelta::ZERO } else { self.one_way }
     }
 
-    /// The members at which a host knocks: those near it, as a name server would tell it.
+    /// The members that a host dials first: those of its region, as GeoDNS would answer.
     pub fn near(self, host: usize, members: &Arc<[Member]>) -> Arc<[Member]> {
         let name = self.name(host);
         let near = members.iter().filter(|member| self.count > 1 && member.region == name);

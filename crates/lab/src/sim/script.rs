@@ -1,4 +1,4 @@
-//! What is done to the world, and when.
+//! The timeline of a simulation's faults, and what each does.
 
 use std::collections::BTreeMap;
 
@@ -25,7 +25,8 @@ enum Action {
 pub struct Script(BTreeMap<Time, Vec<Action>>);
 
 impl Script {
-    /// The world's faults and injected faults. Takes out of it the relays that arrive later.
+    /// The script of a world's faults. Relays that arrive later are taken out of the world until
+    /// then.
     pub fn new(world: &mut World<'_>) -> Self {
         let mut script = Self(BTreeMap::new());
         for (at, fault) in world.population.scenario.faults() {
@@ -109,7 +110,8 @@ impl Script {
             InjectedFault::Arrive { relay } => recover(FaultKind::Kill, relay, world),
             InjectedFault::Disk { relay, full } => world.relays[relay].drive().disk.full = full,
             InjectedFault::CameraRestart { call, span } => {
-                // Like any client it was set up with relays' addresses, whether they are up or not.
+                // Like any client, a restarted camera is configured with relays' addresses, whether
+                // they are up or not.
                 let members = world.relays.iter().map(|relay| relay.member.clone()).collect();
                 let now = world.now;
                 let take = TakeId(now.0 as u64 + 2);

@@ -16,7 +16,7 @@ const INITIAL_ROUND_TRIP: TimeDelta = TimeDelta::ms(50);
 const MAX_ACK_DELAY: TimeDelta = TimeDelta::ms(25);
 /// The most segments in flight. For rare messages, it stands in for a congestion window.
 const WINDOW: usize = 512;
-/// QUIC's first congestion window, and its least.
+/// QUIC's initial congestion window, and its minimum.
 const FIRST_WINDOW_BYTES: usize = 10 * MAX_PAYLOAD_BYTES;
 const LEAST_WINDOW_BYTES: usize = 2 * MAX_PAYLOAD_BYTES;
 
@@ -68,7 +68,7 @@ pub struct Stream {
     round_trip: Option<TimeDelta>,
     /// Timeouts since the last acknowledgement. Each doubles the next.
     timeouts: u32,
-    /// When the latest segment that arrived at the first try was sent.
+    /// The send time of the latest segment that arrived without a retransmission.
     confirmed_sent: Time,
     bulk: BulkWindow,
     is_window_used: bool,
@@ -117,12 +117,12 @@ impl Stream {
     /// only the first flight may go.
     pub fn transmit(&mut self, now: Time, mut send: impl FnMut(Segment)) -> Time {
         let window = if self.received == 0 { 1 } else { WINDOW };
-        let patience = self.patience();
+        let probe_timeout = self.probe_timeout();
         let (mut next, mut timed_out) = (Time::NEVER, false);
         let mut flying_bytes = 0;
         let unconfirmed = self.outgoing.iter_mut().take(window).filter(|entry| !entry.confirmed);
         for (place, entry) in unconfirmed.enumerate() {
-            let is_overdue = entry.tries > 0 && entry.sent + patience <= now;
+            let is_overdue = entry.tries > 0 && entry.sent + probe_timeout <= now;
             if entry.is_bulk() {
                 if flying_bytes >= self.bulk.bytes {
                     break;
@@ -140,7 +140,7 @@ impl Stream {
                 (entry.sent, entry.tries) = (now, entry.tries + 1);
                 send(entry.segment.clone());
             }
-            next = next.min(entry.sent + patience);
+            next = next.min(entry.sent + probe_timeout);
         }
         self.is_window_used = flying_bytes >= self.bulk.bytes;
         self.timeouts += u32::from(timed_out);
@@ -148,7 +148,7 @@ impl Stream {
     }
 
     /// QUIC's probe timeout.
-    fn patience(&self) -> TimeDelta {
+    fn probe_timeout(&self) -> TimeDelta {
         let first =
             self.round_trip.map_or(INITIAL_ROUND_TRIP * 3.0, |trip| trip * 1.5 + MAX_ACK_DELAY);
         TimeDelta(first.0 << self.timeouts.min(10))
@@ -175,8 +175,8 @@ impl Stream {
         while self.outgoing.pop_front_if(done).is_some() {}
     }
 
-    /// Notes that the peer was heard. QUIC would find its losses from that packet's
-    /// acknowledgements, so the backing off ends. True if there was any.
+    /// Notes that the peer was heard, which ends the exponential backoff: QUIC would find its
+    /// losses from that packet's acknowledgements. Returns whether it had been backing off.
     pub fn on_heard(&mut self) -> bool {
         std::mem::take(&mut self.timeouts) > 0
     }

@@ -1,4 +1,4 @@
-//! Everyone in a run, and the order in which they take their turns.
+//! Every host of a run, and the order in which they are stepped.
 
 use std::sync::Arc;
 
@@ -20,7 +20,8 @@ use crate::link::{Bottleneck, Link};
 use crate::population::{ClientId, Population, stream};
 use crate::source::Payload;
 
-/// Longer windows than this gain nothing, and keep more packets in memory.
+/// The longest that clients run without hearing from relays. Longer gains nothing, and keeps more
+/// packets in memory.
 const MAX_WINDOW: TimeDelta = TimeDelta::ms(40);
 
 /// The relays, cameras and viewers of one run.
@@ -184,7 +185,7 @@ fn viewer_client(
     )
 }
 
-/// Parties take turns by steps, so no round trip can be shorter than one.
+/// Raises a link's RTT to one step, the shortest that the simulator can represent.
 fn at_least_a_step(mut link: Link) -> Link {
     for (_, rtt) in &mut link.reroutes {
         *rtt = STEP.max(*rtt);

@@ -38,7 +38,7 @@ pub struct ShardStatus {
     pub connections: usize,
     /// How long its thread has been busy in all.
     pub busy_s: f64,
-    /// See [`crate::meter::ThreadStats::waits_us`].
+    /// See `ThreadStats::waits_us`.
     pub waits_us: BTreeMap<u32, u64>,
 }
 

@@ -20,9 +20,10 @@ pub fn recorded_tracks(
 /// level. The frame then carries that tile's whole chain, so no keyframe has to be waited for.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RecordedFrame {
-    /// Its number.
+    /// The frame's number.
     pub frame: Frame,
-    /// Any such ancestors, parents before their children; then its own units, by ascending track.
+    /// The ancestors that the frame carries after a change of level, parents before their children;
+    /// then the frame's own units, by ascending track.
     pub units: Arc<[Arc<Unit>]>,
 }
 
@@ -37,12 +38,13 @@ impl RecordedFrame {
         Some(self.units.last()?.header.track.tile()?.1)
     }
 
-    /// The units of earlier frames that it carries, and its own.
+    /// Splits the units into the carried ancestors and the frame's own.
     pub fn split(&self) -> (&[Arc<Unit>], &[Arc<Unit>]) {
         self.units.split_at(self.units.partition_point(|unit| unit.header.frame < self.frame))
     }
 
-    /// Whether its own units are exactly those of one level. Checked wherever one arrives.
+    /// Whether the frame's own units are exactly those of one level. Checked wherever a frame
+    /// arrives.
     pub fn is_whole(&self, take: &Take) -> bool {
         let (ancestors, own) = self.split();
         let expected = recorded_tracks(take, self.level()).map(|track| (track, self.frame));

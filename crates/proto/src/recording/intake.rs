@@ -15,12 +15,12 @@ use crate::unit::{Frame, MAX_CHAIN_FRAMES, Track, Unit};
 pub struct Unfinished {
     /// Its number.
     pub frame: Frame,
-    /// A bit for each track, from the first word's lowest bit.
+    /// A bitmap of the tracks that have come, from the first word's lowest bit.
     pub has: Vec<u32>,
 }
 
 impl Unfinished {
-    /// Whether it has a track's unit, and any ancestors that the frame must carry for it.
+    /// Whether the frame has a track's unit, and any ancestors that it must carry for that unit.
     pub fn has(&self, track: Track) -> bool {
         self.has.get(track.index() / 32).is_some_and(|word| word >> (track.0 % 32) & 1 == 1)
     }
@@ -42,10 +42,10 @@ pub struct Intake {
 }
 
 impl Intake {
-    /// Eight seconds at 60 Mbit/s. On a thin uplink the newest frames make way, because the
-    /// camera fills in the oldest first.
+    /// The most bytes of unfinished frames: eight seconds at 60 Mbit/s. Beyond it the newest are
+    /// dropped, because the camera fills in the oldest first.
     pub const MAX_BYTES: usize = 64 << 20;
-    /// Bounds the tables themselves, however small the units.
+    /// The most unfinished frames, however small their units.
     const MAX_FRAMES: usize = 4096;
     /// What an ancestor counts for besides its bytes, so that tiny ones are bounded too.
     const ANCESTOR_OVERHEAD_BYTES: usize = 256;
@@ -57,12 +57,13 @@ impl Intake {
         Self { take, levels, frames: BTreeMap::new(), bytes: 0, ancestors, ancestor_bytes: 0 }
     }
 
-    /// The levels that it goes by.
+    /// The level at which each frame is to be recorded, as last told by the camera.
     pub fn levels(&self) -> &Levels {
         &self.levels
     }
 
-    /// Takes the camera's latest decisions. Returns the frames that are whole by them, oldest first.
+    /// Adopts the camera's latest choice of levels. Returns the frames that this completes, oldest
+    /// first.
     pub fn set_levels(&mut self, levels: Levels) -> Vec<RecordedFrame> {
         if levels.end() >= self.levels.end() {
             self.levels = levels;
@@ -74,7 +75,7 @@ impl Intake {
         decided.into_iter().filter_map(|frame| self.finish(frame)).collect()
     }
 
-    /// Keeps a unit, if it may be recorded. Returns the frame that it finishes.
+    /// Keeps a unit, if it may be recorded. Returns its frame if that is now complete.
     pub fn insert(&mut self, unit: Arc<Unit>) -> Option<RecordedFrame> {
         let (frame, track) = (unit.header.frame, unit.header.track);
         self.insert_ancestor(&unit);
@@ -108,13 +109,13 @@ impl Intake {
         }
     }
 
-    /// Forgets a frame's units, but as ancestors.
+    /// Forgets a frame's units, except as ancestors of later frames.
     pub fn remove(&mut self, frame: Frame) {
         let units = self.frames.remove(&frame).into_iter().flatten().flatten();
         self.bytes -= units.map(|unit| unit.header.size as usize).sum::<usize>();
     }
 
-    /// Forgets every frame below `floor`, but for those that are `wanted`.
+    /// Forgets every frame below `floor`, except those that are `wanted`.
     pub fn remove_below(&mut self, floor: Frame, wanted: impl Fn(Frame) -> bool) {
         let below = self.frames.range(..floor).map(|(&frame, _)| frame);
         for frame in below.filter(|&frame| !wanted(frame)).collect::<Vec<_>>() {
@@ -122,7 +123,8 @@ impl Intake {
         }
     }
 
-    /// Forgets the ancestors that neither an undecided frame can need, nor one that `is_lacking`.
+    /// Forgets the ancestors that no frame can need: neither one whose level is undecided, nor one
+    /// for which `is_lacking` holds.
     pub fn prune_ancestors(&mut self, is_lacking: impl Fn(Range<Frame>) -> bool) {
         let chain_before = |frame: Frame| frame.saturating_sub(MAX_CHAIN_FRAMES)..frame;
         let is_open =
@@ -157,7 +159,7 @@ impl Intake {
         })
     }
 
-    /// Takes a frame out, if all that it is recorded with has come.
+    /// Removes and returns a frame, if every unit of its level has come.
     fn finish(&mut self, frame: Frame) -> Option<RecordedFrame> {
         let (run, slots) = (self.levels.run_of(frame)?, self.frames.get(&frame)?);
         let own = || recorded_tracks(&self.take, run.level).map(|it| slots[it.index()].as_ref());

@@ -8,10 +8,10 @@ use crate::unit::{Frame, Level, Track};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RecordMode {
-    /// It is not.
+    /// Not recorded.
     #[default]
     Off,
-    /// At the top level, however late the uplink makes that.
+    /// Recorded at the top level, however far behind live the uplink makes that fall.
     Top,
     /// Each frame at the best level at which the uplink has carried all its tiles.
     Fit,
@@ -42,11 +42,11 @@ pub struct LevelRun {
     pub level: Option<Level>,
 }
 
-/// The camera's decisions, for the frames that it still keeps. A decision is never changed, so every
-/// replica of a frame is the same.
+/// The level that the camera has chosen for each frame that it still keeps. A choice is never
+/// changed, so every replica of a frame is the same.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Levels {
-    /// In ascending order.
+    /// The runs of frames, in ascending order.
     runs: Vec<LevelRun>,
     /// The first frame whose level has yet to be decided.
     end: Frame,
@@ -56,7 +56,7 @@ impl Levels {
     /// The most runs that a recorder accepts.
     pub const MAX_RUNS: usize = 1024;
 
-    /// Those of a take that is only beginning.
+    /// The levels of a take that has no frames yet.
     pub fn new(mode: RecordMode) -> Self {
         match mode {
             RecordMode::Top => {
@@ -66,7 +66,7 @@ impl Levels {
         }
     }
 
-    /// Whether they are in order and within the limit. Checked wherever they arrive.
+    /// Whether the runs are in order and at most [`Self::MAX_RUNS`]. Checked wherever they arrive.
     pub fn is_valid(&self) -> bool {
         self.runs.len() <= Self::MAX_RUNS && self.runs.is_sorted_by(|a, b| a.start < b.start)
     }

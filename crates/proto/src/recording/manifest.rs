@@ -11,7 +11,8 @@ use crate::member::RelayId;
 use crate::take::Take;
 use crate::unit::{Frame, Level, TakeId};
 
-/// More relays than will hold parts of one take in its life. It bounds a manifest's size.
+/// The most replicas that a manifest lists. It bounds a manifest's size, and is more than any take
+/// has in its life.
 const MAX_HOLDERS: usize = 256;
 
 /// Names one recorded take.
@@ -37,38 +38,38 @@ impl fmt::Display for Key {
     }
 }
 
-/// The relays that a camera is saving to. Of two pairs, the one with the higher turn is newer.
+/// The relays that a camera is saving to. Of two pairs, the one with the higher `turn` is newer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Pair {
-    /// Counts the camera's changes of pair.
+    /// The pair's version: how often the camera has changed it.
     pub turn: u32,
-    /// At most two.
+    /// The relays, at most two.
     pub relays: Vec<RelayId>,
 }
 
 /// What the archive is known to hold of a take.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Archived {
-    /// Its frames.
+    /// The frames that are in the archive.
     pub frames: FrameSet,
-    /// The end of the take, if it has a manifest that is closed.
+    /// The end of the take, if the archive has a closed manifest of it.
     pub ended: Option<Frame>,
-    /// Whether it has the tombstone, and no frames.
+    /// Whether the archive has the take's tombstone, and no frames.
     pub erased: bool,
 }
 
 impl Archived {
-    /// What it holds of a take that has been deleted from it.
+    /// The state of a take that has been deleted from the archive.
     pub fn erased() -> Self {
         Self { erased: true, ..Self::default() }
     }
 
-    /// Whether it is known to hold nothing.
+    /// Whether nothing of the take is known to be in the archive.
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
     }
 
-    /// Adds what another knows.
+    /// Merges another relay's knowledge into this.
     pub fn merge(&mut self, other: &Self) {
         let mut frames = self.frames.clone();
         frames.add(&other.frames);
@@ -82,9 +83,9 @@ impl Archived {
 
 /// Which frames of a take should exist, and who may have them.
 ///
-/// Every field only grows, so copies [`merge`](Self::merge) in any order and a stale one does no
-/// harm. Relays that hold no frame keep it too, so that a take whose holders are all down is
-/// reported as unreachable and not as absent.
+/// It is a state-based CRDT: every field only grows, so copies [`merge`](Self::merge) in any order
+/// and a stale one does no harm. Relays that hold no frame keep it too, so that a take whose
+/// replicas are all down is reported as unreachable and not as absent.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
     /// The call.
@@ -93,14 +94,15 @@ pub struct Manifest {
     pub take: Take,
     /// The frames that the camera has counted as saved.
     pub saved: FrameSet,
-    /// How many of them have only the base, and how many tiles at each level, lowest first.
+    /// How many saved frames have only the base, then how many have tiles at each level, lowest
+    /// first.
     #[serde(default)]
     pub saved_by_level: [u32; 4],
     /// Every frame below this is in `saved` or never will be.
     pub settled: Frame,
     /// How many frames the take had when it ended.
     pub ended: Option<Frame>,
-    /// Where frames from `settled` on were going.
+    /// The relays that frames from `settled` on were being sent to.
     pub pair: Pair,
     /// Every relay that has ever held a frame.
     pub holders: BTreeSet<RelayId>,
@@ -150,7 +152,7 @@ impl Manifest {
         self.ended = Some(self.settled);
     }
 
-    /// Adds what another copy knows.
+    /// Merges another copy of the manifest into this one.
     pub fn merge(&mut self, other: &Self) {
         let mut saved = self.saved.clone();
         saved.add(&other.saved);
@@ -170,7 +172,7 @@ impl Manifest {
         self.deleted |= other.deleted;
     }
 
-    /// The same as it is found in the archive, beside these frames.
+    /// The manifest to store in the archive beside `frames`.
     pub fn as_archived(self, frames: FrameSet) -> Self {
         let ended = self.ended.filter(|_| self.is_closed());
         Self { archived: Archived { frames, ended, erased: self.deleted }, ..self }
@@ -206,7 +208,8 @@ impl Manifest {
         }
     }
 
-    /// Whether it has news over `old` that cannot wait: anything but more frames saved.
+    /// Whether the manifest differs from `old` in a way that must be synced at once: in anything
+    /// but more saved frames.
     pub fn is_urgent_after(&self, old: &Self) -> bool {
         (self.ended, &self.pair, &self.holders, &self.archived, self.deleted)
             != (old.ended, &old.pair, &old.holders, &old.archived, old.deleted)

@@ -23,7 +23,7 @@ pub enum RecorderMessage {
         address: SocketAddr,
     },
 
-    /// From a camera: keep this take, and tell me what you hold of it.
+    /// From a camera: asks the recorder to keep this take, and to report what it holds of it.
     Save {
         /// How far saving has come, and who the other holder is.
         manifest: Manifest,
@@ -39,13 +39,14 @@ pub enum RecorderMessage {
         /// The first frame whose level has yet to be decided.
         end: Frame,
     },
-    /// From a camera: show that you are still there, in [`ReplicaStatus::confirmed`].
+    /// From a camera: asks the recorder to prove that it is still alive, by echoing the serial in
+    /// [`ReplicaStatus::confirmed`].
     Confirm {
         /// Counts up from 1.
         serial: u32,
     },
-    /// Between recorders: merge this. The one that was dialled answers with `ReplicaStatus`, and goes on
-    /// telling of changes to both.
+    /// Between recorders: a manifest to merge. The recorder that was dialled answers with
+    /// `ReplicaStatus`, and then sends each change of its manifest and its status.
     Manifest {
         /// The sender's copy.
         manifest: Manifest,
@@ -55,14 +56,16 @@ pub enum RecorderMessage {
         /// The take, as far as it is known.
         manifest: Manifest,
     },
-    /// From an operator: what is there? Answered by `Found` for each take, then by `Listed`.
+    /// From an operator: asks for a list of takes. Answered by `Found` for each take, then by
+    /// `Listed`.
     List {
         /// Of this call, or of all that the token may read.
         call: Option<CallName>,
         /// Whether to name the cluster's other relays, and to list the archive too.
         members: bool,
     },
-    /// From an operator. Answered by `Frame` or `Missing`, not always in the order asked.
+    /// From an operator: asks for one frame. Answered by `Frame` or `Missing`, not always in the
+    /// order asked.
     Read {
         /// The take.
         key: Key,
@@ -73,7 +76,7 @@ pub enum RecorderMessage {
         archived: bool,
     },
 
-    /// The [`Message::Piece`]s that follow make up one frame of this take.
+    /// The `Piece` messages that follow make up one frame of this take.
     Frame {
         /// The take.
         key: Key,
@@ -89,10 +92,10 @@ pub enum RecorderMessage {
     },
     /// What a recorder has of a take.
     Status(ReplicaStatus),
-    /// Several times a second, from a recorder to cameras, to readers that it keeps waiting, and to
-    /// other recorders: those that it has dialled, and those that dialled it if it can hear them.
+    /// A recorder's heartbeat, several times a second: to cameras, to readers that it keeps
+    /// waiting, to recorders that it has dialled, and to those that dialled it if it can hear them.
     Alive {
-        /// Why it takes no frames at present, if it takes none.
+        /// Why the recorder takes no frames at present, if it takes none.
         refusal: Option<String>,
     },
     /// One take that a recorder knows of.
@@ -101,7 +104,7 @@ pub enum RecorderMessage {
         manifest: Manifest,
         /// The frames on its disk.
         held: FrameSet,
-        /// Whether it is sure that they reach the end of what was saved to it.
+        /// Whether the recorder is sure that `held` reaches the end of what was saved to it.
         has_tail: bool,
     },
     /// The end of a listing.
@@ -110,7 +113,8 @@ pub enum RecorderMessage {
         relay: RelayId,
         /// The member list, if it was asked for.
         members: Vec<Member>,
-        /// Whether it has heard from another relay since it started. If not, its disk may be old.
+        /// Whether the recorder has heard from another relay since it started. If not, its disk may
+        /// be stale.
         in_touch: bool,
         /// Whether the takes that were found include the archive's.
         #[serde(default)]
@@ -122,16 +126,16 @@ pub enum RecorderMessage {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ArchiveAnswer {
-    /// There is none, or another relay was asked to list it.
+    /// There is no archive, or another relay was asked to list it.
     #[default]
     NotAsked,
-    /// It listed them.
+    /// The archive listed its takes.
     Listed,
-    /// It is down, slow or refusing.
+    /// The archive is down, slow or refusing.
     Silent,
 }
 
-/// Who is calling.
+/// The first message to a recorder: who is connecting, and with what right.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecorderHello {
     /// [`VERSION`].
@@ -139,9 +143,9 @@ pub struct RecorderHello {
     /// What gives the rights. Empty will do for a cluster without keys.
     #[serde(default)]
     pub token: String,
-    /// The right that it comes with, which is checked at once. Later requests may need others.
+    /// The right that is claimed, which is checked at once. Later requests may need others.
     pub right: Right,
-    /// In which call. None for what concerns no one call.
+    /// The call in which the right is claimed. None for what concerns no one call.
     #[serde(default)]
     pub call: Option<CallName>,
     /// A camera's ticket, which stands in for a token that has expired in mid-call.
@@ -162,7 +166,7 @@ impl std::fmt::Debug for RecorderHello {
     }
 }
 
-/// What one relay has of one take. Each replaces the last.
+/// What one relay holds of one take. Each status replaces the last.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
     /// The relay.
@@ -217,14 +221,14 @@ impl ReplicaStatus {
     /// More frames than a camera can send again in one round trip.
     pub const MAX_UNFINISHED: usize = 32;
 
-    /// The frames that nobody need send it.
+    /// The frames that the replica has synced or is about to, which nobody need send it.
     pub fn has(&self) -> FrameSet {
         let mut has = self.held.clone();
         has.add(&self.coming);
         has
     }
 
-    /// About how much egress it takes to send, and to acknowledge the answer.
+    /// About how much egress it takes to send this status, and to acknowledge the answer.
     pub fn likely_bytes(&self) -> usize {
         let words = self.unfinished.iter().map(|frame| 2 + frame.has.len());
         let sets = [&self.held, &self.coming, &self.wanted.lost, &self.wanted.single];

@@ -1,4 +1,5 @@
-//! The integers that datagrams are made of.
+//! What every wire format shares: the version, the error for bad input, and variable-length
+//! integers.
 
 use crate::unit::{Frame, MAX_CHAIN_FRAMES};
 
@@ -17,7 +18,7 @@ pub(super) fn put(out: &mut Vec<u8>, mut value: u64) {
     out.push(value as u8);
 }
 
-/// The same for several. It is quicker, as the vector grows only once.
+/// Appends several unsigned LEB128s, growing the vector only once.
 pub(super) fn put_all<const N: usize>(out: &mut Vec<u8>, values: [u64; N]) {
     let (start, mut len) = (out.len(), 0);
     out.extend_from_slice([[0; MAX_WIDTH]; N].as_flattened());

@@ -21,7 +21,7 @@ const NEW_FRAME: u64 = 1;
 const PARTIAL: u64 = 2;
 const FORM_FLAGS: u32 = 2;
 
-/// Anything that is better lost than late.
+/// What is sent unreliably, as a QUIC datagram (RFC 9221), since it is better lost than late.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Datagram<'a> {
     /// Parts of units, on any hop.
@@ -39,20 +39,22 @@ pub enum Datagram<'a> {
 /// One numbered packet of fragments, all of one take.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Media<'a> {
-    /// Counts the media packets of this connection from 0. What is sent again gets a new number.
+    /// The packet number: it counts this connection's media packets from 0. As in QUIC, a
+    /// retransmission gets a new number.
     pub number: u64,
-    /// None in a packet that only shows the path to be alive.
+    /// The fragments. A keep-alive packet has none.
     pub fragments: SmallVec<[Fragment<'a>; 2]>,
-    /// Zero bytes at the end. Packets of one size can leave in one system call.
+    /// How many zero bytes end the packet. Packets of one size can leave in one system call (UDP
+    /// GSO).
     pub padding: u16,
-    /// Its part in forward error correction.
+    /// The packet's role in forward error correction.
     pub fec: Fec,
 }
 
 /// A packet's part in a group of consecutive packets that one XOR parity packet protects.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub enum Fec {
-    /// It is in no group.
+    /// The packet is in no group.
     #[default]
     None,
     /// It is protected.
@@ -69,16 +71,16 @@ pub enum Fec {
     },
 }
 
-/// A run of one unit's bytes.
+/// A contiguous range of one unit's bytes.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Fragment<'a> {
     /// The unit.
     pub header: Header,
-    /// Where the run starts.
+    /// Where the range starts in the unit.
     pub offset: u32,
-    /// How long it is. Never 0.
+    /// The range's length. Never 0.
     pub len: u32,
-    /// The run itself; empty if the unit is hollow.
+    /// The bytes of the range; empty in the simulator, whose units have no payload.
     pub bytes: &'a [u8],
 }
 
@@ -89,17 +91,17 @@ impl<'a> Fragment<'a> {
         Self { header: unit.header, offset, len, bytes }
     }
 
-    /// Whether it has the last bytes of a unit of the base.
+    /// Whether the fragment has the last bytes of a unit of the base.
     pub fn ends_base(&self) -> bool {
         self.header.track == Track::BASE && self.offset + self.len == self.header.size
     }
 
-    /// Asks the processor for the first `most` of its bytes.
+    /// Prefetches the first `most` of the fragment's bytes.
     pub fn prefetch(&self, most: usize) {
         prefetch(&self.bytes[..self.bytes.len().min(most)]);
     }
 
-    /// The same run without its bytes, as the simulator carries it.
+    /// The same fragment without its bytes, as the simulator carries it.
     pub fn hollow(&self) -> Fragment<'static> {
         Fragment { header: self.header, offset: self.offset, len: self.len, bytes: &[] }
     }
@@ -113,7 +115,7 @@ impl<'a> Fragment<'a> {
         first
     }
 
-    /// The bytes that precede the run on the wire, after the `previous` fragment of its packet.
+    /// The size of the fragment's header on the wire, after the `previous` fragment of its packet.
     pub fn overhead(&self, previous: Option<&Self>) -> usize {
         let Header { track, frame, captured, size, .. } = self.header;
         let form = self.form(previous);
@@ -203,7 +205,7 @@ impl<'a> Media<'a> {
         1 + width(number) + width(take.0)
     }
 
-    /// Its size on the wire, were no fragment hollow.
+    /// The packet's size on the wire, counting the bytes that a simulated fragment stands for.
     pub fn encoded_len(&self) -> usize {
         let rest = match &self.fec {
             Fec::None => self.payload_len(),
@@ -213,7 +215,7 @@ impl<'a> Media<'a> {
         1 + width(self.number) + rest + usize::from(self.padding)
     }
 
-    /// The size of its payload, were no fragment hollow.
+    /// The size of the packet's payload, counting the bytes that a simulated fragment stands for.
     pub fn payload_len(&self) -> usize {
         let fragments =
             self.pairs().map(|(previous, part)| part.overhead(previous) + part.len as usize);
@@ -228,12 +230,13 @@ impl<'a> Media<'a> {
         }
     }
 
-    /// Each fragment, after the one before it.
+    /// Each fragment, paired with the one before it.
     fn pairs(&self) -> impl Iterator<Item = (Option<&Fragment<'a>>, &Fragment<'a>)> {
         std::iter::once(None).chain(self.fragments.iter().map(Some)).zip(&self.fragments)
     }
 
-    /// Reads a payload and any zeros after it. Only the simulator has one that `is_hollow`.
+    /// Reads a payload and any padding after it. `is_hollow` is for the simulator, whose fragments
+    /// have no bytes.
     pub fn decode_payload(
         number: u64,
         bytes: &'a [u8],

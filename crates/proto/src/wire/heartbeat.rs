@@ -1,24 +1,25 @@
-//! A relay's heartbeat of life to a viewer.
+//! A relay's heartbeat to a viewer.
 
 use super::bytes::{Malformed, Reader, put, zigzag};
 use crate::units::Time;
 
-/// The answer to a report that media does not answer: a standby's, a start, or one to an idle edge.
+/// A relay's answer to a viewer's report, when no media answers it: to a standby's report, to a
+/// start, or while the edge is idle.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct RelayHeartbeat {
-    /// When that report was sent. A link may hold packets all through an outage, and only this
-    /// tells a relay that is alive from one that was.
+    /// The `sent` time of the report being answered, echoed. A link may hold packets all through an
+    /// outage, and only this tells a relay that is alive from one that was.
     pub answers: Time,
     /// Whether the relay has a live base to send.
     pub live: bool,
-    /// Whether it has given up expecting one, as when the call has no camera.
+    /// Whether the relay has stopped expecting a base, as when the call has no camera.
     pub dry: bool,
-    /// Whether the viewer's burst is waiting its turn there.
+    /// Whether the viewer's next burst is waiting in the relay's pacer.
     pub queued: bool,
-    /// Whether it reaches no other relay, unless it is the ingest and has a live base. It may be
-    /// the last, or cut off.
+    /// Whether the relay reaches no other relay, because it is cut off or the last alive. False on
+    /// an ingest that has a live base.
     pub alone: bool,
-    /// Whether its own next frame of the base is overdue.
+    /// Whether the relay's own next frame of the base is overdue from upstream.
     pub starved: bool,
 }
 

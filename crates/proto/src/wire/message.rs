@@ -15,13 +15,13 @@ use crate::take::Take;
 use crate::unit::{Frame, TakeId, Track};
 use crate::units::Rate;
 
-/// The longest message that any party reads.
+/// The longest message that any peer reads.
 pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
 
-/// Starts a [`Message::Piece`], and no JSON.
+/// The first byte of a [`Message::Piece`]. No JSON starts with it.
 const PIECE: u8 = 0;
 
-/// Anything rare that must arrive.
+/// A control message: anything rare that must arrive.
 ///
 /// A build for browsers has no JSON code for what viewers never send or get, which keeps it small.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -72,22 +72,23 @@ pub enum Message {
         /// Which relay this is.
         relay: RelayId,
     },
-    /// To anyone: no. The connection then closes.
+    /// To any peer: a refusal. The connection then closes.
     Refused(Refusal),
-    /// To a viewer or a camera: find another relay. One that was welcomed is served until it has.
+    /// To a viewer or a camera: asks it to find another relay, like HTTP's GOAWAY. A client that
+    /// was welcomed is served until it has.
     Leave,
     /// To a viewer or a camera: a fresh ticket, to replace the last.
     Ticket {
-        /// It.
+        /// The new ticket.
         ticket: Ticket,
     },
 
-    /// To a viewer: where to connect. The first place is its edge, the second its standby. The
+    /// To a viewer: where to connect. The first endpoint is its edge, the second its standby. The
     /// answer to `Move` has at most as many as were asked for.
     Assignment {
         /// Up to two endpoints, on different relays.
         endpoints: Vec<Endpoint>,
-        /// What admits it there.
+        /// The ticket that admits the viewer at those endpoints.
         ticket: Ticket,
         /// The call's take, if it has one.
         take: Option<Take>,
@@ -100,8 +101,8 @@ pub enum Message {
     Waiting,
     /// To a viewer: the camera has finished. If it stays connected, it gets any later take.
     Ended,
-    /// From the ingest to a busy relay, and from there to one viewer: it should put another in that
-    /// relay's place once that answers. It may also stay.
+    /// From the ingest to a busy relay, and from there to one viewer: asks the viewer to replace
+    /// that relay by another, once the other answers. The viewer may decline.
     Migrate(Migration),
     /// From a home to a relay of another region, and from there to its viewers: how long media
     /// takes to cross. They shorten their playout delay by it.
@@ -129,9 +130,9 @@ pub enum Message {
         /// Each turn's time in milliseconds; 9,999 if it never became sharp.
         sharp_ms: Vec<u16>,
     },
-    /// From a viewer: it would like to know how fast its link is. Answered by `Estimate`.
+    /// From a viewer: asks for the relay's estimate of its bandwidth. Answered by `Estimate`.
     Gauge,
-    /// To a viewer that has asked.
+    /// To a viewer: the answer to `Gauge`.
     Estimate {
         /// The relay's estimate of its link; 0 if it has sent nothing on it.
         rate: Rate,
@@ -158,13 +159,13 @@ pub enum Message {
     /// To a camera: where its call should live, best first. Sent again when that changes.
     #[cfg_attr(target_family = "wasm", serde(skip))]
     Candidates {
-        /// Some may be dead.
+        /// The relays' endpoints. Some may be dead.
         endpoints: Vec<Endpoint>,
     },
     /// From a home to the camera: whether it is cut off from all other relays. If it is, the camera
     /// should look for a better home.
     Partitioned {
-        /// Whether it is.
+        /// True when the partition begins, and false when it ends.
         partitioned: bool,
     },
     /// From a camera to its homes, and from relay to relay: where the call lives.
@@ -183,17 +184,18 @@ pub enum Message {
         viewers: Vec<u32>,
     },
 
-    /// From a relay that is about to pull, and from the second home to the camera: what it
-    /// holds already, and need not be sent when a track starts.
+    /// From a relay that is about to pull, and from the second home to the camera: the frames that
+    /// the sender holds already, which need not be sent when a track starts.
     #[cfg_attr(target_family = "wasm", serde(skip))]
     Holds(Holds),
 
     /// From relay to relay, twice a second or more: how busy the sender is.
     #[cfg_attr(target_family = "wasm", serde(skip))]
     Load(Load),
-    /// From a relay whose trunks have gone unanswered: is it heard at all? Answered by `Pong`.
+    /// From a relay whose trunks have gone unanswered: asks whether any relay still hears it.
+    /// Answered by `Pong`.
     Ping,
-    /// From relay to relay: it is.
+    /// From relay to relay: the answer to `Ping`.
     Pong,
     /// From the relay that dialled: what to send it from now on.
     #[cfg_attr(target_family = "wasm", serde(skip))]
@@ -203,22 +205,23 @@ pub enum Message {
         /// Which tracks.
         want: Want,
     },
-    /// To a home: a viewer needs assignments. Answered by `Assigned`.
+    /// To a home: asks for an edge and a standby for a viewer. Answered by `Assigned`.
     #[cfg_attr(target_family = "wasm", serde(skip))]
     Assign {
         /// Matches the answer to the question.
         request_id: u64,
         /// Whether the viewer has yet to be admitted.
         newcomer: bool,
-        /// What it needs.
+        /// Which relays the viewer needs, and which to avoid.
         constraints: Constraints,
     },
-    /// From a home: assignments for a viewer. None, for a newcomer, means that the cluster is full.
+    /// From a home: the answer to `Assign`. No endpoints, for a newcomer, means that the cluster is
+    /// full.
     #[cfg_attr(target_family = "wasm", serde(skip))]
     Assigned {
-        /// From the question.
+        /// The `request_id` of the `Assign`.
         request_id: u64,
-        /// The assignments.
+        /// The edge, unless the viewer has one, then the standby.
         endpoints: Vec<Endpoint>,
     },
 
@@ -267,7 +270,7 @@ pub struct Holds {
 /// One viewer's move to a lighter relay.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Migration {
-    /// Where to.
+    /// The relay to move to.
     pub endpoint: Endpoint,
     /// If it is a standby that should move: the edge that its viewer must be on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -276,10 +279,11 @@ pub struct Migration {
     pub cause: MigrationCause,
 }
 
-/// The assignments that a viewer needs.
+/// Which relays a viewer needs to be assigned, and which to avoid.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Constraints {
-    /// The edge that it is keeping: it needs only a standby. If none, it needs both.
+    /// The edge that the viewer is keeping, so that it needs only a standby. If none, it needs
+    /// both.
     #[serde(default)]
     pub edge: Option<RelayId>,
     /// Relays that have failed it lately, to be used only for want of others: at most [`Self::MAX_AVOIDED`].
@@ -296,12 +300,12 @@ impl Constraints {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Want {
-    /// None.
+    /// No track.
     #[default]
     Nothing,
     /// The base and the sound.
     Base,
-    /// Those, and the levels that may be recorded.
+    /// The base, the sound, and the levels that may be recorded.
     Recorded,
     /// Every track.
     All,
@@ -311,9 +315,9 @@ pub enum Want {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{detail}")]
 pub struct Refusal {
-    /// For programs.
+    /// The reason, for programs.
     pub reason: Reason,
-    /// For people.
+    /// The reason in words, for people.
     pub detail: String,
     /// When to try again; none if that would not help.
     #[serde(default)]
@@ -333,7 +337,7 @@ impl Refusal {
 pub enum Reason {
     /// The peer speaks another version of the protocol.
     Version,
-    /// The call's name is not one.
+    /// The call's name is not valid.
     BadCall,
     /// The token or the ticket does not give the right.
     Denied,

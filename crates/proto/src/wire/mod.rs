@@ -1,4 +1,5 @@
-//! What parties say to each other, and its bytes. `docs/protocol.md` is the specification.
+//! What cameras, relays and viewers say to each other, and its encoding. `docs/protocol.md` is the
+//! specification.
 //!
 //! Media and feedback travel as [`Datagram`]s. Everything rare travels as a [`Message`] on one
 //! ordered stream.

@@ -1,4 +1,4 @@
-//! What flows against the media: arrival times, and a viewer's state.
+//! Feedback from the receiver of media: packets' arrival times, and a viewer's state.
 
 use std::ops::Range;
 
@@ -9,21 +9,23 @@ use crate::sphere::Gaze;
 use crate::unit::{Frame, TakeId, Track, UnitId};
 use crate::units::{Rate, Time, TimeDelta};
 
-/// When each of a run of media packets arrived. Runs overlap, so that one may be lost.
+/// When each of a run of media packets arrived, as in WebRTC's transport-wide congestion control
+/// feedback (TWCC, RFC 8888). Consecutive runs overlap, so that losing one costs nothing.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct TransportFeedback {
     /// When this was sent, on the receiver's clock.
     pub sent: Time,
     /// The number of the first packet described.
     pub first: u64,
-    /// For each packet from there, when it arrived, if it has. The last has.
+    /// The arrival time of each packet from `first` on; none if it has not come. The last one has
+    /// come.
     pub times: SmallVec<[Option<Time>; 12]>,
 }
 
 impl TransportFeedback {
     /// The most packets in one run. It leaves room in a datagram for the rest of a report.
     pub const MAX_PACKETS: usize = 320;
-    /// Arrival times are rounded down to this.
+    /// The resolution of arrival times on the wire. They are rounded down.
     pub const TICK: TimeDelta = TimeDelta(32);
 
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
@@ -58,20 +60,20 @@ impl TransportFeedback {
 /// A viewer's whole state. Each report replaces the last, and goes no further than its shard.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Report {
-    /// What came on this connection. Its `sent` orders reports.
+    /// The arrival times of this connection's packets. Its `sent` orders reports.
     pub arrivals: TransportFeedback,
     /// Whether the viewer wants media here. If not, this relay is its standby.
     pub active: bool,
-    /// What it is looking at.
+    /// Where the viewer is looking, and what its device can use.
     pub view: View,
-    /// When it will show which frame. None until it has had a first unit of the base.
+    /// The viewer's playout deadline. None until it has had a first unit of the base.
     pub due: Option<Due>,
     /// Present from when the viewer turns to this relay until a heartbeat has answered it. In a report that
     /// is not active it is an offer, which the relay takes up if it thinks that the edge has died.
     pub start: Option<Start>,
 }
 
-/// A head and a playout.
+/// A viewer's viewport: its direction, speed and size.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct View {
     /// When the gaze was sampled, on the viewer's clock.
@@ -80,7 +82,7 @@ pub struct View {
     pub gaze: Gaze,
     /// How fast its yaw and pitch were changing, in degrees a second.
     pub velocity_deg_s: [f32; 2],
-    /// The width and height of the viewport.
+    /// The width and height of the viewport, in degrees.
     pub fov_deg: [u8; 2],
     /// What its device can use.
     pub limits: Limits,
@@ -93,7 +95,7 @@ pub struct View {
 pub struct Stop {
     /// Where the view will come to rest.
     pub gaze: Gaze,
-    /// When it will, on the viewer's clock.
+    /// When the view will come to rest, on the viewer's clock.
     pub at: Time,
 }
 
@@ -153,7 +155,7 @@ impl Limits {
     }
 }
 
-/// Ties frames to the viewer's clock: later frames follow at the take's frame rate.
+/// A viewer's playout deadline for one frame. Later frames follow at the take's frame rate.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Due {
     /// The take being shown.
@@ -162,18 +164,20 @@ pub struct Due {
     pub frame: Frame,
     /// When that frame's units must have arrived, on the viewer's clock.
     pub at: Time,
-    /// Whether it has shown the frame before, and so holds that frame's chain of the base.
+    /// Whether the viewer has shown the frame before `frame`, and so holds that frame's chain of
+    /// the base.
     pub has_shown: bool,
 }
 
-/// What lets a relay carry on where another stopped.
+/// A viewer's request to a relay to start sending. It says what the viewer holds, so that the relay
+/// can carry on where another stopped.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Start {
     /// Counts the times that the viewer has turned to a relay. A new count is a new start.
     pub count: u32,
-    /// The link's rate as last seen; 0 if unknown.
+    /// The link's bandwidth as last estimated; 0 if unknown.
     pub rate: Rate,
-    /// The least recent round trip to this relay; 0 if unknown.
+    /// The recent minimum RTT to this relay; 0 if unknown.
     pub rtt: TimeDelta,
     /// Units of the take in [`Report::due`] that the viewer holds, each with its whole chain.
     pub holds: Vec<UnitId>,
@@ -186,7 +190,7 @@ pub struct Start {
 pub struct Partial {
     /// Its frame.
     pub frame: Frame,
-    /// From 1 to [`Start::MAX_GAPS`] of them.
+    /// The missing byte ranges: from 1 to [`Start::MAX_GAPS`] of them.
     pub gaps: Vec<Range<u32>>,
 }
 

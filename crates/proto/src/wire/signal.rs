@@ -111,15 +111,15 @@ fn opus(reader: &mut Reader<'_>) -> Result<Bytes, Malformed> {
     }
 }
 
-/// Tells the first copy of something that a participant has numbered from later copies.
+/// Drops duplicates of what participants have numbered, since each datagram arrives by two paths.
 #[derive(Debug, Default)]
 pub struct DuplicateFilter(VecDeque<(ParticipantId, u32)>);
 
 impl DuplicateFilter {
-    /// About a second of all that relays pass on in one call.
+    /// How many numbers are remembered: about a second of all that relays pass on in one call.
     const MEMORY: usize = 256;
 
-    /// Whether this number of this participant's is new. It is not from now on.
+    /// Records a participant's number, and returns whether it is the first copy.
     pub fn admit(&mut self, from: ParticipantId, number: u32) -> bool {
         if self.0.contains(&(from, number)) {
             return false;

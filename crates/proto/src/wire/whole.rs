@@ -8,10 +8,10 @@ use crate::unit::{Header, MAX_UNIT_BYTES, TakeId, Track, Unit, checksum};
 use crate::units::Time;
 
 impl Header {
-    /// The length of its encoding.
+    /// The length of an encoded header.
     pub const BYTES: usize = 31;
 
-    /// Appends it, in network order.
+    /// Appends the header, in network order.
     pub fn encode(&self, out: &mut Vec<u8>) {
         let Self { take, track, frame, parent, captured, size, checksum } = *self;
         out.put_u64(take.0);
@@ -59,13 +59,14 @@ impl Unit {
     }
 }
 
-/// A run of a unit's bytes, as a message. A keyframe sent in one go would queue before the bases.
+/// A range of a unit's bytes, as a message on the reliable stream. Units go in pieces because a
+/// whole keyframe would queue ahead of live media.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Piece {
     header: Header,
     offset: u32,
     len: u32,
-    /// Empty if the unit is hollow.
+    /// The bytes of the range; empty in the simulator, whose units have no payload.
     bytes: Bytes,
 }
 
