@@ -31,6 +31,9 @@ const POLICIES: &[Policy] = &[
     panorelay_relay::params::room::POLICY,
     panorelay_relay::params::session::POLICY,
 
+    // QUIC.
+    panorelay_node::transport::params::POLICY,
+
     // Recording.
     panorelay_recorder::params::POLICY,
 

@@ -190,10 +190,13 @@ impl<M: Machine + Send + 'static> Runner<M> {
         let read = clock::now();
         self.socket.receive(inbox, |batch| {
             self.host.prefetch_for(batch.iter().map(|(packet, _)| packet.bytes));
-            for &(packet, waited) in batch {
-                self.handle.stats.waited(waited);
+            // Packets that the kernel joined share a sender and a timestamp.
+            for joined in batch.chunk_by(|a, b| a.1 == b.1 && a.0.from == b.0.from) {
+                let waited = joined[0].1;
+                self.handle.stats.waited(waited, joined.len());
                 self.now = self.now.max(read - waited.min(MAX_BACKDATING));
-                self.host.receive(self.now, packet, &mut |burst| self.socket.send(burst));
+                let packets = joined.iter().map(|&(packet, _)| packet);
+                self.host.receive_all(self.now, packets, &mut |burst| self.socket.send(burst));
             }
         })
     }

@@ -49,8 +49,8 @@ impl ThreadStats {
         add(&self.busy_us, span.0 as u64);
     }
 
-    pub(crate) fn waited(&self, span: TimeDelta) {
-        add(&self.waits[((span.0 / STEP.0) as usize).min(STEPS - 1)], 1);
+    pub(crate) fn waited(&self, span: TimeDelta, packets: usize) {
+        add(&self.waits[((span.0 / STEP.0) as usize).min(STEPS - 1)], packets as u64);
     }
 }
 

@@ -34,8 +34,12 @@ impl Arrival {
         if fragment.header.take != self.take.id || is_too_large {
             return Err(BadUnit::Fragments);
         }
-        // A stream loses nothing, so no piece is ever too old to keep.
-        let Some(unit) = self.assembler.push(Time(0), &fragment)? else { return Ok(None) };
+        let unit = match piece.whole_unit() {
+            // A stream loses nothing, so no piece is ever too old to keep.
+            None => self.assembler.push(Time(0), &fragment)?,
+            whole => whole,
+        };
+        let Some(unit) = unit else { return Ok(None) };
         let frame = unit.header.frame;
         self.bytes += unit.header.size as usize;
         self.units.push(Arc::new(unit));

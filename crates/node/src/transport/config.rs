@@ -1,12 +1,16 @@
-//! How quinn is set up. It sees only the stream, so its congestion control never holds media back.
+//! How quinn is configured, with the fast path and without it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
-use quinn_proto::{ClientConfig, MtuDiscoveryConfig, ServerConfig, TransportConfig};
+use quinn_proto::{
+    AckFrequencyConfig, ClientConfig, MtuDiscoveryConfig, ServerConfig, TransportConfig,
+};
 
 use super::fastpath::{KeyExporting, SecretLog};
+use super::open_window::OpenWindow;
+use super::params::params;
 use super::webtransport;
 use crate::tls::{Identity, Trust};
 
@@ -14,37 +18,46 @@ use crate::tls::{Identity, Trust};
 pub const NATIVE_PROTOCOL: &[u8] = b"panorelay";
 
 /// The largest UDP payload: 1,500 bytes with IPv6 headers, or with IPv4 over PPPoE. Connections
-/// start at 1,200 bytes and try this size at once, so that they know before media flows.
+/// start at 1,200 bytes and probe this size at once, so that they know before media flows.
 pub const MAX_PACKET_BYTES: u16 = 1452;
 
-/// A lost handshake packet is sent again after three times this.
+/// The RTT assumed during the handshake. A lost packet is retransmitted after three times this.
 const INITIAL_RTT: Duration = Duration::from_millis(50);
-/// Machines notice silence far sooner, and a handshake has its own limit. This frees what they have
-/// forgotten, and lets a phone that has been in a lift go on without a new handshake.
+/// QUIC's idle timeout. Machines notice silence far sooner, so this only frees connections that they
+/// have forgotten, and lets a phone that has been in a lift go on without a new handshake.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
-/// Well within what the most forgetful NAT remembers.
+/// The interval between keep-alive packets: well below the shortest timeouts of NATs.
 const KEEP_ALIVE: Duration = Duration::from_millis(2500);
-/// How long a path that lost large packets is left at a small size.
+/// How long a path that lost large packets stays at a small MTU before it is probed again.
 const MTU_PROBE_INTERVAL: Duration = Duration::from_secs(10);
-/// Over half of the way from 1,200 bytes to the largest size, so that the first probe is of that.
-const SIZE_STEP_BYTES: u16 = 127;
-/// The longest first message, token and all. It is also the window until that has been accepted.
+/// The same without the fast path, where quinn takes any heavy loss for a smaller MTU.
+const QUINN_MTU_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// The least step of the MTU search. At over half of the range, the first probe is the largest.
+const MTU_STEP_BYTES: u16 = 127;
+/// Without the fast path: how much of a burst of datagrams quinn may queue, in each direction.
+const DATAGRAM_QUEUE_BYTES: usize = 96 << 10;
+/// Without the fast path: how long, and for how many packets, a peer is asked to delay its ACKs.
+/// Media has feedback of its own, so ACKs serve only the stream.
+const ACK_DELAY: Duration = Duration::from_millis(45);
+const ACK_EVERY_PACKETS: u32 = 64;
+/// The longest first message, token included. It is also the receive window until that is accepted.
 pub const MAX_HELLO_BYTES: u32 = 16 << 10;
-/// It allows 40 Mbit/s at 100 ms of round trip.
+
+/// Limits for cameras, viewers and shards. The window allows 40 Mbit/s at an RTT of 100 ms.
 const ORDINARY: StreamLimits = StreamLimits {
     window_bytes: 512 << 10,
     unsent_bytes: 4 << 20,
     keeps_buffer: false,
     local_pages_only: false,
 };
-/// It allows 330 Mbit/s, and a backlog well above a recorder's own windows.
+/// Limits for recorders. The window allows 330 Mbit/s at an RTT of 100 ms.
 const BULK: StreamLimits =
     StreamLimits { window_bytes: 4 << 20, unsent_bytes: 128 << 20, keeps_buffer: true, ..ORDINARY };
 
 /// What a peer is allowed on its stream.
 #[derive(Clone, Copy, Default)]
 pub(super) struct StreamLimits {
-    /// What may be under way, in each direction.
+    /// The flow control window, in each direction.
     pub window_bytes: u32,
     /// A peer that leaves more than this unread is dropped.
     pub unsent_bytes: usize,
@@ -54,71 +67,122 @@ pub(super) struct StreamLimits {
     pub local_pages_only: bool,
 }
 
+/// What encrypts, numbers and acknowledges the packets of an established connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PacketPath {
+    /// This crate's fast path, by which datagrams bypass quinn.
+    Fast,
+    /// Unmodified quinn.
+    Quinn,
+}
+
+impl PacketPath {
+    /// The one that `transport.fast_path` selects for this process.
+    pub fn configured() -> Self {
+        if params().fast_path { Self::Fast } else { Self::Quinn }
+    }
+
+    /// The configuration for a host that only dials.
+    pub fn client(self, trust: Trust) -> Config {
+        let mut tls = trust.client_config();
+        tls.alpn_protocols = vec![NATIVE_PROTOCOL.into()];
+        tls.resumption = rustls::client::Resumption::disabled();
+        if self == Self::Fast {
+            tls.key_log = Arc::new(SecretLog);
+        }
+        let tls = Arc::new(QuicClientConfig::try_from(tls).expect("the provider has AES-128-GCM"));
+        let mut client = match self {
+            Self::Fast => ClientConfig::new(Arc::new(KeyExporting(tls))),
+            Self::Quinn => ClientConfig::new(tls),
+        };
+        client.transport_config(Arc::new(self.for_media()));
+        Config { client, server: None, limits: ORDINARY, packet_path: self }
+    }
+
+    /// The configuration for a host that also accepts connections, from native peers and browsers.
+    pub fn server(self, identity: Identity, trust: Trust) -> Config {
+        let mut tls = identity.server_config();
+        tls.alpn_protocols = vec![NATIVE_PROTOCOL.into(), webtransport::BROWSER_PROTOCOL.into()];
+        tls.send_tls13_tickets = 0;
+        if self == Self::Fast {
+            tls.key_log = Arc::new(SecretLog);
+        }
+        let tls = Arc::new(QuicServerConfig::try_from(tls).expect("the provider has AES-128-GCM"));
+        let mut server = match self {
+            Self::Fast => ServerConfig::with_crypto(Arc::new(KeyExporting(tls))),
+            Self::Quinn => ServerConfig::with_crypto(tls),
+        };
+        let (two_way, one_way) = (webtransport::TWO_WAY_STREAMS, webtransport::ONE_WAY_STREAMS);
+        server.transport_config(Arc::new(accepting(self.for_media(), two_way, one_way)));
+        Config { server: Some(Arc::new(server)), ..self.client(trust) }
+    }
+
+    /// Transport settings under which quinn's congestion control never holds a datagram back.
+    fn for_media(self) -> TransportConfig {
+        let mut config = for_streams(ORDINARY);
+        if self == Self::Quinn {
+            let mut acks = AckFrequencyConfig::default();
+            acks.ack_eliciting_threshold(ACK_EVERY_PACKETS.into())
+                .max_ack_delay(Some(ACK_DELAY))
+                .reordering_threshold(0u8.into());
+            config
+                .datagram_receive_buffer_size(Some(DATAGRAM_QUEUE_BYTES))
+                .datagram_send_buffer_size(DATAGRAM_QUEUE_BYTES)
+                .ack_frequency_config(Some(acks))
+                .mtu_discovery_config(Some(mtu_discovery(QUINN_MTU_PROBE_INTERVAL)))
+                .congestion_controller_factory(Arc::new(OpenWindow::default()));
+        }
+        config
+    }
+}
+
 /// What the hosts of one process share. Cheap to clone.
 #[derive(Clone)]
 pub struct Config {
     pub(super) client: ClientConfig,
     pub(super) server: Option<Arc<ServerConfig>>,
     pub(super) limits: StreamLimits,
+    pub(super) packet_path: PacketPath,
 }
 
 impl Config {
-    /// For a host that only dials.
+    /// For a host that only dials, on the process's [`PacketPath`].
     pub fn client(trust: Trust) -> Self {
-        let mut tls = trust.client_config();
-        tls.alpn_protocols = vec![NATIVE_PROTOCOL.into()];
-        tls.resumption = rustls::client::Resumption::disabled();
-        tls.key_log = Arc::new(SecretLog);
-        let tls = QuicClientConfig::try_from(tls).expect("the provider has AES-128-GCM");
-        let mut client = ClientConfig::new(Arc::new(KeyExporting(Arc::new(tls))));
-        client.transport_config(Arc::new(dialling(ORDINARY)));
-        Self { client, server: None, limits: ORDINARY }
+        PacketPath::configured().client(trust)
     }
 
-    /// For a host that also accepts connections, from native peers and from browsers.
+    /// For a host that also accepts connections, on the process's [`PacketPath`].
     pub fn server(identity: Identity, trust: Trust) -> Self {
-        let mut tls = identity.server_config();
-        tls.alpn_protocols = vec![NATIVE_PROTOCOL.into(), webtransport::BROWSER_PROTOCOL.into()];
-        tls.send_tls13_tickets = 0;
-        tls.key_log = Arc::new(SecretLog);
-        let tls = QuicServerConfig::try_from(tls).expect("the provider has AES-128-GCM");
-        let mut server = ServerConfig::with_crypto(Arc::new(KeyExporting(Arc::new(tls))));
-        let streams =
-            accepting(ORDINARY, webtransport::TWO_WAY_STREAMS, webtransport::ONE_WAY_STREAMS);
-        server.transport_config(Arc::new(streams));
-        Self { server: Some(Arc::new(server)), ..Self::client(trust) }
+        PacketPath::configured().server(identity, trust)
     }
 
-    /// The same for a host without keys, which the pages of other machines must not reach.
+    /// Refuses browsers whose page is from another machine, as a relay without keys must.
     pub fn for_local_pages(mut self) -> Self {
         self.limits.local_pages_only = true;
         self
     }
 
-    /// The same for machines that send bulk as messages.
+    /// Suits machines that send bulk data as messages, under QUIC's own congestion control.
     pub fn bulk(mut self) -> Self {
         self.limits = StreamLimits { local_pages_only: self.limits.local_pages_only, ..BULK };
-        self.client.transport_config(Arc::new(dialling(BULK)));
+        self.client.transport_config(Arc::new(for_streams(BULK)));
         if let Some(server) = &mut self.server {
-            Arc::make_mut(server).transport_config(Arc::new(accepting(BULK, 1, 0)));
+            Arc::make_mut(server).transport_config(Arc::new(accepting(for_streams(BULK), 1, 0)));
         }
         self
     }
 }
 
-fn accepting(limits: StreamLimits, two_way_streams: u8, one_way_streams: u8) -> TransportConfig {
-    let mut config = dialling(limits);
+/// Lets a client open streams, within a small window until its first message has been accepted.
+fn accepting(mut config: TransportConfig, two_way: u8, one_way: u8) -> TransportConfig {
     config
-        .max_concurrent_bidi_streams(two_way_streams.into())
-        .max_concurrent_uni_streams(one_way_streams.into())
+        .max_concurrent_bidi_streams(two_way.into())
+        .max_concurrent_uni_streams(one_way.into())
         .receive_window(MAX_HELLO_BYTES.into());
     config
 }
 
-fn dialling(StreamLimits { window_bytes, .. }: StreamLimits) -> TransportConfig {
-    let mut discovery = MtuDiscoveryConfig::default();
-    discovery.upper_bound(MAX_PACKET_BYTES).minimum_change(SIZE_STEP_BYTES);
-    discovery.interval(MTU_PROBE_INTERVAL).black_hole_cooldown(MTU_PROBE_INTERVAL);
+fn for_streams(StreamLimits { window_bytes, .. }: StreamLimits) -> TransportConfig {
     let mut config = TransportConfig::default();
     config
         .max_concurrent_bidi_streams(0u8.into())
@@ -129,6 +193,13 @@ fn dialling(StreamLimits { window_bytes, .. }: StreamLimits) -> TransportConfig 
         .initial_rtt(INITIAL_RTT)
         .max_idle_timeout(IDLE_TIMEOUT.try_into().ok())
         .keep_alive_interval(Some(KEEP_ALIVE))
-        .mtu_discovery_config(Some(discovery));
+        .mtu_discovery_config(Some(mtu_discovery(MTU_PROBE_INTERVAL)));
     config
+}
+
+fn mtu_discovery(interval: Duration) -> MtuDiscoveryConfig {
+    let mut discovery = MtuDiscoveryConfig::default();
+    discovery.upper_bound(MAX_PACKET_BYTES).minimum_change(MTU_STEP_BYTES);
+    discovery.interval(interval).black_hole_cooldown(interval);
+    discovery
 }

@@ -8,11 +8,11 @@ use quinn_proto::{
     ConnectionError, ConnectionEvent, ConnectionHandle, Dir, Side, StreamEvent, StreamId,
 };
 
-use super::Sink;
 use super::fastpath::FastPath;
-use super::path::Path;
+use super::path::{Draft, Path};
 use super::stream::Stream;
 use super::webtransport::{self, Session};
+use super::{PacketPath, Sink};
 use crate::clock;
 
 /// How long a connection may take to open.
@@ -64,6 +64,7 @@ impl Connection {
         id: ConnId,
         handle: ConnectionHandle,
         quic: quinn_proto::Connection,
+        path: Path,
         stream: Stream,
     ) -> Self {
         let mut connection = Self {
@@ -72,7 +73,7 @@ impl Connection {
             needs_poll: true,
             established: false,
             unfinished: quic.side().is_server(),
-            path: Path::new(&quic),
+            path,
             handle,
             quic: Box::new(quic),
             timeout: Time::NEVER,
@@ -96,8 +97,12 @@ impl Connection {
         self.path.fast.iter().for_each(|fast| fast.keys.prefetch_for_sealing());
     }
 
-    pub fn on_packet(&mut self, event: ConnectionEvent) {
-        self.quic.handle_event(event);
+    /// Gives quinn a packet: from the network, or one that this connection's fast path `decrypted`.
+    pub fn on_packet(&mut self, event: ConnectionEvent, decrypted: bool) {
+        match &self.path.fast {
+            Some(fast) if decrypted => fast.hand_over(|| self.quic.handle_event(event)),
+            _ => self.quic.handle_event(event),
+        }
         self.follow_quinn();
     }
 
@@ -120,14 +125,36 @@ impl Connection {
 
     fn follow_quinn(&mut self) {
         self.needs_poll = true;
-        self.is_browser |=
-            self.path.follow(&mut self.quic).is_some_and(|it| it == webtransport::BROWSER_PROTOCOL);
+        if let Some(protocol) = self.path.follow(&mut self.quic) {
+            self.is_browser = protocol == webtransport::BROWSER_PROTOCOL;
+        }
     }
 
     /// Sends all that quinn has to send.
     pub fn transmit(&mut self, now: Time, buffer: &mut Vec<u8>, sink: Sink<'_>) {
+        if self.stream.has_new_messages() {
+            self.stream.write(&mut self.quic, false);
+        }
         self.path.transmit(now, &mut self.quic, buffer, sink);
         self.timeout = self.quic.poll_timeout().map_or(Time::NEVER, clock::time);
+    }
+
+    /// Sends a burst of datagrams.
+    pub fn send_burst(
+        &mut self,
+        now: Time,
+        draft: &mut Draft,
+        buffer: &mut Vec<u8>,
+        sink: Sink<'_>,
+    ) {
+        match self.path.kind {
+            PacketPath::Fast => self.path.seal_and_send(now, draft, sink),
+            PacketPath::Quinn => {
+                draft.queue_in(&mut self.quic);
+                self.transmit(now, buffer, sink);
+                self.needs_poll = true;
+            }
+        }
     }
 
     /// Whether the machine knows of it, and would have to be told of its end.
@@ -228,7 +255,6 @@ impl Connection {
 
     pub fn send(&mut self, message: &Message) -> Result<(), Malformed> {
         self.stream.queue(message)?;
-        self.stream.write(&mut self.quic, false);
         self.needs_poll = true;
         Ok(())
     }

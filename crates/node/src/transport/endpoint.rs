@@ -5,19 +5,21 @@ use std::collections::BinaryHeap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use bytes::BytesMut;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::prefetch::prefetch;
 use panorelay_proto::units::Time;
 use quinn_proto::{
-    ClientConfig, ConnectError, ConnectionHandle, EndpointConfig, Incoming, Transmit,
+    ClientConfig, ConnectError, ConnectionHandle, DatagramEvent, EndpointConfig, Incoming, Transmit,
 };
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::config::{Config, StreamLimits};
+use super::config::{Config, PacketPath, StreamLimits};
 use super::connection::{Connection, Phase};
 use super::handshake_limiter::{Decision, HandshakeLimiter, Load};
-use super::ids::Ids;
+use super::ids::{ID_BYTES, Ids};
+use super::path::Path;
 use super::stream::Stream;
 use super::tunnel::Tunnel;
 use crate::clock;
@@ -52,6 +54,7 @@ pub(super) struct Endpoint {
     handshakes: usize,
     serial: u64,
     limits: StreamLimits,
+    pub packet_path: PacketPath,
 }
 
 impl Endpoint {
@@ -82,6 +85,7 @@ impl Endpoint {
             handshakes: 0,
             serial: 0,
             limits: config.limits,
+            packet_path: config.packet_path,
         }
     }
 
@@ -139,7 +143,8 @@ impl Endpoint {
     ) -> usize {
         let slot = self.vacant.pop().expect("a slot was reserved");
         let stream = Stream::new(self.limits, quic.side());
-        let connection = Box::new(Connection::new(now, self.new_id(slot), handle, quic, stream));
+        let (id, path) = (self.new_id(slot), Path::new(&quic, self.packet_path));
+        let connection = Box::new(Connection::new(now, id, handle, quic, path, stream));
         self.handshakes += usize::from(connection.unfinished);
         self.slot_by_handle.insert(handle, slot);
         self.slots[slot] = Some(connection);
@@ -157,6 +162,19 @@ impl Endpoint {
 
     pub fn slot_with(&self, handle: ConnectionHandle) -> Option<usize> {
         self.slot_by_handle.get(&handle).copied()
+    }
+
+    /// Whether `id` was issued to the connection in `slot`, and has not been retired. quinn says so
+    /// only by routing a packet, so it is given one that is too short to draw a stateless reset.
+    pub fn is_id_of(&mut self, now: Time, slot: usize, id: &[u8; ID_BYTES]) -> bool {
+        const SHORT_HEADER: u8 = 0x40;
+        let Some(connection) = self.peek(slot) else { return false };
+        let (owner, peer) = (connection.handle, connection.path.peer);
+        let mut probe = BytesMut::from(&[SHORT_HEADER][..]);
+        probe.extend_from_slice(id);
+        let routed =
+            self.quic.handle(clock::instant(now), peer, None, None, probe, &mut Vec::new());
+        matches!(routed, Some(DatagramEvent::ConnectionEvent(handle, _)) if handle == owner)
     }
 
     pub fn get(&mut self, slot: usize) -> Option<&mut Connection> {

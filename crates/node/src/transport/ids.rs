@@ -18,6 +18,11 @@ pub fn tag_of(packet: &[u8]) -> Option<u32> {
     Some(u32::from_be_bytes(*packet.get(start..)?.first_chunk()?))
 }
 
+/// The connection ID of a packet with a short header.
+pub(super) fn id_of(packet: &[u8]) -> Option<&[u8; ID_BYTES]> {
+    packet.get(1..)?.first_chunk()
+}
+
 /// The slot that a packet with a short header claims to be for.
 pub(super) fn slot_of(packet: &[u8]) -> Option<usize> {
     Some(u16::from_be_bytes(*packet.get(5..)?.first_chunk()?).into())

@@ -3,9 +3,9 @@
 //! A [`Host`] is a machine with its connections. Whoever owns the socket feeds it, so a link
 //! shaper fits below it, and thousands of hosts can share one socket: see [`tag_of`].
 //!
-//! A packet comes in through `tick`, which has `fast path` open it. Its datagrams go straight to the
-//! machine, and all else to quinn, whose state `connection` turns into events. Bursts leave
-//! through `path`.
+//! A packet comes in through `tick`, which has `fastpath` decrypt it. Its datagrams go straight to
+//! the machine, and all other frames to quinn, whose state `connection` turns into events. Bursts
+//! leave through `path`. With [`PacketPath::Quinn`], quinn handles whole packets instead.
 
 mod config;
 mod connection;
@@ -13,6 +13,8 @@ mod endpoint;
 mod fastpath;
 mod handshake_limiter;
 mod ids;
+mod open_window;
+pub mod params;
 mod path;
 mod stream;
 mod tick;
@@ -21,7 +23,7 @@ mod webtransport;
 
 use std::net::{IpAddr, SocketAddr};
 
-pub use config::{Config, MAX_PACKET_BYTES, NATIVE_PROTOCOL};
+pub use config::{Config, MAX_PACKET_BYTES, NATIVE_PROTOCOL, PacketPath};
 use connection::Connection;
 use endpoint::Endpoint;
 pub(crate) use handshake_limiter::network;
@@ -105,6 +107,20 @@ impl<M: Machine> Host<M> {
     /// Takes in one packet.
     pub fn receive(&mut self, now: Time, packet: Packet<'_>, sink: Sink<'_>) {
         self.tick(now, sink, |machine, net| net.receive(packet, machine));
+    }
+
+    /// Takes in packets that arrived together. It costs less than taking each in by itself.
+    pub fn receive_all<'a>(
+        &mut self,
+        now: Time,
+        packets: impl Iterator<Item = Packet<'a>>,
+        sink: Sink<'_>,
+    ) {
+        self.tick(now, sink, |machine, net| {
+            for packet in packets {
+                net.receive(packet, machine);
+            }
+        });
     }
 
     /// Asks the processor for what taking in these packets needs. It changes nothing.

@@ -2,11 +2,13 @@
 
 use std::net::{IpAddr, SocketAddr};
 
+use bytes::Bytes;
 use panorelay_proto::units::Time;
 use panorelay_proto::wire::Datagram;
+use quinn_proto::crypto::rustls::HandshakeData;
 
 use super::fastpath::{FastPath, HandshakeResult, short_packet_start};
-use super::{Burst, MAX_PACKET_BYTES, Sink};
+use super::{Burst, MAX_PACKET_BYTES, PacketPath, Sink};
 use crate::clock;
 
 /// As many full packets as one system call takes.
@@ -14,7 +16,8 @@ const BURST_PACKETS: usize = 65_000 / MAX_PACKET_BYTES as usize;
 /// What every path carries.
 const MIN_PACKET_BYTES: usize = 1200;
 
-/// Packets of one connection, end to end, that have yet to be sealed.
+/// One connection's next burst, end to end: packets that have yet to be sealed, or, without the
+/// fast path, bare datagrams.
 #[derive(Default)]
 pub(super) struct Draft {
     bytes: Vec<u8>,
@@ -25,11 +28,21 @@ impl Draft {
     pub fn is_full(&self) -> bool {
         self.sizes.len() >= BURST_PACKETS
     }
+
+    /// Moves the datagrams to quinn's queue. Any that it cannot take are lost, as on a full link.
+    pub fn queue_in(&mut self, quic: &mut quinn_proto::Connection) {
+        let mut bytes = Bytes::copy_from_slice(&self.bytes);
+        self.bytes.clear();
+        for size in self.sizes.drain(..) {
+            quic.datagrams().send(bytes.split_to(size), true).ok();
+        }
+    }
 }
 
 /// A connection's fast path, and a copy of what it needs from quinn, whose own state is large and cold.
 pub(super) struct Path {
-    /// None until the handshake has made keys.
+    pub kind: PacketPath,
+    /// None until the handshake has made keys, and always with [`PacketPath::Quinn`].
     pub fast: Option<FastPath>,
     pub peer: SocketAddr,
     local_ip: Option<IpAddr>,
@@ -40,9 +53,9 @@ pub(super) struct Path {
 }
 
 impl Path {
-    pub fn new(quic: &quinn_proto::Connection) -> Self {
+    pub fn new(quic: &quinn_proto::Connection, kind: PacketPath) -> Self {
         let (peer, local_ip) = (quic.remote_address(), quic.local_ip());
-        Self { fast: None, peer, local_ip, may_move: quic.side().is_server(), capacity: 0 }
+        Self { kind, fast: None, peer, local_ip, may_move: quic.side().is_server(), capacity: 0 }
     }
 
     /// Whether quinn would listen to this address. What it would drop must not be acknowledged.
@@ -50,14 +63,21 @@ impl Path {
         self.may_move || from == self.peer
     }
 
-    /// Catches up with quinn, and gives the protocol agreed if keys have just been made.
+    /// Refreshes the copy of quinn's state. During the handshake, returns what ALPN has agreed.
     pub fn follow(&mut self, quic: &mut quinn_proto::Connection) -> Option<Vec<u8>> {
-        (self.peer, self.capacity) =
-            (quic.remote_address(), quic.datagrams().max_size().unwrap_or(0));
-        let HandshakeResult { protocol, keys } =
-            self.fast.is_none().then(|| HandshakeResult::take(quic))??;
-        self.fast = Some(FastPath::new(keys?, self.peer));
-        protocol
+        self.peer = quic.remote_address();
+        self.capacity = quic.datagrams().max_size().unwrap_or(0);
+        match self.kind {
+            PacketPath::Fast if self.fast.is_none() => {
+                let HandshakeResult { protocol, keys, handover } = HandshakeResult::take(quic)?;
+                self.fast = Some(FastPath::new(keys?, handover, self.peer));
+                protocol
+            }
+            PacketPath::Quinn if quic.is_handshaking() => {
+                quic.crypto_session().handshake_data()?.downcast::<HandshakeData>().ok()?.protocol
+            }
+            _ => None,
+        }
     }
 
     /// Sends all that quinn has to send.
@@ -70,23 +90,27 @@ impl Path {
     ) {
         while let Some(transmit) = quic.poll_transmit(clock::instant(now), BURST_PACKETS, buffer) {
             let (to, local_ip) = (transmit.destination, transmit.src_ip);
-            let (packet_bytes, mut worth_sending) =
-                (transmit.segment_size.unwrap_or(transmit.size), false);
-            for payload in buffer.chunks_mut(packet_bytes) {
-                let start = short_packet_start(payload);
-                worth_sending |= start != Some(0);
-                if let Some(start) = start {
-                    let fast =
-                        self.fast.as_mut().expect("quinn's keys and the fast's come together");
-                    worth_sending |=
-                        fast.seal_for_quinn(&mut payload[start..], to, to == self.peer);
-                }
-            }
-            if worth_sending {
+            let packet_bytes = transmit.segment_size.unwrap_or(transmit.size);
+            if self.kind == PacketPath::Quinn || self.seal_for_quinn(buffer, packet_bytes, to) {
                 sink(Burst { to, local_ip, bytes: buffer, packet_bytes });
             }
             buffer.clear();
         }
+    }
+
+    /// Encrypts the 1-RTT packets among quinn's. Returns whether any packet is worth sending.
+    fn seal_for_quinn(&mut self, packets: &mut [u8], packet_bytes: usize, to: SocketAddr) -> bool {
+        let mut worth_sending = false;
+        for payload in packets.chunks_mut(packet_bytes) {
+            let start = short_packet_start(payload);
+            worth_sending |= start != Some(0);
+            if let Some(start) = start {
+                let fast =
+                    self.fast.as_mut().expect("quinn gets 1-RTT keys when the fast path does");
+                worth_sending |= fast.seal_for_quinn(&mut payload[start..], to, to == self.peer);
+            }
+        }
+        worth_sending
     }
 
     fn usable_fast_path(&mut self) -> Option<&mut FastPath> {
@@ -96,10 +120,13 @@ impl Path {
     /// Adds a packet to a burst. One that the path cannot take now is lost like any other.
     pub fn draft(&mut self, prefix: &[u8], datagram: &Datagram<'_>, draft: &mut Draft) {
         let (capacity, start) = (self.capacity, draft.bytes.len());
-        if self
-            .usable_fast_path()
-            .is_some_and(|fast| fast.write(prefix, datagram, capacity, &mut draft.bytes))
-        {
+        if self.kind == PacketPath::Quinn {
+            draft.bytes.extend_from_slice(prefix);
+            datagram.encode(&mut draft.bytes);
+        } else if let Some(fast) = self.usable_fast_path() {
+            fast.write(prefix, datagram, capacity, &mut draft.bytes);
+        }
+        if draft.bytes.len() > start {
             draft.sizes.push(draft.bytes.len() - start);
         }
     }
@@ -113,13 +140,13 @@ impl Path {
         if let Some(fast) = self.usable_fast_path().filter(|fast| fast.ack_due() != Time::NEVER) {
             fast.write_empty(&mut draft.bytes);
             draft.sizes.push(draft.bytes.len());
-            self.send(now, draft, sink);
+            self.seal_and_send(now, draft, sink);
         }
         self.fast.iter_mut().for_each(FastPath::skip_ack);
     }
 
     /// Seals and sends a burst, with an acknowledgement in its last packet if there is room.
-    pub fn send(&mut self, now: Time, draft: &mut Draft, sink: Sink<'_>) {
+    pub fn seal_and_send(&mut self, now: Time, draft: &mut Draft, sink: Sink<'_>) {
         let (Some(fast), [earlier @ .., last]) = (&mut self.fast, &mut draft.sizes[..]) else {
             return;
         };

@@ -8,8 +8,9 @@ use quinn_proto::{ReadError, Side, StreamId};
 
 use super::config::{MAX_HELLO_BYTES, StreamLimits};
 
-/// Enough for all of a piece but its payload.
-const HEAD_ROOM_BYTES: usize = 40;
+/// Messages are handed to quinn in chunks of about this size. For every packet that it sends, quinn
+/// walks all unacknowledged chunks, so many small ones cost more than copying does.
+const CHUNK_BYTES: usize = 128 << 10;
 
 /// How far a peer has come with its first message.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -35,9 +36,11 @@ pub(super) struct Stream {
     pub ended: bool,
     /// Whether a message was ever queued.
     pub used: bool,
-    /// What QUIC has yet to take, and its size. Recorded units are shared with QUIC, not copied.
+    /// The chunks that quinn has yet to take, the one that is being filled, and the size of all.
     unsent: VecDeque<Bytes>,
+    filling: Vec<u8>,
     unsent_bytes: usize,
+    has_new_messages: bool,
     pub limits: StreamLimits,
     peer: PeerState,
 }
@@ -49,21 +52,37 @@ impl Stream {
     }
 
     pub fn queue(&mut self, message: &Message) -> Result<(), Malformed> {
-        let mut head = Vec::with_capacity(HEAD_ROOM_BYTES);
-        let payload = message.encode_head(&mut head);
-        let unsent_bytes = self.unsent_bytes + head.len() + payload.len();
+        let start = self.filling.len();
+        message.encode(&mut self.filling);
+        let unsent_bytes = self.unsent_bytes + self.filling.len() - start;
         if unsent_bytes > self.limits.unsent_bytes {
+            self.filling.truncate(start);
             return Err(Malformed("reading: messages are piling up"));
         }
         self.unsent_bytes = unsent_bytes;
-        self.unsent.extend([head.into(), payload].into_iter().filter(|part| !part.is_empty()));
-        self.used = true;
+        (self.used, self.has_new_messages) = (true, true);
+        if self.filling.len() >= CHUNK_BYTES {
+            // More is likely to follow. The spare half takes the message that fills the next chunk.
+            let full =
+                std::mem::replace(&mut self.filling, Vec::with_capacity(CHUNK_BYTES * 3 / 2));
+            self.unsent.push_back(full.into());
+        }
         Ok(())
+    }
+
+    /// Whether messages have been queued since the last [`Self::write`].
+    pub fn has_new_messages(&self) -> bool {
+        self.has_new_messages
     }
 
     /// Hands QUIC as much as it takes, and with `last` ends the stream once that is everything.
     pub fn write(&mut self, quic: &mut quinn_proto::Connection, last: bool) {
         let Some(id) = self.id else { return };
+        self.has_new_messages = false;
+        let filling = std::mem::take(&mut self.filling);
+        if !filling.is_empty() {
+            self.unsent.push_back(filling.into());
+        }
         // quinn says when there is room again only after it has refused a write outright.
         while !self.unsent.is_empty()
             && let Ok(written) = quic.send_stream(id).write_chunks(self.unsent.as_mut_slices().0)

@@ -11,9 +11,9 @@ use quinn_proto::{DatagramEvent, Transmit};
 
 use super::connection::Phase;
 use super::endpoint::Endpoint;
-use super::fastpath::{Opened, short_packet_start};
+use super::fastpath::{Opened, StreamRun, short_packet_start};
 use super::path::Draft;
-use super::{Burst, Packet, Sink, ids};
+use super::{Burst, Packet, PacketPath, Sink, ids};
 use crate::clock;
 
 /// Buffers that all the hosts of a thread take turns with, so that they stay in the cache.
@@ -21,6 +21,7 @@ use crate::clock;
 struct Scratch {
     opened: Opened,
     draft: Draft,
+    run: StreamRun,
     /// For quinn's packets.
     buffer: Vec<u8>,
     /// Slots to look at when the tick ends.
@@ -38,18 +39,30 @@ pub(super) struct Tick<'a> {
     scratch: Box<Scratch>,
     /// The slot whose burst is being drafted.
     drafting: Option<usize>,
+    /// The slot whose stream data is being joined, and the addresses of its packets.
+    joining: Option<(usize, Packet<'static>)>,
 }
 
 impl<'a> Tick<'a> {
     pub fn new(endpoint: &'a mut Endpoint, now: Time, sink: Sink<'a>) -> Self {
-        Self { endpoint, now, sink, scratch: SCRATCH.take().unwrap_or_default(), drafting: None }
+        Self {
+            endpoint,
+            now,
+            sink,
+            scratch: SCRATCH.take().unwrap_or_default(),
+            drafting: None,
+            joining: None,
+        }
     }
 
     /// Takes in a UDP payload: any packets of the handshake, then at most one other.
     pub fn receive(&mut self, packet: Packet<'_>, machine: &mut impl Machine) {
-        let start = short_packet_start(packet.bytes);
+        let start = match self.endpoint.packet_path {
+            PacketPath::Fast => short_packet_start(packet.bytes),
+            PacketPath::Quinn => None,
+        };
         if start != Some(0) {
-            self.give_quinn(packet, packet.bytes.into(), machine);
+            self.give_quinn(packet, packet.bytes.into(), None, machine);
         }
         let Some(start) = start else { return };
         let mut opened = std::mem::take(&mut self.scratch.opened);
@@ -58,7 +71,7 @@ impl<'a> Tick<'a> {
         self.scratch.opened = opened;
         if !genuine && start == 0 {
             // It may be a stateless reset, or deserve one.
-            self.give_quinn(packet, packet.bytes.into(), machine);
+            self.give_quinn(packet, packet.bytes.into(), None, machine);
         }
     }
 
@@ -69,60 +82,111 @@ impl<'a> Tick<'a> {
         opened: &mut Opened,
         machine: &mut impl Machine,
     ) -> Option<()> {
-        let slot = ids::slot_of(packet.bytes)?;
+        let (slot, id) = (ids::slot_of(packet.bytes)?, ids::id_of(packet.bytes)?);
+        // Nearly every packet has the same connection ID as the last, so quinn is seldom asked.
+        let is_last_id = self.endpoint.peek(slot)?.path.fast.as_ref()?.last_id == Some(*id);
+        if !is_last_id && !self.endpoint.is_id_of(self.now, slot, id) {
+            return None;
+        }
         let connection =
             self.endpoint.get(slot).filter(|it| it.established && it.path.hears(packet.from))?;
-        let (conn, prefix, peer) =
-            (connection.id, connection.datagram_prefix(), connection.path.peer);
+        let (peer, is_over) = (connection.path.peer, connection.phase == Phase::Over);
         let fast = connection.path.fast.as_mut()?;
-        match fast.open(self.now, packet.bytes, opened) {
+        let is_settled = packet.from == peer && peer == fast.validated && !is_over;
+        match fast.open(self.now, packet.bytes, is_settled, opened) {
             Ok(genuine) => genuine.then_some(())?,
             Err(malformed) => {
                 self.reject(slot, malformed);
                 return Some(());
             }
         }
-        // Only the newest packet can move a connection to another address.
-        let from = if opened.is_newest { packet.from } else { peer };
-        let unsettled = from != peer || peer != fast.validated || connection.phase == Phase::Over;
-        let inner = fast.inner_packet(packet.bytes, opened, unsettled && opened.is_newest);
+        fast.last_id = Some(*id);
         let needs_immediate_ack = fast.needs_immediate_ack();
+        // Only the newest packet can move a connection to another address (RFC 9000, section 9.3).
+        let from = if opened.is_newest { packet.from } else { peer };
+        let must_reach_quinn = !is_settled && opened.is_newest;
         if opened.found_black_hole {
             connection.restart_mtu_discovery(self.now);
         }
         if needs_immediate_ack {
             self.acknowledge(slot);
         }
-        if let Some(inner) = inner {
-            self.give_quinn(Packet { from, ..packet }, inner, machine);
+        self.pass_on(slot, Packet { from, ..packet }, opened, must_reach_quinn, machine);
+        for range in &opened.datagrams {
+            self.deliver_datagram(slot, &opened.payload[range.clone()], machine);
         }
-        self.deliver_datagrams(slot, conn, prefix, opened, machine);
-        self.scratch.touched.push(slot);
+        self.touch(slot);
         Some(())
     }
 
-    /// Gives the machine a packet's datagrams, each of which must begin with `prefix`.
-    fn deliver_datagrams(
+    /// Passes a decrypted packet's frames on to quinn, in order. Stream data waits for more.
+    fn pass_on(
         &mut self,
         slot: usize,
-        conn: ConnId,
-        prefix: &[u8],
+        packet: Packet<'_>,
         opened: &Opened,
+        must_reach_quinn: bool,
         machine: &mut impl Machine,
-    ) {
-        for bytes in opened.datagrams.iter().map(|range| &opened.payload[range.clone()]) {
-            if self.endpoint.get(slot).is_none_or(|connection| connection.phase != Phase::Open) {
-                return;
+    ) -> Option<()> {
+        let continues_run = self.joining.is_some_and(|(joining, _)| joining == slot)
+            && opened.stream.as_ref().is_some_and(|it| self.scratch.run.is_continued_by(it));
+        if !continues_run {
+            self.finish_run(machine);
+        }
+        let fast = self.endpoint.get(slot)?.path.fast.as_mut()?;
+        if let Some(frame) = &opened.stream {
+            if !continues_run {
+                fast.begin_run(frame, &mut self.scratch.run);
+                self.joining = Some((slot, Packet { bytes: &[], ..packet }));
             }
-            let bytes = bytes.strip_prefix(prefix).ok_or(Malformed("session"));
-            match bytes.and_then(Datagram::decode) {
-                Ok(datagram) => machine.handle(self.now, conn, Event::Datagram(datagram), self),
-                Err(malformed) => self.reject(slot, malformed),
-            }
+            self.scratch.run.append(frame, &opened.payload);
+        }
+        if let Some(inner) = fast.inner_packet(packet.bytes, opened, must_reach_quinn) {
+            self.give_quinn(packet, inner, Some(slot), machine);
+        } else if !opened.datagrams.is_empty() {
+            self.finish_run(machine);
+        }
+        Some(())
+    }
+
+    /// Gives quinn the stream data that has been joined, if there is any.
+    fn finish_run(&mut self, machine: &mut impl Machine) {
+        if let Some((slot, origin)) = self.joining.take() {
+            let packet = self.scratch.run.take();
+            self.give_quinn(origin, packet, Some(slot), machine);
         }
     }
 
-    fn give_quinn(&mut self, packet: Packet<'_>, bytes: BytesMut, machine: &mut impl Machine) {
+    /// Has a slot looked at when the tick ends.
+    fn touch(&mut self, slot: usize) {
+        if self.scratch.touched.last() != Some(&slot) {
+            self.scratch.touched.push(slot);
+        }
+    }
+
+    /// Gives the machine a datagram, if its connection is still open.
+    fn deliver_datagram(&mut self, slot: usize, bytes: &[u8], machine: &mut impl Machine) {
+        let Some(connection) = self.endpoint.peek(slot).filter(|it| it.phase == Phase::Open) else {
+            return;
+        };
+        let bytes = bytes.strip_prefix(connection.datagram_prefix()).ok_or(Malformed("session"));
+        match bytes.and_then(Datagram::decode) {
+            Ok(datagram) => {
+                machine.handle(self.now, connection.id, Event::Datagram(datagram), self)
+            }
+            Err(malformed) => self.reject(slot, malformed),
+        }
+    }
+
+    /// Gives quinn a packet from the network, or one that was `decrypted_by` a slot's fast path.
+    fn give_quinn(
+        &mut self,
+        packet: Packet<'_>,
+        bytes: BytesMut,
+        decrypted_by: Option<usize>,
+        machine: &mut impl Machine,
+    ) {
+        self.finish_run(machine);
         self.send_draft();
         let (at, buffer) = (clock::instant(self.now), &mut self.scratch.buffer);
         let outcome = match self.endpoint.quic.handle(
@@ -136,7 +200,8 @@ impl<'a> Tick<'a> {
             Some(DatagramEvent::ConnectionEvent(handle, event)) => {
                 let slot =
                     self.endpoint.slot_with(handle).expect("quinn knows only our connections");
-                self.endpoint.get(slot).expect("the slot is in use").on_packet(event);
+                let connection = self.endpoint.get(slot).expect("the slot is in use");
+                connection.on_packet(event, decrypted_by == Some(slot));
                 Ok(slot)
             }
             Some(DatagramEvent::NewConnection(incoming)) => {
@@ -183,7 +248,12 @@ impl<'a> Tick<'a> {
             let conn = connection.id;
             machine.handle(self.now, conn, event, self);
         }
-        self.scratch.touched.push(slot);
+        while self.endpoint.packet_path == PacketPath::Quinn
+            && let Some(bytes) = self.endpoint.get(slot).and_then(|it| it.quic.datagrams().recv())
+        {
+            self.deliver_datagram(slot, &bytes, machine);
+        }
+        self.touch(slot);
     }
 
     /// Ends a connection because of what the peer did, and has the machine told.
@@ -191,7 +261,7 @@ impl<'a> Tick<'a> {
         let Some(connection) = self.endpoint.get(slot) else { return };
         let conn = connection.reject(self.now, malformed).map(|_| connection.id);
         self.endpoint.failed.extend(conn);
-        self.scratch.touched.push(slot);
+        self.touch(slot);
     }
 
     /// Ends a tunnel, and has the machine told.
@@ -205,13 +275,14 @@ impl<'a> Tick<'a> {
         for slot in 0..self.endpoint.slot_count() {
             if let Some(connection) = self.endpoint.get(slot) {
                 connection.abort(self.now, "");
-                self.scratch.touched.push(slot);
+                self.touch(slot);
             }
         }
     }
 
     /// Sends whatever the tick has left to send.
     pub fn finish(mut self, machine: &mut impl Machine) {
+        self.finish_run(machine);
         while let Some(conn) = self.endpoint.failed.pop() {
             machine.handle(self.now, conn, Event::Closed, &mut self);
         }
@@ -228,8 +299,12 @@ impl<'a> Tick<'a> {
     }
 
     fn send_draft(&mut self) {
-        if let Some(connection) = self.drafting.take().and_then(|slot| self.endpoint.get(slot)) {
-            connection.path.send(self.now, &mut self.scratch.draft, self.sink);
+        let Some(slot) = self.drafting.take() else { return };
+        let Some(connection) = self.endpoint.get(slot) else { return };
+        let Scratch { draft, buffer, touched, .. } = &mut *self.scratch;
+        connection.send_burst(self.now, draft, buffer, self.sink);
+        if connection.path.kind == PacketPath::Quinn {
+            touched.push(slot);
         }
     }
 }
@@ -238,7 +313,7 @@ impl Net for Tick<'_> {
     fn dial(&mut self, address: SocketAddr) -> ConnId {
         match self.endpoint.dial(self.now, address) {
             Ok(slot) => {
-                self.scratch.touched.push(slot);
+                self.touch(slot);
                 self.endpoint.get(slot).expect("the slot is in use").id
             }
             Err(error) => {
@@ -255,15 +330,15 @@ impl Net for Tick<'_> {
         self.endpoint.tunnels.remove(&conn);
         if let Some((slot, connection)) = self.endpoint.find(conn) {
             connection.close(self.now);
-            self.scratch.touched.push(slot);
+            self.touch(slot);
         }
     }
 
     fn send(&mut self, conn: ConnId, message: Message) {
         self.send_draft();
         if let Some((slot, connection)) = self.endpoint.find(conn) {
-            self.scratch.touched.push(slot);
             connection.send(&message).unwrap_or_else(|malformed| self.reject(slot, malformed));
+            self.touch(slot);
         } else if self.endpoint.tunnels.get(&conn).is_some_and(|to| to.send(&message).is_err()) {
             self.fail(conn);
         }

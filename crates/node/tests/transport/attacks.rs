@@ -5,12 +5,12 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use panorelay_node::tls::{Identity, Trust};
-use panorelay_node::transport::{Config, Host, Packet};
+use panorelay_node::transport::{Host, Packet};
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::Message;
 
-use crate::world::{Probe, SERVER, World, datagram};
-use crate::{CLIENT, SECOND, message_of};
+use super::PATH;
+use crate::world::{CLIENT, Probe, SECOND, SERVER, World, datagram, message_of};
 
 /// Loses every packet from now on, and keeps a copy.
 fn intercept(world: &mut World) -> Rc<RefCell<Vec<Vec<u8>>>> {
@@ -25,7 +25,7 @@ fn intercept(world: &mut World) -> Rc<RefCell<Vec<Vec<u8>>>> {
 
 #[test]
 fn nothing_leaves_in_the_clear() {
-    let (mut world, up, _) = World::connected();
+    let (mut world, up, _) = World::connected(PATH);
     let packets = intercept(&mut world);
     world.act(CLIENT, |net| net.send(up, message_of(9000)));
     world.burst(CLIENT, up, 9);
@@ -37,7 +37,7 @@ fn nothing_leaves_in_the_clear() {
 
 #[test]
 fn a_packet_counts_once_and_only_as_it_was_sent() {
-    let (mut world, up, _) = World::connected();
+    let (mut world, up, _) = World::connected(PATH);
     let packets = intercept(&mut world);
     world.act(CLIENT, |net| net.send_datagram(up, datagram(60)));
     let packet = packets.borrow()[0].clone();
@@ -56,19 +56,19 @@ fn a_packet_counts_once_and_only_as_it_was_sent() {
 
 #[test]
 fn a_packet_dressed_as_already_opened_is_not_believed() {
-    let (mut world, up, _) = World::connected();
+    let (mut world, up, _) = World::connected(PATH);
     let packets = intercept(&mut world);
     world.act(CLIENT, |net| net.send(up, Message::Waiting));
     let id = packets.borrow()[0][1..11].to_vec();
     let close_frame = [0x1d, 0, 0];
-    world.inject(&[&[0x43], &id[..], &[0, 0, 0, 99], &close_frame, &[0; 19]].concat());
+    world.inject(&[&[0x43], &id[..], &[0, 0, 0, 99], &close_frame, &[0xa5; 19]].concat());
     world.run(SECOND);
     assert_eq!(world.probe(SERVER).closed, []);
 }
 
 #[test]
 fn media_cannot_be_aimed_at_an_address_that_does_not_answer() {
-    let (mut world, up, down) = World::connected();
+    let (mut world, up, down) = World::connected(PATH);
     let home = world.peers[CLIENT].address;
     world.peers[CLIENT].address = "127.6.6.6:6".parse().unwrap();
     world.act(CLIENT, |net| net.send_datagram(up, datagram(60)));
@@ -81,7 +81,7 @@ fn media_cannot_be_aimed_at_an_address_that_does_not_answer() {
 
 #[test]
 fn a_copy_that_comes_first_from_elsewhere_does_not_swallow_a_message() {
-    let (mut world, up, down) = World::connected();
+    let (mut world, up, down) = World::connected(PATH);
     world.act(CLIENT, |net| net.send(up, Message::Waiting));
     world.run(SECOND);
     let packets = intercept(&mut world);
@@ -94,7 +94,7 @@ fn a_copy_that_comes_first_from_elsewhere_does_not_swallow_a_message() {
 
 #[test]
 fn one_shard_cannot_be_asked_to_reset_a_connection_of_another() {
-    let config = Config::server(Identity::self_signed(), Trust::loopback());
+    let config = PATH.server(Identity::self_signed(), Trust::loopback());
     let overheard =
         Packet { from: "127.6.6.6:6".parse().unwrap(), local_ip: None, bytes: &[64; 99] };
     let [first, second] = [(); 2].map(|()| {
@@ -108,7 +108,7 @@ fn one_shard_cannot_be_asked_to_reset_a_connection_of_another() {
 
 #[test]
 fn a_stranger_cannot_start_with_a_long_message() {
-    let (mut world, up, down) = World::connected();
+    let (mut world, up, down) = World::connected(PATH);
     let before = world.peers[CLIENT].packets;
     world.act(CLIENT, |net| net.send(up, message_of(900_000)));
     world.run(SECOND);
@@ -118,7 +118,7 @@ fn a_stranger_cannot_start_with_a_long_message() {
 
 #[test]
 fn a_viewer_cannot_send_a_long_message_later_either() {
-    let (mut world, up, down) = World::connected();
+    let (mut world, up, down) = World::connected(PATH);
     let hello = Hello::new(&"hall".parse().unwrap(), "");
     world.act(CLIENT, |net| net.send(up, Message::Join { hello, ticket: None }));
     world.act(CLIENT, |net| net.send(up, message_of(1000)));

@@ -1,232 +1,24 @@
-//! What a machine can count on from the transport.
+//! What a machine can count on from the transport. The same tests run on both packet paths.
 
-mod attacks;
-mod stock;
-mod trust;
+#![allow(clippy::duplicate_mod, reason = "each file of tests is compiled once for each path")]
+
 mod world;
 
-use panorelay_node::tls::{Identity, Trust};
-use panorelay_node::transport::MAX_PACKET_BYTES;
-use panorelay_proto::machine::ConnId;
-use panorelay_proto::unit::{TakeId, Track, Unit, UnitId};
-use panorelay_proto::units::TimeDelta;
-use panorelay_proto::wire::{
-    Datagram, Fragment, MAX_MESSAGE_BYTES, Media, Message, Reason, Refusal,
-};
-use world::{SERVER, World, datagram};
+macro_rules! tests_on {
+    ($module:ident, $packet_path:ident) => {
+        #[path = "."]
+        mod $module {
+            use panorelay_node::transport::PacketPath;
 
-const CLIENT: usize = 1;
-const SECOND: TimeDelta = TimeDelta::secs(1.0);
+            const PATH: PacketPath = PacketPath::$packet_path;
 
-fn message_of(bytes: usize) -> Message {
-    Message::Refused(Refusal::new(Reason::Full, "x".repeat(bytes)))
+            mod attacks;
+            mod delivery;
+            mod stock;
+            mod trust;
+        }
+    };
 }
 
-/// A viewer's traffic: a burst of 16 down and a report up, 60 times a second.
-fn stream(world: &mut World, up: ConnId, down: ConnId, rounds: usize) {
-    for _ in 0..rounds {
-        world.burst(SERVER, down, 16);
-        world.run(TimeDelta::ms(5));
-        world.act(CLIENT, |net| net.send_datagram(up, datagram(60)));
-        world.run(TimeDelta::ms(12));
-    }
-}
-
-fn lose_share(world: &mut World, share: f64) {
-    let mut rng = fastrand::Rng::with_seed(1);
-    world.loses = Box::new(move |_, _| rng.f64() < share);
-}
-
-#[test]
-fn messages_sent_before_opening_arrive_in_order_through_loss() {
-    let mut world = World::new(Identity::self_signed(), "127.0.0.1:1");
-    lose_share(&mut world, 0.1);
-    let (client, up) = world.dial(Trust::loopback());
-    let messages = [Message::Waiting, message_of(900_000), Message::Ended];
-    world.act(client, |net| messages.iter().for_each(|message| net.send(up, message.clone())));
-    world.run(SECOND * 8.0);
-    assert_eq!(world.probe(client).opened, [up]);
-    assert!(world.probe(SERVER).messages == messages);
-}
-
-#[test]
-fn closing_delivers_the_last_message_and_frees_everything() {
-    let (mut world, up, down) = World::connected();
-    world.act(CLIENT, |net| net.send(up, Message::Waiting));
-    world.run(SECOND);
-    world.loses = Box::new(|_, _| true);
-    world.act(SERVER, |net| {
-        net.send(down, Message::Leave);
-        net.close(down);
-    });
-    world.loses = Box::new(|_, _| false);
-    world.run(SECOND * 3.0);
-    assert_eq!(world.probe(CLIENT).messages, [Message::Leave]);
-    assert_eq!(world.probe(CLIENT).closed, [up]);
-    assert_eq!(world.probe(SERVER).closed, []);
-    assert!(world.peers.iter().all(|peer| peer.host.connections() == 0));
-}
-
-#[test]
-fn a_burst_is_one_system_call_and_acknowledgements_ride_along() {
-    let (mut world, up, down) = World::connected();
-    stream(&mut world, up, down, 60);
-    world.peers.iter_mut().for_each(|peer| (peer.bursts, peer.packets) = (0, 0));
-    stream(&mut world, up, down, 600);
-    let (server, client) = (&world.peers[SERVER], &world.peers[CLIENT]);
-    assert!(server.bursts <= 612, "{} system calls for 600 bursts", server.bursts);
-    assert!(client.packets <= 612, "{} packets for 600 reports", client.packets);
-    assert!((1430..=usize::from(MAX_PACKET_BYTES)).contains(&server.largest_packet));
-}
-
-#[test]
-fn datagrams_are_never_held_back_however_many_are_lost() {
-    let (mut world, _, down) = World::connected();
-    lose_share(&mut world, 0.3);
-    for _ in 0..50 {
-        let before = world.peers[SERVER].packets;
-        world.burst(SERVER, down, 400);
-        assert!(world.peers[SERVER].packets >= before + 400);
-        world.run(TimeDelta::ms(20));
-    }
-}
-
-#[test]
-fn a_peer_that_falls_silent_holds_nothing_up_when_it_returns() {
-    let (mut world, _, down) = World::connected();
-    world.loses = Box::new(|_, _| true);
-    for _ in 0..300 {
-        world.burst(SERVER, down, 300);
-        world.run(TimeDelta::ms(20));
-    }
-    world.loses = Box::new(|_, _| false);
-    world.burst(SERVER, down, 300);
-    world.run(TimeDelta::ms(21));
-    assert_eq!(world.probe(CLIENT).datagrams, 300);
-}
-
-#[test]
-fn packets_are_large_one_round_trip_after_opening() {
-    let mut world = World::new(Identity::self_signed(), "127.0.0.1:1");
-    world.dial(Trust::loopback());
-    world.run(TimeDelta::ms(105));
-    let down = world.probe(SERVER).opened[0];
-    assert!(world.act(SERVER, |net| net.max_datagram(down)) > 1400);
-}
-
-#[test]
-fn a_path_that_swallows_large_packets_loses_no_datagram() {
-    let mut world = World::new(Identity::self_signed(), "127.0.0.1:1");
-    world.loses = Box::new(|_, packet| packet.len() > 1280);
-    let (_, up) = world.dial(Trust::loopback());
-    world.run(TimeDelta::ms(65));
-    let down = world.probe(SERVER).opened[0];
-    stream(&mut world, up, down, 900);
-    world.run(SECOND);
-    assert_eq!(world.probe(CLIENT).datagrams, 900 * 16);
-}
-
-#[test]
-fn a_path_that_narrows_in_mid_call_loses_a_quarter_of_a_second() {
-    let (mut world, up, down) = World::connected();
-    stream(&mut world, up, down, 60);
-    world.loses = Box::new(|_, packet| packet.len() > 1280);
-    stream(&mut world, up, down, 1200);
-    world.run(SECOND);
-    let missed = 1260 * 16 - world.probe(CLIENT).datagrams;
-    assert!(missed <= 15 * 16, "{missed} missed");
-}
-
-#[test]
-fn packets_are_soon_large_again_after_an_outage() {
-    let (mut world, up, down) = World::connected();
-    for share in [0.9, 0.0] {
-        lose_share(&mut world, share);
-        stream(&mut world, up, down, 60);
-    }
-    assert!(world.act(SERVER, |net| net.max_datagram(down)) > 1400);
-}
-
-#[test]
-fn a_client_that_changes_address_misses_only_what_was_under_way() {
-    let (mut world, up, down) = World::connected();
-    stream(&mut world, up, down, 60);
-    world.peers[CLIENT].address = "127.9.9.9:9".parse().unwrap();
-    stream(&mut world, up, down, 60);
-    world.run(SECOND);
-    let missed = 120 * 16 - world.probe(CLIENT).datagrams;
-    assert!((1..=5 * 16).contains(&missed), "{missed} missed");
-    assert_eq!(world.probe(SERVER).closed, []);
-}
-
-#[test]
-fn an_idle_connection_lasts_and_a_dead_one_does_not() {
-    let (mut world, up, down) = World::connected();
-    world.run(SECOND * 60.0);
-    assert_eq!(world.probe(SERVER).closed, []);
-    world.loses = Box::new(|_, _| true);
-    let (late, never) = world.dial(Trust::loopback());
-    world.run(SECOND * 10.0);
-    assert_eq!(world.probe(late).closed, [never]);
-    world.run(SECOND * 24.0);
-    assert_eq!(world.probe(SERVER).closed, [down]);
-    assert_eq!(world.probe(CLIENT).closed, [up]);
-    assert!(world.peers.iter().all(|peer| peer.host.connections() == 0));
-}
-
-#[test]
-fn a_connection_outlasts_an_outage_of_twenty_five_seconds() {
-    let (mut world, up, down) = World::connected();
-    lose_share(&mut world, 1.0);
-    stream(&mut world, up, down, 25 * 59);
-    lose_share(&mut world, 0.0);
-    stream(&mut world, up, down, 20 * 59);
-    assert_eq!(world.probe(SERVER).closed, []);
-    assert!(world.probe(CLIENT).datagrams >= 19 * 59 * 16);
-}
-
-#[test]
-fn dialling_nowhere_closes() {
-    let (mut world, ..) = World::connected();
-    let conn = world.act(CLIENT, |net| net.dial("0.0.0.0:0".parse().unwrap()));
-    assert_eq!(world.probe(CLIENT).closed, [conn]);
-}
-
-#[test]
-fn something_malformed_ends_that_connection_alone() {
-    let (mut world, up, down) = World::connected();
-    let (first, bad_datagram) = world.dial(Trust::loopback());
-    let (second, bad_message) = world.dial(Trust::loopback());
-    world.run(SECOND);
-    let id = UnitId { track: Track::BASE, frame: 0 };
-    let unit = Unit::seal(TakeId(1), id, None, world.now, vec![1; 9].into());
-    let fragments = [Fragment { offset: 8, ..Fragment::of(&unit, 0, 5) }].into_iter().collect();
-    let media = Datagram::Media(Media::new(0, fragments));
-    world.act(first, |net| net.send_datagram(bad_datagram, media));
-    world.act(second, |net| net.send(bad_message, message_of(MAX_MESSAGE_BYTES)));
-    let mut rng = fastrand::Rng::with_seed(1);
-    for len in 0..1500 {
-        world.inject(&std::iter::repeat_with(|| rng.u8(..)).take(len).collect::<Vec<_>>());
-    }
-    stream(&mut world, up, down, 60);
-    assert_eq!(world.probe(first).closed, [bad_datagram]);
-    assert_eq!(world.probe(second).closed, [bad_message]);
-    assert_eq!(world.probe(SERVER).closed.len(), 2);
-    assert!(!world.probe(SERVER).closed.contains(&down));
-    assert!(world.probe(CLIENT).datagrams >= 59 * 16);
-}
-
-#[test]
-fn a_peer_that_never_reads_its_messages_is_dropped() {
-    let (mut world, _, down) = World::connected();
-    world.act(SERVER, |net| (0..5).for_each(|_| net.send(down, message_of(900_000))));
-    assert_eq!(world.probe(SERVER).closed, [down]);
-}
-
-#[test]
-fn a_rush_of_clients_all_get_in() {
-    let mut world = World::new(Identity::self_signed(), "127.0.0.1:1");
-    (0..400).for_each(|_| _ = world.dial(Trust::loopback()));
-    world.run(SECOND);
-    assert_eq!(world.probe(SERVER).opened.len(), 400);
-}
+tests_on!(fast_path, Fast);
+tests_on!(plain_quinn, Quinn);

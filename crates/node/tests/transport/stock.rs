@@ -1,4 +1,4 @@
-//! The lane seals and acknowledges packets itself, so it is checked against an unaltered quinn.
+//! The fast path seals and acknowledges packets itself, so it is checked against an unaltered quinn.
 
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
@@ -7,15 +7,15 @@ use std::time::Duration;
 use panorelay_node::runner::{Runner, Running};
 use panorelay_node::socket::Socket;
 use panorelay_node::tls::{Identity, Trust};
-use panorelay_node::transport::{Config, Host, NATIVE_PROTOCOL};
+use panorelay_node::transport::{Host, NATIVE_PROTOCOL};
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::units::{Time, TimeDelta};
 use quinn::crypto::rustls::QuicClientConfig;
 use quinn::{ClientConfig, Connection, Endpoint};
 use web_transport_proto::ConnectRequest;
 
-use crate::message_of;
-use crate::world::datagram;
+use super::PATH;
+use crate::world::{datagram, message_of};
 
 const ANY_PORT: &str = "127.0.0.1:0";
 
@@ -63,7 +63,7 @@ fn serve() -> (SocketAddr, Running<Echo>) {
     let socket = Socket::bind(ANY_PORT.parse().unwrap()).unwrap();
     let address = socket.address().unwrap();
     let host = Host::new(
-        &Config::server(Identity::self_signed(), Trust::loopback()).for_local_pages(),
+        &PATH.server(Identity::self_signed(), Trust::loopback()).for_local_pages(),
         Echo,
     );
     (

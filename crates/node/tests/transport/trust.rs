@@ -3,6 +3,7 @@
 use panorelay_node::tls::{Identity, Trust, self_signed_pem};
 use panorelay_proto::units::TimeDelta;
 
+use super::PATH;
 use crate::world::{ONE_WAY, World};
 
 /// An address that is set aside for documentation. No packet of these tests reaches a socket.
@@ -10,7 +11,7 @@ const FAR: &str = "192.0.2.1:1";
 const NEAR: &str = "127.0.0.1:1";
 
 fn believes(trust: Trust, identity: &Identity, address: &str) -> bool {
-    let mut world = World::new(identity.clone(), address);
+    let mut world = World::new(PATH, identity.clone(), address);
     let (client, conn) = world.dial(trust);
     world.run(TimeDelta::ms(500));
     assert_ne!(
@@ -56,7 +57,7 @@ fn a_root_vouches_only_for_the_name_that_it_signed() {
 
 #[test]
 fn a_native_handshake_takes_one_round_trip() {
-    let mut world = World::new(Identity::self_signed(), NEAR);
+    let mut world = World::new(PATH, Identity::self_signed(), NEAR);
     let (client, conn) = world.dial(Trust::loopback());
     world.run(ONE_WAY * 3.0);
     assert_eq!(world.probe(client).opened, [conn]);

@@ -4,12 +4,14 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use panorelay_node::tls::{Identity, Trust};
-use panorelay_node::transport::{Burst, Config, Host, Packet, Sink, tag_of};
+use panorelay_node::transport::{Burst, Config, Host, Packet, PacketPath, Sink, tag_of};
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::units::{Time, TimeDelta};
-use panorelay_proto::wire::{Datagram, Media, Message};
+use panorelay_proto::wire::{Datagram, Media, Message, Reason, Refusal};
 
 pub const SERVER: usize = 0;
+pub const CLIENT: usize = 1;
+pub const SECOND: TimeDelta = TimeDelta::secs(1.0);
 pub const ONE_WAY: TimeDelta = TimeDelta::ms(20);
 
 /// Remembers what happens to it.
@@ -54,20 +56,33 @@ pub struct World {
     pub now: Time,
     pub peers: Vec<Peer>,
     pub loses: Loss,
+    /// Whether packets that arrive together are taken in together, and the most that have been.
+    pub joins_packets: bool,
+    pub largest_join: usize,
+    /// The packet path of the hosts that are added from now on.
+    pub path: PacketPath,
     flying: VecDeque<(Time, SocketAddr, SocketAddr, Vec<u8>)>,
 }
 
 impl World {
-    pub fn new(identity: Identity, address: &str) -> Self {
+    pub fn new(path: PacketPath, identity: Identity, address: &str) -> Self {
         let (peers, flying) = Default::default();
-        let mut world = Self { now: Time(0), peers, loses: Box::new(|_, _| false), flying };
-        world.add(&Config::server(identity, Trust::loopback()), address);
+        let mut world = Self {
+            now: Time(0),
+            peers,
+            loses: Box::new(|_, _| false),
+            joins_packets: false,
+            largest_join: 0,
+            path,
+            flying,
+        };
+        world.add(&path.server(identity, Trust::loopback()), address);
         world
     }
 
     /// A server and one client, with the connection between them as each knows it.
-    pub fn connected() -> (Self, ConnId, ConnId) {
-        let mut world = Self::new(Identity::self_signed(), "127.0.0.1:1");
+    pub fn connected(path: PacketPath) -> (Self, ConnId, ConnId) {
+        let mut world = Self::new(path, Identity::self_signed(), "127.0.0.1:1");
         let (_, up) = world.dial(Trust::loopback());
         world.run(TimeDelta::ms(500));
         let down = world.probe(SERVER).opened[0];
@@ -83,7 +98,7 @@ impl World {
 
     /// Adds a client. All clients share one address, and are told apart by their tags.
     pub fn dial(&mut self, trust: Trust) -> (usize, ConnId) {
-        let client = self.add(&Config::client(trust), "127.0.0.1:2");
+        let client = self.add(&self.path.client(trust), "127.0.0.1:2");
         let server = self.peers[SERVER].address;
         (client, self.act(client, |net| net.dial(server)))
     }
@@ -125,8 +140,17 @@ impl World {
                 let for_server = to == self.peers[SERVER].address;
                 let peer = if for_server { SERVER } else { tag_of(&bytes).unwrap() as usize };
                 if self.peers.get(peer).is_some_and(|peer| peer.address == to) {
-                    let packet = Packet { from, local_ip: None, bytes: &bytes };
-                    self.with(peer, |now, host, sink| host.receive(now, packet, sink));
+                    let mut joined = vec![bytes];
+                    while self.joins_packets
+                        && let Some((.., bytes)) = self.flying.pop_front_if(|next| {
+                            next.0 <= self.now && (next.1, next.2) == (from, to)
+                        })
+                    {
+                        joined.push(bytes);
+                    }
+                    self.largest_join = self.largest_join.max(joined.len());
+                    let packets = joined.iter().map(|bytes| Packet { from, local_ip: None, bytes });
+                    self.with(peer, |now, host, sink| host.receive_all(now, packets, sink));
                 }
             }
             for peer in 0..self.peers.len() {
@@ -159,6 +183,11 @@ impl World {
             }
         })
     }
+}
+
+/// A message that is a little over `bytes` long.
+pub fn message_of(bytes: usize) -> Message {
+    Message::Refused(Refusal::new(Reason::Full, "x".repeat(bytes)))
 }
 
 /// A datagram that encodes to `size` bytes.

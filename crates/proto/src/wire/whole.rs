@@ -78,7 +78,14 @@ impl Piece {
         Self { header: unit.header, offset, len, bytes }
     }
 
-    /// The same, as an assembler takes it.
+    /// The unit, without a copy, if this piece is all of it and matches its checksum.
+    pub fn whole_unit(&self) -> Option<Unit> {
+        let Self { header, ref bytes, .. } = *self;
+        let is_whole = bytes.len() == header.size as usize && checksum(bytes) == header.checksum;
+        is_whole.then(|| Unit { header, bytes: bytes.clone() })
+    }
+
+    /// The same piece, as an assembler takes it.
     pub fn fragment(&self) -> Fragment<'_> {
         Fragment { header: self.header, offset: self.offset, len: self.len, bytes: &self.bytes }
     }
@@ -87,11 +94,10 @@ impl Piece {
         Header::BYTES + size_of::<u32>() + self.len as usize
     }
 
-    /// Appends all of it but the unit's bytes, which it returns.
-    pub(super) fn encode_head(&self, out: &mut Vec<u8>) -> Bytes {
+    pub(super) fn encode(&self, out: &mut Vec<u8>) {
         self.header.encode(out);
         out.put_u32(self.offset);
-        self.bytes.clone()
+        out.put_slice(&self.bytes);
     }
 
     pub(super) fn decode(mut bytes: &[u8]) -> Result<Self, Malformed> {

@@ -8,6 +8,17 @@ pub const PING: u8 = 0x01;
 const ACK: u8 = 0x02;
 /// The kind that states its length.
 pub const DATAGRAM: u8 = 0x31;
+/// The STREAM frame that has an offset, and runs to the end of its packet.
+pub const STREAM_TO_END: u8 = 0x0c;
+
+/// A STREAM frame that does not end its stream.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StreamFrame {
+    pub id: u64,
+    pub offset: u64,
+    /// Where its data is in the packet's payload.
+    pub data: Range<usize>,
+}
 
 /// The frames that the fast path looks into.
 #[derive(Debug, PartialEq, Eq)]
@@ -16,6 +27,7 @@ pub enum Frame<'a> {
     Ack(Ack<'a>),
     /// Where its bytes are.
     Datagram(Range<usize>),
+    Stream(StreamFrame),
     PathChallenge([u8; 8]),
     PathResponse([u8; 8]),
     Other,
@@ -47,6 +59,15 @@ impl<'a> Frames<'a> {
             kind @ (0x30 | 0x31) => {
                 let len = rest.tail(kind == 0x31)?.len();
                 Some(Frame::Datagram(self.offset() - len..self.offset()))
+            }
+            kind @ (0x0c | 0x0e) => {
+                let (id, offset) = (rest.integer()?, rest.integer()?);
+                let len = rest.tail(kind == 0x0e)?.len();
+                Some(Frame::Stream(StreamFrame {
+                    id,
+                    offset,
+                    data: self.offset() - len..self.offset(),
+                }))
             }
             0x1a => Some(Frame::PathChallenge(rest.bytes(8)?.try_into().ok()?)),
             0x1b => Some(Frame::PathResponse(rest.bytes(8)?.try_into().ok()?)),
@@ -160,7 +181,8 @@ pub fn short_packet_start(payload: &[u8]) -> Option<usize> {
     Some(payload.len() - rest.0.len())
 }
 
-fn put(out: &mut Vec<u8>, value: u64) {
+/// Appends a variable-length integer.
+pub fn put(out: &mut Vec<u8>, value: u64) {
     match value {
         ..0x40 => out.push(value as u8),
         0x40..0x4000 => out.extend_from_slice(&(value as u16 | 1 << 14).to_be_bytes()),
@@ -217,8 +239,9 @@ mod tests {
     fn frames_are_told_apart() {
         let payload = [0, 0, 0x0e, 4, 9, 2, 0x30, 0x30, 0x31, 1, 7, 0x01, 0x30, 8, 8];
         let frames: Vec<_> = Frames::new(&payload).map(|frame| frame.unwrap().0).collect();
-        use Frame::{Datagram, Other, Padding};
-        assert_eq!(frames, [Padding, Other, Datagram(10..11), Other, Datagram(13..15)]);
+        use Frame::{Datagram, Other, Padding, Stream};
+        let stream = Stream(StreamFrame { id: 4, offset: 9, data: 6..8 });
+        assert_eq!(frames, [Padding, stream, Datagram(10..11), Other, Datagram(13..15)]);
     }
 
     #[test]

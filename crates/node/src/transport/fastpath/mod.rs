@@ -11,6 +11,7 @@ mod cipher;
 mod frames;
 mod keys;
 mod session;
+mod stream_run;
 #[cfg(test)]
 mod tests;
 
@@ -22,13 +23,14 @@ use black_hole::BlackHoleDetector;
 use bytes::BytesMut;
 use cipher::{NUMBER_BYTES, TAG_BYTES};
 pub(super) use frames::short_packet_start;
-use frames::{Frame, Frames};
+use frames::{Frame, Frames, StreamFrame};
 use keys::{KEY_PHASE, Keys, SHORT_HEADER};
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, Malformed};
 use quinn_proto::ConnectionId;
+use session::{Handover, INNER_TRAILER, Trailer};
 pub(super) use session::{HandshakeResult, KeyExporting, SecretLog};
-use session::{INNER_MARK, Trailer};
+pub(super) use stream_run::StreamRun;
 
 use super::ids::ID_BYTES;
 
@@ -44,7 +46,8 @@ pub(super) struct Opened {
     pub datagrams: Vec<Range<usize>>,
     /// Its other frames, as quinn should see them.
     inner: Vec<u8>,
-    number: u64,
+    /// Its one frame for quinn, in place of `inner`, if that is stream data which a [`StreamRun`] can take.
+    pub stream: Option<StreamFrame>,
     /// Whether no packet with a higher number has come.
     pub is_newest: bool,
     /// Whether it showed that large packets no longer reach the peer.
@@ -63,16 +66,17 @@ pub(super) struct FastPath {
     received: Received,
     quinn_packets: QuinnPackets,
     black_hole: BlackHoleDetector,
-    /// Our identifier in the latest packet that had frames for quinn, after that packet's number.
-    /// quinn would drop an overtaken packet whose own had been retired, yet it is acknowledged.
-    own_id: (u64, [u8; ID_BYTES]),
+    /// The connection ID of the last authentic packet, which therefore needs no check again. A packet
+    /// may not retire the ID that it bears (RFC 9000, section 19.16), so this one is still valid.
+    pub last_id: Option<[u8; ID_BYTES]>,
+    handover: Handover,
     /// The number and key phase that quinn expects next.
     inner_number: u32,
     inner_phase: u8,
 }
 
 impl FastPath {
-    pub fn new(keys: Keys, peer: SocketAddr) -> Self {
+    pub fn new(keys: Keys, handover: Handover, peer: SocketAddr) -> Self {
         Self {
             keys,
             peer_id: None,
@@ -81,16 +85,25 @@ impl FastPath {
             received: Received::default(),
             quinn_packets: QuinnPackets::default(),
             black_hole: BlackHoleDetector::default(),
-            own_id: Default::default(),
+            last_id: None,
+            handover,
             inner_number: 0,
             inner_phase: 0,
         }
     }
 
-    /// Opens a packet, and says whether it was genuine. A repeat yields nothing.
-    pub fn open(&mut self, now: Time, packet: &[u8], out: &mut Opened) -> Result<bool, Malformed> {
+    /// Opens a packet, and says whether it was genuine. A repeat yields nothing. Stream data is set
+    /// apart only if the connection `is_settled`: it is open, and its address is not changing.
+    pub fn open(
+        &mut self,
+        now: Time,
+        packet: &[u8],
+        is_settled: bool,
+        out: &mut Opened,
+    ) -> Result<bool, Malformed> {
         out.datagrams.clear();
         out.inner.clear();
+        out.stream = None;
         (out.is_newest, out.found_black_hole) = (false, false);
         let expected = self.received.expected();
         let Some(number) = self.keys.open(packet, expected, &mut out.payload)? else {
@@ -99,7 +112,7 @@ impl FastPath {
         if !self.received.insert(now, number) {
             return Ok(true);
         }
-        (out.number, out.is_newest) = (number, number >= expected);
+        out.is_newest = number >= expected;
         for frame in Frames::new(&out.payload) {
             match frame? {
                 (Frame::Padding, _) => {}
@@ -111,6 +124,12 @@ impl FastPath {
                 (Frame::Datagram(bytes), _) => {
                     self.received.schedule_ack(now, DATAGRAM_ACK_DELAY);
                     out.datagrams.push(bytes);
+                }
+                (Frame::Stream(frame), whole)
+                    if is_settled && out.inner.is_empty() && whole.end == out.payload.len() =>
+                {
+                    self.received.schedule_ack(now, TimeDelta::ZERO);
+                    out.stream = Some(frame);
                 }
                 (frame, whole) => {
                     self.received.schedule_ack(now, TimeDelta::ZERO);
@@ -130,20 +149,33 @@ impl FastPath {
         if opened.inner.is_empty() && !anyway {
             return None;
         }
-        if opened.number >= self.own_id.0 {
-            self.own_id = (opened.number, *real[1..].first_chunk()?);
-        }
-        let mut packet = BytesMut::with_capacity(real.len() + INNER_MARK.len());
-        packet.extend_from_slice(&[SHORT_HEADER | self.inner_phase]);
-        packet.extend_from_slice(&self.own_id.1);
-        packet.extend_from_slice(&self.inner_number.to_be_bytes());
-        self.inner_number = self.inner_number.wrapping_add(1);
+
+        let mut packet = BytesMut::with_capacity(real.len() + INNER_TRAILER.len());
+        self.write_inner_header(&mut packet);
         let frames = if opened.inner.is_empty() { &[frames::PING][..] } else { &opened.inner };
         // Padding goes first, because the last frame may run to the end of the packet.
         packet.resize(real.len().saturating_sub(frames.len() + TAG_BYTES).max(packet.len()), 0);
         packet.extend_from_slice(frames);
-        packet.extend_from_slice(&*INNER_MARK);
+        packet.extend_from_slice(&INNER_TRAILER);
         Some(packet)
+    }
+
+    /// Begins an inner packet for stream data, to which that of later packets may be added.
+    pub fn begin_run(&mut self, frame: &StreamFrame, run: &mut StreamRun) {
+        self.write_inner_header(&mut run.packet);
+        run.begin(frame);
+    }
+
+    fn write_inner_header(&mut self, packet: &mut BytesMut) {
+        packet.extend_from_slice(&[SHORT_HEADER | self.inner_phase]);
+        packet.extend_from_slice(&self.last_id.unwrap_or_default());
+        packet.extend_from_slice(&self.inner_number.to_be_bytes());
+        self.inner_number = self.inner_number.wrapping_add(1);
+    }
+
+    /// Runs `give`, which hands quinn an inner packet. At any other time quinn's keys reject all.
+    pub fn hand_over(&self, give: impl FnOnce()) {
+        self.handover.during(give);
     }
 
     /// Turns a packet of quinn's into a real one of the same size. Says whether it is worth sending.
@@ -200,7 +232,7 @@ impl FastPath {
         datagram: &Datagram<'_>,
         max_bytes: usize,
         out: &mut Vec<u8>,
-    ) -> bool {
+    ) {
         let start = out.len();
         self.write_header(out);
         out.extend_from_slice(&DATAGRAM_HEADER);
@@ -210,12 +242,11 @@ impl FastPath {
         let len = out.len() - body;
         if len > max_bytes {
             out.truncate(start);
-            return false;
+            return;
         }
         // The length always takes two bytes, so that equal datagrams make equal packets.
         out[body - 2..body].copy_from_slice(&(0x4000 | len as u16).to_be_bytes());
         out.extend_from_slice(&[0; TAG_BYTES]);
-        true
     }
 
     /// Appends a packet with no frames, for [`Self::add_ack`].

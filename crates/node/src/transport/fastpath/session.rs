@@ -3,7 +3,9 @@
 
 use std::any::Any;
 use std::cell::RefCell;
-use std::sync::{Arc, LazyLock, Mutex};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
 
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use bytes::BytesMut;
@@ -23,13 +25,21 @@ use super::keys::Keys;
 /// The room after an inner packet: enough for the real tag, and for its number to grow.
 const TRAILER_BYTES: usize = TAG_BYTES + NUMBER_BYTES - 1;
 
-/// Ends each packet that the fast path hands to quinn. It never leaves this process, so no packet from
-/// the network can pass for one that has been opened.
-pub static INNER_MARK: LazyLock<[u8; TRAILER_BYTES]> = LazyLock::new(|| {
-    let mut mark = [0; TRAILER_BYTES];
-    aws_lc_rs::rand::fill(&mut mark).expect("the system has randomness");
-    mark
-});
+/// Takes the place of the tag in each packet that the fast path hands to quinn.
+pub const INNER_TRAILER: [u8; TRAILER_BYTES] = [0xa5; TRAILER_BYTES];
+
+/// Set while one connection's fast path is handing quinn a packet that it has authenticated. Only
+/// then does that connection's [`NullKey`] accept one, so none from the network can pass.
+#[derive(Clone, Default)]
+pub struct Handover(Arc<AtomicBool>);
+
+impl Handover {
+    pub fn during(&self, give: impl FnOnce()) {
+        self.0.store(true, Relaxed);
+        give();
+        self.0.store(false, Relaxed);
+    }
+}
 
 /// What the fast path needs to know about a packet of quinn's, left in place of its tag.
 pub struct Trailer {
@@ -44,11 +54,17 @@ impl Trailer {
     }
 }
 
-struct NullKey;
+/// What quinn has in place of 1-RTT keys. It encrypts nothing.
+#[derive(Clone, Default)]
+struct NullKey(Handover);
 
 impl NullKey {
-    fn packet_keys() -> KeyPair<Box<dyn PacketKey>> {
-        KeyPair { local: Box::new(Self), remote: Box::new(Self) }
+    fn packet_keys(&self) -> KeyPair<Box<dyn PacketKey>> {
+        KeyPair { local: Box::new(self.clone()), remote: Box::new(self.clone()) }
+    }
+
+    fn header_keys(&self) -> KeyPair<Box<dyn HeaderKey>> {
+        KeyPair { local: Box::new(self.clone()), remote: Box::new(self.clone()) }
     }
 }
 
@@ -60,7 +76,9 @@ impl PacketKey for NullKey {
 
     fn decrypt(&self, _: u64, _: &[u8], payload: &mut BytesMut) -> Result<(), CryptoError> {
         let len = payload.len().checked_sub(TRAILER_BYTES).ok_or(CryptoError)?;
-        verify_slices_are_equal(&payload[len..], &*INNER_MARK).map_err(|_| CryptoError)?;
+        if !self.0.0.load(Relaxed) {
+            return Err(CryptoError);
+        }
         payload.truncate(len);
         Ok(())
     }
@@ -94,6 +112,7 @@ pub struct HandshakeResult {
     pub protocol: Option<Vec<u8>>,
     /// The real keys, the first time that there are any.
     pub keys: Option<Keys>,
+    pub handover: Handover,
 }
 
 impl HandshakeResult {
@@ -132,12 +151,13 @@ struct KeyExportingSession {
     /// TLS yields keys twice: for the handshake, then for the connection.
     has_handshake_keys: bool,
     exported: Mutex<Option<Keys>>,
+    null_key: NullKey,
 }
 
 impl KeyExportingSession {
     fn around(tls: Box<dyn Session>, side: Side) -> Box<dyn Session> {
-        let (secrets, exported) = Default::default();
-        Box::new(Self { tls, side, secrets, has_handshake_keys: false, exported })
+        let (secrets, exported, null_key) = Default::default();
+        Box::new(Self { tls, side, secrets, has_handshake_keys: false, exported, null_key })
     }
 
     /// The fast path's keys, in the suite under which they seal as TLS's own key does. That both finds
@@ -172,21 +192,27 @@ impl Session for KeyExportingSession {
         if !std::mem::replace(&mut self.has_handshake_keys, true) {
             return Some(keys);
         }
-        self.exported = Mutex::new(Some(self.keys_like(&*keys.packet.local)?));
-        let header: KeyPair<Box<dyn HeaderKey>> =
-            KeyPair { local: Box::new(NullKey), remote: Box::new(NullKey) };
-        Some(crypto::Keys { header, packet: NullKey::packet_keys() })
+        let Some(exported) = self.keys_like(&*keys.packet.local) else {
+            tracing::error!("no keys for the fast path: run with --set transport.fast_path=false");
+            return None;
+        };
+        self.exported = Mutex::new(Some(exported));
+        Some(crypto::Keys {
+            header: self.null_key.header_keys(),
+            packet: self.null_key.packet_keys(),
+        })
     }
 
     fn next_1rtt_keys(&mut self) -> Option<KeyPair<Box<dyn PacketKey>>> {
-        Some(NullKey::packet_keys())
+        Some(self.null_key.packet_keys())
     }
 
     fn handshake_data(&self) -> Option<Box<dyn Any>> {
         let data = self.tls.handshake_data();
         let data = data.and_then(|data| data.downcast::<HandshakeData>().ok());
         let keys = self.exported.lock().ok()?.take();
-        Some(Box::new(HandshakeResult { protocol: data.and_then(|data| data.protocol), keys }))
+        let protocol = data.and_then(|data| data.protocol);
+        Some(Box::new(HandshakeResult { protocol, keys, handover: self.null_key.0.clone() }))
     }
 
     fn early_crypto(&self) -> Option<(Box<dyn HeaderKey>, Box<dyn PacketKey>)> {

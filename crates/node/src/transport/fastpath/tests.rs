@@ -10,7 +10,7 @@ fn secrets() -> [Secret; 2] {
 }
 
 fn fast() -> FastPath {
-    FastPath::new(Keys::new(&secrets()), ([127, 0, 0, 1], 1).into())
+    FastPath::new(Keys::new(&secrets()), Handover::default(), ([127, 0, 0, 1], 1).into())
 }
 
 /// A packet of the peer's, under its first keys.
@@ -24,7 +24,7 @@ fn packet(first_byte: u8, id: u8, number: u32, frames: &[u8]) -> Vec<u8> {
 }
 
 fn open(fast: &mut FastPath, packet: &[u8]) -> Result<bool, Malformed> {
-    fast.open(Time(0), packet, &mut Opened::default())
+    fast.open(Time(0), packet, true, &mut Opened::default())
 }
 
 fn acknowledge(fast: &mut FastPath, number: u32, largest: u64) -> Result<bool, Malformed> {
@@ -75,14 +75,4 @@ fn a_peer_that_acknowledges_nothing_is_given_up_well_before_the_cipher_is() {
     assert!(!fast.is_exhausted());
     send(&mut fast, 1 << 21);
     assert!(fast.is_exhausted());
-}
-
-#[test]
-fn an_overtaken_packet_reaches_quinn_under_an_identifier_that_it_still_knows() {
-    let (mut fast, mut opened) = (fast(), Opened::default());
-    for (id, number) in [(8, 5), (7, 4)] {
-        let real = packet(SHORT_HEADER, id, number, &[PING]);
-        fast.open(Time(0), &real, &mut opened).unwrap();
-        assert_eq!(fast.inner_packet(&real, &opened, false).unwrap()[1], 8);
-    }
 }
