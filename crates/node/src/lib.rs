@@ -9,6 +9,7 @@ pub mod http;
 pub mod keys;
 pub mod local;
 pub mod origin;
+mod packet;
 pub mod recording;
 pub mod relay;
 pub mod runner;

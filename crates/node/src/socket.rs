@@ -8,9 +8,8 @@ use std::time::SystemTime;
 
 use panorelay_proto::units::TimeDelta;
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
-use smallvec::SmallVec;
 
-use crate::transport::{Burst, Packet};
+use crate::packet::{Batch, Burst, Packet};
 
 /// Rides out a tenth of a second off the core. The kernel caps it at `net.core.rmem_max`.
 const KERNEL_BUFFER_BYTES: usize = 8 << 20;
@@ -19,9 +18,6 @@ const KERNEL_BUFFER_BYTES: usize = 8 << 20;
 const JOINED_BYTES: usize = (1 << 16) + 2048;
 /// What IPv4 and UDP add to each packet.
 const HEADER_BYTES: usize = 28;
-
-/// Something for each packet of one system call, which as a rule stays off the heap.
-pub(crate) type Batch<T> = SmallVec<[T; 2 * BATCH_SIZE]>;
 
 static ISOLATED: AtomicBool = AtomicBool::new(false);
 

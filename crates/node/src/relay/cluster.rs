@@ -12,7 +12,8 @@ use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::unit::TakeId;
 use serde::{Deserialize, Serialize};
 
-use super::{Control, RelayStatus, authority};
+use super::control::{Control, authority};
+use super::status::RelayStatus;
 use crate::http::Client;
 
 /// A handshake and a question take four round trips, perhaps across the world.

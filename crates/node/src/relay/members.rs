@@ -1,16 +1,10 @@
-//! Where a relay's member list comes from: etcd, or a file with a line of JSON for each relay.
+//! A member list as a file, with a line of JSON for each relay.
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+
 use std::{fs, io};
 
 use panorelay_proto::member::Member;
-
-use super::Control;
-use crate::etcd::Listed;
-
-/// How soon an edit is noticed.
-const READ_EVERY: Duration = Duration::from_millis(200);
 
 /// A member list that cannot be used.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -46,43 +40,4 @@ pub fn write_members(path: &Path, members: &[Member]) -> io::Result<()> {
     fs::write(&draft, lines.collect::<io::Result<String>>()?)?;
     fs::File::open(&draft)?.sync_all()?;
     fs::rename(draft, path)
-}
-
-impl Control {
-    /// Follows a member list for ever. While the file is broken, the last good list stands.
-    pub async fn follow_members(&self, path: &Path) {
-        let mut last = None;
-        loop {
-            let read = tokio::task::block_in_place(|| read_members(path));
-            match &read {
-                _ if last.as_ref() == Some(&read) => {}
-                Ok(members) => self.set_members(members.clone()),
-                Err(error) => tracing::warn!("{error}"),
-            }
-            last = Some(read);
-            tokio::time::sleep(READ_EVERY).await;
-        }
-    }
-}
-
-impl Listed for Control {
-    fn member(&self) -> Member {
-        self.member()
-    }
-
-    fn set_members(&self, members: Vec<Member>) {
-        let working = members.iter().filter(|member| !member.draining).count();
-        tracing::info!(listed = members.len(), working, "member list");
-        self.set_members(members);
-    }
-
-    fn set_etcd_trouble(&self, trouble: Option<String>) {
-        match (self.etcd_trouble.send_replace(trouble.clone()), trouble) {
-            (before, Some(why)) if before.as_ref() != Some(&why) => {
-                tracing::warn!(why, "not following etcd; the last known member list stands");
-            }
-            (_, None) => tracing::info!("following etcd"),
-            (_, Some(_)) => {}
-        }
-    }
 }

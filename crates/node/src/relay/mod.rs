@@ -1,6 +1,7 @@
 //! A running relay: a thread and a UDP port for each shard, and an HTTP server beside them.
 
 mod cluster;
+mod control;
 mod event_log;
 mod members;
 mod metrics;
@@ -13,19 +14,21 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 pub use cluster::{CallLine, ClusterStatus, Health, LoneCopy, RelayLine};
+pub use control::Control;
+use control::authority;
 pub use members::{MembersError, parse_member, read_members, write_members};
-use panorelay_proto::access::{Authority, Open};
+
 use panorelay_proto::member::{Member, Web};
 use panorelay_recorder::{ArchiveMode, Recorder, Redundancy};
 use panorelay_relay::Shard;
 use panorelay_relay::admission::Floor;
 use panorelay_relay::feed::Strategy;
-use prometheus_client::metrics::histogram::Histogram;
+
 pub use status::{RelayStatus, ShardStatus};
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
-use self::event_log::{EventCounts, EventLog};
+use self::event_log::EventLog;
 use crate::http::{self, Page};
 use crate::keys::Keys;
 use crate::recording::{self, Archive, Store};
@@ -88,22 +91,6 @@ pub struct Relay {
     runtime: Runtime,
     /// Dropped after the shards, whose last events it waits for.
     _event_log: EventLog,
-}
-
-/// What any thread may ask of a running relay.
-pub struct Control {
-    member: watch::Sender<Member>,
-    /// As last given, whether or not it has this relay.
-    members: watch::Sender<Arc<[Member]>>,
-    /// Why it is not following etcd, if it should be.
-    etcd_trouble: watch::Sender<Option<String>>,
-    shards: Vec<Handle<Shard>>,
-    recorder: Handle<Recorder>,
-    identity: Identity,
-    trust: Trust,
-    keys: Option<Arc<Keys>>,
-    turns: Histogram,
-    event_counts: EventCounts,
 }
 
 impl Relay {
@@ -175,62 +162,6 @@ impl Relay {
     }
 }
 
-impl Control {
-    /// This relay, as it should be listed.
-    pub fn member(&self) -> Member {
-        self.member.borrow().clone()
-    }
-
-    /// The member list, as last given.
-    pub fn members(&self) -> Arc<[Member]> {
-        self.members.borrow().clone()
-    }
-
-    /// Replaces the member list. The relay counts itself in, as it really is, whatever that says.
-    pub fn set_members(&self, listed: Vec<Member>) {
-        let this = self.member();
-        let others = listed.iter().filter(|other| other.id != this.id && !other.ports.is_empty());
-        let mut all: Vec<_> = others.chain([&this]).cloned().collect();
-        all.sort_by_key(|member| member.id);
-        let hashes = all.iter().filter_map(|member| member.web.as_ref()?.certificate_hash.as_ref());
-        self.trust.pin(hashes.filter_map(|hash| hash.parse().ok()));
-        let all: Arc<[Member]> = all.into();
-        for shard in &self.shards {
-            let all = all.clone();
-            shard.act(|now, shard, _| shard.set_members(now, all)).ok();
-        }
-        self.recorder.act(|_, recorder, _| recorder.set_members(all)).ok();
-        self.members.send_replace(listed.into());
-    }
-
-    /// Starts sending its cameras and viewers to other relays.
-    pub fn drain(&self) {
-        self.member.send_modify(|member| member.draining = true);
-        for shard in &self.shards {
-            shard.act(|now, shard, net| shard.drain(now, net)).ok();
-        }
-    }
-
-    /// Whether newcomers should be sent here: it has heard who the members are, and is staying.
-    pub fn is_ready(&self) -> bool {
-        !self.members.borrow().is_empty() && !self.member.borrow().draining
-    }
-
-    pub(crate) fn keys(&self) -> Option<&Keys> {
-        self.keys.as_deref()
-    }
-
-    pub(crate) fn identity(&self) -> Identity {
-        self.identity.clone()
-    }
-
-    /// The shard that has a UDP port.
-    pub(crate) fn shard_at(&self, port: u16) -> Option<Handle<Shard>> {
-        let index = self.member.borrow().ports.iter().position(|&own| own == port)?;
-        self.shards.get(index).cloned()
-    }
-}
-
 /// The shards' sockets, and the recorder's. Each of the member's ports that was 0 is filled in.
 fn bind_udp(listen: IpAddr, member: &mut Member) -> Result<(Vec<Socket>, Socket), StartError> {
     let bind = |port: &mut u16| {
@@ -250,11 +181,4 @@ fn bind_tcp(address: SocketAddr) -> Result<TcpListener, StartError> {
 fn http_runtime() -> io::Result<Runtime> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.worker_threads(HTTP_THREADS).thread_name("http").enable_all().build()
-}
-
-fn authority(keys: &Option<Arc<Keys>>) -> Arc<dyn Authority> {
-    match keys {
-        Some(keys) => keys.clone(),
-        None => Arc::new(Open),
-    }
 }

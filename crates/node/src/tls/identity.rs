@@ -10,7 +10,9 @@ use rustls::sign::CertifiedKey;
 use time::OffsetDateTime;
 
 use super::{Fingerprint, TlsError, provider, read_certificates, weekly};
-use crate::transport::BROWSER_PROTOCOL;
+
+/// What browsers offer in ALPN.
+pub(crate) const BROWSER_PROTOCOL: &[u8] = b"h3";
 
 /// A certificate chain and its key. Clones are the same identity.
 #[derive(Clone, Debug)]

@@ -10,6 +10,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use aws_lc_rs::digest::{SHA256, digest};
+pub(crate) use identity::BROWSER_PROTOCOL;
 pub use identity::{Identity, self_signed_pem};
 use rustls::crypto::{CryptoProvider, aws_lc_rs as backend};
 use rustls::pki_types::CertificateDer;

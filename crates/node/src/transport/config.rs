@@ -11,8 +11,9 @@ use quinn_proto::{
 use super::fastpath::{KeyExporting, SecretLog};
 use super::open_window::OpenWindow;
 use super::params::params;
+use super::stream::{MAX_HELLO_BYTES, StreamLimits};
 use super::webtransport;
-use crate::tls::{Identity, Trust};
+use crate::tls::{BROWSER_PROTOCOL, Identity, Trust};
 
 /// What cameras, native viewers and relays offer in ALPN.
 pub const NATIVE_PROTOCOL: &[u8] = b"panorelay";
@@ -40,8 +41,6 @@ const DATAGRAM_QUEUE_BYTES: usize = 96 << 10;
 /// Media has feedback of its own, so ACKs serve only the stream.
 const ACK_DELAY: Duration = Duration::from_millis(45);
 const ACK_EVERY_PACKETS: u32 = 64;
-/// The longest first message, token included. It is also the receive window until that is accepted.
-pub const MAX_HELLO_BYTES: u32 = 16 << 10;
 
 /// Limits for cameras, viewers and shards. The window allows 40 Mbit/s at an RTT of 100 ms.
 const ORDINARY: StreamLimits = StreamLimits {
@@ -53,19 +52,6 @@ const ORDINARY: StreamLimits = StreamLimits {
 /// Limits for recorders. The window allows 330 Mbit/s at an RTT of 100 ms.
 const BULK: StreamLimits =
     StreamLimits { window_bytes: 4 << 20, unsent_bytes: 128 << 20, keeps_buffer: true, ..ORDINARY };
-
-/// What a peer is allowed on its stream.
-#[derive(Clone, Copy, Default)]
-pub(super) struct StreamLimits {
-    /// The flow control window, in each direction.
-    pub window_bytes: u32,
-    /// A peer that leaves more than this unread is dropped.
-    pub unsent_bytes: usize,
-    /// Whether the receive buffer is kept while it is empty. Growing it anew copies all that it holds.
-    pub keeps_buffer: bool,
-    /// Whether a browser is refused unless its page is from this machine.
-    pub local_pages_only: bool,
-}
 
 /// What encrypts, numbers and acknowledges the packets of an established connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -102,7 +88,7 @@ impl PacketPath {
     /// The configuration for a host that also accepts connections, from native peers and browsers.
     pub fn server(self, identity: Identity, trust: Trust) -> Config {
         let mut tls = identity.server_config();
-        tls.alpn_protocols = vec![NATIVE_PROTOCOL.into(), webtransport::BROWSER_PROTOCOL.into()];
+        tls.alpn_protocols = vec![NATIVE_PROTOCOL.into(), BROWSER_PROTOCOL.into()];
         tls.send_tls13_tickets = 0;
         if self == Self::Fast {
             tls.key_log = Arc::new(SecretLog);

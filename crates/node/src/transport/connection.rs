@@ -8,12 +8,14 @@ use quinn_proto::{
     ConnectionError, ConnectionEvent, ConnectionHandle, Dir, Side, StreamEvent, StreamId,
 };
 
+use super::config::PacketPath;
 use super::fastpath::FastPath;
 use super::path::{Draft, Path};
 use super::stream::Stream;
 use super::webtransport::{self, Session};
-use super::{PacketPath, Sink};
 use crate::clock;
+use crate::packet::Sink;
+use crate::tls::BROWSER_PROTOCOL;
 
 /// How long a connection may take to open.
 const HANDSHAKE_TIMEOUT: TimeDelta = TimeDelta::secs(5.0);
@@ -126,7 +128,7 @@ impl Connection {
     fn follow_quinn(&mut self) {
         self.needs_poll = true;
         if let Some(protocol) = self.path.follow(&mut self.quic) {
-            self.is_browser = protocol == webtransport::BROWSER_PROTOCOL;
+            self.is_browser = protocol == BROWSER_PROTOCOL;
         }
     }
 

@@ -15,12 +15,12 @@ use quinn_proto::{
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::config::{Config, PacketPath, StreamLimits};
+use super::config::{Config, PacketPath};
 use super::connection::{Connection, Phase};
 use super::handshake_limiter::{Decision, HandshakeLimiter, Load};
 use super::ids::{ID_BYTES, Ids};
 use super::path::Path;
-use super::stream::Stream;
+use super::stream::{Stream, StreamLimits};
 use super::tunnel::Tunnel;
 use crate::clock;
 

@@ -21,8 +21,6 @@ mod tick;
 mod tunnel;
 mod webtransport;
 
-use std::net::{IpAddr, SocketAddr};
-
 pub use config::{Config, MAX_PACKET_BYTES, NATIVE_PROTOCOL, PacketPath};
 use connection::Connection;
 use endpoint::Endpoint;
@@ -33,43 +31,9 @@ use panorelay_proto::prefetch::prefetch;
 use panorelay_proto::units::Time;
 use tick::Tick;
 pub use tunnel::Tunnel;
-pub(crate) use webtransport::BROWSER_PROTOCOL;
 
-use crate::socket::Batch;
-
-/// One UDP packet that arrived.
-#[derive(Clone, Copy, Debug)]
-pub struct Packet<'a> {
-    /// Who sent it.
-    pub from: SocketAddr,
-    /// Which of this machine's addresses it was sent to, if that is known.
-    pub local_ip: Option<IpAddr>,
-    /// Its payload.
-    pub bytes: &'a [u8],
-}
-
-/// UDP packets for one address, end to end. All but the last have the same size.
-#[derive(Clone, Copy, Debug)]
-pub struct Burst<'a> {
-    /// Where they go.
-    pub to: SocketAddr,
-    /// Which of this machine's addresses they must leave from, if any.
-    pub local_ip: Option<IpAddr>,
-    /// Their payloads.
-    pub bytes: &'a [u8],
-    /// The size of each.
-    pub packet_bytes: usize,
-}
-
-impl<'a> Burst<'a> {
-    /// Each packet's payload.
-    pub fn packets(&self) -> std::slice::Chunks<'a, u8> {
-        self.bytes.chunks(self.packet_bytes)
-    }
-}
-
-/// Where a host puts the packets that it sends. It may lose them, but must not wait.
-pub type Sink<'a> = &'a mut dyn FnMut(Burst<'_>);
+use crate::packet::Batch;
+pub use crate::packet::{Burst, Packet, Sink};
 
 /// A machine and its connections. Times are never negative and never go back.
 pub struct Host<M> {

@@ -7,9 +7,10 @@ use panorelay_proto::units::Time;
 use panorelay_proto::wire::Datagram;
 use quinn_proto::crypto::rustls::HandshakeData;
 
+use super::config::{MAX_PACKET_BYTES, PacketPath};
 use super::fastpath::{FastPath, HandshakeResult, short_packet_start};
-use super::{Burst, MAX_PACKET_BYTES, PacketPath, Sink};
 use crate::clock;
+use crate::packet::{Burst, Sink};
 
 /// As many full packets as one system call takes.
 const BURST_PACKETS: usize = 65_000 / MAX_PACKET_BYTES as usize;

@@ -6,11 +6,25 @@ use bytes::{Buf, Bytes, BytesMut};
 use panorelay_proto::wire::{Malformed, Message};
 use quinn_proto::{ReadError, Side, StreamId};
 
-use super::config::{MAX_HELLO_BYTES, StreamLimits};
+/// The longest first message, token included. It is also the receive window until that is accepted.
+pub(super) const MAX_HELLO_BYTES: u32 = 16 << 10;
 
 /// Messages are handed to quinn in chunks of about this size. For every packet that it sends, quinn
 /// walks all unacknowledged chunks, so many small ones cost more than copying does.
 const CHUNK_BYTES: usize = 128 << 10;
+
+/// What a peer is allowed on its stream.
+#[derive(Clone, Copy, Default)]
+pub(super) struct StreamLimits {
+    /// The flow control window, in each direction.
+    pub window_bytes: u32,
+    /// A peer that leaves more than this unread is dropped.
+    pub unsent_bytes: usize,
+    /// Whether the receive buffer is kept while it is empty. Growing it anew copies all that it holds.
+    pub keeps_buffer: bool,
+    /// Whether a browser is refused unless its page is from this machine.
+    pub local_pages_only: bool,
+}
 
 /// How far a peer has come with its first message.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]

@@ -9,12 +9,14 @@ use panorelay_proto::units::Time;
 use panorelay_proto::wire::{Datagram, Malformed, Message};
 use quinn_proto::{DatagramEvent, Transmit};
 
+use super::config::PacketPath;
 use super::connection::Phase;
 use super::endpoint::Endpoint;
 use super::fastpath::{Opened, StreamRun, short_packet_start};
+use super::ids;
 use super::path::Draft;
-use super::{Burst, Packet, PacketPath, Sink, ids};
 use crate::clock;
+use crate::packet::{Burst, Packet, Sink};
 
 /// Buffers that all the hosts of a thread take turns with, so that they stay in the cache.
 #[derive(Default)]

@@ -8,8 +8,6 @@ use web_transport_proto::{ConnectError, ConnectRequest, ConnectResponse, Frame, 
 use super::stream::{self, Stream};
 use crate::origin;
 
-/// What browsers offer in ALPN.
-pub(crate) const BROWSER_PROTOCOL: &[u8] = b"h3";
 /// The request, then the stream of messages.
 pub(super) const TWO_WAY_STREAMS: u8 = 2;
 /// HTTP/3's control stream, two for header compression, and one that browsers open as a test.

@@ -1,8 +1,17 @@
 //! Packets that only a peer with the keys can make, and that no honest one does.
 
+use std::net::{IpAddr, Ipv4Addr};
+
+use panorelay_proto::machine::{ConnId, Event, Machine, Net};
+use panorelay_proto::wire::Media;
+
 use super::cipher::{SUITES, Secret};
 use super::frames::{Ack, PING};
 use super::*;
+use crate::tls::{Identity, Trust};
+use crate::transport::{Burst, Host, Packet, PacketPath};
+
+const ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 1);
 
 /// The fast path's, and its peer's.
 fn secrets() -> [Secret; 2] {
@@ -10,7 +19,7 @@ fn secrets() -> [Secret; 2] {
 }
 
 fn fast() -> FastPath {
-    FastPath::new(Keys::new(&secrets()), Handover::default(), ([127, 0, 0, 1], 1).into())
+    FastPath::new(Keys::new(&secrets()), Handover::default(), ADDRESS)
 }
 
 /// A packet of the peer's, under its first keys.
@@ -75,4 +84,54 @@ fn a_peer_that_acknowledges_nothing_is_given_up_well_before_the_cipher_is() {
     assert!(!fast.is_exhausted());
     send(&mut fast, 1 << 21);
     assert!(fast.is_exhausted());
+}
+
+/// Counts the datagrams that reach it.
+#[derive(Default)]
+struct Counter(usize);
+
+impl Machine for Counter {
+    fn handle(&mut self, _: Time, _: ConnId, event: Event<'_>, _: &mut dyn Net) {
+        self.0 += usize::from(matches!(event, Event::Datagram(_)));
+    }
+
+    fn wake(&mut self, _: Time, _: &mut dyn Net) {}
+
+    fn deadline(&self) -> Time {
+        Time::NEVER
+    }
+}
+
+/// Lets the first host act, and carries packets between the two until they are quiet.
+fn exchange<T>(hosts: &mut [Host<Counter>; 2], action: impl FnOnce(&mut dyn Net) -> T) -> T {
+    let mut flying = Vec::new();
+    let mut sink = |burst: Burst<'_>| flying.extend(burst.packets().map(Vec::from));
+    let result = hosts[0].act(Time(0), &mut sink, |_, net| action(net));
+    let mut to = 1;
+    while !flying.is_empty() {
+        for bytes in std::mem::take(&mut flying) {
+            let packet = Packet { from: ADDRESS, local_ip: None, bytes: &bytes };
+            let mut sink = |burst: Burst<'_>| flying.extend(burst.packets().map(Vec::from));
+            hosts[to].receive(Time(0), packet, &mut sink);
+        }
+        to = 1 - to;
+    }
+    result
+}
+
+#[test]
+fn an_authentic_packet_with_a_connection_id_that_was_never_issued_is_dropped() {
+    let config = PacketPath::Fast.server(Identity::self_signed(), Trust::loopback());
+    let mut hosts = [(); 2].map(|()| Host::new(&config, Counter::default()));
+    let conn = exchange(&mut hosts, |net| net.dial(ADDRESS));
+    let send = |net: &mut dyn Net| net.send_datagram(conn, Datagram::Media(Media::empty(0)));
+    exchange(&mut hosts, send);
+    assert_eq!(hosts[1].machine().0, 1);
+
+    let client = hosts[0].endpoint.get(0).unwrap().path.fast.as_mut().unwrap();
+    let mut id = client.peer_id.unwrap();
+    id[ID_BYTES - 1] ^= 1;
+    client.peer_id = Some(id);
+    exchange(&mut hosts, send);
+    assert_eq!(hosts[1].machine().0, 1);
 }

@@ -1,0 +1,139 @@
+//! The handle by which other threads reach a running relay, and give it its member list.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use panorelay_proto::access::{Authority, Open};
+use panorelay_proto::member::Member;
+use panorelay_recorder::Recorder;
+use panorelay_relay::Shard;
+use prometheus_client::metrics::histogram::Histogram;
+use tokio::sync::watch;
+
+use super::event_log::EventCounts;
+use super::members::read_members;
+use crate::etcd::Listed;
+use crate::keys::Keys;
+use crate::runner::Handle;
+use crate::tls::{Identity, Trust};
+
+/// How often a member list's file is read for changes.
+const READ_EVERY: Duration = Duration::from_millis(200);
+
+/// What any thread may ask of a running relay.
+pub struct Control {
+    pub(super) member: watch::Sender<Member>,
+    /// As last given, whether or not it has this relay.
+    pub(super) members: watch::Sender<Arc<[Member]>>,
+    /// Why it is not following etcd, if it should be.
+    pub(super) etcd_trouble: watch::Sender<Option<String>>,
+    pub(super) shards: Vec<Handle<Shard>>,
+    pub(super) recorder: Handle<Recorder>,
+    pub(super) identity: Identity,
+    pub(super) trust: Trust,
+    pub(super) keys: Option<Arc<Keys>>,
+    pub(super) turns: Histogram,
+    pub(super) event_counts: EventCounts,
+}
+
+impl Control {
+    /// This relay, as it should be listed.
+    pub fn member(&self) -> Member {
+        self.member.borrow().clone()
+    }
+
+    /// The member list, as last given.
+    pub fn members(&self) -> Arc<[Member]> {
+        self.members.borrow().clone()
+    }
+
+    /// Replaces the member list. The relay counts itself in, as it really is, whatever that says.
+    pub fn set_members(&self, listed: Vec<Member>) {
+        let this = self.member();
+        let others = listed.iter().filter(|other| other.id != this.id && !other.ports.is_empty());
+        let mut all: Vec<_> = others.chain([&this]).cloned().collect();
+        all.sort_by_key(|member| member.id);
+        let hashes = all.iter().filter_map(|member| member.web.as_ref()?.certificate_hash.as_ref());
+        self.trust.pin(hashes.filter_map(|hash| hash.parse().ok()));
+        let all: Arc<[Member]> = all.into();
+        for shard in &self.shards {
+            let all = all.clone();
+            shard.act(|now, shard, _| shard.set_members(now, all)).ok();
+        }
+        self.recorder.act(|_, recorder, _| recorder.set_members(all)).ok();
+        self.members.send_replace(listed.into());
+    }
+
+    /// Starts sending its cameras and viewers to other relays.
+    pub fn drain(&self) {
+        self.member.send_modify(|member| member.draining = true);
+        for shard in &self.shards {
+            shard.act(|now, shard, net| shard.drain(now, net)).ok();
+        }
+    }
+
+    /// Whether newcomers should be sent here: it has heard who the members are, and is staying.
+    pub fn is_ready(&self) -> bool {
+        !self.members.borrow().is_empty() && !self.member.borrow().draining
+    }
+
+    pub(crate) fn keys(&self) -> Option<&Keys> {
+        self.keys.as_deref()
+    }
+
+    pub(crate) fn identity(&self) -> Identity {
+        self.identity.clone()
+    }
+
+    /// The shard that has a UDP port.
+    pub(crate) fn shard_at(&self, port: u16) -> Option<Handle<Shard>> {
+        let index = self.member.borrow().ports.iter().position(|&own| own == port)?;
+        self.shards.get(index).cloned()
+    }
+
+    /// Follows a member list for ever. While the file is broken, the last good list stands.
+    pub async fn follow_members(&self, path: &Path) {
+        let mut last = None;
+        loop {
+            let read = tokio::task::block_in_place(|| read_members(path));
+            match &read {
+                _ if last.as_ref() == Some(&read) => {}
+                Ok(members) => self.set_members(members.clone()),
+                Err(error) => tracing::warn!("{error}"),
+            }
+            last = Some(read);
+            tokio::time::sleep(READ_EVERY).await;
+        }
+    }
+}
+
+impl Listed for Control {
+    fn member(&self) -> Member {
+        self.member()
+    }
+
+    fn set_members(&self, members: Vec<Member>) {
+        let working = members.iter().filter(|member| !member.draining).count();
+        tracing::info!(listed = members.len(), working, "member list");
+        self.set_members(members);
+    }
+
+    fn set_etcd_trouble(&self, trouble: Option<String>) {
+        match (self.etcd_trouble.send_replace(trouble.clone()), trouble) {
+            (before, Some(why)) if before.as_ref() != Some(&why) => {
+                tracing::warn!(why, "not following etcd; the last known member list stands");
+            }
+            (_, None) => tracing::info!("following etcd"),
+            (_, Some(_)) => {}
+        }
+    }
+}
+
+/// What checks tokens. Without keys, anyone may do anything.
+pub(super) fn authority(keys: &Option<Arc<Keys>>) -> Arc<dyn Authority> {
+    match keys {
+        Some(keys) => keys.clone(),
+        None => Arc::new(Open),
+    }
+}
