@@ -29,11 +29,15 @@ export interface Packet {
   readonly bytes: Uint8Array;
 }
 
-/** The packets in a unit of sound: the first one's number, then each after its length. */
+/** Set in the length of a voice that is there for the recording. Live, voices come another way. */
+const VOICE_FLAG = 0x8000;
+
+/** The camera's packets in a unit of sound: the first one's number, then each after its length. */
 export function packetsOf(unit: Uint8Array): Packet[] {
   const view = new DataView(unit.buffer, unit.byteOffset, unit.length);
   const packets: Packet[] = [];
   for (let at = 4; at + 2 <= unit.length; at += 2 + view.getUint16(at)) {
+    if (view.getUint16(at) & VOICE_FLAG) break;
     const bytes = unit.subarray(at + 2, at + 2 + view.getUint16(at));
     packets.push({ number: view.getUint32(0) + packets.length, bytes });
   }

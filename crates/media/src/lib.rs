@@ -22,6 +22,7 @@ pub mod sound;
 mod source;
 pub mod stamp;
 mod test_clip;
+mod voices;
 
 pub use codec::{Codec, Decoder};
 pub use encode::{Settings, SphereEncoder, params};
@@ -35,3 +36,4 @@ pub use pre_encoded::PreEncodedLoop;
 pub use scene::Scene;
 pub use source::{Advance, Source};
 pub use test_clip::test_clip;
+pub use voices::VoiceQueue;

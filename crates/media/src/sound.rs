@@ -2,7 +2,8 @@
 //!
 //! A unit is the number of its first packet (four bytes), then none or more packets, each after
 //! its length (two bytes); integers are in network order. Packet `n` starts `n` times 20 ms after
-//! the take's first frame, so any unit alone says where its sound belongs.
+//! the take's first frame, so any unit alone says where its sound belongs. In a recorded
+//! take, the participants' voices follow: see [`crate::VoiceQueue`].
 
 use std::fs::File;
 use std::ops::Range;
@@ -13,6 +14,7 @@ use opus_rs::{Application, OpusDecoder, OpusEncoder};
 use panorelay_proto::units::Rate;
 
 use crate::Error;
+use crate::voices::Mixer;
 
 /// One instant of sound: left and right, from -1 to 1.
 pub type Sample = [f32; 2];
@@ -20,11 +22,15 @@ pub type Sample = [f32; 2];
 /// Samples a second.
 pub const SAMPLE_RATE: u32 = 48_000;
 /// Samples in a packet: 20 ms.
-const PACKET_SAMPLES: usize = 960;
+pub(crate) const PACKET_SAMPLES: usize = 960;
 /// Clear speech and fair music. Sound is never sacrificed, so it must stay small beside the base.
 pub(crate) const BITRATE: Rate = Rate(64_000);
 /// The most that Opus makes of 20 ms.
 const MAX_PACKET_BYTES: usize = 1276;
+/// Set in the length of an entry that is a participant's voice, and not the camera's own sound.
+pub(crate) const VOICE_FLAG: u16 = 0x8000;
+/// A unit without packets.
+pub(crate) const SILENT_UNIT: [u8; 4] = [0; 4];
 
 /// The sample at which a frame starts.
 pub(crate) fn start_of(frame: u64, fps: f64) -> u64 {
@@ -80,31 +86,53 @@ impl Encoder {
     }
 }
 
-/// Decodes one take's sound.
-pub(crate) struct Decoder(OpusDecoder);
+/// Adds interleaved samples to those in a file of raw samples. What is never written is silence.
+pub(crate) fn mix_into(file: &File, time_s: f64, samples: &[f32]) -> Result<(), Error> {
+    if time_s < 0.0 {
+        return Ok(());
+    }
+    let (offset, mut raw) = (raw_offset(time_s), vec![0; size_of_val(samples)]);
+    let held = file.metadata()?.len().saturating_sub(offset).min(raw.len() as u64);
+    file.read_exact_at(&mut raw[..held as usize], offset)?;
+    for (sum, sample) in raw.as_chunks_mut().0.iter_mut().zip(samples) {
+        *sum = (f32::from_le_bytes(*sum) + sample).clamp(-1.0, 1.0).to_le_bytes();
+    }
+    Ok(file.write_all_at(&raw, offset)?)
+}
+
+/// Decodes one take's sound, with the voices in it.
+pub(crate) struct Decoder {
+    opus: OpusDecoder,
+    voices: Mixer,
+}
 
 impl Decoder {
     pub fn new() -> Self {
-        Self(OpusDecoder::new(SAMPLE_RATE as i32, 2).expect("Opus has 48 kHz stereo"))
+        let opus = OpusDecoder::new(SAMPLE_RATE as i32, 2).expect("Opus has 48 kHz stereo");
+        Self { opus, voices: Mixer::default() }
     }
 
     /// Puts a unit's sound in its place in a file of raw samples, in which the take starts at
-    /// `origin_s`. What is never written reads as silence.
-    pub fn write(&mut self, mut unit: &[u8], origin_s: f64, file: &File) -> Result<(), Error> {
+    /// `origin_s`. The unit's frame is `into_take_s` after that.
+    pub fn write(
+        &mut self,
+        mut unit: &[u8],
+        origin_s: f64,
+        into_take_s: f64,
+        file: &File,
+    ) -> Result<(), Error> {
         let malformed = || Error::Codec("a unit of sound is malformed".into());
         let mut number = u64::from(unit.try_get_u32().map_err(|_| malformed())?);
         while let Ok(len) = unit.try_get_u16() {
-            let packet = unit.split_off(..usize::from(len)).ok_or_else(malformed)?;
-            let mut samples = [0.0; 2 * PACKET_SAMPLES];
-            self.0.decode(packet, PACKET_SAMPLES, &mut samples).map_err(|_| malformed())?;
-            let time_s =
-                origin_s + (number * PACKET_SAMPLES as u64) as f64 / f64::from(SAMPLE_RATE);
-            if time_s >= 0.0 {
-                file.write_all_at(
-                    samples.map(f32::to_le_bytes).as_flattened(),
-                    raw_offset(time_s),
-                )?;
+            let entry = unit.split_off(..usize::from(len & !VOICE_FLAG)).ok_or_else(malformed)?;
+            if len & VOICE_FLAG != 0 {
+                self.voices.mix(entry, origin_s + into_take_s, file)?;
+                continue;
             }
+            let mut samples = [0.0; 2 * PACKET_SAMPLES];
+            self.opus.decode(entry, PACKET_SAMPLES, &mut samples).map_err(|_| malformed())?;
+            let start_s = (number * PACKET_SAMPLES as u64) as f64 / f64::from(SAMPLE_RATE);
+            mix_into(file, origin_s + start_s, &samples)?;
             number += 1;
         }
         Ok(())

@@ -5,6 +5,7 @@
 
 use std::cmp::Reverse;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::sphere::Gaze;
@@ -23,6 +24,17 @@ pub const HEAT_GRID: [usize; 2] = [24, 12];
 /// One person in a call. It stays the same when they change relay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ParticipantId(pub u64);
+
+/// 20 ms of somebody's voice.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Voice {
+    /// The speaker.
+    pub from: ParticipantId,
+    /// When it was spoken, in steps of 20 ms on the speaker's clock.
+    pub index: u32,
+    /// Mono Opus.
+    pub packet: Bytes,
+}
 
 /// What a participant may do. Each role includes those before it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

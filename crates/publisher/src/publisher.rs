@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{bail, ensure};
 use panorelay_client::camera;
 use panorelay_client::camera::{Camera, Output};
-use panorelay_media::{LiveEncoder, Step};
+use panorelay_media::{LiveEncoder, Step, VoiceQueue};
 use panorelay_node::clock;
 use panorelay_node::runner::{Runner, Running};
 use panorelay_proto::catalog::Catalog;
@@ -33,6 +33,8 @@ const ALONE_WARNING: TimeDelta = TimeDelta::secs(1.0);
 pub struct Publisher {
     camera: Running<Camera>,
     outputs: Receiver<Output>,
+    /// None unless the take is recorded and has pictures.
+    voices: Option<VoiceQueue>,
     config: Config,
     started: Time,
     /// When to warn that one relay cannot save, unless a second is found first.
@@ -49,11 +51,13 @@ pub struct Publisher {
 
 impl Publisher {
     /// Starts dialling.
-    pub fn start(config: Config, take: Take) -> anyhow::Result<Self> {
+    pub fn start(config: Config, mut take: Take) -> anyhow::Result<Self> {
+        let voices = prepare_for_voices(&config, &mut take);
         let (now, (camera, outputs)) = (clock::now(), dial(&config, take)?);
         Ok(Self {
             camera,
             outputs,
+            voices,
             config,
             started: now,
             warn_alone_at: Time::NEVER,
@@ -94,9 +98,10 @@ impl Publisher {
     }
 
     /// Goes on with a later take. Relays then refuse the last, so that one is first seen saved.
-    pub fn begin(&mut self, take: Take) -> anyhow::Result<()> {
+    pub fn begin(&mut self, mut take: Take) -> anyhow::Result<()> {
         self.camera.act(|now, camera, _| camera.hand_over(now))?;
         self.wait_until_done()?;
+        self.voices = prepare_for_voices(&self.config, &mut take);
         (self.camera, self.outputs) = dial(&self.config, take)?;
         Ok(())
     }
@@ -130,7 +135,10 @@ impl Publisher {
     }
 
     /// Sends units of one frame.
-    pub fn push(&mut self, units: Vec<Unit>) -> anyhow::Result<()> {
+    pub fn push(&mut self, mut units: Vec<Unit>) -> anyhow::Result<()> {
+        if let Some(voices) = &mut self.voices {
+            voices.add_to(&mut units);
+        }
         self.frames += units.iter().filter(|unit| unit.header.track == Track::BASE).count() as u64;
         self.bytes += units.iter().map(|unit| unit.bytes.len()).sum::<usize>();
         Ok(self.camera.act(|now, camera, _| camera.push(now, units.into_iter().map(Arc::new)))?)
@@ -207,6 +215,11 @@ impl Publisher {
                 Output::NotSaving { relay, why } => {
                     self.config.warn(format!("relay {relay} is not saving the recording: {why}"));
                 }
+                Output::Voice(at, voice) => {
+                    if let Some(voices) = &mut self.voices {
+                        voices.push(at, voice);
+                    }
+                }
                 Output::Refused(refusal) => bail!("refused: {refusal}"),
             }
         }
@@ -228,6 +241,13 @@ impl Config {
     fn warn(&self, text: impl ToString) {
         (self.report)(Report::Warning(text.to_string()));
     }
+}
+
+/// Voices are recorded in the sound track, so a recorded take has one even if its source is silent.
+fn prepare_for_voices(config: &Config, take: &mut Take) -> Option<VoiceQueue> {
+    let records_voices = config.record.is_on() && take.pictures.is_some();
+    take.sound |= records_voices;
+    records_voices.then(VoiceQueue::default)
 }
 
 /// Starts a camera for one take, on a thread of its own.

@@ -4,6 +4,7 @@ use panorelay_client::viewer::{self, Config, Discovery, RoomEvent, Viewer};
 use panorelay_proto::catalog::UplinkSummary;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::Endpoint;
+use panorelay_proto::room::Voice;
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::unit::{Header, Level};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
@@ -218,7 +219,7 @@ impl Session {
                 viewer::Output::Room(RoomEvent::Changed(view)) => {
                     self.outbox.push(&Output::Room { view: &view }, &[])
                 }
-                viewer::Output::Room(RoomEvent::Voice { from, index, packet }) => {
+                viewer::Output::Room(RoomEvent::Voice(Voice { from, index, packet })) => {
                     self.outbox.push(&Output::Voice { from, index }, &packet)
                 }
                 viewer::Output::Room(RoomEvent::Pointer(from, spot)) => {

@@ -26,10 +26,11 @@ use panorelay_proto::catalog::{Budget, Catalog, UplinkSummary};
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::RecordMode;
+use panorelay_proto::room::Voice;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Level, Tracks, Unit};
 use panorelay_proto::units::Time;
-use panorelay_proto::wire::{Datagram, Message, Reason, Refusal, SwitchCause};
+use panorelay_proto::wire::{Datagram, DuplicateFilter, Message, Reason, Refusal, SwitchCause};
 
 use self::home::Home;
 use self::params::params;
@@ -83,6 +84,8 @@ pub enum Output {
         /// Its reason, for people.
         why: String,
     },
+    /// A participant's voice has arrived at this time, to be recorded.
+    Voice(Time, Voice),
     /// The cluster will not have it. It has stopped.
     Refused(Refusal),
 }
@@ -106,6 +109,8 @@ pub struct Camera {
     epoch: u32,
     /// The tracks that any viewer is being sent.
     watched: Tracks,
+    /// Each packet of voice comes from both homes.
+    voices: DuplicateFilter,
     review_at: Time,
     finish_by: Option<Time>,
     /// Whether the call ends with this take.
@@ -130,6 +135,7 @@ impl Camera {
             failed: None,
             epoch: 0,
             watched: Tracks::default(),
+            voices: DuplicateFilter::default(),
             review_at: now,
             finish_by: None,
             last: true,
@@ -343,6 +349,10 @@ impl Camera {
                     self.homes.iter_mut().for_each(|home| home.reset_silence(now));
                 }
                 self.homes[index].on_feedback(now, &feedback);
+            }
+            Event::Datagram(Datagram::Signal(signal)) => {
+                let voices = self.voices.new_voices(signal);
+                self.outputs.extend(voices.map(|voice| Output::Voice(now, voice)));
             }
             Event::Message(Message::Watched { tracks, viewers }) => {
                 self.tracks.popularity.viewers = viewers;

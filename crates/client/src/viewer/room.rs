@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use panorelay_proto::machine::Net;
-use panorelay_proto::room::{ParticipantId, Presence, RoomView, Ruling};
+use panorelay_proto::room::{ParticipantId, Presence, RoomView, Ruling, Voice};
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, DuplicateFilter, Message, Signal, SignalBody};
@@ -23,14 +23,7 @@ pub enum RoomEvent {
     /// The list of participants, or the viewer's own role, has changed.
     Changed(RoomView),
     /// 20 ms of somebody's voice. Each comes once, and nearly always in order.
-    Voice {
-        /// The speaker.
-        from: ParticipantId,
-        /// When it was spoken, in steps of 20 ms on the speaker's clock.
-        index: u32,
-        /// Mono Opus.
-        packet: Bytes,
-    },
+    Voice(Voice),
     /// Somebody points at a spot.
     Pointer(ParticipantId, Gaze),
     /// A guide asks everyone to turn to a spot.
@@ -96,14 +89,13 @@ impl Viewer {
         }
     }
 
-    pub(super) fn on_signal(&mut self, Signal { from, body, .. }: Signal) {
+    pub(super) fn on_signal(&mut self, signal: Signal) {
+        let from = signal.from;
         let mut emit = |event| self.outputs.push(Output::Room(event));
-        match body {
-            SignalBody::Voice { index, packet, previous } => {
-                for (index, packet) in [(index.wrapping_sub(1), previous), (index, packet)] {
-                    if !packet.is_empty() && self.room.voices.admit(from, index) {
-                        emit(RoomEvent::Voice { from, index, packet });
-                    }
+        match signal.body {
+            SignalBody::Voice { .. } => {
+                for voice in self.room.voices.new_voices(signal) {
+                    emit(RoomEvent::Voice(voice));
                 }
             }
             SignalBody::Pointer(spot) => emit(RoomEvent::Pointer(from, spot)),

@@ -135,6 +135,7 @@ impl CameraActor {
                 Output::Uplink(_)
                 | Output::GaveUp(_)
                 | Output::NotSaving { .. }
+                | Output::Voice(..)
                 | Output::Refused(_) => {}
             }
         }

@@ -36,7 +36,7 @@ pub struct Exported {
     pub frames: u64,
     /// How many frames the recording lacks between those that it has. The one before stands in.
     pub missing: u64,
-    /// Whether it has sound.
+    /// Whether it has sound: the camera's, or anyone's voice.
     pub sound: bool,
 }
 
@@ -75,8 +75,7 @@ impl Export {
             width = width.max(source_width(take)?.next_multiple_of(8));
         }
         let fps = takes.iter().map(|take| take.fps).reduce(f64::max).ok_or(Error::NothingSaved)?;
-        let (size, sound) =
-            (Size { width, height: width / 2 }, takes.iter().any(|take| take.sound));
+        let size = Size { width, height: width / 2 };
         let beside = path.parent().unwrap_or(Path::new("."));
         let scratch = tempfile::Builder::new().prefix(".panorelay-export").tempdir_in(beside)?;
         let mut command = Ffmpeg::command();
@@ -94,7 +93,7 @@ impl Export {
             picture: Picture::new(size),
             part: None,
             length_s: 0.0,
-            written: Exported { size, fps, frames: 0, missing: 0, sound },
+            written: Exported { size, fps, frames: 0, missing: 0, sound: false },
         })
     }
 
@@ -126,7 +125,7 @@ impl Export {
         };
         part.shown = Some((frame, origin_s));
         if let Some(unit) = units.iter().find(|unit| unit.header.track == Track::SOUND) {
-            part.sound.write(&unit.bytes, origin_s, &self.sound)?;
+            part.sound.write(&unit.bytes, origin_s, into_take_s, &self.sound)?;
         }
         self.show_until(origin_s + into_take_s)?;
         self.picture = picture;
@@ -154,6 +153,7 @@ impl Export {
         self.ffmpeg.wait()?;
         let scratch = self.scratch.path();
         let mut whole = scratch.join("picture.mp4");
+        self.written.sound = self.sound.metadata()?.len() > 0;
         if self.written.sound {
             self.sound.set_len(sound::raw_offset(self.length_s))?;
             let mut command = Ffmpeg::command();

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 
 use super::bytes::{Malformed, Reader, put, zigzag};
-use crate::room::ParticipantId;
+use crate::room::{ParticipantId, Voice};
 use crate::sphere::Gaze;
 
 const VOICE: u8 = 0;
@@ -127,6 +127,20 @@ impl DuplicateFilter {
         self.0.truncate(Self::MEMORY - 1);
         self.0.push_front((from, number));
         true
+    }
+
+    /// The packets of voice in a signal that are new, the redundant one first.
+    pub fn new_voices(&mut self, Signal { from, body, .. }: Signal) -> impl Iterator<Item = Voice> {
+        let packets = match body {
+            SignalBody::Voice { index, packet, previous } => {
+                Some([(index.wrapping_sub(1), previous), (index, packet)])
+            }
+            _ => None,
+        };
+        let voices = packets.into_iter().flatten();
+        voices
+            .map(move |(index, packet)| Voice { from, index, packet })
+            .filter(|voice| !voice.packet.is_empty() && self.admit(voice.from, voice.index))
     }
 }
 

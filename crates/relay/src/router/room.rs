@@ -85,6 +85,13 @@ impl CallRouter {
                 cx.net.send_datagram(conn, Datagram::Signal(signal.clone()));
             }
         });
+        // The camera puts voices into its frames, which is how they are recorded.
+        let is_recorded = self.homes.as_ref().is_some_and(|homes| homes.record.is_on());
+        if is_recorded && matches!(signal.body, SignalBody::Voice { .. }) {
+            for (&conn, _) in self.sources.iter().filter(|(_, camera)| camera.take.is_some()) {
+                cx.net.send_datagram(conn, Datagram::Signal(signal.clone()));
+            }
+        }
         for &shard in self.by_call.keys() {
             cx.shard.post(shard, ShardMessage::SignalDown(self.call.clone(), signal.clone()));
         }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use panorelay_client::viewer::{Config, Output, RoomEvent, Viewer};
 use panorelay_proto::machine::Net;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::room::{ParticipantId, Presence, Role, RoomView, Ruling};
+use panorelay_proto::room::{ParticipantId, Presence, Role, RoomView, Ruling, Voice};
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::units::Time;
 use panorelay_proto::wire::Reason;
@@ -59,7 +59,7 @@ fn talk(world: &mut World, speakers: &[usize], ms: i64) {
 /// Who was heard, when, and which packet it was.
 fn voices(world: &World, node: usize) -> Vec<(ParticipantId, Time, u32)> {
     let voice = |(at, event): &(Time, RoomEvent)| match *event {
-        RoomEvent::Voice { from, index, .. } => Some((from, *at, index)),
+        RoomEvent::Voice(Voice { from, index, .. }) => Some((from, *at, index)),
         _ => None,
     };
     watched(world, node).signals.iter().filter_map(voice).collect()

@@ -1,0 +1,183 @@
+//! The participants' voices in a recording.
+//!
+//! A camera that records is sent every voice, and appends what it has heard to the next frame's
+//! [unit of sound](crate::sound). Voices are thus saved, replicated and archived as part of a frame.
+//!
+//! Each is an entry of that unit whose length has [`VOICE_FLAG`] set. It holds the speaker (four
+//! bytes), the packet's index (four), the milliseconds from the frame's capture to the packet's
+//! arrival (two, signed), and 20 ms of mono Opus.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fs::File;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use bytes::{Buf, BufMut, Bytes};
+use opus_rs::OpusDecoder;
+use panorelay_proto::room::Voice;
+use panorelay_proto::unit::{Track, Unit, UnitId};
+use panorelay_proto::units::Time;
+
+use crate::Error;
+use crate::sound::{self, PACKET_SAMPLES, SAMPLE_RATE, VOICE_FLAG};
+
+/// The bytes of an entry that come before its Opus packet.
+const HEADER_BYTES: usize = 10;
+const PACKET_S: f64 = PACKET_SAMPLES as f64 / SAMPLE_RATE as f64;
+/// While the source makes no frames, only this many packets are kept: two seconds of four voices.
+const MAX_WAITING: usize = 400;
+/// Up to this many missing packets in a row are concealed. A longer gap is a silence.
+const MAX_CONCEALED: u32 = 5;
+/// A voice is placed anew when its packets arrive this far from where its own clock puts them.
+const MAX_DRIFT_S: f64 = 0.3;
+
+/// The voices that a camera has heard since its last frame.
+#[derive(Debug, Default)]
+pub struct VoiceQueue(VecDeque<(Time, Voice)>);
+
+impl VoiceQueue {
+    /// Keeps a packet that arrived at `at`, on the clock of the frames' capture times.
+    pub fn push(&mut self, at: Time, voice: Voice) {
+        if self.0.len() == MAX_WAITING {
+            self.0.pop_front();
+        }
+        self.0.push_back((at, voice));
+    }
+
+    /// Moves the voices into one frame's unit of sound. A frame without that unit is given one.
+    pub fn add_to(&mut self, units: &mut Vec<Unit>) {
+        let find = |track| units.iter().position(|unit: &Unit| unit.header.track == track);
+        let Some(base) = find(Track::BASE) else { return };
+        let (header, sound) = (units[base].header, find(Track::SOUND));
+        let mut bytes = sound.map_or(sound::SILENT_UNIT.to_vec(), |at| units[at].bytes.to_vec());
+        for (at, voice) in self.0.drain(..) {
+            let Ok(late_ms) = i16::try_from((at - header.captured).as_ms() as i64) else {
+                continue;
+            };
+            bytes.put_u16(VOICE_FLAG | (HEADER_BYTES + voice.packet.len()) as u16);
+            bytes.put_u32(voice.from.0 as u32);
+            bytes.put_u32(voice.index);
+            bytes.put_i16(late_ms);
+            bytes.put_slice(&voice.packet);
+        }
+        let id = UnitId { track: Track::SOUND, frame: header.frame };
+        let unit = Unit::seal(header.take, id, None, header.captured, Bytes::from(bytes));
+        match sound {
+            Some(at) => units[at] = unit,
+            None => units.insert(base + 1, unit),
+        }
+    }
+}
+
+/// One speaker's talkspurt: packets that follow each other without a silence.
+struct Talkspurt {
+    opus: OpusDecoder,
+    /// The index of the packet that would come next, and where in the file it would start.
+    next: u32,
+    next_s: f64,
+}
+
+/// Decodes one take's voices. Each talkspurt starts where its first packet arrived, and goes on by
+/// the speaker's clock, so that jitter in the network is not heard.
+#[derive(Default)]
+pub(crate) struct Mixer {
+    talkspurts: BTreeMap<u32, Talkspurt>,
+}
+
+impl Mixer {
+    /// Adds one entry to a file of raw samples, in which the entry's frame is at `frame_s`.
+    pub fn mix(&mut self, mut entry: &[u8], frame_s: f64, file: &File) -> Result<(), Error> {
+        if entry.len() <= HEADER_BYTES {
+            return Ok(());
+        }
+        let (speaker, index) = (entry.get_u32(), entry.get_u32());
+        // A packet is complete, and can be sent, only after the 20 ms that it holds.
+        let spoken_s = frame_s + f64::from(entry.get_i16()) / 1000.0 - PACKET_S;
+        self.talkspurts.retain(|_, it| (spoken_s - it.next_s).abs() < MAX_DRIFT_S);
+        let talkspurt = self.talkspurts.entry(speaker).or_insert_with(|| Talkspurt {
+            opus: OpusDecoder::new(SAMPLE_RATE as i32, 1).expect("Opus has 48 kHz mono"),
+            next: index,
+            next_s: spoken_s,
+        });
+        // A packet that was overtaken has been concealed already.
+        let Some(missing) = index.checked_sub(talkspurt.next) else { return Ok(()) };
+        if missing <= MAX_CONCEALED {
+            for _ in 0..missing {
+                talkspurt.play(&[], file)?;
+            }
+        } else {
+            talkspurt.next_s = talkspurt.next_s.max(spoken_s);
+        }
+        talkspurt.next = index.wrapping_add(1);
+        talkspurt.play(entry, file)
+    }
+}
+
+impl Talkspurt {
+    /// Decodes the next packet, or conceals it if it is empty. Any speaker may have made these
+    /// bytes, so a packet that upsets the decoder is a silence, and does not fail the export.
+    fn play(&mut self, packet: &[u8], file: &File) -> Result<(), Error> {
+        let mut samples = [0.0; PACKET_SAMPLES];
+        let decode = || self.opus.decode(packet, PACKET_SAMPLES, &mut samples);
+        if let Ok(Ok(_)) = catch_unwind(AssertUnwindSafe(decode)) {
+            let samples = samples.map(|it| [if it.is_finite() { it } else { 0.0 }; 2]);
+            sound::mix_into(file, self.next_s, samples.as_flattened())?;
+        }
+        self.next_s += PACKET_S;
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+
+    use opus_rs::{Application, OpusEncoder};
+    use panorelay_proto::room::ParticipantId;
+    use panorelay_proto::unit::TakeId;
+    use panorelay_proto::units::TimeDelta;
+
+    use super::*;
+
+    /// Records two seconds at 25 frames/s, and returns the loudness of each 20 ms of the result.
+    fn record(mut arrivals: Vec<(Time, Voice)>) -> Vec<f32> {
+        let (mut queue, mut decoder) = (VoiceQueue::default(), sound::Decoder::new());
+        let mut file = tempfile::tempfile().unwrap();
+        for frame in 0..50 {
+            let captured = Time(0) + TimeDelta::ms(40 * i64::from(frame));
+            // Encoding a frame takes 150 ms, which must not shift the voices.
+            for (at, voice) in arrivals.extract_if(.., |it| it.0 < captured + TimeDelta::ms(150)) {
+                queue.push(at, voice);
+            }
+            let id = UnitId { track: Track::BASE, frame };
+            let mut units = vec![Unit::seal(TakeId(1), id, None, captured, "base".into())];
+            queue.add_to(&mut units);
+            decoder.write(&units[1].bytes, 0.0, f64::from(frame) / 25.0, &file).unwrap();
+        }
+        let mut raw = Vec::new();
+        file.read_to_end(&mut raw).unwrap();
+        let samples: Vec<_> = raw.as_chunks().0.iter().map(|it| f32::from_le_bytes(*it)).collect();
+        let peak = |part: &[f32]| part.iter().fold(0.0, |peak, it| it.abs().max(peak));
+        samples.chunks(2 * PACKET_SAMPLES).map(peak).collect()
+    }
+
+    #[test]
+    fn a_voice_lies_where_it_was_spoken_without_its_jitter_or_its_losses_whatever_others_send() {
+        let mut opus = OpusEncoder::new(SAMPLE_RATE as i32, 1, Application::Voip).unwrap();
+        let mut arrivals = Vec::new();
+        for index in 0..25u32 {
+            let sample = |at| 0.5 * ((index as usize * PACKET_SAMPLES + at) as f32 * 0.03).sin();
+            let (tone, mut packet) = ((0..PACKET_SAMPLES).map(sample).collect::<Vec<_>>(), [0; 80]);
+            let len = opus.encode(&tone, PACKET_SAMPLES, &mut packet).unwrap();
+            let at = Time(0) + TimeDelta::ms((1020 + 20 * index + 15 * (index % 2)).into());
+            let packet = Bytes::copy_from_slice(&packet[..len]);
+            if index != 12 {
+                arrivals.push((at, Voice { from: ParticipantId(1), index: 700 + index, packet }));
+            }
+            let nonsense = Bytes::from_static(&[0xff, 0xff, 0xff]);
+            arrivals.push((at, Voice { from: ParticipantId(2), index: !index, packet: nonsense }));
+        }
+        let peaks = record(arrivals);
+        let loud: Vec<_> = (0..peaks.len()).filter(|&step| peaks[step] > 0.1).collect();
+        assert_eq!(loud, (50..75).collect::<Vec<_>>(), "{peaks:?}");
+    }
+}
