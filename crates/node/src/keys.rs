@@ -1,8 +1,10 @@
 //! A cluster's keys, and the tokens that they sign.
 //!
 //! A token is a JWT signed with HS256. Every key verifies and the first signs, so a key can be
-//! replaced without a moment at which two relays disagree.
+//! replaced without a moment at which two relays disagree. A line `revoked TOKEN` among the keys
+//! stops that token from admitting anyone.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::{PoisonError, RwLock, RwLockReadGuard};
 use std::time::{Duration, SystemTime};
@@ -17,6 +19,8 @@ use serde::{Deserialize, Serialize};
 
 /// What a token names in place of a call, to be good for all of them.
 pub const EVERY_CALL: &str = "*";
+/// What starts a line of the key file that revokes a token.
+pub const REVOKED: &str = "revoked ";
 /// A key should be as long as the hash, says RFC 7518.
 const MIN_KEY_BYTES: usize = 32;
 /// A bad token costs a shard one hash for each.
@@ -30,7 +34,19 @@ const PEER_TOKEN_LIFE: Duration = Duration::from_secs(600);
 pub struct KeysError(PathBuf, String);
 
 /// The keys of a cluster, which can be replaced while it runs.
-pub struct Keys(RwLock<Vec<Key>>);
+pub struct Keys(RwLock<KeyFile>);
+
+#[derive(PartialEq)]
+struct KeyFile {
+    keys: Vec<Key>,
+    /// The [`signed_part`] of each revoked token.
+    revoked: BTreeSet<String>,
+}
+
+/// A token without its signature. Unlike that, it cannot be spelt in another way that is valid.
+fn signed_part(token: &str) -> &str {
+    token.rsplit_once('.').map_or(token, |(signed, _)| signed)
+}
 
 #[derive(PartialEq)]
 struct Key {
@@ -55,6 +71,9 @@ struct Claims {
     exp: serde_json::Number,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     viewer: Option<String>,
+    /// Only tells a token from another with the same claims (RFC 7519, 4.1.7).
+    #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
+    jti: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -87,11 +106,15 @@ impl Keys {
         text.and_then(|text| Self::parse(&text)).map_err(|why| KeysError(path.into(), why))
     }
 
-    /// Reads one key from each line that is not empty and does not start with `#`.
+    /// Reads one key from each line that is not empty and does not start with `#` or [`REVOKED`].
     pub fn parse(text: &str) -> Result<Self, String> {
         let lines = (1..).zip(text.lines().map(str::trim));
-        let mut keys = Vec::new();
+        let (mut keys, mut revoked) = (Vec::new(), BTreeSet::new());
         for (number, line) in lines.filter(|(_, line)| !line.is_empty() && !line.starts_with('#')) {
+            if let Some(token) = line.strip_prefix(REVOKED) {
+                revoked.insert(signed_part(token.trim()).to_owned());
+                continue;
+            }
             if line.len() < MIN_KEY_BYTES {
                 return Err(format!("line {number} is shorter than {MIN_KEY_BYTES} characters"));
             }
@@ -100,7 +123,7 @@ impl Keys {
             keys.push(Key { text: line.into(), peers, tickets });
         }
         match keys.len() {
-            1..=MAX_KEYS => Ok(Self(RwLock::new(keys))),
+            1..=MAX_KEYS => Ok(Self(RwLock::new(KeyFile { keys, revoked }))),
             _ => Err(format!("expected 1 to {MAX_KEYS} keys, as `panorelay key` makes them")),
         }
     }
@@ -131,9 +154,19 @@ impl Keys {
         };
         let call = call.map_or(EVERY_CALL, CallName::as_str).into();
         let exp = self.calendar_s().saturating_add(life.as_secs()).into();
-        let key = EncodingKey::from_secret(self.keys()[0].signing(signed_as));
-        let (header, claims) = (Header::new(Algorithm::HS256), Claims { call, right, exp, viewer });
-        key.and_then(|key| jsonwebtoken::encode(&header, &claims, &key))
+        self.sign(&Claims { call, right, exp, viewer, jti: None }, signed_as)
+    }
+
+    /// Another token with the same rights and expiry, to take the place of one that is revoked.
+    pub fn reissue(&self, token: &str) -> Result<String, String> {
+        let claims = self.decode(token, Right::Watch, false)?;
+        let jti = Some(format!("{:x}", fastrand::u64(..)));
+        Ok(self.sign(&Claims { jti, ..claims }, Right::Watch))
+    }
+
+    fn sign(&self, claims: &Claims, signed_as: Right) -> String {
+        let key = EncodingKey::from_secret(self.file().keys[0].signing(signed_as));
+        key.and_then(|key| jsonwebtoken::encode(&Header::new(Algorithm::HS256), claims, &key))
             .expect("a key is long enough")
     }
 
@@ -153,6 +186,9 @@ impl Keys {
     }
 
     fn claims(&self, token: &str, right: Right) -> Result<Claims, &'static str> {
+        if self.file().revoked.contains(signed_part(token)) {
+            return Err("the token has been revoked");
+        }
         self.decode(token, right, true)
     }
 
@@ -168,7 +204,7 @@ impl Keys {
         let mut validation = Validation::new(Algorithm::HS256);
         (validation.leeway, validation.validate_nbf, validation.validate_aud) = (0, true, false);
         validation.validate_exp = must_be_current;
-        for key in self.keys().iter() {
+        for key in &self.file().keys {
             let key = DecodingKey::from_secret(key.signing(right));
             let error = match key.and_then(|key| jsonwebtoken::decode(token, &key, &validation)) {
                 Ok(token) => return Ok(token.claims),
@@ -184,7 +220,7 @@ impl Keys {
         Err("the token is not signed with a key of this cluster")
     }
 
-    fn keys(&self) -> RwLockReadGuard<'_, Vec<Key>> {
+    fn file(&self) -> RwLockReadGuard<'_, KeyFile> {
         self.0.read().unwrap_or_else(PoisonError::into_inner)
     }
 }
@@ -217,7 +253,7 @@ impl Authority for Keys {
     }
 
     fn secrets(&self) -> Vec<Secret> {
-        self.keys().iter().map(|key| key.tickets).collect()
+        self.file().keys.iter().map(|key| key.tickets).collect()
     }
 
     fn calendar_s(&self) -> u64 {
@@ -276,6 +312,16 @@ mod tests {
         assert!(why(&signed(Algorithm::HS384, good), Right::Watch).contains("HS256"));
         let algorithm_none = format!("eyJhbGciOiJub25lIn0.{}.", token.split('.').nth(1).unwrap());
         assert!(why(&algorithm_none, Right::Watch).contains("HS256"));
+    }
+
+    #[test]
+    fn a_revoked_token_admits_nobody_and_its_replacement_does() {
+        let old = Keys::parse(KEY).unwrap().issue(Some(&hall()), &[Right::Speak], HOUR);
+        let keys = Keys::parse(&format!("{KEY}\n{REVOKED}{old}")).unwrap();
+        assert!(keys.check(&old, &hall(), Right::Watch).is_err_and(|why| why.contains("revoked")));
+        assert_eq!(keys.check(&keys.reissue(&old).unwrap(), &hall(), Right::Speak), Ok(()));
+        // Those who are in, by their tickets, may go on speaking.
+        assert_eq!(keys.role(&old), Role::Speaker);
     }
 
     #[test]

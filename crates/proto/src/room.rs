@@ -25,6 +25,13 @@ pub const HEAT_GRID: [usize; 2] = [24, 12];
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ParticipantId(pub u64);
 
+impl ParticipantId {
+    /// Enough of it to tell the people in a small call apart.
+    pub fn short(self) -> i32 {
+        (self.0 % 10_000_000) as i32
+    }
+}
+
 /// 20 ms of somebody's voice.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Voice {
@@ -116,12 +123,35 @@ pub struct RoomState {
     pub participants: Vec<Participant>,
     /// The newest ruling about each participant that has one.
     pub rulings: Vec<VersionedRuling>,
+    /// How often a guide has locked or unlocked the call. The highest count stands.
+    pub lock_changes: u32,
 }
 
 impl RoomState {
     /// Whether anybody uses the room. One that is unused causes no traffic.
     pub fn is_in_use(&self) -> bool {
-        !self.participants.is_empty() || !self.rulings.is_empty()
+        !self.participants.is_empty() || !self.rulings.is_empty() || self.lock_changes > 0
+    }
+
+    /// Whether newcomers are kept out, unless their token names them or is a guide's.
+    pub fn is_locked(&self) -> bool {
+        self.lock_changes % 2 == 1
+    }
+
+    /// Locks or unlocks the call.
+    pub fn lock(&mut self, locked: bool) {
+        self.lock_changes = self.lock_changes.saturating_add((locked != self.is_locked()).into());
+    }
+
+    /// A state with only what guides have decided: the rulings and the lock.
+    pub fn decisions(&self) -> Self {
+        Self { rulings: self.rulings.clone(), lock_changes: self.lock_changes, ..Self::default() }
+    }
+
+    /// Takes in what guides have decided by another account.
+    pub fn adopt_decisions(&mut self, other: &Self) {
+        self.adopt(&other.rulings);
+        self.lock_changes = self.lock_changes.max(other.lock_changes);
     }
 
     /// Whether the call is too large to list everyone.
@@ -154,7 +184,7 @@ impl RoomState {
             *sum = sum.saturating_add(*count);
         }
         self.list(&other.participants);
-        self.adopt(&other.rulings);
+        self.adopt_decisions(other);
     }
 
     /// Merges another view of the same viewers, such as the other home's.
@@ -164,7 +194,7 @@ impl RoomState {
             self.heat.clone_from(&other.heat);
         }
         self.list(&other.participants);
-        self.adopt(&other.rulings);
+        self.adopt_decisions(other);
     }
 
     /// Lists more participants, each once. A viewer is on two relays, and only its edge has its gaze.
@@ -178,7 +208,7 @@ impl RoomState {
     }
 
     /// Takes in rulings. When there are too many, removals are the last to be forgotten.
-    pub fn adopt(&mut self, rulings: &[VersionedRuling]) {
+    fn adopt(&mut self, rulings: &[VersionedRuling]) {
         let all = &mut self.rulings;
         all.extend_from_slice(rulings);
         let precedence =
@@ -201,13 +231,15 @@ impl RoomState {
     }
 }
 
-/// What one viewer is told of the room, whenever that has changed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// What one viewer knows of the room.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct RoomView {
     /// Which participant the viewer is.
     pub you: ParticipantId,
     /// What it may do.
     pub role: Role,
+    /// See [`RoomState::is_locked`].
+    pub locked: bool,
     /// How many are watching; to two digits in a large call, unless the viewer is a guide.
     pub audience: u32,
     /// Everyone in a small call. In a large one guides and open microphones, and for a guide the
@@ -215,6 +247,41 @@ pub struct RoomView {
     pub participants: Vec<Participant>,
     /// [`RoomState::heat`], for a guide.
     pub heat: Vec<u32>,
+}
+
+/// What a relay tells a viewer when its [`RoomView`] has changed. Gazes change all the time, and
+/// the list is ten times their size, so it is sent only when something else in it has changed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoomUpdate {
+    /// [`RoomView::you`].
+    pub you: ParticipantId,
+    /// [`RoomView::role`].
+    pub role: Role,
+    /// [`RoomView::locked`].
+    pub locked: bool,
+    /// [`RoomView::audience`].
+    pub audience: u32,
+    /// [`RoomView::participants`] without their gazes, unless they are as in the last update.
+    pub participants: Option<Vec<Participant>>,
+    /// For each participant that has a gaze: its [`ParticipantId::short`], its yaw and its pitch.
+    pub gazes: Vec<[i32; 3]>,
+    /// [`RoomView::heat`].
+    pub heat: Vec<u32>,
+}
+
+impl RoomUpdate {
+    /// The view that it describes. `listed` is the viewer's list, which it brings up to date.
+    pub fn into_view(self, listed: &mut Vec<Participant>) -> RoomView {
+        let Self { you, role, locked, audience, participants, gazes, heat } = self;
+        if let Some(participants) = participants {
+            *listed = participants;
+        }
+        for participant in listed.iter_mut() {
+            let gaze = gazes.iter().find(|[id, ..]| *id == participant.id.short());
+            participant.gaze = gaze.map(|&[_, yaw, pitch]| [yaw as i16, pitch as i16]);
+        }
+        RoomView { you, role, locked, audience, participants: listed.clone(), heat }
+    }
 }
 
 #[cfg(test)]

@@ -24,6 +24,7 @@ mod room;
 mod router;
 mod session;
 mod shard_message;
+mod snapshot;
 mod status;
 mod subscribers;
 mod throttle;
@@ -328,7 +329,8 @@ impl Shard {
             }
             ShardMessage::SignalDown(call, signal) => {
                 if let Some(subscribers) = by_call.get(&call) {
-                    subscribers.room.broadcast(&signal, &self.viewers.sessions, cx);
+                    let attendance = |conn| Some(self.viewers.sessions.get(&conn)?.attendance(now));
+                    subscribers.room.broadcast(&signal, attendance, cx);
                 }
             }
             ShardMessage::Migrate(call, migration) => self.viewers.migrate(&call, migration, cx),

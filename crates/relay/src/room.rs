@@ -4,22 +4,36 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use panorelay_proto::access::ViewerId;
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::room::{
-    MAX_NAME_CHARS, Participant, ParticipantId, Presence, Role, RoomState, RoomView, Ruling,
+    MAX_NAME_CHARS, Participant, ParticipantId, Presence, Role, RoomState, RoomUpdate, Ruling,
 };
-use panorelay_proto::units::Time;
+use panorelay_proto::sphere::Gaze;
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, Message, Reason, Refusal, Signal, SignalBody};
-use rustc_hash::FxHashMap;
 
 use super::context::Context;
 use super::limits::RateLimit;
-use super::session::ViewerSession;
 use super::shard_message::ShardMessage;
 use crate::params::room::params;
 
-type Sessions = FxHashMap<ConnId, ViewerSession>;
+/// The least mean interval between the signals on one connection: room for a voice and a pointer.
+/// It protects the router, which has the limits for each participant.
+const SIGNAL_INTERVAL: TimeDelta = TimeDelta::ms(12);
+
+/// How one of a viewer's two connections stands.
+#[derive(Clone, Copy)]
+pub(super) struct Attendance {
+    pub id: ParticipantId,
+    /// Where the viewer looks, if it takes video on this connection.
+    pub gaze: Option<Gaze>,
+    /// Whether its reports are arriving.
+    pub is_heard: bool,
+    /// Whether they were until a moment ago.
+    pub is_present: bool,
+}
 
 /// A connection whose viewer has sent a [`Presence`].
 struct Attendee {
@@ -28,8 +42,7 @@ struct Attendee {
     /// What its token allows.
     token_role: Role,
     signals: RateLimit,
-    /// The version of the room and the role that it was last told.
-    told: Option<(u32, Role)>,
+    told: Option<Told>,
 }
 
 impl Attendee {
@@ -44,30 +57,51 @@ impl Attendee {
     }
 
     /// Whether this connection, of the viewer's two, is the one that it listens on.
-    fn listens(&self, now: Time, session: &ViewerSession) -> bool {
-        session.active_feed(now).is_some() || (self.presence.listening && session.is_heard(now))
+    fn listens(&self, viewer: Attendance) -> bool {
+        viewer.gaze.is_some() || (self.presence.listening && viewer.is_heard)
     }
 }
 
-/// What guides, or all others, are told, with a version that counts its changes.
+/// What guides, or all others, are told.
 #[derive(Default)]
 struct Published {
+    /// Counts all its changes.
     version: u32,
+    /// Counts the changes of its list of participants, gazes aside.
+    list_version: u32,
+    /// Without gazes.
     state: RoomState,
+    /// [`RoomUpdate::gazes`].
+    gazes: Vec<[i32; 3]>,
 }
 
 impl Published {
-    fn update(&mut self, state: RoomState) {
-        if self.state != state {
-            (self.state, self.version) = (state, self.version.wrapping_add(1));
+    fn update(&mut self, mut state: RoomState) {
+        let mut gazes = Vec::new();
+        for participant in &mut state.participants {
+            if let Some([yaw, pitch]) = participant.gaze.take() {
+                gazes.push([participant.id.short(), yaw.into(), pitch.into()]);
+            }
         }
+        self.version += u32::from(self.state != state || self.gazes != gazes);
+        self.list_version += u32::from(self.state.participants != state.participants);
+        self.state = state;
+        self.gazes = gazes;
     }
+}
+
+/// Which role, and which versions of what is [`Published`] for that role, a viewer was last told.
+#[derive(Clone, Copy, PartialEq)]
+struct Told {
+    role: Role,
+    version: u32,
+    list: u32,
 }
 
 #[derive(Default)]
 pub(super) struct Room {
     attendees: BTreeMap<ConnId, Attendee>,
-    /// What the router last said of the whole call, with any rulings made here since.
+    /// What the router last said of the whole call, with any decisions made here since.
     known: RoomState,
     for_guides: Published,
     for_others: Published,
@@ -78,16 +112,17 @@ impl Room {
     pub fn on_presence(
         &mut self,
         conn: ConnId,
-        session: &ViewerSession,
+        viewer: ViewerId,
+        token: &str,
         mut presence: Presence,
         cx: &Context<'_>,
     ) {
         let printable = presence.name.chars().filter(|message| !message.is_control());
         presence.name = printable.take(MAX_NAME_CHARS).collect();
         let attendee = self.attendees.entry(conn).or_insert_with(|| Attendee {
-            id: session.credentials.viewer.into(),
+            id: viewer.into(),
             presence: Presence::default(),
-            token_role: cx.shard.config.authority.role(&session.credentials.token),
+            token_role: cx.shard.config.authority.role(token),
             signals: RateLimit::new(cx.now, params().signal_burst),
             told: None,
         });
@@ -96,9 +131,22 @@ impl Room {
 
     /// Takes a ruling from a guide. Anyone else's is ignored: its role may have just changed.
     pub fn on_ruling(&mut self, conn: ConnId, participant: ParticipantId, ruling: Ruling) {
-        if self.attendees.get(&conn).is_some_and(|it| it.role(&self.known) == Role::Guide) {
+        if self.is_guide(conn) {
             self.known.rule(participant, ruling);
+            self.refresh_at = None;
         }
+    }
+
+    /// Locks or unlocks the call, if a guide asks.
+    pub fn on_lock(&mut self, conn: ConnId, locked: bool) {
+        if self.is_guide(conn) {
+            self.known.lock(locked);
+            self.refresh_at = None;
+        }
+    }
+
+    fn is_guide(&self, conn: ConnId) -> bool {
+        self.attendees.get(&conn).is_some_and(|it| it.role(&self.known) == Role::Guide)
     }
 
     /// Passes a viewer's signal to the router, if its role and its rate limit allow.
@@ -114,8 +162,7 @@ impl Room {
             SignalBody::Voice { .. } | SignalBody::Pointer(_) => Role::Speaker,
             SignalBody::LookHere { .. } => Role::Guide,
         };
-        if attendee.signals.allows(cx.now, params().signal_interval)
-            && attendee.role(&self.known) >= needed
+        if attendee.signals.allows(cx.now, SIGNAL_INTERVAL) && attendee.role(&self.known) >= needed
         {
             let signal = Signal { from: attendee.id, ..signal };
             cx.shard.post_to_router(call, ShardMessage::SignalUp(call.clone(), signal));
@@ -123,9 +170,14 @@ impl Room {
     }
 
     /// Sends a signal to every viewer here but its sender.
-    pub fn broadcast(&self, signal: &Signal, sessions: &Sessions, cx: &mut Context<'_>) {
+    pub fn broadcast(
+        &self,
+        signal: &Signal,
+        attendance: impl Fn(ConnId) -> Option<Attendance>,
+        cx: &mut Context<'_>,
+    ) {
         for (&conn, attendee) in &self.attendees {
-            let listens = sessions.get(&conn).is_some_and(|it| attendee.listens(cx.now, it));
+            let listens = attendance(conn).is_some_and(|viewer| attendee.listens(viewer));
             if listens && attendee.id != signal.from {
                 cx.net.send_datagram(conn, Datagram::Signal(signal.clone()));
             }
@@ -133,8 +185,8 @@ impl Room {
     }
 
     pub fn on_state(&mut self, state: &RoomState) {
-        let rulings = std::mem::replace(&mut self.known, state.clone()).rulings;
-        self.known.adopt(&rulings);
+        let before = std::mem::replace(&mut self.known, state.clone());
+        self.known.adopt_decisions(&before);
     }
 
     pub fn forget(&mut self, conn: ConnId) {
@@ -152,7 +204,7 @@ impl Room {
         &mut self,
         call: &CallName,
         conns: impl Iterator<Item = ConnId>,
-        sessions: &Sessions,
+        attendance: impl Fn(ConnId) -> Option<Attendance>,
         cx: &mut Context<'_>,
     ) {
         let is_unused = self.attendees.is_empty() && !self.known.is_in_use();
@@ -160,33 +212,35 @@ impl Room {
             return;
         }
         self.refresh_at = Some(cx.now + params().refresh_interval);
-        let mut part = RoomState { rulings: self.known.rulings.clone(), ..RoomState::default() };
-        let mut listed = Vec::new();
-        for (conn, session) in conns.filter_map(|conn| Some((conn, sessions.get(&conn)?))) {
-            if let Some(refusal) = self.refusal(session.credentials.viewer.into()) {
+        let (mut part, mut listed) = (self.known.decisions(), Vec::new());
+        for conn in conns {
+            let Some(viewer) = attendance(conn) else { continue };
+            if let Some(refusal) = self.refusal(viewer.id) {
                 cx.refuse(conn, refusal);
                 continue;
             }
-            if session.active_feed(cx.now).is_some() {
+            if let Some(gaze) = viewer.gaze {
                 part.audience += 1;
                 if self.known.is_large() {
-                    part.add_heat(session.gaze);
+                    part.add_heat(gaze);
                 }
             }
-            listed.extend(self.entry(cx.now, conn, session));
+            listed.extend(self.entry(conn, viewer));
         }
         if part.is_large() {
-            listed.iter_mut().for_each(|participant| participant.gaze = None);
+            for participant in &mut listed {
+                participant.gaze = None;
+            }
         }
         part.list(&listed);
         let shard = cx.shard.config.shard;
         cx.shard.post_to_router(call, ShardMessage::RoomUp(call.clone(), shard, Arc::new(part)));
-        self.publish(sessions, cx);
+        self.publish(attendance, cx);
     }
 
     /// A viewer's entry in the list, if it has one. In a large call no gaze leaves the shard.
-    fn entry(&self, now: Time, conn: ConnId, session: &ViewerSession) -> Option<Participant> {
-        let attendee = self.attendees.get(&conn).filter(|_| session.is_present(now))?;
+    fn entry(&self, conn: ConnId, viewer: Attendance) -> Option<Participant> {
+        let attendee = self.attendees.get(&conn)?;
         let (role, Presence { name, hand, microphone, .. }) =
             (attendee.role(&self.known), &attendee.presence);
         let (hand, microphone) = (*hand, *microphone && role >= Role::Speaker);
@@ -194,24 +248,28 @@ impl Room {
             || hand
             || microphone
             || self.known.ruling(attendee.id) == Some(Ruling::Allowed);
-        if self.known.is_large() && !stands_out {
+        if !viewer.is_present || (self.known.is_large() && !stands_out) {
             return None;
         }
         let is_small = self.known.is_in_use() && !self.known.is_large();
-        let gaze = (is_small && session.active_feed(now).is_some())
-            .then_some([session.gaze.yaw_deg as i16, session.gaze.pitch_deg as i16]);
+        let gaze = match viewer.gaze {
+            Some(gaze) if is_small => Some([gaze.yaw_deg as i16, gaze.pitch_deg as i16]),
+            _ => None,
+        };
         Some(Participant { id: attendee.id, name: name.clone(), role, hand, microphone, gaze })
     }
 
     /// Tells each viewer what has changed. In a large call that must be seldom, so most see less.
-    fn publish(&mut self, sessions: &Sessions, cx: &mut Context<'_>) {
+    fn publish(&mut self, attendance: impl Fn(ConnId) -> Option<Attendance>, cx: &mut Context<'_>) {
         if self.known.participants.is_empty() {
             return;
         }
         let mut public = RoomState { heat: Vec::new(), ..self.known.clone() };
         if public.is_large() {
             public.participants.retain(|it| it.role == Role::Guide || it.microphone);
-            public.participants.iter_mut().for_each(|it| it.hand = false);
+            for participant in &mut public.participants {
+                participant.hand = false;
+            }
             let step = 10u32.pow(public.audience.ilog10() - 1);
             public.audience = public.audience / step * step;
         }
@@ -220,12 +278,24 @@ impl Room {
         for (&conn, attendee) in &mut self.attendees {
             let role = attendee.role(&self.known);
             let published = if role == Role::Guide { &self.for_guides } else { &self.for_others };
-            let listens = sessions.get(&conn).is_some_and(|it| attendee.listens(cx.now, it));
-            let news = listens.then_some((published.version, role));
-            if std::mem::replace(&mut attendee.told, news) != news && listens {
-                let RoomState { audience, heat, participants, .. } = published.state.clone();
-                let view = RoomView { you: attendee.id, role, audience, participants, heat };
-                cx.net.send(conn, Message::Room(Box::new(view)));
+            let last = attendee.told.take();
+            if !attendance(conn).is_some_and(|viewer| attendee.listens(viewer)) {
+                continue;
+            }
+            let told = Told { role, version: published.version, list: published.list_version };
+            attendee.told = Some(told);
+            if last != Some(told) {
+                let has_list = last.is_some_and(|last| (last.role, last.list) == (role, told.list));
+                let update = RoomUpdate {
+                    you: attendee.id,
+                    role,
+                    locked: published.state.is_locked(),
+                    audience: published.state.audience,
+                    participants: (!has_list).then(|| published.state.participants.clone()),
+                    gazes: published.gazes.clone(),
+                    heat: published.state.heat.clone(),
+                };
+                cx.net.send(conn, Message::Room(Box::new(update)));
             }
         }
     }

@@ -6,6 +6,7 @@ use panorelay_proto::cache::Cache;
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
+use panorelay_proto::room::Role;
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{
@@ -16,8 +17,9 @@ use super::context::Context;
 use super::events::{EventKind, RelayEvent};
 use super::freshness::Freshness;
 use super::limits::RateLimit;
-use super::room::Room;
+use super::room::Attendance;
 use super::shard_message::{AssignRequest, AssignResponse, ShardMessage};
+use super::snapshot::SnapshotSender;
 use super::subscribers::Subscribers;
 use super::timers::Alarm;
 use crate::admission::base_reservation;
@@ -45,6 +47,12 @@ impl Credentials {
         Ticket::issue(&*cx.shard.config.authority, call, &self.token, self.viewer)
     }
 
+    /// Whether the token admits to a locked call: it is a guide's, or cannot be passed around.
+    fn passes_lock(&self, cx: &Context<'_>) -> bool {
+        let authority = &cx.shard.config.authority;
+        authority.role(&self.token) == Role::Guide || authority.viewer(&self.token).is_some()
+    }
+
     /// Sends a fresh ticket, if that is due.
     pub fn renew(&mut self, call: &CallName, conn: ConnId, cx: &mut Context<'_>) {
         if cx.now >= self.renew_at {
@@ -70,6 +78,7 @@ pub(super) struct ViewerSession {
     pub heard: Time,
     /// Where the viewer last looked.
     pub gaze: Gaze,
+    snapshot: Option<Box<SnapshotSender>>,
     freshness: Freshness,
     /// When the viewer last sent a report without a start.
     settled: Time,
@@ -102,6 +111,7 @@ impl ViewerSession {
             turn: None,
             heard: now,
             gaze: Gaze::default(),
+            snapshot: None,
             freshness: Freshness::default(),
             settled: now,
             spoke: now,
@@ -125,6 +135,16 @@ impl ViewerSession {
     /// Whether the viewer's reports are arriving.
     pub fn is_heard(&self, now: Time) -> bool {
         now - self.heard < params().report_timeout
+    }
+
+    /// What the call's room needs to know of it.
+    pub fn attendance(&self, now: Time) -> Attendance {
+        Attendance {
+            id: self.credentials.viewer.into(),
+            gaze: self.active_feed(now).map(|_| self.gaze),
+            is_heard: self.is_heard(now),
+            is_present: self.is_present(now),
+        }
     }
 
     pub fn is_gone(&self, now: Time) -> bool {
@@ -193,6 +213,10 @@ impl ViewerSession {
             let strategy = cx.shard.config.strategy;
             self.feed.get_or_insert_with(|| Box::new(Feed::new(cx.now, strategy)));
         }
+        if was_fed && !report.active {
+            // The viewer asks its new edge.
+            self.snapshot = None;
+        }
         self.answer(conn, report, subscribers, cx);
         if let Some(feed) = &mut self.feed {
             feed.on_report(cx.now, report);
@@ -232,12 +256,13 @@ impl ViewerSession {
         &mut self,
         conn: ConnId,
         message: Message,
-        room: &mut Room,
+        subscribers: &mut Subscribers,
         cx: &mut Context<'_>,
     ) -> Result<(), Refusal> {
         if !self.messages.allows(cx.now, params().message_interval) {
             return Err(misbehaved("too many messages"));
         }
+        let Subscribers { room, cache, .. } = subscribers;
         match message {
             Message::Move(constraints) if constraints.avoid.len() <= Constraints::MAX_AVOIDED => {
                 let cost = if cx.shard.gap > TimeDelta::ZERO {
@@ -254,8 +279,16 @@ impl ViewerSession {
                 let kind = EventKind::Failover(cause);
                 cx.shard.events.push(RelayEvent::of_call(kind, &self.call, Some(from)));
             }
-            Message::Presence(presence) => room.on_presence(conn, self, presence, cx),
+            Message::Presence(presence) => {
+                let Credentials { token, viewer, .. } = &self.credentials;
+                room.on_presence(conn, *viewer, token, presence, cx);
+            }
             Message::Rule { participant, ruling } => room.on_ruling(conn, participant, ruling),
+            Message::Lock { locked } => room.on_lock(conn, locked),
+            Message::Snapshot(request) => {
+                let sender = SnapshotSender::start(cx.now, &request, cache.as_ref(), conn, cx.net);
+                self.snapshot = Some(Box::new(sender));
+            }
             Message::Gauge => {
                 let rate = self.feed.as_ref().map(|feed| feed.rate()).unwrap_or_default();
                 cx.net.send(conn, Message::Estimate { rate });
@@ -286,12 +319,17 @@ impl ViewerSession {
     pub fn on_answer(&mut self, conn: ConnId, answer: AssignResponse, cx: &mut Context<'_>) {
         self.asking = false;
         match answer {
-            AssignResponse::Assigned(endpoints, _) if endpoints.is_empty() && !self.admitted => {
-                let retry_ms = Some(cx.shard.random.u32(params().retry_ms..2 * params().retry_ms));
-                let refusal = Refusal::new(Reason::Full, "the call is full");
-                cx.refuse(conn, Refusal { retry_ms, ..refusal });
+            AssignResponse::Assigned { locked: true, .. }
+                if !self.admitted && !self.credentials.passes_lock(cx) =>
+            {
+                refuse_for_now(conn, Refusal::new(Reason::Locked, "the call is locked"), cx);
             }
-            AssignResponse::Assigned(endpoints, take) => {
+            AssignResponse::Assigned { endpoints, .. }
+                if endpoints.is_empty() && !self.admitted =>
+            {
+                refuse_for_now(conn, Refusal::new(Reason::Full, "the call is full"), cx);
+            }
+            AssignResponse::Assigned { endpoints, take, .. } => {
                 let (ticket, take) =
                     (self.credentials.ticket(&self.call, cx), take.map(|take| *take));
                 cx.net.send(conn, Message::Assignment { endpoints, ticket, take });
@@ -341,12 +379,18 @@ impl ViewerSession {
             feed.idle(cx.now);
             return 0;
         };
-        if has_waited || !cx.shard.pacer.has_room_for_tiles(cx.now) {
+        let is_short = has_waited || !cx.shard.pacer.has_room_for_tiles(cx.now);
+        if is_short {
             feed.yield_tiles();
         }
         feed.space_bursts(cx.shard.gap);
-        let sent = feed.wake(cx.now, cache, cap, conn, cx.net);
-
+        let mut sent = feed.wake(cx.now, cache, cap, conn, cx.net);
+        if let Some(snapshot) = &mut self.snapshot
+            && !is_short
+        {
+            sent += snapshot.send(cx.now, feed.rate().min(cap), sent, conn, cx.net);
+            self.snapshot.take_if(|snapshot| snapshot.is_done());
+        }
         if sent > 0 {
             let most =
                 (cap * params().cap_excess).max(base_reservation(cache) * params().base_excess);
@@ -356,4 +400,10 @@ impl ViewerSession {
         }
         sent
     }
+}
+
+/// Refuses a newcomer, and says when to try again. The time is random, so that a crowd spreads out.
+fn refuse_for_now(conn: ConnId, refusal: Refusal, cx: &mut Context<'_>) {
+    let retry_ms = Some(cx.shard.random.u32(params().retry_ms..2 * params().retry_ms));
+    cx.refuse(conn, Refusal { retry_ms, ..refusal });
 }

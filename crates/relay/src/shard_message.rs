@@ -71,8 +71,13 @@ pub(super) struct AssignRequest {
 
 #[derive(Debug)]
 pub(super) enum AssignResponse {
-    /// None, for a newcomer, means that the cluster is full.
-    Assigned(Vec<Endpoint>, Option<Box<Take>>),
+    Assigned {
+        /// None, for a newcomer, means that the cluster is full.
+        endpoints: Vec<Endpoint>,
+        take: Option<Box<Take>>,
+        /// Whether a guide has locked the call.
+        locked: bool,
+    },
     /// No home has answered.
     Nobody,
 }

@@ -142,7 +142,7 @@ impl Viewers {
                 subscribers.room.on_signal(conn, &session.call, signal, cx);
             }
             (Event::Message(message), Some(subscribers)) => {
-                if let Err(refusal) = session.on_message(conn, message, &mut subscribers.room, cx) {
+                if let Err(refusal) = session.on_message(conn, message, subscribers, cx) {
                     cx.refuse(conn, refusal);
                 }
             }
@@ -269,8 +269,10 @@ impl Viewers {
                 tell(call, subscribers, cx);
             }
             subscribers.tick(cx);
+            let now = cx.now;
             let conns = subscribers.conns.iter().map(|&(_, conn)| conn);
-            subscribers.room.tick(call, conns, &self.sessions, cx);
+            let attendance = |conn| Some(self.sessions.get(&conn)?.attendance(now));
+            subscribers.room.tick(call, conns, attendance, cx);
             true
         });
         usage

@@ -1,8 +1,8 @@
 //! The HTTP API behind the owner's page. `docs/serving.md` describes it.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{fs, io};
 
 use axum::extract::rejection::JsonRejection;
 use axum::extract::{Path, Request, State};
@@ -14,6 +14,7 @@ use axum::routing::{delete, get, post};
 use axum::{Json, Router};
 use panorelay_ingest::{CallState, Ports, StreamKey};
 use panorelay_node::http::{OPEN_METRICS, bearer};
+use panorelay_node::keys::REVOKED;
 use panorelay_proto::access::{Authority, Right};
 use panorelay_proto::call::CallName;
 use qrcode::render::svg;
@@ -24,6 +25,7 @@ use tokio::task::block_in_place;
 use tower_http::services::ServeDir;
 
 use crate::calls::Call;
+use crate::data;
 use crate::exports::Export;
 use crate::recordings::Recording;
 use crate::site::{OWNER_RIGHTS, Site};
@@ -71,11 +73,13 @@ pub fn routes(site: Arc<Site>) -> Router {
         .route("/api/calls", get(list_calls).post(create_call))
         .route("/api/calls/{name}", get(show_call).delete(delete_call))
         .route("/api/calls/{name}/end", post(end_call))
+        .route("/api/calls/{name}/replace-link", post(replace_link))
         .route("/api/recordings", get(list_recordings))
         .route("/api/recordings/{name}/{id}", delete(delete_recording))
         .route("/api/recordings/{name}/{id}/export", post(export_recording))
         .route_layer(middleware::from_fn_with_state(site.clone(), require_owner))
         .route("/api/guide", get(show_to_guide))
+        .route("/api/guide/replace-link", post(replace_link_for_guide))
         .route("/api/metrics", get(metrics))
         .nest_service("/download", downloads)
         .layer(middleware::map_response(async |mut response: Response| {
@@ -144,6 +148,24 @@ async fn show_call(site: Shared, Path(name): Path<CallName>) -> Answer {
 async fn show_to_guide(site: Shared, headers: HeaderMap) -> Answer {
     let key = StreamKey::verify(bearer(&headers), &*site.keys).map_err(unauthorized)?;
     show_call(site, Path(key.call)).await
+}
+
+/// Revokes the viewers' link and makes another. Relays read the revocation within a second.
+async fn replace_link(site: Shared, Path(name): Path<CallName>) -> Answer {
+    find_call(&site, &name)?;
+    let replace = |old: &str| {
+        let keys = fs::read_to_string(&site.keys_file)?;
+        data::replace(&site.keys_file, &format!("{}\n{REVOKED}{old}\n", keys.trim_end()))?;
+        site.keys.reissue(old).map_err(io::Error::other)
+    };
+    block_in_place(|| site.calls.replace_viewer_token(&name, replace))?;
+    show_call(site, Path(name)).await
+}
+
+/// The same, for whoever has the call's stream key.
+async fn replace_link_for_guide(site: Shared, headers: HeaderMap) -> Answer {
+    let key = StreamKey::verify(bearer(&headers), &*site.keys).map_err(unauthorized)?;
+    replace_link(site, Path(key.call)).await
 }
 
 async fn end_call(site: Shared, Path(name): Path<CallName>) -> Answer<StatusCode> {

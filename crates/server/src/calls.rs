@@ -82,6 +82,21 @@ impl Calls {
         })
     }
 
+    /// Gives a call the viewers' token that `replace` makes of its present one. One such change
+    /// is made at a time.
+    pub fn replace_viewer_token(
+        &self,
+        name: &CallName,
+        replace: impl FnOnce(&str) -> io::Result<String>,
+    ) -> io::Result<()> {
+        self.change(|calls| {
+            if let Some(call) = calls.get_mut(name) {
+                call.viewer_token = replace(&call.viewer_token)?;
+            }
+            Ok(())
+        })?
+    }
+
     pub fn delete(&self, name: &CallName) -> io::Result<()> {
         self.change(|calls| {
             if let Some(call) = calls.get_mut(name) {

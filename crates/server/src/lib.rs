@@ -95,6 +95,7 @@ impl Server {
             https_port,
             is_self_signed: config.acme.is_none(),
             keys,
+            keys_file,
             calls,
             ingest,
             recordings,

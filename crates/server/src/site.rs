@@ -23,6 +23,8 @@ pub struct Site {
     pub https_port: u16,
     pub is_self_signed: bool,
     pub keys: Arc<Keys>,
+    /// Where relays read the keys, and the tokens that are revoked.
+    pub keys_file: std::path::PathBuf,
     pub calls: Arc<Calls>,
     pub ingest: Ingest,
     pub recordings: Recordings,

@@ -12,7 +12,7 @@ use panorelay_proto::sphere::{self, Projection};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, MAX_CHAIN_FRAMES, TakeId, Track};
 use panorelay_proto::units::{Rate, Time};
-use panorelay_proto::wire::{Datagram, Message};
+use panorelay_proto::wire::{Datagram, Message, SnapshotRequest};
 use serde::{Deserialize, Serialize};
 
 pub use crate::status::Status;
@@ -43,6 +43,8 @@ pub enum Input {
     Turned(f64),
     /// The user takes part in the call.
     Room(RoomInput),
+    /// Fetch a snapshot, in place of any that is under way.
+    Snapshot(SnapshotRequest),
     /// The deadline has come.
     Wake,
 }
@@ -64,6 +66,8 @@ pub enum RoomInput {
     Point(Gaze),
     /// As a guide, it turns everyone to a spot.
     LookHere(Gaze),
+    /// As a guide, it locks or unlocks the call.
+    Lock(bool),
     /// As a guide, it decides about a participant.
     Rule {
         /// Which.
@@ -229,6 +233,20 @@ pub enum Output<'a> {
     Take(TakeInfo<'a>),
     /// The bytes are a whole unit, with a good checksum.
     Unit {
+        /// Its track.
+        track: Track,
+        /// Its frame.
+        frame: Frame,
+        /// The frame that it is predicted from.
+        parent: Option<Frame>,
+    },
+    /// A snapshot begins, or begins again from another relay.
+    SnapshotSize {
+        /// The bytes in all its units.
+        size: u64,
+    },
+    /// The bytes are a unit of the snapshot. Each chain comes from its keyframe on.
+    SnapshotUnit {
         /// Its track.
         track: Track,
         /// Its frame.

@@ -9,6 +9,7 @@
 pub mod boundary;
 mod exports;
 mod session;
+mod snapshot;
 mod status;
 
 pub use session::Session;

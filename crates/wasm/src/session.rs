@@ -12,6 +12,7 @@ use panorelay_proto::wire::{Datagram, Limits, Message, Stop};
 use serde::Deserialize;
 
 use crate::boundary::{Input, Invitation, Look, Outbox, Output, Relay, RoomInput, Status};
+use crate::snapshot::SnapshotReceiver;
 use crate::status::StatusTracker;
 
 /// How often the page is told about the link.
@@ -42,6 +43,7 @@ pub struct Session {
     gauge_at: Time,
     /// The connection on which an estimate has been asked for, and has not come.
     gauging: Option<ConnId>,
+    snapshot: Option<SnapshotReceiver>,
 }
 
 /// The answer to `GET /entry`.
@@ -59,6 +61,7 @@ impl Session {
             (Input::Opened(conn), _) => self.handle(ConnId(conn), Event::Opened),
             (Input::Closed(conn), _) => self.handle(ConnId(conn), Event::Closed),
             (Input::Look(look), _) => self.look(&look),
+            (Input::Snapshot(request), _) => self.snapshot = Some(SnapshotReceiver::new(request)),
             (Input::Wake, _) => self.wake(),
             (Input::Probed { probe, body }, Some(viewer)) => {
                 let entry: Entry = serde_json::from_slice(body.as_bytes()).unwrap_or_default();
@@ -74,6 +77,7 @@ impl Session {
                 }
                 RoomInput::Point(spot) => viewer.point(spot.into(), &mut self.outbox),
                 RoomInput::LookHere(spot) => viewer.look_here(now, spot.into(), &mut self.outbox),
+                RoomInput::Lock(locked) => viewer.lock(locked, &mut self.outbox),
                 RoomInput::Rule { participant, ruling } => {
                     viewer.rule(participant, ruling, &mut self.outbox)
                 }
@@ -163,6 +167,10 @@ impl Session {
     }
 
     fn on_message(&mut self, conn: ConnId, message: Message) {
+        if let Some(snapshot) = &mut self.snapshot {
+            snapshot.on_message(self.now, conn, &message, &mut self.outbox);
+            self.snapshot.take_if(|snapshot| snapshot.is_done());
+        }
         if let Message::Estimate { rate } = message {
             self.estimate = rate;
             self.gauge_at = self.now + GAUGE_INTERVAL;
@@ -231,6 +239,11 @@ impl Session {
                 viewer::Output::Uplink(uplink) => self.uplink = Some(uplink),
                 _ => {}
             }
+        }
+        if let Some(snapshot) = &mut self.snapshot
+            && let [Some((edge, _)), _] = viewer.relays()
+        {
+            snapshot.follow(edge, &mut self.outbox);
         }
         if !self.wants_video && viewer.is_connected(self.now) {
             self.tracker.on_connected(self.now);

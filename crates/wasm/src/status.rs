@@ -27,6 +27,8 @@ pub enum Status {
     Reconnecting,
     /// It was refused for now, and will try again.
     Full,
+    /// The guide has locked the call. It will try again.
+    Locked,
     /// The camera has finished.
     Ended,
     /// No relay is heard.
@@ -70,7 +72,8 @@ impl StatusTracker {
 
     /// Notes that a viewer without video hears its edge, which is all that makes it live.
     pub fn on_connected(&mut self, now: Time) {
-        if matches!(self.status, Status::Connecting | Status::Live | Status::Full) {
+        if matches!(self.status, Status::Connecting | Status::Live | Status::Full | Status::Locked)
+        {
             (self.status, self.lost_at) = (Status::Live, now + NEXT_PICTURE_TIMEOUT);
         }
     }
@@ -92,6 +95,7 @@ impl StatusTracker {
             Output::Refused(refusal) | Output::Dropped(refusal) => {
                 self.status = match refusal.reason {
                     Reason::Full => Status::Full,
+                    Reason::Locked => Status::Locked,
                     Reason::Removed => Status::Removed,
                     Reason::Version => Status::Outdated,
                     _ => Status::Denied,

@@ -295,7 +295,7 @@ impl Viewer {
                 self.assignments.ticket = Some(ticket);
                 self.on_standby_assigned(now, endpoints, net);
             }
-            Message::Room(view) => self.outputs.push(Output::Room(RoomEvent::Changed(*view))),
+            Message::Room(update) => self.on_room_update(*update),
             Message::Refused(refusal) if refusal.reason == Reason::Removed => {
                 self.on_refused(now, refusal, net);
             }

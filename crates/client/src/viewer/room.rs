@@ -4,7 +4,9 @@
 
 use bytes::Bytes;
 use panorelay_proto::machine::Net;
-use panorelay_proto::room::{ParticipantId, Presence, RoomView, Ruling, Voice};
+use panorelay_proto::room::{
+    Participant, ParticipantId, Presence, RoomUpdate, RoomView, Ruling, Voice,
+};
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, DuplicateFilter, Message, Signal, SignalBody};
@@ -35,6 +37,8 @@ pub enum RoomEvent {
 pub(super) struct Room {
     /// None for a viewer that only watches.
     presence: Option<Presence>,
+    /// The list of participants, which a relay sends only when it has changed.
+    listed: Vec<Participant>,
     /// The number of its last signal.
     number: u32,
     last_voice: Option<(u32, Bytes)>,
@@ -84,9 +88,23 @@ impl Viewer {
 
     /// As a guide, lets a participant speak, mutes it or puts it out.
     pub fn rule(&mut self, participant: ParticipantId, ruling: Ruling, net: &mut dyn Net) {
+        self.send_decision(&Message::Rule { participant, ruling }, net);
+    }
+
+    /// As a guide, keeps out newcomers whose token could have been passed around, or lets them in.
+    pub fn lock(&mut self, locked: bool, net: &mut dyn Net) {
+        self.send_decision(&Message::Lock { locked }, net);
+    }
+
+    fn send_decision(&self, decision: &Message, net: &mut dyn Net) {
         for path in self.paths.iter().filter(|path| path.presence.is_some()) {
-            net.send(path.conn, Message::Rule { participant, ruling });
+            net.send(path.conn, decision.clone());
         }
+    }
+
+    pub(super) fn on_room_update(&mut self, update: RoomUpdate) {
+        let view = update.into_view(&mut self.room.listed);
+        self.outputs.push(Output::Room(RoomEvent::Changed(view)));
     }
 
     pub(super) fn on_signal(&mut self, signal: Signal) {

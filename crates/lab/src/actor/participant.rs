@@ -4,15 +4,15 @@ use panorelay_client::viewer::Viewer;
 use panorelay_proto::machine::Net;
 use panorelay_proto::room::Presence;
 use panorelay_proto::sphere::Gaze;
-use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_proto::units::Time;
 use panorelay_proto::wire::Stop;
 
 use crate::head::LOOK_HERE_TURN;
+use crate::history::VOICE_INTERVAL;
 use crate::population::Population;
 
-/// A voice is a packet of this size this often, as the browser's is.
+/// A voice is a packet of this size each [`VOICE_INTERVAL`], as the browser's is.
 static VOICE_PACKET: [u8; 40] = [0; 40];
-const VOICE_INTERVAL: TimeDelta = TimeDelta::ms(20);
 
 /// The call's first viewer is its guide, and its first `voices` viewers talk all the time.
 pub(super) struct Participant {
@@ -39,7 +39,8 @@ impl Participant {
         viewer.set_presence(Presence { name, guide, microphone, ..Presence::default() });
         requests.retain(|_| guide);
         requests.sort_by_key(|&(at, _)| std::cmp::Reverse(at));
-        Some(Self { speak_at: if microphone { join } else { Time::NEVER }, requests })
+        let first_word = Time((join.0 / VOICE_INTERVAL.0 + 1) * VOICE_INTERVAL.0);
+        Some(Self { speak_at: if microphone { first_word } else { Time::NEVER }, requests })
     }
 
     /// Sends what is due at the true time `now`, which is `local` on the viewer's clock. Returns

@@ -1,6 +1,7 @@
 //! A viewer's history as it is being made, packed so that 200,000 of them fit in memory.
 
 use panorelay_proto::prefetch::prefetch;
+use panorelay_proto::room::Voice;
 use panorelay_proto::sphere::Tile;
 use panorelay_proto::unit;
 use panorelay_proto::unit::{Frame, Level, TakeId, Track, Unit};
@@ -8,7 +9,7 @@ use panorelay_proto::units::{Rate, Time, TimeDelta};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{Note, Received, Shown, Strain, ViewerHistory};
+use super::{HeardVoices, Note, Received, Shown, Strain, ViewerHistory};
 use crate::link::Dropped;
 use crate::population::Population;
 
@@ -30,6 +31,7 @@ pub struct ViewerLog {
     viewer: usize,
     warm: Time,
     notes: Vec<(Time, Note)>,
+    voices: HeardVoices,
     reports: u64,
     packets: u64,
     overflowed: u64,
@@ -100,6 +102,13 @@ impl ViewerLog {
             |(tile, level): (usize, &Option<Level>)| Some(Track::of(Tile(tile as u8), (*level)?));
         self.enter(now, take);
         self.push(now, Entry::Shown(frame, levels.iter().enumerate().filter_map(track).collect()));
+    }
+
+    /// Logs that a packet of somebody's voice arrived.
+    pub fn heard(&mut self, now: Time, voice: &Voice) {
+        if now >= self.warm {
+            self.voices.add(now, voice);
+        }
     }
 
     /// Logs that the viewer sent a report to its edge.
@@ -173,6 +182,7 @@ impl ViewerLog {
         let mut history = truth(population, self.viewer);
         (history.notes, history.reports) = (self.notes.clone(), self.reports);
         (history.packets, history.overflowed) = (self.packets, self.overflowed);
+        history.voices.clone_from(&self.voices);
         let (mut at, mut take) = (Time(0), TakeId::default());
         for (since, entry) in self.entries() {
             at += since;

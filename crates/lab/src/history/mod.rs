@@ -10,6 +10,7 @@ mod log;
 mod run;
 mod store;
 mod viewer;
+mod voices;
 
 pub use self::byte_series::ByteSeries;
 pub use self::camera::{CameraLog, Kept, Made, ReadBack, Saved, TakeLog};
@@ -17,3 +18,4 @@ pub use self::log::ViewerLog;
 pub use self::run::{Cost, Crowd, Run, Struck};
 pub use self::store::{Part, Store};
 pub use self::viewer::{Note, Received, Shown, Strain, ViewerHistory};
+pub use self::voices::{HeardVoices, VOICE_INTERVAL};

@@ -4,6 +4,8 @@ use panorelay_proto::unit::{Frame, TakeId, Track};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use serde::{Deserialize, Serialize};
 
+use super::voices::HeardVoices;
+
 /// All that is true of one viewer, and all that it saw. Every list is in order of time.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ViewerHistory {
@@ -37,6 +39,9 @@ pub struct ViewerHistory {
     pub received: Vec<Received>,
     /// Every frame displayed.
     pub shown: Vec<Shown>,
+    /// What it heard of others' voices.
+    #[serde(default)]
+    pub voices: HeardVoices,
     /// How many reports it sent after the warm-up.
     pub reports: u64,
     /// How many packets for it entered its link after the warm-up.

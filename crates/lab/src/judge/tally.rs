@@ -12,7 +12,7 @@ use super::merge::{Examples, Merge, Most};
 use super::psnr_tally::PsnrTally;
 use super::turns::Turn;
 use crate::histogram::Histogram;
-use crate::history::{ByteSeries, Run};
+use crate::history::{ByteSeries, HeardVoices, Run};
 use crate::report::{Cause, Violations};
 
 /// Defines a struct that merges field by field.
@@ -42,6 +42,7 @@ merged! {
         wronged: BTreeSet<usize>,
         longest_gap: Most<TimeDelta>,
         long_gaps: u64,
+        voices: VoiceTally,
         /// One for each fault of the run.
         faults: Vec<FaultTally>,
         /// What the viewers of each call with a storm received.
@@ -87,6 +88,15 @@ merged! {
         congestion: Share,
         /// By the link's number.
         shared_links: BTreeMap<usize, SharedTally>,
+    }
+}
+
+merged! {
+    /// The packets of voice that viewers heard after the warm-up.
+    VoiceTally {
+        transit: Histogram,
+        missed: u64,
+        longest_gap: Most<TimeDelta>,
     }
 }
 
@@ -161,6 +171,16 @@ impl Tally {
             faults: vec![FaultTally::default(); run.faults.len()],
             ..Self::default()
         }
+    }
+}
+
+impl VoiceTally {
+    pub fn record(&mut self, heard: &HeardVoices) {
+        for (steps, &packets) in (0..).zip(&heard.transit) {
+            self.transit.record_many(TimeDelta(HeardVoices::STEP.0 * steps), packets.into());
+        }
+        self.missed += heard.missed;
+        self.longest_gap.see(heard.longest_gap);
     }
 }
 

@@ -4,7 +4,7 @@ use panorelay_proto::units::TimeDelta;
 use rayon::prelude::*;
 
 use super::merge::Merge;
-use super::tally::{CohortTally, EyeTally, Tally, TurnTally};
+use super::tally::{CohortTally, EyeTally, Tally, TurnTally, VoiceTally};
 use super::{guards, recording};
 use crate::histogram::Histogram;
 use crate::history::Run;
@@ -60,6 +60,7 @@ pub fn reach(run: &Run, tally: &Tally, sample: Option<Sample>) -> Report {
                 as u64,
             lag_p99_ms: run.gaze_lag.percentile(99).as_ms(),
         },
+        voices: voices(&tally.voices),
         camera: report::Camera { keyframe_requests: 0 },
         cost: cost(run, tally),
         distribution: [all.all, all.large, all.storm],
@@ -91,6 +92,16 @@ fn eye(tally: &EyeTally) -> report::Eye {
         flicker_per_min: share(tally.flicker_millionths, tally.still_us) * 60.0,
         bare: share(tally.bare_us, tally.watched_us),
         mean_age_ms: share(tally.age_ms_us, tally.watched_us),
+    }
+}
+
+fn voices(VoiceTally { transit, missed, longest_gap }: &VoiceTally) -> report::Voices {
+    report::Voices {
+        packets: transit.count(),
+        missed: share(*missed, transit.count() + missed),
+        transit_p50_ms: whole_ms(transit.percentile(50)),
+        transit_p99_ms: whole_ms(transit.percentile(99)),
+        longest_gap_ms: whole_ms(longest_gap.0),
     }
 }
 

@@ -61,6 +61,7 @@ pub fn judge(prepared: &PreparedRun, history: &ViewerHistory, stored: bool, tall
     }
     check.faults(tally);
     check.traffic(tally);
+    tally.voices.record(&history.voices);
 }
 
 struct ViewerCheck<'a> {

@@ -58,6 +58,8 @@ pub struct Report {
     pub faults: Vec<Fault>,
     /// The viewers' reports.
     pub gaze: Gaze,
+    /// What viewers heard of each other.
+    pub voices: Voices,
     /// What was asked of the cameras.
     pub camera: Camera,
     /// What the relays did, and used.
@@ -196,6 +198,21 @@ pub struct Gaze {
     pub updates_per_s: u64,
     /// From a report's sending to its use, less the link's delay, at p99.
     pub lag_p99_ms: f64,
+}
+
+/// The packets of voice that reached viewers, faults included.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Voices {
+    /// How many.
+    pub packets: u64,
+    /// The share that never came, even as redundancy, and so would be concealed.
+    pub missed: f64,
+    /// The median time from speaker to viewer, propagation included.
+    pub transit_p50_ms: u64,
+    /// The same at p99.
+    pub transit_p99_ms: u64,
+    /// The longest that any viewer waited for the next packet of a voice.
+    pub longest_gap_ms: u64,
 }
 
 /// What was asked of the cameras.

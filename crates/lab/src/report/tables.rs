@@ -213,6 +213,10 @@ fn cost(report: &Report) -> Table {
         ("relay's peak memory, MiB", cost.relay_peak_mib as f64, 0),
         ("gaze updates a second", report.gaze.updates_per_s as f64, 0),
         ("gaze lag p99, ms", report.gaze.lag_p99_ms, 1),
+        ("voice: transit p50, ms", report.voices.transit_p50_ms as f64, 0),
+        ("voice: transit p99, ms", report.voices.transit_p99_ms as f64, 0),
+        ("voice: packets missed, %", report.voices.missed * 100.0, 2),
+        ("voice: longest gap, ms", report.voices.longest_gap_ms as f64, 0),
         ("driver late p99, ms", report.driver_late_p99_ms, 1),
     ];
     for (name, value, digits) in figures.into_iter().filter(|&(_, value, _)| value > 0.0) {

@@ -10,7 +10,7 @@ use crate::catalog::{CatalogUpdate, UplinkSummary};
 use crate::load::Load;
 use crate::member::{Endpoint, RelayId};
 use crate::recording::RecorderMessage;
-use crate::room::{ParticipantId, Presence, RoomState, RoomView, Ruling};
+use crate::room::{ParticipantId, Presence, RoomState, RoomUpdate, Ruling};
 use crate::take::Take;
 use crate::unit::{Frame, TakeId, Track};
 use crate::units::Rate;
@@ -149,12 +149,28 @@ pub enum Message {
         /// What it says.
         ruling: Ruling,
     },
+    /// From a guide, to each of its relays: whether to keep newcomers out.
+    #[cfg_attr(target_family = "wasm", serde(skip_deserializing))]
+    Lock {
+        /// Whether to.
+        locked: bool,
+    },
     /// To a viewer that has sent its presence: who is in the call.
     #[cfg_attr(target_family = "wasm", serde(skip_serializing))]
-    Room(Box<RoomView>),
+    Room(Box<RoomUpdate>),
     /// To a home: the sender's own viewers. From a home: everyone in the call.
     #[cfg_attr(target_family = "wasm", serde(skip))]
     RoomState(Box<RoomState>),
+
+    /// From a viewer, to its edge. It replaces any earlier one, and is answered by `SnapshotSize`.
+    #[cfg_attr(target_family = "wasm", serde(skip_deserializing))]
+    Snapshot(SnapshotRequest),
+    /// To a viewer: its snapshot follows as `Piece`s, each chain from its keyframe on.
+    #[cfg_attr(target_family = "wasm", serde(skip_serializing))]
+    SnapshotSize {
+        /// The size of all its units; 0 if the relay has no picture.
+        bytes: u64,
+    },
 
     /// To a camera: where its call should live, best first. Sent again when that changes.
     #[cfg_attr(target_family = "wasm", serde(skip))]
@@ -223,12 +239,14 @@ pub enum Message {
         request_id: u64,
         /// The edge, unless the viewer has one, then the standby.
         endpoints: Vec<Endpoint>,
+        /// Whether a guide has locked the call. The asker knows whether that keeps its viewer out.
+        locked: bool,
     },
 
     /// To or from a recorder. A shard only says where its relay's recorder is.
     #[cfg_attr(target_family = "wasm", serde(skip))]
     Recording(Box<RecorderMessage>),
-    /// To or from a recorder: part of a unit of a recording. Alone among messages, it is not JSON.
+    /// Part of a unit of a recording, or of a snapshot. Alone among messages, it is not JSON.
     #[serde(skip)]
     Piece(Piece),
 }
@@ -256,6 +274,15 @@ impl std::fmt::Debug for Hello {
     fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(out, "Hello({:?}, version {})", self.call, self.version)
     }
+}
+
+/// What a viewer wants a snapshot of.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotRequest {
+    /// The frame. If the relay no longer has it, the nearest is sent.
+    pub frame: Frame,
+    /// The tiles, each of which is sent at the best level that the relay has. So is the base.
+    pub tiles: Vec<u8>,
 }
 
 /// How far a relay can decode each track.
@@ -349,6 +376,8 @@ pub enum Reason {
     Misbehaved,
     /// A guide has put the viewer out of the call.
     Removed,
+    /// A guide has locked the call against newcomers.
+    Locked,
 }
 
 impl Message {

@@ -119,9 +119,14 @@ impl DuplicateFilter {
     /// How many numbers are remembered: about a second of all that relays pass on in one call.
     const MEMORY: usize = 256;
 
+    /// Whether this number of this participant's has been admitted lately.
+    pub fn contains(&self, from: ParticipantId, number: u32) -> bool {
+        self.0.contains(&(from, number))
+    }
+
     /// Records a participant's number, and returns whether it is the first copy.
     pub fn admit(&mut self, from: ParticipantId, number: u32) -> bool {
-        if self.0.contains(&(from, number)) {
+        if self.contains(from, number) {
             return false;
         }
         self.0.truncate(Self::MEMORY - 1);

@@ -122,10 +122,11 @@ impl CallRouter {
         &mut self,
         request_id: u64,
         endpoints: Vec<Endpoint>,
+        locked: bool,
         cx: &mut Context<'_>,
     ) {
         if let Some(request) = self.admissions.waiting.remove(&request_id) {
-            self.answer(&request, Some(endpoints), cx);
+            self.answer(&request, Some(endpoints), locked, cx);
         }
     }
 
@@ -163,10 +164,10 @@ impl CallRouter {
                 let constraints = &request.applicant.constraints;
                 let edge = edge_without_standby(constraints, &endpoints);
                 endpoints.extend(edge.and_then(|edge| self.guess(edge, constraints, cx)));
-                return self.answer(&request, Some(endpoints), cx);
+                return self.answer(&request, Some(endpoints), self.room.everyone.is_locked(), cx);
             }
         } else if cx.now - request.since >= params().newcomer_timeout {
-            return self.answer(&request, None, cx);
+            return self.answer(&request, None, false, cx);
         } else if request.is_local() {
             self.pass_on(number, &mut request, cx);
         }
@@ -286,19 +287,25 @@ impl CallRouter {
         }
     }
 
-    fn answer(&self, request: &Request, endpoints: Option<Vec<Endpoint>>, cx: &mut Context<'_>) {
+    fn answer(
+        &self,
+        request: &Request,
+        endpoints: Option<Vec<Endpoint>>,
+        locked: bool,
+        cx: &mut Context<'_>,
+    ) {
         match (request.from, endpoints) {
             (Asker::Shard(shard, conn), endpoints) => {
                 let take = self.homes.as_ref().map(|homes| Box::new(homes.take.clone()));
                 let answer = endpoints.map_or(AssignResponse::Nobody, |endpoints| {
-                    AssignResponse::Assigned(endpoints, take)
+                    AssignResponse::Assigned { endpoints, take, locked }
                 });
                 cx.shard.post(shard, ShardMessage::AssignResponse(conn, answer));
             }
             (Asker::Relay(conn, request_id), Some(endpoints))
                 if self.links.open.contains_key(&conn) =>
             {
-                cx.net.send(conn, Message::Assigned { request_id, endpoints });
+                cx.net.send(conn, Message::Assigned { request_id, endpoints, locked });
             }
             (Asker::Relay(..), _) => {}
         }

@@ -122,6 +122,10 @@ impl CallRouter {
             ShardMessage::InterRegionDelay(self.call.clone(), self.inter_region_delay_ms),
         );
         let units = cache.take().tracks().flat_map(|track| cache.units(track)).cloned().collect();
+        if self.room.everyone.is_in_use() {
+            let room = self.room.everyone.clone();
+            cx.shard.post(shard, ShardMessage::RoomDown(self.call.clone(), room));
+        }
         cx.shard.post(shard, ShardMessage::Homes(self.call.clone(), homes.clone()));
         cx.shard.post(shard, ShardMessage::Catalog(self.call.clone(), cache.catalog().clone()));
         cx.shard.post(shard, ShardMessage::Units(self.call.clone(), units));

@@ -277,8 +277,8 @@ impl CallRouter {
             Message::Assign { request_id, newcomer, constraints } => {
                 self.on_assign((conn, request_id), newcomer, constraints, cx)
             }
-            Message::Assigned { request_id, endpoints } => {
-                self.on_assigned(request_id, endpoints, cx)
+            Message::Assigned { request_id, endpoints, locked } => {
+                self.on_assigned(request_id, endpoints, locked, cx)
             }
             Message::Migrate(migration) => self.on_migration(migration, cx),
             Message::InterRegionDelay { ms } if link.dialled => link.inter_region_delay_ms = ms,

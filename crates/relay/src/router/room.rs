@@ -6,12 +6,13 @@ use std::sync::Arc;
 
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::room::{ParticipantId, Role, RoomState};
-use panorelay_proto::units::Time;
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, DuplicateFilter, Message, Signal, SignalBody, Want};
 
 use super::CallRouter;
 use super::link::Link;
 use crate::context::Context;
+use crate::limits::RateLimit;
 use crate::params::room::params;
 use crate::shard_message::ShardMessage;
 
@@ -26,38 +27,78 @@ pub(crate) enum Origin {
     Home(ConnId),
 }
 
-/// The participants who have the floor, and when each was last heard.
+/// About what IP, UDP, QUIC and a signal's own header add to a packet of voice.
+const VOICE_OVERHEAD_BYTES: usize = 75;
+
+/// A participant who has the floor.
+struct ActiveSpeaker {
+    id: ParticipantId,
+    heard: Time,
+    /// It is kept for each participant, so more connections gain a flood nothing.
+    limit: RateLimit,
+}
+
+/// The participants who are heard, or whose pointers are seen, in the order in which they began.
 #[derive(Default)]
-struct ActiveSpeakers(Vec<(ParticipantId, Time)>);
+struct ActiveSpeakers(Vec<ActiveSpeaker>);
 
 impl ActiveSpeakers {
-    /// Whether a participant has a place, or gets one now. A guide takes the newest speaker's.
-    fn admit(&mut self, now: Time, id: ParticipantId, is_guide: bool) -> bool {
-        self.0.retain(|&(_, heard)| now - heard < params().speaker_timeout);
-        if let Some((_, heard)) = self.0.iter_mut().find(|(other, _)| *other == id) {
-            *heard = now;
-            return true;
+    /// Whether a participant has the floor or gets it now, and may send what takes `cost` at its
+    /// steady rate. A guide takes the newest speaker's place.
+    fn admit(&mut self, now: Time, id: ParticipantId, is_guide: bool, cost: TimeDelta) -> bool {
+        self.0.retain(|speaker| now - speaker.heard < params().speaker_timeout);
+        if self.0.iter().all(|speaker| speaker.id != id) {
+            if is_guide {
+                self.0.truncate(params().speakers.saturating_sub(1));
+            }
+            if self.0.len() < params().speakers {
+                let limit = RateLimit::new(now, params().signal_burst);
+                self.0.push(ActiveSpeaker { id, heard: now, limit });
+            }
         }
-        if is_guide {
-            self.0.truncate(params().speakers.saturating_sub(1));
-        }
-        let has_room = self.0.len() < params().speakers;
-        if has_room {
-            self.0.push((id, now));
-        }
-        has_room
+        let Some(speaker) = self.0.iter_mut().find(|speaker| speaker.id == id) else {
+            return false;
+        };
+        speaker.heard = now;
+        speaker.limit.allows(now, cost)
     }
 }
 
 #[derive(Default)]
 pub(super) struct RoomRouter {
     accounts: BTreeMap<Origin, (Time, Arc<RoomState>)>,
-    /// What was last sent to the homes, to the relays that pull from here, and to the shards.
-    sent: [Arc<RoomState>; 3],
+    /// What was last sent to the homes: this relay's own viewers.
+    own: Arc<RoomState>,
+    /// What was last sent to the relays that pull from here: their viewers and this relay's.
+    gathered: Arc<RoomState>,
+    /// What was last sent to the shards: everyone in the call.
+    pub everyone: Arc<RoomState>,
     refresh_at: Option<Time>,
     seen: DuplicateFilter,
     voices: ActiveSpeakers,
     pointers: ActiveSpeakers,
+}
+
+impl RoomRouter {
+    /// Whether to pass a signal on: it is the first copy, and its sender has the floor.
+    fn admit(&mut self, now: Time, Signal { from, number, body }: &Signal) -> bool {
+        if self.seen.contains(*from, *number) {
+            return false;
+        }
+        let mut guides = self.everyone.participants.iter().take_while(|it| it.role == Role::Guide);
+        let is_guide = guides.any(|guide| guide.id == *from);
+        let has_floor = match body {
+            SignalBody::Voice { packet, previous, .. } => {
+                let bytes = packet.len() + previous.len() + VOICE_OVERHEAD_BYTES;
+                self.voices.admit(now, *from, is_guide, params().voice_bitrate.time_for(bytes))
+            }
+            SignalBody::Pointer(_) => {
+                self.pointers.admit(now, *from, is_guide, params().pointer_interval)
+            }
+            SignalBody::LookHere { .. } => true,
+        };
+        has_floor && self.seen.admit(*from, *number)
+    }
 }
 
 impl CallRouter {
@@ -67,15 +108,7 @@ impl CallRouter {
 
     /// Passes on a signal from a viewer of this relay, or from another relay on the link `from`.
     pub(crate) fn on_signal(&mut self, from: Option<ConnId>, signal: Signal, cx: &mut Context<'_>) {
-        let [.., everyone] = &self.room.sent;
-        let mut guides = everyone.participants.iter().take_while(|it| it.role == Role::Guide);
-        let is_guide = guides.any(|guide| guide.id == signal.from);
-        let has_floor = match signal.body {
-            SignalBody::Voice { .. } => self.room.voices.admit(cx.now, signal.from, is_guide),
-            SignalBody::Pointer(_) => self.room.pointers.admit(cx.now, signal.from, is_guide),
-            SignalBody::LookHere { .. } => true,
-        };
-        if !has_floor || !self.room.seen.admit(signal.from, signal.number) {
+        if !self.room.admit(cx.now, &signal) {
             return;
         }
         self.links.each_flowing(|conn, link| {
@@ -101,11 +134,11 @@ impl CallRouter {
     pub(super) fn tick_room(&mut self, cx: &mut Context<'_>) {
         let room = &mut self.room;
         room.accounts.retain(|_, (at, _)| cx.now - *at < params().state_timeout);
-        if room.accounts.is_empty() && room.sent[2].participants.is_empty() {
+        if room.accounts.is_empty() && room.everyone.participants.is_empty() {
             return;
         }
-        // Rulings outlive the shard that made them, and reach a new home from every relay.
-        let mut own = RoomState { rulings: room.sent[2].rulings.clone(), ..RoomState::default() };
+        // Decisions outlive the shard that made them, and reach a new home from every relay.
+        let mut own = room.everyone.decisions();
         let (mut edges, mut homes) = (RoomState::default(), RoomState::default());
         for (origin, (_, state)) in &room.accounts {
             match origin {
@@ -120,12 +153,19 @@ impl CallRouter {
         if is_due {
             room.refresh_at = Some(cx.now + params().refresh_interval);
         }
-        let states = [own, edges, homes].map(Arc::new);
-        let [up, down, local] =
-            [0, 1, 2].map(|way| (is_due || states[way] != room.sent[way]).then_some(&states[way]));
+        let news = |sent: &mut Arc<RoomState>, state: RoomState| {
+            let is_news = is_due || **sent != state;
+            *sent = Arc::new(state);
+            is_news.then(|| sent.clone())
+        };
+        let up = news(&mut room.own, own);
+        let down = news(&mut room.gathered, edges);
+        let local = news(&mut room.everyone, homes);
         self.links.each_flowing(|conn, link| {
-            let state = if link.dialled { up } else { down };
-            if let Some(state) = state.filter(|_| carries_room(cx.now, link)) {
+            let state = if link.dialled { &up } else { &down };
+            if let Some(state) = state
+                && carries_room(cx.now, link)
+            {
                 cx.net.send(conn, Message::RoomState(Box::new(RoomState::clone(state))));
             }
         });
@@ -134,7 +174,6 @@ impl CallRouter {
                 cx.shard.post(shard, ShardMessage::RoomDown(self.call.clone(), state.clone()));
             }
         }
-        room.sent = states;
     }
 }
 

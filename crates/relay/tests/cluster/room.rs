@@ -158,6 +158,76 @@ fn only_a_guide_rules_and_whoever_is_put_out_stays_out_though_every_home_changes
 }
 
 #[test]
+fn a_locked_call_keeps_a_shared_link_out_though_every_home_changes() {
+    let mut world = running(4, 1000.0, 0);
+    let guide = join(&mut world, "guide", "gus");
+    let join_by_link = |world: &mut World, entry| {
+        let node = world.add_viewer_with(entry, |config| config);
+        act(world, node, |viewer, _, _| viewer.set_presence(Presence::default()));
+        node
+    };
+    let inside = join_by_link(&mut world, 0);
+    world.run(2500);
+    act(&mut world, inside, |viewer, _, net| viewer.lock(true, net));
+    world.run(1500);
+    assert!(!room(&world, guide).locked, "only a guide locks");
+
+    act(&mut world, guide, |viewer, _, net| viewer.lock(true, net));
+    world.run(500);
+    let mut outside = Vec::new();
+    for _ in 0..2 {
+        outside.extend((0..4).map(|entry| join_by_link(&mut world, entry)));
+        world.run(3000);
+        world.kill(crate::calls::ingest(&world));
+    }
+    let named = join(&mut world, "listener", "lea");
+    world.run(6000);
+    let is_watching = |world: &World, node| {
+        watched(world, node).last_picture.is_some_and(|(at, _)| (world.now() - at).as_ms() < 500.0)
+    };
+    assert!(is_watching(&world, inside) && is_watching(&world, named));
+    for &node in &outside {
+        let Watched { notes, last_picture, .. } = watched(&world, node);
+        let is_locked_out =
+            |note| matches!(note, &Output::Refused(ref it) if it.reason == Reason::Locked);
+        assert!(last_picture.is_none() && notes.iter().any(is_locked_out), "{notes:?}");
+    }
+
+    act(&mut world, guide, |viewer, _, net| viewer.lock(false, net));
+    world.run(12_000);
+    assert!(outside.iter().all(|&node| is_watching(&world, node)));
+}
+
+#[test]
+fn a_flood_of_voice_on_many_connections_costs_listeners_one_voice_and_silences_nobody() {
+    let mut world = running(3, 1000.0, 0);
+    let [ann, lea] =
+        [("speaker", "ann"), ("listener", "lea")].map(|it| join(&mut world, it.0, it.1));
+    let mut windows = Vec::new();
+    for _ in 0..2 {
+        windows.push(join(&mut world, "speaker", "eve"));
+        world.run(2500);
+    }
+    for step in 0..250 {
+        for (offset, &window) in (0..).step_by(1 << 20).zip(&windows) {
+            act(&mut world, window, |viewer, _, net| {
+                for index in 20 * step..20 * (step + 1) {
+                    viewer.speak(offset + index, vec![1; 120].into(), net);
+                }
+            });
+        }
+        talk(&mut world, &[ann], 20);
+    }
+    world.run(200);
+    let ann = room(&world, ann).you;
+    let (of_ann, of_eve): (Vec<_>, Vec<_>) =
+        voices(&world, lea).into_iter().partition(|it| it.0 == ann);
+    assert_eq!(of_ann.len(), 250);
+    // 100 kbit/s is 40 such datagrams a second, and each has two packets.
+    assert!((100..=2 * 40 * 11 / 2).contains(&of_eve.len()), "{} of 10,000", of_eve.len());
+}
+
+#[test]
 fn a_pointer_and_a_look_here_reach_everyone_and_a_flood_reaches_nobody_faster() {
     let mut world = running(3, 1000.0, 0);
     let people = [("guide", "gus"), ("speaker", "ann"), ("listener", "lea")];
@@ -176,7 +246,7 @@ fn a_pointer_and_a_look_here_reach_everyone_and_a_flood_reaches_nobody_faster() 
         act(&mut world, ann, |viewer, _, net| (0..10).for_each(|_| viewer.point(spot, net)));
         world.run(1);
     }
-    assert!(watched(&world, lea).signals.len() < 300, "of 10,000");
+    assert!(watched(&world, lea).signals.len() < 50, "of 10,000");
 }
 
 #[test]

@@ -1,0 +1,105 @@
+//! A viewer's snapshot: one frame of some tiles, each at the best level that the camera has sent.
+//!
+//! Its chains are taken from the cache at once, so it may take as long as the link needs. They go
+//! on the reliable stream, paced into the bandwidth that the live picture leaves.
+
+use std::sync::Arc;
+
+use panorelay_proto::cache::Cache;
+use panorelay_proto::machine::{ConnId, Net};
+use panorelay_proto::sphere::Tile;
+use panorelay_proto::unit::{Frame, Level, Track, Unit, UnitId};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
+use panorelay_proto::wire::{Message, Piece, SnapshotRequest};
+
+use crate::params::room::params;
+
+/// With its header, a piece of this size fills about one packet.
+const PIECE_BYTES: u32 = 1100;
+/// A longer time between two bursts earns no more, so that a pause is not followed by a flood.
+const MAX_STEP: TimeDelta = TimeDelta::ms(40);
+/// The live picture's bytes are held against the snapshot for this long: about a large keyframe.
+const MAX_DEBT: TimeDelta = TimeDelta::ms(500);
+/// Well within what a stream's flow control window allows on a long path.
+const MAX_RATE: Rate = Rate::mbps(20.0);
+
+/// What remains to be sent of one snapshot.
+pub(super) struct SnapshotSender {
+    /// In reverse order. Each chain is sent from its keyframe on.
+    units: Vec<Arc<Unit>>,
+    /// How much of the last of `units` has been sent.
+    offset: u32,
+    sent_at: Time,
+    /// Bytes of the live picture that the link has yet to make up for.
+    debt: usize,
+    /// Bytes that may be sent now.
+    credit: usize,
+}
+
+impl SnapshotSender {
+    /// Takes the chains for a request, and tells the viewer their size: 0 if it has none.
+    pub fn start(
+        now: Time,
+        request: &SnapshotRequest,
+        cache: Option<&Cache>,
+        conn: ConnId,
+        net: &mut dyn Net,
+    ) -> Self {
+        let units = cache.map(|cache| chains(request, cache)).unwrap_or_default();
+        let bytes = units.iter().map(|unit| u64::from(unit.header.size)).sum();
+        net.send(conn, Message::SnapshotSize { bytes });
+        Self { units, offset: 0, sent_at: now, debt: 0, credit: 0 }
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.units.is_empty()
+    }
+
+    /// Sends what fits a link of this `bandwidth`, after a burst of `live` bytes. Returns its size.
+    pub fn send(
+        &mut self,
+        now: Time,
+        bandwidth: Rate,
+        live: usize,
+        conn: ConnId,
+        net: &mut dyn Net,
+    ) -> usize {
+        let step = (now - std::mem::replace(&mut self.sent_at, now)).min(MAX_STEP);
+        let room = (bandwidth * params().snapshot_link_share).bytes_in(step);
+        let spare = room.saturating_sub(self.debt + live);
+        self.debt = (self.debt + live).saturating_sub(room).min(bandwidth.bytes_in(MAX_DEBT));
+        let least = (bandwidth * params().snapshot_least_share).bytes_in(step);
+        self.credit += spare.max(least).min(MAX_RATE.bytes_in(step));
+        let mut sent = 0;
+        while let Some(unit) = self.units.last()
+            && self.credit >= PIECE_BYTES as usize
+        {
+            let len = PIECE_BYTES.min(unit.header.size - self.offset);
+            net.send(conn, Message::Piece(Piece::of(unit, self.offset, len)));
+            self.offset += len;
+            self.credit -= len as usize;
+            sent += len as usize;
+            if self.offset == unit.header.size {
+                self.units.pop();
+                self.offset = 0;
+            }
+        }
+        sent
+    }
+}
+
+/// The chains of the base and of each tile's best level, for one frame, the newest unit first.
+fn chains(request: &SnapshotRequest, cache: &Cache) -> Vec<Arc<Unit>> {
+    let Some(newest) = cache.newest() else { return Vec::new() };
+    let frame: Frame = request.frame.clamp(newest.saturating_sub(cache.reach()), newest);
+    let whole_chain = |track| {
+        let chain: Vec<_> = cache.chain(UnitId { track, frame }).cloned().collect();
+        chain.last()?.header.parent.is_none().then_some(chain)
+    };
+    let Some(mut units) = whole_chain(Track::BASE) else { return Vec::new() };
+    for tile in cache.take().layout.tiles().filter(|Tile(tile)| request.tiles.contains(tile)) {
+        let mut best_first = Level::ALL.into_iter().rev().map(|level| Track::of(tile, level));
+        units.extend(best_first.find_map(whole_chain).unwrap_or_default());
+    }
+    units
+}
