@@ -14,6 +14,7 @@ export type { Participant, Presence, Role, RoomView, Ruling } from "./room/types
 export type { Fov, Gaze } from "./sphere";
 export type { Status } from "./status";
 export { Viewer, type ViewerEvents } from "./viewer";
+export { hasHeadset } from "./xr/headset";
 export { ViewerElement };
 
 if (!customElements.get("panorelay-viewer")) {

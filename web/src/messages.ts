@@ -82,6 +82,16 @@ export interface Viewport {
   readonly fov: Fov;
 }
 
+/** The frame and the tiles of a snapshot. */
+export interface SnapshotRequest {
+  readonly frame: number;
+  readonly tiles: readonly number[];
+}
+
+/** A snapshot's size in bytes, and then its units. It begins again if the relay changes. */
+export type SnapshotOutput =
+  { type: "snapshotSize"; size: number } | ({ type: "snapshotUnit" } & Unit);
+
 /** From the page to the network's thread. */
 export type NetCommand =
   | { type: "join"; module: WebAssembly.Module; invitation: Invitation; port: MessagePort }
@@ -99,6 +109,7 @@ export type NetCommand =
   | { type: "suspend"; take: number }
   | { type: "resume" }
   | { type: "room"; input: RoomInput }
+  | { type: "snapshot"; request: SnapshotRequest }
   | { type: "turned"; sharpMs: number }
   | { type: "throttle"; rate: number; delayMs: number };
 
@@ -107,6 +118,7 @@ export type NetEvent =
   | { type: "status"; status: NetStatus }
   | { type: "link"; link: Link }
   | { type: "room"; output: RoomOutput }
+  | SnapshotOutput
   | { type: "sound"; unit: Unit }
   /** A frame is due now, by the playout clock. */
   | { type: "due"; frame: number };

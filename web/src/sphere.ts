@@ -76,6 +76,11 @@ export function axesOf({ yawDeg, pitchDeg }: Gaze): Axes {
   ];
 }
 
+/** The gaze along a direction. */
+export function gazeOf([x, y, z]: Vec3): Gaze {
+  return gaze(degrees(Math.atan2(x, z)), degrees(Math.atan2(y, Math.hypot(x, z))));
+}
+
 /** The angle between two gazes. */
 export function angleDeg(a: Gaze, b: Gaze): number {
   return degrees(Math.acos(clamp(dot(axesOf(a)[2], axesOf(b)[2]), -1, 1)));

@@ -10,6 +10,8 @@ export type NetStatus =
   | "reconnecting"
   /** Refused for now. The viewer tries again by itself. */
   | "full"
+  /** The guide has locked the call. The viewer tries again by itself. */
+  | "locked"
   /** The camera has left. The viewer stays, in case it comes back. */
   | "ended"
   /** No relay is heard. The viewer keeps trying. */

@@ -7,7 +7,7 @@
 const PERIOD = { least: 1 / 8, most: 1 / 2 };
 
 /** The shift at which the start of a piece is most like itself. */
-function periodOf(samples: Float32Array): number {
+export function periodOf(samples: Float32Array): number {
   const span = Math.floor(samples.length * PERIOD.most);
   let [best, leastError] = [span, Number.POSITIVE_INFINITY];
   for (let shift = Math.ceil(samples.length * PERIOD.least); shift <= span; shift++) {

@@ -19,9 +19,11 @@ import {
 import NetWorker from "./net/worker?worker&inline";
 import { Room } from "./room/room";
 import type { RoomInput } from "./room/types";
-import { Speaker } from "./sound";
+import { Snapshot } from "./snapshot";
+import { packetsOf, Speaker } from "./sound";
 import { type NetStatus, type Obstacle, type Status, statusOf } from "./status";
 import { TurnMeter } from "./turns";
+import { Headset } from "./xr/headset";
 
 /** The Rust viewer, which lies beside this script. */
 const WASM_URL = new URL("../generated/panorelay.wasm?no-inline", import.meta.url);
@@ -35,7 +37,7 @@ const MAX_TICK_MS = 500;
 
 /** What a viewer tells its listeners. */
 export interface ViewerEvents {
-  /** Its `status`, `link` or `take` has changed. */
+  /** Its `status`, `link`, `take`, `hasSound` or `inHeadset` has changed. */
   change: undefined;
   /** The canvas was drawn just now, and its pixels can be read until the listener returns. */
   draw: { readonly frame: number };
@@ -57,6 +59,8 @@ export class Viewer {
   link: Link = NO_LINK;
   /** What the camera sends. */
   take: Take | undefined;
+  /** Whether the camera sends sound of its own. */
+  hasSound = false;
   /** Whether to draw the tiles' outlines, coloured by level. */
   grid = false;
   /** Limits to report in place of those that it has learned, such as a lower detail to save data. */
@@ -79,6 +83,8 @@ export class Viewer {
   private learned = { decoders: 0, pixelRate: 0 };
   private meter: TurnMeter | undefined;
   private speaker: Speaker | undefined;
+  private headset: Headset | undefined;
+  private pendingSnapshot: Snapshot | undefined;
   private tickedMs = performance.now();
   private shownMs = 0;
 
@@ -88,6 +94,7 @@ export class Viewer {
   ) {
     const send = (input: RoomInput) => this.net?.postMessage({ type: "room", input });
     this.room = new Room(invitation, this.eye, send, this.life.signal);
+    this.room.on("lookHere", ({ spot }) => this.headset?.lookAt(spot));
     this.hasVideo = invitation.video ?? true;
     this.surface = Surface.open(canvas, this.life.signal);
     if (!isSecureContext) this.obstacle = "insecure";
@@ -104,7 +111,7 @@ export class Viewer {
     return statusOf({
       net,
       obstacle,
-      hasDrawn: drawn.frame !== undefined || document.hidden,
+      hasDrawn: drawn.frame !== undefined || this.isHidden,
       lateMs,
     });
   }
@@ -116,9 +123,10 @@ export class Viewer {
 
   /** What it tells its relay that this device and this canvas can use. */
   get limits(): Limits {
-    const pixelsPerDeg = this.surface?.pixelsPerDeg(this.eye.fov) ?? 0;
+    const pixelsPerDeg =
+      this.headset?.pixelsPerDeg ?? this.surface?.pixelsPerDeg(this.eye.fov) ?? 0;
     const limits = { ...this.learned, pixelsPerDeg, ...this.fixedLimits };
-    return document.hidden ? { ...limits, decoders: 1 } : limits;
+    return this.isHidden ? { ...limits, decoders: 1 } : limits;
   }
 
   /** A fresh token. It is used at once if the status is `denied`, and else when it would be. */
@@ -134,6 +142,46 @@ export class Viewer {
   set sound(on: boolean) {
     this.speaker?.close();
     this.speaker = on ? new Speaker() : undefined;
+  }
+
+  /** Whether the picture is being shown in a headset. */
+  get inHeadset(): boolean {
+    return this.headset !== undefined;
+  }
+
+  /** Moves the picture into a headset. Call it from a click. It rejects if there is none. */
+  async enterHeadset(): Promise<void> {
+    const { surface } = this;
+    if (!surface || this.headset) return;
+    this.headset = await Headset.open(surface, this.eye, this.room);
+    const onEnd = () => {
+      this.headset = undefined;
+      this.tellChange();
+    };
+    this.headset.run(() => this.tick(surface), onEnd);
+    if (this.life.signal.aborted) this.leaveHeadset();
+    this.tellChange();
+  }
+
+  leaveHeadset(): void {
+    this.headset?.end();
+  }
+
+  /**
+   * A JPEG of the present view and frame, at the best level that the camera sends. On a slow link
+   * it takes a while: `onProgress` is told the share that has arrived. One is taken at a time.
+   */
+  async snapshot(onProgress: (share: number) => void = () => {}): Promise<Blob> {
+    const [{ take }, { frame }, { gaze, fov }] = [this, this.drawn, this.eye];
+    if (!take || frame === undefined) throw new Error("there is no picture");
+    if (this.pendingSnapshot) throw new Error("a snapshot is being taken");
+    this.pendingSnapshot = new Snapshot(take, frame, { gaze, fov }, onProgress);
+    this.net?.postMessage({ type: "snapshot", request: this.pendingSnapshot.request });
+    try {
+      return await this.pendingSnapshot.image;
+    } finally {
+      this.pendingSnapshot = undefined;
+    }
   }
 
   /** Plays a link of so many Mbit/s and a longer round trip. With no rate, ends that. */
@@ -153,6 +201,13 @@ export class Viewer {
     this.life.abort();
     this.discard();
     this.sound = false;
+    this.leaveHeadset();
+    this.pendingSnapshot?.fail("the viewer is closed");
+  }
+
+  /** A page that is shown in a headset may count as hidden. */
+  private get isHidden(): boolean {
+    return document.hidden && !this.headset;
   }
 
   private start(invitation: Invitation, surface: Surface): void {
@@ -177,7 +232,7 @@ export class Viewer {
     const tick = () => {
       if (signal.aborted) return;
       requestAnimationFrame(tick);
-      this.tick(surface);
+      if (!this.headset) this.tick(surface);
     };
     requestAnimationFrame(tick);
   }
@@ -207,6 +262,12 @@ export class Viewer {
         break;
       case "sound":
         this.speaker?.push(event.unit);
+        // A recorded take has a sound track in any case, for the participants' voices.
+        this.hasSound ||= packetsOf(event.unit.bytes).length > 0;
+        break;
+      case "snapshotSize":
+      case "snapshotUnit":
+        this.pendingSnapshot?.add(event);
         break;
       case "due":
         if (this.take) this.speaker?.onDue(this.take, event.frame);
@@ -227,6 +288,8 @@ export class Viewer {
 
   private begin(take: Take): void {
     this.discard();
+    this.pendingSnapshot?.fail("the camera has restarted");
+    this.hasSound = false;
     this.take = take;
     this.surface?.begin(take.layout);
     this.meter = new TurnMeter(take);
@@ -261,7 +324,7 @@ export class Viewer {
     const [{ eye, canvas }, atMs] = [this, performance.now()];
     const spanMs = atMs - this.tickedMs;
     this.tickedMs = atMs;
-    eye.glide(spanMs / 1000);
+    if (!this.headset) eye.glide(spanMs / 1000);
     eye.aspect = (canvas.clientWidth || 1) / (canvas.clientHeight || 1);
     this.look();
     const newest = this.decoded.at(-1);
@@ -270,7 +333,7 @@ export class Viewer {
       this.shownMs = atMs;
       this.discard();
     }
-    const frame = surface.draw(eye, this.grid);
+    const frame = this.headset ? this.headset.draw(this.grid) : surface.draw(eye, this.grid);
     if (frame !== undefined) this.emit("draw", { frame });
     if (frame !== undefined && frame !== this.drawn.frame) this.drawn = { frame, agoMs: 0 };
     else if (this.netStatus === "live") this.drawn.agoMs += Math.min(spanMs, MAX_TICK_MS);
@@ -304,10 +367,11 @@ export class Viewer {
   }
 
   private look(): void {
-    const [{ gaze, fov, stop }, { limits }, sentMs] = [this.eye, this, performance.now()];
+    const [{ gaze, fov }, { limits }, sentMs] = [this.eye, this, performance.now()];
+    const { stop } = this.headset ?? this.eye;
     const sampledMs = this.eye.sampledMs(sentMs);
     this.net?.postMessage({ type: "look", gaze, fov, limits, stop, sampledMs, sentMs });
-    this.decoder?.postMessage({ type: "look", gaze, fov, isHidden: document.hidden });
+    this.decoder?.postMessage({ type: "look", gaze, fov, isHidden: this.isHidden });
   }
 
   private emit<Type extends keyof ViewerEvents>(type: Type, detail: ViewerEvents[Type]): void {

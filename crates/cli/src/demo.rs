@@ -12,7 +12,8 @@ use axum::extract::Path;
 use axum::http::StatusCode;
 use axum::http::header::ACCESS_CONTROL_ALLOW_ORIGIN;
 use axum::middleware::map_request;
-use axum::routing::post;
+use axum::response::Redirect;
+use axum::routing::{get, post};
 use console::style;
 use panorelay_node::local::{LocalCluster, Plan, Process};
 use panorelay_node::origin::require_local;
@@ -39,7 +40,9 @@ pub fn run(args: Args) -> Outcome {
     let folder = tempfile::Builder::new().prefix("panorelay-").tempdir()?;
     let plan = Plan::new(env::current_exe()?, folder.path().into(), RELAYS);
     let mut cluster = LocalCluster::start(Plan { threads: 1, keyed: true, ..plan })?;
-    let (port, victims) = take_orders()?;
+    let guide = cluster.token(&[Right::Guide])?;
+    let guide = format!("http://{}/?call={CALL}&guide&video=off#token={guide}", cluster.http(0));
+    let (port, victims) = take_orders(guide)?;
     let mut camera = start_camera(&cluster, &args.publish)?;
 
     let mut announced = false;
@@ -82,15 +85,19 @@ fn has_camera(cluster: &LocalCluster) -> bool {
     shards.flat_map(|it| it.shard.calls).any(|call| call.camera)
 }
 
-/// Serves the page's "Kill my relay" button. Returns the port, and the relays to be killed.
-fn take_orders() -> anyhow::Result<(u16, Receiver<usize>)> {
+/// Serves the page's "Kill my relay" button, and its way to the `guide`'s link. Returns the port,
+/// and the relays to be killed.
+fn take_orders(guide: String) -> anyhow::Result<(u16, Receiver<usize>)> {
     let (orders, victims) = mpsc::sync_channel(RELAYS);
     let kill = async move |Path(relay): Path<usize>| {
         let taken = relay < RELAYS && orders.try_send(relay).is_ok();
         let status = if taken { StatusCode::ACCEPTED } else { StatusCode::NOT_FOUND };
         (status, [(ACCESS_CONTROL_ALLOW_ORIGIN, "*")])
     };
-    let router = Router::new().route("/kill/{relay}", post(kill)).layer(map_request(require_local));
+    let router = Router::new()
+        .route("/kill/{relay}", post(kill))
+        .route("/guide", get(Redirect::temporary(&guide)))
+        .layer(map_request(require_local));
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
     listener.set_nonblocking(true)?;
     let port = listener.local_addr()?.port();
@@ -101,7 +108,7 @@ fn take_orders() -> anyhow::Result<(u16, Receiver<usize>)> {
 }
 
 fn describe(cluster: &LocalCluster, port: u16) -> std::io::Result<()> {
-    let (token, guide) = (cluster.token(&[Right::Speak])?, cluster.token(&[Right::Guide])?);
+    let token = cluster.token(&[Right::Speak])?;
     let link = format!("http://{}/?call={CALL}&demo={port}#token={token}", cluster.http(0));
     println!("\n{}", style("Three relays and a camera are running. Open this:").bold());
     println!("\n  {}\n", style(link).cyan().underlined());
@@ -110,7 +117,7 @@ fn describe(cluster: &LocalCluster, port: u16) -> std::io::Result<()> {
     println!(
         "\nIn a second window, be the guide: talk, see where people look, and turn their heads."
     );
-    let link = format!("http://{}/?call={CALL}&guide&video=off#token={guide}", cluster.http(0));
+    let link = format!("http://127.0.0.1:{port}/guide");
     println!("\n  {}\n", style(link).cyan().underlined());
     println!("Ctrl-C stops everything.\n");
     Ok(())

@@ -1,6 +1,7 @@
 /** One tile's patch of the sphere, in WebGL. */
 
-import { type Axes, dot, type Fov, radians, type Vec3 } from "../sphere";
+import { dot, type Vec3 } from "../sphere";
+import type { Camera } from "./camera";
 import type { Mesh, Seams } from "./mesh";
 
 const VERTEX_FLOATS = 5;
@@ -53,12 +54,10 @@ export class Patch {
   }
 
   /** False only if all of it lies beyond one edge of a screen. */
-  mayShow([right, up, forward]: Axes, [widthDeg, heightDeg]: Fov): boolean {
-    const reaches = (axis: Vec3, fovDeg: number, side: number) => {
-      const slope = Math.tan(radians(fovDeg / 2));
-      return this.directions.some((it) => side * dot(it, axis) <= slope * dot(it, forward));
-    };
-    return [-1, 1].every((side) => reaches(right, widthDeg, side) && reaches(up, heightDeg, side));
+  mayShow([x, y, w]: Camera): boolean {
+    const reaches = (axis: Vec3, side: number) =>
+      this.directions.some((it) => side * dot(it, axis) <= dot(it, w));
+    return [-1, 1].every((side) => reaches(x, side) && reaches(y, side));
   }
 
   /** Draws it with the program and the textures in use. */

@@ -2,7 +2,8 @@
 
 import type { Decoded } from "../decode/pipeline";
 import type { Level } from "../media";
-import { axesOf, type Fov, type Gaze, type Layout, type Rect, radians } from "../sphere";
+import type { Layout, Rect } from "../sphere";
+import type { Camera } from "./camera";
 import { seamsOf, tileMesh } from "./mesh";
 import { Patch } from "./patch";
 import { type Pass, Program } from "./shaders";
@@ -60,17 +61,13 @@ export class Renderer {
   }
 
   /**
-   * Fills the canvas, with the grid of tiles on top if asked. Each tile is drawn once, from its own
+   * Fills the viewport, with the grid of tiles on top if asked. Each tile is drawn once, from its own
    * image or else from its part of the base: without a GPU, drawing both costs twice as much.
    */
-  draw(gaze: Gaze, fov: Fov, grid: boolean): void {
+  draw(view: Camera, grid: boolean): void {
     const { gl } = this;
-    const axes = axesOf(gaze);
-    const [right, up, forward] = axes;
-    const zoom = (angleDeg: number) => (part: number) => part / Math.tan(radians(angleDeg / 2));
-    const camera = [...right.map(zoom(fov[0])), ...up.map(zoom(fov[1])), ...forward];
-    const seen = [...this.tiles.entries()].filter(([, { patch }]) => patch.mayShow(axes, fov));
-    gl.viewport(0, 0, gl.drawingBufferWidth, gl.drawingBufferHeight);
+    const camera = view.flat();
+    const seen = [...this.tiles.entries()].filter(([, { patch }]) => patch.mayShow(view));
     gl.disable(gl.BLEND);
     for (const [tile, { patch, textures, cell }] of seen) {
       const [source, crop] = this.levels.has(tile) ? [textures, WHOLE] : [this.base, cell];

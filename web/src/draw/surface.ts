@@ -4,6 +4,7 @@ import type { Decoded } from "../decode/pipeline";
 import type { Level } from "../media";
 import type { Viewport } from "../messages";
 import type { Fov, Layout } from "../sphere";
+import { type Camera, cameraOf } from "./camera";
 import { Renderer } from "./renderer";
 
 /** Finer pixels than this cost a phone its battery and show nothing more. */
@@ -21,7 +22,7 @@ export class Surface {
 
   private constructor(
     private readonly canvas: HTMLCanvasElement,
-    private readonly gl: WebGL2RenderingContext,
+    readonly gl: WebGL2RenderingContext,
     signal: AbortSignal,
   ) {
     const names = gl.getExtension("WEBGL_debug_renderer_info");
@@ -75,8 +76,14 @@ export class Surface {
     this.drawn = drawn;
     if (canvas.width !== width) canvas.width = width;
     if (canvas.height !== height) canvas.height = height;
-    renderer.draw(gaze, fov, grid);
-    return renderer.frame;
+    this.gl.viewport(0, 0, this.gl.drawingBufferWidth, this.gl.drawingBufferHeight);
+    return this.drawView(cameraOf(gaze, fov), grid);
+  }
+
+  /** Draws the picture into the present framebuffer and viewport, and returns its frame. */
+  drawView(camera: Camera, grid: boolean): number | undefined {
+    if (this.renderer?.frame !== undefined) this.renderer.draw(camera, grid);
+    return this.renderer?.frame;
   }
 
   private rebuild(): void {

@@ -25,6 +25,8 @@ export class Eye {
   push: Spin = [0, 0];
   /** The present speed, which tends toward `push`. */
   spin: Spin = [0, 0];
+  /** A headset's field of view, which no zoom changes. */
+  fixedFov: Fov | undefined;
   private spanDeg = SPAN_DEG.first;
   private latest = { gaze: gaze(0, 0), atMs: 0 };
   /** The animated move under way, if any. Any other input ends it. */
@@ -48,6 +50,7 @@ export class Eye {
   }
 
   get fov(): Fov {
+    if (this.fixedFov) return this.fixedFov;
     const shorter = (ratio: number) =>
       2 * degrees(Math.atan(Math.tan(radians(this.spanDeg / 2)) * ratio));
     return this.aspect >= 1

@@ -1,7 +1,7 @@
 /** The Rust viewer, as WebAssembly. `crates/wasm/src/boundary.rs` is the other side of this file. */
 
 import type { Limits, Picture, Take, Unit } from "../media";
-import type { Delay, Link, Stop } from "../messages";
+import type { Delay, Link, SnapshotOutput, SnapshotRequest, Stop } from "../messages";
 import type { RoomInput, RoomOutput } from "../room/types";
 import type { Fov, Gaze } from "../sphere";
 import type { NetStatus } from "../status";
@@ -42,6 +42,7 @@ export type Input =
   | { look: { at: Micros; gaze: Gaze; fov: Fov; limits: Limits; stop: Stop | undefined } }
   | { turned: number }
   | { room: RoomInput }
+  | { snapshot: SnapshotRequest }
   | "wake";
 
 /** What the viewer has the browser do, or tells it. */
@@ -54,6 +55,7 @@ export type Output = { readonly bytes: Uint8Array<ArrayBuffer> } & (
   | ({ type: "link" } & Omit<Link, "transport">)
   | ({ type: "take" } & Take)
   | RoomOutput
+  | SnapshotOutput
   | ({ type: "unit" } & Unit)
   | ({ type: "picture" } & Picture)
 );

@@ -78,6 +78,9 @@ export class Driver {
         if ("presence" in command.input) this.presence = { room: command.input };
         this.step((now) => this.input(now, { room: command.input }));
         break;
+      case "snapshot":
+        this.step((now) => this.input(now, { snapshot: command.request }));
+        break;
       case "throttle":
         this.throttle.rate = command.rate;
         this.throttle.delay = this.upstream.delay = command.delayMs * 500;
@@ -198,6 +201,10 @@ export class Driver {
       case "pointer":
       case "lookHere":
         this.post({ type: "room", output });
+        break;
+      case "snapshotSize":
+      case "snapshotUnit":
+        this.post(output);
         break;
       case "unit":
         if (output.track === SOUND) this.post({ type: "sound", unit: output });

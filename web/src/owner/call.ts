@@ -33,6 +33,7 @@ export class CallCard implements View<Call> {
   constructor(
     private call: Call,
     open: boolean,
+    replaceLink: () => void,
     private readonly actions?: Actions,
   ) {
     const { element } = this;
@@ -50,12 +51,15 @@ export class CallCard implements View<Call> {
     copyOnClick(find(element, ".guide button"), () => this.call.guide_link);
     copyOnClick(find(element, ".viewer button"), () => this.call.viewer_link);
     find(element, ".talk").hidden = Boolean(actions);
+    find(element, ".replace").onclick = replaceLink;
     find(element, ".end").onclick = () => actions?.end();
     find(element, ".delete").onclick = () => actions?.remove();
     find(element, ".guide").hidden = find(element, ".delete").hidden = !actions;
   }
 
   show(call: Call): void {
+    // Lists have no QR codes, and the one on show may be of a link that has been replaced.
+    if (!call.viewer_qr && call.viewer_link !== this.call.viewer_link) this.actions?.loadCodes();
     this.call = call;
     const { element, protocol } = this;
     const state = call.camera?.state ?? "ended";
@@ -78,7 +82,8 @@ export class CallCard implements View<Call> {
     for (const who of ["guide", "viewer"] as const) {
       find<HTMLAnchorElement>(element, `.${who} a`).href = call[`${who}_link`];
       const [image, svg] = [find<HTMLImageElement>(element, `.${who} img`), call[`${who}_qr`]];
-      if (svg && !image.src) image.src = `data:image/svg+xml,${encodeURIComponent(svg)}`;
+      const source = svg && `data:image/svg+xml,${encodeURIComponent(svg)}`;
+      if (source && image.src !== source) image.src = source;
     }
   }
 }

@@ -43,7 +43,7 @@ function showGuide(): () => Promise<void> {
   const list = new List<Call>(
     calls,
     (call) => call.name,
-    (call) => new CallCard(call, true),
+    (call) => new CallCard(call, true, () => replaceLink(api, "guide")),
   );
   return async () => {
     const call = await api.request<Call>("GET", "guide");
@@ -87,10 +87,16 @@ function showOwner(): () => Promise<void> {
   };
 }
 
+function replaceLink(api: Api, path: string): void {
+  const question =
+    "Replace the viewers' link? The old one will let nobody in. Those who are watching stay.";
+  if (confirm(question)) act(api.request("POST", `${path}/replace-link`));
+}
+
 function cardOf(api: Api, call: Call, open: boolean): CallCard {
   const path = `calls/${call.name}`;
   const question = `Delete "${call.title}"? Its key stops working. Its recordings stay.`;
-  const card = new CallCard(call, open, {
+  const card = new CallCard(call, open, () => replaceLink(api, path), {
     loadCodes: () => act(api.request<Call>("GET", path).then((whole) => card.show(whole))),
     end: () => act(api.request("POST", `${path}/end`)),
     remove: () => confirm(question) && act(api.request("DELETE", path)),

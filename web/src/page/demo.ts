@@ -1,4 +1,4 @@
-/** The panel by which a newcomer to `panorelay demo` slows the link and kills a relay. */
+/** The panel by which a newcomer to `panorelay demo` slows the link, kills a relay, and guides. */
 
 import type { Viewer, ViewerElement } from "../index";
 
@@ -12,6 +12,11 @@ export function addDemoPanel(player: ViewerElement, port: number): void {
   const [rates, output] = [player.querySelector("fieldset"), player.querySelector("output")];
   if (!viewer || !button || !rates || !output) return;
 
+  const guide = player.querySelector("a");
+  guide?.addEventListener("click", (event) => {
+    event.preventDefault();
+    open(`http://127.0.0.1:${port}/guide`, "guide", "width=400,height=760");
+  });
   const longestGapMs = watchGaps(viewer);
   rates.onchange = ({ target }) => {
     viewer.throttle(Number((target as HTMLInputElement).value) || undefined);

@@ -1,12 +1,15 @@
 /** Between the screen and the sphere: where a spot is shown, and which spot is under a finger. */
 
-import { axesOf, degrees, dot, type Fov, type Gaze, gaze, radians, ray } from "../sphere";
+import { axesOf, dot, type Fov, type Gaze, gazeOf, radians, ray } from "../sphere";
 
 /** A point of the screen. Each coordinate goes from -1 to 1, rightward and upward. */
 export type ScreenPoint = readonly [x: number, y: number];
 
 /** An arrow to a spot that is out of view stands this far from the centre, clear of the buttons. */
 const ARROW_INSET = 0.72;
+
+/** A participant's own colour. */
+export const tintOf = (id: number) => `hsl(${id % 360} 85% 70%)`;
 
 const halfWidths = ([width, height]: Fov) =>
   [Math.tan(radians(width / 2)), Math.tan(radians(height / 2))] as const;
@@ -26,7 +29,5 @@ export function markerOf(spot: Gaze, view: Gaze, fov: Fov): { at: ScreenPoint; i
 /** The spot that a point of the screen shows. */
 export function spotAt([x, y]: ScreenPoint, view: Gaze, fov: Fov): Gaze {
   const [halfWidth, halfHeight] = halfWidths(fov);
-  const [across, above, ahead] = ray(axesOf(view), x * halfWidth, y * halfHeight);
-  const pitch = Math.atan2(above, Math.hypot(across, ahead));
-  return gaze(degrees(Math.atan2(across, ahead)), degrees(pitch));
+  return gazeOf(ray(axesOf(view), x * halfWidth, y * halfHeight));
 }

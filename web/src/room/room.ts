@@ -15,7 +15,7 @@ const POINT_REPEAT_MS = 150;
 /** How long somebody counts as talking after their last packet. */
 const TALKING_MS = 400;
 /** How long "look here" takes: slow enough to follow, and for the spot's tiles to arrive first. */
-const TURN_MS = 700;
+export const LOOK_HERE_MS = 700;
 
 /** What a room tells its listeners. */
 export interface RoomEvents {
@@ -63,6 +63,12 @@ export class Room {
   /** The others' voices, mixed. */
   get voices(): AudioNode {
     return this.speakers().output;
+  }
+
+  /** Whether somebody talks, and the browser will not play that until the user clicks or taps. */
+  get isBlocked(): boolean {
+    const isOther = (id: number) => id !== this.view?.you && this.isTalking(id);
+    return this.loudspeaker?.isRunning === false && [...this.heardMs.keys()].some(isOther);
   }
 
   /** Where people point now, by their `id`. */
@@ -123,13 +129,18 @@ export class Room {
 
   /** As the guide, turns everyone to a spot. */
   lookHere(spot: Gaze): void {
-    if (this.view) this.spots.set(this.view.you, { spot, atMs: performance.now() });
+    if (this.view) this.hear({ type: "pointer", from: this.view.you, spot });
     this.send({ lookHere: spot });
   }
 
   /** As the guide, lets a participant speak, mutes them, or puts them out. */
   rule(participant: number, ruling: Ruling): void {
     this.send({ rule: { participant, ruling } });
+  }
+
+  /** As the guide, keeps out newcomers whose link could have been passed around, or lets them in. */
+  lock(locked: boolean): void {
+    this.send({ lock: locked });
   }
 
   /** Listens until the viewer is closed. */
@@ -151,7 +162,7 @@ export class Room {
     } else {
       const { type, from, spot } = output;
       this.spots.set(from, { spot, atMs: performance.now() });
-      if (type === "lookHere") this.eye.moveTo(spot, TURN_MS);
+      if (type === "lookHere") this.eye.moveTo(spot, LOOK_HERE_MS);
       this.emit(type, { from, spot });
     }
   }

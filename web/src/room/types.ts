@@ -33,6 +33,8 @@ export interface RoomView {
   /** This viewer's own `id`. */
   readonly you: number;
   readonly role: Role;
+  /** Whether the guide keeps out newcomers whose link could have been passed around. */
+  readonly locked: boolean;
   /** How many are watching. */
   readonly audience: number;
   /** Everyone in a call of up to 40. In a tour: guides, open microphones, and for a guide hands. */
@@ -47,6 +49,7 @@ export type RoomInput =
   | { voice: { index: number; packet: number[] } }
   | { point: Gaze }
   | { lookHere: Gaze }
+  | { lock: boolean }
   | { rule: { participant: number; ruling: Ruling } };
 
 /** What the Rust viewer has heard of others. */

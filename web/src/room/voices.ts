@@ -1,11 +1,18 @@
-/** Plays other participants' voices, each through a jitter buffer of its own. */
+/**
+ * Plays other participants' voices, each through a jitter buffer of its own. A packet that
+ * is lost or late is concealed by repeating the last pitch period as it fades, as in ITU-T G.711,
+ * appendix I. WebCodecs gives no access to the concealment of Opus itself.
+ */
 
+import { periodOf } from "../stretch";
 import { PACKET_S, RATE_HZ } from "./microphone";
 
 /** How long the first packet of a talkspurt waits: time for jitter, and for a redundant copy. */
 const DELAY_S = 0.06;
 /** A voice that has come to be buffered for longer than this drops a packet. */
 const MAX_DELAY_S = 0.16;
+/** A concealment fades to silence in this long. */
+const FADE_S = 0.1;
 /** A voice that has been silent for this long gives up its decoder. */
 const IDLE_S = 10;
 
@@ -38,6 +45,8 @@ interface Voice {
   /** When to play each packet that is in the decoder. */
   readonly times: (number | undefined)[];
   heardS: number;
+  /** Its latest packet, which goes on as a concealment until the next starts. */
+  latest?: { source: AudioBufferSourceNode; endS: number };
 }
 
 /** A loudspeaker for voices. It stays silent until the user has clicked, tapped or typed. */
@@ -55,9 +64,13 @@ export class Voices {
     signal.addEventListener("abort", () => this.context.close());
   }
 
+  get isRunning(): boolean {
+    return this.context.state === "running";
+  }
+
   play(from: number, index: number, data: Uint8Array): void {
-    const { state, currentTime } = this.context;
-    if (state !== "running") return;
+    const { currentTime } = this.context;
+    if (!this.isRunning) return;
     for (const [id, { decoder, heardS }] of this.voices) {
       if (decoder.state === "configured" && currentTime - heardS > IDLE_S) decoder.close();
       if (decoder.state === "closed") this.voices.delete(id);
@@ -70,24 +83,34 @@ export class Voices {
   }
 
   private open(from: number): Voice {
-    const times: Voice["times"] = [];
     // An error closes a decoder, and the next packet opens another.
-    const output = (data: AudioData) => this.start(data, times.shift());
+    const output = (data: AudioData) => this.start(voice, data);
     const decoder = new AudioDecoder({ output, error: () => {} });
     decoder.configure({ codec: "opus", sampleRate: RATE_HZ, numberOfChannels: 1 });
-    const voice = { decoder, clock: new VoiceClock(), times, heardS: 0 };
+    const voice: Voice = { decoder, clock: new VoiceClock(), times: [], heardS: 0 };
     this.voices.set(from, voice);
     return voice;
   }
 
-  private start(data: AudioData, atS: number | undefined): void {
+  private start(voice: Voice, data: AudioData): void {
     const buffer = new AudioBuffer({ length: data.numberOfFrames, sampleRate: RATE_HZ });
     data.copyTo(buffer.getChannelData(0), { planeIndex: 0, format: "f32-planar" });
     data.close();
-    if (atS === undefined) return;
-    const source = new AudioBufferSourceNode(this.context, { buffer });
-    source.connect(this.output);
-    // On a whole sample, so that one packet joins the next exactly. A packet has 20 ms at most.
-    source.start(Math.round(atS * RATE_HZ) / RATE_HZ, 0, PACKET_S);
+    const dueS = voice.times.shift();
+    // A longer packet than 20 ms would let one speaker drown the others.
+    if (dueS === undefined || buffer.length !== RATE_HZ * PACKET_S) return;
+    // On a whole sample, so that one packet joins the next exactly.
+    const atS = Math.round(dueS * RATE_HZ) / RATE_HZ;
+    const loopStart = PACKET_S - periodOf(buffer.getChannelData(0)) / RATE_HZ;
+    const loop = { loop: true, loopStart, loopEnd: PACKET_S };
+    const source = new AudioBufferSourceNode(this.context, { buffer, ...loop });
+    const fade = new GainNode(this.context);
+    fade.gain.setValueAtTime(1, atS + PACKET_S).linearRampToValueAtTime(0, atS + PACKET_S + FADE_S);
+    source.connect(fade).connect(this.output);
+    source.onended = () => fade.disconnect();
+    source.start(atS);
+    source.stop(atS + PACKET_S + FADE_S);
+    if (voice.latest && atS < voice.latest.endS) voice.latest.source.stop(atS);
+    voice.latest = { source, endS: atS + PACKET_S + FADE_S };
   }
 }

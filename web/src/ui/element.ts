@@ -4,18 +4,27 @@ import { bindMotion, hasMotion } from "../input/motion";
 import { canPlaySound } from "../sound";
 import { gaze } from "../sphere";
 import { Viewer } from "../viewer";
+import { hasHeadset } from "../xr/headset";
 import { bindDetails } from "./details";
 import style from "./player.css?inline";
 import markup from "./player.html?raw";
 import { bindRoom } from "./room";
 import roomStyle from "./room.css?inline";
 import roomMarkup from "./room.html?raw";
+import { type Toast, toastIn } from "./toast";
 import { NOTICES } from "./words";
 
 /** The buttons fade when the user has done nothing for this long. */
 const IDLE_MS = 3500;
+/** How long the browser has to read a snapshot that it is saving. */
+const DOWNLOAD_MS = 60_000;
 const ZOOM_STEP = 1.3;
-const SHORTCUTS: Record<string, string> = { m: "sound", i: "details", f: "fullscreen" };
+const SHORTCUTS: Record<string, string> = {
+  m: "sound",
+  i: "details",
+  f: "fullscreen",
+  p: "snapshot",
+};
 
 /**
  * Attributes: `call`; `relay`, the page's own origin if absent; `token`; `transport`; `delay`; `name`;
@@ -51,8 +60,11 @@ export class ViewerElement extends HTMLElement {
     this.find(".name").textContent = this.getAttribute("call");
     bindDetails(this.find(".details"), viewer);
     const onName = (detail: string) => this.dispatchEvent(new CustomEvent("name", { detail }));
-    bindRoom(this.find.bind(this), viewer, onName);
+    const toast = toastIn(this.find(".toast"));
+    bindRoom(this.find.bind(this), viewer, toast, onName);
     this.bindButtons(viewer);
+    this.bindSnapshot(viewer, toast);
+    this.bindHeadset(viewer, toast);
     this.bindPresence(viewer);
     viewer.on("change", () => this.showStatus(viewer));
     viewer.on("draw", () => this.showHeading(viewer));
@@ -100,6 +112,38 @@ export class ViewerElement extends HTMLElement {
       this.matches(":fullscreen") ? document.exitFullscreen() : this.requestFullscreen();
   }
 
+  private bindSnapshot(viewer: Viewer, toast: Toast): void {
+    const button = this.find<HTMLButtonElement>("#snapshot");
+    const onProgress = (share: number) =>
+      toast(`Fetching the sharpest picture: ${Math.round(100 * share)}%`);
+    button.onclick = async () => {
+      const time = new Date().toLocaleString("sv").replaceAll(":", ".");
+      button.disabled = true;
+      onProgress(0);
+      try {
+        const href = URL.createObjectURL(await viewer.snapshot(onProgress));
+        const download = `${this.getAttribute("call")} ${time}.jpg`;
+        Object.assign(document.createElement("a"), { href, download }).click();
+        setTimeout(() => URL.revokeObjectURL(href), DOWNLOAD_MS);
+        toast("Picture saved");
+      } catch (error) {
+        toast(`No picture was saved: ${(error as Error).message}.`);
+      }
+      button.disabled = false;
+    };
+  }
+
+  private bindHeadset(viewer: Viewer, toast: Toast): void {
+    const button = this.find("#headset");
+    void hasHeadset().then((has) => button.toggleAttribute("hidden", !has));
+    button.onclick = () => {
+      if (viewer.inHeadset) return viewer.leaveHeadset();
+      // No button can be reached from inside the headset.
+      if (viewer.hasSound && !viewer.sound) this.find("#sound").click();
+      viewer.enterHeadset().catch(() => toast("The headset did not start."));
+    };
+  }
+
   /** Shortcuts, and hiding what is not needed while the user only watches. */
   private bindPresence({ canvas }: Viewer): void {
     const player = this.find(".player");
@@ -121,8 +165,8 @@ export class ViewerElement extends HTMLElement {
     canvas.ondblclick = () => this.find("#fullscreen").click();
   }
 
-  private showStatus({ status, take }: Viewer): void {
-    this.find("#sound").hidden = !take?.sound || !canPlaySound();
+  private showStatus({ status, hasSound }: Viewer): void {
+    this.find("#sound").hidden = !hasSound || !canPlaySound();
     const player = this.find(".player");
     if (player.dataset.status === status) return;
     player.dataset.status = status;

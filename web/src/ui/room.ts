@@ -1,28 +1,27 @@
 /** The player's buttons, pointers and list for the people in the call. Names are only ever text. */
 
-import { markerOf, spotAt } from "../room/markers";
+import { markerOf, spotAt, tintOf } from "../room/markers";
 import { canSpeak } from "../room/microphone";
 import type { Room } from "../room/room";
-import type { Participant, RoomView, Ruling } from "../room/types";
+import type { Participant, RoomView } from "../room/types";
 import { type Gaze, gaze } from "../sphere";
 import type { Viewer } from "../viewer";
 import { describeUplink } from "./details";
+import type { Toast } from "./toast";
 
-const TOAST_MS = 3000;
 /** How often the list shows who is talking. */
 const TALKING_INTERVAL_MS = 150;
 
 type Find = <Kind extends HTMLElement = HTMLElement>(selector: string) => Kind;
 
 /** Brings the markup of `room.html` to life. `onName` is called when the user changes their name. */
-export function bindRoom(find: Find, viewer: Viewer, onName: (name: string) => void): void {
+export function bindRoom(
+  find: Find,
+  viewer: Viewer,
+  toast: Toast,
+  onName: (name: string) => void,
+): void {
   const { room } = viewer;
-  let toastTimer: number | undefined;
-  const toast = (text: string) => {
-    Object.assign(find(".toast"), { textContent: text, hidden: false });
-    clearTimeout(toastTimer);
-    toastTimer = window.setTimeout(() => find(".toast").toggleAttribute("hidden", true), TOAST_MS);
-  };
   const isPressed = (selector: string) => find(selector).ariaPressed === "true";
   const press = (selector: string, on: boolean) => {
     find(selector).ariaPressed = String(on);
@@ -43,6 +42,7 @@ export function bindRoom(find: Find, viewer: Viewer, onName: (name: string) => v
   find("#hand").onclick = () => room.raiseHand(!room.presence.hand);
   find("#pointer").onclick = () => setPointing(!isPressed("#pointer"));
   find("#look-here").onclick = () => room.lookHere(viewer.eye.gaze);
+  find("#lock").onclick = () => room.lock(!room.view?.locked);
   const input = find<HTMLInputElement>(".people input");
   input.value = room.presence.name;
   // Typing a name must not set off the player's shortcuts.
@@ -59,7 +59,7 @@ export function bindRoom(find: Find, viewer: Viewer, onName: (name: string) => v
   bindPointers(find(".markers"), viewer, () => setPointing(false));
 
   let couldSpeak: boolean | undefined;
-  const showList = listIn(find(".people ul"), room);
+  const showList = listIn(find(".people ul"), room, (id) => confirmRemoval(find, room, id));
   room.on("lookHere", ({ from }) => toast(`${room.nameOf(from)}: look here`));
   room.on("change", () => {
     const { view, presence, maySpeak } = room;
@@ -74,6 +74,8 @@ export function bindRoom(find: Find, viewer: Viewer, onName: (name: string) => v
     find("#look-here").hidden = find(".map-help").hidden = view.role !== "guide";
     press("#microphone", presence.microphone);
     press("#hand", presence.hand);
+    find("#lock").hidden = view.role !== "guide";
+    press("#lock", view.locked);
     find(".count").textContent = new Intl.NumberFormat(undefined, COMPACT).format(view.audience);
     find(".people h2").textContent = `${view.audience.toLocaleString()} watching`;
     showList(view);
@@ -85,11 +87,24 @@ export function bindRoom(find: Find, viewer: Viewer, onName: (name: string) => v
   });
   const timer = setInterval(() => {
     if (!viewer.canvas.isConnected) clearInterval(timer);
-    else if (!find(".people").hidden) showTalking(find(".people"), room);
+    if (!find(".people").hidden) showTalking(find(".people"), room);
+    if (room.isBlocked) toast("Somebody is talking. Tap anywhere to listen.");
   }, TALKING_INTERVAL_MS);
 }
 
 const COMPACT = { notation: "compact" } as const;
+
+/** Asks the guide whether to put a participant out, and whether to lock the call behind them. */
+function confirmRemoval(find: Find, room: Room, id: number): void {
+  const dialog = find<HTMLDialogElement>("dialog");
+  find("dialog h2").textContent = `Remove ${room.nameOf(id)}?`;
+  dialog.returnValue = "";
+  dialog.onclose = () => {
+    if (dialog.returnValue === "lock") room.lock(true);
+    if (dialog.returnValue) room.rule(id, "removed");
+  };
+  dialog.showModal();
+}
 
 function cameraState({ status, link }: Viewer): string {
   if (status === "lost") return "unknown, as this page is offline";
@@ -110,7 +125,7 @@ function place(element: HTMLElement, [x, y]: readonly [number, number]): void {
 /** An element in a participant's own colour. */
 function tinted(tag: string, className: string, id: number): HTMLElement {
   const element = Object.assign(document.createElement(tag), { className });
-  element.style.setProperty("--tint", `hsl(${id % 360} 85% 70%)`);
+  element.style.setProperty("--tint", tintOf(id));
   element.dataset.id = String(id);
   return element;
 }
@@ -145,19 +160,28 @@ function bindPointers(layer: HTMLElement, { room, eye }: Viewer, onDone: () => v
 }
 
 /** Returns what updates the list. A row is rebuilt only when it changes, so that taps land. */
-function listIn(list: HTMLElement, room: Room): (view: RoomView) => void {
+function listIn(
+  list: HTMLElement,
+  room: Room,
+  remove: (id: number) => void,
+): (view: RoomView) => void {
   let shown = "";
   return (view) => {
     const content = JSON.stringify([
       view.role,
       view.participants.map((it) => ({ ...it, gaze: 0 })),
     ]);
-    if (content !== shown) list.replaceChildren(...view.participants.map((it) => row(room, it)));
+    if (content !== shown)
+      list.replaceChildren(...view.participants.map((it) => row(room, it, remove)));
     shown = content;
   };
 }
 
-function row(room: Room, { id, role, hand, microphone }: Participant): HTMLElement {
+function row(
+  room: Room,
+  { id, role, hand, microphone }: Participant,
+  remove: (id: number) => void,
+): HTMLElement {
   const make = (tag: string, textContent: string) =>
     Object.assign(document.createElement(tag), { textContent });
   const isYou = id === room.view?.you;
@@ -172,15 +196,14 @@ function row(room: Room, { id, role, hand, microphone }: Participant): HTMLEleme
   const item = make("li", "");
   item.append(avatar(room, id), name);
   if (room.view?.role !== "guide" || role === "guide") return item;
-  const button = (text: string, ruling: Ruling) => {
-    const onclick = () => {
-      const isSure = ruling !== "removed" || confirm(`Put ${room.nameOf(id)} out of the call?`);
-      if (isSure) room.rule(id, ruling);
-    };
-    return Object.assign(make("button", text), { onclick });
-  };
-  const voice = role === "listener" ? button("Let speak", "allowed") : button("Mute", "muted");
-  item.append(voice, button("Remove", "removed"));
+  const button = (text: string, onclick: () => void) =>
+    Object.assign(make("button", text), { className: "pill", onclick });
+  item.append(
+    role === "listener"
+      ? button("Let speak", () => room.rule(id, "allowed"))
+      : button("Mute", () => room.rule(id, "muted")),
+    button("Remove", () => remove(id)),
+  );
   return item;
 }
 

@@ -23,9 +23,16 @@ export const NOTICES: Record<Exclude<Status, "live">, Notice> = {
     "This call is full",
     "Stay on this page, and you will be let in when there is room.",
   ),
+  locked: trying(
+    "This call is locked",
+    "Stay on this page, and you will be let in if the guide unlocks it.",
+  ),
   lost: trying("Connection lost", "Check your network. The picture comes back by itself."),
   ended: stopped("The call has ended", "If the camera starts again, you will see it here."),
-  denied: stopped("This link does not work", "It may have expired. Ask your host for a new one."),
+  denied: stopped(
+    "This link does not work",
+    "It may have expired or been replaced. Ask your host for a new one.",
+  ),
   removed: stopped("You are out of the call", "The guide has removed you."),
   outdated: stopped("This player is out of date", "Reload the page to get the new one."),
   undecodable: stopped("Nothing to show", "This camera sends no video that a browser can play."),

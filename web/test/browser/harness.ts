@@ -63,6 +63,8 @@ export class Cluster {
     private readonly up: Program,
     readonly relays: readonly { readonly pid: number; readonly url: string }[],
     private readonly env: Record<string, string>,
+    /** The token of the link for viewers, which is no guide's. */
+    readonly sharedToken: string,
   ) {}
 
   static async start(...args: string[]): Promise<Cluster> {
@@ -71,7 +73,12 @@ export class Cluster {
     const rows = [...text.matchAll(/^ +\d+ +(\d+) .*(http:\S+)/gm)];
     const relays = rows.map(([, pid, url]) => ({ pid: Number(pid), url: String(url) }));
     const exported = [...text.matchAll(/export (\w+)=(\S+)/g)].map((match) => match.slice(1));
-    return new Cluster(up, relays, Object.fromEntries(exported));
+    return new Cluster(
+      up,
+      relays,
+      Object.fromEntries(exported),
+      text.match(/#token=(\S+)/)?.[1] ?? "",
+    );
   }
 
   publish(call: string, ...args: string[]): Program {
@@ -80,9 +87,14 @@ export class Cluster {
     return camera;
   }
 
+  /** Runs another command against the cluster. */
+  run(...args: string[]): Program {
+    return new Program(args, this.env);
+  }
+
   /** The page of a call on the first relay. */
-  link(call: string, settings = ""): string {
-    return `${this.relays[0]?.url}?call=${call}&${settings}#token=${this.env.PANORELAY_TOKEN ?? ""}`;
+  link(call: string, settings = "", token = this.env.PANORELAY_TOKEN ?? ""): string {
+    return `${this.relays[0]?.url}?call=${call}&${settings}#token=${token}`;
   }
 
   async stop(): Promise<void> {

@@ -1,5 +1,6 @@
 /** People in one call, each in a window of their own, on real relays. */
 
+import { spawnSync } from "node:child_process";
 import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -40,17 +41,25 @@ afterAll(async () => {
 });
 
 /** A call with a guide, who takes no video, and one viewer with this name. */
-async function startCall(name: string): Promise<{ cluster: Cluster; guide: Page; other: Page }> {
+async function startCall(name: string, ...publish: string[]) {
   const cluster = await Cluster.start();
   onTestFinished(() => cluster.stop());
-  cluster.publish("hall", "--width", "768", "--keep-size", "--fps", "10");
+  const camera = cluster.publish(
+    "hall",
+    "--width",
+    "768",
+    "--keep-size",
+    "--fps",
+    "10",
+    ...publish,
+  );
   const guide = await openPage(browser, cluster.link("hall", "guide&video=off&name=Gus"));
   const other = await openPage(browser, cluster.link("hall", `name=${encodeURIComponent(name)}`));
   for (const page of [guide, other]) {
     await settled(page);
     await page.waitForFunction(() => viewer.room.view?.participants.length === 2);
   }
-  return { cluster, guide, other };
+  return { cluster, camera, guide, other };
 }
 
 /** Waits until the voices that a page plays are loud, and returns their strongest frequency. */
@@ -98,6 +107,40 @@ test("a voice is heard in the other window and not in its own, across the death 
   expect(silence).toBe(0);
 });
 
+test("a voice is in the exported recording, with its frames, across the death of the ingest", async () => {
+  const { cluster, camera, guide, other } = await startCall("Ann", "--record");
+  const shownS = () =>
+    other.evaluate(
+      () => new Promise<number>((resolve) => viewer.on("draw", ({ frame }) => resolve(frame / 10))),
+    );
+  const showsUntil = async (timeS: number) => {
+    while ((await shownS()) < timeS);
+    return timeS;
+  };
+  await other.locator("canvas").click();
+  const quietS = await showsUntil(2);
+  await guide.getByTitle("Microphone").click();
+  await heardHz(other);
+  const fromS = await showsUntil((await shownS()) + 1);
+  const ingest = (await camera.printed(/relays \d/)).match(/.*relays (\d)/s)?.[1];
+  process.kill(cluster.relays[Number(ingest)]?.pid ?? Number.NaN, "SIGKILL");
+  const untilS = await showsUntil(fromS + 3);
+  await guide.getByTitle("Microphone").click();
+  const overS = await showsUntil((await shownS()) + 2);
+  await showsUntil(overS + 1);
+  await camera.stop();
+
+  const file = join(folder, "hall.mp4");
+  await cluster.run("recording", "export", "hall", "--out", file).printed(/Wrote/);
+  const tone = `bandpass=f=${TONE_HZ}:w=20,`.repeat(2);
+  const decode = ["-i", file, "-af", `${tone}anull`, "-ac", "1", "-ar", "4000", "-f", "f32le", "-"];
+  const samples = new Float32Array(Uint8Array.from(spawnSync("ffmpeg", decode).stdout).buffer);
+  const hasTone = (startS: number) =>
+    Math.max(...samples.subarray(4000 * startS, 4000 * (startS + 1))) > 0.03;
+  const seconds = [quietS - 1, fromS, fromS + 1, untilS - 1, overS - 0.2];
+  expect(seconds.map(hasTone)).toEqual([false, true, true, true, false]);
+});
+
 test("a pointer and a look here land on the right pixels", async () => {
   const { cluster, guide, other } = await startCall("Ann");
   const third = await openPage(browser, cluster.link("hall", "name=Bob"));
@@ -138,19 +181,24 @@ test("a pointer and a look here land on the right pixels", async () => {
   );
 });
 
-test("names are text, and the guide mutes, hears a hand, lets speak and removes", async () => {
+test("names are text, and the guide mutes, hears a hand, lets speak, removes and locks", async () => {
   const name = "<img src=x onerror=a()>";
-  const { guide, other } = await startCall(name);
+  const { cluster, guide, other } = await startCall(name);
   const row = guide.getByRole("listitem").filter({ hasText: name });
   await row.getByText("Mute").click();
   await other.getByTitle("Ask to speak").click();
   await row.getByText("hand up").waitFor();
   await row.getByText("Let speak").click();
   await other.getByTitle("Microphone").waitFor();
-  guide.on("dialog", (dialog) => dialog.accept());
   await row.getByText("Remove").click();
+  await guide.getByText("Remove and lock the call").click();
   await other.getByText("The guide has removed you").waitFor();
   await row.waitFor({ state: "detached" });
   await other.reload();
   await other.getByText("This link does not work").waitFor();
+
+  const privateWindow = await openPage(browser, cluster.link("hall", "", cluster.sharedToken));
+  await privateWindow.getByText("This call is locked").waitFor();
+  await guide.getByRole("button", { name: "Locked" }).click();
+  await settled(privateWindow);
 });

@@ -59,6 +59,17 @@ test("a camera that drops out and returns by each protocol stays one call and on
   }
   expect(takes.size).toBe(1);
 
+  guide.on("dialog", (dialog) => dialog.accept());
+  await guide.getByRole("button", { name: "Replace the viewers' link" }).click();
+  await expect.poll(() => linkOf(owner, "Watch"), { timeout: 60_000 }).not.toBe(link);
+  const statusBy = async (link: string) => {
+    const newcomer = await site.open(link);
+    await newcomer.waitForFunction(() => viewer.status !== "connecting");
+    return newcomer.evaluate(() => viewer.status).finally(() => newcomer.close());
+  };
+  await expect.poll(() => statusBy(link), { timeout: 60_000 }).toBe("denied");
+  expect(await statusBy(await linkOf(owner, "Watch"))).not.toBe("denied");
+
   await owner.getByRole("button", { name: "End now" }).click();
   await page.getByText("The call has ended").waitFor();
   await owner.getByText("No camera").waitFor();

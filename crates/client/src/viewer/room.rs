@@ -88,17 +88,17 @@ impl Viewer {
 
     /// As a guide, lets a participant speak, mutes it or puts it out.
     pub fn rule(&mut self, participant: ParticipantId, ruling: Ruling, net: &mut dyn Net) {
-        self.send_decision(&Message::Rule { participant, ruling }, net);
+        self.send_decision(|| Message::Rule { participant, ruling }, net);
     }
 
     /// As a guide, keeps out newcomers whose token could have been passed around, or lets them in.
     pub fn lock(&mut self, locked: bool, net: &mut dyn Net) {
-        self.send_decision(&Message::Lock { locked }, net);
+        self.send_decision(|| Message::Lock { locked }, net);
     }
 
-    fn send_decision(&self, decision: &Message, net: &mut dyn Net) {
+    fn send_decision(&self, decision: impl Fn() -> Message, net: &mut dyn Net) {
         for path in self.paths.iter().filter(|path| path.presence.is_some()) {
-            net.send(path.conn, decision.clone());
+            net.send(path.conn, decision());
         }
     }
 

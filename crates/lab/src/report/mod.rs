@@ -12,7 +12,7 @@ mod turns;
 
 pub use self::data::{
     Calls, Camera, Cohort, Cost, Eye, Fault, Gaze, Links, RECEIVED_OVER, Report, Sample,
-    SampleFrame, Viewers, Violations,
+    SampleFrame, Viewers, Violations, Voices,
 };
 pub use self::guards::{Guard, Guards, Limit, Measure};
 pub use self::picture::{Gain, PictureQuality, SideBySide};

@@ -88,7 +88,7 @@ impl Export {
             ffmpeg: Ffmpeg::spawn(
                 command.arg(scratch.path().join("picture.mp4")).stdin(Stdio::piped()),
             )?,
-            sound: File::create(scratch.path().join("sound.raw"))?,
+            sound: File::create_new(scratch.path().join("sound.raw"))?,
             scratch,
             picture: Picture::new(size),
             part: None,

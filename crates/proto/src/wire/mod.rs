@@ -18,7 +18,8 @@ pub use crate::cause::{MigrationCause, SwitchCause};
 pub use datagram::{Datagram, Fec, Fragment, Media};
 pub use heartbeat::RelayHeartbeat;
 pub use message::{
-    Constraints, Hello, Holds, MAX_MESSAGE_BYTES, Message, Migration, Reason, Refusal, SnapshotRequest, Want,
+    Constraints, Hello, Holds, MAX_MESSAGE_BYTES, Message, Migration, Reason, Refusal,
+    SnapshotRequest, Want,
 };
 pub use report::{Due, Limits, Partial, Report, Start, Stop, TransportFeedback, View};
 pub use signal::{DuplicateFilter, Signal, SignalBody};

@@ -189,7 +189,7 @@ fn a_locked_call_keeps_a_shared_link_out_though_every_home_changes() {
     for &node in &outside {
         let Watched { notes, last_picture, .. } = watched(&world, node);
         let is_locked_out =
-            |note| matches!(note, &Output::Refused(ref it) if it.reason == Reason::Locked);
+            |note: &Output| matches!(note, Output::Refused(it) if it.reason == Reason::Locked);
         assert!(last_picture.is_none() && notes.iter().any(is_locked_out), "{notes:?}");
     }
 
