@@ -5,7 +5,7 @@ stood when it was written, so its figures, and the names of files and tests, may
 
 ## Where it began
 
-- [The first version](first-version.md)
+- [Earlier versions, and what they measured](earlier-versions.md)
 - [Five crates for one, and constants that an experiment can set](crates-and-params.md)
 
 ## Sharp after a turn

@@ -20,6 +20,7 @@ pub struct Experiment {
     /// The scenario file
     scenario: PathBuf,
     /// The folder that holds the head and link traces which the scenario names
+    /// [default: modelled heads and links]
     #[arg(long, value_name = "DIR")]
     traces: Option<PathBuf>,
     /// The folder that holds the footage which the scenario names: see `panorelay footage`
@@ -92,7 +93,7 @@ impl Experiment {
         viewers: &[ViewerLog],
         remarks: &str,
     ) -> Outcome {
-        let run = Run { driver: self.heading(driver), ..run };
+        let run = Run { driver: self.heading(driver, population), ..run };
         let folder = self.out.as_ref().map(|out| out.join("history"));
         let spinner = ProgressBar::new_spinner().with_message("judging");
         spinner.enable_steady_tick(Duration::from_millis(100));
@@ -107,8 +108,12 @@ impl Experiment {
     }
 
     /// The report's heading: the driver's name, any baseline, and any overridden parameters.
-    fn heading(&self, driver: &str) -> String {
-        let driver = [&[driver.to_owned()], panorelay_proto::params::applied()].concat().join(", ");
+    fn heading(&self, driver: &str, population: &Population) -> String {
+        let mut driver =
+            [&[driver.to_owned()], panorelay_proto::params::applied()].concat().join(", ");
+        if self.traces.is_none() && population.names_traces() {
+            driver += ", modelled traces";
+        }
         match self.baseline {
             None => driver,
             Some(Baseline::Keyframe) => format!("{driver}, keyframe baseline"),

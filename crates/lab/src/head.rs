@@ -185,7 +185,7 @@ fn progress(curve: TurnCurve, share: f64) -> f32 {
 }
 
 /// How much of a smooth movement is done after a share of its time.
-fn minimum_jerk(share: f64) -> f32 {
+pub(crate) fn minimum_jerk(share: f64) -> f32 {
     let t = share.min(1.0) as f32;
     t * t * t * (10.0 - 15.0 * t + 6.0 * t * t)
 }

@@ -16,6 +16,7 @@ use crate::head::Head;
 use crate::link::{Curve, Link};
 use crate::scenario::{self, BadInput, Calls, Scenario, moment};
 use crate::trace::Trace;
+use crate::trace_models;
 
 const DEFAULT_LINK_MBPS: f64 = 25.0;
 const DEFAULT_UPLINK_MBPS: f64 = 150.0;
@@ -89,12 +90,17 @@ pub struct Viewer {
 
 impl Population {
     /// Expands a scenario. `traces` is the folder under which its traces lie, if it names any.
+    /// Without that folder, modelled heads and links stand in for them.
     pub fn new(scenario: Scenario, traces: Option<&Path>) -> Result<Self, BadInput> {
         scenario.check()?;
         let cohorts = || scenario.cohorts();
-        let heads = Folders::load(traces, cohorts().map(|(_, cohort)| &cohort.head.traces))?;
+        let heads = Folders::load(
+            traces,
+            cohorts().map(|(_, cohort)| &cohort.head.traces),
+            trace_models::heads,
+        )?;
         let links = cohorts().flat_map(|(calls, cohort)| [&calls.camera.uplink, &cohort.link]);
-        let links = Folders::load(traces, links.map(|link| &link.traces))?;
+        let links = Folders::load(traces, links.map(|link| &link.traces), trace_models::links)?;
         let (mut calls, mut viewers, mut first_cohort) = (Vec::new(), Vec::new(), 0);
         let mut shared_links = Vec::new();
         for (group, spec) in scenario.calls.iter().enumerate() {
@@ -128,6 +134,11 @@ impl Population {
             first_cohort += spec.audience.len();
         }
         Ok(Self { scenario, calls, viewers, shared_links, outages: BTreeMap::new(), heads, links })
+    }
+
+    /// Whether the scenario names any recorded heads or links.
+    pub fn names_traces(&self) -> bool {
+        !self.heads.0.is_empty() || !self.links.0.is_empty()
     }
 
     /// What the scenario says of a call.
@@ -268,12 +279,15 @@ impl<const N: usize> Folders<N> {
     fn load<'a>(
         root: Option<&Path>,
         names: impl Iterator<Item = &'a Option<String>>,
+        model: fn() -> Vec<Arc<Trace<N>>>,
     ) -> Result<Self, BadInput> {
         let mut folders = BTreeMap::new();
         for name in names.flatten() {
-            let missing = || BadInput(format!("the scenario plays {name}: pass --traces DIR"));
             if !folders.contains_key(name) {
-                let traces = Trace::load_folder(&root.ok_or_else(missing)?.join(name))?;
+                let traces = match root {
+                    Some(root) => Trace::load_folder(&root.join(name))?,
+                    None => model(),
+                };
                 folders.insert(name.clone(), traces);
             }
         }
@@ -295,7 +309,7 @@ mod tests {
     }
 
     #[test]
-    fn churn_keeps_every_seat_filled_and_every_cohort_at_its_share() {
+    fn churn_keeps_every_slot_filled_and_every_cohort_at_its_share() {
         let population = population(
             "viewers = 40\nstay_s = [5, 9]\naudience = [{share = 0.75}, {share = 0.25}]",
         );
@@ -333,6 +347,18 @@ mod tests {
         let population = population("audience = [{ fov_deg = [[40, 60], 80] }]");
         let ([one, height], [other, _]) = (population.fov_deg(0), population.fov_deg(1));
         assert!(one != other && (40.0..60.0).contains(&one) && height == 80.0);
+    }
+
+    #[test]
+    fn every_scenario_of_the_repository_expands_without_traces() {
+        let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
+        let paths = folder.read_dir().unwrap().map(|entry| entry.unwrap().path());
+        let mut with_traces = 0;
+        for path in paths.filter(|path| path.is_file()) {
+            let population = Population::new(Scenario::load(&path).unwrap(), None).unwrap();
+            with_traces += usize::from(population.names_traces());
+        }
+        assert!(with_traces > 10);
     }
 
     #[test]

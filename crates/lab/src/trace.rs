@@ -18,6 +18,11 @@ pub struct Trace<const N: usize> {
 }
 
 impl<const N: usize> Trace<N> {
+    /// A trace of these rows. There must be at least two, with times that rise from 0.
+    pub(crate) fn new(times: Vec<Time>, rows: Vec<[f32; N]>) -> Self {
+        Self { end: times[times.len() - 1], times, rows }
+    }
+
     /// Reads every `.csv` file of a folder, in the order of their names.
     pub fn load_folder(folder: &Path) -> Result<Vec<Arc<Self>>, BadInput> {
         let blame = |path: &Path, why: String| BadInput(format!("{}: {why}", path.display()));
