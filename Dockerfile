@@ -1,4 +1,4 @@
-# docker build -t panorelay .   How to run it is in docs/operations.md.
+# docker build -t panorelay .   How to run it is in docs/guide/operations.md.
 
 FROM rust:1-bookworm AS wasm
 WORKDIR /src

@@ -31,7 +31,7 @@ serve: build
 demo: build
 	$(PANORELAY) demo -- --pre-encoded target/hall.loop
 
-## Turns by mouse, stall, flicker, bare and the freeze at a failover, in Chromium: see docs/browser.md.
+## Turns by mouse, stall, flicker, bare and the freeze at a failover, in Chromium: see docs/guide/browser.md.
 measure-browser: build
 	scripts/need.sh chromium:chromium
 	PANORELAY=$(abspath $(PANORELAY)) npm --prefix web run measure -- --pre-encoded $(abspath target/hall.loop)
@@ -51,7 +51,7 @@ measure-outages: build
 	scripts/need.sh chromium:chromium ip:iproute2
 	PANORELAY=$(abspath $(PANORELAY)) unshare -rn npm --prefix web run outages
 
-## Glass to glass, from a camera's push to Chromium's canvas: the figures in docs/ingest.md.
+## Glass to glass, from a camera's push to Chromium's canvas: the figures in docs/guide/ingest.md.
 measure-latency: build
 	scripts/need.sh chromium:chromium ffmpeg:ffmpeg ip:iproute2
 	PANORELAY=$(abspath $(PANORELAY)) npm --prefix web run latency

@@ -81,6 +81,7 @@ stood when it was written, so its figures, and the names of files and tests, may
 - [Measuring for the eye, on links as people have them](second-measure.md)
 - [The load driver: parties keep the link's time, not the wall's](load-driver.md)
 - [Fitting 20,000 viewers and their relays on one machine](lean-driver.md)
+- [At scale: the runs](at-scale.md)
 - [Many machines: what one machine had not shown](many-machines.md)
 
 ## Looking for what is wrong
@@ -88,5 +89,6 @@ stood when it was written, so its figures, and the names of files and tests, may
 - [Random trials, and what they found](random-trials.md)
 - [Finding rare freezes by their near misses](near-misses.md)
 - [Coming back to a cluster that has changed](coming-back.md)
+- [The promises at their limits](limits-of-the-promises.md)
 - [Fuzzing](fuzzing.md)
 - [A checker written apart from the judge](outside-check.md)

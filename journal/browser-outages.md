@@ -44,7 +44,7 @@ Those have a penalty of their own, of 1 to 5 s, and the door gave attempts up af
 All 30 on the right came back on WebTransport. Cuts of 2 to 4.5 s, which the old connections survive, are alike in both: 52 to 546 ms
 before and 52 to 310 after, in 30 runs each, the slow ones all near 3 s.
 
-Those runs were made before the native viewer's scouts were ported; `docs/browser.md` has the ones after, which are alike.
+Those runs were made before the native viewer's scouts were ported; `docs/guide/browser.md` has the ones after, which are alike.
 
 **The price** is the request's two round trips, three with TLS, and WebTransport's one more than a plain WebSocket's. From far away that
 is half a second, every time, in exchange for keeping datagrams and losing the waits of many seconds. Long outages still have a tail.

@@ -46,7 +46,7 @@ restored. Restoring them at the cost of all tiles would avoid it, and would blur
 
 ## What third copies cost
 
-They had been falling behind without saying so: by 10 s after a minute, in the example scenario of [measuring.md](../docs/measuring.md),
+They had been falling behind without saying so: by 10 s after a minute, in the example scenario of [measuring.md](../docs/dev/measuring.md),
 which has 20 recorded calls on four relays of 2 Gbit/s. Keeping up takes egress from tiles. Turns sharp in time, with the kill, seeds 1 and 2:
 
 | | Seed 1 | Seed 2 |

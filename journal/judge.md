@@ -20,7 +20,7 @@ of 1 ms. On simulated histories, seed 1 (`scripts/recount_turns.py OUT`):
 | mobile | 5,172, 5,172 | 95.24%, 95.26% | 632, 630 |
 
 They differ by at most one turn. The recount has the same author, so it checks the arithmetic and not the reading of
-the definitions. Those readings are in `docs/measuring.md`; where there was a choice, the one less kind to the system
+the definitions. Those readings are in `docs/dev/measuring.md`; where there was a choice, the one less kind to the system
 was taken. A frozen picture is frozen from its first moment, sharpness cannot begin while the head is fast, and turns
 count during faults.
 

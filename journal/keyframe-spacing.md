@@ -24,4 +24,4 @@ With it, and the other tuning, snap went to 99.8% and `still` to 96.5%.
 
 **Costs.** A new viewer's first picture waits for a longer chain of the base: about 480 ms at p99 beyond three round trips,
 of the 1,000 allowed. A real encoder gains about half as much from long spacings as the synthetic source does
-(`docs/publishing.md`), and its keyframes are smaller, so it gets shorter ones by the same rule.
+(`docs/guide/publishing.md`), and its keyframes are smaller, so it gets shorter ones by the same rule.

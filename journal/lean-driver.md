@@ -2,7 +2,7 @@
 
 **Problem.** `tour-light` gives driver and relays 1.6 ms of CPU between them for each viewer and second. Each took over a
 millisecond, so 8,000 fitted. [load-driver.md](load-driver.md) has the design that this starts from, and
-[docs/scale.md](../docs/scale.md#20000-viewers) the results. "Xeon" is 12 cores of a 32-core VM at 2.3 GHz whose other cores
+[journal/at-scale.md](at-scale.md#20000-viewers) the results. "Xeon" is 12 cores of a 32-core VM at 2.3 GHz whose other cores
 were busy; one binary's cost there moved by 20% with its neighbours, so binaries were run side by side. "EPYC" is a whole 32-core VM.
 
 ## What a viewer costs the driver

@@ -1,7 +1,7 @@
 # Many machines: what one machine had not shown
 
 **Problem.** On one machine every relay shares a kernel, a clock and a disk, and a kill keeps unsynced writes. The promises
-had to be tried where none of that holds. [docs/scale.md](../docs/scale.md) has the set-up and the last figures; this is the way there.
+had to be tried where none of that holds. [journal/at-scale.md](at-scale.md) has the set-up and the last figures; this is the way there.
 
 **Who strikes the faults.** `bench` could have had an agent on every relay's machine. That is a remote control for killing
 relays, shipped in the relay's binary, and it still could not cut the power. So the operator strikes, at times that the

@@ -63,3 +63,19 @@ no list fell below 1,000; but etcd also healed sooner in it, so the two runs alo
 - A relay with a self-signed certificate has a new one after a restart, which the others learn only
   from etcd. Give it a certificate in a file if it must restart while etcd is down.
 - etcd's passwords are not supported. Client certificates are.
+
+## The guide to operations, tried
+
+- **Run**, in network namespaces on one machine, with the blocks of steps 1, 3 and 4 and the files in
+  `deploy/` as they stand but for paths: three etcd and three relays, a recorded call, Chromium by
+  WebSocket and (with `--webtransport-developer-mode`, for the private authority) by WebTransport, a restart of each relay in turn, a fourth relay, a home killed and given an empty disk, and
+  all of etcd killed and emptied. The viewer's longest gap between frames was 67 ms, and all 1,975
+  frames were verified with two copies.
+- **Run** in the same way: Prometheus 2.42 with `deploy/prometheus.yml`, through a drain and a restart.
+  All 21 queries of the dashboard returned data. The 11 alert rules pass `promtool check rules`, were
+  evaluated, and name only series that exist. None has been seen to fire.
+- **Checked but not run:** the systemd unit, and with it step 2 and etcd's own unit.
+  `systemd-analyze verify` accepts it, `systemd-analyze security` rates its exposure at 1.7 of 10, and all 70
+  system calls of a relay traced from start to drain are within its filter.
+- **Not run:** the Dockerfile, of which we checked only that the files it copies make a whole workspace;
+  Grafana itself; certificates from a public authority.

@@ -364,7 +364,7 @@ The list was fixed beforehand, each ran once, and none was void.
 | `thin`, 43863382 | 3, 4 | 1,080, **166**, all | 63% | 12.4 s | 168 ms | none |
 
 The judge found no broken promise either. `audit_commands.py` passed 37 of 37, `audit_calls.py` 5 of 5, and all 13 doctored histories were
-caught. [On separate machines](../docs/scale.md#power-losses-on-a-later-commit), a partition and power losses broke nothing.
+caught. [On separate machines](at-scale.md#power-losses-on-a-later-commit), a partition and power losses broke nothing.
 The load driver, which holds every camera's frames, took at most 1.3 GiB.
 
 1. **Saving resumes much sooner, but not always within 2 s.** In `audit-returns` it paused for 3 to 3.5 s after the third fault and 6.9 s after

@@ -1,7 +1,7 @@
 # Random trials, and what they found
 
 **Problem.** The scenario files hold the faults that we thought of. `panorelay chaos` draws the rest; what it draws is in
-[docs/simulator.md](../docs/simulator.md). The draw has only ever been widened, and no limit was moved to pass a seed.
+[docs/dev/testing.md](../docs/dev/testing.md). The draw has only ever been widened, and no limit was moved to pass a seed.
 
 A system that does nothing breaks no promise, so trials also fail on stalls. The first run with those checks found two
 bugs that no violation showed, both from a relay that its peers cannot reach and its clients can: it swallowed joins,

@@ -1,6 +1,6 @@
 # What a viewer costs a relay, and what was done about it
 
-The results are in [docs/cost.md](../docs/cost.md), which also names the two machines. This is how
+The results are in [docs/dev/cost.md](../docs/dev/cost.md), which also names the two machines. This is how
 they came about. Profiles are from `perf record -p` on the relays during `panorelay bench`.
 
 ## The large step

@@ -2,7 +2,7 @@
 
 **Problem.** The policy is tuned by hundreds of runs, the promises are held by thousands, and the whole target
 (190,000 viewers) fits on no machine that we can drive for real. So the simulator has to be quick, to replay a seed
-exactly, and to agree with `bench`. What it models is in [docs/simulator.md](../docs/simulator.md).
+exactly, and to agree with `bench`. What it models is in [docs/dev/testing.md](../docs/dev/testing.md).
 
 ## What to stand in for
 

@@ -1,7 +1,7 @@
 # The transport: QUIC without its congestion control, and then without its bookkeeping
 
 Figures marked *shared* were taken on a 32-core Xeon VM at 2.3 GHz that was busy with other work.
-They steered the design. The figures to quote are in [docs/cost.md](../docs/cost.md).
+They steered the design. The figures to quote are in [docs/dev/cost.md](../docs/dev/cost.md).
 
 ## The problem
 

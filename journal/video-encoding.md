@@ -33,7 +33,7 @@ had been compressed before. Going from 32 to 128 saves at most a seventh, and ma
 I expected the fixed camera to match the synthetic `still`; it matches `walk`. Footage with 18-fold keyframes has to be
 a locked-off, clean picture in which nothing moves.
 
-**Cores.** `docs/publishing.md` has the table: 7.5 for 4K and 26 for 8K. Without OpenH264's assembly, which its crate
+**Cores.** `docs/guide/publishing.md` has the table: 7.5 for 4K and 26 for 8K. Without OpenH264's assembly, which its crate
 drops silently when `nasm` is missing, scaling and encoding 4K took 12.6 cores in place of 6.4. With 32 tiles on 32
 threads the slowest tile set the pace: the walk took 24 ms a frame at 4K and 81 at 8K. Encoding the largest tracks first,
 and letting idle threads help paint a tile, made that 20 and 60. One track still runs on one thread, and every frame

@@ -4,7 +4,7 @@
     audit.py OUT_DIR            exits 1 if a promise was broken
     audit.py OUT_DIR --doctor   spoils the history in one way after another; exits 1 if one goes unnoticed
 
-It knows only the history's format (docs/measuring.md). Unlike the judge, it excuses no freeze for the
+It knows only the history's format (docs/dev/measuring.md). Unlike the judge, it excuses no freeze for the
 camera's sake. Times are in microseconds. journal/outside-check.md has the results.
 """
 

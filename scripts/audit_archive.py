@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Holds real relays and commands to what docs/archive.md says happens when they or their archive fail.
+"""Holds real relays and commands to what docs/guide/archive.md says happens when they or their archive fail.
 
 Usage: audit_archive.py PANORELAY. It exits 1 if it finds a wrong answer, by the rule of audit_commands.py.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Holds real relays and commands to what docs/access.md and docs/operations.md say of a live call.
+"""Holds real relays and commands to what docs/guide/access.md and docs/guide/operations.md say of a live call.
 
 Usage: audit_calls.py PANORELAY. It exits 1 if one of them is untrue.
 

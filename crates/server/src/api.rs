@@ -1,4 +1,4 @@
-//! The HTTP API behind the owner's page. `docs/serving.md` describes it.
+//! The HTTP API behind the owner's page. `docs/guide/serving.md` describes it.
 
 use std::sync::Arc;
 use std::time::Duration;

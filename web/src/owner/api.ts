@@ -1,4 +1,4 @@
-/** The server's HTTP API, which `docs/serving.md` describes. */
+/** The server's HTTP API, which `docs/guide/serving.md` describes. */
 
 export interface Camera {
   readonly state: "starting" | "live" | "reconnecting" | "ended";

@@ -1,4 +1,4 @@
-/** What the eye sees, from the frames that a page draws. `docs/measuring.md` defines the terms. */
+/** What the eye sees, from the frames that a page draws. `docs/dev/measuring.md` defines the terms. */
 
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Page } from "playwright-core";

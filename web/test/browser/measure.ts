@@ -1,6 +1,6 @@
 /**
  * Measures turns, stall, flicker and bare, and the freeze at a failover, by the frames that Chromium
- * draws. `make measure-browser` runs it; `docs/browser.md` explains it. Arguments go to `publish`.
+ * draws. `make measure-browser` runs it; `docs/guide/browser.md` explains it. Arguments go to `publish`.
  */
 
 import { setTimeout as sleep } from "node:timers/promises";

@@ -1,6 +1,6 @@
 /**
  * Measures how soon Chromium has its picture back after its own link has been cut, and what a
- * relay's death costs it after that. `make measure-outages` runs it; `docs/browser.md` explains it.
+ * relay's death costs it after that. `make measure-outages` runs it; `docs/guide/browser.md` explains it.
  */
 
 import { spawn } from "node:child_process";

@@ -160,8 +160,8 @@ test.each(["auto", "shortest"])(
   },
 );
 
-test("the lines in docs/embedding.md work on another site", async () => {
-  const guide = readFileSync(new URL("../../../docs/embedding.md", import.meta.url), "utf8");
+test("the lines in docs/guide/embedding.md work on another site", async () => {
+  const guide = readFileSync(new URL("../../../docs/guide/embedding.md", import.meta.url), "utf8");
   const { origin, hash } = new URL(cluster.link("hall"));
   const html = String(guide.match(/(?<=```html)[^`]+/))
     .replaceAll("https://relay.example.com", origin)

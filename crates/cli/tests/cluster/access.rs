@@ -57,7 +57,7 @@ impl LiveCall {
     }
 }
 
-/// A token made by hand from docs/access.md, without the library that checks it.
+/// A token made by hand from docs/guide/access.md, without the library that checks it.
 fn by_hand(key: &str, call: &str, right: &str) -> String {
     let exp = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 3600;
     let parts = [json!({"alg": "HS256"}), json!({"call": call, "right": right, "exp": exp})];

@@ -65,7 +65,7 @@ fn metrics_count_viewers_turns_and_are_all_that_the_dashboard_and_alerts_name() 
 
     let samples: Vec<_> = metrics.lines().filter(|line| !line.starts_with('#')).collect();
     let samples = samples.join("\n");
-    for file in ["alerts.yml", "dashboard.json", "../docs/operations.md"] {
+    for file in ["alerts.yml", "dashboard.json", "../docs/guide/operations.md"] {
         let text = fs::read_to_string(format!("{DEPLOY}/{file}")).unwrap();
         let (named, served) = (metric_names(&text), metric_names(&samples));
         assert!(named.len() > 5 && named.is_subset(&served), "{file}: {:?}", &named - &served);

@@ -1,4 +1,4 @@
-//! Judges a history by the definitions of `docs/measuring.md`.
+//! Judges a history by the definitions of `docs/dev/measuring.md`.
 //!
 //! The judge trusts nothing that the system reports: it has its own geometry and its own check of
 //! chains, and works from the true gaze, the true link, what the camera made and what each viewer

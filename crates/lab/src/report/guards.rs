@@ -2,7 +2,7 @@
 
 use serde::{Serialize, Serializer};
 
-/// Every guard with its name, in the order of `docs/measuring.md`.
+/// Every guard with its name, in the order of `docs/dev/measuring.md`.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Guards(pub Vec<(&'static str, Guard)>);
 

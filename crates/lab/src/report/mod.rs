@@ -1,6 +1,6 @@
 //! What the judge found: `report.json`, a summary for the terminal, and `report.html`.
 //!
-//! `docs/measuring.md` defines every figure.
+//! `docs/dev/measuring.md` defines every figure.
 
 mod data;
 mod guards;

@@ -1,6 +1,6 @@
 //! A scenario file: the cluster, the calls, their audiences, and the storms and faults.
 //!
-//! `docs/measuring.md` lists every key with its default.
+//! `docs/dev/measuring.md` has an example.
 
 mod audience;
 mod check;

@@ -1,7 +1,7 @@
 //! The simulator: the product's own state machines on a modelled network, in virtual time.
 //!
 //! It uses every thread of the current `rayon` pool, and one seed gives one history however many
-//! those are. `docs/simulator.md` says what is modelled and what is not.
+//! those are. `docs/dev/testing.md` says what is modelled and what is not.
 
 mod archive;
 mod client;

@@ -1,4 +1,4 @@
-//! What cameras, relays and viewers say to each other, and its encoding. `docs/protocol.md` is the
+//! What cameras, relays and viewers say to each other, and its encoding. `docs/dev/protocol.md` is the
 //! specification.
 //!
 //! Media and feedback travel as [`Datagram`]s. Everything rare travels as a [`Message`] on one

@@ -1,6 +1,6 @@
-# On many machines
+# At scale: the runs
 
-`bench` can drive a cluster that is already running, from as many machines as that takes. This page says how, and what
+`bench` can [drive a cluster that is already running](../docs/dev/measuring.md#on-several-machines), from as many machines as that takes. This is what
 it showed. Every figure is from one run, and measured unless it is of `sim`.
 
 ## How load is spread
@@ -35,29 +35,7 @@ Their head traces were the held-out ones. Seed 3 with other traces, on an earlie
 | `cluster/rolling.toml --seed 5` | 1.17 | 0 | None |
 | `cluster/regions.toml --seed 6`: two regions 80 ms apart, and a relay lost in each | 1.31, the dead counted | 0 | None; `age` is 298 ms |
 
-[journal/even-seats.md](../journal/even-seats.md) says how it came to this.
-
-## Driving a running cluster
-
-Start the relays as [operations.md](operations.md) says, numbered from 0. If the scenario records, add `--sync-log FILE`:
-the relay then lists what it syncs, which is the judge's evidence for `saved_early`. Then, on each driver:
-
-```sh
-export PANORELAY_TOKEN=$(panorelay token --keys keys --call '*' --right publish,watch,read,administer)
-flags="scenarios/cluster/mixed.toml --traces DIR --relay relay0:4433,relay1:4433 --server-name NAME"  # or --pin HASH
-
-panorelay bench $flags --lead 0.0.0.0:7000 --drivers 16 --witness relay0:8080,relay1:8080,... --out out  # on one
-panorelay bench $flags --follow driver0:7000                                                             # on the others
-```
-
-- Each driver plays every n-th camera and viewer. The leader gathers their histories and judges the whole run; it is void
-  by all their lateness together. Drivers believe each other, so keep the leader's port on a test network.
-- Their clocks need not agree. They are compared before and after the run, and the worst possible error is printed.
-- `--witness` names every relay's HTTP port, for gaze lag and sync logs. The relays' CPU and memory are not reported.
-- **Faults are yours to strike.** List them in the scenario, by relay number, so that the judge knows of them, and pass the
-  leader `--start-at UNIX_TIME` so that you know when they are due. The scenario's `[cluster]` must describe yours.
-- In several regions, give each driver's `--relay` only the relays near it.
-- The real network comes on top of each shaped link, and is not subtracted from `age`.
+[journal/even-seats.md](even-seats.md) says how it came to this.
 
 ## 16 relay machines
 
@@ -92,10 +70,10 @@ The first three are `mixed` cut down in proportion, for 25 s and without its sto
 - *Power:* nothing. One relay was cut off for 10 s, and two others lost power, with their unsynced writes, 20 s apart. No frame
   was called saved early or lost, and the longest freeze at a fault was 169 ms.
 - *Growth:* `age` is 17 ms over its limit, and we have not found why. The relays ended with 65 to 170 viewers each.
-- *Rolling restart*, one relay every 5 s: nothing froze, but the p99 of *sharp again* was 0.8 to 2.0 s. The relays ended with 27 to 153 viewers each. Drains have [changed since](../journal/sharp-again.md), and this was not run again.
+- *Rolling restart*, one relay every 5 s: nothing froze, but the p99 of *sharp again* was 0.8 to 2.0 s. The relays ended with 27 to 153 viewers each. Drains have [changed since](sharp-again.md), and this was not run again.
 
 On earlier commits, growth had 5 freezes and the rolling restart 8. Ten began on one driver at one moment, which points to its tunnel.
-The other three were of links that fell just as their viewer changed relay, which [is rarer now](../journal/falling-links.md).
+The other three were of links that fell just as their viewer changed relay, which [is rarer now](falling-links.md).
 
 ## Power losses on a later commit
 
@@ -154,7 +132,7 @@ In the other nine the driver fell seconds behind and never recovered; in three o
 
 The cause is CPU. Nearly half of the driver's is the kernel's, which carries 1.2 million reports a second one by one, and after the death
 12 shards must each read 100,000 of them. The three surviving relays then need about 8 s to find everyone a new standby.
-[journal/lean-driver.md](../journal/lean-driver.md) says what was tried.
+[journal/lean-driver.md](lean-driver.md) says what was tried.
 
 An earlier commit spread the same audience over 56 relay machines and 39 drivers, of the kind above (`scenarios/cluster/wide.toml`), twice:
 
@@ -167,4 +145,4 @@ So 20,000 real viewers joined in 10 s, turned at once with the camera's rate at 
 freeze of 169 ms. But both runs are void, so their figures do not count, and that relay held about 310 viewers, not 5,000. The busiest drivers
 used 2.3 of their 3 cores, only 0.7 of them in the driver itself; raising their priority, in the second run, did not help.
 
-[journal/many-machines.md](../journal/many-machines.md) has the runs that went wrong on the way.
+[journal/many-machines.md](many-machines.md) has the runs that went wrong on the way.

@@ -1,0 +1,93 @@
+# The promises at their limits
+
+[The promises](../docs/promises.md) state their conditions without figures. These are the runs that set each condition, as of commit d27cc9a.
+Later entries on failover and replication supersede them where they differ.
+
+## 1. Whole sphere
+
+**Not promised:**
+
+- *500 ms where one keyframe of the base takes most of that.* From a fixed camera a keyframe is about 0.7 s' worth of the base at
+  30 frames/s, and 1.4 s' at 15. Our encoder keeps each under a second's worth of a base of only about 0.2 Mbit/s.
+  The synthetic source, whose base is four times that, [halves them](base-keyframes.md) unless it is given `--whole-keyframes`. Take a 60 Mbit/s camera at
+  15 frames/s, viewers on 3 Mbit/s up to 150 ms away, and five kills (`scenarios/audit-still.toml`). None of 60 new simulated runs had a freeze, but the
+  longest gap was 467 ms. A death and a lost packet under the same keyframe can still make one, and so can one of them on a thinner link.
+- *500 ms on paths of 250 ms and more that lose 1% or more.* Twenty simulated runs of 200 such viewers, with four kills each,
+  had no freeze, but their longest gap was 492 ms.
+- *500 ms after the viewer's or the camera's own link comes back*, from far away. Both heal by themselves, and nearly always in time. But if both its relays have
+  failed meanwhile, or 30 s have ended its connections, a viewer needs a handshake, a request and a keyframe. And its link may come back far thinner. Of outages 100 to 150 ms away, most
+  of them ending near a relay's failure, one in 5,000 took longer than 500 ms, and about 700 at most ([journal/coming-back.md](coming-back.md)).
+  The trials' outages of half a minute have round trips of only up to 75 ms. After ten minutes a viewer dials only every 2 s.
+- *500 ms after a browser's link comes back from 6 s or more, or to find both its relays dead.* Chromium has closed its
+  connections by 6 s, and punishes a page that dials in vain, so the page asks by HTTP first. On a round trip of 40 ms that took 0.3 to 1.2 s
+  after outages of up to 105 s, with four relays. In a model of Chromium's worst case, with a single relay, it takes up to 6 s
+  ([browser.md](../docs/guide/browser.md#when-the-link-is-cut)).
+- *500 ms when a far link falls to three times the base under a keyframe, and the edge dies or the repair is lost as well.*
+  `scenarios/moves.toml` is made to provoke that. On 30 new simulated seeds each with drains, kills and pauses, the longest gap was 311 ms.
+  On an older seed it is 443 ms, for a viewer that has only just joined ([journal/falling-links.md](falling-links.md)).
+- *A camera that restarts.* Viewers follow its new take as soon as it has connected.
+- *Sharp tiles within a second of a failure, for every viewer.* On `audit.toml` in the simulator they are back in about half a second for the median viewer of a dead relay,
+  and in 1.4 s at the 99th percentile. A turn made just as the ingest dies is late ([performance.md](../docs/figures.md#turns), [journal/sharp-again.md](sharp-again.md)).
+  The tests are `crates/lab/tests/sharp_again.rs` and `tiles_are_back_within_a_second_when_a_home_is_cut_off_from_the_other_relays`.
+
+**Random trials that fail.** On commit d27cc9a, all 2,000 from `panorelay chaos --from 74000000` pass. Of 900 other new ones, which include the harder families, two failed. Two others are known.
+
+| `panorelay chaos --replay` | What happens |
+|---|---|
+| 7000003085 | Two viewers freeze for 540 and 560 ms, around a gaze storm and a relay's pause. The camera has 256 tiles on 2.7 Mbit/s, and its estimate of that then stays under 0.6 for seconds. **This breaks the promise** |
+| 7000040035 | A viewer 140 ms away, on a shared link, is cut off as it is admitted. Its picture returns 1.1 s after its link |
+| 5000022033, 6000901053 | See promise 3 |
+
+[journal/near-misses.md](near-misses.md) and [coming-back.md](coming-back.md) have the causes that were removed.
+
+**The picture slows before it stands.** When the base is overdue, the last two frames in the jitter buffer are spread out, by up to
+200 ms each. That shortens a freeze as it is measured, so reports also give `stall`, which counts all such time.
+
+## 3. Saved is saved
+
+**Not promised:**
+
+- *Frames that were never reported saved.* The camera keeps those for 60 s or 512 MiB, and names any that it gives up.
+  Nothing is saved while only one relay is up, and nothing survives a disk that lies about syncing.
+- *That failures 10 s apart count as one whatever their number and the recording's size.* The measure asks for this, and
+  no system can give it: what a relay held must cross the network before its last copy fails. Let *E* be what a relay can
+  copy: 90% of its egress, less its bases and the recorded tracks to second homes, and at most about 2 Gbit/s. A loss takes 1.5 s to notice, which leaves 8.5 s.
+
+  | After the first loss | Frames outlive | Only if those are at most |
+  |---|---|---|
+  | Some are on just two relays | Both of those too, at 10 s steps | 25.5 s × *E* for that pair: both copy after the first loss, and one after the second |
+  | Some are on just one: with `--copies 2`, two relays, or no room for third copies | That one too, 10 s later | 8.5 s × *E*, less any time without a relay to copy to |
+
+  A camera that is still running adds what its uplink can send of its last 512 MiB, before the last failure or after it. For example, relays of
+  2 Gbit/s with ten calls of 60 Mbit/s have an *E* of about 1.5 Gbit/s, so the bound is 38 Gbit. In `sim` on four of them, the first wipe leaves five takes
+  on one pair. After 110 s those are 33 Gbit, and three wipes lost nothing on five seeds. After 150 s they are 45 Gbit, and with the cameras stopped
+  11 s after the third wipe, 8% of all frames were lost.
+- *Frames whose two holders both fail within 10 s,* before a third has them. That includes a holder that is wiped while its acknowledgement is on its way
+  ([journal/saved-at-one-moment.md](saved-at-one-moment.md)).
+  It also includes holders that took over from the first two. In trial 5000022033, relays of 6 Mbit/s record 9 and have no room for third copies. One holder
+  is cut off for good and the other wiped 5.6 s later. The judge knows only the first holders, and counts 66 frames lost: all are on the disk that is cut off.
+- *That tiles stay sharp while such copies are hurried.* A loss that leaves one pair of relays with 7 to 40 s × *E* blurs their viewers for up to 15 s.
+- *That saving resumes within 2 s where both egress and uplink are short.* A new holder needs the chains of the newest frames, and the
+  camera must send again what the lost ingest took with it, behind the watched tiles. A rescue that would be late also goes first, for up to 15 s.
+  Saving pauses for about 1 s with room in either: 1.3 s at most in `audit-full.toml` and `audit-full-8k.toml`.
+  In the full-cluster trials, with three failures each, 10 of 160 had a pause over 2 s ([why](recording-camera.md#why-saving-paused)).
+  A rescue that is late stops saving altogether, and a trial in which that lasts over 4 s fails: 6000901053 does, with 6.9 s, about one in 180. Real processes paused for 6.9 s in `audit-returns.toml`, whose uplinks are full.
+- *That saving keeps up where the recorded tracks alone exceed the uplink or a relay's egress.*
+- *Frames that the archive loses,* once relays have dropped theirs.
+
+## 4. Order of sacrifice
+
+**Not promised:**
+
+- *Any quality above the floor* in a cluster that is nearly full.
+- *That a tile outside the view never arrives while one in the focus is lost or late.* The `sacrifice` guard allows 1% of frames. The phones of
+  `audit.toml`, on LTE with bursts of loss, miss it with 1.1% in `sim` (seed 10570016) and up to 1.7% on real processes.
+- *That newcomers are admitted right up to 63%* where a keyframe is over 450 ms' worth of the base. A viewer then counts for
+  more, because all get theirs at the same moment. There the `join` guard gives way to this promise.
+- *Room, against the bearer of a token that admits any number.* One that [names its viewer](../docs/guide/access.md#one-token-for-each-viewer)
+  holds two seats on each shard, however many tickets it collects.
+- *CPU for another relay's viewers.* A relay takes no newcomers once most of its shards have had to shed nearly all tiles,
+  but no CPU is set aside for a failure as egress is. Before it sheds any, a busy shard sends [fewer bursts](../docs/dev/cost.md#light-viewers-and-a-core-that-is-short).
+  Set `egress-mbps` to what the cores can send.
+- *500 ms on a full relay with an egress of only a few megabits,* where a dozen keyframes take that long. With an egress of ten bases and a fixed
+  camera (`scenarios/thin.toml`), one simulated run in 200 has a freeze, of 598 ms, when the ingest dies under a keyframe.
