@@ -10,11 +10,10 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use bytes::{Buf, BufMut, Bytes};
-use opus_rs::{Application, OpusDecoder, OpusEncoder};
+use opus_rs::{Application, OpusEncoder};
 use panorelay_proto::units::Rate;
 
 use crate::Error;
-use crate::voices::Mixer;
 
 /// One instant of sound: left and right, from -1 to 1.
 pub type Sample = [f32; 2];
@@ -98,43 +97,4 @@ pub(crate) fn mix_into(file: &File, time_s: f64, samples: &[f32]) -> Result<(), 
         *sum = (f32::from_le_bytes(*sum) + sample).clamp(-1.0, 1.0).to_le_bytes();
     }
     Ok(file.write_all_at(&raw, offset)?)
-}
-
-/// Decodes one take's sound, with the voices in it.
-pub(crate) struct Decoder {
-    opus: OpusDecoder,
-    voices: Mixer,
-}
-
-impl Decoder {
-    pub fn new() -> Self {
-        let opus = OpusDecoder::new(SAMPLE_RATE as i32, 2).expect("Opus has 48 kHz stereo");
-        Self { opus, voices: Mixer::default() }
-    }
-
-    /// Puts a unit's sound in its place in a file of raw samples, in which the take starts at
-    /// `origin_s`. The unit's frame is `into_take_s` after that.
-    pub fn write(
-        &mut self,
-        mut unit: &[u8],
-        origin_s: f64,
-        into_take_s: f64,
-        file: &File,
-    ) -> Result<(), Error> {
-        let malformed = || Error::Codec("a unit of sound is malformed".into());
-        let mut number = u64::from(unit.try_get_u32().map_err(|_| malformed())?);
-        while let Ok(len) = unit.try_get_u16() {
-            let entry = unit.split_off(..usize::from(len & !VOICE_FLAG)).ok_or_else(malformed)?;
-            if len & VOICE_FLAG != 0 {
-                self.voices.mix(entry, origin_s + into_take_s, file)?;
-                continue;
-            }
-            let mut samples = [0.0; 2 * PACKET_SAMPLES];
-            self.opus.decode(entry, PACKET_SAMPLES, &mut samples).map_err(|_| malformed())?;
-            let start_s = (number * PACKET_SAMPLES as u64) as f64 / f64::from(SAMPLE_RATE);
-            mix_into(file, origin_s + start_s, &samples)?;
-            number += 1;
-        }
-        Ok(())
-    }
 }

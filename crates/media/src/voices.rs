@@ -68,6 +68,45 @@ impl VoiceQueue {
     }
 }
 
+/// Decodes one take's sound, with the voices in it.
+pub(crate) struct SoundDecoder {
+    opus: OpusDecoder,
+    voices: Mixer,
+}
+
+impl SoundDecoder {
+    pub fn new() -> Self {
+        let opus = OpusDecoder::new(SAMPLE_RATE as i32, 2).expect("Opus has 48 kHz stereo");
+        Self { opus, voices: Mixer::default() }
+    }
+
+    /// Puts a unit's sound in its place in a file of raw samples, in which the take starts at
+    /// `origin_s`. The unit's frame is `into_take_s` after that.
+    pub fn write(
+        &mut self,
+        mut unit: &[u8],
+        origin_s: f64,
+        into_take_s: f64,
+        file: &File,
+    ) -> Result<(), Error> {
+        let malformed = || Error::Codec("a unit of sound is malformed".into());
+        let mut number = u64::from(unit.try_get_u32().map_err(|_| malformed())?);
+        while let Ok(len) = unit.try_get_u16() {
+            let entry = unit.split_off(..usize::from(len & !VOICE_FLAG)).ok_or_else(malformed)?;
+            if len & VOICE_FLAG != 0 {
+                self.voices.mix(entry, origin_s + into_take_s, file)?;
+                continue;
+            }
+            let mut samples = [0.0; 2 * PACKET_SAMPLES];
+            self.opus.decode(entry, PACKET_SAMPLES, &mut samples).map_err(|_| malformed())?;
+            let start_s = (number * PACKET_SAMPLES as u64) as f64 / f64::from(SAMPLE_RATE);
+            sound::mix_into(file, origin_s + start_s, &samples)?;
+            number += 1;
+        }
+        Ok(())
+    }
+}
+
 /// One speaker's talkspurt: packets that follow each other without a silence.
 struct Talkspurt {
     opus: OpusDecoder,
@@ -79,13 +118,13 @@ struct Talkspurt {
 /// Decodes one take's voices. Each talkspurt starts where its first packet arrived, and goes on by
 /// the speaker's clock, so that jitter in the network is not heard.
 #[derive(Default)]
-pub(crate) struct Mixer {
+struct Mixer {
     talkspurts: BTreeMap<u32, Talkspurt>,
 }
 
 impl Mixer {
     /// Adds one entry to a file of raw samples, in which the entry's frame is at `frame_s`.
-    pub fn mix(&mut self, mut entry: &[u8], frame_s: f64, file: &File) -> Result<(), Error> {
+    fn mix(&mut self, mut entry: &[u8], frame_s: f64, file: &File) -> Result<(), Error> {
         if entry.len() <= HEADER_BYTES {
             return Ok(());
         }
@@ -140,7 +179,7 @@ mod tests {
 
     /// Records two seconds at 25 frames/s, and returns the loudness of each 20 ms of the result.
     fn record(mut arrivals: Vec<(Time, Voice)>) -> Vec<f32> {
-        let (mut queue, mut decoder) = (VoiceQueue::default(), sound::Decoder::new());
+        let (mut queue, mut decoder) = (VoiceQueue::default(), SoundDecoder::new());
         let mut file = tempfile::tempfile().unwrap();
         for frame in 0..50 {
             let captured = Time(0) + TimeDelta::ms(40 * i64::from(frame));

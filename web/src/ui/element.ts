@@ -37,6 +37,7 @@ export class ViewerElement extends HTMLElement {
   viewer: Viewer | undefined;
   private readonly root = this.attachShadow({ mode: "open" });
   private motion: AbortController | undefined;
+  private wakeLock: WakeLockSentinel | undefined;
   private idleTimer: number | undefined;
 
   connectedCallback(): void {
@@ -45,6 +46,7 @@ export class ViewerElement extends HTMLElement {
     const video = this.getAttribute("video") !== "off";
     this.find(".player").classList.toggle("no-video", !video);
     this.find(".people").hidden = video;
+    if (!video) this.keepAwake();
     const transport = this.getAttribute("transport");
     const viewer = new Viewer(this.find("canvas"), {
       relay: this.getAttribute("relay") ?? location.origin,
@@ -80,6 +82,7 @@ export class ViewerElement extends HTMLElement {
     this.viewer?.close();
     this.viewer = undefined;
     this.motion?.abort();
+    void this.wakeLock?.release();
   }
 
   /** Gives the keys to the picture. */
@@ -110,6 +113,16 @@ export class ViewerElement extends HTMLElement {
     this.find("#fullscreen").hidden = !document.fullscreenEnabled;
     this.find("#fullscreen").onclick = () =>
       this.matches(":fullscreen") ? document.exitFullscreen() : this.requestFullscreen();
+  }
+
+  /** A phone that locks its screen may stop the microphone. A page that is hidden loses its lock. */
+  private keepAwake(): void {
+    const request = async () => {
+      if (!this.isConnected || document.hidden) return;
+      this.wakeLock = await navigator.wakeLock?.request().catch(() => undefined);
+    };
+    document.addEventListener("visibilitychange", request);
+    void request();
   }
 
   private bindSnapshot(viewer: Viewer, toast: Toast): void {

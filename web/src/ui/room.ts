@@ -1,6 +1,6 @@
 /** The player's buttons, pointers and list for the people in the call. Names are only ever text. */
 
-import { markerOf, spotAt, tintOf } from "../room/markers";
+import { markerOf, type ScreenPoint, spotAt, tintOf } from "../room/markers";
 import { canSpeak } from "../room/microphone";
 import type { Room } from "../room/room";
 import type { Participant, RoomView } from "../room/types";
@@ -56,9 +56,11 @@ export function bindRoom(
     if (room.view?.role === "guide") room.lookHere(gaze(x * 180, y * 90));
     else viewer.eye.gaze = gaze(x * 180, y * 90);
   };
-  bindPointers(find(".markers"), viewer, () => setPointing(false));
+  bindPointing(find(".markers"), viewer, () => setPointing(false));
+  showPointers(find(".markers"), find(".spots"), viewer);
 
   let couldSpeak: boolean | undefined;
+  let hands: number[] = [];
   const showList = listIn(find(".people ul"), room, (id) => confirmRemoval(find, room, id));
   room.on("lookHere", ({ from }) => toast(`${room.nameOf(from)}: look here`));
   room.on("change", () => {
@@ -78,6 +80,10 @@ export function bindRoom(
     press("#lock", view.locked);
     find(".count").textContent = new Intl.NumberFormat(undefined, COMPACT).format(view.audience);
     find(".people h2").textContent = `${view.audience.toLocaleString()} watching`;
+    const raised = view.participants.filter((it) => it.hand).map((it) => it.id);
+    const asker = raised.find((id) => !hands.includes(id));
+    if (view.role === "guide" && asker !== undefined) toast(`${room.nameOf(asker)} would like to speak.`);
+    hands = raised;
     showList(view);
     showMap(find, room, view);
   });
@@ -136,26 +142,39 @@ function avatar(room: Room, id: number): HTMLElement {
   return Object.assign(tinted("b", "avatar", id), text);
 }
 
-/** Lets the user point while the layer takes events, and draws everyone's pointers on it. */
-function bindPointers(layer: HTMLElement, { room, eye }: Viewer, onDone: () => void): void {
+/** Lets the user point while the layer takes events. */
+function bindPointing(layer: HTMLElement, { room, eye }: Viewer, onDone: () => void): void {
   const point = (event: PointerEvent) => {
     if (event.buttons) room.point(spotAt(pointIn(layer, event), eye.gaze, eye.fov));
   };
   Object.assign(layer, { onpointerdown: point, onpointermove: point, onpointerup: onDone });
-  const marker = ([id, spot]: [number, Gaze]) => {
-    const { at, inView } = markerOf(spot, eye.gaze, eye.fov);
-    const element = tinted("div", inView ? "marker" : "marker away", id);
+}
+
+/** Draws everyone's pointers over the picture, and on the map, which is all that the guide has. */
+function showPointers(picture: HTMLElement, map: HTMLElement, { room, eye }: Viewer): void {
+  const marker = (id: number, at: ScreenPoint) => {
+    const element = tinted("div", "marker", id);
     element.dataset.name = room.nameOf(id);
-    element.style.setProperty("--toward", `${Math.atan2(-at[1], at[0] * eye.aspect)}rad`);
+    element.style.setProperty("--name-shift", `${-50 - 50 * at[0] ** 3}%`);
     place(element, at);
     return element;
   };
+  const overPicture = ([id, spot]: [number, Gaze]) => {
+    const { at, inView } = markerOf(spot, eye.gaze, eye.fov);
+    const element = marker(id, at);
+    element.classList.toggle("away", !inView);
+    element.style.setProperty("--toward", `${Math.atan2(-at[1], at[0] * eye.aspect)}rad`);
+    return element;
+  };
+  const onMap = ([id, spot]: [number, Gaze]) => marker(id, [spot.yawDeg / 180, spot.pitchDeg / 90]);
   const draw = () => {
-    layer.replaceChildren(...[...room.pointers].map(marker));
-    if (layer.firstChild) requestAnimationFrame(draw);
+    const pointers = [...room.pointers];
+    picture.replaceChildren(...pointers.map(overPicture));
+    map.replaceChildren(...pointers.map(onMap));
+    if (pointers.length > 0) requestAnimationFrame(draw);
   };
   for (const type of ["pointer", "lookHere"] as const) {
-    room.on(type, () => layer.firstChild || draw());
+    room.on(type, () => picture.firstChild || draw());
   }
 }
 
@@ -192,7 +211,9 @@ function row(
     microphone && "mic on",
   ];
   const name = make("span", `${room.nameOf(id)} `);
-  name.append(make("small", notes.filter(Boolean).join(", ")));
+  const note = make("small", notes.filter(Boolean).join(", "));
+  note.classList.toggle("hand", hand);
+  name.append(note);
   const item = make("li", "");
   item.append(avatar(room, id), name);
   if (room.view?.role !== "guide" || role === "guide") return item;

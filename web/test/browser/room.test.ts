@@ -152,11 +152,11 @@ test("a pointer and a look here land on the right pixels", async () => {
     await other.getByTitle("Point at something").click();
     await other.mouse.click(420, 210);
   };
-  const marker = third.locator('.marker[data-name="Ann"]');
+  const marker = third.locator('.markers > [data-name="Ann"]');
   const centre = async () => {
     const handle = await third.waitForFunction(() => {
       const root = document.querySelector("panorelay-viewer")?.shadowRoot;
-      const box = root?.querySelector('.marker[data-name="Ann"]')?.getBoundingClientRect();
+      const box = root?.querySelector('.markers > [data-name="Ann"]')?.getBoundingClientRect();
       return box && [box.x + box.width / 2, box.y + box.height / 2].map(Math.round);
     });
     return handle.jsonValue();
@@ -165,7 +165,8 @@ test("a pointer and a look here land on the right pixels", async () => {
   expect((await Promise.all([centre(), point()]))[0]).toEqual([140, 210]);
   await marker.waitFor({ state: "detached" });
   await third.evaluate(() => viewer.eye.turn(90, 0));
-  await Promise.all([third.locator(".marker.away").waitFor(), point()]);
+  const onGuidesMap = guide.locator('.map .marker[data-name="Ann"]');
+  await Promise.all([third.locator(".marker.away").waitFor(), onGuidesMap.waitFor(), point()]);
 
   const map = await guide.locator(".map").boundingBox();
   if (!map) throw new Error("the guide has no map");

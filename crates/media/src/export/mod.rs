@@ -16,6 +16,7 @@ use tempfile::TempDir;
 
 use self::stitcher::{Stitcher, source_width};
 use crate::ffmpeg::Ffmpeg;
+use crate::voices::SoundDecoder;
 use crate::{Error, Picture, Size, sound};
 
 /// x264's settings: a second encoding that adds no visible loss, at about real time for 4K.
@@ -44,7 +45,7 @@ pub struct Exported {
 struct Part {
     fps: f64,
     stitcher: Stitcher,
-    sound: sound::Decoder,
+    sound: SoundDecoder,
     /// The last frame shown, and the time in the file at which the take's frame 0 would be.
     shown: Option<(Frame, f64)>,
 }
@@ -101,7 +102,7 @@ impl Export {
     pub fn begin(&mut self, take: &Take) -> Result<(), Error> {
         let stitcher = Stitcher::new(take, self.written.size)?;
         self.part =
-            Some(Part { fps: take.fps, stitcher, sound: sound::Decoder::new(), shown: None });
+            Some(Part { fps: take.fps, stitcher, sound: SoundDecoder::new(), shown: None });
         Ok(())
     }
 
