@@ -16,7 +16,7 @@ DENY := $(if $(shell command -v cargo-deny),,target/tools/bin/cargo-deny)
 NEXTEST := $(if $(shell command -v cargo-nextest),,target/tools/bin/cargo-nextest)
 export PATH := $(PATH):$(abspath target/tools/bin)
 
-.PHONY: build serve measure-latency page demo measure-browser measure-delay measure-devices measure-outages measure-voice test check lint style test-binaries test-rust test-web tools s3-server
+.PHONY: build serve measure-latency page demo measure-browser measure-delay measure-devices measure-outages measure-snapshot measure-voice test check lint style test-binaries test-rust test-web tools s3-server
 
 ## The binary, with the viewer's page inside it.
 build: tools web/dist/index.html
@@ -50,6 +50,11 @@ measure-devices: build
 measure-outages: build
 	scripts/need.sh chromium:chromium ip:iproute2
 	PANORELAY=$(abspath $(PANORELAY)) unshare -rn npm --prefix web run outages
+
+## How long a snapshot takes on a thin link, and what it costs the live picture. Linux only.
+measure-snapshot: build
+	scripts/need.sh chromium:chromium ip:iproute2
+	PANORELAY=$(abspath $(PANORELAY)) unshare -rn npm --prefix web run snapshot -- --pre-encoded $(abspath target/hall.loop)
 
 ## Mouth to ear, concealment, voice after a relay's death, and the guide's bitrate: see docs/guide/calls.md. Linux only.
 measure-voice: build

@@ -9,6 +9,7 @@ import { ViewerElement } from "./ui/element";
 
 export type { Level, Limits, Take } from "./media";
 export type { Delay, Invitation, Link, Transport, Uplink } from "./messages";
+export { markerOf, type ScreenPoint, spotAt } from "./room/markers";
 export type { Room, RoomEvents } from "./room/room";
 export type { Participant, Presence, Role, RoomView, Ruling } from "./room/types";
 export type { Fov, Gaze } from "./sphere";

@@ -101,8 +101,7 @@ impl Export {
     /// Begins the next take, straight after the last.
     pub fn begin(&mut self, take: &Take) -> Result<(), Error> {
         let stitcher = Stitcher::new(take, self.written.size)?;
-        self.part =
-            Some(Part { fps: take.fps, stitcher, sound: SoundDecoder::new(), shown: None });
+        self.part = Some(Part { fps: take.fps, stitcher, sound: SoundDecoder::new(), shown: None });
         Ok(())
     }
 

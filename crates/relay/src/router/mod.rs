@@ -22,9 +22,12 @@ use panorelay_proto::cache::Cache;
 use panorelay_proto::call::{CallName, Homes};
 use panorelay_proto::machine::{ConnId, Event};
 use panorelay_proto::member::RelayId;
+use panorelay_proto::room::RoomState;
 use panorelay_proto::unit::Unit;
 use panorelay_proto::units::{Rate, Time};
-use panorelay_proto::wire::{Datagram, Message, Reason, Refusal, TransportFeedback, misbehaved};
+use panorelay_proto::wire::{
+    Datagram, Message, Reason, Refusal, Signal, TransportFeedback, misbehaved,
+};
 pub(super) use room::Origin;
 pub(super) use source::candidates;
 
@@ -32,7 +35,7 @@ use self::admissions::AdmissionQueue;
 use self::link::Link;
 use self::links::Links;
 use self::partition::PartitionDetector;
-use self::room::RoomRouter;
+use self::room::{Destinations, RoomRouter};
 use self::source::Source;
 use super::context::Context;
 use super::events::{EventKind, RelayEvent};
@@ -190,6 +193,25 @@ impl CallRouter {
         self.sources.keys().for_each(|&conn| cx.net.send(conn, Message::Leave));
         self.links.open.values_mut().for_each(|link| link.load_sent = None);
         self.reconcile(cx);
+    }
+
+    pub fn on_room_state(&mut self, now: Time, origin: Origin, state: Arc<RoomState>) {
+        self.room.on_state(now, origin, state);
+    }
+
+    /// Passes on a signal from a viewer of this relay, or from another relay on the link `from`.
+    pub fn on_signal(&mut self, from: Option<ConnId>, signal: Signal, cx: &mut Context<'_>) {
+        let (room, to) = self.room();
+        room.on_signal(from, signal, to, cx);
+    }
+
+    fn room(&mut self) -> (&mut RoomRouter, Destinations<'_>) {
+        let is_recorded = self.homes.as_ref().is_some_and(|homes| homes.record.is_on());
+        let cameras = self.sources.iter().filter(|(_, it)| is_recorded && it.take.is_some());
+        // A camera that reconnects leaves a silent connection behind.
+        let recording_camera = cameras.max_by_key(|(_, it)| it.heard).map(|(&conn, _)| conn);
+        let Self { call, links, by_call: shards, room, .. } = self;
+        (room, Destinations { call, links, shards, recording_camera })
     }
 
     pub fn has_camera(&self) -> bool {

@@ -4,17 +4,18 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use panorelay_proto::call::CallName;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::room::{ParticipantId, Role, RoomState};
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, DuplicateFilter, Message, Signal, SignalBody, Want};
 
-use super::CallRouter;
 use super::link::Link;
+use super::links::Links;
 use crate::context::Context;
 use crate::limits::RateLimit;
 use crate::params::room::params;
-use crate::shard_message::ShardMessage;
+use crate::shard_message::{Interest, ShardMessage};
 
 /// Where an account of the room has come from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -64,6 +65,16 @@ impl ActiveSpeakers {
     }
 }
 
+/// Where a call's signals and room states go from this relay.
+pub(super) struct Destinations<'a> {
+    pub call: &'a CallName,
+    pub links: &'a mut Links,
+    /// The shards of this relay that have viewers of the call.
+    pub shards: &'a BTreeMap<usize, Interest>,
+    /// The camera, if this relay is a home and the take is recorded.
+    pub recording_camera: Option<ConnId>,
+}
+
 #[derive(Default)]
 pub(super) struct RoomRouter {
     accounts: BTreeMap<Origin, (Time, Arc<RoomState>)>,
@@ -99,19 +110,23 @@ impl RoomRouter {
         };
         has_floor && self.seen.admit(*from, *number)
     }
-}
 
-impl CallRouter {
-    pub(crate) fn on_room_state(&mut self, now: Time, origin: Origin, state: Arc<RoomState>) {
-        self.room.accounts.insert(origin, (now, state));
+    pub fn on_state(&mut self, now: Time, origin: Origin, state: Arc<RoomState>) {
+        self.accounts.insert(origin, (now, state));
     }
 
     /// Passes on a signal from a viewer of this relay, or from another relay on the link `from`.
-    pub(crate) fn on_signal(&mut self, from: Option<ConnId>, signal: Signal, cx: &mut Context<'_>) {
-        if !self.room.admit(cx.now, &signal) {
+    pub fn on_signal(
+        &mut self,
+        from: Option<ConnId>,
+        signal: Signal,
+        to: Destinations<'_>,
+        cx: &mut Context<'_>,
+    ) {
+        if !self.admit(cx.now, &signal) {
             return;
         }
-        self.links.each_flowing(|conn, link| {
+        to.links.each_flowing(|conn, link| {
             // What comes from a home has been to both already.
             let is_onward = !link.dialled || from.is_none();
             if carries_room(cx.now, link) && is_onward && Some(conn) != from {
@@ -119,28 +134,24 @@ impl CallRouter {
             }
         });
         // The camera puts voices into its frames, which is how they are recorded.
-        let is_recorded = self.homes.as_ref().is_some_and(|homes| homes.record.is_on());
-        if is_recorded && matches!(signal.body, SignalBody::Voice { .. }) {
-            for (&conn, _) in self.sources.iter().filter(|(_, camera)| camera.take.is_some()) {
-                cx.net.send_datagram(conn, Datagram::Signal(signal.clone()));
-            }
+        if let (Some(camera), SignalBody::Voice { .. }) = (to.recording_camera, &signal.body) {
+            cx.net.send_datagram(camera, Datagram::Signal(signal.clone()));
         }
-        for &shard in self.by_call.keys() {
-            cx.shard.post(shard, ShardMessage::SignalDown(self.call.clone(), signal.clone()));
+        for &shard in to.shards.keys() {
+            cx.shard.post(shard, ShardMessage::SignalDown(to.call.clone(), signal.clone()));
         }
     }
 
     /// Merges the accounts of the room, and sends on what has changed or is due to be repeated.
-    pub(super) fn tick_room(&mut self, cx: &mut Context<'_>) {
-        let room = &mut self.room;
-        room.accounts.retain(|_, (at, _)| cx.now - *at < params().state_timeout);
-        if room.accounts.is_empty() && room.everyone.participants.is_empty() {
+    pub fn tick(&mut self, to: Destinations<'_>, cx: &mut Context<'_>) {
+        self.accounts.retain(|_, (at, _)| cx.now - *at < params().state_timeout);
+        if self.accounts.is_empty() && self.everyone.participants.is_empty() {
             return;
         }
         // Decisions outlive the shard that made them, and reach a new home from every relay.
-        let mut own = room.everyone.decisions();
+        let mut own = self.everyone.decisions();
         let (mut edges, mut homes) = (RoomState::default(), RoomState::default());
-        for (origin, (_, state)) in &room.accounts {
+        for (origin, (_, state)) in &self.accounts {
             match origin {
                 Origin::Shard(_) => own.add(state),
                 Origin::Edge(_) => edges.add(state),
@@ -149,19 +160,19 @@ impl CallRouter {
         }
         edges.add(&own);
         homes.union(&edges);
-        let is_due = room.refresh_at.is_none_or(|at| cx.now >= at) && homes.is_in_use();
+        let is_due = self.refresh_at.is_none_or(|at| cx.now >= at) && homes.is_in_use();
         if is_due {
-            room.refresh_at = Some(cx.now + params().refresh_interval);
+            self.refresh_at = Some(cx.now + params().refresh_interval);
         }
         let news = |sent: &mut Arc<RoomState>, state: RoomState| {
             let is_news = is_due || **sent != state;
             *sent = Arc::new(state);
             is_news.then(|| sent.clone())
         };
-        let up = news(&mut room.own, own);
-        let down = news(&mut room.gathered, edges);
-        let local = news(&mut room.everyone, homes);
-        self.links.each_flowing(|conn, link| {
+        let up = news(&mut self.own, own);
+        let down = news(&mut self.gathered, edges);
+        let local = news(&mut self.everyone, homes);
+        to.links.each_flowing(|conn, link| {
             let state = if link.dialled { &up } else { &down };
             if let Some(state) = state
                 && carries_room(cx.now, link)
@@ -170,8 +181,8 @@ impl CallRouter {
             }
         });
         if let Some(state) = local {
-            for &shard in self.by_call.keys() {
-                cx.shard.post(shard, ShardMessage::RoomDown(self.call.clone(), state.clone()));
+            for &shard in to.shards.keys() {
+                cx.shard.post(shard, ShardMessage::RoomDown(to.call.clone(), state.clone()));
             }
         }
     }

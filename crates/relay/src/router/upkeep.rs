@@ -41,7 +41,8 @@ impl CallRouter {
             self.send_holds(cx);
             self.send_inter_region_delay(cx);
         }
-        self.tick_room(cx);
+        let (room, to) = self.room();
+        room.tick(to, cx);
         self.even_out(cx);
         self.count_trunks(usage, cx);
     }
