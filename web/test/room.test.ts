@@ -30,8 +30,8 @@ test("a voice keeps its pace through jitter, starts anew after a silence, and sh
     const atS = clock.schedule(index, nowMs / 1000);
     return atS && Math.round(atS * 1000);
   };
-  expect([play(10, 0), play(11, 60), play(12, 61), play(11, 62)]).toEqual([50, 70, 90, undefined]);
-  expect(play(100, 1700)).toBe(1750);
+  expect([play(10, 0), play(11, 70), play(12, 71), play(11, 72)]).toEqual([60, 80, 100, undefined]);
+  expect(play(100, 1700)).toBe(1760);
   const burst = Array.from({ length: 20 }, (_, step) => play(101 + step, 1701));
-  expect(Math.max(...burst.map((atMs) => atMs ?? 0))).toBe(1850);
+  expect(Math.max(...burst.map((atMs) => atMs ?? 0))).toBe(1860);
 });

@@ -8,7 +8,7 @@ import { periodOf } from "../stretch";
 import { PACKET_S, RATE_HZ } from "./microphone";
 
 /** How long the first packet of a talkspurt waits: time for jitter, and for a redundant copy. */
-const DELAY_S = 0.05;
+const DELAY_S = 0.06;
 /** A voice that has come to be buffered for longer than this drops a packet. */
 const MAX_DELAY_S = 0.16;
 /** A concealment fades to silence in this long. */
