@@ -8,7 +8,7 @@ import { availableParallelism } from "node:os";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Browser, chromium } from "playwright-core";
 import type { Limits, Take } from "../../src/media";
-import { keepUnits, LAPTOP, PHONE } from "./devices";
+import { LAPTOP, PHONE } from "./devices";
 import {
   collect,
   eyeOf,
@@ -21,9 +21,11 @@ import {
   turnByMouse,
   turnsOf,
 } from "./eye";
-import { chromiumOptions, launch, openPage, settled, startDemo } from "./harness";
+import { chromiumOptions, openPage, startDemo } from "./harness";
 
-const TURNS = Number(process.env.TURNS ?? 12);
+const TURNS = Number(process.env.TURNS ?? 30);
+/** Drags for each level that is forced. */
+const FORCED_TURNS = Number(process.env.FORCED_TURNS ?? 8);
 const SHARES = (process.env.CORES ?? "1 0.5").split(" ").map(Number);
 const CORE = process.env.CORE ?? `${availableParallelism() - 1}`;
 /** Each window has two pixels for each of CSS. */
@@ -31,7 +33,10 @@ const WINDOWS = Object.entries({ phone: PHONE, laptop: LAPTOP }).filter(([name])
   (process.env.WINDOWS ?? name).includes(name),
 );
 /** A window that claims this much detail is sent at most that level of the built-in scene at 8K. */
-const FORCED_DETAIL = { low: 1, middle: 12, top: 0 };
+const FORCED_DETAIL = [1, 12, 0];
+const LEVELS = ["low", "middle", "top"];
+/** A device keeps up if it draws this many frames a second, and no picture stands for longer. */
+const SMOOTH = { fps: 27, gapMs: 200 };
 const SETTLE_MS = 5000;
 /** A share of a core is had by stopping the browser for the rest of each such period. */
 const PERIOD_MS = 10;
@@ -78,7 +83,8 @@ async function launchSlow(share: number): Promise<{ browser: Browser; stop(): Pr
   return { browser: await chromium.connect(server.wsEndpoint()), stop };
 }
 
-async function measure(
+/** Watches for a while, drags, and watches again. */
+async function record(
   browser: Browser,
   viewport: typeof PHONE,
   fixedLimits: Partial<Limits>,
@@ -93,47 +99,50 @@ async function measure(
   await page.waitForFunction(() => viewer.status === "live");
   await sleep(SETTLE_MS);
   await startRecording(page);
-  await sleep(5000);
+  await sleep(3000);
   const take = (await page.evaluate(() => viewer.take)) as Take;
-  const first = await collect(page);
+  const settledMs = await page.evaluate(() => performance.now());
   for (let turn = 0; turn < turns; turn++) await turnByMouse(page, "drag");
-  const dragged = await collect(page);
-  await sleep(2000);
-  const last = await collect(page);
-  const [settling, rest] = [eyeOf(take, first), eyeOf(take, last)];
-  // The highest level that nearly all of the view has in the end.
-  const level =
-    [2, 1].find((it) => rest.shares.slice(it + 1).reduce((sum, share) => sum + share) > 0.9) ?? 0;
-  const draws = [...first, ...dragged, ...last];
-  const sharpMs = turnsOf(take, draws, () => level);
-  const { fps, longestGapMs, flickerPerMin } = eyeOf(take, draws);
+  await sleep(1000);
+  const draws = await collect(page);
   const { pixelRate } = await page.evaluate(() => viewer.limits);
   await page.close();
+  const settling = eyeOf(
+    take,
+    draws.filter(({ atMs }) => atMs < settledMs),
+  );
+  const eye = eyeOf(take, draws);
+  const isSmooth =
+    Math.min(settling.fps, eye.fps) >= SMOOTH.fps && eye.longestGapMs <= SMOOTH.gapMs;
+  return { take, draws, pixelRate, settling, eye, isSmooth };
+}
+
+/** A recording's cells in the table. Its drags are timed until the focus has `level`. */
+function cellsOf(recording: Awaited<ReturnType<typeof record>>, level: number): string[] {
+  const { take, draws, pixelRate, settling, eye } = recording;
+  const sharpMs = turnsOf(take, draws, () => level);
+  const inTime = sharpMs.filter((spanMs) => spanMs <= 150).length;
   return [
-    rest.shares.map((share) => percent(share)).join(", "),
-    `${settling.fps.toFixed(1)}, ${fps.toFixed(1)}`,
-    inMs(longestGapMs),
-    flickerPerMin.toFixed(1),
-    `${sharpMs.filter((spanMs) => spanMs <= 150).length} of ${sharpMs.length}`,
+    eye.shares.map((share) => percent(share)).join(", "),
+    `${settling.fps.toFixed(1)}, ${eye.fps.toFixed(1)}`,
+    inMs(eye.longestGapMs),
+    eye.flickerPerMin.toFixed(1),
+    `${inTime} of ${sharpMs.length} ${LEVELS[level]}`,
     inMs(quantile(sharpMs, 0.5)),
     pixelRate ? `${(pixelRate / 1e6).toFixed(0)} Mpx/s` : "none",
   ];
 }
 
-/** What a resting window takes, in Mbit/s, on all cores. */
-async function measureWindow(viewport: typeof PHONE): Promise<string> {
-  const browser = await launch();
-  const page = await openPage(browser, link, {
-    viewport,
-    prepare: `() => { (${keepUnits})(); (${stubDrawing})(); }`,
-  });
-  await settled(page);
-  await sleep(3000);
-  await page.evaluate(() => void units.splice(0));
-  await sleep(8000);
-  const bytes = await page.evaluate(() => units.reduce((sum, unit) => sum + unit.bytes, 0));
-  await browser.close();
-  return (bytes / 1e6).toFixed(1);
+/** Forces each level until one is not smooth, and holds the viewer by itself to the best that was. */
+async function measure(browser: Browser, viewport: typeof PHONE, ...labels: string[]) {
+  let best = 0;
+  for (const [level, pixelsPerDeg] of FORCED_TURNS > 0 ? FORCED_DETAIL.entries() : []) {
+    const forced = await record(browser, viewport, { pixelRate: 0, pixelsPerDeg }, FORCED_TURNS);
+    row(...labels, `${LEVELS[level]}`, ...cellsOf(forced, level));
+    if (!forced.isSmooth) break;
+    best = level;
+  }
+  row(...labels, "by itself", ...cellsOf(await record(browser, viewport, {}, TURNS), best));
 }
 
 const { demo, link } = await startDemo(...process.argv.slice(2));
@@ -142,39 +151,22 @@ try {
     "Cores",
     "Window",
     "Level",
-    "In the end: base, low, middle, top",
+    "Base, low, middle, top",
     "Frames/s: after 5 s, overall",
     "Longest gap",
     "Flicker",
-    "Drags at that level in 150 ms",
+    "Drags in 150 ms",
     "Median",
     "Limit",
   );
   for (const share of SHARES) {
     const { browser, stop } = await launchSlow(share);
     try {
-      for (const [name, viewport] of WINDOWS) {
-        row(`${share}`, name, "by itself", ...(await measure(browser, viewport, {}, TURNS)));
-        for (const [level, pixelsPerDeg] of process.env.FORCED === "no"
-          ? []
-          : Object.entries(FORCED_DETAIL)) {
-          row(
-            `${share}`,
-            name,
-            level,
-            ...(await measure(browser, viewport, { pixelRate: 0, pixelsPerDeg }, TURNS / 3)),
-          );
-        }
-      }
+      for (const [name, viewport] of WINDOWS) await measure(browser, viewport, `${share}`, name);
     } finally {
       await stop();
     }
   }
-  const [small, laptop] = [
-    await measureWindow({ width: 320, height: 180 }),
-    await measureWindow(LAPTOP),
-  ];
-  console.log(`\nA window of 320x180 takes ${small} Mbit/s, and one of 1440x900 takes ${laptop}.`);
 } finally {
   await demo.stop();
 }
