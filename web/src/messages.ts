@@ -126,9 +126,8 @@ export type NetEvent =
 /** From the network's thread to the decoders', by the port that the page gave each. */
 export type MediaMessage =
   | { type: "take"; take: Take }
-  | { type: "units"; units: Unit[] }
-  /** It is due now, and its units have been sent. */
-  | { type: "picture"; picture: Picture };
+  /** The units that have arrived since the last message, and the picture that is due now, if any. */
+  | { type: "media"; units: Unit[]; picture: Picture | undefined };
 
 /** To the decoders' thread. */
 export type DecodeCommand =
@@ -136,8 +135,8 @@ export type DecodeCommand =
   | { type: "listen"; port: MessagePort; relay: string }
   /** A hidden page needs no pictures. */
   | ({ type: "look"; isHidden: boolean } & Viewport)
-  /** The page is done with one picture of this take. */
-  | { type: "taken"; take: number | undefined };
+  /** The page is done with one picture of this take, and returns its memory. */
+  | { type: "taken"; take: number | undefined; buffers: ArrayBuffer[] };
 
 /** From the decoders' thread to the page. A take comes this way to stay ahead of its pictures. */
 export type DecodeEvent =

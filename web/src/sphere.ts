@@ -124,13 +124,18 @@ export function directionOf(projection: Projection, place: Place, inside: Place 
   return ray(FACES[row * 3 + column] as Axes, slope(across * 3 - column), -slope(down * 2 - row));
 }
 
-/** The tile that holds a point of the picture. */
-export function tileAt({ tiles }: Layout, place: Place): number {
-  const [across, down] = [clamp(place[0], EDGE, 1 - EDGE), clamp(place[1], EDGE, 1 - EDGE)];
-  return tiles.findIndex(
-    ([left, top, width, height]) =>
-      across >= left && across < left + width + EDGE && down >= top && down < top + height + EDGE,
-  );
+/** The tile that holds a point of the picture. The `likely` one is tried first. */
+export function tileAt({ tiles }: Layout, place: Place, likely = 0): number {
+  const across = clamp(place[0], EDGE, 1 - EDGE);
+  const down = clamp(place[1], EDGE, 1 - EDGE);
+  // Destructuring would make this several times slower, and it runs for every ray of a view.
+  const holds = (rect: Rect | undefined) =>
+    rect !== undefined &&
+    across >= rect[0] &&
+    across < rect[0] + rect[2] + EDGE &&
+    down >= rect[1] &&
+    down < rect[1] + rect[3] + EDGE;
+  return holds(tiles[likely]) ? likely : tiles.findIndex(holds);
 }
 
 /**
@@ -148,18 +153,29 @@ export function coverage(
   const [wide, tall, rim] = [reach(fov[0]), reach(fov[1]), Math.cos(radians(radiusDeg))];
   const areas = new Map<number, number>();
   let total = 0;
+  let tile = 0;
   for (let row = -RAYS; row <= RAYS; row++) {
     for (let column = -RAYS; column <= RAYS; column++) {
       const direction = ray(axes, (wide * column) / RAYS, (tall * row) / RAYS);
       const depth = dot(direction, axes[2]);
       if (depth < rim) continue;
-      const tile = tileAt(layout, placeOf(layout.projection, direction));
+      tile = tileAt(layout, placeOf(layout.projection, direction), tile);
       areas.set(tile, (areas.get(tile) ?? 0) + depth ** 3);
       total += depth ** 3;
     }
   }
   const largestFirst = [...areas].sort((a, b) => b[1] - a[1]);
   return new Map(largestFirst.map(([tile, area]) => [tile, area / total]));
+}
+
+/** A {@link coverage} that remembers its last answer, since a view is mostly at rest. */
+export function cachedCoverage(layout: Layout, radiusDeg?: number) {
+  let last = { key: "", tiles: new Map<number, number>() };
+  return (along: Gaze, fov: Fov): ReadonlyMap<number, number> => {
+    const key = `${along.yawDeg} ${along.pitchDeg} ${fov}`;
+    if (key !== last.key) last = { key, tiles: coverage(layout, along, fov, radiusDeg) };
+    return last.tiles;
+  };
 }
 
 const cell = (at: number, cells: number) => clamp(Math.floor(at * cells), 0, cells - 1);

@@ -1,7 +1,7 @@
 /** Times how long the view takes to become sharp after each turn. */
 
 import type { Level, Take } from "./media";
-import { angleDeg, coverage, type Fov, type Gaze } from "./sphere";
+import { angleDeg, cachedCoverage, type Fov, type Gaze } from "./sphere";
 
 /** The gaze has turned once it has moved this far since the last turn. */
 const TURN_DEG = 30;
@@ -44,12 +44,15 @@ export class TurnMeter {
   private anchor: Gaze | undefined;
   private turned = false;
   private turns: Turn[] = [];
+  private readonly focusAt: ReturnType<typeof cachedCoverage>;
 
   /** Unless told otherwise, a turn is sharp once the focus is as sharp as it was before. */
   constructor(
-    private readonly take: Take,
+    take: Take,
     private readonly owed: Owed = () => Math.max(this.levelBefore, 0),
-  ) {}
+  ) {
+    this.focusAt = cachedCoverage(take.layout, FOCUS_RADIUS_DEG);
+  }
 
   /** Takes in a moment. Returns the milliseconds of each turn that it settles: infinite if late. */
   note(now: Moment): number[] {
@@ -58,7 +61,7 @@ export class TurnMeter {
     this.anchor ??= now.gaze;
     this.turned ||= angleDeg(this.anchor, now.gaze) >= TURN_DEG;
     if (!slow) return [];
-    const focus = coverage(this.take.layout, now.gaze, now.fov, FOCUS_RADIUS_DEG);
+    const focus = this.focusAt(now.gaze, now.fov);
     const level = levelOf(focus, now.levels);
     if (this.turned) {
       this.turns.push({

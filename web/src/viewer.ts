@@ -87,6 +87,8 @@ export class Viewer {
   private pendingSnapshot: Snapshot | undefined;
   private tickedMs = performance.now();
   private shownMs = 0;
+  /** The viewport that the decoders' thread was last sent. Waking it for nothing costs a slow device. */
+  private decodersLook = "";
 
   constructor(
     readonly canvas: HTMLCanvasElement,
@@ -361,8 +363,10 @@ export class Viewer {
 
   private discard(): void {
     for (const decoded of this.decoded.splice(0)) {
-      imagesOf(decoded).forEach(release);
-      this.decoder?.postMessage({ type: "taken", take: this.take?.id });
+      const images = imagesOf(decoded);
+      images.forEach(release);
+      const buffers = images.flatMap((image) => ("planes" in image ? [image.buffer] : []));
+      this.decoder?.postMessage({ type: "taken", take: this.take?.id, buffers }, buffers);
     }
   }
 
@@ -371,7 +375,9 @@ export class Viewer {
     const { stop } = this.headset ?? this.eye;
     const sampledMs = this.eye.sampledMs(sentMs);
     this.net?.postMessage({ type: "look", gaze, fov, limits, stop, sampledMs, sentMs });
-    this.decoder?.postMessage({ type: "look", gaze, fov, isHidden: this.isHidden });
+    const look = { type: "look", gaze, fov, isHidden: this.isHidden } as const;
+    if (JSON.stringify(look) !== this.decodersLook) this.decoder?.postMessage(look);
+    this.decodersLook = JSON.stringify(look);
   }
 
   private emit<Type extends keyof ViewerEvents>(type: Type, detail: ViewerEvents[Type]): void {

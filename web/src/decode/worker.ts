@@ -7,26 +7,18 @@ import { isHardwareWrong } from "../check/clip";
 import type { Take } from "../media";
 import type { DecodeCommand, DecodeEvent, Viewport } from "../messages";
 import { gaze } from "../sphere";
-import { transferable } from "./image";
+import { recycle, transferable } from "./image";
 import { type Device, NO_DECODER_LIMIT, NO_PIXEL_LIMIT } from "./limits";
 import { type Decoded, imagesOf, Pipeline } from "./pipeline";
-import { wantedTiles } from "./wanted";
+import { tileChooser } from "./wanted";
 
 const device: Device = { decoders: NO_DECODER_LIMIT, pixels: NO_PIXEL_LIMIT };
 let viewport: Viewport = { gaze: gaze(0, 0), fov: [90, 90] };
-/** The gaze when tiles were last chosen. */
-let chosen = { gaze: viewport.gaze, atMs: Number.NEGATIVE_INFINITY };
 let relay = "";
 /** By codec: whether the hardware has been found to decode a chain wrongly. */
 const checks = new Map<string, Promise<boolean>>();
 let isHidden = false;
 let pipeline: Pipeline | undefined;
-
-function wanted({ layout }: Take): Set<number> {
-  const before = chosen;
-  chosen = { gaze: viewport.gaze, atMs: performance.now() };
-  return wantedTiles(layout, viewport, before.gaze, chosen.atMs - before.atMs);
-}
 
 function deliver(decoded: Decoded): void {
   const limits = { decoders: device.decoders.most, pixelRate: device.pixels.rate };
@@ -46,7 +38,8 @@ function begin(take: Take): void {
   pipeline = undefined;
   postMessage({ type: "take", take } satisfies DecodeEvent);
   if (!take.codec) return;
-  pipeline = new Pipeline(take, take.codec, device, () => wanted(take), deliver);
+  const choose = tileChooser(take.layout);
+  pipeline = new Pipeline(take, take.codec, device, () => choose(viewport), deliver);
   const [{ pool }, check] = [pipeline, checks.get(take.codec) ?? checkHardware(take.codec)];
   checks.set(take.codec, check);
   void check.then((isWrong) => (isWrong ? pool.avoidHardware() : undefined));
@@ -66,14 +59,14 @@ function onCommand({ data: command }: MessageEvent<DecodeCommand>): void {
     case "take":
       begin(command.take);
       break;
-    case "units":
+    case "media":
       for (const unit of command.units) pipeline?.units.add(unit);
-      break;
-    case "picture":
+      if (!command.picture) break;
       pipeline?.units.advance(command.picture.frame);
       if (!isHidden) pipeline?.offer(command.picture);
       break;
     case "taken":
+      for (const buffer of command.buffers) recycle(buffer);
       if (command.take === pipeline?.take.id) pipeline?.onTaken();
   }
 }

@@ -1,6 +1,6 @@
 /** Runs the Rust viewer on the browser's clock and connections. */
 
-import { SOUND, type Unit } from "../media";
+import { type Picture, SOUND, type Unit } from "../media";
 import {
   type Invitation,
   type MediaMessage,
@@ -208,11 +208,10 @@ export class Driver {
         break;
       case "unit":
         if (output.track === SOUND) this.post({ type: "sound", unit: output });
-        else if (this.units.push(output) >= MAX_UNSENT) this.postUnits();
+        else if (this.units.push(output) >= MAX_UNSENT) this.postMedia();
         break;
       case "picture":
-        this.postUnits();
-        this.decoders.postMessage({ type: "picture", picture: output });
+        this.postMedia({ frame: output.frame, levels: output.levels });
         this.post({ type: "due", frame: output.frame });
     }
   }
@@ -271,9 +270,9 @@ export class Driver {
     this.timer = setTimeout(fire, Math.ceil((at - now) / 1000));
   }
 
-  private postUnits(): void {
+  private postMedia(picture?: Picture): void {
     const units = this.units.splice(0);
     const buffers = units.map((unit) => unit.bytes.buffer);
-    this.decoders.postMessage({ type: "units", units }, buffers);
+    this.decoders.postMessage({ type: "media", units, picture }, buffers);
   }
 }

@@ -102,7 +102,7 @@ export function keepUnits(): void {
   Worker.prototype.postMessage = function (order: DecodeCommand, transfer) {
     if (order.type !== "listen") return postMessage.call(this, order, transfer as object);
     order.port.onmessage = ({ data }: MessageEvent<MediaMessage>) => {
-      const news = data.type === "units" ? data.units : [];
+      const news = data.type === "media" ? data.units : [];
       units.push(...news.map(({ track, bytes }) => ({ track, bytes: bytes.length })));
       postMessage.call(this, data);
     };
