@@ -5,6 +5,9 @@ import type { Layout } from "./sphere";
 /** The quality of a tile: low, middle or top. Every level is sharper than the base. */
 export type Level = 0 | 1 | 2;
 
+/** Every level, the lowest first. */
+export const LEVELS: readonly Level[] = [0, 1, 2];
+
 /** The track of the whole sphere, soft. */
 export const BASE = 0;
 

@@ -26,6 +26,8 @@ class Platform {
   /** All decoders share one core, on which a frame takes this long. */
   frameMs = 1;
   freeMs = 0;
+  /** Each frame comes out so much later still, while others are decoded. */
+  latencyMs = 0;
 }
 
 let platform: Platform;
@@ -57,7 +59,7 @@ class FakeDecoder {
     if (!platform.open.has(this)) return;
     platform.fed.push(name);
     platform.freeMs = Math.max(platform.freeMs, performance.now()) + platform.frameMs;
-    const doneMs = platform.freeMs + (platform.slow.has(name) ? 500 : 0);
+    const doneMs = platform.freeMs + platform.latencyMs + (platform.slow.has(name) ? 500 : 0);
     this.queue = this.queue.then(async () => {
       await new Promise((resolve) => setTimeout(resolve, doneMs - performance.now()));
       if (this.state === "closed") return;
@@ -84,6 +86,7 @@ beforeEach(() => {
   vi.useFakeTimers();
   vi.stubGlobal("VideoDecoder", FakeDecoder);
   vi.stubGlobal("EncodedVideoChunk", Object);
+  vi.stubGlobal("navigator", { hardwareConcurrency: 8 });
 });
 afterEach(() => vi.useRealTimers());
 
@@ -101,13 +104,14 @@ class Player {
   /** For each picture delivered, the unit behind each image, the base first. */
   readonly shown: string[][] = [];
   level: Level = 2;
+  near: number[] = [];
   private wanted: number[] = [];
   private frame = 0;
   private readonly pipeline = new Pipeline(
     TAKE,
     "avc1",
     this.device,
-    () => this.wanted,
+    () => ({ inView: this.wanted, near: this.near }),
     (decoded) => {
       this.shown.push(imagesOf(decoded).map((image) => (image as { name?: string }).name ?? ""));
       queueMicrotask(() => this.pipeline.onTaken());
@@ -157,6 +161,27 @@ test("a tile is entered by its chain, and then costs only the units that its dec
   await player.play(1, [1]);
   expect(fedOf(TOP_OF_1)).toEqual([0, 4, 6, 7, 8, 10, 11]);
   expect(fedOf(trackOf(2, 2))).toEqual([]);
+});
+
+test("a tile beside the view is decoded only while its every frame comes", async () => {
+  const player = new Player();
+  player.near = [1];
+  for (let frame = 0; frame < 12; frame++) {
+    player.level = frame % 4 ? 0 : 2;
+    await player.play(1, []);
+  }
+  expect([fedOf(TOP_OF_1), player.tiles]).toEqual([[], [1]]);
+});
+
+test("tiles that enter at once take turns, the most needed first, and show the low level meanwhile", async () => {
+  const player = new Player();
+  await player.play(7, []);
+  await player.play(1, TILES);
+  const levels = TILES.map((tile) => (fedOf(trackOf(tile, 2)).length > 0 ? "top" : "low"));
+  expect(levels.join(" ")).toMatch(/^(top )+(low ?)+$/);
+  expect((await player.play(20, TILES)).at(-1)?.slice(1).sort()).toEqual(
+    TILES.map((tile) => `${trackOf(tile, 2)}/27`).sort(),
+  );
 });
 
 test("a decoder error costs one tile until its next keyframe, which is decoded in software", async () => {
@@ -242,14 +267,24 @@ test.each([1, 3])(
   },
 );
 
+test("decoders that are fast, but give each frame late, are not limited", async () => {
+  platform.latencyMs = 25;
+  const player = new Player();
+  await player.play(300, [0, 1, 2, 3]);
+  expect([player.tiles, player.device.pixels.rate]).toEqual([[0, 1, 2, 3], 0]);
+});
+
 test("a device that takes too long over its pictures is held to what it decodes in less time", async () => {
   platform.frameMs = 5;
   const player = new Player();
-  await player.play(90, [0, 1, 2]);
+  await player.play(90, [0]);
   expect(player.device.pixels.rate).toBe(0);
+  // A relay hears of the limit as soon as a turn would exceed it.
+  await player.play(150, [0, 1, 2]);
+  expect(player.device.pixels.rate / 200e6).toBeGreaterThan(0.7);
   await player.play(45, TILES);
   // It decodes 200 frames of a megapixel in a second.
-  expect(player.device.pixels.rate / 200e6).toBeCloseTo(0.7, 1);
+  expect(player.device.pixels.rate / 200e6).toBeCloseTo(0.5, 1);
 });
 
 test("a device that is too slow even for the lowest level leaves out the tiles least needed", async () => {

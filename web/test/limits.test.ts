@@ -31,8 +31,8 @@ const changes = (levels: number[]) =>
 
 test("a slow device is at the highest level that fits within three seconds, and stays there", () => {
   for (const [throughput, level] of [
-    [270e6, 2],
-    [210e6, 1],
+    [330e6, 2],
+    [280e6, 1],
     [100e6, 0],
   ] as const) {
     expect(new Set(levelsOver(300, () => throughput).slice(6))).toEqual(new Set([level]));
@@ -40,20 +40,20 @@ test("a slow device is at the highest level that fits within three seconds, and 
 });
 
 test("a moment of overload changes nothing", () => {
-  expect(changes(levelsOver(30, (atS) => (atS % 3 === 0 ? 50e6 : 500e6)))).toBe(0);
+  expect(changes(levelsOver(30, (atS) => (atS % 3 === 0 ? 50e6 : 700e6)))).toBe(0);
 });
 
 test("a level that fits at rest, but not with turn after turn, is given up", () => {
-  expect(levelsOver(10, (atS) => (atS % 1.5 === 0 ? 150e6 : 300e6)).at(-1)).toBeLessThan(2);
+  expect(levelsOver(10, (atS) => (atS % 1.5 === 0 ? 180e6 : 360e6)).at(-1)).toBeLessThan(2);
 });
 
 test("the level comes back within two seconds of the device", () => {
-  const levels = levelsOver(20, (atS) => (atS < 10 ? 100e6 : 400e6));
+  const levels = levelsOver(20, (atS) => (atS < 10 ? 100e6 : 500e6));
   expect([levels[19], levels[24]]).toEqual([0, 2]);
 });
 
 test("a level that seems to fit and never does is tried ever more rarely", () => {
-  const levels = levelsOver(600, (_, level) => (level === 0 ? 210e6 : 120e6));
+  const levels = levelsOver(600, (_, level) => (level === 0 ? 290e6 : 120e6));
   expect(changes(levels.slice(-600))).toBeLessThanOrEqual(10);
   expect(changes(levels.slice(-600))).toBeGreaterThan(0);
 });

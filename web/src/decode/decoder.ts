@@ -61,6 +61,11 @@ export class Decoder {
     return this.jobs.length;
   }
 
+  /** The track that it was last fed. */
+  get track(): number | undefined {
+    return this.fed[0]?.track;
+  }
+
   /** For how long it has neither been fed nor given a frame. */
   get silentMs(): number {
     return performance.now() - this.activeMs;

@@ -61,15 +61,17 @@ export interface PixelLimit {
   readonly raisedMs: number | undefined;
 }
 
-/** The load that the rate is set for. The rest is for drawing, and for the chains of a turn. */
-const TARGET_LOAD = 0.7;
-const OVERUSE = 0.85;
-const UNDERUSE = 0.6;
+/** The load that the rate is set for. A turn about doubles it for half a second. */
+const TARGET_LOAD = 0.5;
+/** Above this load the rate is cut. */
+const OVERUSE = 0.7;
+/** Below this load the rate may be raised. */
+const UNDERUSE = 0.4;
 /**
  * The time constant of the smoothing, and the most that one sample counts for. The first picture,
  * or one turn, overloads any device for a moment.
  */
-const SMOOTHING = { spanMs: 1200, mostLoad: 1.5 };
+const SMOOTHING = { spanMs: 1200, mostLoad: 1.2 };
 /** A cut leaves at most this share of the rate, so that overuse that goes on is cut further. */
 const CUT = 0.8;
 /** A rise smaller than this factor is not worth the risk of a change of level. */
@@ -101,6 +103,10 @@ export function afterLoad(limit: PixelLimit, sample: LoadSample): PixelLimit {
       rate: limit.rate ? Math.min(fitting, Math.ceil(limit.rate * CUT)) : fitting,
       waitMs: raisedMs === undefined ? waitMs : Math.min(waitMs * BACKOFF, longest),
     };
+  }
+  // A turn about doubles the work, so a relay must hear of the limit before it is reached.
+  if (limit.rate === 0 && Math.min(load, sample.load) > UNDERUSE && sample.load < OVERUSE) {
+    return { ...NO_PIXEL_LIMIT, rate: Math.ceil(throughput * OVERUSE), load };
   }
   if (underusedMs >= waitMs && limit.rate > 0 && fitting > limit.rate * LEAST_RISE) {
     return { ...NO_PIXEL_LIMIT, rate: fitting, waitMs, raisedMs: 0 };

@@ -14,6 +14,8 @@ export class LoadMeter {
   private pictures = 0;
   /** The fewest frames that the base's decoder has kept to itself. */
   private keptBack = Number.POSITIVE_INFINITY;
+  /** The least time that the base has taken. It is so small that this is the decoders' fixed latency. */
+  private latencyMs = Number.POSITIVE_INFINITY;
 
   /** `pixels` counts those decoded so far. */
   constructor(
@@ -32,8 +34,9 @@ export class LoadMeter {
     this.changedMs = nowMs;
   }
 
-  /** Notes that the base's decoder has given a frame, and still has so many to give. */
-  onBase(pending: number): void {
+  /** Notes that the base's decoder has given a frame after so long, and still has so many to give. */
+  onBase(tookMs: number, pending: number): void {
+    this.latencyMs = Math.min(this.latencyMs, tookMs);
     this.keptBack = Math.min(this.keptBack, pending);
   }
 
@@ -43,7 +46,9 @@ export class LoadMeter {
     if (spanMs < SAMPLE_MS) return undefined;
     this.onHeld(nowMs, this.held);
     // A picture that a decoder keeps back until it is fed the next is not being worked on.
-    const busyMs = this.heldMs.slice(this.keptBack + 1).reduce((sum, span) => sum + span, 0);
+    const heldMs = this.heldMs.slice(this.keptBack + 1).reduce((sum, span) => sum + span, 0);
+    // Latency that no lower level would shorten is not load: hardware has much of it.
+    const busyMs = heldMs - (this.keptBack === 0 ? this.pictures * this.latencyMs : 0);
     const load = busyMs / (this.pictures * this.frameMs);
     const throughput = ((pixels - this.pixels) * 1000) / busyMs;
     this.heldMs = [];

@@ -1,17 +1,23 @@
 /** Decodes whole pictures: the base and the tiles in sight, all of one frame. */
 
-import { BASE, type Level, type Picture, type Take, trackOf, type Unit } from "../media";
+import { BASE, LEVELS, type Level, type Picture, type Take, trackOf, type Unit } from "../media";
 import type { Decoder } from "./decoder";
 import { type Image, pixelsOf, release } from "./image";
 import { afterLoad, type Device, imagesThatFit } from "./limits";
 import { LoadMeter } from "./load";
 import { Pool } from "./pool";
 import { UnitBuffer } from "./units";
+import type { Wanted } from "./wanted";
 
 /** How long after its base a picture waits for a tile that is showing, which would else flicker. */
 const TILE_TIMEOUT_MS = 150;
 /** A tile's first chain is long, and a picture waits for it only this share of a frame interval. */
 const ENTRY_TIMEOUT_FRAMES = 0.5;
+/**
+ * How many tiles' chains are decoded at once, above the low level. More would take the cores from the
+ * tiles that are showing, and most of those that a turn sweeps over are soon out of view again.
+ */
+const maxEntering = () => Math.ceil(navigator.hardwareConcurrency / 2);
 /**
  * How many pictures are decoded at once. The least serves a decoder that gives each frame only when
  * it has been fed the next. Some keep back more.
@@ -40,6 +46,7 @@ export const imagesOf = ({ base, tiles }: Decoded) => [
 /** A picture that is being decoded. */
 interface Job {
   readonly frame: number;
+  readonly beganMs: number;
   /** Null if it could not be decoded. */
   base?: Image | null;
   readonly tiles: Map<number, { level: Level; image: Image }>;
@@ -55,22 +62,25 @@ export class Pipeline {
   readonly pool: Pool;
   private meter: LoadMeter;
   private waiting: Picture | undefined;
+  /** The levels of the last two pictures that were offered, the newer first. */
+  private offered: Picture["levels"][] = [];
   private jobs: Job[] = [];
   private depth = DEPTH.least;
   private undrawn = 0;
   /** The tiles of the newest picture whose decoders have finished a chain of theirs. */
   private readonly entered = new Set<number>();
+  /** The decoders that are at work on their first chain of a track above the low level. */
+  private readonly entering = new Set<Decoder>();
   /** For each track, the size of its last image. */
   private readonly pixels = new Map<number, number>();
   /** For each track, the keyframe of the last chain that would not decode. */
   private readonly spoiled = new Map<number, Unit>();
 
-  /** `wanted` lists the tiles to decode, the most needed first. */
   constructor(
     readonly take: Take,
     codec: string,
     private readonly device: Device,
-    private readonly wanted: () => Iterable<number>,
+    private readonly wanted: () => Wanted,
     private readonly deliver: (decoded: Decoded) => void,
   ) {
     this.units = new UnitBuffer(take.maxChainFrames);
@@ -81,6 +91,7 @@ export class Pipeline {
   /** Takes in a picture that is due. Its units are in the buffer. */
   offer(picture: Picture): void {
     this.waiting = picture;
+    this.offered = [picture.levels, ...this.offered.slice(0, 1)];
     const sample = this.meter.sample(performance.now(), this.pool.pixels);
     if (sample) this.device.pixels = afterLoad(this.device.pixels, sample);
     this.watchForSilence();
@@ -143,18 +154,45 @@ export class Pipeline {
   private begin({ frame, levels }: Picture): void {
     const chain = this.units.chain(BASE, frame);
     if (!chain) return;
-    const job: Job = { frame, tiles: new Map(), awaited: new Set(), isHurried: false };
+    const job: Job = {
+      frame,
+      beganMs: performance.now(),
+      tiles: new Map(),
+      awaited: new Set(),
+      isHurried: false,
+    };
     this.jobs.push(job);
     const { base } = this.pool;
     void base.decode(chain).then((image) => this.onBase(job, base, image));
     const assigned = this.pool.assign(this.choose(levels));
     for (const tile of this.entered) if (!assigned.has(tile)) this.entered.delete(tile);
-    for (const [tile, decoder] of assigned) this.beginTile(job, tile, levels[tile] ?? 0, decoder);
+    for (const [tile, decoder] of assigned) {
+      const level = this.levelNow(frame, tile, levels[tile] ?? 0, decoder);
+      if (level !== undefined) this.beginTile(job, tile, level, decoder);
+    }
+  }
+
+  /**
+   * The level at which to decode a tile for one frame, given the `best` that has arrived. While too many
+   * chains are being decoded, it stays at its level, takes the low one, or if it is not showing, waits.
+   */
+  private levelNow(frame: number, tile: number, best: Level, decoder: Decoder): Level | undefined {
+    const busy = [...this.entering].filter((it) => it.silentMs < TILE_TIMEOUT_MS);
+    if (busy.length < maxEntering()) return best;
+    const cheap = LEVELS.findLast((level) => {
+      const track = trackOf(tile, level);
+      const isCheap = level === 0 || track === decoder.track;
+      return level <= best && isCheap && this.units.chain(track, frame);
+    });
+    return cheap ?? (this.entered.has(tile) ? best : undefined);
   }
 
   /** The tiles to decode, the most needed first. */
   private choose(levels: Picture["levels"]): number[] {
-    const tiles = [...this.wanted()].filter((tile) => levels[tile] != null);
+    const { inView, near } = this.wanted();
+    // Beside the view a relay sends only reference frames, which are decoded if a chain needs them.
+    const flowing = near.filter((tile) => this.offered[1]?.[tile] === levels[tile]);
+    const tiles = [...inView, ...flowing].filter((tile) => levels[tile] != null);
     if (tiles.some((tile) => levels[tile] !== 0)) return tiles;
     const tracks = [BASE, ...tiles.map((tile) => trackOf(tile, 0))];
     const pixels = tracks.map((track) => this.pixels.get(track) ?? 0);
@@ -172,7 +210,10 @@ export class Pipeline {
     if (!keyframe || this.spoiled.get(track) === keyframe) return;
     if (decoder.pending >= this.depth) return;
     job.awaited.add(tile);
+    const isEntry = level > 0 && track !== decoder.track;
+    if (isEntry) this.entering.add(decoder);
     void decoder.decode(chain).then((image) => {
+      if (isEntry) this.entering.delete(decoder);
       if (image) this.pixels.set(track, pixelsOf(image));
       if (image) this.entered.add(tile);
       else if (decoder.isBroken) this.spoiled.set(track, keyframe);
@@ -190,7 +231,7 @@ export class Pipeline {
     }
     job.base = image ?? null;
     if (image) this.pixels.set(BASE, pixelsOf(image));
-    if (image) this.meter.onBase(decoder.pending);
+    if (image) this.meter.onBase(performance.now() - job.beganMs, decoder.pending);
     if (decoder.pending === 0) this.depth = DEPTH.least;
     this.advance();
     if (!this.jobs.includes(job)) return;

@@ -8,11 +8,18 @@ const MARGIN_DEG = 5;
 /** Tiles where the head will be after this long are decoded too: it is the time to decode a chain. */
 const LEAD_MS = 100;
 
-/**
- * Makes a function that is called for each picture. It lists the tiles in view, the largest first,
- * and then those that are about to be.
- */
-export function tileChooser(layout: Layout): (now: Viewport) => Set<number> {
+/** A tile with less of the view than this counts as beside it, as it does for a relay. */
+const SLIVER = 0.02;
+
+/** The tiles worth decoding, each list with the largest first. */
+export interface Wanted {
+  readonly inView: readonly number[];
+  /** Those that are about to come into view. */
+  readonly near: readonly number[];
+}
+
+/** Makes a function that is called for each picture. */
+export function tileChooser(layout: Layout): (now: Viewport) => Wanted {
   const [inView, ahead, around] = [
     cachedCoverage(layout),
     cachedCoverage(layout),
@@ -28,10 +35,10 @@ export function tileChooser(layout: Layout): (now: Viewport) => Set<number> {
     );
     before = { gaze: now.gaze, atMs };
     const wider: Fov = [now.fov[0] + 2 * MARGIN_DEG, now.fov[1] + 2 * MARGIN_DEG];
-    return new Set([
-      ...inView(now.gaze, now.fov).keys(),
-      ...ahead(expected, wider).keys(),
-      ...around(now.gaze, wider).keys(),
-    ]);
+    const seen = [...inView(now.gaze, now.fov)].flatMap(([tile, share]) =>
+      share > SLIVER ? [tile] : [],
+    );
+    const near = new Set([...ahead(expected, wider).keys(), ...around(now.gaze, wider).keys()]);
+    return { inView: seen, near: [...near].filter((tile) => !seen.includes(tile)) };
   };
 }

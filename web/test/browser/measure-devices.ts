@@ -1,9 +1,11 @@
 /**
  * Measures Chromium on one core, and on half of one: the level that it settles at by itself, beside
- * each level forced by hand. `make measure-devices` runs it. Arguments go to `publish`. Linux only.
+ * each level forced by hand. `make measure-devices` runs it. Arguments go to `publish`. Linux only,
+ * and as root for less than a whole core.
  */
 
-import { execFileSync } from "node:child_process";
+import assert from "node:assert";
+import { execFileSync, spawn } from "node:child_process";
 import { availableParallelism } from "node:os";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Browser, chromium } from "playwright-core";
@@ -38,8 +40,8 @@ const LEVELS = ["low", "middle", "top"];
 /** A device keeps up if it draws this many frames a second, and no picture stands for longer. */
 const SMOOTH = { fps: 27, gapMs: 200 };
 const SETTLE_MS = 5000;
-/** A share of a core is had by stopping the browser for the rest of each such period. */
-const PERIOD_MS = 10;
+/** A share of a core is had by keeping it busy for the rest of each such period. */
+const PERIOD_MS = 4;
 
 /** Runs in the page. Without a GPU, drawing would take the whole core. */
 function stubDrawing(): void {
@@ -57,6 +59,16 @@ function stubDrawing(): void {
   );
 }
 
+/** Runs in a process of its own, for as long as its parent does. */
+function occupy(busyMs: number, periodMs: number): void {
+  const [parent, never] = [process.ppid, new Int32Array(new SharedArrayBuffer(4))];
+  while (process.ppid === parent) {
+    const startMs = performance.now();
+    while (performance.now() - startMs < busyMs);
+    Atomics.wait(never, 0, 0, periodMs - busyMs);
+  }
+}
+
 /** Starts a Chromium that has a share of one core. */
 async function launchSlow(share: number): Promise<{ browser: Browser; stop(): Promise<void> }> {
   const pin = (...args: string[]) =>
@@ -64,20 +76,13 @@ async function launchSlow(share: number): Promise<{ browser: Browser; stop(): Pr
   const mask = String(pin().match(/\S+$/m));
   pin("-c", CORE);
   const server = await chromium.launchServer(chromiumOptions()).finally(() => pin(mask));
-  const group = -Number(server.process().pid);
-  let isRunning = true;
-  const ration = async () => {
-    while (isRunning && share < 1) {
-      process.kill(group, "SIGSTOP");
-      await sleep(PERIOD_MS * (1 - share));
-      process.kill(group, "SIGCONT");
-      await sleep(PERIOD_MS * share);
-    }
-  };
-  const rationed = ration();
+  // Stopping the browser by signals would wake each of its threads twice in every period.
+  const script = `(${occupy})(${PERIOD_MS * (1 - share)}, ${PERIOD_MS})`;
+  const command = ["--fifo", "1", "taskset", "-c", CORE, process.execPath, "-e", script];
+  const rival = share < 1 ? spawn("chrt", command, { stdio: "inherit" }) : undefined;
+  rival?.on("exit", (code) => code && assert.fail("a share of a core takes real-time priority"));
   const stop = async () => {
-    isRunning = false;
-    await rationed;
+    rival?.kill();
     await server.close();
   };
   return { browser: await chromium.connect(server.wsEndpoint()), stop };

@@ -16,8 +16,6 @@ use super::params::params;
 const INCUMBENCY: f32 = 2.0;
 /// A tile is raised for its own sake only if this much of it is in the viewport.
 const WELL_SEEN: f32 = 0.25;
-/// Entering a track means decoding its chain, which adds about this share to its first second.
-const CHAIN_DECODING: f32 = 0.3;
 /// The keyframes and reference frames of a track are about this share of its bits.
 const REFERENCE_SHARE: f32 = 0.7;
 
@@ -174,7 +172,6 @@ impl Item {
             let bitrate = offer.bitrate - below.bitrate;
             // A step can only follow the one below it, so it is never ranked above that.
             efficiency = efficiency.min(worth / bitrate.max(1.0));
-            let decoding = offer.pixel_rate * if is_held { 1.0 } else { 1.0 + CHAIN_DECODING };
             steps.push(Step {
                 item,
                 from,
@@ -184,7 +181,7 @@ impl Item {
                 pixel_rate: if from.is_none() || (self.offers.is_measured && !self.is_in_view()) {
                     0.0
                 } else {
-                    decoding - below.pixel_rate
+                    offer.pixel_rate - below.pixel_rate
                 },
                 merit: if need == Need::Focus {
                     look + self.share() - 2.0 * to.index() as f32

@@ -11,6 +11,7 @@ mod offers;
 pub mod params;
 mod predict;
 mod request;
+mod slow_decoder;
 
 use std::sync::Arc;
 
@@ -32,6 +33,7 @@ use self::params::params;
 use self::predict::Forecast;
 pub(super) use self::predict::Predictor;
 pub(super) use self::request::{Purpose, TileRequest};
+use self::slow_decoder::EntryLimiter;
 use super::history::SendHistory;
 
 /// A plan is kept while the forecast stays the same and the bandwidth within this share, but for no
@@ -78,6 +80,7 @@ pub(super) struct Plan {
     /// A field of view, and the most tiles that its focus has.
     widest_focus: Option<([u8; 2], usize)>,
     link: LinkHistory,
+    entries: EntryLimiter,
     /// The tiles that were given a level.
     levels: Vec<(Tile, Level)>,
     /// The level that the link affords the whole focus.
@@ -95,6 +98,7 @@ impl Plan {
             points: TilePoints::shared(take.layout),
             widest_focus: None,
             link: LinkHistory::new(now),
+            entries: EntryLimiter::new(now),
             levels: Vec::new(),
             focus: Level::Low,
             before_rise: (Level::Low, now),
@@ -139,6 +143,7 @@ impl Plan {
         let budget = budget(it, link, &items);
         self.choose_focus_level(it, &budget);
         knapsack::fill(&mut items, self.focus, budget);
+        self.entries.apply(it.now, &mut items, it.view.limits.pixel_rate, it.forecast.is_resting());
         if it.forecast.is_resting() && it.has_errors() {
             knapsack::cap_unseen(&mut items, it);
         } else if it.forecast.is_resting() {

@@ -208,6 +208,17 @@ fn a_slow_decoder_lowers_levels_before_it_loses_tiles() {
 }
 
 #[test]
+fn a_slow_decoder_enters_tiles_at_the_low_level_and_raises_one_at_a_time() {
+    let mut viewer = Viewer::new(Limits { pixel_rate: 75_000_000, ..Limits::default() });
+    viewer.view.fov_deg = [60, 60];
+    viewer.watch(25.0, 3000).view.gaze.yaw_deg = 180.0;
+    let raised = |viewer: &Viewer| viewer.plan.levels.iter().filter(|it| it.1 > Low).count();
+    assert_eq!(raised(viewer.watch(25.0, 100)), 1);
+    assert!(viewer.plan.levels.len() >= 4);
+    assert!(raised(viewer.watch(25.0, 2000)) >= 4);
+}
+
+#[test]
 fn a_small_window_gets_no_more_detail_than_it_can_show() {
     let levels = [3.0, 10.0, 20.0].map(|pixels_per_deg| {
         let mut viewer = Viewer::new(Limits { pixels_per_deg, ..Limits::default() });
