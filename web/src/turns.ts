@@ -17,8 +17,8 @@ const SOFT_SHARE = 0.05;
 /** The focus is the part of the view this near the gaze. */
 export const FOCUS_RADIUS_DEG = 30;
 
-/** The level that a turn is to reach, given how many tiles its focus touches. */
-export type Owed = (focusTiles: number) => number;
+/** The level that a turn is to reach, given how many tiles its focus touches when its clock starts. */
+export type Owed = (focusTiles: number, atMs: number) => number;
 
 /** What the screen shows at one moment. */
 export interface Moment {
@@ -66,7 +66,7 @@ export class TurnMeter {
     if (this.turned) {
       this.turns.push({
         startMs: now.atMs,
-        owed: this.owed(focus.size),
+        owed: this.owed(focus.size, now.atMs),
         sharpSinceMs: undefined,
         heldMs: 0,
       });

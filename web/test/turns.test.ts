@@ -10,18 +10,18 @@ import { TAKE } from "./take";
 type LevelAt = (atMs: number) => Level | undefined;
 
 /** The head turns 90 degrees from 100 to 300 ms, so over 50 ms it is slow from 340 ms. */
-function drawsOf(levelAt: LevelAt): Drawn[] {
+function drawsOf(levelAt: LevelAt, linkRate = 0): Drawn[] {
   return Array.from({ length: 301 }, (_, step) => {
     const [atMs, level] = [step * 10, levelAt(step * 10)];
     const levels =
       level === undefined ? [] : [...Array(32).keys()].map((tile) => [tile, level] as const);
     const along = gaze(clamp((atMs - 100) * 0.45, 0, 90), 0);
-    return { atMs, frame: Math.floor(atMs / 40), gaze: along, fov: [90, 90], levels };
+    return { atMs, frame: Math.floor(atMs / 40), linkRate, gaze: along, fov: [90, 90], levels };
   });
 }
 
 const turnWith = (linkMbps: number, levelAt: LevelAt) =>
-  turnsOf(TAKE, drawsOf(levelAt), owedBy(TAKE, linkMbps * 1e6));
+  turnsOf(TAKE, drawsOf(levelAt), owedBy(TAKE, drawsOf(levelAt, linkMbps * 1e6)));
 
 test("the clock runs from when the head slows until the owed level shows", () => {
   const rising = (atMs: number) => (atMs < 400 ? undefined : atMs < 500 ? 1 : 2);

@@ -10,6 +10,8 @@ import { FOCUS_RADIUS_DEG, type Owed, TurnMeter } from "../../src/turns";
 export interface Drawn {
   readonly atMs: number;
   readonly frame: number;
+  /** The throttle's rate, in bits a second. */
+  readonly linkRate: number;
   readonly gaze: Gaze;
   readonly fov: Fov;
   readonly levels: readonly (readonly [tile: number, level: Level])[];
@@ -18,6 +20,8 @@ export interface Drawn {
 declare global {
   /** The redraws that have not been collected. */
   var drawn: Drawn[];
+  /** The rate that {@link throttle} last set. */
+  var linkRate: number | undefined;
 }
 
 /** A picture that has stood for a frame interval and this long is frozen, and so not sharp. */
@@ -31,10 +35,35 @@ export function startRecording(page: Page): Promise<void> {
     globalThis.drawn = [];
     viewer.on("draw", ({ frame }) => {
       const { gaze, fov } = viewer.eye;
-      drawn.push({ atMs: performance.now(), frame, gaze, fov, levels: [...viewer.levels] });
+      const linkRate = globalThis.linkRate ?? 0;
+      drawn.push({
+        atMs: performance.now(),
+        frame,
+        linkRate,
+        gaze,
+        fov,
+        levels: [...viewer.levels],
+      });
     });
   });
 }
+
+/** Plays a link whose rate steps to a uniform draw from a range, every 2 to 5 s. */
+export function throttle(page: Page, leastMbps: number, mostMbps: number, rttMs: number) {
+  const play = (link: { leastMbps: number; mostMbps: number; rttMs: number }) => {
+    const step = () => {
+      const mbps = link.leastMbps + Math.random() * (link.mostMbps - link.leastMbps);
+      viewer.throttle(mbps, link.rttMs);
+      globalThis.linkRate = mbps * 1e6;
+      setTimeout(step, 2000 + Math.random() * 3000);
+    };
+    step();
+  };
+  return page.evaluate(play, { leastMbps, mostMbps, rttMs });
+}
+
+const between = (draws: readonly Drawn[], fromMs: number, toMs: number) =>
+  draws.filter(({ atMs }) => atMs >= fromMs && atMs <= toMs);
 
 /** The redraws since the last call. */
 export const collect = (page: Page) => page.evaluate(() => drawn.splice(0));
@@ -44,15 +73,15 @@ export const collect = (page: Page) => page.evaluate(() => drawn.splice(0));
  * and rests for 0.9 to 1.7 s. A drag then stops dead, and a fling lets go and glides.
  */
 export async function turnByMouse(page: Page, way: "drag" | "fling"): Promise<void> {
-  const between = (low: number, high: number) => low + Math.random() * (high - low);
+  const uniform = (low: number, high: number) => low + Math.random() * (high - low);
   const { width = 0, height = 0 } = page.viewportSize() ?? {};
   const { gaze, fov } = await page.evaluate(() => ({ gaze: viewer.eye.gaze, fov: viewer.eye.fov }));
   const pixelDeg = degrees(2 * Math.tan((fov[0] * Math.PI) / 360)) / width;
   // A fling's glide goes about as far again.
   const share = way === "fling" ? 0.5 : 1;
   const across =
-    Math.min(between(70, 110) / pixelDeg, 0.95 * width) * share * Math.sign(between(-1, 1));
-  const down = ((between(-20, 20) - gaze.pitchDeg) / pixelDeg) * share;
+    Math.min(uniform(70, 110) / pixelDeg, 0.95 * width) * share * Math.sign(uniform(-1, 1));
+  const down = ((uniform(-20, 20) - gaze.pitchDeg) / pixelDeg) * share;
   const moveTo = (done: number) =>
     page.mouse.move(width / 2 + across * (done - 0.5), height / 2 + down * (done - 0.5));
   await moveTo(0);
@@ -63,23 +92,28 @@ export async function turnByMouse(page: Page, way: "drag" | "fling"): Promise<vo
   }
   if (way === "drag") await sleep(200);
   await page.mouse.up();
-  await sleep(between(900, 1700));
+  await sleep(uniform(900, 1700));
 }
 
 /** The level that a link owes: the highest at which the base and the focus's tiles fit. */
-export function owedBy({ layout, baseRate, levelRates }: Take, linkRate: number): Owed {
+export function owedBy({ layout, baseRate, levelRates }: Take, draws: readonly Drawn[]): Owed {
   const tilesAt = (yawDeg: number) =>
     coverage(layout, { yawDeg, pitchDeg: 0 }, [90, 90], FOCUS_RADIUS_DEG).size;
   const horizonTiles = Math.max(...Array.from({ length: 24 }, (_, step) => tilesAt(step * 4)));
-  const fits = (rate: number, tiles: number, share: number) =>
-    baseRate + (rate * tiles) / layout.tiles.length <= share * linkRate;
-  return (focusTiles) =>
-    Math.max(
-      0,
-      levelRates.findLastIndex(
-        (rate) => fits(rate, horizonTiles, 0.7) && fits(rate, focusTiles, 0.9),
-      ),
-    );
+  return (focusTiles, atMs) => {
+    const linkRate = Math.min(...between(draws, atMs - 1000, atMs + 500).map((it) => it.linkRate));
+    const fits = (rate: number, tiles: number, share: number) =>
+      baseRate + (rate * tiles) / layout.tiles.length <= share * linkRate;
+    const isOwed = (rate: number) => fits(rate, horizonTiles, 0.7) && fits(rate, focusTiles, 0.9);
+    return Math.max(0, levelRates.findLastIndex(isOwed));
+  };
+}
+
+/** Whether a tile that has fallen to `level` did so because the link had, and then stayed down. */
+function isExcused(draws: readonly Drawn[], now: Drawn, tile: number, level: number): boolean {
+  const highest = Math.max(...between(draws, now.atMs - 1500, now.atMs).map((it) => it.linkRate));
+  const hasRisen = (it: Drawn) => (new Map(it.levels).get(tile) ?? -1) > level;
+  return now.linkRate < 0.9 * highest && !between(draws, now.atMs, now.atMs + 1000).some(hasRisen);
 }
 
 /** Each turn's time to sharp in milliseconds, which is infinite if it never was. */
@@ -114,7 +148,8 @@ export function eyeOf({ layout, fps }: Take, draws: readonly Drawn[]) {
     for (const [tile, share] of coverage(layout, now.gaze, now.fov)) {
       const level = levels.get(tile) ?? -1;
       shares[level + 1] = Number(shares[level + 1]) + (share * stoodMs) / spanMs;
-      if (isStill && level < (earlier.get(tile) ?? -1)) falls += share;
+      const hasFallen = isStill && level < (earlier.get(tile) ?? -1);
+      if (hasFallen && !isExcused(draws, now, tile, level)) falls += share;
     }
     if (isStill) stillMs += stoodMs;
   }

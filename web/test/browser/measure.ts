@@ -16,6 +16,7 @@ import {
   quantile,
   row,
   startRecording,
+  throttle,
   turnByMouse,
   turnsOf,
 } from "./eye";
@@ -24,23 +25,26 @@ import { launch, openPage, settled, startDemo } from "./harness";
 const TURNS = Number(process.env.TURNS ?? 30);
 const KILLS = Number(process.env.KILLS ?? 3);
 const VIEWPORT = { width: 1280, height: 720 };
-/** Each is Mbit/s, and milliseconds of round trip. */
-const LINKS = (process.env.LINKS ?? "25/40 8/40 4/150")
-  .split(" ")
-  .map((link) => link.split("/").map(Number));
+/** Each is Mbit/s, or a range of them to swing in, and milliseconds of round trip. */
+const LINKS = (process.env.LINKS ?? "25/40 8/40 3-25/40 4/150").split(" ");
+const WAYS = (["drag", "fling"] as const).filter((way) => (process.env.WAYS ?? way).includes(way));
 /** More settings for the page, such as `delay=shortest`. */
 const SETTINGS = process.env.SETTINGS ?? "";
 
-async function measureTurns(page: Page, mbps: number, way: "drag" | "fling"): Promise<string[]> {
+async function measureTurns(page: Page, way: "drag" | "fling"): Promise<string[]> {
   const take = (await page.evaluate(() => viewer.take)) as Take;
   await collect(page);
   for (let turn = 0; turn < TURNS; turn++) await turnByMouse(page, way);
   await sleep(1500);
   const draws = await collect(page);
-  const sharpMs = turnsOf(take, draws, owedBy(take, mbps * 1e6));
+  const sharpMs = turnsOf(take, draws, owedBy(take, draws));
+  const coveredMs = turnsOf(take, draws, () => 0);
+  const inTime = (spansMs: number[]) =>
+    `${spansMs.filter((spanMs) => spanMs <= 150).length} of ${spansMs.length}`;
   const { fps, stallMsPerMin, flickerPerMin, shares } = eyeOf(take, draws);
   return [
-    `${sharpMs.filter((spanMs) => spanMs <= 150).length} of ${sharpMs.length}`,
+    inTime(coveredMs),
+    inTime(sharpMs),
     ...[0.5, 0.9].map((share) => inMs(quantile(sharpMs, share))),
     fps.toFixed(1),
     stallMsPerMin.toFixed(0),
@@ -72,7 +76,8 @@ try {
   header(
     "Link",
     "Turn",
-    "Within 150 ms",
+    "Above the base in 150 ms",
+    "At the owed level in 150 ms",
     "Median",
     "p90",
     "Frames/s",
@@ -82,17 +87,21 @@ try {
     "Low, middle, top",
     "Freezes, ms",
   );
-  for (const [mbps = 0, rttMs = 0] of LINKS) {
+  for (const name of LINKS) {
+    const [range = "", rttMs] = name.split("/");
+    const [least = 0, most = least] = range.split("-").map(Number);
     const page = await openPage(browser, link.replace("?", `?${SETTINGS}&`), {
       viewport: VIEWPORT,
     });
-    await page.evaluate(([mbps, rttMs]) => viewer.throttle(mbps, rttMs), [mbps, rttMs]);
+    await throttle(page, least, most, Number(rttMs));
     await settled(page);
     await startRecording(page);
     await sleep(5000);
-    const name = `${mbps} Mbit/s, ${rttMs} ms`;
-    row(name, "drag", ...(await measureTurns(page, mbps, "drag")), "");
-    row(name, "fling", ...(await measureTurns(page, mbps, "fling")), await measureKills(page));
+    for (const way of WAYS) {
+      const cells = await measureTurns(page, way);
+      const freezes = way === WAYS.at(-1) ? await measureKills(page) : "";
+      row(`${range} Mbit/s, ${rttMs} ms`, way, ...cells, freezes);
+    }
     await page.close();
   }
 } finally {
