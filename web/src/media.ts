@@ -45,6 +45,8 @@ export interface Take {
 /** One frame that is due. Its base, and each tile named, have arrived with their whole chains. */
 export interface Picture {
   readonly frame: number;
+  /** When it was due, by `sharedNowMs`. */
+  readonly dueMs: number;
   /** For each tile, the level to draw over the base, if any. */
   readonly levels: readonly (Level | null)[];
 }

@@ -1,6 +1,6 @@
 /** What the three threads tell each other: the network's, the decoders' and the page's. */
 
-import type { Decoded } from "./decode/pipeline";
+import type { LivePicture } from "./decode/pipeline";
 import type { Limits, Picture, Take, Unit } from "./media";
 import type { RoomInput, RoomOutput } from "./room/types";
 import type { Fov, Gaze } from "./sphere";
@@ -141,4 +141,4 @@ export type DecodeCommand =
 /** From the decoders' thread to the page. A take comes this way to stay ahead of its pictures. */
 export type DecodeEvent =
   | { type: "take"; take: Take }
-  | { type: "decoded"; decoded: Decoded; limits: Omit<Limits, "pixelsPerDeg"> };
+  | { type: "decoded"; decoded: LivePicture; limits: Omit<Limits, "pixelsPerDeg"> };

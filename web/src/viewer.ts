@@ -1,8 +1,9 @@
 /** Shows a call on a canvas. It has no buttons and no words: those are the element's. */
 
 import { release } from "./decode/image";
-import { type Decoded, imagesOf } from "./decode/pipeline";
+import { imagesOf, type LivePicture } from "./decode/pipeline";
 import DecodeWorker from "./decode/worker?worker&inline";
+import { RenderQueue, sharedNowMs } from "./draw/queue";
 import { Surface } from "./draw/surface";
 import { bindControls } from "./input/controls";
 import { Eye } from "./input/eye";
@@ -34,6 +35,9 @@ const RELOAD_MS = 2000;
 const FROZEN_MS = 150;
 /** A longer gap between two redraws means that the page was hidden or asleep. */
 const MAX_TICK_MS = 500;
+
+/** The longest that a decoded picture waits, so that pictures are drawn evenly. */
+const MAX_HOLD_MS = 20;
 
 /** What a viewer tells its listeners. */
 export interface ViewerEvents {
@@ -78,8 +82,7 @@ export class Viewer {
   private toldStatus: Status | undefined;
   private net: Thread<NetCommand> | undefined;
   private decoder: Thread<DecodeCommand> | undefined;
-  /** The pictures that have been decoded since the last redraw. */
-  private readonly decoded: Decoded[] = [];
+  private readonly decoded: RenderQueue<LivePicture>;
   private learned = { decoders: 0, pixelRate: 0 };
   private meter: TurnMeter | undefined;
   private speaker: Speaker | undefined;
@@ -97,6 +100,7 @@ export class Viewer {
     const send = (input: RoomInput) => this.net?.postMessage({ type: "room", input });
     this.room = new Room(invitation, this.eye, send, this.life.signal);
     this.room.on("lookHere", ({ spot }) => this.headset?.lookAt(spot));
+    this.decoded = new RenderQueue(invitation.delay === "shortest" ? 0 : MAX_HOLD_MS);
     this.hasVideo = invitation.video ?? true;
     this.surface = Surface.open(canvas, this.life.signal);
     if (!isSecureContext) this.obstacle = "insecure";
@@ -256,7 +260,7 @@ export class Viewer {
   private onEvent(event: NetEvent | DecodeEvent): void {
     switch (event.type) {
       case "decoded":
-        this.decoded.push(event.decoded);
+        this.decoded.push(event.decoded, sharedNowMs());
         this.learned = event.limits;
         break;
       case "room":
@@ -329,11 +333,12 @@ export class Viewer {
     if (!this.headset) eye.glide(spanMs / 1000);
     eye.aspect = (canvas.clientWidth || 1) / (canvas.clientHeight || 1);
     this.look();
-    const newest = this.decoded.at(-1);
+    const due = this.decoded.take(sharedNowMs());
+    const newest = due.at(-1);
     if (newest) {
       surface.show(newest);
       this.shownMs = atMs;
-      this.discard();
+      this.discard(due);
     }
     const frame = this.headset ? this.headset.draw(this.grid) : surface.draw(eye, this.grid);
     if (frame !== undefined) this.emit("draw", { frame });
@@ -361,8 +366,9 @@ export class Viewer {
     }
   }
 
-  private discard(): void {
-    for (const decoded of this.decoded.splice(0)) {
+  /** Gives pictures back to the decoders: unless told which, all that wait. */
+  private discard(pictures = this.decoded.take(Number.POSITIVE_INFINITY)): void {
+    for (const decoded of pictures) {
       const images = imagesOf(decoded);
       images.forEach(release);
       const buffers = images.flatMap((image) => ("planes" in image ? [image.buffer] : []));

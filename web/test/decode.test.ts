@@ -138,7 +138,7 @@ class Player {
     this.wanted = wanted;
     for (let i = 0; i < frames; i++) {
       this.skip(1);
-      this.pipeline.offer({ frame: this.frame - 1, levels: TILES.map(() => this.level) });
+      this.pipeline.offer({ frame: this.frame - 1, dueMs: 0, levels: TILES.map(() => this.level) });
       await vi.advanceTimersByTimeAsync(FRAME_MS);
     }
     for (const names of this.shown.slice(before)) {

@@ -37,6 +37,9 @@ export interface Decoded {
   readonly tiles: ReadonlyMap<number, { readonly level: Level; readonly image: Image }>;
 }
 
+/** A decoded picture of the live call, and when it was due. */
+export type LivePicture = Decoded & Pick<Picture, "dueMs">;
+
 /** All of a picture's images. */
 export const imagesOf = ({ base, tiles }: Decoded) => [
   base,
@@ -46,6 +49,7 @@ export const imagesOf = ({ base, tiles }: Decoded) => [
 /** A picture that is being decoded. */
 interface Job {
   readonly frame: number;
+  readonly dueMs: number;
   readonly beganMs: number;
   /** Null if it could not be decoded. */
   base?: Image | null;
@@ -81,7 +85,7 @@ export class Pipeline {
     codec: string,
     private readonly device: Device,
     private readonly wanted: () => Wanted,
-    private readonly deliver: (decoded: Decoded) => void,
+    private readonly deliver: (decoded: LivePicture) => void,
   ) {
     this.units = new UnitBuffer(take.maxChainFrames);
     this.pool = new Pool(codec, device);
@@ -129,11 +133,11 @@ export class Pipeline {
   /** Delivers the pictures that are done, in order, and begins the next if there is room. */
   private advance(): void {
     for (let job = this.jobs[0]; job && this.isDone(job); job = this.jobs[0]) {
-      const { frame, base, tiles } = job;
+      const { frame, dueMs, base, tiles } = job;
       this.jobs.shift();
       if (base) {
         this.undrawn++;
-        this.deliver({ frame, base, tiles });
+        this.deliver({ frame, dueMs, base, tiles });
       } else {
         for (const { image } of tiles.values()) release(image);
       }
@@ -151,11 +155,12 @@ export class Pipeline {
     return [...awaited].every((tile) => isHurried && !this.entered.has(tile));
   }
 
-  private begin({ frame, levels }: Picture): void {
+  private begin({ frame, dueMs, levels }: Picture): void {
     const chain = this.units.chain(BASE, frame);
     if (!chain) return;
     const job: Job = {
       frame,
+      dueMs,
       beganMs: performance.now(),
       tiles: new Map(),
       awaited: new Set(),

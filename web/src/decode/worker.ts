@@ -9,7 +9,7 @@ import type { DecodeCommand, DecodeEvent, Viewport } from "../messages";
 import { gaze } from "../sphere";
 import { recycle, transferable } from "./image";
 import { type Device, NO_DECODER_LIMIT, NO_PIXEL_LIMIT } from "./limits";
-import { type Decoded, imagesOf, Pipeline } from "./pipeline";
+import { imagesOf, type LivePicture, Pipeline } from "./pipeline";
 import { tileChooser } from "./wanted";
 
 const device: Device = { decoders: NO_DECODER_LIMIT, pixels: NO_PIXEL_LIMIT };
@@ -20,7 +20,7 @@ const checks = new Map<string, Promise<boolean>>();
 let isHidden = false;
 let pipeline: Pipeline | undefined;
 
-function deliver(decoded: Decoded): void {
+function deliver(decoded: LivePicture): void {
   const limits = { decoders: device.decoders.most, pixelRate: device.pixels.rate };
   const event: DecodeEvent = { type: "decoded", decoded, limits };
   postMessage(event, { transfer: imagesOf(decoded).map(transferable) });

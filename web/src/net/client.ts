@@ -57,7 +57,7 @@ export type Output = { readonly bytes: Uint8Array<ArrayBuffer> } & (
   | RoomOutput
   | SnapshotOutput
   | ({ type: "unit" } & Unit)
-  | ({ type: "picture" } & Picture)
+  | ({ type: "picture" } & Omit<Picture, "dueMs">)
 );
 
 interface Exports {

@@ -1,5 +1,6 @@
 /** Runs the Rust viewer on the browser's clock and connections. */
 
+import { sharedNowMs } from "../draw/queue";
 import { type Picture, SOUND, type Unit } from "../media";
 import {
   type Invitation,
@@ -211,7 +212,7 @@ export class Driver {
         else if (this.units.push(output) >= MAX_UNSENT) this.postMedia();
         break;
       case "picture":
-        this.postMedia({ frame: output.frame, levels: output.levels });
+        this.postMedia({ frame: output.frame, dueMs: sharedNowMs(), levels: output.levels });
         this.post({ type: "due", frame: output.frame });
     }
   }

@@ -1,0 +1,37 @@
+/**
+ * Holds decoded pictures until it is their time to be drawn.
+ *
+ * Pictures are due evenly, but take unevenly long to decode: longest in a turn, when judder shows
+ * most. So each is drawn a steady render delay after it was due, as in WebRTC's `VCMTiming`.
+ */
+
+/** By how much the render delay shortens with each picture that was decoded sooner. */
+const SLEW_MS = 0.1;
+
+/** A moment in milliseconds, on a clock that all threads share. */
+export const sharedNowMs = () => performance.timeOrigin + performance.now();
+
+/** The pictures between the decoders and the canvas. */
+export class RenderQueue<Picture extends { readonly dueMs: number }> {
+  private readonly pictures: Picture[] = [];
+  /** The least and the most time that recent pictures took from being due to being decoded. */
+  private leastMs = Number.POSITIVE_INFINITY;
+  private delayMs = Number.NEGATIVE_INFINITY;
+
+  /** No picture is held for longer than `maxHoldMs`. */
+  constructor(private readonly maxHoldMs: number) {}
+
+  push(picture: Picture, nowMs: number): void {
+    const tookMs = nowMs - picture.dueMs;
+    this.leastMs = Math.min(this.leastMs + SLEW_MS, tookMs);
+    const mostMs = Math.max(this.delayMs - SLEW_MS, tookMs);
+    this.delayMs = Math.min(mostMs, this.leastMs + this.maxHoldMs);
+    this.pictures.push(picture);
+  }
+
+  /** Takes out the pictures whose time has come by `nowMs`, the oldest first. */
+  take(nowMs: number): Picture[] {
+    const last = this.pictures.findLastIndex(({ dueMs }) => dueMs + this.delayMs <= nowMs);
+    return this.pictures.splice(0, last + 1);
+  }
+}
