@@ -119,7 +119,7 @@ pub struct RoomState {
     pub audience: u32,
     /// How many look at each cell of [`HEAT_GRID`], row by row. Empty in a small call.
     pub heat: Vec<u32>,
-    /// Those who are listed: guides, then raised hands, then the rest.
+    /// Those who are listed: guides, then speakers, then raised hands, then the rest.
     pub participants: Vec<Participant>,
     /// The newest ruling about each participant that has one.
     pub rulings: Vec<VersionedRuling>,
@@ -203,7 +203,7 @@ impl RoomState {
         all.extend_from_slice(more);
         all.sort_by_key(|it| (it.id, it.gaze.is_none()));
         all.dedup_by_key(|it| it.id);
-        all.sort_by_key(|it| Reverse((it.role == Role::Guide, it.microphone, it.hand)));
+        all.sort_by_key(|it| Reverse((it.role, it.microphone, it.hand)));
         all.truncate(MAX_LISTED);
     }
 
@@ -242,8 +242,8 @@ pub struct RoomView {
     pub locked: bool,
     /// How many are watching; to two digits in a large call, unless the viewer is a guide.
     pub audience: u32,
-    /// Everyone in a small call. In a large one guides and open microphones, and for a guide the
-    /// raised hands too.
+    /// Everyone in a small call. In a large one guides, those who speak or point or have been
+    /// let speak, and for a guide the raised hands too.
     pub participants: Vec<Participant>,
     /// [`RoomState::heat`], for a guide.
     pub heat: Vec<u32>,

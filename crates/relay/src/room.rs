@@ -23,6 +23,9 @@ use crate::params::room::params;
 /// It protects the router, which has the limits for each participant.
 const SIGNAL_INTERVAL: TimeDelta = TimeDelta::ms(12);
 
+/// Longer than a pointer is shown, so that the list does not change with each.
+const LISTED_AFTER_POINTING: TimeDelta = TimeDelta::ms(10_000);
+
 /// How one of a viewer's two connections stands.
 #[derive(Clone, Copy)]
 pub(super) struct Attendance {
@@ -42,6 +45,8 @@ struct Attendee {
     /// What its token allows.
     token_role: Role,
     signals: RateLimit,
+    /// Until when it is listed for having pointed, so that its pointer has a name.
+    points_until: Time,
     told: Option<Told>,
 }
 
@@ -123,7 +128,8 @@ impl Room {
             id: viewer.into(),
             presence: Presence::default(),
             token_role: cx.shard.config.authority.role(token),
-            signals: RateLimit::new(cx.now, params().signal_burst),
+            signals: RateLimit::new(cx.now, params().speaker_timeout),
+            points_until: cx.now,
             told: None,
         });
         attendee.presence = presence;
@@ -164,6 +170,9 @@ impl Room {
         };
         if attendee.signals.allows(cx.now, SIGNAL_INTERVAL) && attendee.role(&self.known) >= needed
         {
+            if matches!(signal.body, SignalBody::Pointer(_)) {
+                attendee.points_until = cx.now + LISTED_AFTER_POINTING;
+            }
             let signal = Signal { from: attendee.id, ..signal };
             cx.shard.post_to_router(call, ShardMessage::SignalUp(call.clone(), signal));
         }
@@ -225,7 +234,7 @@ impl Room {
                     part.add_heat(gaze);
                 }
             }
-            listed.extend(self.entry(conn, viewer));
+            listed.extend(self.entry(cx.now, conn, viewer));
         }
         if part.is_large() {
             for participant in &mut listed {
@@ -239,7 +248,7 @@ impl Room {
     }
 
     /// A viewer's entry in the list, if it has one. In a large call no gaze leaves the shard.
-    fn entry(&self, conn: ConnId, viewer: Attendance) -> Option<Participant> {
+    fn entry(&self, now: Time, conn: ConnId, viewer: Attendance) -> Option<Participant> {
         let attendee = self.attendees.get(&conn)?;
         let (role, Presence { name, hand, microphone, .. }) =
             (attendee.role(&self.known), &attendee.presence);
@@ -247,6 +256,7 @@ impl Room {
         let stands_out = role == Role::Guide
             || hand
             || microphone
+            || now < attendee.points_until
             || self.known.ruling(attendee.id) == Some(Ruling::Allowed);
         if !viewer.is_present || (self.known.is_large() && !stands_out) {
             return None;
@@ -266,7 +276,7 @@ impl Room {
         }
         let mut public = RoomState { heat: Vec::new(), ..self.known.clone() };
         if public.is_large() {
-            public.participants.retain(|it| it.role == Role::Guide || it.microphone);
+            public.participants.retain(|it| it.role >= Role::Speaker);
             for participant in &mut public.participants {
                 participant.hand = false;
             }

@@ -37,7 +37,7 @@ export interface RoomView {
   readonly locked: boolean;
   /** How many are watching. */
   readonly audience: number;
-  /** Everyone in a call of up to 40. In a tour: guides, open microphones, and for a guide hands. */
+  /** Everyone in a call of up to 40. In a tour: guides, active speakers, and for a guide hands. */
   readonly participants: readonly Participant[];
   /** For the guide of a tour: how many look at each cell of a map of 24 by 12, row by row. */
   readonly heat: readonly number[];

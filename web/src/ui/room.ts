@@ -191,8 +191,9 @@ function listIn(
       view.role,
       view.participants.map((it) => ({ ...it, gaze: 0 })),
     ]);
-    if (content !== shown)
-      list.replaceChildren(...view.participants.map((it) => row(room, it, remove)));
+    const rank = (it: Participant) => (it.role === "guide" ? 2 : Number(it.hand));
+    const sorted = [...view.participants].sort((a, b) => rank(b) - rank(a));
+    if (content !== shown) list.replaceChildren(...sorted.map((it) => row(room, it, remove)));
     shown = content;
   };
 }

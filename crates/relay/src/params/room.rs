@@ -7,19 +7,16 @@ panorelay_proto::params! {
     "room" {
         /// How many participants are heard at once, and how many may point at once.
         speakers: usize = 4,
-        /// A speaker or a pointer that has been silent for this long gives up its place.
+        /// A speaker or a pointer that has been silent for this long gives up its place. It is also
+        /// how long their token buckets save up.
         speaker_timeout: TimeDelta = TimeDelta::ms(500),
         /// The most that is passed on of one voice, its redundancy and headers included.
         voice_bitrate: Rate = Rate::mbps(0.1),
         /// The least mean interval at which one participant's pointer is passed on.
         pointer_interval: TimeDelta = TimeDelta::ms(40),
-        /// The size of the token bucket for a participant's signals.
-        signal_burst: TimeDelta = TimeDelta::ms(500),
         /// How often gazes are sampled and viewers are told of changes, and how often an unchanged
-        /// state is repeated between relays.
+        /// state is repeated between relays. A state is dropped after three such intervals.
         refresh_interval: TimeDelta = TimeDelta::ms(500),
-        /// What a shard or a relay has said of the room is dropped when it is this old.
-        state_timeout: TimeDelta = TimeDelta::ms(1500),
         /// A snapshot fills a viewer's link up to this share, the live picture included.
         snapshot_link_share: f64 = 0.7,
         /// A snapshot gets this share of a link that the live picture fills.

@@ -53,7 +53,7 @@ impl ActiveSpeakers {
                 self.0.truncate(params().speakers.saturating_sub(1));
             }
             if self.0.len() < params().speakers {
-                let limit = RateLimit::new(now, params().signal_burst);
+                let limit = RateLimit::new(now, params().speaker_timeout);
                 self.0.push(ActiveSpeaker { id, heard: now, limit });
             }
         }
@@ -144,7 +144,7 @@ impl RoomRouter {
 
     /// Merges the accounts of the room, and sends on what has changed or is due to be repeated.
     pub fn tick(&mut self, to: Destinations<'_>, cx: &mut Context<'_>) {
-        self.accounts.retain(|_, (at, _)| cx.now - *at < params().state_timeout);
+        self.accounts.retain(|_, (at, _)| cx.now - *at < params().refresh_interval * 3.0);
         if self.accounts.is_empty() && self.everyone.participants.is_empty() {
             return;
         }

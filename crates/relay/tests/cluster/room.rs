@@ -266,4 +266,11 @@ fn in_a_tour_the_guide_sees_hands_and_a_heat_map_and_nobody_sees_a_gaze() {
     assert_eq!(guides.heat.iter().max(), Some(&123));
     assert!(guides.participants.iter().all(|it| it.gaze.is_none()));
     assert_eq!((names(others), others.audience, others.heat.len()), (vec!["gus"], 120, 0));
+
+    let pointer = join(&mut world, "speaker", "pat");
+    world.run(2500);
+    assert_eq!(names(room(&world, first)), ["gus"]);
+    act(&mut world, pointer, |viewer, _, net| viewer.point(Gaze::default(), net));
+    world.run(1500);
+    assert_eq!(names(room(&world, first)), ["gus", "pat"], "a pointer needs its name");
 }
