@@ -11,8 +11,8 @@ import { BASE, type Level, type Take, trackOf, type Unit } from "./media";
 import type { SnapshotOutput, SnapshotRequest, Viewport } from "./messages";
 import { clamp, coverage, radians } from "./sphere";
 
-/** A snapshot fails if nothing of it arrives for this long. */
-const TIMEOUT_MS = 20_000;
+/** A snapshot fails if no unit arrives for this long. On a thin link a keyframe takes many seconds. */
+const TIMEOUT_MS = 60_000;
 /** The longer side of a snapshot, in pixels. Between these it has the detail of its tiles. */
 const SIDE_PX = { least: 1280, most: 4096 };
 /** Tiles are sought in a view that is this much wider, so that none is missed at an edge. */
@@ -115,10 +115,20 @@ export class Snapshot {
     renderer.show(picture);
     renderer.draw(cameraOf(gaze, fov), false);
     try {
+      await finished(gl);
       return await canvas.convertToBlob({ type: "image/jpeg", quality: JPEG_QUALITY });
     } finally {
       gl.getExtension("WEBGL_lose_context")?.loseContext();
     }
+  }
+}
+
+/** Waits for the drawing, so that reading it back does not block the page and the live picture. */
+async function finished(gl: WebGL2RenderingContext): Promise<void> {
+  const fence = gl.fenceSync(gl.SYNC_GPU_COMMANDS_COMPLETE, 0);
+  gl.flush();
+  while (fence && gl.clientWaitSync(fence, 0, 0) === gl.TIMEOUT_EXPIRED) {
+    await new Promise((resolve) => setTimeout(resolve));
   }
 }
 

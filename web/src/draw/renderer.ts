@@ -4,7 +4,7 @@ import type { Decoded } from "../decode/pipeline";
 import type { Level } from "../media";
 import type { Layout, Rect } from "../sphere";
 import type { Camera } from "./camera";
-import { seamsOf, tileMesh } from "./mesh";
+import { type Mesh, type Seams, seamsOf, tileMesh } from "./mesh";
 import { Patch } from "./patch";
 import { type Pass, Program } from "./shaders";
 import { Textures } from "./textures";
@@ -28,6 +28,19 @@ interface Tile {
   readonly cell: Rect;
 }
 
+/** A layout's meshes take longer than a frame to make, and a snapshot needs them again. */
+const shapes = new WeakMap<Layout, { mesh: Mesh; seams: Seams; cell: Rect }[]>();
+
+function shapesOf(layout: Layout) {
+  const shapeOf = (cell: Rect, tile: number) => {
+    const mesh = tileMesh(layout, tile);
+    return { mesh, seams: seamsOf(layout, tile, mesh), cell };
+  };
+  const known = shapes.get(layout) ?? layout.tiles.map(shapeOf);
+  shapes.set(layout, known);
+  return known;
+}
+
 /** Holds one picture of one layout. */
 export class Renderer {
   /** The picture's frame, once there is one. */
@@ -45,10 +58,8 @@ export class Renderer {
     gl.pixelStorei(gl.UNPACK_ALIGNMENT, 1);
     gl.blendFunc(gl.SRC_ALPHA, gl.ONE_MINUS_SRC_ALPHA);
     this.base = new Textures(gl);
-    this.tiles = layout.tiles.map((cell, tile) => {
-      const mesh = tileMesh(layout, tile);
-      const patch = new Patch(gl, mesh, seamsOf(layout, tile, mesh));
-      return { patch, textures: new Textures(gl), cell };
+    this.tiles = shapesOf(layout).map(({ mesh, seams, cell }) => {
+      return { patch: new Patch(gl, mesh, seams), textures: new Textures(gl), cell };
     });
   }
 

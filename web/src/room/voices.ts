@@ -5,7 +5,7 @@
  */
 
 import { periodOf } from "../stretch";
-import { PACKET_S, RATE_HZ } from "./microphone";
+import { CONTEXT_OPTIONS, PACKET_S, RATE_HZ } from "./microphone";
 
 /** How long the first packet of a talkspurt waits: time for jitter, and for a redundant copy. */
 const DELAY_S = 0.06;
@@ -51,7 +51,7 @@ interface Voice {
 
 /** A loudspeaker for voices. It stays silent until the user has clicked, tapped or typed. */
 export class Voices {
-  private readonly context = new AudioContext({ sampleRate: RATE_HZ });
+  private readonly context = new AudioContext(CONTEXT_OPTIONS);
   /** All voices, mixed. A page may connect it to a meter or a recorder too. */
   readonly output = new GainNode(this.context);
   private readonly voices = new Map<number, Voice>();

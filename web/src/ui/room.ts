@@ -82,7 +82,7 @@ export function bindRoom(
     find(".people h2").textContent = `${view.audience.toLocaleString()} watching`;
     const raised = view.participants.filter((it) => it.hand).map((it) => it.id);
     const asker = raised.find((id) => !hands.includes(id));
-    if (view.role === "guide" && asker !== undefined)
+    if (view.role === "guide" && asker !== undefined && find(".people").hidden)
       toast(`${room.nameOf(asker)} would like to speak.`);
     hands = raised;
     showList(view);

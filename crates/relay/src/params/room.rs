@@ -18,8 +18,8 @@ panorelay_proto::params! {
         /// state is repeated between relays. A state is dropped after three such intervals.
         refresh_interval: TimeDelta = TimeDelta::ms(500),
         /// A snapshot fills a viewer's link up to this share, the live picture included.
-        snapshot_link_share: f64 = 0.7,
+        snapshot_link_share: f64 = 0.5,
         /// A snapshot gets this share of a link that the live picture fills.
-        snapshot_least_share: f64 = 0.1,
+        snapshot_least_share: f64 = 0.05,
     }
 }
