@@ -16,6 +16,7 @@ DENY := $(if $(shell command -v cargo-deny),,target/tools/bin/cargo-deny)
 NEXTEST := $(if $(shell command -v cargo-nextest),,target/tools/bin/cargo-nextest)
 export PATH := $(PATH):$(abspath target/tools/bin)
 
+.DELETE_ON_ERROR:
 .PHONY: build serve measure-latency page demo measure-browser measure-delay measure-devices measure-outages measure-snapshot measure-voice test check lint style test-binaries test-rust test-web tools s3-server
 
 ## The binary, with the viewer's page inside it.

@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use panorelay_client::viewer::Output;
 use panorelay_proto::member::RelayId;
+use panorelay_proto::wire::MigrationCause;
+use panorelay_relay::EventKind;
 
 use crate::calls::{ingest, running};
 use crate::world::{World, take};
@@ -39,6 +41,8 @@ fn a_relay_that_is_added_takes_its_share_of_a_tour_and_nobody_notices() {
     let settled = edges(&world);
     assert!(settled.len() == 3 && settled.values().all(|&count| count > 30), "{settled:?}");
     assert_eq!(soft(&world), soft_before);
+    let events = world.take_events();
+    assert!(events.contains(&EventKind::Migration(MigrationCause::Imbalance)), "{events:?}");
     world.run(4000);
     assert_eq!(edges(&world), settled, "nobody moves to and fro");
 }

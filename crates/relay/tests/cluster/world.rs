@@ -208,6 +208,15 @@ pub struct World {
 }
 
 impl World {
+    /// What the relays have had to report since the last call.
+    pub fn take_events(&mut self) -> Vec<panorelay_relay::EventKind> {
+        let of_shard = |node: &mut Node| match node {
+            Node::Shard(_, shard) => shard.take_events(),
+            _ => Vec::new(),
+        };
+        self.parties.iter_mut().flat_map(of_shard).map(|event| event.kind).collect()
+    }
+
     /// So many relays, each with this egress, and all knowing of each other.
     pub fn new(relays: u32, mbps: f64) -> Self {
         Self::with(relays, mbps, |_| {})
