@@ -23,7 +23,7 @@ We took the first. None of this was measured: it was decided by what an operator
 - `monitor` was added to the four rights that we set out with. Without it, Prometheus would hold a
   token that can delete recordings.
 
-**The price.** Tickets renew themselves, so nothing throws out a viewer who is in. A list of revoked
+**The price,** until tokens [could be revoked](../docs/guide/access.md). Tickets renew themselves, so nothing throws out a viewer who is in. A list of revoked
 tokens would need state on every relay, which the design otherwise does without.
 
 **What walking through the guide showed.** We expected a private authority to be enough for a
@@ -56,7 +56,7 @@ extension (Chromium cannot read one without). Both times all but two browser tes
   until the machine has had a first message and kept the connection.
 - For that to mean anything, a recorder had to check the token in `hello`, and not with the first request. Reading
   that code showed a worse hole: one address may make 700 handshakes a second, a stranger could stay 10 s, and a recorder
-  took 4,096 guests. So anyone could stop cameras from saving. Now the oldest stranger makes way.
+  took 4,096 connections. So anyone could stop cameras from saving. Now the oldest stranger makes way.
 - **WebSockets** have the HTTP port's rule: no limit for an address until half are taken. A fixed limit would shut out
   the very offices that block UDP.
 - **Loopback is no fence against pages.** Any site could open a WebSocket to a relay without keys, or read `/status`

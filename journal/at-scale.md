@@ -1,11 +1,13 @@
-# At scale: the runs
+# At scale: many viewers, and many machines
 
 `bench` can [drive a cluster that is already running](../docs/dev/measuring.md#on-several-machines), from as many machines as that takes. This is what
 it showed. Every figure is from one run, and measured unless it is of `sim`.
 
+The runs are of the commits that they name, before the present planner and playout.
+
 ## How load is spread
 
-- A call's homes follow from its name, within the region where its camera knocks. A small call stays on them.
+- A call's homes follow from its name, within the region where its camera enters. A small call stays on them.
 - A tour gains an edge for every 64 viewers, up to 32, drawn from the lighter relays of its viewers' regions. Each newcomer goes to the lightest.
 - Every few seconds its ingest moves viewers from heavy edges to light ones, and to up to five idle relays beyond the 32.
   So a relay that is added or restarted fills within seconds. Small calls are moved only off a relay that is over 70% full of bases.
@@ -35,7 +37,7 @@ Their head traces were the held-out ones. Seed 3 with other traces, on an earlie
 | `cluster/rolling.toml --seed 5` | 1.17 | 0 | None |
 | `cluster/regions.toml --seed 6`: two regions 80 ms apart, and a relay lost in each | 1.31, the dead counted | 0 | None; `age` is 298 ms |
 
-[journal/even-seats.md](even-seats.md) says how it came to this.
+[load-balancing.md](load-balancing.md) says how it came to this.
 
 ## 16 relay machines
 
@@ -73,7 +75,7 @@ The first three are `mixed` cut down in proportion, for 25 s and without its sto
 - *Rolling restart*, one relay every 5 s: nothing froze, but the p99 of *sharp again* was 0.8 to 2.0 s. The relays ended with 27 to 153 viewers each. Drains have [changed since](sharp-again.md), and this was not run again.
 
 On earlier commits, growth had 5 freezes and the rolling restart 8. Ten began on one driver at one moment, which points to its tunnel.
-The other three were of links that fell just as their viewer changed relay, which [is rarer now](falling-links.md).
+The other three were of links that fell just as their viewer changed relay, which [is rarer now](failover.md#when-a-link-falls-as-its-viewer-changes-relay).
 
 ## Power losses on a later commit
 
@@ -99,7 +101,7 @@ and then the death of a relay that holds 5,000. Relays and driver share the mach
 together. **A 32-core Xeon carries them with little to spare; a 32-core EPYC carries 13,000.**
 Each row is one run of `panorelay bench scenarios/tour-light.toml --seed N --traces DIR`.
 
-On the Xeon VM, on commit ae8bd2a. All 20,000 were seated and sent 1,200,048 reports a second, at 1,930 to 2,110 viewers for each relay core. The driver was at most 1.9 ms late at p99.
+On the Xeon VM, on commit ae8bd2a. All 20,000 were admitted and sent 1,200,048 reports a second, at 1,930 to 2,110 viewers for each relay core. The driver was at most 1.9 ms late at p99.
 
 | Seed | Sharp in 150 ms | Gaze lag p99, ms | Longest freeze, ms | Violations | Guards that fail |
 |---|---|---|---|---|---|
@@ -132,7 +134,7 @@ In the other nine the driver fell seconds behind and never recovered; in three o
 
 The cause is CPU. Nearly half of the driver's is the kernel's, which carries 1.2 million reports a second one by one, and after the death
 12 shards must each read 100,000 of them. The three surviving relays then need about 8 s to find everyone a new standby.
-[journal/lean-driver.md](lean-driver.md) says what was tried.
+[Fitting 20,000 viewers and their relays on one machine](load-driver.md#fitting-20000-viewers-and-their-relays-on-one-machine) says what was tried.
 
 An earlier commit spread the same audience over 56 relay machines and 39 drivers, of the kind above (`scenarios/cluster/wide.toml`), twice:
 
@@ -145,4 +147,49 @@ So 20,000 real viewers joined in 10 s, turned at once with the camera's rate at 
 freeze of 169 ms. But both runs are void, so their figures do not count, and that relay held about 310 viewers, not 5,000. The busiest drivers
 used 2.3 of their 3 cores, only 0.7 of them in the driver itself; raising their priority, in the second run, did not help.
 
-[journal/many-machines.md](many-machines.md) has the runs that went wrong on the way.
+[What one machine had not shown](#what-one-machine-had-not-shown) has the runs that went wrong on the way.
+
+## What one machine had not shown
+
+**Problem.** On one machine every relay shares a kernel, a clock and a disk, and a kill keeps unsynced writes. The promises
+had to be tried where none of that holds. [at-scale.md](at-scale.md) has the set-up and the last figures; this is the way there.
+
+**Who strikes the faults.** `bench` could have had an agent on every relay's machine. That is a remote control for killing
+relays, shipped in the relay's binary, and it still could not cut the power. So the operator strikes, at times that the
+scenario declares, and `--start-at` keeps both in step: here to about half a second. A wrong time can excuse or accuse a
+guard, but it does not enter `freeze` or `saved_early`.
+
+**Evidence of syncs across clocks.** A relay's sync log is on its own wall clock. It is fetched after the run, and shifted as if
+the relay had been asked at the moment that the request left. That makes syncs seem earlier by the time to connect: it never accuses falsely,
+and would miss an acknowledgement that was early by less than that. The power losses cover the rest, since what was not synced was gone at the reading.
+
+**Every run, in order.** All at a tenth of the usual rates, seed 1. None of these was void.
+
+| Code | Run | Sharp in 150 ms | Violations | What it showed |
+|---|---|---|---|---|
+| First | 2 relays | 95.4% | 0 | |
+| | 4 relays | 95.6% | 1 `freeze` | After a deep fall, a link was overflowed for over a second. No relay had failed |
+| | mixed | 94.5% | 4 `freeze` | The same. `sim` had one of them, for the same viewer, which made it easy to fix |
+| | power | 95.5% | 3 `freeze` | The same, up to 1,846 ms. Nothing saved was early or lost |
+| | rolling | 90.0% | 8 `freeze` | Five the same, three from stalled tunnels. The last relay had 454 viewers, and shed tiles |
+| Falls fixed | growth | | 0 | `age` 636 ms: a newcomer began at the base's last keyframe, not at the present |
+| | two sites | 93.5% | 0 | `age` 375 ms |
+| Keys added | 2, 4, 8, mixed, two sites, lost, power | 93.0 to 97.3% | 0 | The figures in the docs |
+| | growth | 94.9% | 0 | `age` 697 ms |
+| | rolling | 95.8% | 8 `freeze` | Five on one driver at one moment; three in 2 viewers whose link fell as they moved |
+| Joins and standbys fixed | growth | 95.0% | 5 `freeze` | `age` 305 ms. One driver's packets stopped for half a second |
+| | rolling | 95.6% | 8 `freeze` | The last relay had 276 viewers. Seven on one driver at one moment; one fall during a move |
+
+**Why a rolling restart piled viewers up.** Standbys were drawn evenly, and nothing moves back to a relay that has returned,
+so each relay passes its viewers on to those still to come: 454 on the last, against a mean of 126. `sim` gave 461. Standbys are
+now drawn toward light relays.
+
+**Telling the network's faults from ours.** A viewer's number says which driver played it. Freezes that share a driver and a
+moment, with no queue in the shaped link, are of the real network. In the one case that was traced, one driver's viewers left four
+different relays within two seconds; those with a working second path had media again in 200 ms, and three did not. They are counted all the same.
+
+**Fixed after the last run.** A link that falls to about three times the base's rate within some 60 ms of a change of relay, or during a stall, could be
+overflowed for over a second. `cc/src/overrun.rs` answers it, and has been tried in the simulator but not on these machines.
+
+**Wrong guess.** That scaling the bit rates would scale the load. A viewer sends 60 reports a second at any rate, so at a
+tenth of the bits a relay still handled 30,000 packets a second for 125 viewers, and packets were what the tunnels were short of.

@@ -13,7 +13,7 @@ a handshake. And each handshake that fails, or is given up, doubles a delay befo
 | The next opens in, ms | 10 | 19 | 52 | 333 | 1,381 | 7,077 | 30,533 |
 
 So once a second was already far too often. After cuts of 10 to 40 s, 17 of 18 viewers came back on a WebSocket.
-Those have a penalty of their own, of 1 to 5 s, and the door gave attempts up after 4.
+Those have a penalty of their own, of 1 to 5 s, and the dialer gave attempts up after 4.
 
 **Options.**
 

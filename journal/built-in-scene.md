@@ -1,4 +1,4 @@
-# The built-in scene: rays traced once, and a reel for small machines
+# The built-in scene: rays traced once, and a pre-encoded loop for small machines
 
 **Problem.** The demonstration needs moving 360-degree footage with fine detail, with no file and no ffmpeg, on four
 cores that also run three relays and a browser.
@@ -20,9 +20,9 @@ take six cores and the demonstration's share of four would buy about 1536x768. A
 **Options.** Smaller pictures (above); SIMD gathers (unsafe code, for at most half); shipping a video (tens of
 megabytes in the repository); or using the fact that the walk repeats every 32 s.
 
-**Chosen:** `publish --reel FILE` encodes one lap at 4K, once (240 s of CPU, 145 MB), and replays its units under new
+**Chosen:** `publish --pre-encoded FILE` encodes one lap at 4K, once (240 s of CPU, 145 MB), and replays its units under new
 frame numbers: 0.4 s of CPU for 10 s of a recorded call. A lap cannot simply restart, as tiles have their keyframes at
-different frames and a unit must follow the very picture it was predicted from. So the reel holds 32 frames more than
+different frames and a unit must follow the very picture it was predicted from. So the file holds 32 frames more than
 a lap, and each track loops at a keyframe of its own.
 
-Without `--reel` the scene is encoded live like any input, which is what the tests use.
+Without `--pre-encoded` the scene is encoded live like any input, which is what the tests use.

@@ -1,6 +1,57 @@
-# Congestion control: a share of the measured capacity
+# Congestion control: from arrival times to a fair share
 
-**Problem.** [Bursts measure a link's capacity](rate-control.md), and the sender took that for its rate, or half of it beside a
+It came in two steps. Each burst measures the link's capacity, which replaced a congestion window. A controller then
+finds the sender's share of that capacity.
+
+## Capacity: arrival times, not a congestion window
+
+**Problem.** A relay must know each viewer's rate within a round trip of a change, without filling the link's buffer: a
+byte that waits there cannot be taken back when the head turns. It must also know the rate while it is *not* using all
+of it, or it never moves up a level.
+
+**Options.**
+
+1. *A stock controller* (CUBIC), reading its window over the round trip as the rate.
+2. *Each burst as a probe.* The viewer reports when every packet arrived. Packets that queued behind one another are
+   spaced by the link's rate, whatever we chose to send. The sender replays the packets still in flight through a link
+   of that rate, and sends the next burst when the modelled queue is nearly empty (`crates/cc`).
+
+Both send greedily over the lab's link (40 ms round trip, 3 ms of jitter, 200 ms buffer unless stated), in virtual
+time. CUBIC is the window of RFC 9438, written out in the test.
+`cargo test -p panorelay-lab --test rate_control -- --nocapture`
+
+| | Bursts | CUBIC |
+|---|---|---|
+| Time to see 25 Mbit/s fall to 15 / 8 / 3 | 85 / 68 / 68 ms | 205 / 530 / 1,510 ms |
+| Time to see 3 rise to 25 | 187 ms | 3,052 ms |
+| Carried, of 20 Mbit/s, at 3% loss in runs of 3 | 19.0 | 3.1 |
+| Queue at p95 in a 2 s buffer (both carry 9.8 of 10) | 22 ms | 2,001 ms |
+| Carried, of 20, through an 8 ms buffer | 19.3 | 18.6 |
+| Share beside a CUBIC download, buffers of 50 / 200 / 1,000 ms | 61 / 52 / 46% | 37 / 46 / 52% |
+
+**Chosen:** bursts. Since the core then does its own pacing and loss recovery, the simulator runs the real algorithm
+and needs no model of QUIC's.
+
+**What failed on the way.**
+
+- *Beside a download we got 1 to 3% of the link.* The sender took the download's queue for its own and waited for it to
+  drain. Now a queue that stands for 700 ms is taken to be someone else's: we pace at half the link's rate whatever
+  the delay, and measure only within bursts, where no foreign packet can lie between two of ours.
+- *And we stayed there after the download ended.* At a low estimate a burst was one packet, one packet has no spacing,
+  and so the estimate could never rise. A burst is now at least two packets.
+- *An 8 ms buffer halved the throughput* (9.4 of 20), because a burst is 22 ms long. Random loss falls anywhere in a
+  burst and overflow only on its tail, so the two halves' loss rates are compared and bursts shrink when they differ.
+- *A sender that started into a full buffer stayed too fast for over a second.* It took the queue for the path's own
+  delay, and too few packets of a burst got through to be measured. On real machines that froze 2 of 3,000 viewers
+  whose link fell just as they changed relay. Heavy loss in several runs now sets the estimate to what came through:
+  from 821 ms to 429 at 0.3 Mbit/s.
+
+Half is a fair share beside one download and too much beside ten. [A congestion controller](congestion-control.md) has
+since replaced that rule, and measures radios that deliver in batches.
+
+## A share of the measured capacity
+
+**Problem.** [Bursts measure a link's capacity](#capacity-arrival-times-not-a-congestion-window), and the sender took that for its rate, or half of it beside a
 standing queue, however many others there were. Eight colleagues on 48 Mbit/s filled the buffer and lost a tenth of their packets.
 A policer passes bursts at the line rate, so its viewer lost a third. Reordering counted as loss, a radio's batches as a faster link,
 and a longer route as someone's queue for 30 s.
@@ -16,7 +67,7 @@ Figures are from `panorelay sim` with 48 viewers for 40 s (about 850 turns, so a
 | The route changes | 90% | 99% | 0 | 0 |
 | Radio | 76% | 97% | 6.2% | 0.1% |
 
-## The design
+### The design
 
 The rate is *capacity times share*. GCC and SCReAM search for the rate itself, and take seconds to climb. We know the capacity
 within 70 ms of a fall and 160 ms of a rise, so only the share has to be searched for, and it may move slowly. It also stays right
@@ -34,7 +85,7 @@ when a shared link swings. Alone on a link the share is 1, and the rate stays wi
 | Only whole batches are capacity samples | | The first and last batch of a burst are part full |
 | A queue that is flat, and stays when we hold back, is a route | | The base delay is measured anew |
 
-## Beside the kernel's TCP
+### Beside the kernel's TCP
 
 `unshare -rn scripts/beside_tcp.py PANORELAY MBPS FLOW...`: real processes, tbf with 200 ms of buffer, an RTT of 40 ms. One run each,
 on a busy 32-core AMD EPYC.
@@ -52,7 +103,7 @@ on a busy 32-core AMD EPYC.
 Before, a viewer kept 39% beside CUBIC, and WebRTC keeps 16%. Stock BBR fills the link as well, with two to twelve times the queue.
 In the harness, beside eight CUBIC flows we take 14 to 18%, where we took half.
 
-## What failed
+### What failed
 
 - *The minimum delay of an interval as the signal.* A large flow has more packets, so it sees a lower minimum: 12 ms against 18 on one
   link, and twice the share. The mean is the same for all, but jitter raises it. So it counts up to three times the minimum.
@@ -66,7 +117,7 @@ In the harness, beside eight CUBIC flows we take 14 to 18%, where we took half.
 - *Capacity samples across bursts,* which we had, count other flows' packets as our link's time. Without them `swing` and `mobile`
   were no worse. But under 15 ms of jitter the change detector then fired all the time, so its threshold now follows the noise.
 
-## Firefox
+### Firefox
 
 We had guessed coarse timers. They are 1 ms, and do no harm. A log of packet numbers in the page showed runs of exactly ten, always the
 *end* of a burst: Firefox queues ten datagrams between its socket and the page, and discards the oldest. On loopback or a LAN a burst
@@ -76,7 +127,7 @@ The page could have said that it is Firefox. Instead the sender notices three lo
 packets (`receive_queue.rs`), which will also stop applying when Firefox changes. It then paces bursts of half that size, at up to 37 Mbit/s. At
 30 frames/s, about one screen in ten had been sharp. Afterwards all but one of some 200 were. `firefox.test.ts` fails without this.
 
-## Left open
+### Left open
 
 - A sender that starts behind a download never sees the whole queue. In the harness it gets 15 to 35%, where one that was there first gets 34 to 38.
 - Twenty greedy flows on one link, or four on 2 Mbit/s, still fall into competing at times. They then behave like TCP: a full buffer, 1 to 9%
@@ -87,7 +138,7 @@ packets (`receive_queue.rs`), which will also stop applying when Firefox changes
 - The base's recovery (`feed/recovery/`) still has several triggers. One urgency, from the viewer's margin alone, was not built: showing it
   no worse takes thousands of trials.
 
-## Trials that passed by luck
+### Trials that passed by luck
 
 The pinned trials 9166, 9723, 5000001728 and 5000010209 each froze a viewer on about a third of builds, whatever had changed. To tell a cause from luck, we
 ran each with a few harmless variations (`--set cc.max_burst=22.1ms`, and so on) and read the failures burst by burst.

@@ -1,4 +1,4 @@
-# Delivery: datagrams that we resend ourselves
+# Delivery: datagrams, retransmission, and parity on long paths
 
 **Problem.** A unit is worth something only until its frame is shown, 270 ms after it could first have come, and a lost
 unit spoils every frame that is predicted from it. Two questions: what carries units, and what repairs a loss.
@@ -36,7 +36,7 @@ chains took. *Told* is a window set from the link's true rate and round trip, wh
 
 **Chosen: datagrams,** for reasons that this table does not show, as it is a tie:
 
-1. The relay needs each packet's arrival time, to know the link's rate without filling it (`rate-control.md`). QUIC's
+1. The relay needs each packet's arrival time, to know the link's rate without filling it ([congestion-control.md](congestion-control.md)). QUIC's
    acknowledgements do not carry that, and a browser does not tell it for a stream.
 2. Whether a lost piece is still worth sending, and ahead of what, is decided again in each burst. A stream can only be
    given a priority, or reset whole.
@@ -90,7 +90,7 @@ Scattered loss. Groups of up to 4, or 8 for *late*, not interleaved:
 
 **Chosen: resending alone.** Parity does not bring that corner within the guards, and a relay nearer the viewer does far
 more. It is a known gap all the same: to serve such paths, switch *late* on when the measured round trip exceeds the
-playout delay and losses come singly. [That has since been built](forward-error-correction.md).
+playout delay and losses come singly. [That has since been built](#forward-error-correction-xor-parity-on-long-paths).
 
 ## What the comparison found: freezes on long paths
 
@@ -107,3 +107,37 @@ loss rate times the base's rate, and nothing new on the wire. The tables above a
 Seed 11 was run before the limit of 8 waiting copies was added. At 200 ms and 3% the copy brings the `smooth` guard back. The first version began at 120 ms. That gained nothing at 100 ms, nor
 in 150 seeds of `chaos`, whose paths reach 150 ms (5 failed either way), and it tipped seed 10, a relay of 13 Mbit/s at
 a change of take, into a freeze of 520 ms. **Freezes on such long and lossy paths are rarer, not gone.**
+
+## Forward error correction: XOR parity on long paths
+
+**Problem.** At an RTT of 150 to 280 ms a retransmission misses its frame, and one lost packet blurs a tile until it comes.
+[An earlier trial](delivery.md#parity-against-resending) showed that parity wins there, and costs points everywhere else.
+
+**Options.** Reed-Solomon or a sliding-window code (RFC 8681) repairs several losses in a block, for less overhead. It needs a
+library in the viewer's WebAssembly, and a multiplication for each byte at the relay. One XOR packet after each group repairs nine losses
+in ten at 1%, in 300 lines, at the price of copying each packet once more. Only XOR was built.
+
+- Parity goes only while new data has less slack than 1.5 RTT + 50 ms, and the path loses over 0.1% of packets *singly*. Runs defeat it, so
+  they do not count. Other viewers cost the relay a counter.
+- A group has 12 packets at 1% loss, and follows the inverse square root of the loss. It may span bursts, for up to half the slack.
+- Feedback is unchanged. The sender works out from it what the viewer could restore, and retransmits only the rest.
+- The simulator XORs and restores the real headers, so it runs the same code.
+
+`panorelay sim`, 48 viewers of `far.toml` for 40 s. Two points are noise, and seeds differ by up to six.
+
+| | Turns in 150 ms | Flicker | Stall, ms a minute |
+|---|---|---|---|
+| No parity (`--set cc.fec_min_loss=1`) | 56% | 51 | 1,113 |
+| Parity if the slack is under RTT + 50 ms | 76 to 80% | 14 | 230 to 270 |
+| **If it is under 1.5 RTT + 50 ms** | 82 to 84% | 10 | 190 |
+| The same, in groups of 9 | 80% | 9 | 190 |
+| A link without loss | 91% | 5 | 87 |
+
+We first tuned the group size, which changed nothing between 6 and 14: what a smaller group repairs, it takes from the link. The losses were on the
+*nearer* paths, where parity went on and off with the slack of the newest frame. A tile that a turn calls for has far less slack than that.
+
+On `steady` parity never starts. With the shortest playout delay and 0.2% loss it does, and changes nothing that we can measure.
+
+**Left open.** Seven to nine points remain against a link without loss, from double losses and from the overhead. A second parity packet for
+groups twice as long, as in RAID 6, would leave a quarter as many losses unrepaired at the same overhead. The simulated link drops packets in runs
+only when asked; real long paths often do, and there parity stays off.

@@ -19,7 +19,7 @@ Turns sharp within 150 ms, and the cost of `capacity`, by `bench`: the worst of 
 The turns of 8a60bcb were taken a few commits before it, at ec05d95, on seeds 901 to 903 and on the traces that were kept out of its tuning.
 Its cost was taken on a 32-core AMD EPYC, and the first version's on a Xeon.
 `git show 8a60bcb:docs/performance.md` has all its figures. It earned part of them by holding the whole picture still and by fitting the
-benchmark's own curve: see [the second measure](second-measure.md) and [the planner](planner.md).
+benchmark's own curve: see [the second measure](judge.md#the-second-measure-for-the-eye-on-links-as-people-have-them) and [the planner](planner.md).
 
 ## The first version
 
@@ -43,7 +43,7 @@ On `capacity`, on a quiet 32-core Xeon VM: 3.56, 3.82 and 3.63 Gbit/s a core, or
 To measure it again, build that commit and run its `panorelay bench`.
 
 **What surprised us.** The model behind the design had promised 92% on swing. We think most of the difference is the longer
-playout delay, the holding of a sharp picture, and the margin around the focus: see [scheduling.md](scheduling.md).
+playout delay, the holding of a sharp picture, and the margin around the focus: see [The first](earlier-planners.md#the-first-what-goes-in-the-next-burst).
 
 ## After the second measure
 
@@ -76,7 +76,7 @@ The share of turns that are sharp within 150 ms. The goal is 99% everywhere. Eve
 - In `failover` the storm comes at the moment that the ingest is killed, and almost none of its turns is in time. The picture
   does go on: the longest freeze at any fault was 184 ms, and the worst viewer stalled for 163 ms (400).
 - Commit 8a60bcb had higher figures on links that swing, and earned part of them by holding the whole picture still and by
-  fitting the benchmark's own curve. [journal/planner.md](planner.md) says what replaced that.
+  fitting the benchmark's own curve. [planner.md](planner.md) says what replaced that.
 
 **Swing with one thing changed**, by `sim`. The target is 96% with every guard holding.
 

@@ -2,7 +2,7 @@
 
 **The problem.** A relay's port faces the world, and a panic in a shard ends the relay. Decoders
 are easy to fuzz and were written with it in mind. The likelier harm is a well-formed packet with
-one absurd number, arriving in mid-call; random bytes never get there, because a greeting, a ticket
+one absurd number, arriving in mid-call; random bytes never get there, because a hello, a ticket
 and a checksum stand in the way.
 
 So besides a target for each parser, two targets play a whole recorded call in memory (a camera, two
@@ -57,11 +57,11 @@ only by splicing bytes, the hostile targets found nothing in 150 s. With long in
 and whole integers set to near powers of two, the finding came within two minutes.
 
 **Not fuzzed:** HTTP, TLS, WebSocket and protobuf framing, which are libraries'; and what only the
-user's own machine feeds in: histories, the cached reel and ffmpeg's output.
+user's own machine feeds in: histories, the pre-encoded loop and ffmpeg's output.
 
 ## Hostile peers
 
 The fuzzer shows that nothing panics. That others are unharmed and memory is bounded is held by
-`crates/core/tests/cluster/hostile.rs` (floods of reports and messages, a viewer that lies or never
+`crates/relay/tests/cluster/hostile.rs` (floods of reports and messages, a viewer that lies or never
 confirms, absurd takes, sizes and parents, a call name that is a path) and, with real processes, by
 `crates/cli/tests/cluster/hostile.rs` (floods of handshakes, noise, a viewer that never reads).

@@ -16,7 +16,7 @@ Later entries on failover and replication supersede them where they differ.
   had no freeze, but their longest gap was 492 ms.
 - *500 ms after the viewer's or the camera's own link comes back*, from far away. Both heal by themselves, and nearly always in time. But if both its relays have
   failed meanwhile, or 30 s have ended its connections, a viewer needs a handshake, a request and a keyframe. And its link may come back far thinner. Of outages 100 to 150 ms away, most
-  of them ending near a relay's failure, one in 5,000 took longer than 500 ms, and about 700 at most ([journal/coming-back.md](coming-back.md)).
+  of them ending near a relay's failure, one in 5,000 took longer than 500 ms, and about 700 at most ([Coming back to a cluster that has changed](failover.md#coming-back-to-a-cluster-that-has-changed)).
   The trials' outages of half a minute have round trips of only up to 75 ms. After ten minutes a viewer dials only every 2 s.
 - *500 ms after a browser's link comes back from 6 s or more, or to find both its relays dead.* Chromium has closed its
   connections by 6 s, and punishes a page that dials in vain, so the page asks by HTTP first. On a round trip of 40 ms that took 0.3 to 1.2 s
@@ -24,10 +24,10 @@ Later entries on failover and replication supersede them where they differ.
   ([browser.md](../docs/guide/browser.md#when-the-link-is-cut)).
 - *500 ms when a far link falls to three times the base under a keyframe, and the edge dies or the repair is lost as well.*
   `scenarios/moves.toml` is made to provoke that. On 30 new simulated seeds each with drains, kills and pauses, the longest gap was 311 ms.
-  On an older seed it is 443 ms, for a viewer that has only just joined ([journal/falling-links.md](falling-links.md)).
+  On an older seed it is 443 ms, for a viewer that has only just joined ([When a link falls as its viewer changes relay](failover.md#when-a-link-falls-as-its-viewer-changes-relay)).
 - *A camera that restarts.* Viewers follow its new take as soon as it has connected.
 - *Sharp tiles within a second of a failure, for every viewer.* On `audit.toml` in the simulator they are back in about half a second for the median viewer of a dead relay,
-  and in 1.4 s at the 99th percentile. A turn made just as the ingest dies is late ([performance.md](../docs/figures.md#turns), [journal/sharp-again.md](sharp-again.md)).
+  and in 1.4 s at the 99th percentile. A turn made just as the ingest dies is late ([the page of figures](../docs/figures.md#turns), [sharp-again.md](sharp-again.md)).
   The tests are `crates/lab/tests/sharp_again.rs` and `tiles_are_back_within_a_second_when_a_home_is_cut_off_from_the_other_relays`.
 
 **Random trials that fail.** On commit d27cc9a, all 2,000 from `panorelay chaos --from 74000000` pass. Of 900 other new ones, which include the harder families, two failed. Two others are known.
@@ -38,7 +38,7 @@ Later entries on failover and replication supersede them where they differ.
 | 7000040035 | A viewer 140 ms away, on a shared link, is cut off as it is admitted. Its picture returns 1.1 s after its link |
 | 5000022033, 6000901053 | See promise 3 |
 
-[journal/near-misses.md](near-misses.md) and [coming-back.md](coming-back.md) have the causes that were removed.
+[Finding rare freezes by their near misses](random-trials.md#finding-rare-freezes-by-their-near-misses) and [Coming back to a cluster that has changed](failover.md#coming-back-to-a-cluster-that-has-changed) have the causes that were removed.
 
 **The picture slows before it stands.** When the base is overdue, the last two frames in the jitter buffer are spread out, by up to
 200 ms each. That shortens a freeze as it is measured, so reports also give `stall`, which counts all such time.
@@ -63,14 +63,14 @@ Later entries on failover and replication supersede them where they differ.
   on one pair. After 110 s those are 33 Gbit, and three wipes lost nothing on five seeds. After 150 s they are 45 Gbit, and with the cameras stopped
   11 s after the third wipe, 8% of all frames were lost.
 - *Frames whose two holders both fail within 10 s,* before a third has them. That includes a holder that is wiped while its acknowledgement is on its way
-  ([journal/saved-at-one-moment.md](saved-at-one-moment.md)).
+  ([Saved means held by two at one moment](recording-two-copies.md#saved-means-held-by-two-at-one-moment)).
   It also includes holders that took over from the first two. In trial 5000022033, relays of 6 Mbit/s record 9 and have no room for third copies. One holder
   is cut off for good and the other wiped 5.6 s later. The judge knows only the first holders, and counts 66 frames lost: all are on the disk that is cut off.
 - *That tiles stay sharp while such copies are hurried.* A loss that leaves one pair of relays with 7 to 40 s × *E* blurs their viewers for up to 15 s.
 - *That saving resumes within 2 s where both egress and uplink are short.* A new holder needs the chains of the newest frames, and the
   camera must send again what the lost ingest took with it, behind the watched tiles. A rescue that would be late also goes first, for up to 15 s.
   Saving pauses for about 1 s with room in either: 1.3 s at most in `audit-full.toml` and `audit-full-8k.toml`.
-  In the full-cluster trials, with three failures each, 10 of 160 had a pause over 2 s ([why](recording-camera.md#why-saving-paused)).
+  In the full-cluster trials, with three failures each, 10 of 160 had a pause over 2 s ([why](replication-priorities.md#why-saving-paused)).
   A rescue that is late stops saving altogether, and a trial in which that lasts over 4 s fails: 6000901053 does, with 6.9 s, about one in 180. Real processes paused for 6.9 s in `audit-returns.toml`, whose uplinks are full.
 - *That saving keeps up where the recorded tracks alone exceed the uplink or a relay's egress.*
 - *Frames that the archive loses,* once relays have dropped theirs.
@@ -85,7 +85,7 @@ Later entries on failover and replication supersede them where they differ.
 - *That newcomers are admitted right up to 63%* where a keyframe is over 450 ms' worth of the base. A viewer then counts for
   more, because all get theirs at the same moment. There the `join` guard gives way to this promise.
 - *Room, against the bearer of a token that admits any number.* One that [names its viewer](../docs/guide/access.md#one-token-for-each-viewer)
-  holds two seats on each shard, however many tickets it collects.
+  holds two assignments on each shard, however many tickets it collects.
 - *CPU for another relay's viewers.* A relay takes no newcomers once most of its shards have had to shed nearly all tiles,
   but no CPU is set aside for a failure as egress is. Before it sheds any, a busy shard sends [fewer bursts](../docs/dev/cost.md#light-viewers-and-a-core-that-is-short).
   Set `egress-mbps` to what the cores can send.

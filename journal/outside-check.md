@@ -65,8 +65,8 @@ The judge had the same counts in all four. All 13 doctored histories were caught
 | `freeze` skips a thin uplink and 300 ms more | Fair: no relay had a frame to send. The 300 ms is the limit on age |
 | `freeze` skips the time between takes, and allows the new one 1 s and 3 round trips | Looser than the plain definition: in chaos seed 105, where a camera is off for 485 ms, the judge counted 1 freeze and `audit.py` 13. It would also hide a relay's failure in that time. Only `chaos` restarts cameras, and [promises.md](../docs/promises.md) says so |
 | `freeze` allows 1.5 frames below 3 frames/s | Needed below 2 frames/s, generous from 2 to 3. No scenario or trial is that slow |
-| In random trials the base's keyframe spacing follows the footage, and is not 32 | It tests what is shipped, with the same seeds and limits. But it is easier: `audit-still` in `sim` had 12 freezes at 32 and 3 with it. `--keyframe-every` is no longer tried on the base |
-| Parties know six relays' addresses, not three | Fair: a party whose every address is dead cannot be served. Dead addresses are still drawn |
+| In random trials the base's keyframe interval follows the footage, and is not 32 | It tests what is shipped, with the same seeds and limits. But it is easier: `audit-still` in `sim` had 12 freezes at 32 and 3 with it. `--keyframe-every` is no longer tried on the base |
+| Clients know six relays' addresses, not three | Fair: a client whose every address is dead cannot be served. Dead addresses are still drawn |
 | The browser's tests draw 1,536 pixels, not 1,152, and throttle to 0.8 Mbit/s, not 0.6 | As strict: an illegible stamp still fails, and a screen of sharp and soft tiles together is still required |
 | A peer that never acknowledges, replaced by one that falls silent | Weaker alone, since the transport no longer limits such a peer. The limit moved, and `a_viewer_that_never_confirms_anything_is_soon_sent_next_to_nothing` holds it |
 | Packets shrink on a narrow path, replaced by no datagram being lost there | Stricter for a path that is narrow from the start. One that narrows later is not tested |
@@ -97,9 +97,9 @@ round trips. `audit-still` missed `age` and `smooth` narrowly: 304 ms, and froze
 **The lying viewer's heap limit** in `hostile.rs` went from 8 to 24 MiB, when 14 MiB was measured. This verdict is from
 reading the code: memory is bounded, but the test does not show it.
 
-- A process keeps 32 atlases for sharing, and each feed holds one, which may have left that list. An atlas starts at
+- A process keeps 32 visibility tables for sharing, and each feed holds one, which may have left that list. A table starts at
   0.56 MiB and grows with the gazes seen, by estimate to about 10 MiB on 256 tiles with the widest view.
-- The limit on restarts lets the liar make 25 atlases in the test's 4 s, and 25 times 0.56 MiB is the 14 MiB. So the
+- The limit on restarts lets the liar make 25 tables in the test's 4 s, and 25 times 0.56 MiB is the 14 MiB. So the
   list never fills, and the test would pass with `MAX_SHARED` removed. No other test holds that limit, and this liar
   never moves its gaze. The test does still show that it gets only its share and that others lose nothing.
 - 24 MiB is a fair limit, since a full list is 18 MiB. The attack now lasts 20 s, so that only eviction can
@@ -136,7 +136,7 @@ The promises were listed anew. What no outside check had covered, and now has on
 | All of it with uneven traffic, on short egress, in a full cluster, on busy cores | `audit-uneven`, `audit-full`, `audit-full-8k`, `audit-saturated` |
 
 Still held only by the project's own tests: etcd, a full disk, hostile peers, certificates, a change of address, unsynced
-writes, and the browser. So are signs and offers, which need a partition in one direction: `bench` has none.
+writes, and the browser. So are status heartbeats and offers, which need a partition in one direction: `bench` has none.
 
 **Found in `sim` first, and then worked on.** A newcomer whose rate was guessed far too high froze for 1,065 ms when its link
 fell. On a full relay the frame that sharpens a cut keyframe took 530 ms. And `audit-full` lost saved frames in five seeds of
@@ -190,8 +190,8 @@ The judge's rules, the link model, the existing scenarios and the draws of the e
 | Trials from 4000000000, with a floor on egress | New, and fair as far as they go. But they have at most four viewers a call and at least 1.5 times the egress that copying needs, so never a full cluster. That is why they missed 1 above |
 | The driver runs at a higher priority, and its threads send for each other | Lateness is counted as before, for every packet, so fewer void runs is a real gain. A busy thread sleeps 0.5 ms longer, which is counted too, and may hand relays slightly larger batches |
 | Gaze lag | Counted as before: until the report is read. But a saturated shard now reads first and acts later, by up to 45 ms and its backlog. **Its gain there is partly an artefact** |
-| An outlet's test leaves the base out of its selection | As strict for the tile that it is about. The base's order has a test beside it |
-| Bounds in `rank`'s and `admission`'s tests were widened (0.5 to 1 s; 4 to 5 relays); the screen's times moved by 1 ms | Looser, or the same, on policy. None holds a promise |
+| A trunk's test leaves the base out of its selection | As strict for the tile that it is about. The base's order has a test beside it |
+| Bounds in `rank`'s and `admission`'s tests were widened (0.5 to 1 s; 4 to 5 relays); the playout's times moved by 1 ms | Looser, or the same, on policy. None holds a promise |
 | A dead connection must close in 34 s, and a dial to nowhere in 10 s; both were 14 | Follows the new timeouts; the second is stricter |
 
 ## The fifth round
@@ -233,7 +233,7 @@ feed's new threshold.
 
 ## The sixth round
 
-**Commit f5d7da4**, after the work on [full clusters](full-clusters.md), [near misses](near-misses.md), [falling links](falling-links.md)
+**Commit f5d7da4**, after the work on [full clusters](replication-priorities.md#a-full-cluster-one-failure-after-another), [near misses](random-trials.md#finding-rare-freezes-by-their-near-misses), [falling links](failover.md#when-a-link-falls-as-its-viewer-changes-relay)
 and [being sharp again](sharp-again.md). Real processes on a 32-core Xeon VM, two runs at a time on 12 cores each, with held-out traces.
 The list was fixed beforehand, each ran once, and none was void. The two seeds marked * had failed, and are not fresh samples.
 
@@ -279,7 +279,7 @@ was rearranged, and eight seeds that were compared drew the same trials as befor
 
 | Change | Verdict |
 |---|---|
-| A restarted camera in `sim` has the first camera's addresses, not those of the relays then listed | Fair: every other party has those, and dead ones are among them. It no longer tries a camera whose only address is dead, which nothing could serve |
+| A restarted camera in `sim` has the first camera's addresses, not those of the relays then listed | Fair: every other client has those, and dead ones are among them. It no longer tries a camera whose only address is dead, which nothing could serve |
 | `sim` lets shards recall the recorder's egress | Follows the real relay, but acts at every step of 2 ms, where a real thread may be late. The real runs above cover that |
 | Trials from 5000000000, narrowed three times after failures | New, so nothing is weaker than it was, but their failure rate is that of the narrowed family. Keeping a relay in each region is fair. So is sparing the second after a long outage, since 4 s are allowed. **The limit of 75 ms is a real narrowing:** "from far away" had no number, and no trial has a long outage at 75 to 150 ms |
 | Trials from 6000000000 | New, and fair. But their egress is under the floor of the check for stalled saving, and trials ignore guards. So they cannot notice 1 above, nor a refusal with room |
@@ -287,7 +287,7 @@ was rearranged, and eight seeds that were compared drew the same trials as befor
 | `copying`'s tests were rewritten, and `a_relay_full_of_bases_copies_between_their_bursts` removed | The rule that it held is gone. `a_keyframe_takes_back_what_was_lent_and_tiles_do_not` holds the new one as strictly. **Looser in two ways:** the room beside the bases is now given to the test, and no unit test works it out; and third copies, once held to 35% of the limit, have no bound there. Neither is a promise |
 | The test of a drained ingest has round trips of 40 ms, not 20 to 60 | Slightly narrower, in a new test. Its first form still passed when run as a scenario |
 | The shared vectors have a fixed round trip, and the link's meter | Stricter: a falling link is added, and what was dropped no longer exists |
-| Outages that outlast a connection; three seeds that once froze; the door's wait | Stricter: cases were added, and the wait is halved |
+| Outages that outlast a connection; three seeds that once froze; the dialer's wait | Stricter: cases were added, and the wait is halved |
 | The browser's test waits for a transport before naming it | As strict: any other transport, or none, still fails |
 
 ## The seventh round
@@ -316,7 +316,7 @@ The judge found no broken promise either. `audit_commands.py` passed 28 of 28, a
    In `sim`, the first seed of each of those scenarios was run 25 s longer. All frames were then saved, after pauses of 13.2 and 13.3 s,
    against 5.8 and 7.1 s on f5d7da4. That is the price of the longer rescue, and only the camera has those frames meanwhile.
    `audit.py` counts only pauses that end, and printed 5.2 to 8.8 s for these four. *Open.*
-2. **A crowd that comes all at once still gets more seats:** 342, against 205 when it comes over 8 s. Nobody froze, in this one run.
+2. **A crowd that comes all at once still gets more viewers in:** 342, against 205 when it comes over 8 s. Nobody froze, in this one run.
 3. **Sharp again within 1 s is still missed at p99:** at five of six faults in `audit` (up to 1.6 s), and in `moves` (2.2 to 2.7 s).
    Where egress or links were short, it was nearly always off the judge's scale. *Open.*
 4. **Guards that fail:** `saving` in the seven runs with pauses over 5 s; `sharp`, `fair` and `quality` in `audit`, `audit-uneven` and
@@ -333,8 +333,8 @@ the line only between takes of 30 and 120 s. It does not ask that the rescue end
 
 ## The eighth round
 
-**Commit ec05d95**, in which [the camera keeps saved frames](recording-camera.md), after the work on [coming back](coming-back.md) and
-[slack](freeze-slack.md). What the documents newly promise, and what now checks it:
+**Commit ec05d95**, in which [the camera keeps saved frames](replication-priorities.md#the-camera-as-a-replica), after the work on [coming back](failover.md#coming-back-to-a-cluster-that-has-changed) and
+[slack](random-trials.md#slack-for-the-500-ms). What the documents newly promise, and what now checks it:
 
 | Promise | Check |
 |---|---|
@@ -389,8 +389,8 @@ The judge's rules, the link model, the existing scenarios and the draws of the t
 | Trial 5000010209 is a fixed test, of `saved_lost` alone | New, but weaker than its neighbours, which allow no violation at all: some builds froze a viewer in it. On ec05d95 the whole trial passes |
 | The synthetic source bounds the frames that sharpen a keyframe | The same up to a keyframe of 1.6 s of the base's rate, so in practice at 30 frames/s. Beyond that it is **easier for `freeze`**, and charges more bytes. Up to 2.1 s the charge matches a real encoder at equal PSNR, on one clip (20% for 21%, 31% for 29%). Beyond, it is extrapolated, and the real encoder reached equal quality only as a mean of decibels, if at all. By the source's spread, at 15 frames/s about one still keyframe in four is over 1.6 s, and one in 40 over 2.1. Seed 1003, which froze, has one of about 3 s: it passes because its workload changed |
 | That source's test works out the cost with the source's own constant | Slightly looser: it had a fixed 20% |
-| `moves.rs` became `freezes.rs`; `crates/core/tests/recording`; the screen's last frames | As strict or stricter. Cases were only added, and the old stories run without the camera's help to the second home |
-| The door's wait is compared with its own constant, not with 75 ms | Looser in form, as any value now passes. The wait itself fell to 65 ms, and fixed trials hold the freezes |
+| `moves.rs` became `freezes.rs`; `crates/core/tests/recording`; the playout's last frames | As strict or stricter. Cases were only added, and the old stories run without the camera's help to the second home |
+| The dialer's wait is compared with its own constant, not with 75 ms | Looser in form, as any value now passes. The wait itself fell to 65 ms, and fixed trials hold the freezes |
 | The browser's dead entry dies just after it has answered | As strict: the first relay dialled is still dead, with the same limits. The old story was handed the places that a page gets from that answer |
 | The browser heals within 10 s of an outage of 45 s | New, so nothing is weaker than it was. But **the limit was set after 2 s had failed**: it records what the viewer does, with a round trip of 150 ms and its page's relay dead, and is no target met |
 
@@ -430,8 +430,8 @@ Nothing was loosened. The judge's rules, the link model, the scenarios and the d
 | Change | Verdict |
 |---|---|
 | `unsaved` no longer excuses a camera that exceeds its uplink, and the test of that excuse is gone | Stricter: it is as it was before the eighth round. Trial 101322 fails it again |
-| Trial 5000010209 must pass whole; three more fixed trials; a test of the ledger | Stricter |
-| The door's wait must be at most 75 ms | Stricter: any value passed |
+| Trial 5000010209 must pass whole; three more fixed trials; a test of the send history | Stricter |
+| The dialer's wait must be at most 75 ms | Stricter: any value passed |
 | Two more seeds of `thin` | Stricter: both freeze a viewer on ec05d95. The test does not ask that anyone is admitted, though its five seeds admit two to five |
 
 ## The tenth round

@@ -1,6 +1,6 @@
 # One planner: worth against bytes
 
-**Problem.** The planner of [when-a-tile-is-needed.md](when-a-tile-is-needed.md) chose the focus's level by the judge's own
+**Problem.** The planner of [The second](earlier-planners.md#the-second-by-when-a-tile-is-needed) chose the focus's level by the judge's own
 formula, from nominal rates, and then patched it: a margin, a fallback, a rising level, spare levels. It had some sixty constants,
 fitted by a search. Its predictor fitted the curve that the benchmark's heads follow. Without the playout's holds it flickered 7 to
 29 times a minute, and on real pictures it left up to 69% of the view at the base, since it knew neither what a track cost nor what
@@ -51,11 +51,11 @@ traces. A cell has 400 to 1,500 turns, so a fifth of it is noise. They were take
 | A movement that gathers speed is expected to go farther: `snap` | 2.9 to 1.7 | |
 | A viewer counts on 65% of its share of a short relay, not 80%: `crowd` | | 10.5 to 6.1 |
 
-The viewport's cover and the focus trade against each other. Counting a share of the viewport double, with a patience of 45 ms,
+The viewport's cover and the focus trade against each other. Counting a share of the viewport double, with a deadline offset of 45 ms,
 halves the bare share (`steady` 0.9 to 0.4%, `snap` 3.6 to 1.8%) and makes a third more turns late. Sending tiles from a chance of 6%,
 not 10%, took `steady` from 0.7 to 0.4% for 3% more bytes and no turns, and was kept.
 
-Most other constants hardly matter. Halving or doubling the horizon, the spreads, the damping or the patience moved the mean of five
+Most other constants hardly matter. Halving or doubling the horizon, the spreads, the damping or the deadline offset moved the mean of five
 scenarios by under a tenth of itself.
 
 ## On heads that no tuning saw

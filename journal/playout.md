@@ -2,8 +2,8 @@
 
 **Problem.** The viewer held the whole sphere for up to 168 ms rather than show one late tile, leapt ahead to sharp frames, and dimmed
 tiles outside the view. Each was sized to a threshold of the measure, and a person saw the picture stop 6 to 14 times a minute. The
-delay was 270 ms on every link, three times WebRTC's on a clean one. This supersedes the holds of [when-a-tile-is-needed.md](when-a-tile-is-needed.md)
-and the reserve of [freeze-slack.md](freeze-slack.md).
+delay was 270 ms on every link, three times WebRTC's on a clean one. This supersedes the holds of [The second](earlier-planners.md#the-second-by-when-a-tile-is-needed)
+and the reserve of [Slack for the 500 ms](random-trials.md#slack-for-the-500-ms).
 
 **Now.** A frame is shown when the clock says, with whichever tiles have come. The clock moves toward a target delay by playing 3%
 fast or slow, and the sound follows it.

@@ -37,7 +37,7 @@ With 20,000 viewers at a twentieth of the rates, shards saturated and reports wa
 second or more. Shedding tiles did not help, because the cost is in reports and system calls and
 not in bytes. Two changes made overload gentle. A shard now reads everything that is waiting before
 it sends, so that a late shard answers two reports with one burst. And it sends to at most 48
-viewers before it reads the clock again, since `hop` takes a stale sending time for a queue on the
+viewers before it reads the clock again, since `cc` takes a stale sending time for a queue on the
 link. With 3,000 such viewers on four shards of the busy Xeon, gaze lag at p99 went from 258 ms to 16
 (one run each; the feed also learnt to rest between frames in the same interval).
 
@@ -57,19 +57,19 @@ of `tour-light` on two shards; *full* is 400 of `capacity`. A machine without cy
 missed the cache, so samples were mapped to source lines (`perf script`, `llvm-symbolizer`): a plain load that
 holds 4% of all samples is a miss.
 
-A light viewer cost 17 µs for each report, and the hottest lines were all first touches: the ledger (4%), the
+A light viewer cost 17 µs for each report, and the hottest lines were all first touches: the send history (4%), the
 four keys (15% with the ciphers themselves), unit headers along chains (5%), the sender's queues.
 
 | Change, each on top of the last | Light, viewers a core | Full, Gbit/s a core |
 |---|---|---|
 | Before | 985 | 4.8 and 4.5 |
 | Prefetch a batch of viewers in stages; chains walked in the cache's own table | 1,175 | |
-| Keys as plain values; no plan without room; timers apart from connections; the atlas four points at a time | 1,231 and 1,308 | 5.2 |
+| Keys as plain values; no plan without room; timers apart from connections; the visibility table four points at a time | 1,231 and 1,308 | 5.2 |
 | A burst for every third report (forced on) | 1,724 | |
 | Nothing on the heap for a report or a burst; units fetched while the burst is chosen | 1,822 | 5.9, without the gap |
 
 **Prefetching in stages.** A viewer is a tree of allocations, four deep, and one viewer's misses cannot overlap
-because each gives the next address. But 32 viewers' can: `Host::prefetch_for` and the hall follow one level of pointers
+because each gives the next address. But 32 viewers' can: `Host::prefetch_for` and the shard's viewers follow one level of pointers
 for a whole batch, then the next. The alternative, one flat block for each viewer, needs a fixed size for
 every queue, which a 25 Mbit/s link and a 0.3 Mbit/s one do not share. `sim` gave identical reports before and after.
 
@@ -100,7 +100,7 @@ With a gap forced between bursts, and the link's queue filled that much deeper, 
 | 20 | about 30 | 97.6% | 98.7% | 96.5% | 99.5% |
 | 45 | 20 | 97.1% | 97.7% | 95.3% | 98.3% |
 
-That is too dear to have always, and cheap beside falling behind. So `relay/throttle.rs` widens the gap above 78% of a core, before
+That is too dear to have always, and cheap beside falling behind. So `relay/src/throttle.rs` widens the gap above 78% of a core, before
 any tile is shed. 3,200 light viewers on two shards then ran at 2,250 a core, with 97% of turns in time and 3 ms of gaze lag.
 The first 200 random trials passed with the widest gap forced on; as they stand, they never use it, since `sim` has no CPU.
 

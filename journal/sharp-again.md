@@ -1,5 +1,33 @@
 # Sharp again within a second
 
+## The first attempt
+
+The report counts any blur that begins in the second after a fault, whatever its cause. So each scenario was also run with
+faults that were noted but did nothing. Viewers and faults for which it took over 1 s, in `sim`, seeds 11 and 12:
+
+| | With faults | Without | p99 with, ms | p99 without |
+|---|---|---|---|---|
+| `failover.toml` | 6 of 2,906 | 3 of 2,695 | 712 | 449 |
+| `audit.toml`, but for its far cohort | 6 of 960 | 3 of 851 | 852 | 715 |
+| Its far cohort: snap turns, 150 ms away, on 12x6 | 24 of 415 | 18 of 375 | 1,406 | 1,252 |
+
+Most of the tail is a turn or a fall of the link late in that second. Three causes were real:
+
+- **A trunk sent children before their parents.** A standby that begins to pull tiles gets every track's chain, and only then says
+  which are watched. Their new units went first, while their chains waited behind all the others, and the focus had holes for
+  400 ms. Now what waits moves up with its track (`Trunk::hasten`).
+- **A full ingest starved its trunks.** Its own viewers' tiles kept its queue deeper than a trunk may send into, and an edge got no
+  tiles for one or two seconds. Those now come last.
+- **A feed asked for a level that its relay was not being sent,** and its viewer saw the base. It now sends the highest that flows.
+
+When the ingest dies, most viewers now see no blur at all, where the median was 440 ms. They hold the last sharp frame and then
+leap to the first new one ([The second](earlier-planners.md#the-second-by-when-a-tile-is-needed)), so about eight frames are skipped instead.
+
+That left a home that is cut off from the other relays but not from the camera, whose viewers were sharp after 1.9 to 2.4 s.
+[sharp-again.md](sharp-again.md) goes on from there.
+
+## The second attempt
+
 **Problem.** After one relay's failure, tiles should be sharp again within 1 s. We knew of three misses: a home that is cut off
 from the other relays (2.4 s), a rolling restart (2 s) and a tail in `failover.toml`. The worst turned out to be a fourth.
 
@@ -24,7 +52,7 @@ Pairs of a viewer and a fault that took over 1 s, and the p99 in ms. Seeds 21 to
 With real processes on ten cores of a 32-core Xeon VM that others were using (`panorelay bench`, seed 21, once each), `ingests.toml`
 went from 257 of 670 to 20, and the drains from 8 of 738 to 6 of 731. `failover.toml` had 3 of 1,430 after.
 
-## The camera's uplink is slow to carry every chain
+### The camera's uplink is slow to carry every chain
 
 A second home with no viewers and no recording has only the base. Made the ingest, it needs every track's chain: 14 frames' worth
 of the whole call, in the 38% of the uplink that live units leave free. That is 750 ms and more, and live units waited behind it.
@@ -45,14 +73,14 @@ Having every second home pull all tiles would spare the uplink too, but adds a w
 keeps that ingest for 600 ms more. The share of viewers who saw any blur in the drains fell from 15.4% to 4.9%, where 2.9% do with
 no fault. Of the 25 in 2,335 who still took over a second, 19 had a link that had just fallen or was under five times the base.
 
-## A cold standby sent chains that the viewer had
+### A cold standby sent chains that the viewer had
 
 A viewer names the newest unit that it holds of each track, and the relay credited that unit's chain *as far as its cache showed it*.
 A standby has no tiles at that moment, so it credited one unit, and sent keyframes again on a link that was just catching up.
 Now all of a tile up to that unit counts as sent, as it does between relays. With still heads, the mean blur after a death fell
 from 46 to 20 ms. A bitmap in the report would be exact, but a start with 64 tracks already comes near to filling its datagram.
 
-## Which home is cut off?
+### Which home is cut off?
 
 Heartbeats took 750 ms, or 1.5 s for a cut that goes one way. But the homes send each other the base, so its feedback stops within a
 frame, whichever way the cut goes. That both notice, and neither can tell whose fault it is.
@@ -69,7 +97,7 @@ It pings after 80 ms. Waiting a fixed 200 ms for the answer left 46% of viewers 
 An ingest no longer tells its viewers that it is alone. If the camera finds a better home it soon is not the ingest, and if not, it is
 the only relay with tiles. Before, when the only two relays lost each other, the second's viewers stayed soft for as long as that lasted.
 
-## Wrong guesses
+### Wrong guesses
 
 - **That a drain's blur came from the new edge having no tiles yet.** With every standby always warm, 4.0% saw blur for 4.9%. So
   viewers are not made to wait for it. The cause was the camera, above.
@@ -81,7 +109,7 @@ the only relay with tiles. Before, when the only two relays lost each other, the
   for nearly every viewer over 100 ms away. It now holds back tiles only for one that is 200 ms late, which took the mean blur from 35 to
   17 ms. On `moves.toml` with kills for drains, the longest gap in four seeds was 447 ms for 441.
 
-## What is left
+### What is left
 
 - **`audit.toml` gained nothing.** Its tour is recorded, so its second home was warm already. Most who take over a second there are
   150 ms away and make snap turns on a 12x6 grid, and 2.2% do so with no fault.

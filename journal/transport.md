@@ -5,7 +5,7 @@ They steered the design. The figures to quote are in [docs/dev/cost.md](../docs/
 
 ## The problem
 
-`hop` numbers, paces and repairs media itself, from each packet's arrival time. What is left for a
+`cc` numbers, paces and repairs media itself, from each packet's arrival time. What is left for a
 transport is encryption, one reliable stream, address changes, and being something that a browser
 can speak. It must also run without a socket, because the load driver puts a link shaper *below*
 QUIC and hosts 20,000 viewers within a limit of 20,000 open files.
@@ -26,7 +26,7 @@ acknowledgements were made to wait for the next burst. That worked, and it is co
 But a relay on `capacity` spent its
 time like this (*shared*, `perf record`, fat LTO):
 
-| | Through quinn | Through the lane |
+| | Through quinn | Through the fast path |
 |---|---|---|
 | quinn: building, remembering and forgetting packets | 26% | 2% |
 | Kernel | 18% | 22% |
@@ -39,7 +39,7 @@ time like this (*shared*, `perf record`, fat LTO):
 A transport with no relay on it, sending bursts of 16 to 150 clients, reached only 4.6 Gbit/s a core
 where sealing and sending alone reach 11, and took 6.3 µs for a report. quinn puts every packet in
 a B-tree, walks its streams and control frames for each, and takes it out again on acknowledgement.
-All of that repeats what `hop` does.
+All of that repeats what `cc` does.
 
 ## Options
 
@@ -49,12 +49,12 @@ All of that repeats what `hop` does.
 | Media beside QUIC, under exported keys, as SRTP is beside DTLS | About 150 lines | Browsers cannot do it, so only the benchmark would gain |
 | A QUIC of our own | Fastest | Handshake, flow control, path validation: thousands of lines that are not our idea |
 | A fork of quinn | Small patch | To be kept up for ever |
-| **The lane:** seal, number and acknowledge established packets ourselves; quinn keeps the rest | Plain QUIC on the wire, so browsers gain too | 1,000 lines with its tests, some of it security-critical |
+| **The fast path:** seal, number and acknowledge established packets ourselves; quinn keeps the rest | Plain QUIC on the wire, so browsers gain too | 1,000 lines with its tests, some of it security-critical |
 
 Only the first and last were built. noq was not tried.
 
-quinn's crypto traits make the lane possible without a fork. Its TLS session hands the real 1-RTT
-secrets to the lane ([relay-cost.md](relay-cost.md) says why not the keys) and gives quinn stand-ins that encrypt nothing. Frames other than DATAGRAM and ACK
+quinn's crypto traits make the fast path possible without a fork. Its TLS session hands the real 1-RTT
+secrets to the fast path ([relay-cost.md](relay-cost.md) says why not the keys) and gives quinn stand-ins that encrypt nothing. Frames other than DATAGRAM and ACK
 are passed to quinn in packets of their own numbering, and acknowledgements of quinn's few packets
 are translated. quinn's own congestion control came back, since it now sees only the stream.
 
@@ -68,7 +68,7 @@ What had to be got right, each with a test in `crates/node/tests/transport`:
   session goes through a change.
 - An unaltered quinn client is served through changes of key and address, and so is Chromium.
 
-[lane-review.md](lane-review.md) holds it against the RFCs, and says where it still departs from them.
+[The review below](#the-fast-path-held-against-rfc-9000-9001-and-9221) holds it against the RFCs, and says where it still departs from them.
 
 ## Wrong guesses
 
@@ -90,3 +90,46 @@ allowed. Once 256 are unfinished, or half the rush is spent by all or by one sou
 Retry, so forged addresses get no further. (At first only the rush of all counted, and a thousand
 forged packets a second could use up one victim's share.) In the test, 5,000 handshakes that are never finished leave under 300
 connections, for five seconds.
+
+## The fast path, held against RFC 9000, 9001 and 9221
+
+**The problem.** The fast path seals and acknowledges QUIC packets itself. Stock clients worked with it, but
+that shows only what honest peers do. We read it again as an attacker would, asking at each step what quinn would have
+done with the same packet. Each fault below has a test in `fastpath/tests.rs` or `crates/node/tests/transport`, but for the
+count of forgeries and the timing, which no test can reach.
+
+| Found | Harm | Now |
+|---|---|---|
+| All shards shared one key for stateless resets (9000, 21.11) | Whoever overheard a packet could have another shard make the reset that ends that connection | A key for each host |
+| A client opened and acknowledged a copy from a foreign address, which quinn then dropped | One raced copy left a hole in the stream for good | Ignored before it is opened |
+| The same for an overtaken packet whose identifier had been retired | The same, by chance, after a change of address | quinn is shown the latest identifier |
+| Keys changed without an acknowledgement under the current ones (9001, 6.1) | A strict peer may end the connection | They change on that acknowledgement, which takes a test out of sealing |
+| The limit of 2^23 packets under a key was noticed only once passed | Slight | The connection ends at three quarters of it |
+| Forgeries were left to quinn to count, which sees none with a wrong identifier (9001, 6.6) | 2^36 tries are a day's flood | The fast path counts |
+| The next key was derived when first needed (9001, 6.3) | Timing gave away the key phase | Derived beforehand |
+| Reserved bits, empty packets and acknowledgements of unsent packets were let pass | The last lets a peer drive quinn's window | Errors |
+| Acknowledgements waited 45 ms where 25 was stated | Needless probes from a peer that has paused | 50 is stated, by rewriting quinn's parameters. A message lost at the end of a flight is repeated 25 ms later |
+
+The faults that we knew of were the harmless ones. The first three come from the same cause: the fast path and quinn each
+decide whether to accept a packet, and an acknowledgement is a promise made for both.
+
+### A path that narrows
+
+We had assumed that a viewer would see silence and move. It need not: the last packet of each burst is small, and gets
+through. quinn's own detector sees none of our large packets.
+
+The fast path now follows one burst of large packets at a time. When two in a row have vanished while later packets came,
+quinn is told that the path has changed: it falls back to 1,200 bytes and probes at once. A false alarm costs one round
+trip of smaller packets, so it can be hasty. At 40 ms of round trip, under a quarter of a second of media is lost.
+Not built: a cap that lapses after ten seconds, which would lose that much again at each lapse; and a bit for every
+packet sent, which would cost something for each.
+
+### Where it still departs
+
+- It ends a connection with HTTP/3's "no error" and a reason in words, and not with the exact code. quinn has no call
+  for that.
+- An ACK whose ranges run below zero is cut short there, and is not an error.
+- quinn offers the draft for ACK frequency. The fast path answers `IMMEDIATE_ACK`, but keeps its own delay.
+- A peer may change keys with every packet. RFC 9001 allows refusing that, and does not demand it.
+- The peer's last key is kept until the next change. It opens nothing older than 128 packets.
+- Datagrams obey `cc`'s congestion control, not QUIC's. RFC 9221 asks for the connection's.

@@ -1,5 +1,7 @@
 # Encoding: one OpenH264 for each track, steered from outside
 
+**Partly superseded** by [the ladder](picture-ladder.md), which changed the rate control and gave each track a queue of its own.
+
 **Problem.** Relays never parse a codec: they believe each unit's parent. So the encoder must make exactly one unit for
 each frame, with a reference structure known in advance, keyframes where we say, and a rate near the declared one,
 because relays choose levels by it.
@@ -10,7 +12,7 @@ because relays choose levels by it.
    each keyframe's quantiser by rules of its own.
 2. *One quantiser for the whole sphere.* Even quality, but the busy tiles on the horizon, where people look, would cost
    far more than the share that a viewer's budget assumes.
-3. *Rate control off, and an integrator for each track* (`crates/video/src/track.rs`): the quantiser moves 0.1 for each
+3. *Rate control off, and an integrator for each track* (`crates/media/src/encode/rate.rs`): the quantiser moves 0.1 for each
    frame's worth of bytes overspent, and faster in a take's first second. It is five lines, and the top level came
    within 6% of its rate in all 45 runs below. A tiny base can hit the coarsest quantiser and overshoot: 20 kbit/s for
    a declared 13 on the hand-held clip.
@@ -18,9 +20,9 @@ because relays choose levels by it.
 Every frame's type and temporal layer are checked against what the unit will claim, so a new OpenH264 that behaved
 differently would stop the camera and not corrupt viewers.
 
-**What keyframe spacing costs.** Each clip was encoded at three rates and five spacings, 512 frames each, and the rate
-interpolated to the PSNR of the middle rate at spacing 32:
-`cargo run --release -p panorelay-video --example cost -- CLIP WIDTH GRID MBPS SPACING 512`.
+**What keyframe interval costs.** Each clip was encoded at three rates and five intervals, 512 frames each, and the rate
+interpolated to the PSNR of the middle rate at interval 32:
+`cargo run --release -p panorelay-media --example cost -- CLIP WIDTH GRID MBPS SPACING 512`.
 
 | Clip | Width, grid, Mbit/s | PSNR | 8 | 16 | 32 | 64 | 128 |
 |---|---|---|---|---|---|---|---|

@@ -76,9 +76,9 @@ The delay itself matters more than any request. With chains alone, the share of 
 
 It rides out falls of the link, so it is worth most on mobile links. 270 ms is as much as the `age` guard allows.
 
-## Keyframe spacing
+## Keyframe interval
 
-Chains alone, with `--keyframe-spacing N`, against the default, which follows the footage (`core/src/spacing.rs`).
+Chains alone, with `--keyframe-spacing N`, against the default, which follows the footage (below).
 
 | | Viewers | 8 | 16 | 32 | 64 | 128 | Default |
 |---|---|---|---|---|---|---|---|
@@ -91,7 +91,7 @@ Chains alone, with `--keyframe-spacing N`, against the default, which follows th
 | real, walk | 4 | – | 97.0 (123) | 97.9 (99) | 96.9 (86) | – | 97.8 (106) |
 | real, walk | 600 | – | 98.3 (122) | 99.1 (98) | 98.7 (87) | – | 99.3 (107) |
 
-- No one spacing suits all footage: real heads do best at about 64 on still, 32 on walk and 8 to 16 on busy footage. The
+- No one interval suits all footage: real heads do best at about 64 on still, 32 on walk and 8 to 16 on busy footage. The
   default is within half a point of the best of those each time. Where the uplink shows 150, it was full.
 - **Following the audience's size would add nothing.** 32 is the best of those tried for 4, 40 and 600 viewers alike. With chains
   no viewer's turn costs another anything, so each viewer faces the same trade whoever else is there.
@@ -99,8 +99,38 @@ Chains alone, with `--keyframe-spacing N`, against the default, which follows th
   of 4, the two hybrids gave real heads on still footage 95.1 and 95.2%, the same as chains, though with 11 to 17 Mbit/s less
   uplink. On snap turns and walk footage they fell to 85.7 and 61.9%, against 99.7%.
 
-**Chosen: chains alone,** with a spacing that follows the footage. The camera's load does not depend on its viewers, there is no
+**Chosen: chains alone,** with an interval that follows the footage. The camera's load does not depend on its viewers, there is no
 request in the protocol, and a real camera needs no spare encoders.
 
 **Still weak:** snap turns on still footage, with any of these. A top-level keyframe is then about 150 kB, so those of a new
 focus alone are 200 to 300 ms of a 22 Mbit/s link, whichever way they are come by.
+
+## How the interval came to follow the footage
+
+This rule now serves only the synthetic source. The real encoder [ends a chain by its weight](picture-ladder.md#quantisers-and-keyframes).
+
+**Problem.** With a keyframe every 32 frames on every track, `still` footage spent over half of a thin link on
+keyframes (94.4% of turns on swing, and a 125 kB keyframe of the base froze a viewer), while fast turns on good links
+were late mostly for the bytes of their chains (94.7% on snap).
+
+**What the search showed** (see [earlier-planners.md](earlier-planners.md)), as the change in late turns for one step longer:
+
+| Longer interval of | swing | mobile | snap | still |
+|---|---|---|---|---|
+| the base, 48 + 16 frames | -10% | -20% | -5% | -20% |
+| the low level, 36 + 10 | -5% | -16% | -8% | -28% |
+| the middle level, 32 + 8 | 0% | -9% | +2% | -21% |
+| the top level, 28 + 8 | -10% | -3% | **+44%** | **-76%** |
+
+No one number serves. The top level wants short chains on `walk` and few keyframes on `still`.
+
+**Chosen.** Viewers of a track pay K / s a frame for keyframes of size K every s frames, and those who enter it pay in
+proportion to s. The sum is least at s proportional to the square root of K times the frame rate. The camera measures
+K from its own output, for the base and each level, and the rule has one scale for each. On `walk` that gives
+about 84 frames for the base, 32 for the low and middle levels and 24 for the top; on `still`, 128, 64, 60 and 44.
+
+With it, and the other tuning, snap went to 99.8% and `still` to 96.5%.
+
+**Costs.** A new viewer's first picture waits for a longer chain of the base: about 480 ms at p99 beyond three round trips,
+of the 1,000 allowed. A real encoder gains about half as much from long intervals as the synthetic source does
+(`docs/guide/publishing.md`), and its keyframes are smaller, so it gets shorter ones by the same rule.

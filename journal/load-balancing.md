@@ -1,15 +1,15 @@
-# Even seats: a herd, a second move, and regions
+# Load balancing: a herd, a second move, and regions
 
 **Problem.** In `sim` on `scenarios/fleet.toml` the busiest of 100 relays sent 1.64 times the mean, against an aim of 1.3.
 After a rolling restart of 16 relays one held 368 viewers against a mean of 125. A relay that was added got nothing of a
-running tour. And in two sites 80 ms apart, half of all viewers were seated across the gap.
+running tour. And in two sites 80 ms apart, half of all viewers were assigned across the gap.
 
 ## Why the fleet was uneven
 
 We had blamed the limit of 32 edges to a call, and that was wrong. A fifth of the fleet showed two kinds of relay: about half with
 tours at 550 to 820 Mbit/s, and the rest with none at about 180. Six tours of 32 edges should have covered nearly all. But each
 took the lightest relay as its next edge, all saw the same loads, half a second old, and all were filling at once: they
-took the same ones. Seats within a tour were level all along.
+took the same ones. A tour's own edges were level all along.
 
 | Option | |
 |---|---|
@@ -25,10 +25,10 @@ Seven or eight relays were still drawn by no tour, which only lowers the mean.
 A standby is chosen long before it is used, so no way of drawing standbys evens out a rolling restart. Viewers must move.
 
 `leave` would have needed no change to the viewer. But it swaps the edge for the standby and only then dials another, so for
-two round trips one relay is alone, with no fault to excuse it. With `shift`, the viewer opens a third path, and lets go of
+two round trips one relay is alone, with no fault to excuse it. In a migration, the viewer opens a third path, and lets go of
 nothing until that has answered. `any_relay_may_die_while_viewers_are_moving` kills each of the three.
 
-The ingest decides, every 1.5 to 3 s (`admission/shift.rs`). It moves viewers only where a relay is lighter by 15% and by
+The ingest decides, every 1.5 to 3 s (`admission/migration.rs`). It moves viewers only where a relay is lighter by 15% and by
 16 viewers, only onto relays under half full, and never those of a small call.
 
 - *The first version overshot:* 48 and 102 viewers became 143 and 7. It took a viewer for a fifth of the top rate, and those
@@ -58,20 +58,20 @@ and then took the queue for the path. `scenarios/moves.toml` makes that common: 
 | And tells the new relay their round trip, from which that knows the least delay before it sends | 3 |
 
 The three that remain fell to under five times the base, about 150 ms away, within 75 ms of the move.
-[falling-links.md](falling-links.md) ends those too, and drops the first of these two rules.
+[When a link falls as its viewer changes relay](failover.md#when-a-link-falls-as-its-viewer-changes-relay) ends those too, and drops the first of these two rules.
 
 ## A thousand relays
 
 We expected the limit to be the ingest's feeding of its edges, and planned a tree. But 32 edges carry 160,000 viewers, and a tree
 would make one edge's death blur its children. It is not built. The limit lay elsewhere: while a tour fills, every relay
-that is knocked at links with its ingest, which looked at all its links for every packet, and at all pairs for every new link.
+that a viewer enters by links with its ingest, which looked at all its links for every packet, and at all pairs for every new link.
 With 1,000 relays and 10,000 viewers in 3 s, `perf` on `sim` put about 30 core-seconds there. Links are now found by
 relay, only those with media are woken, and a home considers about 100 relays. That leaves under 2, for all relays together.
 
 ## Regions
 
 `zone` would not do: zones are a millisecond apart, and keeping a call of four within each of three would triple its trunks.
-Measuring each viewer's distance to each relay costs a handshake apiece. So relays have a `region`, and whoever knocks at one is taken to be near it.
+Measuring each viewer's distance to each relay costs a handshake apiece. So relays have a `region`, and whoever enters by one is taken to be near it.
 
 That is not enough for `age`. One crossing is unavoidable, and 40 ms on top of a playout delay of 270 is over the limit. So
 the ingest tells far edges half their round trip, and their viewers take it out of the delay, up to a quarter of that. In
