@@ -83,6 +83,7 @@ lint: style $(DENY)
 	cargo deny --locked check --hide-inclusion-graph licenses bans sources
 
 style: tools web/dist/index.html
+	scripts/check_links.py
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 	npm --prefix web run check
