@@ -57,3 +57,21 @@ stream, whose header gives the size, the rate and whether there is sound, and wh
   minute on a thin one. Now a take is seen saved before the next begins, and resizing waits while there is a backlog.
 - *The first guess of a machine's size* was 30 million pixels a second for each core, from the time of a lone top-level
   tile. With the lower levels, scaling and shared hyperthreads it overloaded twofold, so it is now 16 million.
+
+## Real units against synthetic ones
+
+The benchmarks use a synthetic source. This is how it compares with the real encoder at the top level, with three layers
+and a keyframe every 32 frames. Sizes are multiples of the track's mean unit.
+
+| Footage | Keyframe | Every 4th | Every other 2nd | The rest | Bytes at interval 8 / 16 / 64 / 128 |
+|---|---|---|---|---|---|
+| Synthetic `still` | 17.9 | 0.99 | 0.45 | 0.22 | +158 / +53 / -26 / -40% |
+| Real: fixed camera, people walking | 8.6 | 1.50 | 0.70 | 0.45 | +51 / +16 / -9 / -14% |
+| Synthetic `walk` | 8.8 | 1.63 | 0.73 | 0.37 | +67 / +22 / -11 / -17% |
+| Real: the built-in walk | 6.2 | 1.83 | 0.71 | 0.46 | +36 / +12 / -6 / -8% |
+| Synthetic `busy` | 2.5 | 2.08 | 0.94 | 0.47 | +4 / +1 / -1 / -1% |
+| Real: hand-held close-up | 2.1 | 1.80 | 0.96 | 0.60 | 0 / 0 / 0 / -1% |
+
+The last column is at equal PSNR, against an interval of 32. The synthetic source has the right shape, and larger
+keyframes than any of these clips. So it makes entering a tile look a little dearer than it is, and long intervals look
+about twice as valuable.
