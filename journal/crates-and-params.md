@@ -37,4 +37,4 @@ to 63%, since only the base's keyframes reach all viewers at once. Counted like 
 
 **What the change of form cost.** Nothing that three runs can show. `panorelay bench scenarios/capacity.toml`, alternating on a quiet 32-core
 AMD EPYC with seeds 5101 to 5103, gave 428, 444 and 410 viewers a core at 8a60bcb, and 445, 455 and 395 at 7d0c432, which has the split, `Params`
-and the viewer in WebAssembly. So what [the page of figures](../docs/figures.md#viewers-for-each-core) shows as lost came later.
+and the viewer in WebAssembly. So what [the figures](earlier-versions.md#viewers-for-each-core) show as lost came later.

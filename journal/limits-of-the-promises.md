@@ -27,7 +27,7 @@ Later entries on failover and replication supersede them where they differ.
   On an older seed it is 443 ms, for a viewer that has only just joined ([When a link falls as its viewer changes relay](failover.md#when-a-link-falls-as-its-viewer-changes-relay)).
 - *A camera that restarts.* Viewers follow its new take as soon as it has connected.
 - *Sharp tiles within a second of a failure, for every viewer.* On `audit.toml` in the simulator they are back in about half a second for the median viewer of a dead relay,
-  and in 1.4 s at the 99th percentile. A turn made just as the ingest dies is late ([the page of figures](../docs/figures.md#turns), [sharp-again.md](sharp-again.md)).
+  and in 1.4 s at the 99th percentile. A turn made just as the ingest dies is late ([the figures](earlier-versions.md#turns), [sharp-again.md](sharp-again.md)).
   The tests are `crates/lab/tests/sharp_again.rs` and `tiles_are_back_within_a_second_when_a_home_is_cut_off_from_the_other_relays`.
 
 **Random trials that fail.** On commit d27cc9a, all 2,000 from `panorelay chaos --from 74000000` pass. Of 900 other new ones, which include the harder families, two failed. Two others are known.

@@ -73,7 +73,7 @@ PAGE = """\
 {setting}
 Real relay processes ran on loopback, up to three scenarios at a time, with a synthetic camera at 8K's bitrates.
 Each cell is the worst of seeds {seeds}. The seeds are new, but most head traces were used in tuning.
-{broken} {void}
+{broken} {void}{missing}
 
 ## Turns that are sharp within 150 ms
 
@@ -264,9 +264,12 @@ def page(args):
     ours = sorted((name, run["seed"], run) for name in [*runs, "capacity"] for run in reports(args.out, name))
     broken = [f"`{name}` on seed {seed}" for name, seed, run in ours if any(run["violations"].values())]
     void = [f"`{name}` on seed {seed}" for name, seed, run in ours if run["void"]]
+    seeds, done = sorted({seed for _, seed, _ in ours}), {(name, seed) for name, seed, _ in ours}
+    missing = [f"`{name}` on seed {seed}" for name in [*ABOUT, "capacity"] for seed in seeds if (name, seed) not in done]
     text = PAGE.format(
         setting=(args.out / "setting.txt").read_text(),
-        seeds=", ".join(map(str, sorted({seed for _, seed, _ in ours}))),
+        seeds=", ".join(map(str, seeds)),
+        missing=f" **No report** from {', '.join(missing)}." if missing else "",
         broken=f"**A promise was broken** in {', '.join(broken)}." if broken else "No run broke a promise.",
         void=f"**Void**, as the load driver ran late: {', '.join(void)}." if void else "None was void.",
         turns=table(["Scenario", "Now", "p99, ms", "Large turns", "8a60bcb", "First version", *BASELINES], turns),
