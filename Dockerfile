@@ -22,6 +22,7 @@ WORKDIR /src
 COPY Cargo.toml Cargo.lock ./
 COPY crates crates
 COPY fuzz fuzz
+COPY .cargo .cargo
 COPY --from=page /src/web/dist web/dist
 RUN cargo build --release --locked -p panorelay
 
