@@ -70,7 +70,7 @@ measure-latency: build
 ## Formatting, lints and all tests: exactly what CI runs.
 test:
 	scripts/need.sh $(BUILD_TOOLS) $(RUST_TEST_TOOLS) $(WEB_TEST_TOOLS)
-	$(MAKE) -j4 lint test-binaries s3-server
+	$(MAKE) -j6 libraries lint test-binaries s3-server
 	scripts/test.sh virtual-time real-time web bench
 
 ## The lints and the quick tests, for before each commit.
@@ -98,6 +98,11 @@ test-web: test-binaries
 
 test-binaries: tools web/dist/index.html $(NEXTEST)
 	cargo test --workspace --locked --no-run
+
+## Most of a cold build. Only the binary embeds the page, so this need not wait for that.
+.PHONY: libraries
+libraries: tools
+	cargo test --workspace --exclude panorelay-fuzz --locked --lib --no-run
 
 ## An S3 server for the archive's tests.
 s3-server: target/tools/bin/s3s-fs

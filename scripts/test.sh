@@ -52,7 +52,9 @@ for suite in "$@"; do
     continue
   fi
   [ "$suite" != bench ] || finish_simulations
+  began=$SECONDS
   run "$suite" || failed+=("$suite")
+  echo "The suite $suite took $((SECONDS - began)) s."
 done
 finish_simulations
 
