@@ -64,6 +64,8 @@ struct TrackBuffer {
     counted: u32,
     /// The last two keyframes, the newer first.
     keyframes: [Frame; 2],
+    /// The size of the last keyframe.
+    keyframe_bytes: u32,
 }
 
 /// A GOP cache: each track of a take, back to the keyframe before the oldest frame that any viewer
@@ -212,6 +214,11 @@ impl Cache {
         [last, last.saturating_add(last - before)]
     }
 
+    /// The size of a track's last keyframe; 0 if there has been none.
+    pub fn keyframe_bytes(&self, track: Track) -> u32 {
+        self.buffers.get(track.index()).map_or(0, |buffer| buffer.keyframe_bytes)
+    }
+
     /// One more than the newest frame held of a track; 0 if there has been none.
     pub fn end_of(&self, track: Track) -> Frame {
         self.buffers
@@ -256,6 +263,9 @@ impl TrackBuffer {
         self.units[index] = Some(CachedUnit { unit, size, back });
         if parent.is_none() && frame > self.keyframes[0] {
             self.keyframes = [frame, self.keyframes[0]];
+        }
+        if parent.is_none() && frame == self.keyframes[0] {
+            self.keyframe_bytes = size;
         }
         self.counted = (self.counted + 1).min(MAX_CHAIN_FRAMES);
         self.mean_bytes += (size as f32 - self.mean_bytes) / self.counted as f32;

@@ -16,8 +16,6 @@ use super::plan::{Purpose, TileRequest, pixel_rate};
 use super::timeline::Timeline;
 use super::window::PlayoutWindow;
 
-/// A lower level stands in until a tile's own is entered, if it costs under this share of that.
-const BRIDGE_SHARE: f32 = 0.2;
 /// A tile stays on a higher level while this much of that costs less than the chain into its own.
 const STAY_FOR: TimeDelta = TimeDelta::ms(100);
 /// A tile that is to fall a level waits this long for a keyframe of that level.
@@ -101,6 +99,9 @@ impl<'a> Booker<'a> {
                 entries.push(entry);
             }
         }
+        if requests[..focus].iter().any(|it| it.may_fall_back) {
+            self.fall_back(&mut entries);
+        }
         self.enter(&entries);
         for request in &requests[focus..] {
             if let Some(entry) = self.book_warm(request) {
@@ -109,14 +110,41 @@ impl<'a> Booker<'a> {
         }
     }
 
+    /// Enters tiles one level lower if they cannot all be entered in time at their own, which then
+    /// becomes less urgent.
+    fn fall_back(&mut self, entries: &mut [Entry]) {
+        let newest = self.window.newest;
+        let earliest = entries.iter().map(|entry| entry.needed).min().filter(|&it| it <= newest);
+        if earliest.is_none_or(|earliest| self.can_enter(entries, earliest)) {
+            return;
+        }
+        let mut lower_entries: SmallVec<[Entry; 16]> = SmallVec::new();
+        for Entry { booking, needed } in entries.iter_mut().filter(|it| it.needed <= newest) {
+            let Some((tile, level)) = booking.track.tile() else { continue };
+            let Some(&lower) = Level::ALL[..level.index()].last() else { continue };
+            let frames = booking.frames & !self.coverage(tile).frames[lower.index()];
+            let lower = Booking { track: Track::of(tile, lower), frames, ..*booking };
+            let [cost, own_cost] = [lower, *booking]
+                .map(|it| self.cost(Booking { frames: 0, ..it }, *needed).unwrap_or(0.0));
+            if frames != 0 && cost >= own_cost {
+                continue;
+            }
+            booking.deadline_offset += params().patience * 2.0;
+            if frames != 0 {
+                lower_entries.push(Entry { booking: lower, needed: *needed });
+            }
+        }
+        self.enter(&lower_entries);
+    }
+
     /// Books a request as far as tracks that the viewer is on can serve it. Returns the rest.
     fn book_warm(&mut self, request: &TileRequest) -> Option<Entry> {
-        let (window, TileRequest { tile, deadline_offset, purpose, period, .. }) =
+        let (window, TileRequest { tile, deadline_offset, purpose, needed_after, .. }) =
             (self.window, *request);
         let coverage = self.coverage(tile);
         let is_done = coverage.booked[request.level.index()].is_some()
             && window.bits_from(window.first) & !coverage.frames[request.level.index()] == 0;
-        if is_done && purpose != Purpose::Insure {
+        if is_done && purpose != Purpose::Prefetch {
             return None;
         }
         let level = match purpose {
@@ -124,15 +152,12 @@ impl<'a> Booker<'a> {
             _ => request.level,
         };
         let own = Booking { track: Track::of(tile, level), frames: 0, deadline_offset };
-        if purpose == Purpose::Insure {
+        if purpose == Purpose::Prefetch {
             self.prepare(own);
             return None;
         }
-        let mut needed = window.frame_at(period[0]);
+        let mut needed = window.frame_at(needed_after);
         let mut lacking = window.bits_from(needed) & !self.coverage(tile).frames[level.index()];
-        if period[1] < window.slack_of(window.newest) {
-            lacking &= !window.bits_from(window.frame_at(period[1]) + 1);
-        }
         if needed <= window.newest {
             if window.frames_of(lacking).next().is_none_or(|next| self.is_warm(own.track, next)) {
                 self.book(own, lacking);
@@ -143,7 +168,7 @@ impl<'a> Booker<'a> {
             if purpose == Purpose::Improve {
                 (needed, lacking) = (window.newest, lacking & window.bit(window.newest));
             } else {
-                self.bridge(tile, own, lacking);
+                self.stay_lower(tile, own, lacking);
             }
         }
         self.at_keyframe(Entry { booking: Booking { frames: lacking, ..own }, needed })
@@ -181,15 +206,13 @@ impl<'a> Booker<'a> {
         frames
     }
 
-    /// Books a lower level for the frames until a tile's `own` is entered, if that is far cheaper.
-    fn bridge(&mut self, tile: Tile, own: Booking, lacking: u64) {
+    /// Books a lower level that the viewer is on, for the frames until a tile's `own` is entered.
+    fn stay_lower(&mut self, tile: Tile, own: Booking, lacking: u64) {
         for level in Level::ALL.into_iter().rev().filter(|&it| Track::of(tile, it) < own.track) {
             let lower = Booking { track: Track::of(tile, level), ..own };
             let lacking = lacking & !self.coverage(tile).frames[level.index()];
             let Some(next) = self.window.frames_of(lacking).next() else { return };
-            let [cost, own_cost] =
-                [lower, own].map(|it| self.cost(it, next).unwrap_or(f32::INFINITY));
-            if self.is_warm(lower.track, next) || cost < own_cost * BRIDGE_SHARE {
+            if self.is_warm(lower.track, next) {
                 return self.book(lower, lacking);
             }
         }
@@ -198,7 +221,8 @@ impl<'a> Booker<'a> {
     /// Puts off an entry until a keyframe that is near, by longer the less it is worth. None if that
     /// keyframe has yet to be captured.
     fn at_keyframe(&self, Entry { booking, needed }: Entry) -> Option<Entry> {
-        let latest = needed + self.window.frames_in(booking.deadline_offset);
+        let halvings = booking.deadline_offset / params().patience;
+        let latest = needed + self.window.frames_in(params().keyframe_wait * halvings);
         let [last, next] = self.cache.keyframes(booking.track);
         if next > self.window.newest && next <= latest {
             return None;

@@ -131,7 +131,8 @@ fn a_new_viewer_gets_the_base_and_then_the_focus_each_by_its_chain() {
     assert_eq!(bench.order[0], UnitId { track: Track::BASE, frame: 32 });
     assert_eq!(bench.frames(Track::BASE), CHAIN_AND_ON);
     for tile in FOCUS {
-        assert_eq!(bench.frames(Track::of(tile, Level::Middle)), CHAIN_AND_ON);
+        let frames = [Level::Middle, Level::Top].map(|level| bench.frames(Track::of(tile, level)));
+        assert_eq!(frames.concat(), CHAIN_AND_ON);
     }
     let first_tile = bench.order.iter().find_map(|id| id.track.tile()).unwrap();
     assert!(FOCUS.contains(&first_tile.0));
@@ -193,7 +194,7 @@ fn a_relay_with_nothing_to_spare_still_sends_the_base() {
 #[test]
 fn bursts_that_are_held_apart_are_larger_and_finish_as_soon() {
     let [often, seldom] = [0, 55].map(|gap_ms| {
-        let mut bench = Bench::new(Strategy::Chain, 3.0);
+        let mut bench = Bench::new(Strategy::Chain, 4.0);
         bench.feed.space_bursts(TimeDelta::ms(gap_ms));
         bench.run(&[], Rate::UNLIMITED)
     });

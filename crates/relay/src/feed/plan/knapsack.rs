@@ -6,16 +6,14 @@
 use panorelay_proto::unit::Level;
 use smallvec::SmallVec;
 
-use super::Situation;
 use super::attention::Attention;
-use super::link::Outlook;
+use super::link::Bandwidth;
 use super::offers::{Offer, Offers};
 use super::params::params;
+use super::situation::{Situation, Weights};
 
-/// A level that a tile has already counts this many times, since any change costs a chain.
-const INCUMBENCY: f32 = 2.0;
-/// A tile is raised for its own sake only if this much of it is in the viewport.
-const WELL_SEEN: f32 = 0.25;
+/// A tile with less than this share of itself in the viewport may be wholly outside it.
+const SURELY_SEEN: f32 = 0.125;
 /// The keyframes and reference frames of a track are about this share of its bits.
 const REFERENCE_SHARE: f32 = 0.7;
 
@@ -26,20 +24,21 @@ pub struct Item {
     pub offers: Offers,
     /// Its level in the last plan.
     pub held: Option<Level>,
-    /// The level that it needs for the focus or to cover the viewport, and the one that it gets.
-    pub needed: Option<Level>,
+    /// Its level in this plan.
     pub level: Option<Level>,
 }
 
 /// What a viewer can take, and how much of that is spoken for.
 #[derive(Clone, Copy, Debug)]
 pub struct Budget {
-    pub link: Outlook,
+    pub link: Bandwidth,
+    pub weights: Weights,
     /// The most bits a second that can be sent, which only the lowest level may count on.
     pub peak: f32,
     pub is_resting: bool,
     /// What the headers of one track's units add.
     pub header_bitrate: f32,
+    /// The bits a second that are spoken for.
     pub bitrate: f32,
     /// The pixels a second that the viewer can decode, beside the lowest level of all in view.
     pub spare_pixel_rate: f32,
@@ -82,68 +81,47 @@ impl Item {
         self.attention.seen[0].max(self.attention.seen[1])
     }
 
-    /// Its mean share of the viewport over the forecast.
-    pub fn share(&self) -> f32 {
-        self.attention.share.iter().sum::<f32>() / 3.0
-    }
-
     /// Whether its every frame is worth sending. If not, only its chain is kept short.
     pub fn is_in_view(&self) -> bool {
-        self.seen() >= params().least_seen
+        self.seen() >= params().least_seen || self.look() >= params().least_chance
     }
 
-    /// What a step's measured saving counts for: the tile's share of the viewport, now and later.
-    fn weight(&self, is_lowest: bool, is_held: bool, is_resting: bool) -> f32 {
-        let (params, look) = (params(), self.attention.look.iter().sum::<f32>() / 3.0);
-        let mut weight =
-            self.share() * (1.0 + look / 2.0) + params.later_weight * self.attention.later;
-        if is_lowest {
-            weight *= params.cover_weight;
+    /// Its claim to one of the viewer's decoders: the error that it would leave in the viewport.
+    pub fn claim(&self) -> f32 {
+        (self.attention.share[0] + self.attention.share[1] / 2.0) * self.offers.base_error
+    }
+
+    /// What a step up to a level is for, given the level of the `focus`.
+    fn need(&self, is_lowest: bool, to: Level, focus: Level) -> Need {
+        let least_chance = params().least_chance / if self.held >= Some(to) { 2.0 } else { 1.0 };
+        let is_for_focus = is_lowest || to <= focus;
+        if is_for_focus && self.look() >= 0.5 {
+            Need::Focus
+        } else if (is_for_focus && self.look() >= least_chance) || (is_lowest && self.is_in_view())
+        {
+            Need::Cover
+        } else {
+            Need::Spare
         }
-        if is_held && is_resting && self.attention.seen[0] >= params.least_chance {
-            weight *= params.rest_weight;
+    }
+
+    /// What the error that a step saves counts for: the tile's share of the viewport, now and later.
+    fn weight(&self, is_lowest: bool, is_held: bool, budget: &Budget) -> f32 {
+        let Attention { look, share, seen, later, .. } = self.attention;
+        let [look, share] = [look, share].map(|moments| moments.iter().sum::<f32>() / 3.0);
+        let mut weight = share * (1.0 + look / 2.0) + budget.weights.later * later;
+        // The step from the base also insures against turns. Any change of level costs a chain, and one
+        // in a resting view catches the eye.
+        let would_flicker = is_held && budget.is_resting && seen[0] >= params().least_chance;
+        for applies in [is_lowest, is_held, would_flicker] {
+            if applies {
+                weight *= 2.0;
+            }
         }
         weight
     }
 
-    /// Its claim to one of the viewer's decoders.
-    pub fn claim(&self) -> f32 {
-        if self.offers.is_measured {
-            return (self.attention.share[0] + self.attention.share[1] / 2.0)
-                * self.offers.base_error;
-        }
-        let worth = self.look().max(self.attention.look[0]) + self.share() * params().view_weight;
-        if self.held.is_some() { worth * INCUMBENCY } else { worth }
-    }
-
-    /// What a step up to a level would be for, if for anything.
-    fn need(&self, is_lowest: bool, to: Level, focus: Level) -> Option<Need> {
-        let least_chance =
-            params().least_chance / if self.held >= Some(to) { INCUMBENCY } else { 1.0 };
-        let is_for_focus = is_lowest || to <= focus;
-        if self.offers.is_measured {
-            // The top level is always optional: its keyframes would crowd out the rest of the view.
-            let is_floor = is_for_focus && to < Level::Top && self.look() >= least_chance;
-            Some(if is_floor || (is_lowest && self.is_in_view()) {
-                Need::Cover
-            } else {
-                Need::Spare
-            })
-        } else if is_for_focus && self.look() >= 0.5 {
-            Some(Need::Focus)
-        } else if (is_for_focus && self.look() >= least_chance)
-            || (is_lowest && self.seen() >= least_chance)
-        {
-            Some(Need::Cover)
-        } else if is_lowest {
-            let chance = self.seen().max(self.attention.seen[2]) * self.offers.bareness();
-            (chance >= least_chance).then_some(Need::Spare)
-        } else {
-            (self.seen() >= WELL_SEEN * least_chance / params().least_chance).then_some(Need::Spare)
-        }
-    }
-
-    /// Adds its steps, from the base up to the highest level that could be of use.
+    /// Adds its steps, from the base up to its highest level.
     fn add_steps(
         &self,
         item: usize,
@@ -153,42 +131,34 @@ impl Item {
     ) {
         let (mut from, mut below) =
             (None, Offer { error: self.offers.base_error, ..Offer::default() });
-        let mut efficiency = f32::INFINITY;
+        let (mut efficiency, is_in_view) = (f32::INFINITY, self.is_in_view());
         for to in Level::ALL {
             let Some(mut offer) = self.offers.levels[to.index()] else { continue };
-            let Some(need) = self.need(from.is_none(), to, focus) else { break };
-            let is_held = self.held >= Some(to);
-            let look = if need == Need::Spare { 0.0 } else { self.look() };
-            let mut weight = look + self.share() * params().view_weight;
-            if self.offers.is_measured {
-                weight = self.weight(from.is_none(), is_held, budget.is_resting);
-                offer.bitrate = match self.is_in_view() {
-                    true => offer.bitrate + budget.header_bitrate,
-                    false => offer.bitrate * REFERENCE_SHARE,
-                };
-            }
-            let worth =
-                weight * (below.error - offer.error) * if is_held { INCUMBENCY } else { 1.0 };
+            let (need, is_held) = (self.need(from.is_none(), to, focus), self.held >= Some(to));
+            offer.bitrate = match is_in_view {
+                true => offer.bitrate + budget.header_bitrate,
+                false => offer.bitrate * REFERENCE_SHARE,
+            };
             let bitrate = offer.bitrate - below.bitrate;
+            let look = if need == Need::Spare { 0.0 } else { self.look() };
+            let weight = look + self.weight(from.is_none(), is_held, budget);
+            // A level that the tile does not have yet must pay for its keyframe within a second.
+            let spared = if self.held >= from { 0.0 } else { below.keyframe_bits };
+            let entry_bits = if is_held { 0.0 } else { offer.keyframe_bits - spared };
             // A step can only follow the one below it, so it is never ranked above that.
-            efficiency = efficiency.min(worth / bitrate.max(1.0));
-            steps.push(Step {
-                item,
-                from,
-                to,
-                need,
-                bitrate,
-                pixel_rate: if from.is_none() || (self.offers.is_measured && !self.is_in_view()) {
-                    0.0
-                } else {
-                    offer.pixel_rate - below.pixel_rate
-                },
-                merit: if need == Need::Focus {
-                    look + self.share() - 2.0 * to.index() as f32
-                } else {
-                    efficiency
-                },
-            });
+            efficiency = efficiency
+                .min(weight * (below.error - offer.error) / (bitrate + entry_bits).max(1.0));
+            let merit = match need {
+                Need::Focus => self.look() + self.attention.share[1] - 2.0 * to.index() as f32,
+                _ => efficiency,
+            };
+            // The lowest level's decoding is set aside beforehand, and what is out of view is not decoded.
+            let pixel_rate = if from.is_some() && is_in_view {
+                offer.pixel_rate - below.pixel_rate
+            } else {
+                0.0
+            };
+            steps.push(Step { item, from, to, need, bitrate, pixel_rate, merit });
             (from, below) = (Some(to), offer);
         }
     }
@@ -204,72 +174,51 @@ pub fn fill(items: &mut [Item], focus: Level, mut budget: Budget) {
     steps.sort_unstable_by(|a, b| {
         a.need.cmp(&b.need).then(b.merit.total_cmp(&a.merit)).then(a.to.cmp(&b.to))
     });
-    // On an unsteady link, a raised tile's lowest level is kept ready too.
-    let mut insurance = 0.0;
+    let spare_fill =
+        if link.is_unsteady { params.unsteady_fill } else { budget.weights.spare_fill };
     for step in steps {
         let item = &mut items[step.item];
         let is_held = item.held >= Some(step.to);
         let hysteresis = if is_held { params.hysteresis } else { 0.0 };
-        let is_filled = item.offers.is_measured && !link.is_unsteady;
-        let spare_fill = if is_filled { params.measured_fill } else { params.spare_fill };
         let bandwidth = if step.from.is_none() { budget.peak } else { link.present };
         let room = match step.need {
             // Tiles that enter the focus may overfill the link: others are leaving it.
-            Need::Focus => bandwidth * (params.cover_fill + params.hysteresis + hysteresis),
-            Need::Cover => bandwidth * (params.cover_fill + hysteresis),
-            Need::Spare if is_held => link.present * (spare_fill + hysteresis) - insurance,
-            Need::Spare => link.trusted * spare_fill - insurance,
+            Need::Focus => bandwidth * (1.0 + params.hysteresis + hysteresis),
+            Need::Cover => bandwidth * (1.0 + hysteresis),
+            Need::Spare if is_held => link.present * (spare_fill + hysteresis),
+            Need::Spare => link.trusted * spare_fill,
         };
         // Decoding too has some room left for turns.
         let for_turns =
             if step.need == Need::Spare { 1.0 - params.spare_fill - hysteresis } else { 0.0 };
         let decoder_room = (budget.spare_pixel_rate - for_turns * budget.pixel_limit).max(0.0);
         let fits = budget.bitrate + step.bitrate <= room && step.pixel_rate <= decoder_room;
-        if item.level != step.from || !fits {
-            continue;
+        if item.level == step.from && fits {
+            item.level = Some(step.to);
+            budget.bitrate += step.bitrate;
+            budget.spare_pixel_rate -= step.pixel_rate;
         }
-        item.level = Some(step.to);
-        if step.need != Need::Spare {
-            item.needed = item.level;
-        }
-        budget.bitrate += step.bitrate;
-        budget.spare_pixel_rate -= step.pixel_rate;
-        if let (Some(Level::Low), Some(low), true) =
-            (step.from, item.offers.levels[0], link.is_unsteady)
-        {
-            insurance += REFERENCE_SHARE * low.bitrate;
-        }
-    }
-    // Just after a fall of the link there is no time for a chain that a tile can do without.
-    for item in items.iter_mut().filter(|item| link.has_fallen && item.level < item.held) {
-        item.level = item.needed;
     }
 }
 
-/// Lowers each tile that may be outside a resting viewport to the softest level in the focus: quality
-/// outside the viewport is the first to be sacrificed. Unless the view is drifting toward it, it
-/// gets the lowest level, so that no mishap in the focus leaves it the sharper.
-pub fn favour_focus(items: &mut [Item]) {
+/// Lowers each tile that may be outside a resting viewport to the focus's level: quality outside the
+/// viewport is the first to be sacrificed.
+pub fn favour_focus(items: &mut [Item], it: &Situation<'_>) {
     let in_focus = items.iter().filter(|item| item.attention.touches_focus);
-    let softest = in_focus.map(|item| item.level).min().flatten();
+    let (approached, other) = if it.has_errors() {
+        // A plain tile in the focus rightly has a low level, so the best that is being sent counts.
+        let recent = it.cache.newest().unwrap_or(0).saturating_sub(2);
+        let sent = |item: &Item| item.level.min(it.history.flowing(item.attention.tile, recent));
+        let best = in_focus.map(sent).max().flatten().max(Some(Level::Low));
+        (best, best)
+    } else {
+        // With the lowest level outside, no lost packet in the focus leaves the outside the sharper.
+        let softest = in_focus.map(|item| item.level).min().flatten();
+        (softest, softest.min(Some(Level::Low)))
+    };
     for item in items {
-        if item.attention.seen[0] < WELL_SEEN / 2.0 && !item.attention.touches_focus {
-            let most = if item.look() >= 0.5 { softest } else { softest.min(Some(Level::Low)) };
-            item.level = item.level.min(most);
-        }
-    }
-}
-
-/// The same where errors are measured. A plain tile in the focus then rightly has a low level, so the
-/// limit is the best level that the focus is being sent at.
-pub fn cap_unseen(items: &mut [Item], it: &Situation<'_>) {
-    let recent = it.cache.newest().unwrap_or(0).saturating_sub(2);
-    let in_focus = items.iter().filter(|item| item.attention.look[0] >= 0.5);
-    let sent = |item: &Item| item.level.min(it.history.flowing(item.attention.tile, recent));
-    let best = in_focus.filter_map(sent).max().unwrap_or(Level::Low);
-    for item in items {
-        if item.attention.seen[0] < WELL_SEEN / 2.0 && !item.attention.touches_focus {
-            item.level = item.level.min(Some(best));
+        if item.attention.seen[0] < SURELY_SEEN && !item.attention.touches_focus {
+            item.level = item.level.min(if item.look() >= 0.5 { approached } else { other });
         }
     }
 }

@@ -11,11 +11,11 @@ mod offers;
 pub mod params;
 mod predict;
 mod request;
+mod situation;
 mod slow_decoder;
 
 use std::sync::Arc;
 
-use panorelay_proto::cache::Cache;
 use panorelay_proto::prefetch::prefetch;
 use panorelay_proto::sphere::Tile;
 use panorelay_proto::take::Take;
@@ -26,15 +26,15 @@ use smallvec::SmallVec;
 
 use self::attention::TilePoints;
 use self::knapsack::{Budget, Item};
-use self::link::{LinkHistory, Outlook};
-use self::offers::Offers;
+use self::link::{Bandwidth, LinkHistory};
 pub(super) use self::offers::pixel_rate;
+use self::offers::{Offer, Offers};
 use self::params::params;
 use self::predict::Forecast;
 pub(super) use self::predict::Predictor;
 pub(super) use self::request::{Purpose, TileRequest};
+pub(super) use self::situation::Situation;
 use self::slow_decoder::EntryLimiter;
-use super::history::SendHistory;
 
 /// A plan is kept while the forecast stays the same and the bandwidth within this share, but for no
 /// longer than this. It would cost as much as a burst to make one for each.
@@ -44,28 +44,6 @@ const LONGEST_KEPT: TimeDelta = TimeDelta::ms(150);
 const SURROUND: f32 = 1.0 / 3.0;
 /// About what a small unit takes on the wire beside its own bytes.
 const UNIT_HEADER_BYTES: usize = 16;
-
-/// What a plan is made from.
-pub(super) struct Situation<'a> {
-    pub now: Time,
-    pub cache: &'a Cache,
-    pub history: &'a SendHistory,
-    pub view: &'a View,
-    pub forecast: Forecast,
-    /// The rate at which the link carries units, and whether that has been measured.
-    pub bandwidth: Rate,
-    pub is_measured: bool,
-    /// The viewer's share of its relay's egress.
-    pub cap: Rate,
-}
-
-impl Situation<'_> {
-    /// Whether the camera measures what each track is worth. If not, only a level that the whole focus
-    /// has is known to look sharp.
-    fn has_errors(&self) -> bool {
-        !self.cache.catalog().base_mse.is_empty()
-    }
-}
 
 /// The present choice, and what is remembered from one plan to the next.
 #[derive(Debug)]
@@ -131,34 +109,27 @@ impl Plan {
         }) {
             return;
         }
-        let mut link = self.link.observe(it.now, steady, it.is_measured);
-        if it.has_errors() {
-            link.is_unsteady = link.has_changed;
-            // A link that no burst has filled is never measured, and no tile would rise on it.
-            if !it.is_measured && !link.has_fallen {
-                link.trusted = link.lasting;
-            }
-        }
+        let link = self.link.observe(it.now, steady, it.is_measured);
         let mut items = self.items(it);
         let budget = budget(it, link, &items);
-        self.choose_focus_level(it, &budget);
+        let is_tight = self.choose_focus_level(it, &budget);
         knapsack::fill(&mut items, self.focus, budget);
         self.entries.apply(it.now, &mut items, it.view.limits.pixel_rate, it.forecast.is_resting());
-        if it.forecast.is_resting() && it.has_errors() {
-            knapsack::cap_unseen(&mut items, it);
-        } else if it.forecast.is_resting() {
-            knapsack::favour_focus(&mut items);
+        if it.forecast.is_resting() {
+            knapsack::favour_focus(&mut items, it);
         }
         self.levels.clear();
         self.levels.extend(items.iter().filter_map(|it| Some((it.attention.tile, it.level?))));
 
         let urgent = self.urgent_level(it.now);
-        let context = request::Context { situation: it, urgent, is_unsteady: link.is_unsteady };
+        let is_tight = is_tight && urgent == self.focus;
+        let context =
+            request::Context { situation: it, urgent, is_tight, is_unsteady: link.is_unsteady };
         self.requests.clear();
         for item in &items {
             request::add(item, &context, &mut self.requests);
         }
-        self.requests.sort_unstable_by_key(|request| request.deadline_offset);
+        self.requests.sort_unstable_by_key(|request| (request.deadline_offset, request.purpose));
         self.made = Some((it.now, it.forecast, steady));
     }
 
@@ -180,31 +151,27 @@ impl Plan {
     fn items(&self, it: &Situation<'_>) -> SmallVec<[Item; 32]> {
         let limits = it.view.limits;
         let mut items: SmallVec<[Item; 32]> = SmallVec::new();
-        let later = it.has_errors().then(|| it.forecast.later());
+        let later = (it.weights().later > 0.0).then(|| it.forecast.later());
         for attention in self.points.attend(&it.forecast, it.view.fov_deg, later) {
             let held = self.levels.iter().find(|&&(tile, _)| tile == attention.tile).map(|it| it.1);
             let mut offers = Offers::of(attention.tile, it.cache, limits);
-            if offers.is_measured {
-                let bytes = it.bandwidth.bytes_in(params().longest_keyframe);
-                offers.limit_keyframes(attention.tile, held, bytes, it.cache);
-            }
-            items.push(Item { attention, offers, held, needed: None, level: None });
+            let bytes = it.bandwidth.bytes_in(params().longest_keyframe);
+            offers.limit_keyframes(held, bytes);
+            items.push(Item { attention, offers, held, level: None });
         }
         if items.len() > limits.tiles() {
             items.sort_unstable_by(|a, b| b.claim().total_cmp(&a.claim()));
-            // A measured tile that is out of view is only kept ready, which takes no decoder.
+            // A tile that is out of view is only prefetched, which takes no decoder.
             let mut places = 0..limits.tiles();
-            items.retain(|item| {
-                let is_unseen = item.offers.is_measured && !item.is_in_view();
-                places.next().is_some() || (is_unseen && limits.tiles() > 0)
-            });
+            items.retain(|it| places.next().is_some() || (!it.is_in_view() && limits.tiles() > 0));
         }
         items
     }
 
     /// Finds the highest level that the whole focus can keep wherever it turns. To follow the number
     /// of tiles that happen to be in it would change every tile's level in mid-turn.
-    fn choose_focus_level(&mut self, it: &Situation<'_>, budget: &Budget) {
+    /// Returns whether that level leaves too little of the link for the chains of a turn.
+    fn choose_focus_level(&mut self, it: &Situation<'_>, budget: &Budget) -> bool {
         let (params, View { fov_deg, limits, .. }) = (params(), *it.view);
         let tiles = match self.widest_focus {
             Some((fov, tiles)) if fov == fov_deg => tiles,
@@ -214,17 +181,19 @@ impl Plan {
         let typical =
             Level::ALL.map(|level| offers::mean(self.points.like_horizon(), level, it.cache));
         let low = typical[Level::Low.index()];
-        let fill = if it.has_errors() { params.measured_focus_fill } else { params.focus_fill };
+        let Budget { link, weights, .. } = *budget;
+        let bitrate =
+            |offer: Offer| budget.bitrate + tiles * (offer.bitrate + SURROUND * low.bitrate);
         let fits = |&level: &Level| {
             let offer = typical[level.index()];
             let (bandwidth, hysteresis) = match level <= self.focus {
-                true => (budget.link.present, params.hysteresis),
-                false => (budget.link.lasting, 0.0),
+                true => (link.present, params.hysteresis),
+                false => (link.lasting, 0.0),
             };
-            let bitrate = budget.bitrate + tiles * (offer.bitrate + SURROUND * low.bitrate);
             let decoding = tiles * (offer.pixel_rate - low.pixel_rate);
             // The estimate of a bandwidth is far steadier than the load of a turn.
-            bitrate <= bandwidth * (fill + hysteresis / 5.0)
+            level <= weights.highest_focus
+                && bitrate(offer) <= bandwidth * (weights.focus_fill + hysteresis / 5.0)
                 && decoding <= budget.spare_pixel_rate * (params.spare_fill + hysteresis)
         };
         let level = [Level::Middle, Level::Top].into_iter().rfind(fits).unwrap_or(Level::Low);
@@ -234,6 +203,9 @@ impl Plan {
         self.focus = level;
         let most = 2.0 * tiles * typical[Level::Top.index()].bitrate;
         self.appetite = Rate((budget.bitrate + most) as i64);
+        let offer = typical[level.index()];
+        let entering = tiles * params.entry_rate * offer.keyframe_bits;
+        bitrate(offer) + entering > link.present * weights.focus_fill
     }
 
     /// The focus's level, or the one before while a rise has yet to prove lasting.
@@ -245,7 +217,7 @@ impl Plan {
 
 /// What is left for tiles. Every tile in view has the decoding of its lowest level set aside, so
 /// that a slow device lowers levels before it leaves tiles out.
-fn budget(it: &Situation<'_>, link: Outlook, items: &[Item]) -> Budget {
+fn budget(it: &Situation<'_>, link: Bandwidth, items: &[Item]) -> Budget {
     let mut decoding = pixel_rate(Track::BASE, it.cache);
     for item in items.iter().filter(|item| item.seen() >= params().least_chance) {
         decoding += item.offers.levels.iter().flatten().next().map_or(0.0, |it| it.pixel_rate);
@@ -253,6 +225,7 @@ fn budget(it: &Situation<'_>, link: Outlook, items: &[Item]) -> Budget {
     let bitrate = |track| it.cache.catalog().track(track).bitrate.0 as f32;
     Budget {
         link,
+        weights: it.weights(),
         peak: it.bandwidth.min(it.cap).0 as f32,
         is_resting: it.forecast.is_resting(),
         header_bitrate: Rate::of(UNIT_HEADER_BYTES, it.cache.take().frame_interval()).0 as f32,

@@ -2,20 +2,20 @@
 
 use panorelay_proto::cache::Cache;
 use panorelay_proto::sphere::Tile;
-use panorelay_proto::unit::{Level, Track, UnitId};
+use panorelay_proto::unit::{Level, Track};
 use panorelay_proto::wire::Limits;
 
 /// Where the camera gives no errors, a picture's squared error is taken to fall with this power of
 /// its bitrate: about 2 dB for each doubling, as measured on real ladders.
 const ERROR_EXPONENT: f32 = 0.7;
-/// The base usually has this many times the error of the lowest level: 7 dB more.
-const USUAL_BASE_ERROR: f32 = 5.0;
 
 /// One level of one tile.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Offer {
     /// Bits a second.
     pub bitrate: f32,
+    /// The bits of its last keyframe.
+    pub keyframe_bits: f32,
     /// Pixels a second to decode.
     pub pixel_rate: f32,
     /// The mean squared error that it leaves.
@@ -28,8 +28,6 @@ pub struct Offers {
     /// The error where only the base is shown.
     pub base_error: f32,
     pub levels: [Option<Offer>; 3],
-    /// Whether the errors are the camera's measurements, and not a model's.
-    pub is_measured: bool,
 }
 
 impl Offers {
@@ -45,7 +43,7 @@ impl Offers {
             Some(mse) if is_measured => mse,
             _ => modelled(level.map_or(take.base_rate, |it| take.level_rates[it.index()])),
         };
-        let mut offers = Self { base_error: error(None), levels: [None; 3], is_measured };
+        let mut offers = Self { base_error: error(None), levels: [None; 3] };
         let mut below: Option<Track> = None;
         for level in Level::ALL.into_iter().filter(|&level| info(level).is_sent()) {
             let track = Track::of(tile, level);
@@ -57,6 +55,7 @@ impl Offers {
             }
             offers.levels[level.index()] = Some(Offer {
                 bitrate: info(level).bitrate.0 as f32,
+                keyframe_bits: keyframe_bits(track, cache),
                 pixel_rate: pixel_rate(track, cache),
                 error: error(Some(level)),
             });
@@ -66,20 +65,10 @@ impl Offers {
 
     /// Withdraws each level, but the lowest and the one that is `held`, whose last keyframe had more
     /// than so many bytes.
-    pub fn limit_keyframes(
-        &mut self,
-        tile: Tile,
-        held: Option<Level>,
-        bytes: usize,
-        cache: &Cache,
-    ) {
-        let lowest = self.nearest(Level::Low);
-        for level in Level::ALL.into_iter().filter(|&level| Some(level) > lowest.max(held)) {
-            let track = Track::of(tile, level);
-            let keyframe = cache.get(UnitId { track, frame: cache.keyframes(track)[0] });
-            if keyframe.is_some_and(|unit| unit.header.size as usize > bytes) {
-                self.levels[level.index()] = None;
-            }
+    pub fn limit_keyframes(&mut self, held: Option<Level>, bytes: usize) {
+        let kept = self.nearest(Level::Low).max(held);
+        for level in Level::ALL.into_iter().filter(|&level| Some(level) > kept) {
+            self.levels[level.index()].take_if(|offer| offer.keyframe_bits > 8.0 * bytes as f32);
         }
     }
 
@@ -88,12 +77,6 @@ impl Offers {
         let (below, above) = Level::ALL.split_at(most.index() + 1);
         below.iter().rev().chain(above).copied().find(|level| self.levels[level.index()].is_some())
     }
-
-    /// How much worse than usual the base looks beside the tile's lowest level; at least 1.
-    pub fn bareness(&self) -> f32 {
-        let lowest = self.levels.iter().flatten().next().map_or(self.base_error, |it| it.error);
-        (self.base_error / (lowest * USUAL_BASE_ERROR + f32::EPSILON)).clamp(1.0, USUAL_BASE_ERROR)
-    }
 }
 
 /// What one of some tiles costs at a level, on average. Its error is left at 0.
@@ -101,9 +84,14 @@ pub fn mean(tiles: &[Tile], level: Level, cache: &Cache) -> Offer {
     let (mut sum, count) = (Offer::default(), tiles.len().max(1) as f32);
     for track in tiles.iter().map(|&tile| Track::of(tile, level)) {
         sum.bitrate += cache.catalog().track(track).bitrate.0 as f32;
+        sum.keyframe_bits += keyframe_bits(track, cache) / count;
         sum.pixel_rate += pixel_rate(track, cache);
     }
-    Offer { bitrate: sum.bitrate / count, pixel_rate: sum.pixel_rate / count, error: 0.0 }
+    Offer { bitrate: sum.bitrate / count, pixel_rate: sum.pixel_rate / count, ..sum }
+}
+
+fn keyframe_bits(track: Track, cache: &Cache) -> f32 {
+    8.0 * cache.keyframe_bytes(track) as f32
 }
 
 /// The pixels a second that it takes to decode a track; 0 if it has no pictures.

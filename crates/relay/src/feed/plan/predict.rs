@@ -214,7 +214,7 @@ impl Predictor {
         Estimate {
             after_s,
             gaze: Gaze::new(from.yaw_deg + moved[0], from.pitch_deg + moved[1]),
-            spread_deg: [error_deg, error_deg * params().nod_share],
+            spread_deg: [error_deg, error_deg / 2.0],
             dwell: 1.0 / (1.0 + (speed / params().blur_deg_s).powi(4)),
         }
     }

@@ -7,24 +7,15 @@ use panorelay_proto::sphere::Tile;
 use panorelay_proto::unit::{Level, Track, UnitId};
 use panorelay_proto::units::TimeDelta;
 
-use super::Situation;
 use super::attention::Attention;
 use super::knapsack::Item;
 use super::params::params;
 use super::predict::Forecast;
+use super::situation::Situation;
 
-/// The period of a request that is not timed.
-pub const ALWAYS: [TimeDelta; 2] = [TimeDelta::ZERO, TimeDelta(i64::MAX)];
-/// Frames that only make a tile better, or sharp before its time, are worth this share of those that
-/// it needs.
-const OPTIONAL: f32 = 0.08;
-/// What a share of the viewport is worth where it would show the base, with its many times greater error.
-const SLIVER_WEIGHT: f32 = 30.0;
-/// A short chain into the lowest level is worth this many times as much, on a link that may fall.
-const INSURANCE: f32 = 1.5;
-
-/// A tile that is wholly in view counts as at least this share of the viewport.
-const WHOLE_TILE: f32 = 0.35;
+/// With this share of itself in the viewport, a tile has its full worth as cover. Its share of the
+/// viewport does not count, since a small tile takes as small a share of the link.
+const WELL_SEEN: f32 = 0.25;
 
 /// What a request is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,8 +26,8 @@ pub enum Purpose {
     Enter,
     /// To raise the tile to this level, with frames that have not been sent at a lower one.
     Improve,
-    /// To keep the chain into this level short, in case the link falls.
-    Insure,
+    /// To keep the chain into this level short, in case the view turns or the link falls.
+    Prefetch,
 }
 
 /// One tile at one level that is worth sending.
@@ -47,15 +38,24 @@ pub struct TileRequest {
     pub purpose: Purpose,
     /// Its units count as due this much later than they are: the less its worth, the later.
     pub deadline_offset: TimeDelta,
-    /// From when until when it is needed, counted from the burst's arrival.
-    pub period: [TimeDelta; 2],
+    /// How long after the burst's arrival it is first needed.
+    pub needed_after: TimeDelta,
+    /// Whether the level below stands in if this one cannot be entered in time.
+    pub may_fall_back: bool,
 }
 
 impl TileRequest {
     /// A request for every frame. Its `worth` is 1 for a tile that is surely looked at.
     pub fn new(tile: Tile, level: Level, purpose: Purpose, worth: f32) -> Self {
         let deadline_offset = params().patience * f64::from(-worth.clamp(1e-6, 1.0).log2());
-        Self { tile, level, purpose, deadline_offset, period: ALWAYS }
+        Self {
+            tile,
+            level,
+            purpose,
+            deadline_offset,
+            needed_after: TimeDelta::ZERO,
+            may_fall_back: false,
+        }
     }
 }
 
@@ -64,110 +64,79 @@ pub struct Context<'a> {
     pub situation: &'a Situation<'a>,
     /// The level at which a tile that is looked at goes before all else.
     pub urgent: Level,
+    /// Whether the link carries that level with too little to spare for the chains of a turn.
+    pub is_tight: bool,
     /// Whether the link may well fall.
     pub is_unsteady: bool,
 }
 
 /// Adds a tile's requests: for the focus, for the viewport, and for whatever it gets beyond those.
 pub fn add(item: &Item, context: &Context<'_>, requests: &mut Vec<TileRequest>) {
-    if item.offers.is_measured {
-        return add_measured(item, context, requests);
-    }
-    let (params, Attention { tile, look, share, .. }) = (params(), item.attention);
-    let Some(lowest) = item.offers.nearest(Level::Low) else { return };
-    let is_resting = context.situation.forecast.is_resting();
-    let most_look = item.look().max(look[0]);
-    // A tile that is leaving the focus keeps its level until it has left.
-    let is_leaving = look[0] >= params.ready_share && look[0] > item.look() && !is_resting;
-    let urgent =
-        if is_leaving { Some(context.urgent) } else { item.level.min(Some(context.urgent)) };
-    let mut served = None;
-    if let Some(level) = urgent.and_then(|level| item.offers.nearest(level))
-        && most_look >= params.least_chance / 2.0
-    {
-        // Of the tiles that are surely looked at, the largest go first.
-        let worth = most_look * (0.6 + 0.4 * item.share().sqrt());
-        let period = period(look, &context.situation.forecast);
-        requests
-            .push(TileRequest { period, ..TileRequest::new(tile, level, Purpose::Enter, worth) });
-        if item.level > urgent && !context.is_unsteady {
-            // On a link that will not fall, a higher level that is being sent takes its place.
-            let higher = TileRequest::new(tile, Level::Top, Purpose::Continue, worth * 1.01);
-            requests.push(TileRequest { level: item.level.unwrap_or(level), ..higher });
-        }
-        served = (period == ALWAYS).then_some((level, worth));
-    }
-    let Some(level) = item.level.and_then(|level| item.offers.nearest(level)) else { return };
-    let mut add = |level, purpose, worth| {
-        if served.is_none_or(|(served, served_worth)| served != level || served_worth < worth) {
-            requests.push(TileRequest::new(tile, level, purpose, worth));
-        }
-    };
-    // A small tile has a small share of the viewport, but takes as small a share of the link.
-    let view = share[0].max(share[1]).max(item.seen() * WHOLE_TILE) * params.view_weight;
-    let cover = view * item.offers.bareness();
-    let kept = if is_resting { params.rest_weight } else { 1.0 };
-    let is_visible = item.seen() >= params.least_chance / 2.0;
-    if is_visible && level == lowest {
-        return add(lowest, Purpose::Enter, cover * kept);
-    }
-    if is_visible {
-        add(level, Purpose::Continue, view * kept);
-        add(lowest, Purpose::Enter, cover * 0.9);
-    }
-    let is_margin = level <= context.urgent && item.look() >= params.least_chance;
-    let optional = (item.look() + view) * OPTIONAL;
-    add(level, if is_margin { Purpose::Enter } else { Purpose::Improve }, optional);
-    if is_visible && context.is_unsteady {
-        add(lowest, Purpose::Insure, optional * INSURANCE);
-    }
-}
-
-/// Adds the requests of a tile whose errors are measured. Any level is then far better than the base,
-/// and the next only somewhat better. So a tile in view is first entered at whichever level is quick.
-fn add_measured(item: &Item, context: &Context<'_>, requests: &mut Vec<TileRequest>) {
     let (params, it) = (params(), context.situation);
     let Attention { tile, look, share, later, .. } = item.attention;
     let Some(level) = item.level.and_then(|level| item.offers.nearest(level)) else { return };
-    let mut add =
-        |level, purpose, worth| requests.push(TileRequest::new(tile, level, purpose, worth));
+    let request = |level, purpose, worth| TileRequest::new(tile, level, purpose, worth);
     if !item.is_in_view() {
-        return add(level, Purpose::Insure, (share[2] + later) * OPTIONAL);
+        let worth = (share[2] + later) * params.optional_worth / 2.0;
+        return requests.push(request(level, Purpose::Prefetch, worth));
     }
-    let (frame, quick) =
-        (it.cache.newest().unwrap_or(0), it.bandwidth.bytes_in(params.quick_entry));
-    let entry_bytes = |&level: &Level| {
-        it.history
-            .lacking_bytes(UnitId { track: Track::of(tile, level), frame }, it.cache)
-            .max(quick)
-    };
-    let offered =
-        Level::ALL[..=level.index()].iter().filter(|it| item.offers.levels[it.index()].is_some());
-    let first = offered.rev().copied().min_by_key(entry_bytes).unwrap_or(level);
-    // The tile in the middle of the view has about a third of it, and is worth 1.
     let view = share[0].max(share[1]);
-    let worth = (3.0 * view + look[0].max(look[1]) / 3.0).min(1.0);
-    let cover = worth.max((view * SLIVER_WEIGHT).min(0.45));
-    add(level, Purpose::Continue, cover);
-    add(first, Purpose::Enter, cover * 0.9);
-    if level > first {
-        add(level, Purpose::Improve, worth * OPTIONAL);
-    } else if context.is_unsteady
-        && let Some(lowest) = item.offers.nearest(Level::Low).filter(|&it| it < level)
-    {
-        add(lowest, Purpose::Insure, worth * OPTIONAL * OPTIONAL);
+    // The base is only a blur anyway to a view that is passing through.
+    let dwell = it.forecast.estimates[0].dwell.max(0.1);
+    let cover = it.weights().cover * (item.seen() / WELL_SEEN).min(1.0) * dwell;
+
+    // The focus is as sharp as its softest part, so a small tile of it is worth as much as a large one.
+    let looked_at = item.look().max(look[0]);
+    let mut is_served = false;
+    if looked_at >= params.least_chance / 2.0 {
+        let urgent = item.offers.nearest(level.min(context.urgent)).unwrap_or(level);
+        if level > urgent && !context.is_unsteady {
+            // On a link that will not fall, a higher level that is being sent takes its place.
+            requests.push(request(level, Purpose::Continue, looked_at));
+        }
+        let needed_after = needed_after(look, &it.forecast);
+        let enter = request(urgent, Purpose::Enter, looked_at);
+        requests.push(TileRequest { needed_after, may_fall_back: context.is_tight, ..enter });
+        is_served = level == urgent && needed_after == TimeDelta::ZERO && looked_at >= cover;
+    }
+
+    let lowest = item.offers.nearest(Level::Low).unwrap_or(level);
+    let first = if context.is_unsteady { lowest } else { quickest(item, level, it) };
+    if level > lowest && !is_served {
+        requests.push(request(level, Purpose::Continue, cover));
+    }
+    if level > first || !is_served {
+        requests.push(request(first, Purpose::Enter, cover));
+    }
+    if level > first && !is_served {
+        requests.push(request(level, Purpose::Improve, view * params.optional_worth));
+    }
+    if level > lowest && context.is_unsteady {
+        requests.push(request(lowest, Purpose::Prefetch, view * params.optional_worth));
     }
 }
 
-/// From when until when a tile is likely enough to be looked at, given the chance at each moment.
-fn period(look: [f32; 3], forecast: &Forecast) -> [TimeDelta; 2] {
-    let enough = params().ready_share * look.into_iter().fold(0.0, f32::max);
-    let crossing = |before: usize| {
-        let [from_s, to_s] = [before, before + 1].map(|it| forecast.estimates[it].after_s);
-        let part = (enough - look[before]) / (look[before + 1] - look[before]);
-        TimeDelta::secs(f64::from(from_s + (to_s - from_s) * part))
+/// The highest level up to `most` whose chain is quick to send, or else the one with the shortest.
+/// Any level is far better than the base, and the next only somewhat better.
+fn quickest(item: &Item, most: Level, it: &Situation<'_>) -> Level {
+    let (frame, quick) =
+        (it.cache.newest().unwrap_or(0), it.bandwidth.bytes_in(params().quick_entry));
+    let entry_bytes = |&level: &Level| {
+        let id = UnitId { track: Track::of(item.attention.tile, level), frame };
+        it.history.lacking_bytes(id, it.cache).max(quick)
     };
-    let from = look.iter().position(|&it| it >= enough).and_then(|first| first.checked_sub(1));
-    let until = look.iter().rposition(|&it| it >= enough).filter(|&last| last + 1 < look.len());
-    [from.map_or(ALWAYS[0], crossing), until.map_or(ALWAYS[1], crossing)]
+    let levels = Level::ALL[..=most.index()].iter().rev().copied();
+    let offered = levels.filter(|level| item.offers.levels[level.index()].is_some());
+    offered.min_by_key(entry_bytes).unwrap_or(most)
+}
+
+/// From when a tile is likely enough to be looked at, given the chance at each moment.
+fn needed_after(look: [f32; 3], forecast: &Forecast) -> TimeDelta {
+    let enough = params().ready_share * look.into_iter().fold(0.0, f32::max);
+    let Some(after @ 1..) = look.iter().position(|&it| it >= enough) else {
+        return TimeDelta::ZERO;
+    };
+    let [from_s, to_s] = [after - 1, after].map(|moment| forecast.estimates[moment].after_s);
+    let part = (enough - look[after - 1]) / (look[after] - look[after - 1]);
+    TimeDelta::secs(f64::from(from_s + (to_s - from_s) * part))
 }

@@ -43,7 +43,8 @@ impl EntryLimiter {
         let mut raised = None;
         if now - self.busy_at >= PAUSE {
             let waiting = items.iter().filter(|it| is_visible(it) && it.level > allowed(it));
-            let largest = waiting.max_by(|a, b| a.share().total_cmp(&b.share()));
+            let largest =
+                waiting.max_by(|a, b| a.attention.share[0].total_cmp(&b.attention.share[0]));
             raised = largest.map(|item| item.attention.tile);
         }
         for item in items {
@@ -51,7 +52,6 @@ impl EntryLimiter {
                 self.busy_at = now;
             } else {
                 item.level = item.level.min(allowed(item));
-                item.needed = item.needed.min(item.level);
             }
         }
     }

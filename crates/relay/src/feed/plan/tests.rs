@@ -1,11 +1,13 @@
 use std::collections::BTreeSet;
 
+use panorelay_proto::cache::Cache;
 use panorelay_proto::catalog::{Catalog, TrackInfo};
 use panorelay_proto::sample;
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::wire::Limits;
 
 use super::*;
+use crate::feed::history::SendHistory;
 use Level::{Low, Middle, Top};
 
 /// A gaze that rests at yaw 0 and pitch 0 has these four tiles in its focus.
@@ -114,9 +116,12 @@ fn the_focus_goes_first_and_alone_on_a_thin_link() {
 #[test]
 fn after_a_rise_the_old_level_stays_first_while_the_new_one_is_fetched() {
     let mut viewer = Viewer::new(Limits::default());
+    let first_entry = |viewer: &Viewer| {
+        viewer.plan.requests.iter().find(|it| it.purpose == Purpose::Enter).map(|it| it.level)
+    };
     viewer.watch(4.0, 2000).watch(25.0, 400);
-    assert_eq!((viewer.focus(), viewer.plan.requests[0].level), ([Some(Top); 4], Low));
-    assert_eq!(viewer.watch(25.0, 600).plan.requests[0].level, Top);
+    assert_eq!((viewer.focus(), first_entry(&viewer)), ([Some(Top); 4], Some(Low)));
+    assert_eq!(first_entry(viewer.watch(25.0, 600)), Some(Top));
 }
 
 #[test]
@@ -159,7 +164,7 @@ fn with_measured_errors_all_in_view_is_covered_and_the_tiles_beside_it_are_kept_
     };
     // The view spans 110 degrees, so tiles 10 and 13 have only a sliver of it, and 9 and 14 none.
     assert!([10, 13].iter().all(|&tile| purposes(tile).contains(&Purpose::Enter)));
-    assert_eq!([9, 14].map(purposes), [(); 2].map(|()| [Purpose::Insure].into()));
+    assert_eq!([9, 14].map(purposes), [(); 2].map(|()| [Purpose::Prefetch].into()));
     assert!(viewer.focus().iter().all(|&level| level > viewer.level(Tile(9))));
 }
 

@@ -1,0 +1,70 @@
+//! What a plan is made from.
+
+use panorelay_proto::cache::Cache;
+use panorelay_proto::unit::Level;
+use panorelay_proto::units::{Rate, Time};
+use panorelay_proto::wire::View;
+
+use super::params::params;
+use super::predict::Forecast;
+use crate::feed::history::SendHistory;
+
+/// One viewer and its call, at one moment.
+pub struct Situation<'a> {
+    pub now: Time,
+    pub cache: &'a Cache,
+    pub history: &'a SendHistory,
+    pub view: &'a View,
+    pub forecast: Forecast,
+    /// The rate at which the link carries units, and whether that has been measured.
+    pub bandwidth: Rate,
+    pub is_measured: bool,
+    /// The viewer's share of its relay's egress.
+    pub cap: Rate,
+}
+
+/// How the planner divides a link between the focus, the rest of the viewport and what lies beside it.
+#[derive(Clone, Copy, Debug)]
+pub struct Weights {
+    /// The share of the link that may go to one level for the whole focus.
+    pub focus_fill: f32,
+    /// The highest level that the whole focus is given.
+    pub highest_focus: Level,
+    /// The share of a steady link that may be filled with higher levels. The rest is left for turns.
+    pub spare_fill: f32,
+    /// What a tile in the viewport is worth where it would otherwise show the base.
+    pub cover: f32,
+    /// What the view a second or two from now counts for, beside the view over the forecast.
+    pub later: f32,
+}
+
+impl Situation<'_> {
+    /// Whether the camera measures each track's error. Every real encoder does.
+    pub fn has_errors(&self) -> bool {
+        !self.cache.catalog().base_mse.is_empty()
+    }
+
+    /// With measured errors, bits go wherever they save the most. Without, only a level that the whole
+    /// focus has is known to look sharp, so most of the link goes to that.
+    pub fn weights(&self) -> Weights {
+        let params = params();
+        if self.has_errors() {
+            Weights {
+                focus_fill: params.measured_focus_fill,
+                // Keyframes of the top level would crowd out the rest of the view.
+                highest_focus: Level::Middle,
+                spare_fill: params.measured_fill,
+                cover: params.measured_cover_worth,
+                later: params.later_weight,
+            }
+        } else {
+            Weights {
+                focus_fill: params.focus_fill,
+                highest_focus: Level::Top,
+                spare_fill: params.spare_fill,
+                cover: params.cover_worth,
+                later: 0.0,
+            }
+        }
+    }
+}
