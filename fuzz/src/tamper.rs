@@ -1,4 +1,4 @@
-//! How a hostile party alters what an honest one would have sent.
+//! How a hostile peer alters what an honest one would have sent.
 //!
 //! Starting from honest traffic gets past greetings, tickets and checksums, to the states in which
 //! one absurd number does harm.

@@ -30,7 +30,7 @@ const READ_STEP: u32 = 90;
 /// One altered packet must not set off this many.
 const MAX_UNDER_WAY: usize = 50_000;
 
-/// Parties are numbered: relays listen on the port of their number.
+/// Nodes are numbered: relays listen on the port of their number.
 const SHARDS: [usize; 2] = [0, 2];
 const CAMERA: usize = 4;
 const VIEWER: usize = 5;
@@ -63,8 +63,8 @@ struct Wires {
 }
 
 impl Wires {
-    fn of(&mut self, party: usize) -> &mut Self {
-        self.acting = party;
+    fn of(&mut self, node: usize) -> &mut Self {
+        self.acting = node;
         self
     }
 
@@ -80,9 +80,9 @@ impl Wires {
 
 impl Net for Wires {
     fn dial(&mut self, address: SocketAddr) -> ConnId {
-        let (end, party) = (self.ends.len(), usize::from(address.port()));
-        self.ends.extend([Some(self.acting), (party < CAMERA).then_some(party)]);
-        let answer = if party < CAMERA { Packet::Opened } else { Packet::Closed };
+        let (end, node) = (self.ends.len(), usize::from(address.port()));
+        self.ends.extend([Some(self.acting), (node < CAMERA).then_some(node)]);
+        let answer = if node < CAMERA { Packet::Opened } else { Packet::Closed };
         self.under_way.extend([(end + 1, Packet::Opened), (end, answer)]);
         ConnId(end as u64)
     }
@@ -199,22 +199,22 @@ impl World {
         self.camera.push(self.now, take().tracks().map(unit));
     }
 
-    fn party(&mut self, party: usize) -> Option<(&mut dyn Machine, &mut Wires)> {
-        let machine: &mut dyn Machine = match party {
+    fn node(&mut self, node: usize) -> Option<(&mut dyn Machine, &mut Wires)> {
+        let machine: &mut dyn Machine = match node {
             CAMERA => &mut self.camera,
             VIEWER => &mut self.viewer,
             OPERATOR => self.operator.as_mut()?,
-            _ if SHARDS.contains(&party) => &mut self.relays[party / 2].shard,
-            _ => &mut self.relays[party / 2].recorder,
+            _ if SHARDS.contains(&node) => &mut self.relays[node / 2].shard,
+            _ => &mut self.relays[node / 2].recorder,
         };
-        Some((machine, self.wires.of(party)))
+        Some((machine, self.wires.of(node)))
     }
 
     /// As the real transport does, it ends a connection that carries what cannot be decoded.
     fn deliver(&mut self) {
         let (end, packet) = self.wires.under_way.pop_front().unwrap();
         let (now, conn) = (self.now, ConnId(end as u64));
-        let Some((machine, net)) = self.wires.ends[end].and_then(|it| self.party(it)) else {
+        let Some((machine, net)) = self.wires.ends[end].and_then(|it| self.node(it)) else {
             return;
         };
         let event = match &packet {
@@ -231,8 +231,8 @@ impl World {
 
     fn wake(&mut self) {
         let now = self.now;
-        for party in 0..=OPERATOR {
-            if let Some((machine, net)) = self.party(party).filter(|it| it.0.deadline() <= now) {
+        for node in 0..=OPERATOR {
+            if let Some((machine, net)) = self.node(node).filter(|it| it.0.deadline() <= now) {
                 machine.wake(now, net);
             }
         }

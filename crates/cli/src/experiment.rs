@@ -37,8 +37,8 @@ pub struct Experiment {
     baseline: Option<Baseline>,
     /// Frames between keyframes: one number, or four for the base and the low, middle and top levels
     /// [default: follows the footage]
-    #[arg(long, value_name = "FRAMES", value_parser = spacings)]
-    keyframe_spacing: Option<[Frame; 4]>,
+    #[arg(long, value_name = "FRAMES", value_parser = intervals)]
+    keyframe_interval: Option<[Frame; 4]>,
     /// Encodes without temporal layers
     #[arg(long)]
     no_layers: bool,
@@ -80,8 +80,8 @@ impl Experiment {
 
     /// How cameras encode.
     pub fn structure(&self) -> Structure {
-        let spacings = self.keyframe_spacing.map_or([None; 4], |spacings| spacings.map(Some));
-        Structure { layers: !self.no_layers, whole_keyframes: self.whole_keyframes, spacings }
+        let intervals = self.keyframe_interval.map_or([None; 4], |intervals| intervals.map(Some));
+        Structure { layers: !self.no_layers, whole_keyframes: self.whole_keyframes, intervals }
     }
 
     /// Judges a run, prints its summary and the driver's `remarks`, and writes its report.
@@ -122,7 +122,7 @@ impl Experiment {
     }
 }
 
-fn spacings(text: &str) -> Result<[Frame; 4], String> {
+fn intervals(text: &str) -> Result<[Frame; 4], String> {
     let number = |part: &str| part.parse().ok().filter(|n| (1..=MAX_CHAIN_FRAMES).contains(n));
     match text.split(',').map(number).collect::<Option<Vec<Frame>>>().as_deref() {
         Some(&[all]) => Ok([all; 4]),

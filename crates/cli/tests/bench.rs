@@ -70,7 +70,7 @@ fn no_kind_of_fault_breaks_a_promise() {
 }
 
 #[test]
-fn two_drivers_share_a_cast_on_a_running_cluster() {
+fn two_drivers_share_the_clients_on_a_running_cluster() {
     let [relays, leading, following] = [(); 3].map(|()| tempfile::tempdir().unwrap());
     let cluster = LocalCluster::start(Plan::new(PROGRAM.into(), relays.path().into(), 3)).unwrap();
     let meeting = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();

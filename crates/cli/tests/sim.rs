@@ -58,7 +58,7 @@ fn chains_are_well_ahead_of_both_baselines() {
 
 #[test]
 fn a_wrong_flag_is_one_line_and_status_2() {
-    let output = sim(tempfile::tempdir().unwrap().path(), 1, &["--keyframe-spacing", "32,500"]);
+    let output = sim(tempfile::tempdir().unwrap().path(), 1, &["--keyframe-interval", "32,500"]);
     assert_eq!(output.status.code(), Some(2));
     assert_eq!(String::from_utf8_lossy(&output.stderr).lines().count(), 1);
 }

@@ -1,7 +1,7 @@
 //! Holds the link shaper against the kernel's `tbf`, packet by packet.
 //!
 //! Packets cross a veth pair through `tbf` to an echo in another network namespace. The moments at
-//! which they were sent are then replayed through a [`Lane`](panorelay_lab::link::Lane). As root:
+//! which they were sent are then replayed through the lab's link. As root:
 //!
 //! ```sh
 //! cargo build --release -p panorelay-lab --example tbf && unshare -n target/release/examples/tbf
@@ -107,8 +107,8 @@ fn compare() -> io::Result<()> {
     let (sent, kernel, rates) = try_kernel()?;
     let (rtt, jitter, buffer) = (TimeDelta::ZERO, TimeDelta::ZERO, TimeDelta::ms(BUFFER_MS.into()));
     let rate = Curve::Steps(rates.into());
-    let mut lane = Link { rate, rtt, jitter, buffer, ..Link::default() }.forward();
-    let ours: Vec<_> = sent.iter().map(|&at| lane.send(at, PAYLOAD + ETHERNET).ok()).collect();
+    let mut shaper = Link { rate, rtt, jitter, buffer, ..Link::default() }.forward();
+    let ours: Vec<_> = sent.iter().map(|&at| shaper.send(at, PAYLOAD + ETHERNET).ok()).collect();
     println!("Mbit/s  delivered: tbf, shaper   median delay in ms: tbf, shaper   p99: tbf, shaper");
     let packets = (FRAMES_A_SECOND * BURST) as usize;
     for (second, mbps) in MBPS.iter().enumerate() {

@@ -22,7 +22,7 @@ const DEFAULT_LINK_MBPS: f64 = 25.0;
 const DEFAULT_UPLINK_MBPS: f64 = 150.0;
 
 /// The independent random stream for one purpose and one client of a run.
-pub fn stream(seed: u64, purpose: &str, party: u64) -> Rng {
+pub fn stream(seed: u64, purpose: &str, client: u64) -> Rng {
     // SplitMix64's finaliser: neighbouring inputs give unrelated outputs.
     let mix = |state: u64, word: u64| {
         let x = (state ^ word).wrapping_add(0x9e37_79b9_7f4a_7c15);
@@ -30,7 +30,7 @@ pub fn stream(seed: u64, purpose: &str, party: u64) -> Rng {
         let x = (x ^ (x >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
         x ^ (x >> 31)
     };
-    Rng::with_seed(purpose.bytes().map(u64::from).chain([party]).fold(mix(0, seed), mix))
+    Rng::with_seed(purpose.bytes().map(u64::from).chain([client]).fold(mix(0, seed), mix))
 }
 
 /// Everyone in a run.
@@ -222,8 +222,8 @@ impl Population {
     }
 
     /// When a client's link is down; empty if it never is.
-    pub fn outage(&self, party: ClientId) -> Range<Time> {
-        self.outages.get(&party).cloned().unwrap_or_default()
+    pub fn outage(&self, client: ClientId) -> Range<Time> {
+        self.outages.get(&client).cloned().unwrap_or_default()
     }
 }
 

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 const LEVEL_SHARES: [f64; 3] = [0.16, 0.373, 1.0];
 /// The base's nominal rate as a share of the top level's.
 const BASE_SHARE: f64 = 1.0 / 60.0;
-/// The keyframe spacing at which a track without layers has exactly its nominal rate.
-const NOMINAL_SPACING: Frame = 32;
+/// The keyframe interval at which a track without layers has exactly its nominal rate.
+const NOMINAL_INTERVAL: Frame = 32;
 /// The standard deviation of the logarithm of a unit's size.
 const SPREAD: f64 = 0.2;
 /// At equal PSNR, a chain whose keyframe was cut at all takes this many times the bytes...
@@ -85,12 +85,12 @@ pub struct Structure {
     pub whole_keyframes: bool,
     /// Frames from one keyframe to the next, for the base and then each level, lowest first.
     /// Where none is given, it follows the footage.
-    pub spacings: [Option<Frame>; 4],
+    pub intervals: [Option<Frame>; 4],
 }
 
 impl Default for Structure {
     fn default() -> Self {
-        Self { layers: true, whole_keyframes: false, spacings: [None; 4] }
+        Self { layers: true, whole_keyframes: false, intervals: [None; 4] }
     }
 }
 
@@ -117,10 +117,10 @@ struct Refinement {
 impl Refinement {
     /// The size of a unit that would be `whole` if no keyframe were cut. Every fourth frame is
     /// filled up to a step until nothing is owed.
-    fn size(&mut self, take: &Take, spacing: Frame, whole: &Header) -> u32 {
+    fn size(&mut self, take: &Take, interval: Frame, whole: &Header) -> u32 {
         let whole_bytes = f64::from(whole.size);
         let Some(parent) = whole.parent else {
-            let budget = keyframe_budget(take, whole.track, spacing, whole.size as usize);
+            let budget = keyframe_budget(take, whole.track, interval, whole.size as usize);
             self.step_bytes = budget.min(sharpening_budget(take)) as f64;
             let (is_cut, steps) = (budget < whole.size as usize, whole_bytes / self.step_bytes);
             self.cost = if is_cut { CUT_COST + STEP_COST * (steps - 1.0) } else { 1.0 };
@@ -152,9 +152,9 @@ struct Encoder {
 
 impl Encoder {
     /// The frame's parent and its mean size.
-    fn encode(&mut self, frame: Frame, layers: bool, spacing: Frame) -> (Option<Frame>, f64) {
+    fn encode(&mut self, frame: Frame, layers: bool, interval: Frame) -> (Option<Frame>, f64) {
         let Some(keyframe) =
-            self.keyframe.filter(|&last| !is_keyframe(frame, last, spacing, self.phase))
+            self.keyframe.filter(|&last| !is_keyframe(frame, last, interval, self.phase))
         else {
             self.keyframe = Some(frame);
             return (None, self.plain_bytes * self.keyframe_ratio * if layers { 1.2 } else { 1.0 });
@@ -175,7 +175,7 @@ pub struct Source {
     take: Take,
     layers: bool,
     payload: Payload,
-    spacing: KeyframeIntervals,
+    intervals: KeyframeIntervals,
     encoders: Vec<Encoder>,
     next_frame: Frame,
     rng: Rng,
@@ -204,7 +204,7 @@ impl Source {
             };
 
             let keyframe_ratio = footage.motion.keyframe_ratio(track.tile().map(|tile| tile.1));
-            let frames = f64::from(NOMINAL_SPACING);
+            let frames = f64::from(NOMINAL_INTERVAL);
             let run_bytes = rate.0 as f64 / 8.0 / footage.fps * frames;
             let plain_bytes = run_bytes / (keyframe_ratio + frames - 1.0);
 
@@ -212,8 +212,8 @@ impl Source {
             Encoder { track, plain_bytes, keyframe_ratio, phase, keyframe: None, refinement }
         };
         let encoders = take.tracks().map(encoder).collect();
-        let spacing = KeyframeIntervals::new(&take, structure.spacings);
-        Self { take, spacing, layers: structure.layers, payload, encoders, next_frame: 0, rng }
+        let intervals = KeyframeIntervals::new(&take, structure.intervals);
+        Self { take, intervals, layers: structure.layers, payload, encoders, next_frame: 0, rng }
     }
 
     /// What the camera declares.
@@ -231,12 +231,12 @@ impl Source {
         let (take, frame) = (self.take.id, self.next_frame);
         self.next_frame += 1;
         let unit = |encoder: &mut Encoder| {
-            let (track, spacing) = (encoder.track, self.spacing.of(encoder.track));
-            let (parent, mean_bytes) = encoder.encode(frame, self.layers, spacing);
+            let (track, interval) = (encoder.track, self.intervals.of(encoder.track));
+            let (parent, mean_bytes) = encoder.encode(frame, self.layers, interval);
             let size = ((mean_bytes * log_normal(&mut self.rng)) as u32).clamp(1, MAX_UNIT_BYTES);
             let whole = Header { take, track, frame, parent, captured, size, checksum: 0 };
             let refinement = encoder.refinement.as_mut();
-            let size = refinement.map_or(size, |it| it.size(&self.take, spacing, &whole));
+            let size = refinement.map_or(size, |it| it.size(&self.take, interval, &whole));
             let mut content = self.rng.fork();
             let unit = match self.payload {
                 Payload::Hollow => {
@@ -251,7 +251,7 @@ impl Source {
             (whole, unit)
         };
         let (wholes, units): (Vec<_>, Vec<_>) = self.encoders.iter_mut().map(unit).unzip();
-        wholes.iter().for_each(|whole| self.spacing.observe(whole));
+        wholes.iter().for_each(|whole| self.intervals.observe(whole));
         units
     }
 }
@@ -294,7 +294,7 @@ mod tests {
     use super::*;
 
     const USUAL: Structure =
-        Structure { layers: true, whole_keyframes: false, spacings: [Some(NOMINAL_SPACING); 4] };
+        Structure { layers: true, whole_keyframes: false, intervals: [Some(NOMINAL_INTERVAL); 4] };
 
     const WALK: Footage = Footage {
         layout: Layout::grid(Projection::Erp, 8, 4),
@@ -319,7 +319,7 @@ mod tests {
     #[test]
     fn each_structure_costs_what_its_definition_says() {
         let plain = Structure { layers: false, ..USUAL };
-        let sparse = Structure { spacings: [Some(128); 4], ..plain };
+        let sparse = Structure { intervals: [Some(128); 4], ..plain };
         let layered = 60.0 * (1.2 * 9.0 + 7.0 * 2.0 + 8.0 * 0.9 + 16.0 * 0.45) / 40.0;
         let cases = [(plain, 60.0), (USUAL, layered), (sparse, 60.0 * 136.0 / 160.0)];
         for (structure, mbps) in cases {
@@ -339,7 +339,7 @@ mod tests {
 
     #[test]
     fn layers_start_again_from_each_keyframe() {
-        let mut source = source(Structure { spacings: [Some(6); 4], ..USUAL }, Payload::Hollow);
+        let mut source = source(Structure { intervals: [Some(6); 4], ..USUAL }, Payload::Hollow);
         let parents =
             [(); 11].map(|()| source.capture(Time(0))[0].header.parent.map_or(-1, i64::from));
         assert_eq!(parents, [-1, 0, 0, 2, 0, 4, -1, 6, 6, 8, 6]);

@@ -38,7 +38,7 @@ pub struct Publisher {
     config: Config,
     started: Time,
     /// When to warn that one relay cannot save, unless a second is found first.
-    warn_alone_at: Time,
+    warn_one_home_at: Time,
     live: bool,
     frames: u64,
     saved: u64,
@@ -60,7 +60,7 @@ impl Publisher {
             voices,
             config,
             started: now,
-            warn_alone_at: Time::NEVER,
+            warn_one_home_at: Time::NEVER,
             live: false,
             frames: 0,
             saved: 0,
@@ -116,8 +116,8 @@ impl Publisher {
                 (self.config.report)(Report::Progress(self.progress(now)));
                 self.next_progress = now + PROGRESS_EVERY;
             }
-            if now >= self.warn_alone_at {
-                self.warn_alone_at = Time::NEVER;
+            if now >= self.warn_one_home_at {
+                self.warn_one_home_at = Time::NEVER;
                 self.config
                     .warn("nothing is being saved: that takes two relays, and only one answers");
             }
@@ -188,7 +188,7 @@ impl Publisher {
                 Output::Homes { ingest, second } => {
                     self.live = true;
                     let is_unsaved = self.config.record.is_on() && second.is_none();
-                    self.warn_alone_at =
+                    self.warn_one_home_at =
                         if is_unsaved { clock::now() + ALONE_WARNING } else { Time::NEVER };
                     self.config.notice(match second {
                         Some(second) => format!("Live through relays {ingest} and {second}"),

@@ -44,8 +44,8 @@ mod tests {
 
     #[test]
     fn a_flood_gets_one_burst_and_then_the_steady_pace() {
-        let mut quota = RateLimit::new(Time(0), TimeDelta::ms(100));
+        let mut limit = RateLimit::new(Time(0), TimeDelta::ms(100));
         let flood = (0..100_000).map(|step| Time(step * 10));
-        assert_eq!(flood.filter(|&now| quota.allows(now, TimeDelta::ms(10))).count(), 10 + 99);
+        assert_eq!(flood.filter(|&now| limit.allows(now, TimeDelta::ms(10))).count(), 10 + 99);
     }
 }

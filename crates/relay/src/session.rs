@@ -81,16 +81,16 @@ pub(super) struct ViewerSession {
     snapshot: Option<Box<SnapshotSender>>,
     freshness: Freshness,
     /// When the viewer last sent a report without a start.
-    settled: Time,
+    last_plain_report_at: Time,
     /// When the viewer was last sent anything, and when it was last sent a heartbeat.
-    spoke: Time,
-    signed: Time,
+    last_sent_at: Time,
+    last_heartbeat_at: Time,
     /// Whether the last heartbeat said that this relay is partitioned.
-    told_alone: bool,
+    told_partitioned: bool,
     /// Whether a request for an assignment is pending at the router. A session may have only one.
-    asking: bool,
+    assign_pending: bool,
     /// When the viewer arrived, or was last asked to migrate.
-    unsettled: Time,
+    migration_asked_at: Time,
     /// The `count` of the viewer's last start.
     start: u32,
     starts: RateLimit,
@@ -113,12 +113,12 @@ impl ViewerSession {
             gaze: Gaze::default(),
             snapshot: None,
             freshness: Freshness::default(),
-            settled: now,
-            spoke: now,
-            signed: now,
-            told_alone: false,
-            asking: false,
-            unsettled: now,
+            last_plain_report_at: now,
+            last_sent_at: now,
+            last_heartbeat_at: now,
+            told_partitioned: false,
+            assign_pending: false,
+            migration_asked_at: now,
             start: 0,
             starts: RateLimit::new(now, params().start_burst),
             bytes: RateLimit::new(now, params().bytes_burst),
@@ -165,9 +165,9 @@ impl ViewerSession {
             Some(feed) => beside.is_none() && is_fast(feed),
             None => beside.is_some() && beside == self.beside && self.is_present(now),
         };
-        let agrees = fits && now - self.unsettled > params().migration_rest;
+        let agrees = fits && now - self.migration_asked_at > params().migration_rest;
         if agrees {
-            self.unsettled = now;
+            self.migration_asked_at = now;
         }
         agrees
     }
@@ -181,8 +181,8 @@ impl ViewerSession {
     ) {
         // A start in a standby's report is an offer, from a viewer that hears neither relay. Taking
         // it up saves a round trip, if the edge has died meanwhile.
-        let is_orphan = |edge| subscribers.has_dropped(edge, self.settled);
-        if !report.active && report.start.is_some() && self.beside.is_some_and(is_orphan) {
+        let is_edge_dropped = |edge| subscribers.has_dropped(edge, self.last_plain_report_at);
+        if !report.active && report.start.is_some() && self.beside.is_some_and(is_edge_dropped) {
             return self.on_report(
                 conn,
                 &Report { active: true, ..report.clone() },
@@ -206,7 +206,7 @@ impl ViewerSession {
             self.heard = cx.now;
         }
         if report.start.is_none() {
-            self.settled = cx.now;
+            self.last_plain_report_at = cx.now;
         }
         if report.active {
             cx.shard.counters.takeovers += u64::from(self.beside.is_some() && !was_fed);
@@ -233,12 +233,12 @@ impl ViewerSession {
     ) {
         let alone = subscribers.is_alone(cx);
         let timeout = params().heartbeat_interval.max(cx.shard.gap * 1.5);
-        let is_news = std::mem::replace(&mut self.told_alone, alone) != alone;
+        let is_news = std::mem::replace(&mut self.told_partitioned, alone) != alone;
         let is_due = is_news
-            || cx.now - self.spoke >= timeout
-            || (alone && cx.now - self.signed >= params().partitioned_interval);
+            || cx.now - self.last_sent_at >= timeout
+            || (alone && cx.now - self.last_heartbeat_at >= params().partitioned_interval);
         if is_due || !report.active || report.start.is_some() {
-            (self.spoke, self.signed) = (cx.now, cx.now);
+            (self.last_sent_at, self.last_heartbeat_at) = (cx.now, cx.now);
             let (live, dry) = (subscribers.is_live(), subscribers.is_dry());
             let heartbeat = RelayHeartbeat {
                 answers: report.arrivals.sent,
@@ -304,20 +304,22 @@ impl ViewerSession {
 
     /// Asks the call's router for assignments.
     pub fn ask(&mut self, conn: ConnId, constraints: Constraints, cx: &mut Context<'_>) {
-        if !std::mem::replace(&mut self.asking, true) {
-            let ask = AssignRequest {
+        if !std::mem::replace(&mut self.assign_pending, true) {
+            let request = AssignRequest {
                 shard: cx.shard.config.shard,
                 conn,
                 newcomer: !self.admitted,
                 constraints,
             };
-            cx.shard
-                .post_to_router(&self.call, ShardMessage::AssignRequest(self.call.clone(), ask));
+            cx.shard.post_to_router(
+                &self.call,
+                ShardMessage::AssignRequest(self.call.clone(), request),
+            );
         }
     }
 
     pub fn on_answer(&mut self, conn: ConnId, answer: AssignResponse, cx: &mut Context<'_>) {
-        self.asking = false;
+        self.assign_pending = false;
         match answer {
             AssignResponse::Assigned { locked: true, .. }
                 if !self.admitted && !self.credentials.passes_lock(cx) =>
@@ -334,9 +336,9 @@ impl ViewerSession {
                     (self.credentials.ticket(&self.call, cx), take.map(|take| *take));
                 cx.net.send(conn, Message::Assignment { endpoints, ticket, take });
                 if !self.admitted {
-                    // `asking` stays set, so that one connection cannot be admitted twice.
+                    // `assign_pending` stays set, so that one connection cannot be admitted twice.
                     cx.shard.counters.admitted += 1;
-                    self.asking = true;
+                    self.assign_pending = true;
                 }
             }
             AssignResponse::Nobody if cx.shard.is_draining() => cx.net.send(conn, Message::Leave),
@@ -395,7 +397,7 @@ impl ViewerSession {
             let most =
                 (cap * params().cap_excess).max(base_reservation(cache) * params().base_excess);
             self.bytes.spend(cx.now, most.time_for(sent));
-            self.spoke = cx.now;
+            self.last_sent_at = cx.now;
             cx.shard.counters.bytes_to_viewers += sent as u64;
         }
         sent

@@ -19,7 +19,7 @@ const PIECE_BYTES: u32 = 1100;
 /// A longer time between two bursts earns no more, so that a pause is not followed by a flood.
 const MAX_STEP: TimeDelta = TimeDelta::ms(40);
 /// The live picture's bytes are held against the snapshot for this long: about a large keyframe.
-const MAX_DEBT: TimeDelta = TimeDelta::ms(500);
+const MAX_DEFICIT: TimeDelta = TimeDelta::ms(500);
 /// Well within what a stream's flow control window allows on a long path.
 const MAX_RATE: Rate = Rate::mbps(20.0);
 
@@ -31,7 +31,7 @@ pub(super) struct SnapshotSender {
     offset: u32,
     sent_at: Time,
     /// Bytes of the live picture that the link has yet to make up for.
-    debt: usize,
+    deficit: usize,
     /// Bytes that may be sent now.
     credit: usize,
 }
@@ -48,7 +48,7 @@ impl SnapshotSender {
         let units = cache.map(|cache| chains(request, cache)).unwrap_or_default();
         let bytes = units.iter().map(|unit| u64::from(unit.header.size)).sum();
         net.send(conn, Message::SnapshotSize { bytes });
-        Self { units, offset: 0, sent_at: now, debt: 0, credit: 0 }
+        Self { units, offset: 0, sent_at: now, deficit: 0, credit: 0 }
     }
 
     pub fn is_done(&self) -> bool {
@@ -66,8 +66,9 @@ impl SnapshotSender {
     ) -> usize {
         let step = (now - std::mem::replace(&mut self.sent_at, now)).min(MAX_STEP);
         let room = (bandwidth * params().snapshot_link_share).bytes_in(step);
-        let spare = room.saturating_sub(self.debt + live);
-        self.debt = (self.debt + live).saturating_sub(room).min(bandwidth.bytes_in(MAX_DEBT));
+        let spare = room.saturating_sub(self.deficit + live);
+        self.deficit =
+            (self.deficit + live).saturating_sub(room).min(bandwidth.bytes_in(MAX_DEFICIT));
         let least = (bandwidth * params().snapshot_least_share).bytes_in(step);
         self.credit += spare.max(least).min(MAX_RATE.bytes_in(step));
         let mut sent = 0;

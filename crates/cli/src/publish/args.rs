@@ -80,7 +80,6 @@ pub struct Args {
     #[arg(long)]
     pub stamp: bool,
     /// Encode the built-in walk once, into this file, and replay it: then it takes almost no CPU
-    #[arg(alias = "reel")]
     #[arg(long, value_name = "FILE", conflicts_with_all = ["input", "stamp", "keyframe_every"])]
     pub pre_encoded: Option<PathBuf>,
     /// Send units without pictures, sized like footage that is: still, walk or busy

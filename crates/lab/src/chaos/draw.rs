@@ -91,9 +91,9 @@ impl Dice {
     }
 
     fn structure(&mut self) -> Structure {
-        let mut spacing = || self.pick([8, 32, 32, 32, 64, 128]);
-        let spacings = [None, Some(spacing()), Some(spacing()), Some(spacing())];
-        Structure { spacings, ..Structure::default() }
+        let mut interval = || self.pick([8, 32, 32, 32, 64, 128]);
+        let intervals = [None, Some(interval()), Some(interval()), Some(interval())];
+        Structure { intervals, ..Structure::default() }
     }
 
     pub fn cluster(&mut self, calls: &[Calls]) -> Cluster {

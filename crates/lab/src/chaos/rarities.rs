@@ -80,7 +80,7 @@ impl Dice {
         let faults: Vec<_> =
             population.scenario.faults().map(|(at, _)| at).chain(injected_faults).collect();
         let latest_s = population.scenario.duration_s - LONG_OUTAGE_S[1] - TAIL_S;
-        for party in
+        for client in
             (0..population.viewers.len()).map(ClientId::Viewer).chain([ClientId::Camera(0)])
         {
             if self.chance(0.4) {
@@ -88,7 +88,7 @@ impl Dice {
                 let span = self.span(LONG_OUTAGE_S[0], LONG_OUTAGE_S[1]);
                 let bare = start + span..start + span + REDIAL;
                 if !faults.iter().any(|at| bare.contains(at)) {
-                    population.outages.insert(party, start..start + span);
+                    population.outages.insert(client, start..start + span);
                 }
             }
         }

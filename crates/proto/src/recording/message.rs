@@ -162,7 +162,7 @@ impl RecorderHello {
 
 impl std::fmt::Debug for RecorderHello {
     fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(out, "Greeting(version {})", self.version)
+        write!(out, "Hello(version {})", self.version)
     }
 }
 

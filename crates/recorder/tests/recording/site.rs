@@ -31,8 +31,8 @@ const OPERATOR: usize = 60_001;
 #[derive(Default)]
 struct Wires {
     /// Who is acting.
-    party: usize,
-    /// Each open end's party. A connection's ends have an even number and the next.
+    node: usize,
+    /// Each open end's node. A connection's ends have an even number and the next.
     ends: BTreeMap<ConnId, usize>,
     dialled: u64,
     flying: VecDeque<(ConnId, Event<'static>)>,
@@ -42,7 +42,7 @@ impl Net for Wires {
     fn dial(&mut self, address: SocketAddr) -> ConnId {
         self.dialled += 2;
         let (near, far) = (ConnId(self.dialled), ConnId(self.dialled + 1));
-        self.ends.extend([(near, self.party), (far, address.port().into())]);
+        self.ends.extend([(near, self.node), (far, address.port().into())]);
         self.flying.push_back((far, Event::Opened));
         near
     }
@@ -66,14 +66,14 @@ impl Net for Wires {
 }
 
 impl Wires {
-    fn of(&mut self, party: usize) -> &mut Self {
-        self.party = party;
+    fn of(&mut self, node: usize) -> &mut Self {
+        self.node = node;
         self
     }
 
-    /// A party's process ends. Nobody is told.
-    fn forget(&mut self, party: usize) {
-        self.ends.retain(|_, owner| *owner != party);
+    /// A node's process ends. Nobody is told.
+    fn forget(&mut self, node: usize) {
+        self.ends.retain(|_, owner| *owner != node);
     }
 }
 
@@ -221,7 +221,7 @@ impl Site {
     }
 
     pub fn kill_camera(&mut self) {
-        let ends = self.wires.ends.iter().filter(|(_, party)| **party == CAMERA);
+        let ends = self.wires.ends.iter().filter(|(_, node)| **node == CAMERA);
         let conns: Vec<_> = ends.map(|(&conn, _)| conn).collect();
         conns.into_iter().for_each(|conn| self.wires.close(conn));
         self.uploader = None;
@@ -240,7 +240,7 @@ impl Site {
 
     /// How many connections a relay's recorder has.
     pub fn connections(&self, relay: usize) -> usize {
-        self.wires.ends.values().filter(|&&party| party == relay).count()
+        self.wires.ends.values().filter(|&&node| node == relay).count()
     }
 
     /// Tells every recorder what it may send.
@@ -336,37 +336,36 @@ impl Site {
         self.now += STEP;
         let now = self.now;
         for (conn, event) in std::mem::take(&mut self.wires.flying) {
-            let Some(&party) = self.wires.ends.get(&conn) else { continue };
+            let Some(&node) = self.wires.ends.get(&conn) else { continue };
             let is_from_relay = self.wires.ends.get(&ConnId(conn.0 ^ 1)) < Some(&CAMERA);
-            if is_from_relay && self.relays.get(party).is_some_and(|relay| relay.deaf) {
+            if is_from_relay && self.relays.get(node).is_some_and(|relay| relay.deaf) {
                 continue;
             }
-            self.received_by_first += usize::from(party == 0 && conn.0 % 2 == 0);
+            self.received_by_first += usize::from(node == 0 && conn.0 % 2 == 0);
             if let Event::Message(Message::Recording(note)) = &event {
                 self.found_by_operator +=
                     usize::from(matches!(**note, RecorderMessage::Found { .. }));
             }
-            let machine: Option<&mut dyn Machine> = match party {
+            let machine: Option<&mut dyn Machine> = match node {
                 CAMERA => self.uploader.as_mut().map(|it| it as _),
                 OPERATOR => self.operator.as_mut().map(|it| it as _),
                 relay => self.relays[relay].recorder.as_mut().map(|it| it as _),
             };
             match machine {
-                Some(machine) => machine.handle(now, conn, event, self.wires.of(party)),
-                None if party == OPERATOR && self.pestering => {}
-                None => self.wires.forget(party),
+                Some(machine) => machine.handle(now, conn, event, self.wires.of(node)),
+                None if node == OPERATOR && self.pestering => {}
+                None => self.wires.forget(node),
             }
         }
         self.film();
-        for (party, Relay { recorder, disk, disk_stuck, .. }) in self.relays.iter_mut().enumerate()
-        {
+        for (node, Relay { recorder, disk, disk_stuck, .. }) in self.relays.iter_mut().enumerate() {
             let Some(recorder) = recorder else { continue };
             if recorder.deadline() <= now {
-                recorder.wake(now, self.wires.of(party));
+                recorder.wake(now, self.wires.of(node));
             }
             let requests = if *disk_stuck { vec![] } else { recorder.disk_requests().collect() };
             for event in requests.into_iter().filter_map(|request| disk.serve(request)) {
-                recorder.on_disk(now, event, self.wires.of(party));
+                recorder.on_disk(now, event, self.wires.of(node));
             }
             for request in recorder.archive_requests().collect::<Vec<_>>() {
                 if let ArchiveRequest::Upload(upload) = &request {
@@ -376,7 +375,7 @@ impl Site {
                     true => MemoryArchive::refuse(request),
                     false => self.archive.serve(request, disk),
                 };
-                recorder.on_archive(now, event, self.wires.of(party));
+                recorder.on_archive(now, event, self.wires.of(node));
             }
         }
         self.operator.iter_mut().for_each(|operator| operator.wake(now, self.wires.of(OPERATOR)));

@@ -67,7 +67,7 @@ fn any_relay_may_die_while_viewers_are_moving() {
 }
 
 #[test]
-fn cameras_and_viewers_stay_in_the_region_where_they_knock() {
+fn cameras_and_viewers_stay_in_the_region_that_they_dial() {
     let region = |relay: RelayId| relay.0 % 2;
     let mut world = World::with(8, 1000.0, |member| member.region = region(member.id).to_string());
     world.add_camera(1, take(1));

@@ -151,7 +151,7 @@ fn a_newcomer_cannot_pose_as_a_mover_nor_a_viewer_as_a_camera() {
 }
 
 #[test]
-fn a_ticket_that_is_passed_around_holds_only_two_seats() {
+fn a_ticket_that_is_passed_around_holds_only_two_sessions() {
     withstand(1, |world| {
         let ticket = ticket(world);
         let conns: Vec<_> = (0..20).map(|_| join(world, Some(ticket.clone())).1).collect();
@@ -160,7 +160,7 @@ fn a_ticket_that_is_passed_around_holds_only_two_seats() {
 }
 
 #[test]
-fn a_token_that_names_its_viewer_holds_two_seats_however_many_tickets_it_collects() {
+fn a_token_that_names_its_viewer_holds_two_sessions_however_many_tickets_it_collects() {
     withstand(1, |world| {
         let hello = Hello { token: format!("{TOKEN} for eve"), ..hello("hall") };
         let join = |world: &mut World, ticket| {
@@ -324,7 +324,7 @@ fn a_camera_cannot_fill_memory_with_tiles_orphans_or_units_that_never_end() {
 }
 
 #[test]
-fn a_rush_for_new_standbys_is_answered_a_few_at_a_time() {
+fn a_burst_of_requests_for_new_standbys_is_answered_a_few_at_a_time() {
     let mut world = running(2, 1000.0, 1);
     let crowd: Vec<_> = (0..80).map(|_| assigned(&mut world)).collect();
     let answers_to_all = |world: &mut World| {
