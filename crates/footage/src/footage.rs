@@ -86,9 +86,9 @@ impl Payloads {
 
 /// One prepared clip, without its units' bytes.
 pub struct Footage {
-    /// Where it lies.
+    /// The folder that holds the clip's files.
     pub folder: PathBuf,
-    /// What it is.
+    /// The clip's description.
     pub manifest: Manifest,
     frames: Vec<StoredFrame>,
     /// Each cell's mean error over the loop: of the base, then of each level.
@@ -205,7 +205,7 @@ impl Footage {
         self.weigh(footprint, |tile| tables[tile.index()])
     }
 
-    /// The same, from each cell's mean error over the loop.
+    /// The mean squared error of a view, from each cell's mean error over the whole loop.
     pub fn mean_error(&self, footprint: Footprint, level: impl Fn(Tile) -> Option<Level>) -> f32 {
         self.weigh(footprint, |tile| &self.means[layer(level(tile))])
     }

@@ -114,7 +114,7 @@ pub struct Summary {
 /// One rival, scored.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Rival {
-    /// What it is.
+    /// How the rival was encoded, and what it scored.
     pub summary: Summary,
     /// The errors of one period of the clip after settling, by frame number modulo the period.
     frames: Vec<Errors>,

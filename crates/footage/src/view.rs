@@ -66,7 +66,7 @@ impl Footprint<'_> {
         self.shares.iter().map(weighted).sum()
     }
 
-    /// The same, from a table.
+    /// The mean squared error of the view's pixels, given a table of each cell's.
     pub fn error(&self, errors: &Errors) -> f32 {
         self.mean(|cell| errors.0[cell])
     }

@@ -57,7 +57,7 @@ fn metrics(status: Status) -> impl IntoResponse {
 }
 
 impl Status {
-    /// The same as Prometheus metrics. No label holds a call's name, so their number is fixed.
+    /// The status as Prometheus metrics. No label holds a call's name, so their number is fixed.
     pub fn metrics(&self) -> String {
         let mut metrics = prometheus_client::registry::Registry::with_prefix("panorelay_ingest");
         let count = |state| self.calls.values().filter(|call| call.state == state).count() as f64;

@@ -62,7 +62,7 @@ impl Ffmpeg {
         self.child.stdin.as_mut()
     }
 
-    /// The same, for another thread to write to and to close.
+    /// Takes the standard input, for another thread to write to and to close.
     pub fn take_stdin(&mut self) -> Option<ChildStdin> {
         self.child.stdin.take()
     }

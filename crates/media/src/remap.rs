@@ -19,7 +19,7 @@ impl Remap {
         Self::of_rect(from, layout.projection, layout.rect(Tile(tile as u8)), size)
     }
 
-    /// The same for any rectangle of a picture in the projection `to`.
+    /// Maps from a whole picture to any rectangle of a picture in the projection `to`.
     pub fn of_rect(from: (Projection, Size), to: Projection, rect: [f64; 4], size: Size) -> Self {
         let places = [0, 1].map(|plane| {
             let whole = from.1.of_plane(plane);

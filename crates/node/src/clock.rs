@@ -12,7 +12,7 @@ pub fn now() -> Time {
     Time(START.elapsed().as_micros() as i64)
 }
 
-/// The same span for the standard library; zero if it is negative.
+/// A span as the standard library's `Duration`; zero if it is negative.
 pub fn duration(span: TimeDelta) -> Duration {
     Duration::from_micros(span.0.max(0) as u64)
 }

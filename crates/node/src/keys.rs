@@ -140,7 +140,7 @@ impl Keys {
         self.issue_to(None, call, rights, life)
     }
 
-    /// The same, and for one viewer alone if it names one.
+    /// Like [`Self::issue`], but the token may name the one viewer that it is for.
     pub fn issue_to(
         &self,
         viewer: Option<String>,

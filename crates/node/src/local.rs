@@ -22,7 +22,7 @@ use crate::tls::{Trust, self_signed_pem};
 
 /// What a supervised relay reads on its standard input, to start losing all its packets.
 pub const ISOLATE: &str = "isolate";
-/// The same, to stop losing them.
+/// What a supervised relay reads on its standard input, to stop losing its packets.
 const REJOIN: &str = "rejoin";
 
 /// What the names of the settings in the environment start with.

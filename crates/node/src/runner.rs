@@ -26,7 +26,8 @@ const MAX_BATCHES: usize = 256;
 /// In one tick the machine is woken for at most this long, so that a thread that is behind with its
 /// sending still hears promptly, and acts on fresh reports.
 const TIMER_BUDGET: TimeDelta = TimeDelta::ms(3);
-/// But it gets as long as reading took, less this, so that a flood cannot starve it.
+/// After a long read the machine is woken for as long as reading took, less this, so that a flood
+/// of packets cannot starve its timers.
 const READ_BUDGET: TimeDelta = TimeDelta::ms(6);
 /// A packet counts as having arrived when the kernel got it, but at most this long ago.
 const MAX_BACKDATING: TimeDelta = TimeDelta::ms(5);

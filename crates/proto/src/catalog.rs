@@ -128,12 +128,6 @@ impl Catalog {
         self.tracks.get(track.index()).is_some_and(TrackInfo::is_sent)
     }
 
-    /// Whether the camera sends one frame of a track, as far as its latest run of frames tells.
-    #[inline]
-    pub fn has_frame(&self, track: Track, frame: Frame) -> bool {
-        self.tracks.get(track.index()).is_some_and(|info| info.frames.contains(&frame))
-    }
-
     /// The mean squared error of a tile's area when it is shown at `level`, or from the base.
     #[inline]
     pub fn mse(&self, tile: Tile, level: Option<Level>) -> Option<f32> {

@@ -119,7 +119,7 @@ pub struct RoomState {
     pub audience: u32,
     /// How many look at each cell of [`HEAT_GRID`], row by row. Empty in a small call.
     pub heat: Vec<u32>,
-    /// Those who are listed: guides, then speakers, then raised hands, then the rest.
+    /// The listed participants: guides, then speakers, then raised hands, then the rest.
     pub participants: Vec<Participant>,
     /// The newest ruling about each participant that has one.
     pub rulings: Vec<VersionedRuling>,

@@ -36,13 +36,13 @@ impl TimeDelta {
     /// No time at all.
     pub const ZERO: Self = Self(0);
 
-    /// So many milliseconds.
+    /// A duration in milliseconds.
     #[inline]
     pub const fn ms(ms: i64) -> Self {
         Self(ms * 1000)
     }
 
-    /// So many seconds.
+    /// A duration in seconds.
     #[inline]
     pub const fn secs(secs: f64) -> Self {
         Self((secs * 1e6) as i64)
@@ -73,7 +73,7 @@ impl Rate {
     /// More than any link carries.
     pub const UNLIMITED: Self = Self(1 << 42);
 
-    /// So many megabits a second.
+    /// A bitrate in megabits a second.
     #[inline]
     pub const fn mbps(mbps: f64) -> Self {
         Self((mbps * 1e6) as i64)

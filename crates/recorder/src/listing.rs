@@ -66,7 +66,7 @@ pub struct Account {
     pub manifest: Manifest,
     /// Frames that can be had.
     pub present: FrameSet,
-    /// Those of them that were saved and now have only one copy within reach.
+    /// The saved frames that have only one replica within reach.
     pub single: FrameSet,
     /// Frames that cannot be had because they were never saved: the camera gave them up, or died.
     pub never_saved: FrameSet,

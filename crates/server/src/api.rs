@@ -162,7 +162,7 @@ async fn replace_link(site: Shared, Path(name): Path<CallName>) -> Answer {
     show_call(site, Path(name)).await
 }
 
-/// The same, for whoever has the call's stream key.
+/// Replaces the viewers' link, for whoever has the call's stream key.
 async fn replace_link_for_guide(site: Shared, headers: HeaderMap) -> Answer {
     let key = StreamKey::verify(bearer(&headers), &*site.keys).map_err(unauthorized)?;
     replace_link(site, Path(key.call)).await
@@ -209,7 +209,7 @@ fn describe(site: &Site, name: &CallName, call: &Call) -> Value {
     })
 }
 
-/// The same, with a QR code of each link as SVG.
+/// A call's description, with a QR code of each link as SVG.
 fn describe_with_codes(site: &Site, name: &CallName, call: &Call) -> Value {
     let mut call = describe(site, name, call);
     for (link, code) in [("viewer_link", "viewer_qr"), ("guide_link", "guide_qr")] {

@@ -70,7 +70,7 @@ pub enum RoomInput {
     Lock(bool),
     /// As a guide, it decides about a participant.
     Rule {
-        /// Which.
+        /// Whom the ruling is about.
         participant: ParticipantId,
         /// What it decides.
         ruling: Ruling,
@@ -165,12 +165,12 @@ pub enum Output<'a> {
     },
     /// End a connection.
     Close {
-        /// Which.
+        /// The connection.
         conn: u64,
     },
     /// Send the bytes, one message after its length, on a connection's stream.
     Send {
-        /// Which.
+        /// The connection.
         conn: u64,
     },
     /// Send the bytes as a datagram.
@@ -256,7 +256,7 @@ pub enum Output<'a> {
     },
     /// A frame is due now.
     Picture {
-        /// Which.
+        /// The frame's number.
         frame: Frame,
         /// For each tile, the index of the level to draw over the base, if any.
         levels: Vec<Option<usize>>,

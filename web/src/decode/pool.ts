@@ -3,7 +3,7 @@
 import { Decoder } from "./decoder";
 import { afterRefusal, type Device, withWorking } from "./limits";
 
-/** So many decoders stay on tiles just out of sight, in case the head turns back. */
+/** How many decoders stay on tiles just out of sight, in case the head turns back. */
 const SPARE_DECODERS = 4;
 
 /** One take's decoders: one for the base, and one for each tile that was lately in sight. */

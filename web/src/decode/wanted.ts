@@ -14,7 +14,7 @@ const SLIVER = 0.02;
 /** The tiles worth decoding, each list with the largest first. */
 export interface Wanted {
   readonly inView: readonly number[];
-  /** Those that are about to come into view. */
+  /** The tiles that are about to come into view. */
   readonly near: readonly number[];
 }
 

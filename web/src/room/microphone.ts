@@ -8,7 +8,7 @@ export const CONTEXT_OPTIONS = { sampleRate: RATE_HZ, latencyHint: 0.005 };
 const BITRATE = 16_000;
 /** Packets with less than this root mean square are silence: -50 dBFS. */
 const SILENCE = 0.003;
-/** So many packets are still sent after the last sound, so that words keep their ends. */
+/** How many packets are still sent after the last sound, so that words keep their ends. */
 const HANGOVER = 15;
 
 /** Runs on the audio thread, and posts each 20 ms of samples. */

@@ -209,7 +209,7 @@ pub struct Voices {
     pub missed: f64,
     /// The median time from speaker to viewer, propagation included.
     pub transit_p50_ms: u64,
-    /// The same at p99.
+    /// The time from speaker to viewer at p99, propagation included.
     pub transit_p99_ms: u64,
     /// The longest that any viewer waited for the next packet of a voice.
     pub longest_gap_ms: u64,

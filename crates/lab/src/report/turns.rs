@@ -13,9 +13,9 @@ pub const NEVER_SHARP: TimeDelta = TimeDelta::ms(9999);
 pub struct Turns {
     /// Every turn.
     pub all: Figures,
-    /// Those that covered 60 degrees in 500 ms.
+    /// The turns that covered 60 degrees in 500 ms.
     pub large: Figures,
-    /// Those made in a storm.
+    /// The turns made in a storm.
     pub storm: Figures,
     /// The shares of turns that were owed the low, middle and top level.
     pub owed_levels: [f64; 3],

@@ -120,7 +120,7 @@ pub struct Link {
     pub loss_burst: Range,
     /// A packet that finds this much queue is dropped.
     pub buffer_ms: Range,
-    /// So many viewers are behind each link, with one queue.
+    /// How many viewers are behind each link, with one queue.
     pub shared: usize,
     /// Whether the link is a token bucket of `buffer_ms` that drops, and never queues.
     pub policed: bool,

@@ -13,7 +13,7 @@ use super::Link;
 pub struct LoadedClip {
     /// Its units and their errors.
     pub footage: Footage,
-    /// Those that have been made for the steady links on which the scenario shows it.
+    /// The rivals that have been encoded for the steady links on which the scenario shows the clip.
     pub rivals: Vec<Rival>,
 }
 

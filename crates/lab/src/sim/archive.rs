@@ -24,7 +24,7 @@ const SLOW_MS: Range<i64> = 1000..9000;
 pub struct ArchiveAudit {
     /// Frames that relays dropped from their disks.
     pub dropped: u64,
-    /// Those of them that the archive did not then hold with their chains, though a disk had these.
+    /// Dropped frames that the archive did not then hold with their chains, though a disk had these.
     pub dropped_early: u64,
     /// Frames on running relays that had still not reached it long after the end.
     pub unarchived: u64,

@@ -67,8 +67,8 @@ impl Peers {
 /// Which of a relay's packets are lost.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Cut {
-    /// Those from these peers.
+    /// Packets from these peers are lost.
     pub inbound: Peers,
-    /// Those to these peers.
+    /// Packets to these peers are lost.
     pub outbound: Peers,
 }

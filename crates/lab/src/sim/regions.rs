@@ -16,7 +16,7 @@ pub struct Regions {
 }
 
 impl Regions {
-    /// Those of a scenario's cluster.
+    /// The regions of a scenario's cluster.
     pub fn of(cluster: &Cluster) -> Self {
         Self {
             count: cluster.regions as u32,

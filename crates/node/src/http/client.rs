@@ -36,7 +36,7 @@ impl Client {
         answer.map_err(|_| io::Error::new(io::ErrorKind::TimedOut, "no answer"))?
     }
 
-    /// The same, for a thread that has no runtime.
+    /// Like [`Self::get`], for a thread that has no runtime.
     pub fn get_blocking(&self, relay: SocketAddr, path: &str) -> io::Result<String> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         runtime.block_on(self.get(relay, path))

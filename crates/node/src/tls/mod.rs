@@ -85,7 +85,7 @@ pub(crate) fn provider() -> Arc<CryptoProvider> {
     })
 }
 
-/// The same, without the post-quantum exchange, which a browser that offers it still gets.
+/// A native client's ciphers, without the post-quantum exchange that browsers get.
 ///
 /// A relay would insist on it, at the price of a round trip and of a first flight in two packets.
 fn client_provider() -> Arc<CryptoProvider> {

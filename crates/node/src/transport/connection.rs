@@ -94,7 +94,7 @@ impl Connection {
         self.path.fast.iter().for_each(|fast| fast.keys.prefetch_for_opening());
     }
 
-    /// The same for those that seal them.
+    /// Prefetches the keys that seal packets.
     pub fn prefetch_for_sealing(&self) {
         self.path.fast.iter().for_each(|fast| fast.keys.prefetch_for_sealing());
     }

@@ -197,9 +197,9 @@ pub struct ReplicaStatus {
 /// The saved frames that one relay lacks, and that are short of copies elsewhere too.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Wanted {
-    /// Those that no live relay is known to hold.
+    /// The frames that no live relay is known to hold.
     pub lost: FrameSet,
-    /// Those that just one does.
+    /// The frames that just one live relay holds.
     pub single: FrameSet,
 }
 

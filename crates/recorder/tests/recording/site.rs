@@ -147,7 +147,7 @@ impl Site {
         Self::guarded(relays, Arc::new(Open))
     }
 
-    /// The same, with relays that make no third copies.
+    /// Like [`Self::new`], with relays that make no third replicas.
     pub fn with_two_copies(relays: usize) -> Self {
         let mut site = Self { redundancy: Redundancy::Two, ..Self::new(relays) };
         (0..relays).for_each(|relay| site.start(relay));

@@ -42,7 +42,7 @@ impl PlayoutWindow {
         Self { wanted: due.frame, first, newest, slack, frame_interval }
     }
 
-    /// The same as `slack`, for any frame.
+    /// Like `slack`, for any frame.
     pub fn slack_of(&self, frame: Frame) -> TimeDelta {
         self.slack + TimeDelta(self.frame_interval.0 * i64::from(frame.saturating_sub(self.first)))
     }

@@ -23,7 +23,7 @@ pub(super) struct Confirmations {
     /// The number of the latest round, and the frames that both holders had acknowledged by then.
     serial: u32,
     asked: FrameSet,
-    /// The same for each round that has not been answered by both.
+    /// Each unanswered round, with the frames that both recorders had acknowledged when it began.
     rounds: VecDeque<(u32, FrameSet)>,
 }
 

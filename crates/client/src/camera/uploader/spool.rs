@@ -94,7 +94,7 @@ impl Spool {
         self.oldest_from(self.floor)
     }
 
-    /// Those of `frames` that it has.
+    /// The subset of `frames` that the spool holds.
     pub fn among(&self, frames: &FrameSet) -> FrameSet {
         frames.common(&self.captured).since(self.oldest_from(0))
     }

@@ -67,7 +67,7 @@ impl World {
         Self::with("")
     }
 
-    /// The same, with more lines in its scenario.
+    /// Like [`Self::new`], with more lines in the scenario.
     fn with(more: &str) -> Self {
         let population =
             Population::new(Scenario::parse(&format!("{SCENARIO}{more}")).unwrap(), None).unwrap();

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use super::frames::Ack;
 
-/// So many bursts must vanish in a row. A false alarm costs only a round trip of smaller packets.
+/// How many bursts must vanish in a row. A false alarm costs only a round trip of smaller packets.
 const LOST_BURSTS: u8 = 2;
 
 /// Follows one burst of large packets at a time, so it costs nothing for each packet.

@@ -7,7 +7,7 @@ use ring::aead::{self, Aad, LessSafeKey, Nonce, UnboundKey, quic};
 use ring::hkdf::{HKDF_SHA256, KeyType, Prk};
 use zeroize::Zeroizing;
 
-/// The same for every cipher of QUIC's, as is the sample that protects a header.
+/// The length of the authentication tag in every QUIC cipher, and of the header protection sample.
 pub const TAG_BYTES: usize = 16;
 /// The most that a packet's number takes. The sample begins this far after the number does.
 pub const NUMBER_BYTES: usize = 4;
