@@ -18,4 +18,4 @@ pub use archive::{ArchiveEvent, ArchiveMode, ArchiveRequest, MemoryArchive, Uplo
 pub use disk::{DiskEvent, DiskRequest, MemoryDisk};
 pub use listing::{Account, Copies, Listing};
 pub use reading::read_archive_alone;
-pub use recorder::{Need, Recorder, RecorderStatus, Redundancy};
+pub use recorder::{EgressGates, Need, Recorder, RecorderStatus, Redundancy};

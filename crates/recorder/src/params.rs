@@ -12,8 +12,9 @@ panorelay_proto::params! {
         heartbeat_interval: TimeDelta = TimeDelta::ms(250),
         /// How many takes are looked at anew in one tick, when a peer or the member list changes.
         revisited_per_tick: usize = 256,
-        /// The share of the relay's egress that a recorder uses until it is told what it may use.
-        initial_egress_share: f64 = 0.02,
+        /// The share of the relay's egress with which recordings are read and replicated however many
+        /// tiles wait.
+        least_share: f64 = 0.03,
         /// The most that waits for the disk. Beyond it frames are refused, and their senders keep
         /// them.
         max_unsynced_bytes: usize = 512 << 20,
@@ -67,45 +68,34 @@ panorelay_proto::params! {
         /// Frames this old that lack their third replica are copied by both holders, from opposite
         /// ends.
         overdue_after: TimeDelta = TimeDelta::ms(4000),
-        /// The most in flight to one peer while frames that a camera is waiting for are sent.
-        live_window_bytes: usize = 48 << 20,
-        /// The longest queue behind which frames that a camera is waiting for are ordered.
-        live_queue: TimeDelta = TimeDelta::ms(200),
-        /// Egress is asked for that would send all frames that a camera is waiting for in this time.
-        live_target: TimeDelta = TimeDelta::ms(300),
-        /// The most in flight to one peer while second replicas of saved frames are sent.
-        rescue_window_bytes: usize = 32 << 20,
-        /// The longest queue behind which second replicas of saved frames are ordered.
-        rescue_queue: TimeDelta = TimeDelta::ms(100),
-        /// Egress is asked for that would send all second replicas of saved frames in this time.
-        rescue_target: TimeDelta = TimeDelta::ms(1500),
-        /// The most in flight to one peer while third replicas are sent.
-        third_window_bytes: usize = 16 << 20,
-        /// The longest queue behind which third replicas are ordered.
-        third_queue: TimeDelta = TimeDelta::ms(60),
-        /// Egress is asked for that would send all third replicas in this time.
-        third_target: TimeDelta = TimeDelta::ms(500),
-        /// No window holds more than is sent in this time: after an outage, all of it leaves at
-        /// once.
-        max_window_time: TimeDelta = TimeDelta::ms(400),
-        /// For this long after a loss, a rescue takes egress from tiles. It then goes on in what
-        /// viewers leave.
-        rescue_priority_time: TimeDelta = TimeDelta::ms(15_000),
+        /// The most that is in flight to one peer. It bounds how long the sync of a live frame waits
+        /// behind replicas on that peer's disk.
+        window_bytes: usize = 32 << 20,
+        /// No more is in flight to one peer than can be sent in this time, since after an outage all
+        /// of it leaves at once.
+        window_time: TimeDelta = TimeDelta::ms(400),
+        /// The longest queue behind which a frame is ordered for a peer.
+        max_queue: TimeDelta = TimeDelta::ms(100),
+        /// The longest wait for egress that is made up for afterwards: a rush for one keyframe.
+        max_credit: TimeDelta = TimeDelta::ms(500),
+        /// Egress is claimed that would clear a running take's backlog in this time.
+        catch_up_time: TimeDelta = TimeDelta::ms(300),
         /// Unless egress is idle, saving catches up at this many times the take's bitrate.
         saving_catch_up: f64 = 4.0,
         /// Unless egress is idle, third replicas catch up at this many times the take's bitrate.
         third_catch_up: f64 = 1.2,
-        /// New frames go before a rescue only while that can still end this soon after the loss was
-        /// noticed, and so before the next failure.
+        /// Egress is claimed that would repair the loss of a replica in this time.
+        repair_target: TimeDelta = TimeDelta::ms(1500),
+        /// A rescue must end this soon after the loss was noticed, to end before the next failure.
         rescue_deadline: TimeDelta = TimeDelta::ms(6500),
-        /// A rescue that could not end in `rescue_priority_time` at this many times its best rate
-        /// does not stop new frames.
-        rescue_optimism: f64 = 1.5,
-        /// Holes, and then a rescue, go first if they can be done in this time, so that a few
-        /// frames do not keep whole chains waiting.
-        brief_job: TimeDelta = TimeDelta::ms(1000),
-        /// New frames go before any rescue if they take no more than this share of the egress.
-        saving_share: f64 = 0.25,
+        /// For this long after a loss, its repair takes egress from tiles. It then goes on in what
+        /// viewers leave.
+        repair_priority_time: TimeDelta = TimeDelta::ms(15_000),
+        /// A repair that would take this long cannot end before the next failure, so saving does not
+        /// wait for it.
+        hopeless_time: TimeDelta = TimeDelta::ms(30_000),
+        /// During a rescue, frames that a camera is waiting for get one of so many turns.
+        saving_turn: usize = 4,
         /// Third replicas go newest first until that has left this many holes.
         max_holes: usize = 32,
         /// Until it has been measured, a camera is taken to help with a rescue at this many times

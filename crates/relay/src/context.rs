@@ -12,7 +12,6 @@ use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Message, Refusal};
 
 use super::Counters;
-use super::budget::Budget;
 use super::config::Config;
 use super::egress::Summary;
 use super::events::{EventKind, Events, RelayEvent};
@@ -57,11 +56,11 @@ impl ShardState {
     pub fn new(now: Time, config: Config) -> Self {
         let shards = config.member.ports.len();
         let share = config.member.capacity * (1.0 / shards as f64);
-        let budgets = vec![Budget::of(share); shards];
+        let budgets = vec![share; shards];
         Self {
             members: Arc::new([config.member.clone()]),
             summary: Arc::new(Summary { work: vec![0; shards], budgets, ..Summary::default() }),
-            pacer: Pacer::new(now, share),
+            pacer: Pacer::new(now, config.member.capacity, shards),
             moves: RateLimit::new(now, params().move_burst),
             gap: TimeDelta::ZERO,
             random: fastrand::Rng::with_seed(config.seed),

@@ -1,7 +1,7 @@
-//! Shares a relay's egress: bases first, then recordings, then other relays, then viewers equally.
+//! Plans a relay's mean egress: bases first, then recordings, then other relays, then viewers equally.
 //!
-//! The first shard settles this at every tick. [`super::copying`] works out the recorder's part,
-//! and [`super::budget`] divides the rest among the shards.
+//! The first shard settles this at every tick, so that each sender can choose what it will be able
+//! to send. From moment to moment the [bucket](super::bucket) enforces the same order.
 
 use std::collections::BTreeMap;
 
@@ -12,9 +12,9 @@ use panorelay_proto::sphere::Tile;
 use panorelay_proto::unit::{Level, Track};
 use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::Want;
+use panorelay_recorder::Need;
 
-use super::budget::{self, Budget};
-use super::copying::Copying;
+use super::fair_share::water_level;
 use crate::params::egress::params;
 
 /// The most that a relay sends to each other relay. Each step includes those before.
@@ -59,12 +59,6 @@ pub(super) struct Usage {
     pub trunks: [Rate; MaxLevel::ALL.len()],
     /// The claims of its standbys, by the edge that they are on.
     pub handovers: BTreeMap<RelayId, Rate>,
-    /// All that it did send in the last tick.
-    pub sent: Rate,
-    /// Whether its bases are queueing in its pacer.
-    pub behind: bool,
-    /// Whether they have been for the whole of the last tick.
-    pub swamped: bool,
     /// Whether any of its calls hears another relay, and whether any has long tried in vain.
     pub hears: bool,
     pub unheard: bool,
@@ -92,16 +86,18 @@ pub(super) struct Summary {
     pub partitioned: bool,
     pub work: Vec<u32>,
     pub max_level: MaxLevel,
-    pub budgets: Vec<Budget>,
-    /// What the recorder may send.
-    pub copies: Rate,
+    /// By shard, the mean bitrate for its viewers.
+    pub budgets: Vec<Rate>,
+    /// The most that the recorder may send on average: all that the bases leave.
+    pub for_recorder: Option<Rate>,
 }
 
 /// The first shard's table of what all would send.
 #[derive(Debug)]
 pub(super) struct Accounts {
     pub shards: Vec<Usage>,
-    pub copying: Copying,
+    /// What the recorder takes from tiles.
+    pub need: Need,
     max_level: MaxLevel,
     /// When a higher level cap last would not have fitted.
     held_at: Time,
@@ -112,7 +108,7 @@ impl Accounts {
     pub fn new(now: Time, shards: usize) -> Self {
         Self {
             shards: vec![Usage::default(); shards],
-            copying: Copying::new(now),
+            need: Need::default(),
             max_level: MaxLevel::Top,
             held_at: now,
             partitioned: false,
@@ -122,29 +118,20 @@ impl Accounts {
     /// Shares out `limit`, by what the shards and the recorder have last said.
     pub fn settle(&mut self, now: Time, limit: Rate) -> Summary {
         let firm_trunks = self.trunks(MaxLevel::Recording);
-        self.copying.weigh_exposure(
-            limit * params().usable_share - self.sum(|shard| shard.bases) - firm_trunks,
-        );
-        self.move_max_level(now, limit);
+        let usable = limit * params().usable_share;
+        self.move_max_level(now, usable);
         let any = |flag: fn(&Usage) -> bool| self.shards.iter().any(flag);
         self.partitioned =
             (self.partitioned || any(|shard| shard.unheard)) && !any(|shard| shard.hears);
 
         let (bases, demand) = (self.sum(|shard| shard.bases), self.sum(|shard| shard.demand));
         let (trunks, all_trunks) = (self.trunks(self.max_level), self.trunks(MaxLevel::Top));
-        let after_trunks = limit * params().usable_share - trunks;
-        let wanted_tiles = (demand - bases) + (all_trunks - trunks);
-        let spare = limit * params().overflow_share - self.sum(|shard| shard.sent);
-        let room =
-            if self.copying.has_exceeded(now, spare) { Rate::ZERO } else { after_trunks - bases };
-        let copies = self.copying.settle(now, limit, room, wanted_tiles);
-        let for_viewers = after_trunks - copies.from_viewers;
+        let for_viewers = usable - trunks - self.need.urgent - self.need.steady;
+        let for_recorder = usable - bases - self.trunks(MaxLevel::Base);
 
         let claims = self.sum(|shard| shard.claims);
-        let firm = claims + firm_trunks + copies.steady;
+        let firm = claims + firm_trunks + self.need.steady;
         let handover = self.worst_handover();
-        let pace = limit * params().paced_share
-            - if self.is_swamped() { copies.unbidden } else { Rate::ZERO };
         Summary {
             committed: firm.max(claims + trunks),
             firm,
@@ -155,15 +142,11 @@ impl Accounts {
             partitioned: self.partitioned,
             work: self.shards.iter().map(|shard| shard.work).collect(),
             max_level: self.max_level,
-            budgets: budget::divide(&self.shards, self.max_level, for_viewers, pace, &copies),
-            copies: copies.rate,
+            budgets: divide(&self.shards, self.max_level, for_viewers),
+            for_recorder: Some(
+                for_recorder.max(limit * panorelay_recorder::params::params().least_share),
+            ),
         }
-    }
-
-    /// Whether the recorder has had to make way for bases throughout the last tick.
-    fn is_swamped(&self) -> bool {
-        let busy = || self.shards.iter().filter(|shard| shard.viewers > 0);
-        busy().next().is_some() && busy().all(|shard| shard.swamped)
     }
 
     /// The edge whose death would hand this relay the most, and the claims of those viewers.
@@ -176,11 +159,10 @@ impl Accounts {
     }
 
     /// Lowers the level cap at once if it must, and raises it once that has long been possible.
-    fn move_max_level(&mut self, now: Time, limit: Rate) {
-        let usable = limit * params().usable_share;
-        let with_slack = self.highest_max_level(limit, usable * params().raise_share);
+    fn move_max_level(&mut self, now: Time, usable: Rate) {
+        let with_slack = self.highest_max_level(usable * params().raise_share);
         if with_slack <= self.max_level {
-            self.max_level = self.max_level.min(self.highest_max_level(limit, usable));
+            self.max_level = self.max_level.min(self.highest_max_level(usable));
             self.held_at = now;
         } else if now - self.held_at > params().raise_after {
             self.max_level = with_slack;
@@ -188,9 +170,9 @@ impl Accounts {
     }
 
     /// The highest level cap that leaves the viewers and the recorder their due of `usable`.
-    fn highest_max_level(&self, limit: Rate, usable: Rate) -> MaxLevel {
+    fn highest_max_level(&self, usable: Rate) -> MaxLevel {
         let fits = |&it: &MaxLevel| {
-            self.is_fair_to_viewers(it, usable) && self.leaves_room_for_copies(it, limit, usable)
+            self.is_fair_to_viewers(it, usable) && self.leaves_room_for_replicas(it, usable)
         };
         MaxLevel::ALL.into_iter().rfind(fits).unwrap_or(MaxLevel::Base)
     }
@@ -203,14 +185,15 @@ impl Accounts {
             || trunks - recording <= for_tiles * params().trunk_share
     }
 
-    /// Whether the bases and the copies that outrank these trunks fit, or no lower level cap would help.
-    fn leaves_room_for_copies(&self, max_level: MaxLevel, limit: Rate, usable: Rate) -> bool {
-        let copies = match max_level {
-            MaxLevel::Recording => self.copying.pressing(limit),
-            _ => self.copying.urgent(limit),
+    /// Whether the bases and the replication that outranks these trunks fit, or no lower level cap
+    /// would help.
+    fn leaves_room_for_replicas(&self, max_level: MaxLevel, usable: Rate) -> bool {
+        let replicas = match max_level {
+            MaxLevel::Recording => self.need.pressing,
+            _ => self.need.urgent,
         };
         let trunks = self.trunks(max_level);
-        self.sum(|shard| shard.bases) + copies + trunks <= usable
+        self.sum(|shard| shard.bases) + replicas + trunks <= usable
             || trunks == self.trunks(MaxLevel::Base)
     }
 
@@ -223,10 +206,21 @@ impl Accounts {
     }
 }
 
+/// Each shard's budget. Every viewer of the relay gets the same, whatever its shard, and what is
+/// left of the `total` is spread.
+fn divide(shards: &[Usage], max_level: MaxLevel, total: Rate) -> Vec<Rate> {
+    let level = water_level(shards.iter().map(|it| (it.demand, it.viewers)), total);
+    let share = |shard: &Usage| shard.demand.min(level * shard.viewers.into());
+    let left = (total - shards.iter().map(share).sum()).max(Rate::ZERO);
+    // The busy need room for their bursts, and the idle for whatever comes next.
+    let idle = total * (params().idle_shard_weight / shards.len() as f64);
+    let weight = |shard: &Usage| share(shard) + shard.trunks_under(max_level) + idle;
+    let weights = shards.iter().map(weight).sum::<Rate>().max(Rate(1));
+    shards.iter().map(|shard| share(shard) + left * (weight(shard) / weights)).collect()
+}
+
 #[cfg(test)]
 mod tests {
-    use panorelay_proto::units::TimeDelta;
-
     use super::*;
 
     fn usage(viewers: u32, each_mbps: f64, trunks: f64) -> Usage {
@@ -244,54 +238,24 @@ mod tests {
         let mut accounts = accounts(vec![usage(30, 15.0, 1.0), usage(90, 15.0, 0.0)]);
         let summary = accounts.settle(Time(0), Rate::mbps(1000.0));
         assert_eq!(summary.max_level, MaxLevel::Top);
-        assert!((summary.budgets[1].viewers / summary.budgets[0].viewers - 3.0).abs() < 0.01);
-        assert!(
-            summary.budgets[0].viewers + summary.budgets[1].viewers + Rate::mbps(93.0)
-                <= Rate::mbps(900.0)
-        );
+        assert!((summary.budgets[1] / summary.budgets[0] - 3.0).abs() < 0.01);
+        assert!(summary.budgets[0] + summary.budgets[1] + Rate::mbps(93.0) <= Rate::mbps(900.0));
     }
 
     #[test]
-    fn a_shard_whose_bases_queue_gains_on_the_others_within_the_limit() {
-        let behind = Usage { behind: true, ..usage(30, 15.0, 0.0) };
-        let summary =
-            accounts(vec![behind, usage(30, 15.0, 0.0)]).settle(Time(0), Rate::mbps(200.0));
-        let [first, second] = [0, 1].map(|shard| summary.budgets[shard].pace);
-        assert!(first > second * 3.0 && first + second <= Rate::mbps(200.0));
-    }
-
-    #[test]
-    fn shards_that_are_all_behind_share_by_their_bases_whatever_their_trunks_and_standbys() {
-        let behind = |viewers, trunks| {
-            let usage = usage(viewers, 15.0, trunks);
-            Usage { behind: true, claims: usage.bases, ..usage }
-        };
-        let handovers = [(RelayId(2), Rate::mbps(80.0))].into();
-        let shards = vec![behind(70, 0.0), Usage { handovers, ..behind(70, 1.0) }];
-        let summary = accounts(shards).settle(Time(0), Rate::mbps(250.0));
-        assert!(summary.budgets[1].pace / summary.budgets[0].pace < 1.05);
-    }
-
-    #[test]
-    fn bases_leave_room_for_what_a_recorder_cannot_help_sending() {
-        let (limit, acknowledgements) = (Rate::mbps(100.0), Rate::mbps(8.0));
-        let mut accounts = accounts(vec![Usage { swamped: true, ..usage(80, 15.0, 0.0) }]);
-        let sent_bytes = acknowledgements.bytes_in(TimeDelta::ms(100)) as u64;
-        accounts.copying.update(Default::default(), sent_bytes);
-        let pace = accounts.settle(Time(100_000), limit).budgets[0].pace;
-        assert!((0.99..1.001).contains(&((pace + acknowledgements) / limit)), "{pace:?}");
-    }
-
-    #[test]
-    fn copies_stop_for_a_tick_when_the_relay_has_sent_well_over_its_limit() {
-        let granted = |shards_mbps| {
-            let shard = Usage { sent: Rate::mbps(shards_mbps), ..usage(20, 15.0, 0.0) };
+    fn a_rescue_takes_viewers_tiles_and_only_a_pressing_one_takes_the_recorded_tracks() {
+        let settle = |pressing| {
+            let shard = Usage {
+                trunks: [1.0, 61.0, 70.0, 93.0, 93.0].map(Rate::mbps),
+                ..usage(20, 15.0, 0.0)
+            };
             let mut accounts = accounts(vec![shard]);
-            let need = panorelay_recorder::Need { urgent: Rate::UNLIMITED, ..Default::default() };
-            accounts.copying.update(need, Rate::mbps(60.0).bytes_in(TimeDelta::ms(100)) as u64);
-            accounts.settle(Time(100_000), Rate::mbps(100.0)).copies
+            accounts.need = Need { urgent: Rate::mbps(99.0), pressing, ..Need::default() };
+            let summary = accounts.settle(Time(0), Rate::mbps(200.0));
+            (summary.max_level, summary.for_recorder.unwrap().as_mbps().round())
         };
-        assert!(granted(35.0) > Rate::mbps(50.0) && granted(60.0) < Rate::mbps(5.0));
+        assert_eq!(settle(Rate::mbps(90.0)), (MaxLevel::Recording, 159.0));
+        assert_eq!(settle(Rate::mbps(120.0)), (MaxLevel::Base, 159.0));
     }
 
     #[test]

@@ -6,13 +6,13 @@
 //! mechanism.
 
 pub mod admission;
-mod budget;
+mod bucket;
 mod config;
 mod context;
-mod copying;
 mod counters;
 mod egress;
 mod events;
+mod fair_share;
 pub mod feed;
 mod frames;
 mod freshness;
@@ -41,9 +41,9 @@ use panorelay_proto::recording::RecorderMessage;
 use panorelay_proto::unit::Unit;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Message, misbehaved};
-use panorelay_recorder::Need;
 use rustc_hash::FxHashMap;
 
+pub use self::bucket::EgressBucket;
 pub use self::config::Config;
 use self::config::TICK;
 use self::context::{Context, ShardState};
@@ -129,9 +129,15 @@ impl Shard {
         self.viewers.throttle.busy = busy;
     }
 
-    /// Tells it all that its socket has sent, headers included. Best called after every turn.
-    pub fn set_sent_bytes(&mut self, now: Time, sent_bytes: u64) {
-        self.state.pacer.reconcile(now, sent_bytes);
+    /// Charges the relay's `bucket` for all that the shard's socket has sent, headers included, and
+    /// learns how long the queue is. It should be called after every turn.
+    pub fn sync_egress(&mut self, now: Time, sent_bytes: u64, bucket: &mut EgressBucket) {
+        self.state.pacer.set_drained_at(bucket.charge_shard(now, sent_bytes));
+        if let Some(accounts) = &mut self.accounts
+            && let Some(need) = bucket.settle_with_recorder(self.state.summary.for_recorder)
+        {
+            accounts.need = need;
+        }
     }
 
     /// Takes the messages for other shards, each with its destination. Any call may add some.
@@ -161,18 +167,6 @@ impl Shard {
         let cx = &mut Context { now, net, shard: &mut self.state };
         self.calls.with_all(|router| router.drain(cx));
         self.settle(now, net);
-    }
-
-    /// Tells the first shard what the relay's recorder needs and all that its socket has sent, and
-    /// returns what it may send. None from other shards, and until it has been worked out.
-    pub fn share_egress(&mut self, needed: Need, sent_bytes: u64) -> Option<Rate> {
-        self.accounts.as_mut()?.copying.update(needed, sent_bytes);
-        Some(self.state.summary.copies).filter(|&granted| granted > Rate::ZERO)
-    }
-
-    /// What the recorder must do without at this moment, as bases are queueing on this shard.
-    pub fn recalled_egress(&self, now: Time) -> Rate {
-        self.state.pacer.recalled(now)
     }
 
     /// Whether no camera or viewer depends on the shard any longer.
@@ -289,10 +283,7 @@ impl Shard {
                     accounts.shards[shard] = usage;
                 }
             }
-            ShardMessage::Summary(summary) => {
-                cx.shard.pacer.set_pace(now, summary.budgets[cx.shard.config.shard]);
-                cx.shard.summary = summary;
-            }
+            ShardMessage::Summary(summary) => cx.shard.summary = summary,
             ShardMessage::Interest(call, shard, interest) => {
                 let interest = interest.map(|interest| *interest);
                 self.calls.with(now, &call, |router| router.on_interest(shard, interest, cx));
@@ -388,35 +379,5 @@ impl Machine for Shard {
 
     fn prefetch_for(&self, conns: &[ConnId]) {
         self.viewers.prefetch_for_reports(conns);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use panorelay_proto::access::Open;
-    use panorelay_proto::member::RelayId;
-    use panorelay_proto::sample::Wire;
-
-    use super::budget::Budget;
-    use super::egress::Summary;
-    use super::*;
-    use crate::admission::Floor;
-    use crate::feed::Strategy;
-
-    #[test]
-    fn a_shard_takes_a_new_pace_at_once_and_not_at_its_next_tick() {
-        let member = Member::new(RelayId(0), [0; 4].into(), vec![1, 2], Rate::mbps(1000.0));
-        let (authority, strategy) = (Arc::new(Open), Strategy::Chain);
-        let config = Config { member, shard: 1, authority, strategy, floor: Floor::Base, seed: 0 };
-        let mut shard = Shard::new(Time(0), config);
-        let summary =
-            Summary { budgets: vec![Budget::of(Rate::mbps(1.0)); 2], ..Summary::default() };
-        shard.deliver(
-            Time(0),
-            ShardEnvelope(ShardMessage::Summary(Arc::new(summary))),
-            &mut Wire(0),
-        );
-        shard.set_sent_bytes(Time(0), 10_000);
-        assert!(!shard.state.pacer.has_room(Time(0)));
     }
 }

@@ -10,11 +10,10 @@ use panorelay_proto::wire::{
 };
 use rustc_hash::FxHashMap;
 
-use super::budget::water_level;
-use super::config::TICK;
 use super::context::Context;
 use super::egress::Usage;
 use super::events::{EventKind, RelayEvent, Resource};
+use super::fair_share::water_level;
 use super::session::{Credentials, ViewerSession};
 use super::shard_message::{AssignResponse, ShardMessage};
 use super::subscribers::Subscribers;
@@ -246,13 +245,10 @@ impl Viewers {
     pub fn tick(&mut self, cx: &mut Context<'_>) -> Usage {
         self.last_join.retain(|_, &mut at| cx.now - at < params().assignment_timeout);
         let (mut usage, demands) = self.count(cx);
-        let egress = cx.shard.summary.budgets[cx.shard.config.shard].viewers;
+        let egress = cx.shard.summary.budgets[cx.shard.config.shard];
         let egress = cx.shard.pacer.set_budget(cx.now, egress);
         let budget = egress.min(self.throttle.step(&usage));
         cx.shard.gap = self.throttle.step_gap();
-        usage.behind = cx.shard.pacer.is_behind(cx.now);
-        usage.sent = cx.shard.pacer.sent;
-        usage.swamped = cx.shard.pacer.is_swamped(cx.now, cx.now - TICK);
         usage.strained = self.throttle.is_strained(&usage);
         self.cap = water_level(demands.into_iter().map(|demand| (demand, 1)), budget);
         let scarce = if budget < egress { Resource::Cpu } else { Resource::Egress };

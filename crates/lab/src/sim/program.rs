@@ -8,7 +8,7 @@ use panorelay_proto::member::Member;
 use panorelay_proto::unit::Unit;
 use panorelay_proto::units::{Rate, Time};
 use panorelay_recorder::ArchiveEvent;
-use panorelay_relay::{Shard, ShardEnvelope};
+use panorelay_relay::{EgressBucket, Shard, ShardEnvelope};
 
 use super::recorder::Recording;
 use crate::actor::Clock;
@@ -39,13 +39,14 @@ pub enum Role {
 pub struct Program {
     clock: Clock,
     role: Role,
+    egress: EgressBucket,
     sent_bytes: u64,
 }
 
 impl Program {
     /// A machine that was made at the time that `clock` shows.
-    pub fn new(clock: Clock, role: Role) -> Self {
-        Self { clock, role, sent_bytes: 0 }
+    pub fn new(clock: Clock, role: Role, egress: EgressBucket) -> Self {
+        Self { clock, role, egress, sent_bytes: 0 }
     }
 
     /// Takes in an input, if it is for a thread of this kind.
@@ -77,11 +78,17 @@ impl Program {
         }
     }
 
-    /// Its socket has sent so many more bytes by `now`.
-    pub fn count_sent(&mut self, now: Time, bytes: usize) {
+    /// Its socket has sent so many more bytes.
+    pub fn count_sent(&mut self, bytes: usize) {
         self.sent_bytes += bytes as u64;
-        if let Role::Shard(shard) = &mut self.role {
-            shard.set_sent_bytes(self.clock.local(now), self.sent_bytes);
+    }
+
+    /// Charges the relay's bucket for what it has sent, and learns how long the queue is.
+    pub fn sync_egress(&mut self, now: Time) {
+        let (now, sent_bytes) = (self.clock.local(now), self.sent_bytes);
+        match &mut self.role {
+            Role::Shard(shard) => shard.sync_egress(now, sent_bytes, &mut self.egress),
+            Role::Recorder(it) => self.egress.sync_recorder(now, sent_bytes, &mut it.recorder),
         }
     }
 
@@ -99,20 +106,6 @@ impl Program {
             Role::Shard(shard) => shard.estimate(conn),
             Role::Recorder(_) => None,
         }
-    }
-
-    /// Settles the egress between this, the relay's recorder, and its shards.
-    pub fn share_egress<'a>(&mut self, now: Time, shards: impl Iterator<Item = &'a mut Self>) {
-        let Role::Recorder(recording) = &mut self.role else { return };
-        let (recorder, mut recalled) = (&mut recording.recorder, Rate::ZERO);
-        for program in shards {
-            let Role::Shard(shard) = &mut program.role else { continue };
-            recalled += shard.recalled_egress(self.clock.local(now));
-            if let Some(granted) = shard.share_egress(recorder.needed_egress(), self.sent_bytes) {
-                recorder.set_egress(granted);
-            }
-        }
-        recorder.set_recalled_egress(recalled);
     }
 
     /// The relay's recorder and disk, if this is their thread.

@@ -10,7 +10,7 @@ use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_recorder::{ArchiveEvent, ArchiveMode, MemoryDisk, Recorder};
 use panorelay_relay::admission::Floor;
 use panorelay_relay::feed::Strategy;
-use panorelay_relay::{Config, Shard};
+use panorelay_relay::{Config, EgressBucket, Shard};
 use rayon::prelude::*;
 
 use super::faults::Cut;
@@ -85,7 +85,7 @@ impl Thread {
                 self.host.machine.outputs(conditions.recorder_port, &mut self.outputs);
                 let sent =
                     self.host.endpoint.sent.iter().map(|it| it.bytes as usize + HEADER_BYTES);
-                self.host.machine.count_sent(now + STEP, sent.sum());
+                self.host.machine.count_sent(sent.sum());
                 self.send(conditions, post);
             }
         }
@@ -198,7 +198,8 @@ impl Relay {
         let mut recorder = Recorder::new(clock.local(now), &self.member, Arc::new(Open));
         recorder.set_archive(self.archive);
         roles.push(Role::Recorder(Box::new(Recording::new(recorder, drive, self.rng.fork()))));
-        roles.into_iter().map(|role| Program::new(clock, role)).collect()
+        let egress = EgressBucket::new(clock.local(now), self.member.capacity);
+        roles.into_iter().map(|role| Program::new(clock, role, egress.clone())).collect()
     }
 
     /// Its disk.
@@ -240,9 +241,9 @@ impl Relay {
             self.threads[index].outputs = outputs;
         }
         self.queued_bytes = self.queued_bytes.saturating_sub(self.member.capacity.bytes_in(STEP));
-        if let [shards @ .., recorder] = &mut self.threads[..] {
-            let shards = shards.iter_mut().map(|thread| &mut thread.host.machine);
-            recorder.host.machine.share_egress(now + STEP, shards);
+        // Threads sync in a fixed order, so that a seed replays, and twice, so that none is favoured.
+        for _ in 0..2 {
+            self.threads.iter_mut().for_each(|it| it.host.machine.sync_egress(now + STEP));
         }
         let drained = |thread: &Thread| thread.host.machine.is_drained();
         if self.state == State::Draining && self.threads.iter().all(drained) {

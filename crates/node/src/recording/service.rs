@@ -2,20 +2,18 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicI64, AtomicUsize};
 
 use crossbeam_channel::Sender;
 use panorelay_proto::call::CallName;
 use panorelay_proto::unit::Unit;
-use panorelay_proto::units::{Rate, Time, TimeDelta};
-use panorelay_recorder::{ArchiveEvent, DiskEvent, Need, Recorder};
-use panorelay_relay::Shard;
+use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_recorder::{ArchiveEvent, DiskEvent, Recorder};
+use panorelay_relay::{EgressBucket, Shard};
 
 use super::archive::{Archive, ArchiveService};
 use super::disk::Disk;
 use super::store::Store;
-use crate::runner::{Handle, Runner, Running};
+use crate::runner::{Runner, Running};
 use crate::socket::Socket;
 use crate::transport::{Config, Host};
 
@@ -31,74 +29,12 @@ const COMPLAIN_EVERY: TimeDelta = TimeDelta::ms(60_000);
 #[derive(Clone)]
 pub(crate) struct Tap {
     units: Sender<(CallName, Arc<Unit>)>,
-    egress: Arc<Egress>,
-    recorder: Handle<Recorder>,
-    /// This shard's part of what is recalled.
-    recalled: Rate,
-}
-
-/// What the shards and the recorder tell each other of the egress.
-#[derive(Default)]
-struct Egress {
-    urgent: SharedRate,
-    pressing: SharedRate,
-    steady: SharedRate,
-    exposed_bytes: AtomicUsize,
-    /// 0 until it is known.
-    granted: SharedRate,
-    /// The sum of every shard's part.
-    recalled: SharedRate,
-}
-
-impl Egress {
-    fn need(&self) -> Need {
-        Need {
-            urgent: self.urgent.get(),
-            pressing: self.pressing.get(),
-            steady: self.steady.get(),
-            exposed_bytes: self.exposed_bytes.load(Relaxed),
-        }
-    }
-
-    fn set_need(&self, need: Need) {
-        self.urgent.set(need.urgent);
-        self.pressing.set(need.pressing);
-        self.steady.set(need.steady);
-        self.exposed_bytes.store(need.exposed_bytes, Relaxed);
-    }
-}
-
-/// A rate that threads share. Each is read again within a turn, so none is ordered with another.
-#[derive(Default)]
-struct SharedRate(AtomicI64);
-
-impl SharedRate {
-    fn get(&self) -> Rate {
-        Rate(self.0.load(Relaxed))
-    }
-
-    fn set(&self, rate: Rate) {
-        self.0.store(rate.0, Relaxed);
-    }
-
-    fn add(&self, more: Rate) {
-        self.0.fetch_add(more.0, Relaxed);
-    }
 }
 
 impl Tap {
-    /// Takes a shard's units for the recorder, and settles the egress between the two.
-    pub fn serve(&mut self, now: Time, shard: &mut Shard) {
+    /// Takes a shard's units for the recorder.
+    pub fn serve(&self, shard: &mut Shard) {
         shard.recorded().for_each(|recorded| drop(self.units.try_send(recorded)));
-        let recalled = shard.recalled_egress(now);
-        let more = recalled - std::mem::replace(&mut self.recalled, recalled);
-        if more != Rate::ZERO {
-            self.egress.recalled.add(more);
-        }
-        let needed = self.egress.need();
-        if let Some(granted) = shard.share_egress(needed, self.recorder.stats().sent_bytes()) {
-            self.egress.granted.set(granted);
-        }
     }
 }
 
@@ -110,14 +46,14 @@ pub(crate) fn start(
     transport: &Config,
     store: Option<Store>,
     archive: Option<Archive>,
+    mut egress: EgressBucket,
 ) -> io::Result<(Running<Recorder>, Tap)> {
     let runner = Runner::new(socket, Host::new(&transport.clone().bulk(), recorder), TURN)?;
     let (units, tapped) = crossbeam_channel::bounded(MAX_TAPPED);
-    let tap =
-        Tap { units, egress: Arc::default(), recorder: runner.handle(), recalled: Rate::ZERO };
+    let tap = Tap { units };
     // Events answer requests, which the recorder bounds. None may be dropped.
     let (events, answers) = crossbeam_channel::unbounded();
-    let (handle, egress) = (runner.handle(), tap.egress.clone());
+    let (handle, own) = (runner.handle(), runner.handle());
     let (archive_events, archive_answers) = crossbeam_channel::unbounded();
     let waker = handle.clone();
     let tell = move |event| {
@@ -143,12 +79,7 @@ pub(crate) fn start(
         for (call, unit) in tapped.try_iter().take(tapped.len()) {
             recorder.record(now, call, unit);
         }
-        egress.set_need(recorder.needed_egress());
-        recorder.set_recalled_egress(egress.recalled.get());
-        let granted = egress.granted.get();
-        if granted > Rate::ZERO {
-            recorder.set_egress(granted);
-        }
+        egress.sync_recorder(now, own.stats().sent_bytes(), recorder);
         recorder.disk_requests().for_each(|request| disk.ask(request));
         if let Some(archive) = &archive {
             recorder.archive_requests().for_each(|request| archive.ask(request));

@@ -20,7 +20,7 @@ pub use members::{MembersError, parse_member, read_members, write_members};
 
 use panorelay_proto::member::{Member, Web};
 use panorelay_recorder::{ArchiveMode, Recorder, Redundancy};
-use panorelay_relay::Shard;
+use panorelay_relay::{EgressBucket, Shard};
 use panorelay_relay::admission::Floor;
 use panorelay_relay::feed::Strategy;
 
@@ -29,6 +29,7 @@ use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
 use self::event_log::EventLog;
+use crate::clock;
 use crate::http::{self, Page};
 use crate::keys::Keys;
 use crate::recording::{self, Archive, Store};
@@ -112,10 +113,17 @@ impl Relay {
         recorder.set_redundancy(settings.redundancy);
         let (archive, mode) = settings.archive.unzip();
         recorder.set_archive(mode.unwrap_or_default());
-        let (recorder, tap) =
-            recording::start(recorder, recorder_socket, &transport, store, archive)?;
+        let egress = EgressBucket::new(clock::now(), member.capacity);
+        let (recorder, tap) = recording::start(
+            recorder,
+            recorder_socket,
+            &transport,
+            store,
+            archive,
+            egress.clone(),
+        )?;
         let (_event_log, events) = EventLog::start()?;
-        let outputs = shard::Outputs { tap, turns: turns.clone(), events };
+        let outputs = shard::Outputs { tap, egress, turns: turns.clone(), events };
         let threads = shard::spawn_all(
             &member,
             sockets,

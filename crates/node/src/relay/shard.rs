@@ -9,7 +9,7 @@ use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_relay as relay;
 use panorelay_relay::admission::Floor;
 use panorelay_relay::feed::Strategy;
-use panorelay_relay::{Shard, ShardEnvelope};
+use panorelay_relay::{EgressBucket, Shard, ShardEnvelope};
 use prometheus_client::metrics::histogram::Histogram;
 
 use super::event_log::EventSink;
@@ -31,6 +31,8 @@ const EVENT_INTERVAL: TimeDelta = TimeDelta::ms(1000);
 pub(super) struct Outputs {
     /// Recorded units.
     pub tap: Tap,
+    /// The count of all that the relay sends.
+    pub egress: EgressBucket,
     /// The turn-to-sharp times that viewers report.
     pub turns: Histogram,
     /// What an operator would ask about.
@@ -60,7 +62,7 @@ pub(super) fn spawn_all(
             after_poll.forward_messages(shard);
             after_poll.report_load(now, shard);
             after_poll.report_events(now, shard);
-            after_poll.outputs.tap.serve(now, shard);
+            after_poll.outputs.tap.serve(shard);
         })
     };
     runners.into_iter().enumerate().map(spawn).collect()
@@ -116,7 +118,8 @@ impl AfterPoll {
     }
 
     fn report_load(&mut self, now: Time, shard: &mut Shard) {
-        shard.set_sent_bytes(now, self.shards[self.index].stats().sent_bytes());
+        let sent_bytes = self.shards[self.index].stats().sent_bytes();
+        shard.sync_egress(now, sent_bytes, &mut self.outputs.egress);
         if now - self.window_start >= LOAD_WINDOW {
             let busy = self.shards[self.index].stats().busy();
             shard.set_cpu_load(((busy - self.busy_before) / (now - self.window_start)).min(1.0));

@@ -112,14 +112,13 @@ impl Recorder {
     /// Tells a take's followers whatever has changed since they were last told.
     pub(super) fn report(&mut self, now: Time, key: &Key, net: &mut dyn Net) {
         let Some(take) = self.takes.get_mut(key) else { return };
-        let (reports, is_late) =
-            (self.capacity * params().report_share, self.need.pressing > self.capacity);
+        let reports = self.capacity * params().report_share;
         let mut followers = std::mem::take(&mut take.followers);
         for (&conn, told) in &mut followers {
             if std::mem::replace(&mut told.version, take.version) != take.version {
                 RecorderMessage::Manifest { manifest: take.manifest.clone() }.send(conn, net);
             }
-            let status = take.status(self.me, conn, told.confirmed, is_late);
+            let status = take.status(self.me, conn, told.confirmed, self.is_late);
             told.is_owed = told.status.as_ref() != Some(&status);
             if told.is_owed && now >= told.next_at {
                 let turn = reports.time_for(status.likely_bytes() * self.inbounds.len());

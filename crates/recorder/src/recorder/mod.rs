@@ -2,12 +2,13 @@
 //! has its other copies.
 
 mod archiver;
+mod claim;
 mod commit;
 mod inbound;
-mod job;
 mod listings;
 mod outbox;
 mod peers;
+mod queue;
 mod repair;
 mod rescue;
 mod sync;
@@ -26,13 +27,15 @@ use panorelay_proto::units::{Rate, Time};
 use serde::{Deserialize, Serialize};
 
 use self::archiver::Archiver;
+use self::claim::Exposure;
+pub use self::claim::Need;
 use self::commit::Commit;
 use self::inbound::Inbound;
-pub use self::job::Need;
-use self::job::{Exposure, ReplicationJobs, RescueRate};
 use self::listings::Listings;
+pub use self::outbox::EgressGates;
 use self::outbox::Outbox;
 use self::peers::Peers;
+use self::queue::ReplicationQueue;
 pub use self::repair::Redundancy;
 use self::take::TakeState;
 use super::{DiskEvent, DiskRequest};
@@ -82,12 +85,14 @@ pub struct Recorder {
     /// The whole relay's egress.
     capacity: Rate,
     redundancy: Redundancy,
-    rescue_rate: RescueRate,
     exposure: Exposure,
     need: Need,
     requests: Vec<DiskRequest>,
     damaged_frames: u64,
-    ticks: usize,
+    /// How many frames it has ordered for peers, by which jobs take turns.
+    turn: usize,
+    /// Whether a rescue will be late even with the relay's whole egress.
+    is_late: bool,
     ticked: Time,
     heartbeat: Time,
     /// When the archiver is next tended.
@@ -108,17 +113,17 @@ impl Recorder {
             inbounds: BTreeMap::new(),
             peers: Peers::default(),
             commit: Commit::default(),
-            outbox: Outbox::new(member.capacity * params().initial_egress_share),
+            outbox: Outbox::new(member.capacity),
             archiver: Archiver::default(),
             listings: Listings::default(),
             capacity: member.capacity,
             redundancy: Redundancy::default(),
-            rescue_rate: RescueRate::default(),
             exposure: Exposure::default(),
             need: Need::default(),
             requests: Vec::new(),
             damaged_frames: 0,
-            ticks: 0,
+            turn: 0,
+            is_late: false,
             ticked: now,
             heartbeat: now,
             next_archive_check: now,
@@ -141,19 +146,19 @@ impl Recorder {
         self.redundancy = redundancy;
     }
 
-    /// What it asks of the first shard.
+    /// The egress that it takes from tiles, for which the first shard plans.
     pub fn needed_egress(&self) -> Need {
         self.need
     }
 
-    /// Tells it how much copies and reads may send, as the first shard has granted.
-    pub fn set_egress(&mut self, granted: Rate) {
-        self.outbox.rate = granted;
+    /// Sets the most that replication and reads may send on average.
+    pub fn set_egress(&mut self, rate: Rate) {
+        self.outbox.set_rate(rate);
     }
 
-    /// Tells it how much of that all shards together have recalled, for the moment.
-    pub fn set_recalled_egress(&mut self, recalled: Rate) {
-        self.outbox.recalled = recalled;
+    /// Tells it when the relay's egress will next have room for it.
+    pub fn set_egress_gates(&mut self, gates: EgressGates) {
+        self.outbox.gates = gates;
     }
 
     /// Takes in a unit that has reached this relay as a home of a recorded call.
@@ -260,7 +265,6 @@ impl Recorder {
 
     fn tick(&mut self, now: Time, net: &mut dyn Net) {
         self.ticked = now;
-        self.ticks += 1;
         if now >= self.heartbeat {
             self.heartbeat = now + params().heartbeat_interval;
             self.commit.expire_refusal(now);
@@ -273,7 +277,7 @@ impl Recorder {
         self.active.extend((0..params().revisited_per_tick).map_while(|_| self.stale.pop_first()));
 
         let keys: Vec<Key> = self.active.iter().cloned().collect();
-        let mut jobs = ReplicationJobs::default();
+        let mut queue = ReplicationQueue::default();
         for key in &keys {
             if let Some(take) = self.takes.get_mut(key) {
                 take.compare_tails(self.me);
@@ -281,11 +285,12 @@ impl Recorder {
             }
             self.write_manifest(now, key);
             self.sync_manifest(now, key, net);
-            self.plan(now, key, &mut jobs);
+            self.plan(now, key, &mut queue);
             self.report(now, key, net);
             self.archiver.watch(key);
         }
-        self.copy(now, jobs);
+        self.claim_egress(now, &queue);
+        self.replicate(now, queue);
         if now >= self.next_archive_check {
             self.next_archive_check = now + params().heartbeat_interval;
             self.tend_archive(now);

@@ -1,4 +1,7 @@
-//! Frames on their way from the disk to the network, paced within the egress granted to them.
+//! Frames on their way from the disk to the network, paced within the relay's egress.
+//!
+//! As with a class in HTB (Linux `tc-htb`), there is an assured bitrate, here called the claim, and a
+//! ceiling. What is sent within the claim goes ahead of viewers' tiles, and the rest behind them.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
@@ -19,7 +22,35 @@ const MAX_PIECE_BYTES: usize = 64 << 10;
 const HEADER_SHARE: f64 = 0.045;
 const MESSAGE_OVERHEAD_BYTES: usize = 42;
 
-/// What one connection is owed.
+/// When the relay's egress will next have room for the recorder.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct EgressGates {
+    /// For what it sends within its claim.
+    pub claimed: Time,
+    /// For what it sends beyond its claim.
+    pub idle: Time,
+}
+
+/// A token bucket that may go into debt by one piece.
+#[derive(Debug)]
+struct TokenBucket {
+    rate: Rate,
+    bytes: f64,
+}
+
+impl TokenBucket {
+    fn refill(&mut self, elapsed: TimeDelta, depth: TimeDelta) {
+        let bytes_in = |span: TimeDelta| self.rate.0 as f64 / 8.0 * span.as_secs();
+        self.bytes = (self.bytes + bytes_in(elapsed)).min(bytes_in(depth));
+    }
+
+    /// How long it takes to get out of debt.
+    fn wait(&self) -> TimeDelta {
+        self.rate.time_for(-self.bytes.min(0.0) as usize)
+    }
+}
+
+/// What is waiting to be sent on one connection.
 #[derive(Debug, Default)]
 struct Queue {
     /// Frames that have not begun to leave, whether read yet or not.
@@ -30,18 +61,24 @@ struct Queue {
 /// Connections take turns, piece by piece, so that a long copy starves no reader.
 #[derive(Debug)]
 pub(super) struct Outbox {
-    pub rate: Rate,
-    /// The part of that which it must do without for the moment.
-    pub recalled: Rate,
+    pub gates: EgressGates,
+    /// The relay's egress limit.
+    capacity: Rate,
+    ceiling: TokenBucket,
+    claim: TokenBucket,
+    refilled_at: Time,
+    /// Whether anything was left to send at `refilled_at`.
+    was_waiting: bool,
+    /// The recent peak of the bitrate at which it has sent.
+    pub throughput: Rate,
+    /// `sent_bytes` when `throughput` was last measured, and when that was.
+    measured: (u64, Time),
     /// Frames being read: whom they are for, and their likely size.
     reading: BTreeMap<(Key, Frame), (Vec<ConnId>, usize)>,
     queues: BTreeMap<ConnId, Queue>,
-    /// The size of both.
+    /// The size of all that is being read or is queued.
     bytes: usize,
     served: ConnId,
-    /// How many bytes it was ahead of its pace, and when.
-    ahead_bytes: usize,
-    ahead_at: Time,
     pub sent_bytes: u64,
 }
 
@@ -60,24 +97,50 @@ fn carry(key: &Key, frame: &RecordedFrame, most: usize) -> impl Iterator<Item = 
 }
 
 impl Outbox {
-    pub fn new(rate: Rate) -> Self {
-        let (reading, queues, ahead_at) = Default::default();
+    pub fn new(capacity: Rate) -> Self {
+        let least = || TokenBucket { rate: capacity * params().least_share, bytes: 0.0 };
         Self {
-            rate,
-            recalled: Rate::ZERO,
-            reading,
-            queues,
+            gates: EgressGates::default(),
+            capacity,
+            ceiling: least(),
+            claim: least(),
+            refilled_at: Time(0),
+            was_waiting: false,
+            throughput: Rate::ZERO,
+            measured: (0, Time(0)),
+            reading: BTreeMap::new(),
+            queues: BTreeMap::new(),
             bytes: 0,
             served: ConnId(0),
-            ahead_bytes: 0,
-            ahead_at,
             sent_bytes: 0,
         }
     }
 
-    /// How long it will take to send what has been ordered.
-    pub fn backlog(&self) -> TimeDelta {
-        self.rate.time_for(self.bytes)
+    /// The most that it sends on average.
+    pub fn rate(&self) -> Rate {
+        self.ceiling.rate
+    }
+
+    pub fn set_rate(&mut self, rate: Rate) {
+        self.ceiling.rate = rate;
+    }
+
+    /// Sets the bitrate that goes ahead of tiles. Readers are served however full the relay is.
+    pub fn set_claim(&mut self, rate: Rate) {
+        self.claim.rate = rate.max(self.capacity * params().least_share).min(self.rate());
+    }
+
+    /// Brings `throughput` up to date. It is called at every tick.
+    pub fn measure(&mut self, now: Time) {
+        let (bytes, at) = std::mem::replace(&mut self.measured, (self.sent_bytes, now));
+        let latest = Rate::of((self.sent_bytes - bytes) as usize, now - at);
+        let kept = 1.0 - ((now - at) / params().max_credit).min(1.0);
+        self.throughput = (self.throughput * kept).max(latest.min(self.rate()));
+    }
+
+    /// Whether more frames may be ordered. What is ordered keeps its place, so the queue is short.
+    pub fn has_room(&self) -> bool {
+        self.bytes <= self.throughput.max(self.claim.rate).bytes_in(params().max_queue)
     }
 
     /// How many frames a connection has asked for that have not begun to leave.
@@ -106,7 +169,7 @@ impl Outbox {
     }
 
     pub fn on_read(&mut self, key: &Key, frame: &RecordedFrame) {
-        let most = self.rate.bytes_in(params().burst).clamp(MIN_PIECE_BYTES, MAX_PIECE_BYTES);
+        let most = self.rate().bytes_in(params().burst).clamp(MIN_PIECE_BYTES, MAX_PIECE_BYTES);
         for conn in self.end_read(key, frame.frame) {
             if let Some(queue) = self.queues.get_mut(&conn) {
                 self.bytes += frame.bytes();
@@ -129,9 +192,12 @@ impl Outbox {
     }
 
     pub fn send(&mut self, now: Time, net: &mut dyn Net) {
-        let earned = (self.rate - self.recalled).max(Rate::ZERO).bytes_in(now - self.ahead_at);
-        (self.ahead_bytes, self.ahead_at) = (self.ahead_bytes.saturating_sub(earned), now);
-        while self.ahead_bytes <= self.rate.bytes_in(params().burst)
+        // What could not be sent while bases filled the egress is made up for afterwards.
+        let depth = if self.was_waiting { params().max_credit } else { params().burst };
+        let elapsed = now - std::mem::replace(&mut self.refilled_at, now);
+        self.ceiling.refill(elapsed, depth);
+        self.claim.refill(elapsed, depth);
+        while self.next_send_at() <= now
             && let Some(conn) = self.next_turn()
             && let Some(queue) = self.queues.get_mut(&conn)
             && let Some(message) = queue.messages.pop_front()
@@ -140,18 +206,37 @@ impl Outbox {
             queue.frames -= usize::from(matches!(message, Message::Recording(_)));
             self.bytes -= bytes;
             self.sent_bytes += bytes as u64;
-            self.ahead_bytes +=
-                bytes + (bytes as f64 * HEADER_SHARE) as usize + MESSAGE_OVERHEAD_BYTES;
+            self.charge(
+                now,
+                bytes + (bytes as f64 * HEADER_SHARE) as usize + MESSAGE_OVERHEAD_BYTES,
+            );
             self.served = conn;
             net.send(conn, message);
         }
         self.queues.retain(|_, queue| queue.frames > 0 || !queue.messages.is_empty());
+        self.was_waiting = self.bytes > 0;
     }
 
     pub fn deadline(&self) -> Time {
-        self.next_turn().map_or(Time::NEVER, |_| {
-            self.ahead_at + self.rate.time_for(self.ahead_bytes) - params().burst * 0.5
-        })
+        // Waking for every piece would cost more than sending it.
+        let earliest = self.refilled_at + params().burst * 0.25;
+        self.next_turn().map_or(Time::NEVER, |_| self.next_send_at().max(earliest))
+    }
+
+    fn next_send_at(&self) -> Time {
+        let claimed = self.gates.claimed.max(self.refilled_at + self.claim.wait());
+        claimed.min(self.gates.idle).max(self.refilled_at + self.ceiling.wait())
+    }
+
+    fn charge(&mut self, now: Time, bytes: usize) {
+        self.ceiling.bytes -= bytes as f64;
+        if self.claim.wait() == TimeDelta::ZERO {
+            self.claim.bytes -= bytes as f64;
+        }
+        // The gates are revised after each turn, and until then it counts its own bytes.
+        let lead = self.gates.idle - self.gates.claimed;
+        self.gates.idle = self.gates.idle.max(now - params().burst) + self.capacity.time_for(bytes);
+        self.gates.claimed = self.gates.idle - lead;
     }
 
     fn next_turn(&self) -> Option<ConnId> {
@@ -184,6 +269,7 @@ mod tests {
         let unit = Unit::seal(TakeId(1), id, None, Time(0), bytes);
         let key = Key { call: "hall".parse().unwrap(), take: TakeId(1) };
         let mut outbox = Outbox::new(Rate::mbps(10.0));
+        outbox.set_rate(Rate::mbps(10.0));
         outbox.order(ConnId(1), (&key, 0), 0);
         outbox.on_read(&key, &RecordedFrame { frame: 0, units: [Arc::new(unit.clone())].into() });
 

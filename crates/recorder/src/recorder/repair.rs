@@ -11,7 +11,7 @@ use panorelay_proto::unit::Frame;
 use panorelay_proto::units::Time;
 
 use super::Recorder;
-use super::job::{ReplicationJob, ReplicationJobs};
+use super::queue::{Class, ReplicationJob, ReplicationQueue};
 use crate::params::params;
 
 /// How many relays a recorder sees to it that each frame is on.
@@ -33,38 +33,37 @@ struct ReplicaCounts {
 }
 
 impl Recorder {
-    /// Adds all the copying that a take calls for.
-    pub(super) fn plan(&mut self, now: Time, key: &Key, jobs: &mut ReplicationJobs) {
-        self.plan_live(now, key, jobs);
+    /// Adds all the replication that a take calls for.
+    pub(super) fn plan(&mut self, now: Time, key: &Key, queue: &mut ReplicationQueue) {
+        queue.jobs.extend(self.saving_job(now, key));
         let peers = self.peers_of(key);
-        let (replica_counts, wanted) =
+        let (counts, wanted) =
             (self.replica_counts(now, key, &peers), self.wanted(now, key, &peers));
         let Some(take) = self.takes.get_mut(key) else { return };
         take.wanted = wanted.unwrap_or_default();
-        take.age(now);
-        take.copying = false;
+        take.expire(now);
+        take.is_replicating = false;
         if take.manifest.pair.relays.first() == Some(&self.me) {
-            jobs.growth += take.growth();
+            queue.ingest_bitrate += take.bitrate();
         }
-        let Some(ReplicaCounts { single, shared }) = replica_counts else { return };
-        let (saved, later) = take.on_replica_counts(now, &single);
-        let has_camera = take.has_camera(now);
-        let rescue = self.job(key, saved, &peers);
-        let tail = self.job(key, later, &peers).filter(|_| !has_camera);
-        let mut copying = rescue.is_some() || tail.is_some();
-        jobs.rescue.extend(rescue);
-        jobs.tails.extend(tail);
+        let Some(ReplicaCounts { single, shared }) = counts else { return };
+        let at_risk = take.on_replica_counts(now, single);
+        let before = queue.jobs.len();
+        queue.jobs.extend(self.job(key, Class::Rescue, at_risk, &peers));
         if self.redundancy == Redundancy::Three {
-            for shared in shared {
-                copying |= self.plan_third(key, shared, &peers, jobs).is_some();
+            for (other, frames) in shared {
+                let bytes = frames.len() * self.takes[key].frame_bytes;
+                *queue.shared_bytes.entry(other).or_default() += bytes;
+                queue.jobs.extend(self.third_replica_job(key, other, frames, &peers));
             }
         }
-        self.takes.get_mut(key).expect("it was just counted").copying = copying;
+        let take = self.takes.get_mut(key).expect("it was just counted");
+        take.is_replicating = queue.jobs.len() > before;
     }
 
-    /// Adds what the other relay of the camera's pair lacks, though the live path should have brought
+    /// What the other relay of the camera's pair lacks, though the live path should have brought
     /// it: frames lost on the way, and the ancestors that a new holder needs.
-    fn plan_live(&self, now: Time, key: &Key, jobs: &mut ReplicationJobs) -> Option<()> {
+    fn saving_job(&self, now: Time, key: &Key) -> Option<ReplicationJob> {
         let take = self.takes.get(key)?;
         let from = take.session.as_ref()?.from;
         let pair = &take.manifest.pair.relays;
@@ -75,12 +74,9 @@ impl Recorder {
             // No frame is waiting for its chains, so the peer may have dropped these.
             frames = frames.without(&take.manifest.archived.frames);
         }
-        self.peers.get(to).filter(|peer| peer.is_willing())?;
-        let job =
-            |frames: FrameSet| (!frames.is_empty()).then(|| ReplicationJob::new(take, to, frames));
-        jobs.holes.extend(job(frames.before(has.end())));
-        jobs.live.extend(job(frames.since(has.end())));
-        Some(())
+        let is_willing = self.peers.get(to)?.is_willing();
+        (is_willing && !frames.is_empty())
+            .then(|| ReplicationJob::new(take, Class::Saving, to, frames))
     }
 
     /// What to ask of the take's camera, if this relay is one of its homes. A peer that has yet to
@@ -100,33 +96,27 @@ impl Recorder {
         Some(Wanted { lost, single })
     }
 
-    /// Adds the third copies of `frames` that just this relay and `other` hold. None if it makes none.
-    fn plan_third(
+    /// This relay's part in giving a third replica to `frames`, which just it and `other` hold.
+    fn third_replica_job(
         &self,
         key: &Key,
-        (other, frames): (RelayId, FrameSet),
+        other: RelayId,
+        frames: FrameSet,
         peers: &[RelayId],
-        jobs: &mut ReplicationJobs,
-    ) -> Option<()> {
+    ) -> Option<ReplicationJob> {
         let take = self.takes.get(key)?;
-        let third_replicas = jobs.third_replicas.entry(other).or_default();
-        third_replicas.exposed_bytes += frames.len() * take.frame_bytes;
         let rest: Vec<_> = peers.iter().copied().filter(|&relay| relay != other).collect();
         // The ingest has enough to send already.
         let rank = |relay| (Some(&relay) == take.manifest.pair.relays.first(), relay);
         if rank(self.me) < rank(other) {
-            // The third holder is the camera's likely next home, and would then need these chains.
-            let chains = take.session.as_ref().map_or(Frame::MAX, |session| session.from);
-            third_replicas.own.push(self.job(key, frames, &rest)?.newest_first(chains));
-        } else {
-            // Those that the camera keeps can wait longest.
-            let kept = MAX_KEPT_BYTES / take.frame_bytes.max(1);
-            let lately = (params().overdue_after / take.manifest.take.frame_interval()) as usize;
-            let older = |age: usize| frames.before(take.held.end().saturating_sub(age as Frame));
-            let late = [kept, lately].map(older).into_iter().find(|late| !late.is_empty())?;
-            third_replicas.overdue.push(self.job(key, late, &rest)?.newest_first(0));
+            return self.job(key, Class::Third { other, is_helping: false }, frames, &rest);
         }
-        Some(())
+        // Those that the camera keeps can wait longest.
+        let kept = MAX_KEPT_BYTES / take.frame_bytes.max(1);
+        let lately = (params().overdue_after / take.manifest.take.frame_interval()) as usize;
+        let older = |age: usize| frames.before(take.held.end().saturating_sub(age as Frame));
+        let overdue = [kept, lately].map(older).into_iter().find(|it| !it.is_empty())?;
+        self.job(key, Class::Third { other, is_helping: true }, overdue, &rest)
     }
 
     /// None while a peer that may hold frames has yet to answer.
@@ -153,12 +143,18 @@ impl Recorder {
     }
 
     /// Sends frames, if there are any, to the first of `relays` that will have them.
-    fn job(&self, key: &Key, frames: FrameSet, relays: &[RelayId]) -> Option<ReplicationJob> {
+    fn job(
+        &self,
+        key: &Key,
+        class: Class,
+        frames: FrameSet,
+        relays: &[RelayId],
+    ) -> Option<ReplicationJob> {
         let &to = relays.iter().filter(|_| !frames.is_empty()).find(|&&relay| {
             let staying = self.members.iter().any(|member| member.id == relay && !member.draining);
             staying && self.peers.get(relay).is_some_and(|peer| peer.is_willing())
         })?;
         self.answer(key, to)?;
-        Some(ReplicationJob::new(self.takes.get(key)?, to, frames))
+        Some(ReplicationJob::new(self.takes.get(key)?, class, to, frames))
     }
 }

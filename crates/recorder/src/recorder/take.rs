@@ -27,6 +27,8 @@ pub(super) struct Session {
     pub since: Time,
     intake: Intake,
     heard: Time,
+    /// Whether the camera had timed out at the last tick.
+    is_silent: bool,
 }
 
 /// A conversation with a peer about one take. It is void once the connection is gone.
@@ -81,7 +83,9 @@ pub(super) struct TakeState {
     pub lacking_copy: usize,
     pub rescue: Rescue,
     /// Whether it has frames that are short of copies, and a peer to send them to.
-    pub copying: bool,
+    pub is_replicating: bool,
+    /// The recorder's turn at which a frame of it was last ordered.
+    pub served_turn: usize,
 }
 
 impl TakeState {
@@ -106,7 +110,8 @@ impl TakeState {
             candidates: Vec::new(),
             lacking_copy: 0,
             rescue: Rescue::default(),
-            copying: false,
+            is_replicating: false,
+            served_turn: 0,
         }
     }
 
@@ -138,13 +143,19 @@ impl TakeState {
             !frames.since(from).is_empty() || !frames.common(&wanted).is_empty()
         });
         self.has_tail = true;
-        self.session =
-            (!self.manifest.deleted).then_some(Session { conn, from, since, intake, heard: now });
+        self.session = (!self.manifest.deleted).then_some(Session {
+            conn,
+            from,
+            since,
+            intake,
+            heard: now,
+            is_silent: false,
+        });
     }
 
-    /// Whether the camera is there to keep the frames that are not saved, and to say which are.
-    pub fn has_camera(&self, now: Time) -> bool {
-        self.session.as_ref().is_some_and(|session| now - session.heard < params().camera_timeout)
+    /// The oldest frame that the camera's unsaved frames need, while the camera is heard.
+    pub fn chains_from(&self) -> Option<Frame> {
+        self.session.as_ref().filter(|session| !session.is_silent).map(|session| session.from)
     }
 
     /// Takes in a unit from the live path. Returns the frame that it finishes.
@@ -171,8 +182,8 @@ impl TakeState {
         session.intake.set_levels(levels)
     }
 
-    /// The rate at which it grows.
-    pub fn growth(&self) -> Rate {
+    /// The bitrate at which it grows; zero without its camera.
+    pub fn bitrate(&self) -> Rate {
         let rate = Rate::of(self.frame_bytes, self.manifest.take.frame_interval());
         if self.session.is_some() { rate } else { Rate::ZERO }
     }
@@ -209,13 +220,17 @@ impl TakeState {
         self.held.without(&fresh.map(|(_, whole)| whole.frame).collect())
     }
 
-    /// Takes in which frames no peer is known to hold, and returns the saved ones and the rest.
-    pub fn on_replica_counts(&mut self, now: Time, single: &FrameSet) -> (FrameSet, FrameSet) {
-        let later = single.since(self.manifest.saved.end());
-        let saved = single.without(&later);
+    /// Takes in the frames that no peer is known to hold, and returns those that are at risk: the
+    /// saved ones, and all once the camera has gone, since it may have called more of them saved.
+    pub fn on_replica_counts(&mut self, now: Time, single: FrameSet) -> FrameSet {
         self.lacking_copy = single.len();
-        self.rescue.update(now, &saved, self.frame_bytes, self.growth());
-        (saved, later)
+        let at_risk = if self.chains_from().is_some() {
+            single.before(self.manifest.saved.end())
+        } else {
+            single
+        };
+        self.rescue.update(now, &at_risk, self.frame_bytes, self.bitrate());
+        at_risk
     }
 
     /// The manifest, if it is time to write it.
@@ -266,7 +281,7 @@ impl TakeState {
         let is_unwritten = self.written.as_ref().is_none_or(|(old, _)| self.manifest != *old);
         let writing = is_unwritten || !self.coming.is_empty() || !self.recent.is_empty();
         let owing = self.followers.values().any(|follower| follower.is_owed);
-        writing || owing || self.session.is_some() || self.copying || self.could_close(me)
+        writing || owing || self.session.is_some() || self.is_replicating || self.could_close(me)
     }
 
     /// A frame, if it came so lately that it need not be read from the disk.
@@ -274,8 +289,11 @@ impl TakeState {
         self.recent.iter().map(|(_, whole)| whole).find(|whole| whole.frame == frame)
     }
 
-    /// Forgets the frames that are no longer recent.
-    pub fn age(&mut self, now: Time) {
+    /// Forgets the frames that are no longer recent, and notices a camera that has fallen silent.
+    pub fn expire(&mut self, now: Time) {
+        if let Some(session) = &mut self.session {
+            session.is_silent = now - session.heard >= params().camera_timeout;
+        }
         while self.recent.pop_front_if(|(came, _)| now - *came >= params().cache_time).is_some() {}
     }
 

@@ -35,6 +35,8 @@ pub(super) struct Link {
     /// The newest [`Homes`] that the far end is known to have.
     pub knows: Option<(TakeId, u32)>,
     pub catalog_sent: CatalogSender,
+    /// Whether the far end is the second home of a recorded take.
+    pub records: bool,
     pub load_sent: Option<Time>,
     /// The last pull, whichever end sent it.
     pub pull: Pull,
@@ -66,6 +68,7 @@ impl Link {
             heard: (!dialled).then_some(now),
             knows: None,
             catalog_sent: Default::default(),
+            records: false,
             load_sent: None,
             pull: Default::default(),
             watched: Watched::default(),
@@ -117,6 +120,7 @@ impl Link {
             cx.net.send(conn, Message::Homes(Box::new(homes.clone())));
         }
         let selection = self.selection(homes, cx.shard.summary.max_level);
+        self.records = homes.second == Some(self.relay) && homes.record.is_on();
         if selection.essentials && self.filter.is_none() {
             self.filter = Some(TrunkFilter::new(cx.now, first_rate(homes, cx)));
         }
@@ -181,7 +185,7 @@ impl Link {
             Want::All => TrunkRole::Watched,
             _ => TrunkRole::Unwatched,
         };
-        let limits = cx.shard.pacer.trunk_limits(cx.now, role);
+        let limits = cx.shard.pacer.trunk_limits(cx.now, role, self.records);
         let sent = filter.trunk.wake_within(cx.now, limits, conn, cx.net);
         cx.shard.pacer.spend_on_trunk(cx.now, sent);
         cx.shard.counters.bytes_to_relays += sent as u64;

@@ -1,0 +1,161 @@
+//! One token bucket for all that a relay sends, shared by its shards and its recorder.
+//!
+//! The bucket is a single number, as in the generic cell rate algorithm (ITU-T I.371): the time at
+//! which the network card will have sent all that it has been given. Priority is strict, and set by
+//! depth: each kind of traffic is sent only while the queue is shorter than its own depth, so
+//! whatever fills the queue stops all that ranks below it. The depths are in
+//! [`params::egress`](crate::params::egress).
+
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
+
+use panorelay_proto::units::{Rate, Time, TimeDelta};
+use panorelay_recorder::{EgressGates, Need, Recorder};
+
+use crate::params::egress::params;
+
+/// One thread's handle on a relay's bucket. Each thread takes a clone, and syncs after every turn.
+#[derive(Clone, Debug)]
+pub struct EgressBucket {
+    shared: Arc<Shared>,
+    rate: Rate,
+    /// All that this thread's socket had sent at its last sync, and when that was.
+    sent_bytes: u64,
+    synced_at: Time,
+}
+
+#[derive(Debug, Default)]
+struct Shared {
+    /// When the queue will be empty, in microseconds.
+    drained_at: AtomicI64,
+    /// What the recorder asks of the first shard, and the mean bitrate that it is left in return.
+    /// Nobody waits for the lock, since both try again at their next turn.
+    recorder: Mutex<(Need, Option<Rate>)>,
+}
+
+impl EgressBucket {
+    /// A bucket for a relay with this egress limit.
+    pub fn new(now: Time, limit: Rate) -> Self {
+        let shared = Shared { drained_at: AtomicI64::new(now.0), ..Shared::default() };
+        Self { shared: Arc::new(shared), rate: paced_rate(limit), sent_bytes: 0, synced_at: now }
+    }
+
+    /// Charges for a shard whose socket has sent `sent_bytes` in all. Returns when the queue will
+    /// be empty.
+    pub(super) fn charge_shard(&mut self, now: Time, sent_bytes: u64) -> Time {
+        self.charge(now, sent_bytes, |_, cost| cost)
+    }
+
+    /// Leaves the recorder the mean bitrate that it may use, and returns what it takes from tiles.
+    pub(super) fn settle_with_recorder(&self, rate: Option<Rate>) -> Option<Need> {
+        let mut shared = self.shared.recorder.try_lock().ok()?;
+        shared.1 = rate;
+        Some(shared.0)
+    }
+
+    /// Charges for a recorder whose socket has sent `sent_bytes` in all, and tells it what it may send.
+    pub fn sync_recorder(&mut self, now: Time, sent_bytes: u64, recorder: &mut Recorder) {
+        let drained_at = self.charge_recorder(now, sent_bytes);
+        recorder.set_egress_gates(EgressGates {
+            claimed: drained_at - params().claimed_replica_depth,
+            idle: drained_at - params().idle_replica_depth,
+        });
+        if let Ok(mut shared) = self.shared.recorder.try_lock() {
+            shared.0 = recorder.needed_egress();
+            if let Some(rate) = shared.1 {
+                recorder.set_egress(rate);
+            }
+        }
+    }
+
+    /// QUIC sends acknowledgements and retransmissions for the recorder however long the queue is.
+    /// Bases make way for the former, but must not stop for a whole window of the latter.
+    fn charge_recorder(&mut self, now: Time, sent_bytes: u64) -> Time {
+        let unpaced = (now - self.synced_at) * params().unpaced_share;
+        self.charge(now, sent_bytes, |queue, cost| {
+            cost.min((params().spare_base_depth - queue).max(unpaced))
+        })
+    }
+
+    /// Lengthens the queue by `added(queue, cost)`, where `cost` is the time that the socket's new
+    /// bytes take. Returns when the queue will be empty.
+    fn charge(
+        &mut self,
+        now: Time,
+        sent_bytes: u64,
+        added: impl Fn(TimeDelta, TimeDelta) -> TimeDelta,
+    ) -> Time {
+        let cost = self.rate.time_for(sent_bytes.saturating_sub(self.sent_bytes) as usize);
+        self.synced_at = now;
+        // Bytes that take less than a microsecond are left to add up.
+        if cost > TimeDelta::ZERO {
+            self.sent_bytes = sent_bytes;
+            let lengthen = |drained_at| {
+                let queue = (Time(drained_at) - now).max(TimeDelta::ZERO);
+                Some((now + (queue + added(queue, cost)).min(params().max_depth)).0)
+            };
+            self.shared.drained_at.fetch_update(Relaxed, Relaxed, lengthen).ok();
+        }
+        Time(self.shared.drained_at.load(Relaxed))
+    }
+}
+
+/// The rate at which the bucket of a relay with this egress limit drains.
+pub(super) fn paced_rate(limit: Rate) -> Rate {
+    limit * params().paced_share
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::pacer::Pacer;
+
+    const LIMIT: Rate = Rate::mbps(100.0);
+
+    /// The tenths of the limit that each of some shards sends, if it sends whenever it has room.
+    fn tenths<const N: usize>(has_room: [fn(&Pacer, Time) -> bool; N]) -> [f64; N] {
+        let bucket = EgressBucket::new(Time(0), LIMIT);
+        let mut shards = [(); N].map(|()| (Pacer::new(Time(0), LIMIT, N), bucket.clone(), 0));
+        for now in (0..1000).map(|turn| Time(turn * 2000)) {
+            for ((pacer, bucket, sent), has_room) in shards.iter_mut().zip(has_room) {
+                while has_room(pacer, now) {
+                    pacer.spend(now, 1200);
+                    *sent += 1350;
+                }
+                pacer.set_drained_at(bucket.charge_shard(now, *sent));
+            }
+        }
+        shards.map(|(.., sent)| (Rate::of(sent as usize, TimeDelta::ms(200)) / LIMIT).round())
+    }
+
+    #[test]
+    fn one_busy_shard_has_the_whole_limit_and_two_share_it() {
+        assert_eq!(tenths([Pacer::has_room, |_, _| false]), [10.0, 0.0]);
+        assert_eq!(tenths([Pacer::has_room, Pacer::has_room]), [5.0, 5.0]);
+    }
+
+    #[test]
+    fn bases_on_one_shard_stop_the_tiles_on_another() {
+        assert_eq!(tenths([Pacer::has_room, Pacer::has_room_for_tiles]), [10.0, 0.0]);
+    }
+
+    #[test]
+    fn one_flood_of_messages_does_not_stop_the_bases_for_long() {
+        let flood = LIMIT.bytes_in(TimeDelta::ms(700)) as u64;
+        let drained_at = EgressBucket::new(Time(0), LIMIT).charge_shard(Time(0), flood);
+        assert_eq!(drained_at, Time(0) + params().max_depth);
+    }
+
+    #[test]
+    fn bases_make_way_for_a_recorders_acknowledgements_but_not_for_its_retransmissions() {
+        let delay_of_bases = |share: f64| {
+            let mut bucket = EgressBucket::new(Time(0), LIMIT);
+            let (now, bases) = (Time(10_000), TimeDelta::ms(10) + params().base_depth);
+            let before = bucket.clone().charge(Time(0), 1000, |_, _| bases);
+            let sent = (bucket.rate * share).bytes_in(now - Time(0));
+            ((bucket.charge_recorder(now, sent as u64) - before) / (now - Time(0)) * 100.0).round()
+        };
+        assert_eq!([0.05, 3.0].map(delay_of_bases), [5.0, 10.0]);
+    }
+}
