@@ -7,20 +7,16 @@ use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 
 use panorelay_proto::access::Right;
-use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::{Member, RelayId};
-use panorelay_proto::recording::{
-    ArchiveAnswer, Key, Manifest, RecordedFrame, RecorderHello, RecorderMessage,
-};
-use panorelay_proto::unit::TakeId;
+use panorelay_proto::recording::{ArchiveAnswer, Key, RecorderHello, RecorderMessage};
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Message, Refusal};
 
 use crate::arrival::Arrival;
 use crate::listing::Found;
 use crate::reading::Reading;
-use crate::{Account, Copies, Listing};
+use crate::{Copies, Finding, Listing, Request, Task};
 
 /// A relay that owes an answer and says nothing for this long is taken to be down.
 const TIMEOUT: TimeDelta = TimeDelta::ms(3000);
@@ -31,59 +27,6 @@ const TICK: TimeDelta = TimeDelta::ms(200);
 const ERASE_TIMEOUT: TimeDelta = TimeDelta::ms(20_000);
 /// How many relays are tried for a frame in the archive.
 const GATEWAYS: usize = 2;
-
-/// What to do, after the listing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Task {
-    /// Nothing more.
-    List,
-    /// Read one copy of each frame.
-    Fetch,
-    /// Read every copy of each frame. A relay that finds its copy damaged has it replaced.
-    Verify,
-    /// Erase the takes for good.
-    Delete,
-}
-
-/// What an operator asks for.
-#[derive(Clone)]
-pub struct Request {
-    /// Addresses of any relays. One that answers is enough.
-    pub entries: Vec<SocketAddr>,
-    /// What gives the right.
-    pub token: String,
-    /// Only this call's takes.
-    pub call: Option<CallName>,
-    /// Only this take.
-    pub take: Option<TakeId>,
-    /// What to do with them.
-    pub task: Task,
-}
-
-/// What comes of a request, in this order: the listing, then each take in turn.
-#[derive(Clone, Debug)]
-pub enum Finding {
-    /// What the relays say.
-    Listed(Listing),
-    /// The frames that follow are of this take.
-    Take(Manifest),
-    /// The next frame that any relay could supply, with good checksums.
-    Frame {
-        /// It.
-        frame: RecordedFrame,
-        /// Whether all its chains are whole. If not, later frames may still need some of it.
-        decodable: bool,
-    },
-    /// A take has been read.
-    Read(Account),
-    /// A take's tombstone is on the disk of every relay that answered.
-    Deleted {
-        /// The take.
-        key: Key,
-        /// Holders that did not answer. They learn of it from the others.
-        pending: Vec<RelayId>,
-    },
-}
 
 /// Why a request came to nothing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

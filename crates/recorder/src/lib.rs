@@ -12,10 +12,12 @@ mod listing;
 pub mod params;
 mod reading;
 mod recorder;
+mod request;
 
-pub use admin::{AdminClient, AdminError, Finding, Request, Task};
+pub use admin::{AdminClient, AdminError};
 pub use archive::{ArchiveEvent, ArchiveMode, ArchiveRequest, MemoryArchive, Upload};
 pub use disk::{DiskEvent, DiskRequest, MemoryDisk};
 pub use listing::{Account, Copies, Listing};
 pub use reading::read_archive_alone;
 pub use recorder::{EgressGates, Need, Recorder, RecorderStatus, Redundancy};
+pub use request::{Finding, Request, Task};

@@ -6,18 +6,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use panorelay_proto::machine::Net;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{Archived, FrameSet, Key, Manifest};
 use panorelay_proto::unit::{Frame, MAX_CHAIN_FRAMES};
 use panorelay_proto::units::Time;
 
-use super::Recorder;
+use super::store::Store;
 use super::take::TakeState;
 use crate::params::params;
-use crate::{ArchiveEvent, ArchiveMode, ArchiveRequest, DiskRequest, Upload};
+use crate::{ArchiveMode, ArchiveRequest, Upload};
 
-/// A recorder's dealings with the archive.
+/// The state of a recorder's uploads to the archive.
 #[derive(Debug, Default)]
 pub(super) struct Archiver {
     pub mode: ArchiveMode,
@@ -32,6 +31,8 @@ pub(super) struct Archiver {
     mirrored: BTreeMap<Key, Archived>,
     /// The archive's latest error, until it next succeeds.
     pub trouble: Option<String>,
+    /// When the takes are next looked at.
+    next_check: Time,
 }
 
 #[derive(Debug, Default)]
@@ -108,6 +109,76 @@ impl Archiver {
         }
         true
     }
+
+    /// Ends an upload that could not read its frames.
+    pub fn on_unreadable(&mut self, key: &Key) {
+        self.uploading.remove(key);
+    }
+
+    /// Takes in the outcome of an upload.
+    pub fn on_stored(
+        &mut self,
+        now: Time,
+        key: &Key,
+        outcome: Result<Archived, String>,
+        store: &mut Store,
+    ) {
+        self.uploading.remove(key);
+        self.trouble = outcome.as_ref().err().cloned();
+        let (Some(progress), Some(take)) = (self.pending.get_mut(key), store.takes.get_mut(key))
+        else {
+            return;
+        };
+        progress.has_turn = outcome.is_ok();
+        let Ok(archived) = outcome else {
+            progress.retry_at = now + params().retry_interval;
+            return;
+        };
+        let mut news = Manifest { deleted: archived.erased, ..take.manifest.clone() };
+        match self.mode {
+            ArchiveMode::Mirror => self.mirrored.entry(key.clone()).or_default().merge(&archived),
+            _ => news.archived = archived,
+        }
+        take.merge(now, &news);
+        store.active.insert(key.clone());
+        // A backlog moves as fast as the archive takes it, not at the pace of the heartbeat.
+        self.next_check = now;
+    }
+
+    /// Begins the uploads that are due, and drops what the archive has.
+    pub fn tick(&mut self, now: Time, store: &mut Store) {
+        if now < self.next_check {
+            return;
+        }
+        self.next_check = now + params().heartbeat_interval;
+        let mut keys: Vec<_> = self.pending.keys().cloned().collect();
+        let served = keys.partition_point(|key| Some(key) <= self.served.as_ref());
+        keys.rotate_left(served);
+        for key in keys {
+            let has_uploads =
+                store.takes.get(&key).is_some_and(|take| self.upload(now, store.me, take));
+            if !self.trim(now, &key, store) && !has_uploads {
+                self.pending.remove(&key);
+            }
+        }
+    }
+
+    /// Drops what it may of a take. Returns whether it must be asked again.
+    fn trim(&mut self, now: Time, key: &Key, store: &mut Store) -> bool {
+        let (Some(progress), Some(take)) = (self.pending.get_mut(key), store.takes.get(key)) else {
+            return false;
+        };
+        let frames = droppable(take);
+        if frames.is_empty() || self.mode != ArchiveMode::Durable {
+            return false;
+        }
+        // An upload of frames that another holder has meanwhile archived is still reading them.
+        if now >= progress.trim_at && !self.uploading.contains(key) {
+            progress.trim_at = now + params().archive_stretch * 0.25;
+            store.trim(key, frames);
+        }
+        true
+    }
 }
 
 /// The oldest run of `lacking` within one finished stretch. Stretches begin at the same frames on
@@ -117,7 +188,8 @@ fn next_stretch(now: Time, take: &TakeState, lacking: &FrameSet) -> Range<Frame>
     let stretch = stretch_frames(manifest);
     let Some(run) = lacking.runs().next() else { return 0..0 };
     let end = (run.start / stretch + 1).saturating_mul(stretch);
-    let is_over = manifest.is_closed() || now - take.changed >= params().archive_idle;
+    // A take that has long stood still is archived to its end, closed or not.
+    let is_over = manifest.is_closed() || now - take.changed >= params().archive_takeover * 2.0;
     if is_over || end <= manifest.settled { run.start..run.end.min(end) } else { 0..0 }
 }
 
@@ -146,91 +218,4 @@ fn droppable(take: &TakeState) -> FrameSet {
         frames = frames.without(&(gap.start..gap.end.saturating_add(MAX_CHAIN_FRAMES)).into());
     }
     frames
-}
-
-impl Recorder {
-    /// Says how to use the archive. Call it before the disk has loaded.
-    pub fn set_archive(&mut self, mode: ArchiveMode) {
-        self.archiver.mode = mode;
-    }
-
-    /// The work that it has for the archive. Any call may add some.
-    pub fn archive_requests(&mut self) -> impl Iterator<Item = ArchiveRequest> + '_ {
-        self.archiver.requests.drain(..)
-    }
-
-    /// Takes in what the archive has to say.
-    pub fn on_archive(&mut self, now: Time, event: ArchiveEvent, net: &mut dyn Net) {
-        match event {
-            ArchiveEvent::Stored(key, outcome) => self.on_stored(now, &key, outcome),
-            ArchiveEvent::Unreadable(key, frame) => {
-                self.archiver.uploading.remove(&key);
-                self.on_damaged(now, key, frame, net);
-            }
-            ArchiveEvent::Listed(conn, listed) => self.on_listed(conn, listed),
-            ArchiveEvent::Read(key, _, Some(whole)) => self.outbox.on_read(&key, &whole),
-            ArchiveEvent::Read(key, frame, None) => self.on_unreadable(now, &key, frame, net),
-        }
-    }
-
-    fn on_stored(&mut self, now: Time, key: &Key, outcome: Result<Archived, String>) {
-        let archiver = &mut self.archiver;
-        archiver.uploading.remove(key);
-        archiver.trouble = outcome.as_ref().err().cloned();
-        let (Some(progress), Some(take)) = (archiver.pending.get_mut(key), self.takes.get_mut(key))
-        else {
-            return;
-        };
-        progress.has_turn = outcome.is_ok();
-        let Ok(archived) = outcome else {
-            progress.retry_at = now + params().archive_retry;
-            return;
-        };
-        let mut news = Manifest { deleted: archived.erased, ..take.manifest.clone() };
-        match archiver.mode {
-            ArchiveMode::Mirror => {
-                archiver.mirrored.entry(key.clone()).or_default().merge(&archived)
-            }
-            _ => news.archived = archived,
-        }
-        take.merge(now, &news);
-        self.active.insert(key.clone());
-        // A backlog moves as fast as the archive takes it, not at the pace of the heartbeat.
-        self.next_archive_check = now;
-    }
-
-    /// Begins the uploads that are due, and drops what the archive has.
-    pub(super) fn tend_archive(&mut self, now: Time) {
-        let mut keys: Vec<_> = self.archiver.pending.keys().cloned().collect();
-        let served = keys.partition_point(|key| Some(key) <= self.archiver.served.as_ref());
-        keys.rotate_left(served);
-        for key in keys {
-            let take = self.takes.get(&key);
-            let has_uploads = take.is_some_and(|take| self.archiver.upload(now, self.me, take));
-            if !self.trim(now, &key) && !has_uploads {
-                self.archiver.pending.remove(&key);
-            }
-        }
-    }
-
-    /// Drops what it may of a take. Returns whether it must be asked again.
-    fn trim(&mut self, now: Time, key: &Key) -> bool {
-        let progress = self.archiver.pending.get_mut(key);
-        let (Some(progress), Some(take)) = (progress, self.takes.get_mut(key)) else {
-            return false;
-        };
-        let frames = droppable(take);
-        if frames.is_empty() || self.archiver.mode != ArchiveMode::Durable {
-            return false;
-        }
-        // An upload of frames that another holder has meanwhile archived is still reading them.
-        if now >= progress.trim_at && !self.archiver.uploading.contains(key) {
-            progress.trim_at = now + params().trim_interval;
-            take.held = take.held.without(&frames);
-            self.requests.push(DiskRequest::Trim(Box::new(take.manifest.clone()), frames));
-            self.commit.add_manifest(key, false);
-            self.active.insert(key.clone());
-        }
-        true
-    }
 }

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 
-use super::Recorder;
-use super::queue::{Class, ReplicationJob, ReplicationQueue};
+use super::outbox::Outbox;
+use super::queue::{Class, ReplicationJob, ReplicationQueue, hopeless_time};
 use crate::params::params;
 
 /// The egress that a recorder is taking from live tiles.
@@ -23,7 +23,7 @@ pub struct Need {
 
 /// What the next loss would leave to be rescued, for `repair_priority_time` after each.
 #[derive(Debug, Default)]
-pub(super) struct Exposure {
+struct Exposure {
     bytes: usize,
     until: Time,
 }
@@ -46,7 +46,7 @@ impl Exposure {
 
 /// The bitrate that would send a rescue's frames `within` so long of the loss.
 fn rate_to_end(now: Time, job: &ReplicationJob, within: TimeDelta) -> Rate {
-    let left = (job.lost_at + within - now).max(params().catch_up_time);
+    let left = (job.lost_at + within - now).max(params().live_path_delay);
     Rate::of(job.bytes(), left).min(Rate::UNLIMITED)
 }
 
@@ -55,7 +55,7 @@ fn catch_up_rate<'a>(jobs: impl Iterator<Item = &'a ReplicationJob>, most: f64) 
     let mut by_take = BTreeMap::new();
     for job in jobs {
         let rate: &mut Rate = by_take.entry(&job.key).or_default();
-        *rate = (*rate + Rate::of(job.bytes(), params().catch_up_time)).min(job.bitrate * most);
+        *rate = (*rate + Rate::of(job.bytes(), params().live_path_delay)).min(job.bitrate * most);
     }
     by_take.into_values().sum()
 }
@@ -63,7 +63,7 @@ fn catch_up_rate<'a>(jobs: impl Iterator<Item = &'a ReplicationJob>, most: f64) 
 /// The bitrate for third replicas after a loss. Tiles pay for it, so it is only for what a rescue
 /// at `rate` could not send in time after the next loss, and only if that can be put right.
 fn restoring_rate(exposed_bytes: usize, rate: Rate) -> Rate {
-    if exposed_bytes > rate.bytes_in(params().hopeless_time) {
+    if exposed_bytes > rate.bytes_in(hopeless_time()) {
         return Rate::ZERO;
     }
     let excess = exposed_bytes.saturating_sub(rate.bytes_in(params().rescue_deadline));
@@ -83,10 +83,19 @@ fn pressing_rate(now: Time, queue: &ReplicationQueue, rate: Rate) -> Rate {
     queue.timely_rescues(now, rate).map(unaided).sum()
 }
 
-impl Recorder {
+/// A recorder's claim on its relay's egress.
+#[derive(Debug, Default)]
+pub(super) struct Claim {
+    pub need: Need,
+    /// Whether a rescue will be late even with the relay's whole egress.
+    pub is_late: bool,
+    exposure: Exposure,
+}
+
+impl Claim {
     /// Works out what the queue's jobs take from tiles.
-    pub(super) fn claim_egress(&mut self, now: Time, queue: &ReplicationQueue) {
-        let (rate, exposed_bytes) = (self.outbox.rate(), self.exposure.update(now, queue));
+    pub fn update(&mut self, now: Time, queue: &ReplicationQueue, outbox: &mut Outbox) {
+        let (rate, exposed_bytes) = (outbox.rate(), self.exposure.update(now, queue));
         let rescues = queue.recent_rescues(now);
         let urgent = rescues.map(|job| rate_to_end(now, job, params().repair_target)).sum::<Rate>()
             + catch_up_rate(queue.of_class(Class::Saving), params().saving_catch_up)
@@ -94,13 +103,13 @@ impl Recorder {
         let is_own =
             |job: &&ReplicationJob| matches!(job.class, Class::Third { is_helping: false, .. });
         let steady = catch_up_rate(queue.jobs.iter().filter(is_own), params().third_catch_up);
-        self.outbox.set_claim(urgent + steady);
+        outbox.set_claim(urgent + steady);
         let pressing = pressing_rate(now, queue, rate);
-        self.is_late = pressing > self.capacity;
+        self.is_late = pressing > outbox.capacity;
 
         // Nothing is set aside for what a disk or a peer holds back.
-        self.outbox.measure(now);
-        let sent = self.outbox.throughput;
+        outbox.measure(now);
+        let sent = outbox.throughput;
         let urgent = urgent.min(sent);
         let (pressing, steady) = (pressing.min(sent * 2.0), steady.min(sent - urgent));
         self.need = Need { urgent, pressing, steady, exposed_bytes };

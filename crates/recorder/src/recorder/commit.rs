@@ -1,19 +1,18 @@
-//! Group commit: the only way by which a frame comes to be called held.
+//! Group commit: one sync covers all that was written since the last, of every take.
 
-use panorelay_proto::machine::Net;
 use panorelay_proto::recording::{Key, RecordedFrame};
 use panorelay_proto::unit::Frame;
 use panorelay_proto::units::Time;
 
-use super::Recorder;
 use crate::params::params;
 
 /// What one sync covers.
 #[derive(Debug, Default)]
-struct Batch {
-    frames: Vec<(Key, Frame, usize)>,
+pub(super) struct Batch {
+    /// Each frame written, and its size.
+    pub frames: Vec<(Key, Frame, usize)>,
     /// Each manifest written, and whether it was a tombstone.
-    manifests: Vec<(Key, bool)>,
+    pub manifests: Vec<(Key, bool)>,
 }
 
 impl Batch {
@@ -23,15 +22,16 @@ impl Batch {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Commit {
+pub(super) struct GroupCommit {
     open: Batch,
     syncing: Option<Batch>,
     unsynced_bytes: usize,
+    /// Why no frames are taken, and until when.
     refusal: Option<(String, Time)>,
     pub synced_bytes: u64,
 }
 
-impl Commit {
+impl GroupCommit {
     /// Whether the disk may be given this frame. If so, the next sync covers it.
     pub fn admit(&mut self, now: Time, key: &Key, frame: &RecordedFrame) -> bool {
         if self.unsynced_bytes > params().max_unsynced_bytes {
@@ -57,6 +57,13 @@ impl Commit {
         due
     }
 
+    /// Returns what the sync that has just ended covered.
+    pub fn end_sync(&mut self) -> Batch {
+        let batch = self.syncing.take().unwrap_or_default();
+        self.unsynced_bytes -= batch.frames.iter().map(|&(.., bytes)| bytes).sum::<usize>();
+        batch
+    }
+
     pub fn is_idle(&self) -> bool {
         self.open.is_empty()
     }
@@ -69,65 +76,18 @@ impl Commit {
         self.refusal.take_if(|(_, until)| now >= *until);
     }
 
-    /// Returns whether it was taking frames until now.
-    fn refuse(&mut self, now: Time, why: String) -> bool {
-        self.refusal.replace((why, now + params().disk_retry)).is_none()
+    /// Takes no frames for a while. Returns whether it was taking them until now.
+    pub fn refuse(&mut self, now: Time, why: String) -> bool {
+        self.refusal.replace((why, now + params().retry_interval)).is_none()
     }
 
     /// Takes a frame out of the oldest batch that has it.
-    fn withdraw(&mut self, key: &Key, frame: Frame) {
+    pub fn withdraw(&mut self, key: &Key, frame: Frame) {
         for batch in self.syncing.iter_mut().chain([&mut self.open]) {
             if let Some(at) = batch.frames.iter().position(|(k, f, _)| (k, *f) == (key, frame)) {
                 self.unsynced_bytes -= batch.frames.remove(at).2;
                 return;
             }
-        }
-    }
-}
-
-impl Recorder {
-    pub(super) fn on_refused(
-        &mut self,
-        now: Time,
-        key: &Key,
-        frame: Frame,
-        why: String,
-        net: &mut dyn Net,
-    ) {
-        self.commit.withdraw(key, frame);
-        if let Some(take) = self.takes.get_mut(key) {
-            take.coming.remove(frame);
-        }
-        if self.commit.refuse(now, why) {
-            self.tend_inbounds(now, net);
-        }
-    }
-
-    pub(super) fn on_synced(&mut self, now: Time, outcome: Result<(), String>, net: &mut dyn Net) {
-        let Some(batch) = self.commit.syncing.take() else { return };
-        let mut touched = std::collections::BTreeSet::new();
-        for (key, frame, bytes) in batch.frames {
-            self.commit.unsynced_bytes -= bytes;
-            let Some(take) = self.takes.get_mut(&key) else { continue };
-            take.coming.remove(frame);
-            if outcome.is_ok() && !take.manifest.deleted {
-                take.held.insert(frame);
-                self.commit.synced_bytes += bytes as u64;
-            }
-            touched.insert(key);
-        }
-        for (key, tombstone) in batch.manifests {
-            let Some(take) = self.takes.get_mut(&key) else { continue };
-            match outcome {
-                Ok(()) => take.erased |= tombstone,
-                Err(_) => take.forget_written_manifest(now),
-            }
-            touched.insert(key);
-        }
-        touched.iter().for_each(|key| self.report(now, key, net));
-        self.active.append(&mut touched);
-        if outcome.is_err_and(|why| self.commit.refuse(now, why)) {
-            self.tend_inbounds(now, net);
         }
     }
 }

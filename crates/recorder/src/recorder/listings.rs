@@ -3,13 +3,18 @@
 use std::collections::VecDeque;
 use std::ops::Bound;
 
-use panorelay_proto::access::Right;
+use panorelay_proto::access::{Authority, Right};
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Net};
-use panorelay_proto::recording::{ArchiveAnswer, FrameSet, Key, Manifest, RecorderMessage};
+use panorelay_proto::recording::{
+    ArchiveAnswer, FrameSet, Key, Manifest, RecorderHello, RecorderMessage,
+};
 use panorelay_proto::wire::{Refusal, misbehaved};
 
-use super::Recorder;
+use super::access;
+use super::archiver::Archiver;
+use super::peers::Peers;
+use super::store::Store;
 use crate::params::params;
 use crate::{ArchiveMode, ArchiveRequest};
 
@@ -26,6 +31,8 @@ pub(super) struct Listings {
 #[derive(Debug)]
 struct PendingListing {
     conn: ConnId,
+    /// The client's credentials.
+    hello: RecorderHello,
     call: Option<CallName>,
     /// Whether the client entered by this relay, which then names the members and lists the archive.
     is_entry: bool,
@@ -56,32 +63,33 @@ impl Listings {
     pub fn forget(&mut self, conn: ConnId) {
         self.queue.retain(|listing| listing.conn != conn);
     }
-}
 
-impl Recorder {
     /// Queues a listing whose right has been checked.
-    pub(super) fn begin_listing(
+    pub fn begin(
         &mut self,
-        conn: ConnId,
+        (conn, hello): (ConnId, RecorderHello),
         call: Option<CallName>,
         is_entry: bool,
+        archive: ArchiveMode,
     ) -> Result<(), Refusal> {
-        if self.listings.has(conn) {
+        if self.has(conn) {
             return Err(misbehaved("one listing at a time"));
         }
-        let archive = if is_entry && self.archiver.mode == ArchiveMode::Durable {
+        let archive = if is_entry && archive == ArchiveMode::Durable {
             ArchiveListing::Due
         } else {
             ArchiveListing::Done(ArchiveAnswer::NotAsked, Vec::new())
         };
-        let listing = PendingListing { conn, call, is_entry, archive, after: None, checked: None };
-        self.listings.queue.push_back(listing);
+        let listing =
+            PendingListing { conn, hello, call, is_entry, archive, after: None, checked: None };
+        self.queue.push_back(listing);
         Ok(())
     }
 
-    pub(super) fn on_listed(&mut self, conn: ConnId, listed: Result<Vec<Manifest>, String>) {
-        self.listings.archive_listings -= 1;
-        if let Some(listing) = self.listings.queue.iter_mut().find(|listing| listing.conn == conn) {
+    /// Takes in the archive's part of a listing.
+    pub fn on_listed(&mut self, conn: ConnId, listed: Result<Vec<Manifest>, String>) {
+        self.archive_listings -= 1;
+        if let Some(listing) = self.queue.iter_mut().find(|listing| listing.conn == conn) {
             listing.archive = match listed {
                 Ok(manifests) => ArchiveListing::Done(ArchiveAnswer::Listed, manifests),
                 Err(_) => ArchiveListing::Done(ArchiveAnswer::Silent, Vec::new()),
@@ -90,42 +98,56 @@ impl Recorder {
     }
 
     /// Gives listings their turns, until all have had one or the tick's allowance is spent.
-    pub(super) fn tend_listings(&mut self, net: &mut dyn Net) {
-        let mut allowance = params().listed_per_tick;
-        for _ in 0..self.listings.queue.len() {
-            let Some(mut listing) = self.listings.queue.pop_front_if(|_| allowance > 0) else {
+    pub fn tick(&mut self, source: &Source<'_>, archiver: &mut Archiver, net: &mut dyn Net) {
+        let mut allowance = params().takes_per_tick;
+        for _ in 0..self.queue.len() {
+            let Some(mut listing) = self.queue.pop_front_if(|_| allowance > 0) else {
                 break;
             };
             if matches!(listing.archive, ArchiveListing::Due)
-                && self.listings.archive_listings < MAX_ARCHIVE_LISTINGS
+                && self.archive_listings < MAX_ARCHIVE_LISTINGS
             {
-                self.listings.archive_listings += 1;
-                self.archiver
-                    .requests
-                    .push(ArchiveRequest::List(listing.conn, listing.call.clone()));
+                self.archive_listings += 1;
+                archiver.requests.push(ArchiveRequest::List(listing.conn, listing.call.clone()));
                 listing.archive = ArchiveListing::Asked;
             }
-            if !self.advance_listing(&mut listing, &mut allowance, net) {
-                self.listings.queue.push_back(listing);
+            if !source.advance(&mut listing, &mut allowance, net) {
+                self.queue.push_back(listing);
             }
         }
     }
+}
 
+/// What a listing is answered from.
+pub(super) struct Source<'a> {
+    pub store: &'a Store,
+    pub peers: &'a Peers,
+    pub authority: &'a dyn Authority,
+}
+
+impl Source<'_> {
     /// Sends the archive's takes and then the relay's own. Returns whether the listing is done.
-    fn advance_listing(
+    fn advance(
         &self,
         listing: &mut PendingListing,
         allowance: &mut usize,
         net: &mut dyn Net,
     ) -> bool {
-        let PendingListing { conn, ref call, is_entry, ref mut after, ref mut checked, .. } =
-            *listing;
+        let PendingListing {
+            conn,
+            ref hello,
+            ref call,
+            is_entry,
+            ref mut after,
+            ref mut checked,
+            ..
+        } = *listing;
         let ArchiveListing::Done(archive, archived) = &mut listing.archive else { return false };
         let (first, last) = match call.as_ref().map(|call| Key::of_call(call).into_inner()) {
             Some((first, last)) => (Bound::Included(first), Bound::Included(last)),
             None => (Bound::Unbounded, Bound::Unbounded),
         };
-        let mut own = self.takes.range((after.clone().map_or(first, Bound::Excluded), last));
+        let mut own = self.store.takes.range((after.clone().map_or(first, Bound::Excluded), last));
         while *allowance > 0 {
             *allowance -= 1;
             let (manifest, held, has_tail) = if let Some(manifest) = archived.pop() {
@@ -134,15 +156,15 @@ impl Recorder {
                 *after = Some(key.clone());
                 (take.manifest.clone(), take.held.clone(), take.has_tail)
             } else {
-                let members = if is_entry { self.members.to_vec() } else { Vec::new() };
-                let (relay, in_touch, archive) = (self.me, self.peers.in_touch, *archive);
+                let members = if is_entry { self.peers.members.to_vec() } else { Vec::new() };
+                let (relay, in_touch, archive) = (self.store.me, self.peers.in_touch, *archive);
                 RecorderMessage::Listed { relay, members, in_touch, archive }.send(conn, net);
                 return true;
             };
             checked.take_if(|(call, _)| *call != manifest.call);
             let &mut (_, may_read) = checked.get_or_insert_with(|| {
-                let may_read =
-                    call.is_some() || self.check(conn, Right::Read, &manifest.call).is_ok();
+                let may_read = call.is_some()
+                    || access::check(self.authority, hello, Right::Read, &manifest.call).is_ok();
                 (manifest.call.clone(), may_read)
             });
             if may_read {

@@ -1,6 +1,11 @@
 //! A relay's recorder: it keeps frames on disk, says truthfully which, and sees to it that each
-//! has its other copies.
+//! has its other replicas.
+//!
+//! Frames come from the shards or from `inbound` connections into the `store`. At every tick `sync`
+//! compares each busy take with its `peers`, `repair` plans what they lack, `claim` works out the
+//! egress for it, and the `queue` orders frames into the `outbox`.
 
+mod access;
 mod archiver;
 mod claim;
 mod commit;
@@ -11,35 +16,36 @@ mod peers;
 mod queue;
 mod repair;
 mod rescue;
+mod store;
 mod sync;
 mod take;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use panorelay_proto::access::Authority;
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
-use panorelay_proto::member::{Member, RelayId};
-use panorelay_proto::recording::{Key, Manifest, RecordedFrame, RecorderMessage};
+use panorelay_proto::member::Member;
+use panorelay_proto::recording::{Key, RecorderMessage};
 use panorelay_proto::unit::{Frame, Unit};
 use panorelay_proto::units::{Rate, Time};
 use serde::{Deserialize, Serialize};
 
 use self::archiver::Archiver;
-use self::claim::Exposure;
+use self::claim::Claim;
 pub use self::claim::Need;
-use self::commit::Commit;
-use self::inbound::Inbound;
-use self::listings::Listings;
+use self::inbound::{Inbound, Server};
+use self::listings::{Listings, Source};
 pub use self::outbox::EgressGates;
 use self::outbox::Outbox;
 use self::peers::Peers;
 use self::queue::ReplicationQueue;
+use self::repair::Planner;
 pub use self::repair::Redundancy;
-use self::take::TakeState;
-use super::{DiskEvent, DiskRequest};
+use self::store::Store;
 use crate::params::params;
+use crate::{ArchiveEvent, ArchiveMode, ArchiveRequest, DiskEvent, DiskRequest};
 
 /// What a recorder tells its operator.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,88 +73,66 @@ pub struct RecorderStatus {
 /// One for each relay. It has a thread and a port of its own, so that neither disks nor bulk
 /// copying can delay a shard.
 pub struct Recorder {
-    me: RelayId,
     authority: Arc<dyn Authority>,
-    members: Arc<[Member]>,
     /// Until the disk has said what is on it, the recorder answers nobody.
-    loaded: bool,
-    takes: BTreeMap<Key, TakeState>,
-    /// The takes that need attention at every tick, and those that need it once.
-    active: BTreeSet<Key>,
-    stale: BTreeSet<Key>,
+    is_loaded: bool,
+    store: Store,
     inbounds: BTreeMap<ConnId, Inbound>,
     peers: Peers,
-    commit: Commit,
     outbox: Outbox,
+    claim: Claim,
     archiver: Archiver,
     listings: Listings,
-    /// The whole relay's egress.
-    capacity: Rate,
     redundancy: Redundancy,
-    exposure: Exposure,
-    need: Need,
-    requests: Vec<DiskRequest>,
-    damaged_frames: u64,
-    /// How many frames it has ordered for peers, by which jobs take turns.
-    turn: usize,
-    /// Whether a rescue will be late even with the relay's whole egress.
-    is_late: bool,
-    ticked: Time,
-    heartbeat: Time,
-    /// When the archiver is next tended.
-    next_archive_check: Time,
+    ticked_at: Time,
+    next_heartbeat: Time,
 }
 
 impl Recorder {
     /// A recorder that waits for [`DiskEvent::Loaded`].
     pub fn new(now: Time, member: &Member, authority: Arc<dyn Authority>) -> Self {
+        let mut peers = Peers::default();
+        peers.members = Arc::new([member.clone()]);
         Self {
-            me: member.id,
             authority,
-            members: Arc::new([member.clone()]),
-            loaded: false,
-            takes: BTreeMap::new(),
-            active: BTreeSet::new(),
-            stale: BTreeSet::new(),
+            is_loaded: false,
+            store: Store::new(member.id),
             inbounds: BTreeMap::new(),
-            peers: Peers::default(),
-            commit: Commit::default(),
+            peers,
             outbox: Outbox::new(member.capacity),
+            claim: Claim::default(),
             archiver: Archiver::default(),
             listings: Listings::default(),
-            capacity: member.capacity,
             redundancy: Redundancy::default(),
-            exposure: Exposure::default(),
-            need: Need::default(),
-            requests: Vec::new(),
-            damaged_frames: 0,
-            turn: 0,
-            is_late: false,
-            ticked: now,
-            heartbeat: now,
-            next_archive_check: now,
+            ticked_at: now,
+            next_heartbeat: now,
         }
     }
 
     /// Replaces the member list.
     pub fn set_members(&mut self, members: Arc<[Member]>) {
-        if members != self.members {
-            self.members = members;
-            for (key, take) in &mut self.takes {
+        if members != self.peers.members {
+            self.peers.members = members;
+            for (key, take) in &mut self.store.takes {
                 take.candidates.clear();
-                self.stale.insert(key.clone());
+                self.store.stale.insert(key.clone());
             }
         }
     }
 
-    /// Sets how many copies it makes.
+    /// Sets how many replicas it makes.
     pub fn set_redundancy(&mut self, redundancy: Redundancy) {
         self.redundancy = redundancy;
     }
 
+    /// Says how to use the archive. Call it before the disk has loaded.
+    pub fn set_archive(&mut self, mode: ArchiveMode) {
+        self.archiver.mode = mode;
+    }
+
     /// The egress that it takes from tiles, for which the first shard plans.
     pub fn needed_egress(&self) -> Need {
-        self.need
+        self.claim.need
     }
 
     /// Sets the most that replication and reads may send on average.
@@ -164,31 +148,100 @@ impl Recorder {
     /// Takes in a unit that has reached this relay as a home of a recorded call.
     pub fn record(&mut self, now: Time, call: CallName, unit: Arc<Unit>) {
         let key = Key { call, take: unit.header.take };
-        if let Some(frame) = self.takes.get_mut(&key).and_then(|take| take.gather(unit)) {
-            self.write(now, &key, frame);
+        if let Some(take) = self.store.takes.get_mut(&key)
+            && let Some(frame) = take.insert_unit(unit)
+        {
+            self.store.write(now, &key, frame);
         }
     }
 
     /// The work that it has for its disk. Any call may add some.
     pub fn disk_requests(&mut self) -> impl Iterator<Item = DiskRequest> + '_ {
-        self.requests.drain(..)
+        self.store.requests.drain(..)
+    }
+
+    /// The work that it has for the archive. Any call may add some.
+    pub fn archive_requests(&mut self) -> impl Iterator<Item = ArchiveRequest> + '_ {
+        self.archiver.requests.drain(..)
     }
 
     /// Takes in what the disk has to say.
     pub fn on_disk(&mut self, now: Time, event: DiskEvent, net: &mut dyn Net) {
         match event {
             DiskEvent::Loaded(takes) => {
-                self.loaded = true;
+                self.is_loaded = true;
                 self.peers.allow_for_restart(now);
-                for (manifest, held) in takes {
-                    self.stale.insert(manifest.key());
-                    self.takes.insert(manifest.key(), TakeState::found(now, manifest, held));
+                self.store.load(now, takes);
+            }
+            DiskEvent::Refused(key, frame, why) => {
+                self.store.on_refused(&key, frame);
+                self.refuse_frames(now, why, net);
+            }
+            DiskEvent::Synced(outcome) => {
+                for key in self.store.on_synced(now, outcome.is_ok()) {
+                    self.server().report(now, &key, net);
+                }
+                if let Err(why) = outcome {
+                    self.refuse_frames(now, why, net);
                 }
             }
-            DiskEvent::Refused(key, frame, why) => self.on_refused(now, &key, frame, why, net),
-            DiskEvent::Synced(outcome) => self.on_synced(now, outcome, net),
             DiskEvent::Read(key, frame) => self.outbox.on_read(&key, &frame),
-            DiskEvent::Damaged(key, frame) => self.on_damaged(now, key, frame, net),
+            DiskEvent::Damaged(key, frame) => {
+                self.on_unreadable(now, &key, frame, net);
+                self.store.on_damaged(key, frame);
+            }
+        }
+    }
+
+    /// Takes in what the archive has to say.
+    pub fn on_archive(&mut self, now: Time, event: ArchiveEvent, net: &mut dyn Net) {
+        match event {
+            ArchiveEvent::Stored(key, outcome) => {
+                self.archiver.on_stored(now, &key, outcome, &mut self.store)
+            }
+            ArchiveEvent::Unreadable(key, frame) => {
+                self.archiver.on_unreadable(&key);
+                self.on_disk(now, DiskEvent::Damaged(key, frame), net);
+            }
+            ArchiveEvent::Listed(conn, listed) => self.listings.on_listed(conn, listed),
+            ArchiveEvent::Read(key, _, Some(whole)) => self.outbox.on_read(&key, &whole),
+            ArchiveEvent::Read(key, frame, None) => self.on_unreadable(now, &key, frame, net),
+        }
+    }
+
+    /// What it is doing.
+    pub fn status(&self) -> RecorderStatus {
+        let Store { takes, commit, damaged_frames, .. } = &self.store;
+        let lacking = takes.iter().filter(|(_, take)| take.lacking_copy > 0);
+        RecorderStatus {
+            takes: takes.values().filter(|take| !take.held.is_empty()).count(),
+            lacking_copy: lacking.map(|(key, take)| (key.clone(), take.lacking_copy)).collect(),
+            refusal: commit.refusal(),
+            synced_bytes: commit.synced_bytes,
+            sent_bytes: self.outbox.sent_bytes,
+            damaged_frames: *damaged_frames,
+            archive_backlog_bytes: self.archiver.backlog_bytes(takes),
+            archive_trouble: self.archiver.trouble.clone(),
+        }
+    }
+
+    fn server(&mut self) -> Server<'_> {
+        Server {
+            inbounds: &mut self.inbounds,
+            authority: &*self.authority,
+            store: &mut self.store,
+            peers: &mut self.peers,
+            outbox: &mut self.outbox,
+            archiver: &mut self.archiver,
+            listings: &mut self.listings,
+            is_late: self.claim.is_late,
+        }
+    }
+
+    /// Takes no frames for a while, and says so at once to those who send them.
+    fn refuse_frames(&mut self, now: Time, why: String, net: &mut dyn Net) {
+        if self.store.commit.refuse(now, why) {
+            self.server().send_heartbeats(now, net);
         }
     }
 
@@ -202,130 +255,71 @@ impl Recorder {
         }
     }
 
-    /// Stops claiming a frame that the disk cannot supply.
-    fn on_damaged(&mut self, now: Time, key: Key, frame: Frame, net: &mut dyn Net) {
-        self.on_unreadable(now, &key, frame, net);
-        if let Some(take) = self.takes.get_mut(&key).filter(|take| take.held.contains(frame)) {
-            take.held.remove(frame);
-            self.damaged_frames += 1;
-            self.active.insert(key);
-        }
-    }
-
-    /// What it is doing.
-    pub fn status(&self) -> RecorderStatus {
-        let lacking = self.takes.iter().filter(|(_, take)| take.lacking_copy > 0);
-        RecorderStatus {
-            takes: self.takes.values().filter(|take| !take.held.is_empty()).count(),
-            lacking_copy: lacking.map(|(key, take)| (key.clone(), take.lacking_copy)).collect(),
-            refusal: self.commit.refusal(),
-            synced_bytes: self.commit.synced_bytes,
-            sent_bytes: self.outbox.sent_bytes,
-            damaged_frames: self.damaged_frames,
-            archive_backlog_bytes: self.archiver.backlog_bytes(&self.takes),
-            archive_trouble: self.archiver.trouble.clone(),
-        }
-    }
-
-    /// Merges a valid manifest from anywhere, learning of the take if it is new.
-    fn learn(&mut self, now: Time, manifest: &Manifest) -> &mut TakeState {
-        self.active.insert(manifest.key());
-        let take = self
-            .takes
-            .entry(manifest.key())
-            .or_insert_with(|| TakeState::new(now, manifest.clone()));
-        take.merge(now, manifest);
-        take
-    }
-
-    /// Sends a frame to the disk, unless it is there already. False if it is not wanted.
-    fn write(&mut self, now: Time, key: &Key, frame: RecordedFrame) -> bool {
-        let Some(take) = self.takes.get_mut(key) else { return false };
-        if take.has(frame.frame) {
-            return true;
-        }
-        if !take.is_open() || !self.commit.admit(now, key, &frame) {
-            return false;
-        }
-        take.begin_write(now, self.me, &frame);
-        self.active.insert(key.clone());
-        self.write_manifest(now, key);
-        self.requests.push(DiskRequest::Write(key.clone(), frame));
-        true
-    }
-
-    /// Sends a take's manifest to the disk, if it has changed enough.
-    fn write_manifest(&mut self, now: Time, key: &Key) {
-        if let Some(manifest) = self.takes.get_mut(key).and_then(|take| take.manifest_to_write(now))
-        {
-            self.commit.add_manifest(key, manifest.deleted);
-            self.requests.push(DiskRequest::WriteManifest(Box::new(manifest)));
-        }
-    }
-
     fn tick(&mut self, now: Time, net: &mut dyn Net) {
-        self.ticked = now;
-        if now >= self.heartbeat {
-            self.heartbeat = now + params().heartbeat_interval;
-            self.commit.expire_refusal(now);
-            self.tend_inbounds(now, net);
+        self.ticked_at = now;
+        if now >= self.next_heartbeat {
+            self.next_heartbeat = now + params().heartbeat_interval;
+            self.store.commit.expire_refusal(now);
+            self.server().send_heartbeats(now, net);
             self.peers.send_heartbeats(net);
         }
         self.peers.reset_ack_timeouts(now, |conn| self.outbox.is_pacing(conn));
-        self.peers.tend(now, &self.members, &*self.authority, net);
-        self.revisit_changed_peers();
-        self.active.extend((0..params().revisited_per_tick).map_while(|_| self.stale.pop_first()));
+        self.peers.tend(now, &*self.authority, net);
+        for conn in self.peers.closed.drain(..) {
+            self.outbox.forget(conn);
+        }
+        sync::revisit_changed_peers(&mut self.store, &mut self.peers);
 
-        let keys: Vec<Key> = self.active.iter().cloned().collect();
         let mut queue = ReplicationQueue::default();
-        for key in &keys {
-            if let Some(take) = self.takes.get_mut(key) {
-                take.compare_tails(self.me);
-                take.close_if_abandoned(now, self.me);
-            }
-            self.write_manifest(now, key);
-            self.sync_manifest(now, key, net);
-            self.plan(now, key, &mut queue);
-            self.report(now, key, net);
-            self.archiver.watch(key);
+        for key in self.store.begin_tick() {
+            self.tick_take(now, &key, &mut queue, net);
         }
-        self.claim_egress(now, &queue);
-        self.replicate(now, queue);
-        if now >= self.next_archive_check {
-            self.next_archive_check = now + params().heartbeat_interval;
-            self.tend_archive(now);
+        self.claim.update(now, &queue, &mut self.outbox);
+        queue.run(now, self.claim.is_late, &mut self.store, &mut self.peers, &mut self.outbox);
+        self.archiver.tick(now, &mut self.store);
+        let source = Source { store: &self.store, peers: &self.peers, authority: &*self.authority };
+        self.listings.tick(&source, &mut self.archiver, net);
+        self.store.end_tick();
+    }
+
+    fn tick_take(&mut self, now: Time, key: &Key, queue: &mut ReplicationQueue, net: &mut dyn Net) {
+        let (me, redundancy) = (self.store.me, self.redundancy);
+        if let Some(take) = self.store.takes.get_mut(key) {
+            take.compare_tails(me);
+            take.close_if_abandoned(now, me);
         }
-        self.tend_listings(net);
-        if self.commit.begin_sync() {
-            self.requests.push(DiskRequest::Sync);
+        self.store.write_manifest(now, key);
+        if let Some(take) = self.store.takes.get_mut(key) {
+            let relays = &sync::relays_of(take, me, &self.peers);
+            sync::send_manifest(now, take, relays, &mut self.peers, net);
+            Planner { now, me, redundancy, peers: &self.peers, relays }.plan(take, queue);
         }
-        let takes = &self.takes;
-        self.active.retain(|key| takes.get(key).is_some_and(|take| take.is_busy(self.me)));
+        self.server().report(now, key, net);
+        self.archiver.watch(key);
     }
 }
 
 impl Machine for Recorder {
     fn handle(&mut self, now: Time, conn: ConnId, event: Event<'_>, net: &mut dyn Net) {
         if self.peers.owns(conn) {
-            self.on_peer(now, conn, event, net);
+            sync::on_peer_event(now, (conn, event), &mut self.store, &mut self.peers, net);
+        } else if matches!(event, Event::Opened) && !self.is_loaded {
+            net.close(conn);
         } else {
-            self.on_inbound(now, conn, event, net);
+            self.server().handle(now, conn, event, net);
         }
     }
 
     fn wake(&mut self, now: Time, net: &mut dyn Net) {
-        if now >= self.ticked + params().tick {
+        if now >= self.ticked_at + params().tick {
             self.tick(now, net);
         }
         self.outbox.send(now, net);
     }
 
     fn deadline(&self) -> Time {
-        let idle = self.active.is_empty()
-            && self.stale.is_empty()
-            && self.commit.is_idle()
-            && self.listings.is_empty();
-        let tick = self.ticked + params().tick;
-        self.outbox.deadline().min(if idle { self.heartbeat.max(tick) } else { tick })
+        let is_idle = self.store.is_idle() && self.listings.is_empty();
+        let tick = self.ticked_at + params().tick;
+        self.outbox.deadline().min(if is_idle { self.next_heartbeat.max(tick) } else { tick })
     }
 }

@@ -15,11 +15,13 @@ use panorelay_proto::wire::{Message, Piece};
 use crate::DiskRequest;
 use crate::params::params;
 
-/// A piece is a burst's worth, but fills at least one packet and is no burden to any buffer.
+/// A unit is sent in pieces of one burst each. A piece fills at least one packet.
 const MIN_PIECE_BYTES: usize = 1200;
+/// A piece is small enough for any socket's buffer.
 const MAX_PIECE_BYTES: usize = 64 << 10;
-/// Packets' headers, as a share of what they carry; and a piece's own.
+/// Packet headers, as a share of what the packets carry.
 const HEADER_SHARE: f64 = 0.045;
+/// The header of one piece.
 const MESSAGE_OVERHEAD_BYTES: usize = 42;
 
 /// When the relay's egress will next have room for the recorder.
@@ -63,7 +65,7 @@ struct Queue {
 pub(super) struct Outbox {
     pub gates: EgressGates,
     /// The relay's egress limit.
-    capacity: Rate,
+    pub capacity: Rate,
     ceiling: TokenBucket,
     claim: TokenBucket,
     refilled_at: Time,
@@ -80,6 +82,8 @@ pub(super) struct Outbox {
     bytes: usize,
     served: ConnId,
     pub sent_bytes: u64,
+    /// How many frames have ever been ordered, by which replication jobs take turns.
+    pub ordered_frames: usize,
 }
 
 fn payload(message: &Message) -> usize {
@@ -113,6 +117,7 @@ impl Outbox {
             bytes: 0,
             served: ConnId(0),
             sent_bytes: 0,
+            ordered_frames: 0,
         }
     }
 
@@ -134,17 +139,17 @@ impl Outbox {
     pub fn measure(&mut self, now: Time) {
         let (bytes, at) = std::mem::replace(&mut self.measured, (self.sent_bytes, now));
         let latest = Rate::of((self.sent_bytes - bytes) as usize, now - at);
-        let kept = 1.0 - ((now - at) / params().max_credit).min(1.0);
+        let kept = 1.0 - ((now - at) / params().window_time).min(1.0);
         self.throughput = (self.throughput * kept).max(latest.min(self.rate()));
     }
 
     /// Whether more frames may be ordered. What is ordered keeps its place, so the queue is short.
     pub fn has_room(&self) -> bool {
-        self.bytes <= self.throughput.max(self.claim.rate).bytes_in(params().max_queue)
+        self.bytes <= self.throughput.max(self.claim.rate).bytes_in(params().window_time * 0.25)
     }
 
     /// How many frames a connection has asked for that have not begun to leave.
-    pub fn owed(&self, conn: ConnId) -> usize {
+    pub fn queued_frames(&self, conn: ConnId) -> usize {
         self.queues.get(&conn).map_or(0, |queue| queue.frames)
     }
 
@@ -160,6 +165,7 @@ impl Outbox {
         (key, frame): (&Key, Frame),
         likely_bytes: usize,
     ) -> Option<DiskRequest> {
+        self.ordered_frames += 1;
         self.queues.entry(conn).or_default().frames += 1;
         let (conns, bytes) = self.reading.entry((key.clone(), frame)).or_default();
         conns.push(conn);
@@ -193,7 +199,7 @@ impl Outbox {
 
     pub fn send(&mut self, now: Time, net: &mut dyn Net) {
         // What could not be sent while bases filled the egress is made up for afterwards.
-        let depth = if self.was_waiting { params().max_credit } else { params().burst };
+        let depth = if self.was_waiting { params().window_time } else { params().burst };
         let elapsed = now - std::mem::replace(&mut self.refilled_at, now);
         self.ceiling.refill(elapsed, depth);
         self.claim.refill(elapsed, depth);

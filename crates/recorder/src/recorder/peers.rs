@@ -3,7 +3,8 @@
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::params::params;
+use std::sync::Arc;
+
 use panorelay_proto::access::{Authority, Right};
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::member::{Member, RelayId};
@@ -11,24 +12,30 @@ use panorelay_proto::recording::{Key, RecorderHello, RecorderMessage};
 use panorelay_proto::unit::Frame;
 use panorelay_proto::units::Time;
 
+use crate::params::params;
+
 /// The most frames under way to one peer, however small they are said to be.
 const MAX_IN_FLIGHT: usize = 256;
 
-/// One peer.
+/// Another relay's recorder, as this one sees it.
 #[derive(Debug, Default)]
 pub(super) struct Peer {
-    /// The latest connection. What was said on it stays believed while the peer rests.
+    /// The latest connection. What was said on it stays believed while the peer is parked.
     pub conn: Option<ConnId>,
     dialled: Time,
     heard: Time,
     /// When it last had a frame or a change to hear of.
     used: Time,
+    /// Whether its connection was closed for being idle.
     pub parked: bool,
+    /// Whether it has timed out, so that its replicas do not count.
     pub down: bool,
+    /// Whether its disk takes no frames.
     pub refusing: bool,
     /// Frames ordered for it that it has not confirmed, with their likely sizes.
     in_flight: BTreeMap<(Key, Frame), usize>,
     in_flight_bytes: usize,
+    /// When it last acknowledged a frame.
     progress: Time,
 }
 
@@ -63,9 +70,12 @@ impl Peer {
 
 #[derive(Debug, Default)]
 pub(super) struct Peers {
+    /// The cluster's member list.
+    pub members: Arc<[Member]>,
     all: BTreeMap<RelayId, Peer>,
     by_conn: BTreeMap<ConnId, RelayId>,
     grace_until: Time,
+    /// When a parked peer was last given a connection.
     woken: Time,
     /// Whether any other relay has been heard from since this relay started.
     pub in_touch: bool,
@@ -76,8 +86,9 @@ pub(super) struct Peers {
 }
 
 impl Peers {
+    /// Gives peers longer to answer after a start, since the whole cluster may be starting.
     pub fn allow_for_restart(&mut self, now: Time) {
-        self.grace_until = now + params().startup_grace;
+        self.grace_until = now + params().peer_timeout * 2.0;
     }
 
     pub fn owns(&self, conn: ConnId) -> bool {
@@ -86,6 +97,12 @@ impl Peers {
 
     pub fn get(&self, relay: RelayId) -> Option<&Peer> {
         self.all.get(&relay)
+    }
+
+    /// Whether a relay is a member that is not draining, and whose disk takes frames.
+    pub fn accepts_replicas(&self, relay: RelayId) -> bool {
+        self.members.iter().any(|member| member.id == relay && !member.draining)
+            && self.get(relay).is_some_and(Peer::is_willing)
     }
 
     /// A peer, which is dialled at the next tick if it is new.
@@ -126,9 +143,9 @@ impl Peers {
 
     /// Gives every peer something to answer with its heartbeat.
     pub fn send_heartbeats(&self, net: &mut dyn Net) {
-        self.by_conn
-            .keys()
-            .for_each(|&conn| RecorderMessage::Alive { refusal: None }.send(conn, net));
+        for &conn in self.by_conn.keys() {
+            RecorderMessage::Alive { refusal: None }.send(conn, net);
+        }
     }
 
     pub fn set_refusing(&mut self, now: Time, relay: RelayId, refusing: bool) {
@@ -141,7 +158,7 @@ impl Peers {
         }
     }
 
-    /// Ends the flights of a take's frames that `done` picks.
+    /// Takes those frames of a take that `done` picks to be no longer in flight.
     pub fn acknowledge(
         &mut self,
         now: Time,
@@ -177,11 +194,12 @@ impl Peers {
     }
 
     /// Notices silence, dials whoever has no connection, and lets idle peers take turns.
-    pub fn tend(&mut self, now: Time, members: &[Member], keys: &dyn Authority, net: &mut dyn Net) {
-        let listed: BTreeMap<RelayId, &Member> = match self.all.is_empty() {
-            true => return,
-            false => members.iter().map(|member| (member.id, member)).collect(),
-        };
+    pub fn tend(&mut self, now: Time, keys: &dyn Authority, net: &mut dyn Net) {
+        if self.all.is_empty() {
+            return;
+        }
+        let listed: BTreeMap<_, _> =
+            self.members.iter().map(|member| (member.id, member)).collect();
         let mut dead = Vec::new();
         for (&relay, peer) in &mut self.all {
             let member = listed.get(&relay);
@@ -224,10 +242,11 @@ impl Peers {
         self.take_turns(now, net);
     }
 
+    /// Parks idle peers beyond `max_idle_peers`, and wakes the one that has been parked longest.
     fn take_turns(&mut self, now: Time, net: &mut dyn Net) {
         let idle = |peer: &&mut Peer| {
             let open = peer.conn.is_some() && !peer.parked && !peer.down;
-            open && peer.in_flight.is_empty() && now - peer.used > params().idle_peer_time
+            open && peer.in_flight.is_empty() && now - peer.used > params().ack_timeout
         };
         let surplus = self.by_conn.len().saturating_sub(params().max_idle_peers);
         for peer in self.all.values_mut().filter(idle).take(surplus) {
@@ -237,7 +256,7 @@ impl Peers {
                 self.by_conn.remove(&conn);
             }
         }
-        if now - self.woken >= params().idle_peer_interval {
+        if now - self.woken >= params().redial_interval {
             self.woken = now;
             let parked = self.all.iter().filter(|(_, peer)| peer.parked);
             if let Some((&relay, _)) = parked.min_by_key(|(_, peer)| peer.used) {

@@ -6,11 +6,19 @@ use std::collections::BTreeMap;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{FrameSet, Key};
 use panorelay_proto::unit::Frame;
-use panorelay_proto::units::{Rate, Time};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 
-use super::Recorder;
+use super::outbox::Outbox;
+use super::peers::Peers;
+use super::store::Store;
 use super::take::TakeState;
 use crate::params::params;
+
+/// A repair that would take this long cannot end before the next failure, even with help from the
+/// other holder or the camera. Neither tiles nor saving give way to it for nothing.
+pub(super) fn hopeless_time() -> TimeDelta {
+    params().repair_priority_time * 2.0
+}
 
 /// How many replicas a job's frames have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,6 +51,8 @@ pub(super) struct ReplicationJob {
     pub lost_at: Time,
     /// The bitrate at which the camera sends the frames of a rescue too.
     pub help: Rate,
+    /// The turn at which a frame of the take was last ordered.
+    served_turn: usize,
 }
 
 impl ReplicationJob {
@@ -57,12 +67,40 @@ impl ReplicationJob {
             bitrate: take.bitrate(),
             lost_at: take.rescue.lost_at,
             help: take.rescue.help,
+            served_turn: take.served_turn,
         }
     }
 
     /// About how much there is to send.
     pub fn bytes(&self) -> usize {
         self.frames.len().saturating_mul(self.frame_bytes)
+    }
+
+    /// Orders its next frame that is not in flight, if there is one and its peer has room.
+    fn order_frame(
+        &mut self,
+        now: Time,
+        store: &mut Store,
+        peers: &mut Peers,
+        outbox: &mut Outbox,
+    ) -> Option<()> {
+        let window = params().window_bytes.min(outbox.rate().bytes_in(params().window_time));
+        let (key, conn) = (&self.key, peers.address(now, self.to)?);
+        let (peer, take) = (peers.entry(now, self.to), store.takes.get_mut(key)?);
+        if !peer.has_room(window) {
+            return None;
+        }
+        let bytes = self.frame_bytes;
+        let frame =
+            self.order(outbox.rate()).find(|&frame| peer.mark_sent(now, key, frame, bytes))?;
+        let read = outbox.order(conn, (key, frame), bytes);
+        match take.recent(frame) {
+            Some(whole) => outbox.on_read(key, whole),
+            None => store.requests.extend(read),
+        }
+        take.served_turn = outbox.ordered_frames;
+        self.served_turn = take.served_turn;
+        Some(())
     }
 
     /// Its frames, in the order in which they are sent. Some may come twice.
@@ -78,6 +116,20 @@ impl ReplicationJob {
         let can_catch_up = may_skip && rate > self.bitrate;
         from_newest.chain(chains.take_while(move |_| can_catch_up)).chain(self.frames.iter())
     }
+}
+
+/// Where a job stands in the queue. The least goes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    SavingFirst,
+    Rescue,
+    SavingAfterRescue,
+    /// The peer whose loss would leave the most to rescue goes first.
+    Third {
+        shared_bytes: Reverse<usize>,
+        is_helping: bool,
+    },
+    SavingLast,
 }
 
 /// All that there is to replicate at one tick.
@@ -100,7 +152,7 @@ impl ReplicationQueue {
     /// are none if they could not end before the next failure in any case.
     pub fn timely_rescues(&self, now: Time, rate: Rate) -> impl Iterator<Item = &ReplicationJob> {
         let bytes: usize = self.recent_rescues(now).map(ReplicationJob::bytes).sum();
-        let has_hope = bytes < rate.bytes_in(params().hopeless_time);
+        let has_hope = bytes < rate.bytes_in(hopeless_time());
         self.recent_rescues(now).filter(move |_| has_hope)
     }
 
@@ -110,63 +162,54 @@ impl ReplicationQueue {
             move |job: &&ReplicationJob| now - job.lost_at < params().repair_priority_time;
         self.of_class(Class::Rescue).filter(is_recent)
     }
-}
 
-impl Recorder {
-    /// Orders as many frames as there is room for. Jobs of equal rank take turns, frame by frame.
-    pub(super) fn replicate(&mut self, now: Time, queue: ReplicationQueue) {
-        let rate = self.outbox.rate();
-        let is_rescuing = queue.timely_rescues(now, rate).next().is_some();
-        // A relay that cannot keep up with its cameras first protects what it has called saved.
-        let is_overloaded = queue.of_class(Class::Saving).map(|job| job.bitrate).sum::<Rate>()
-            > rate
-            && queue.shared_bytes.values().sum::<usize>() < rate.bytes_in(params().hopeless_time);
-        let queue_has_rescue = queue.of_class(Class::Rescue).next().is_some();
-        let ReplicationQueue { mut jobs, shared_bytes, .. } = queue;
-        while self.outbox.has_room() {
-            // Under strict priority, a long repair would stop all saving.
-            let is_savings_turn = !self.is_late && self.turn.is_multiple_of(params().saving_turn);
-            let rank = |job: &ReplicationJob| match job.class {
-                Class::Rescue => (1, Reverse(0), false),
-                Class::Third { other, is_helping } => {
-                    (3, Reverse(shared_bytes[&other]), is_helping)
-                }
-                Class::Saving if is_savings_turn => (0, Reverse(0), false),
-                Class::Saving if is_overloaded && (is_rescuing || !queue_has_rescue) => {
-                    (4, Reverse(0), false)
-                }
-                Class::Saving if is_rescuing => (2, Reverse(0), false),
-                Class::Saving => (0, Reverse(0), false),
-            };
-            let served =
-                |job: &ReplicationJob| self.takes.get(&job.key).map(|take| take.served_turn);
-            let next = (0..jobs.len()).min_by_key(|&at| (rank(&jobs[at]), served(&jobs[at])));
-            let Some(next) = next else { return };
-            if self.order_frame(now, &jobs[next]).is_none() {
-                jobs.swap_remove(next);
-            }
+    /// Where the frames stand that cameras are waiting for, for a recorder that may send `rate`.
+    ///
+    /// The camera has them too, so they wait for a rescue. On a relay that cannot keep up with its
+    /// cameras in any case, they also wait for third replicas. Otherwise it would go on calling
+    /// frames saved faster than it can protect them.
+    fn saving_rank(&self, now: Time, rate: Rate) -> Rank {
+        let saving: Rate = self.of_class(Class::Saving).map(|job| job.bitrate).sum();
+        let rescues = self.of_class(Class::Rescue).map(ReplicationJob::bytes);
+        let repair_bytes: usize = rescues.chain(self.shared_bytes.values().copied()).sum();
+        if saving > rate && repair_bytes < rate.bytes_in(hopeless_time()) {
+            Rank::SavingLast
+        } else if self.timely_rescues(now, rate).next().is_some() {
+            Rank::SavingAfterRescue
+        } else {
+            Rank::SavingFirst
         }
     }
 
-    /// Orders a job's next frame that is not in flight, if there is one and its peer has room.
-    fn order_frame(&mut self, now: Time, job: &ReplicationJob) -> Option<()> {
-        let window = params().window_bytes.min(self.outbox.rate().bytes_in(params().window_time));
-        let (key, conn) = (&job.key, self.peers.address(now, job.to)?);
-        let peer = self.peers.entry(now, job.to);
-        if !peer.has_room(window) {
-            return None;
+    /// Orders as many frames as there is room for. Takes of equal rank go in turn, frame by frame.
+    /// Saving goes first in one turn of `saving_turn`, unless a rescue `is_late`.
+    pub fn run(
+        mut self,
+        now: Time,
+        is_late: bool,
+        store: &mut Store,
+        peers: &mut Peers,
+        outbox: &mut Outbox,
+    ) {
+        let saving_rank = self.saving_rank(now, outbox.rate());
+        while outbox.has_room() {
+            let is_savings_turn =
+                !is_late && outbox.ordered_frames.is_multiple_of(params().saving_turn);
+            let rank = |job: &ReplicationJob| match job.class {
+                Class::Rescue => Rank::Rescue,
+                Class::Saving if is_savings_turn => Rank::SavingFirst,
+                Class::Saving => saving_rank,
+                Class::Third { other, is_helping } => {
+                    Rank::Third { shared_bytes: Reverse(self.shared_bytes[&other]), is_helping }
+                }
+            };
+            let jobs = self.jobs.iter().enumerate();
+            let Some((next, _)) = jobs.min_by_key(|(_, job)| (rank(job), job.served_turn)) else {
+                return;
+            };
+            if self.jobs[next].order_frame(now, store, peers, outbox).is_none() {
+                self.jobs.swap_remove(next);
+            }
         }
-        let frame = job
-            .order(self.outbox.rate())
-            .find(|&frame| peer.mark_sent(now, key, frame, job.frame_bytes))?;
-        let read = self.outbox.order(conn, (key, frame), job.frame_bytes);
-        let take = self.takes.get_mut(key)?;
-        self.turn += 1;
-        take.served_turn = self.turn;
-        match take.recent(frame) {
-            Some(whole) => self.outbox.on_read(key, whole),
-            None => self.requests.extend(read),
-        }
-        Some(())
     }
 }

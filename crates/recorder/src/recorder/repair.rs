@@ -1,17 +1,19 @@
-//! Getting every frame a second copy, and then a third.
+//! Works out which frames this relay should send where, to give each three replicas.
 //!
-//! Nobody coordinates this. A frame that lacks its second copy is by definition on one live relay,
+//! Nobody coordinates this. A frame that lacks its second replica is by definition on one live relay,
 //! and that relay sends it to another. Of the two that hold a frame, a fixed rule picks the one
-//! that makes the third, and the other helps if it falls behind. That copy is what lets a take of any
+//! that makes the third, and the other helps if it falls behind. That replica is what lets a take of any
 //! length outlive two failures: hours of it cannot be copied in the ten seconds between them.
 
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::{FrameSet, Key, MAX_KEPT_BYTES, ReplicaStatus, Wanted};
+use panorelay_proto::recording::{FrameSet, MAX_KEPT_BYTES, Wanted};
 use panorelay_proto::unit::Frame;
 use panorelay_proto::units::Time;
 
-use super::Recorder;
+use super::peers::Peers;
 use super::queue::{Class, ReplicationJob, ReplicationQueue};
+use super::sync::status_at;
+use super::take::TakeState;
 use crate::params::params;
 
 /// How many relays a recorder sees to it that each frame is on.
@@ -32,63 +34,67 @@ struct ReplicaCounts {
     shared: Vec<(RelayId, FrameSet)>,
 }
 
-impl Recorder {
+/// What the plan for one take depends on, besides the take.
+pub(super) struct Planner<'a> {
+    pub now: Time,
+    pub me: RelayId,
+    pub redundancy: Redundancy,
+    pub peers: &'a Peers,
+    /// The take's other relays, those first that are best given a replica.
+    pub relays: &'a [RelayId],
+}
+
+impl Planner<'_> {
     /// Adds all the replication that a take calls for.
-    pub(super) fn plan(&mut self, now: Time, key: &Key, queue: &mut ReplicationQueue) {
-        queue.jobs.extend(self.saving_job(now, key));
-        let peers = self.peers_of(key);
-        let (counts, wanted) =
-            (self.replica_counts(now, key, &peers), self.wanted(now, key, &peers));
-        let Some(take) = self.takes.get_mut(key) else { return };
-        take.wanted = wanted.unwrap_or_default();
-        take.expire(now);
+    pub fn plan(&self, take: &mut TakeState, queue: &mut ReplicationQueue) {
+        take.expire(self.now);
+        take.wanted = self.wanted(take).unwrap_or_default();
         take.is_replicating = false;
+        queue.jobs.extend(self.saving_job(take));
         if take.manifest.pair.relays.first() == Some(&self.me) {
             queue.ingest_bitrate += take.bitrate();
         }
-        let Some(ReplicaCounts { single, shared }) = counts else { return };
-        let at_risk = take.on_replica_counts(now, single);
+        let Some(ReplicaCounts { single, shared }) = self.replica_counts(take) else { return };
+        let at_risk = take.on_replica_counts(self.now, single);
         let before = queue.jobs.len();
-        queue.jobs.extend(self.job(key, Class::Rescue, at_risk, &peers));
+        queue.jobs.extend(self.job(take, Class::Rescue, at_risk, None));
         if self.redundancy == Redundancy::Three {
             for (other, frames) in shared {
-                let bytes = frames.len() * self.takes[key].frame_bytes;
-                *queue.shared_bytes.entry(other).or_default() += bytes;
-                queue.jobs.extend(self.third_replica_job(key, other, frames, &peers));
+                *queue.shared_bytes.entry(other).or_default() += frames.len() * take.frame_bytes;
+                queue.jobs.extend(self.third_replica_job(take, other, frames));
             }
         }
-        let take = self.takes.get_mut(key).expect("it was just counted");
         take.is_replicating = queue.jobs.len() > before;
     }
 
     /// What the other relay of the camera's pair lacks, though the live path should have brought
     /// it: frames lost on the way, and the ancestors that a new holder needs.
-    fn saving_job(&self, now: Time, key: &Key) -> Option<ReplicationJob> {
-        let take = self.takes.get(key)?;
-        let from = take.session.as_ref()?.from;
-        let pair = &take.manifest.pair.relays;
+    fn saving_job(&self, take: &TakeState) -> Option<ReplicationJob> {
+        let (from, pair) = (take.session.as_ref()?.from, &take.manifest.pair.relays);
         let &to = pair.iter().find(|&&relay| relay != self.me && pair.contains(&self.me))?;
-        let has = self.answer(key, to)?.has();
-        let mut frames = take.copyable(now).since(from).without(&has);
+        let has = status_at(take, to, self.peers)?.has();
+        let mut frames = take.copyable(self.now).since(from).without(&has);
         if take.manifest.is_closed() {
             // No frame is waiting for its chains, so the peer may have dropped these.
             frames = frames.without(&take.manifest.archived.frames);
         }
-        let is_willing = self.peers.get(to)?.is_willing();
-        (is_willing && !frames.is_empty())
-            .then(|| ReplicationJob::new(take, Class::Saving, to, frames))
+        if frames.is_empty() || !self.peers.get(to)?.is_willing() {
+            return None;
+        }
+        Some(ReplicationJob::new(take, Class::Saving, to, frames))
     }
 
-    /// What to ask of the take's camera, if this relay is one of its homes. A peer that has yet to
-    /// answer counts for nothing: asking in vain costs only uplink.
-    fn wanted(&self, now: Time, key: &Key, peers: &[RelayId]) -> Option<Wanted> {
-        let take = self.takes.get(key)?;
-        take.session.as_ref().filter(|session| now - session.since >= params().peer_answer_time)?;
+    /// What to ask of the take's camera, if this relay is one of its homes. A peer that has not
+    /// answered within a heartbeat counts for nothing: asking in vain costs only uplink.
+    fn wanted(&self, take: &TakeState) -> Option<Wanted> {
+        if self.now - take.session.as_ref()?.since < params().heartbeat_interval {
+            return None;
+        }
         let mut lost = take.manifest.saved.without(&take.held).without(&take.coming);
         lost = lost.without(&take.manifest.archived.frames);
         let mut single = FrameSet::default();
-        for has in peers.iter().filter_map(|&relay| self.answer(key, relay)).map(ReplicaStatus::has)
-        {
+        for status in self.relays.iter().filter_map(|&relay| status_at(take, relay, self.peers)) {
+            let has = status.has();
             single = single.without(&has);
             single.add(&lost.common(&has));
             lost = lost.without(&has);
@@ -99,35 +105,29 @@ impl Recorder {
     /// This relay's part in giving a third replica to `frames`, which just it and `other` hold.
     fn third_replica_job(
         &self,
-        key: &Key,
+        take: &TakeState,
         other: RelayId,
         frames: FrameSet,
-        peers: &[RelayId],
     ) -> Option<ReplicationJob> {
-        let take = self.takes.get(key)?;
-        let rest: Vec<_> = peers.iter().copied().filter(|&relay| relay != other).collect();
         // The ingest has enough to send already.
         let rank = |relay| (Some(&relay) == take.manifest.pair.relays.first(), relay);
         if rank(self.me) < rank(other) {
-            return self.job(key, Class::Third { other, is_helping: false }, frames, &rest);
+            return self.job(take, Class::Third { other, is_helping: false }, frames, Some(other));
         }
         // Those that the camera keeps can wait longest.
         let kept = MAX_KEPT_BYTES / take.frame_bytes.max(1);
         let lately = (params().overdue_after / take.manifest.take.frame_interval()) as usize;
         let older = |age: usize| frames.before(take.held.end().saturating_sub(age as Frame));
         let overdue = [kept, lately].map(older).into_iter().find(|it| !it.is_empty())?;
-        self.job(key, Class::Third { other, is_helping: true }, overdue, &rest)
+        self.job(take, Class::Third { other, is_helping: true }, overdue, Some(other))
     }
 
     /// None while a peer that may hold frames has yet to answer.
-    fn replica_counts(&self, now: Time, key: &Key, peers: &[RelayId]) -> Option<ReplicaCounts> {
-        let take = self.takes.get(key)?;
-        let mut replica_counts = ReplicaCounts {
-            single: take.copyable(now).without(&take.manifest.archived.frames),
-            shared: Vec::new(),
-        };
-        for &relay in peers {
-            let Some(status) = self.answer(key, relay) else {
+    fn replica_counts(&self, take: &TakeState) -> Option<ReplicaCounts> {
+        let mut single = take.copyable(self.now).without(&take.manifest.archived.frames);
+        let mut shared = Vec::<(RelayId, FrameSet)>::new();
+        for &relay in self.relays {
+            let Some(status) = status_at(take, relay, self.peers) else {
                 let is_down = self.peers.get(relay).is_some_and(|peer| peer.down);
                 if take.manifest.holders.contains(&relay) && !is_down {
                     return None;
@@ -135,26 +135,29 @@ impl Recorder {
                 continue;
             };
             let has = status.has();
-            replica_counts.shared.iter_mut().for_each(|(_, frames)| *frames = frames.without(&has));
-            replica_counts.shared.push((relay, replica_counts.single.common(&has)));
-            replica_counts.single = replica_counts.single.without(&has);
+            for (_, frames) in &mut shared {
+                *frames = frames.without(&has);
+            }
+            shared.push((relay, single.common(&has)));
+            single = single.without(&has);
         }
-        Some(replica_counts)
+        Some(ReplicaCounts { single, shared })
     }
 
-    /// Sends frames, if there are any, to the first of `relays` that will have them.
+    /// A job that sends frames, if there are any, to the best relay but the one that `has` them.
     fn job(
         &self,
-        key: &Key,
+        take: &TakeState,
         class: Class,
         frames: FrameSet,
-        relays: &[RelayId],
+        has: Option<RelayId>,
     ) -> Option<ReplicationJob> {
-        let &to = relays.iter().filter(|_| !frames.is_empty()).find(|&&relay| {
-            let staying = self.members.iter().any(|member| member.id == relay && !member.draining);
-            staying && self.peers.get(relay).is_some_and(|peer| peer.is_willing())
-        })?;
-        self.answer(key, to)?;
-        Some(ReplicationJob::new(self.takes.get(key)?, class, to, frames))
+        if frames.is_empty() {
+            return None;
+        }
+        let &to =
+            self.relays.iter().find(|&&it| Some(it) != has && self.peers.accepts_replicas(it))?;
+        status_at(take, to, self.peers)?;
+        Some(ReplicationJob::new(take, class, to, frames))
     }
 }

@@ -1,4 +1,4 @@
-//! How the copying of one take's saved frames that have a single copy is getting on.
+//! The progress of a rescue: the replication of one take's saved frames that have only one replica.
 
 use crate::params::params;
 use panorelay_proto::recording::FrameSet;

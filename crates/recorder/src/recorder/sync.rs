@@ -3,133 +3,145 @@
 use panorelay_proto::machine::{ConnId, Event, Net};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::placement;
-use panorelay_proto::recording::{Key, RecorderMessage, ReplicaStatus};
+use panorelay_proto::recording::{RecorderMessage, ReplicaStatus};
 use panorelay_proto::units::Time;
 use panorelay_proto::wire::Message;
 
-use super::Recorder;
-use super::take::ManifestSync;
+use super::peers::Peers;
+use super::store::Store;
+use super::take::{ManifestSync, TakeState};
 use crate::params::params;
 
-impl Recorder {
-    pub(super) fn on_peer(&mut self, now: Time, conn: ConnId, event: Event, net: &mut dyn Net) {
-        let message = match event {
-            Event::Message(Message::Recording(note)) => *note,
-            Event::Closed => return self.peers.hang_up(conn),
-            _ => return,
-        };
-        let Some(relay) = self.peers.heard(now, conn, &message) else { return };
-        match message {
-            RecorderMessage::Alive { refusal } => {
-                self.peers.set_refusing(now, relay, refusal.is_some())
-            }
-            RecorderMessage::Manifest { manifest } if manifest.is_valid() => {
-                self.learn(now, &manifest);
-            }
-            RecorderMessage::Missing { key, frame } => {
-                self.peers.acknowledge(now, conn, &key, |f| f == frame)
-            }
-            RecorderMessage::Status(status) if status.relay == relay => {
-                self.on_status(now, conn, status)
-            }
-            _ => {
-                net.close(conn);
-                self.peers.hang_up(conn);
-            }
+/// Takes in an event on a connection that this recorder opened to a peer.
+pub(super) fn on_peer_event(
+    now: Time,
+    (conn, event): (ConnId, Event),
+    store: &mut Store,
+    peers: &mut Peers,
+    net: &mut dyn Net,
+) {
+    let message = match event {
+        Event::Message(Message::Recording(message)) => *message,
+        Event::Closed => return peers.hang_up(conn),
+        _ => return,
+    };
+    let Some(relay) = peers.heard(now, conn, &message) else { return };
+    match message {
+        RecorderMessage::Alive { refusal } => peers.set_refusing(now, relay, refusal.is_some()),
+        RecorderMessage::Manifest { manifest } if manifest.is_valid() => {
+            store.learn(now, &manifest);
+        }
+        RecorderMessage::Missing { key, frame } => {
+            peers.acknowledge(now, conn, &key, |in_flight| in_flight == frame)
+        }
+        RecorderMessage::Status(status) if status.relay == relay => {
+            on_status(now, conn, status, store, peers)
+        }
+        _ => {
+            net.close(conn);
+            peers.hang_up(conn);
         }
     }
+}
 
-    fn on_status(&mut self, now: Time, conn: ConnId, status: ReplicaStatus) {
-        // A peer may drop a frame that the archive has before it has reported it.
-        let archived = self.takes.get(&status.key).map(|take| &take.manifest.archived.frames);
-        let is_archived = |frame| archived.is_some_and(|frames| frames.contains(frame));
-        let done = |frame| status.erased || status.held.contains(frame) || is_archived(frame);
-        self.peers.acknowledge(now, conn, &status.key, done);
-        let take = self.takes.get_mut(&status.key);
-        if let Some(sync) = take.and_then(|take| take.syncs.get_mut(&status.relay)) {
-            self.active.insert(status.key.clone());
-            sync.answer = Some(status).filter(|_| sync.conn == conn);
-        }
+fn on_status(now: Time, conn: ConnId, status: ReplicaStatus, store: &mut Store, peers: &mut Peers) {
+    // A peer may drop a frame that the archive has before it has reported it.
+    let archived = store.takes.get(&status.key).map(|take| &take.manifest.archived.frames);
+    let is_archived = |frame| archived.is_some_and(|frames| frames.contains(frame));
+    let done = |frame| status.erased || status.held.contains(frame) || is_archived(frame);
+    peers.acknowledge(now, conn, &status.key, done);
+    if let Some(take) = store.takes.get_mut(&status.key)
+        && let Some(sync) = take.syncs.get_mut(&status.relay)
+    {
+        store.active.insert(status.key.clone());
+        sync.answer = (sync.conn == conn).then_some(status);
     }
+}
 
-    /// Marks for another look every take shared with a peer that has come, gone or filled up.
-    pub(super) fn revisit_changed_peers(&mut self) {
-        self.peers.closed.drain(..).for_each(|conn| self.outbox.forget(conn));
-        let changed = std::mem::take(&mut self.peers.changed);
-        if changed.is_empty() {
-            return;
-        }
-        for (key, take) in self.takes.iter().filter(|(_, take)| take.has_something()) {
-            let concerned = take.manifest.holders.iter().chain(&take.candidates);
-            if concerned.chain(take.syncs.keys()).any(|relay| changed.contains(relay)) {
-                self.stale.insert(key.clone());
-            }
+/// Marks for another look every take shared with a peer that has come, gone or filled up.
+pub(super) fn revisit_changed_peers(store: &mut Store, peers: &mut Peers) {
+    let changed = std::mem::take(&mut peers.changed);
+    if changed.is_empty() {
+        return;
+    }
+    for (key, take) in store.takes.iter().filter(|(_, take)| take.has_something()) {
+        let concerned = take.manifest.holders.iter().chain(&take.candidates);
+        if concerned.chain(take.syncs.keys()).any(|relay| changed.contains(relay)) {
+            store.stale.insert(key.clone());
         }
     }
+}
 
-    /// Sends a take's manifest to each peer that has not seen it.
-    pub(super) fn sync_manifest(&mut self, now: Time, key: &Key, net: &mut dyn Net) {
-        for relay in self.peers_of(key) {
-            let take = self.takes.get_mut(key).expect("it has peers");
-            let latest = self.peers.entry(now, relay).conn;
-            let sync = take.syncs.get(&relay).filter(|sync| Some(sync.conn) == latest);
-            if sync.is_some_and(|sync| sync.version == take.version) {
-                continue;
-            }
-            let earlier = take.syncs.remove(&relay);
-            let Some(conn) = self.peers.address(now, relay) else { continue };
-            RecorderMessage::Manifest { manifest: take.manifest.clone() }.send(conn, net);
-            let answer = earlier.filter(|sync| sync.conn == conn).and_then(|sync| sync.answer);
-            take.syncs.insert(relay, ManifestSync { conn, version: take.version, answer });
+/// Sends a take's manifest to each of `relays` that has not seen it.
+pub(super) fn send_manifest(
+    now: Time,
+    take: &mut TakeState,
+    relays: &[RelayId],
+    peers: &mut Peers,
+    net: &mut dyn Net,
+) {
+    for &relay in relays {
+        let latest = peers.entry(now, relay).conn;
+        let is_current =
+            |sync: &ManifestSync| Some(sync.conn) == latest && sync.version == take.version;
+        if take.syncs.get(&relay).is_some_and(is_current) {
+            continue;
         }
+        let earlier = take.syncs.remove(&relay);
+        let Some(conn) = peers.address(now, relay) else { continue };
+        RecorderMessage::Manifest { manifest: take.manifest.clone() }.send(conn, net);
+        let answer = earlier.filter(|sync| sync.conn == conn).and_then(|sync| sync.answer);
+        take.syncs.insert(relay, ManifestSync { conn, version: take.version, answer });
     }
+}
 
-    /// A take's peers, those first that are best given a copy: the camera's pair, then
-    /// earlier holders and witnesses as the camera would choose among them. A relay that is only a witness itself has none.
-    pub(super) fn peers_of(&mut self, key: &Key) -> Vec<RelayId> {
-        let take = self.takes.get_mut(key);
-        let Some(take) = take.filter(|take| take.has_something()) else { return Vec::new() };
-        if take.candidates.is_empty() {
-            let ranked =
-                placement::rank(&key.call, &self.members, params().witness_candidates).into_iter();
-            take.candidates = ranked.map(|member| member.id).collect();
-        }
-        // Every relay has each tombstone, and only a few see to it that none is lost.
-        let manifest = &take.manifest;
-        let mut keepers =
-            take.candidates.iter().take(2 + params().witnesses).chain(&manifest.holders);
-        if manifest.deleted && !keepers.any(|&relay| relay == self.me) {
-            return Vec::new();
-        }
-        let mut wanted = params().witnesses;
-        let is_other =
-            |&relay: &&RelayId| *relay != self.me && !manifest.pair.relays.contains(relay);
-        let witnesses = take.candidates.iter().filter(is_other).take_while(|&&relay| {
-            let more = wanted > 0;
-            let willing = self.peers.get(relay).is_none_or(|peer| peer.is_willing());
-            wanted -= usize::from(more && willing);
-            more
-        });
-        let mut peers = Vec::new();
-        for &relay in manifest.pair.relays.iter().chain(&manifest.holders).chain(witnesses) {
-            if relay != self.me && !peers.contains(&relay) {
-                peers.push(relay);
-            }
-        }
-        let rank = |relay| {
-            take.candidates
-                .iter()
-                .position(|&it| it == relay)
-                .unwrap_or(params().witness_candidates)
-        };
-        peers.sort_by_key(|&relay| (!manifest.pair.relays.contains(&relay)).then(|| rank(relay)));
-        peers
+/// The other relays that hold a take or its manifest, those first that are best given a replica:
+/// the camera's pair, then earlier holders and witnesses as the camera would choose among them.
+/// A relay that is only a witness itself talks to none.
+pub(super) fn relays_of(take: &mut TakeState, me: RelayId, peers: &Peers) -> Vec<RelayId> {
+    if !take.has_something() {
+        return Vec::new();
     }
+    let manifest_keepers = 2 + params().witnesses;
+    if take.candidates.is_empty() {
+        // Half of them may be down or full.
+        let ranked = placement::rank(&take.manifest.call, &peers.members, 2 * manifest_keepers);
+        take.candidates = ranked.into_iter().map(|member| member.id).collect();
+    }
+    // Every relay has each tombstone, and only a few see to it that none is lost.
+    let (manifest, pair) = (&take.manifest, &take.manifest.pair.relays);
+    let mut keepers = take.candidates.iter().take(manifest_keepers).chain(&manifest.holders);
+    if manifest.deleted && !keepers.any(|&relay| relay == me) {
+        return Vec::new();
+    }
+    let mut witnesses = Vec::new();
+    let mut wanted = params().witnesses;
+    for &relay in take.candidates.iter().filter(|&relay| *relay != me && !pair.contains(relay)) {
+        if wanted > 0 {
+            witnesses.push(relay);
+            wanted -= usize::from(peers.get(relay).is_none_or(|peer| peer.is_willing()));
+        }
+    }
+    let mut relays = Vec::new();
+    for &relay in pair.iter().chain(&manifest.holders).chain(&witnesses) {
+        if relay != me && !relays.contains(&relay) {
+            relays.push(relay);
+        }
+    }
+    let rank = |relay| take.candidates.iter().position(|&it| it == relay).unwrap_or(usize::MAX);
+    relays.sort_by_key(|&relay| (!pair.contains(&relay)).then(|| rank(relay)));
+    relays
+}
 
-    /// What a peer has said that it holds, if that is still to be believed.
-    pub(super) fn answer(&self, key: &Key, relay: RelayId) -> Option<&ReplicaStatus> {
-        let peer = self.peers.get(relay).filter(|peer| !peer.down)?;
-        let sync = self.takes.get(key)?.syncs.get(&relay)?;
-        sync.answer.as_ref().filter(|_| peer.conn == Some(sync.conn))
+/// What a peer has said that it holds of a take, if that is still to be believed.
+pub(super) fn status_at<'a>(
+    take: &'a TakeState,
+    relay: RelayId,
+    peers: &Peers,
+) -> Option<&'a ReplicaStatus> {
+    let (peer, sync) = (peers.get(relay)?, take.syncs.get(&relay)?);
+    if peer.down || peer.conn != Some(sync.conn) {
+        return None;
     }
+    sync.answer.as_ref()
 }

@@ -14,7 +14,7 @@ use panorelay_proto::units::{Rate, Time};
 use super::rescue::Rescue;
 use crate::params::params;
 
-/// About how many frames their mean size is taken over.
+/// About how many frames the mean size of a take's frames is taken over.
 const MEAN_OF: usize = 32;
 
 /// The camera's connection, while it has one.
@@ -23,7 +23,7 @@ pub(super) struct Session {
     pub conn: ConnId,
     /// The oldest frame that the camera's unsaved frames need.
     pub from: Frame,
-    /// When it began.
+    /// When the camera first connected.
     pub since: Time,
     intake: Intake,
     heard: Time,
@@ -47,8 +47,9 @@ pub(super) struct Follower {
     pub status: Option<ReplicaStatus>,
     /// The latest confirmation round that it has begun.
     pub confirmed: u32,
-    /// Whether it has news waiting, and when it may next be told any.
-    pub is_owed: bool,
+    /// Whether a newer status is waiting for it.
+    pub has_news: bool,
+    /// When it may next be sent a status.
     pub next_at: Time,
 }
 
@@ -62,15 +63,19 @@ pub(super) struct TakeState {
     pub version: u64,
     /// When to try again, after the disk has failed to keep it.
     retry_at: Time,
+    /// The frames that the disk has synced.
     pub held: FrameSet,
+    /// The frames that have been written and not yet synced.
     pub coming: FrameSet,
+    /// Whether the disk has synced the take's deletion.
     pub erased: bool,
     /// The mean size of its latest frames. Frequent keyframes can make it thrice the nominal.
     pub frame_bytes: usize,
     /// Whether it knows that it has the end of the take. A disk cannot tell that it is an old one,
     /// so this takes the camera's word, or that of the other relay of the pair.
     pub has_tail: bool,
-    /// The frames that came within `cache_time` while it had the camera, oldest first.
+    /// The latest frames from the live path, oldest first. They stay in memory until most have been
+    /// sent to a third relay.
     recent: VecDeque<(Time, RecordedFrame)>,
     pub session: Option<Session>,
     /// What it asks of the camera.
@@ -84,7 +89,7 @@ pub(super) struct TakeState {
     pub rescue: Rescue,
     /// Whether it has frames that are short of copies, and a peer to send them to.
     pub is_replicating: bool,
-    /// The recorder's turn at which a frame of it was last ordered.
+    /// The turn at which a frame of it was last ordered.
     pub served_turn: usize,
 }
 
@@ -159,7 +164,7 @@ impl TakeState {
     }
 
     /// Takes in a unit from the live path. Returns the frame that it finishes.
-    pub fn gather(&mut self, unit: Arc<Unit>) -> Option<RecordedFrame> {
+    pub fn insert_unit(&mut self, unit: Arc<Unit>) -> Option<RecordedFrame> {
         if self.has(unit.header.frame) {
             self.session.as_mut()?.intake.insert_ancestor(&unit);
             return None;
@@ -280,8 +285,8 @@ impl TakeState {
     pub fn is_busy(&self, me: RelayId) -> bool {
         let is_unwritten = self.written.as_ref().is_none_or(|(old, _)| self.manifest != *old);
         let writing = is_unwritten || !self.coming.is_empty() || !self.recent.is_empty();
-        let owing = self.followers.values().any(|follower| follower.is_owed);
-        writing || owing || self.session.is_some() || self.is_replicating || self.could_close(me)
+        let has_news = self.followers.values().any(|follower| follower.has_news);
+        writing || has_news || self.session.is_some() || self.is_replicating || self.could_close(me)
     }
 
     /// A frame, if it came so lately that it need not be read from the disk.
@@ -292,9 +297,13 @@ impl TakeState {
     /// Forgets the frames that are no longer recent, and notices a camera that has fallen silent.
     pub fn expire(&mut self, now: Time) {
         if let Some(session) = &mut self.session {
-            session.is_silent = now - session.heard >= params().camera_timeout;
+            session.is_silent = now - session.heard >= params().peer_timeout;
         }
-        while self.recent.pop_front_if(|(came, _)| now - *came >= params().cache_time).is_some() {}
+        while self
+            .recent
+            .pop_front_if(|(came, _)| now - *came >= params().live_path_delay * 3.0)
+            .is_some()
+        {}
     }
 
     /// What to tell one follower, while the relay's rescues are late or not.

@@ -1,0 +1,158 @@
+//! What one relay holds: its takes, and the way by which their frames and manifests reach its disk.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::{FrameSet, Key, Manifest, RecordedFrame};
+use panorelay_proto::unit::Frame;
+use panorelay_proto::units::Time;
+
+use super::commit::GroupCommit;
+use super::take::TakeState;
+use crate::DiskRequest;
+use crate::params::params;
+
+#[derive(Debug)]
+pub(super) struct Store {
+    pub me: RelayId,
+    pub takes: BTreeMap<Key, TakeState>,
+    /// The takes that are looked at in the next tick.
+    pub active: BTreeSet<Key>,
+    /// The takes that are to be looked at once, a few in each tick.
+    pub stale: BTreeSet<Key>,
+    pub commit: GroupCommit,
+    /// The work that the disk has yet to be given.
+    pub requests: Vec<DiskRequest>,
+    pub damaged_frames: u64,
+}
+
+impl Store {
+    pub fn new(me: RelayId) -> Self {
+        Self {
+            me,
+            takes: BTreeMap::new(),
+            active: BTreeSet::new(),
+            stale: BTreeSet::new(),
+            commit: GroupCommit::default(),
+            requests: Vec::new(),
+            damaged_frames: 0,
+        }
+    }
+
+    /// Takes in what was on the disk at the start.
+    pub fn load(&mut self, now: Time, takes: Vec<(Manifest, FrameSet)>) {
+        for (manifest, held) in takes {
+            self.stale.insert(manifest.key());
+            self.takes.insert(manifest.key(), TakeState::found(now, manifest, held));
+        }
+    }
+
+    /// Merges a valid manifest from anywhere, learning of the take if it is new.
+    pub fn learn(&mut self, now: Time, manifest: &Manifest) -> &mut TakeState {
+        self.active.insert(manifest.key());
+        let take = self
+            .takes
+            .entry(manifest.key())
+            .or_insert_with(|| TakeState::new(now, manifest.clone()));
+        take.merge(now, manifest);
+        take
+    }
+
+    /// Sends a frame to the disk, unless it is there already. False if it is not wanted.
+    pub fn write(&mut self, now: Time, key: &Key, frame: RecordedFrame) -> bool {
+        let Some(take) = self.takes.get_mut(key) else { return false };
+        if take.has(frame.frame) {
+            return true;
+        }
+        if !take.is_open() || !self.commit.admit(now, key, &frame) {
+            return false;
+        }
+        take.begin_write(now, self.me, &frame);
+        self.active.insert(key.clone());
+        self.write_manifest(now, key);
+        self.requests.push(DiskRequest::Write(key.clone(), frame));
+        true
+    }
+
+    /// Sends a take's manifest to the disk, if it has changed enough.
+    pub fn write_manifest(&mut self, now: Time, key: &Key) {
+        if let Some(take) = self.takes.get_mut(key)
+            && let Some(manifest) = take.manifest_to_write(now)
+        {
+            self.commit.add_manifest(key, manifest.deleted);
+            self.requests.push(DiskRequest::WriteManifest(Box::new(manifest)));
+        }
+    }
+
+    /// Drops frames from the disk.
+    pub fn trim(&mut self, key: &Key, frames: FrameSet) {
+        let Some(take) = self.takes.get_mut(key) else { return };
+        take.held = take.held.without(&frames);
+        self.requests.push(DiskRequest::Trim(Box::new(take.manifest.clone()), frames));
+        self.commit.add_manifest(key, false);
+        self.active.insert(key.clone());
+    }
+
+    /// Forgets a frame that the disk would not write.
+    pub fn on_refused(&mut self, key: &Key, frame: Frame) {
+        self.commit.withdraw(key, frame);
+        if let Some(take) = self.takes.get_mut(key) {
+            take.coming.remove(frame);
+        }
+    }
+
+    /// Stops claiming a frame that the disk cannot read.
+    pub fn on_damaged(&mut self, key: Key, frame: Frame) {
+        if let Some(take) = self.takes.get_mut(&key)
+            && take.held.contains(frame)
+        {
+            take.held.remove(frame);
+            self.damaged_frames += 1;
+            self.active.insert(key);
+        }
+    }
+
+    /// Ends a sync, and returns the takes that it covered. Only here does a frame come to be held.
+    pub fn on_synced(&mut self, now: Time, has_succeeded: bool) -> BTreeSet<Key> {
+        let (batch, mut covered) = (self.commit.end_sync(), BTreeSet::new());
+        for (key, frame, bytes) in batch.frames {
+            let Some(take) = self.takes.get_mut(&key) else { continue };
+            take.coming.remove(frame);
+            if has_succeeded && !take.manifest.deleted {
+                take.held.insert(frame);
+                self.commit.synced_bytes += bytes as u64;
+            }
+            covered.insert(key);
+        }
+        for (key, is_tombstone) in batch.manifests {
+            let Some(take) = self.takes.get_mut(&key) else { continue };
+            if has_succeeded {
+                take.erased |= is_tombstone;
+            } else {
+                take.forget_written_manifest(now);
+            }
+            covered.insert(key);
+        }
+        self.active.extend(covered.iter().cloned());
+        covered
+    }
+
+    /// Returns the takes that this tick looks at.
+    pub fn begin_tick(&mut self) -> Vec<Key> {
+        self.active.extend((0..params().takes_per_tick).map_while(|_| self.stale.pop_first()));
+        self.active.iter().cloned().collect()
+    }
+
+    /// Syncs what has been written, and lets the takes rest that have nothing to do.
+    pub fn end_tick(&mut self) {
+        if self.commit.begin_sync() {
+            self.requests.push(DiskRequest::Sync);
+        }
+        self.active.retain(|key| self.takes.get(key).is_some_and(|take| take.is_busy(self.me)));
+    }
+
+    /// Whether the next tick has nothing to do.
+    pub fn is_idle(&self) -> bool {
+        self.active.is_empty() && self.stale.is_empty() && self.commit.is_idle()
+    }
+}
