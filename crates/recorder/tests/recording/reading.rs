@@ -268,7 +268,7 @@ fn listings_share_a_bounded_part_of_each_tick_and_one_call_costs_only_its_own_ta
 
     site.pester(0, 20, &listing(None));
     site.run(1.0);
-    let most = 25 * params::params().listed_per_tick;
+    let most = 25 * params::params().takes_per_tick;
     assert!((most / 2..=most).contains(&site.found_by_operator), "{}", site.found_by_operator);
     site.run(10.0);
     assert!(site.found_by_operator >= 20 * TAKES);

@@ -22,7 +22,7 @@ use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, Message};
 use panorelay_relay as relay;
 use panorelay_relay::admission::Floor;
-use panorelay_relay::{CallStatus, Shard};
+use panorelay_relay::{CallStatus, EgressBucket, Shard};
 
 const DELAY: TimeDelta = TimeDelta::ms(10);
 /// What packets to and from a [`Far`] node take.
@@ -139,6 +139,8 @@ pub struct Wires {
     listeners: BTreeMap<SocketAddr, usize>,
     owners: Vec<Option<usize>>,
     packets: VecDeque<(Time, ConnId, Packet)>,
+    /// By shard, its handle on its relay's egress and the datagram bytes that it has sent.
+    egress: BTreeMap<usize, (EgressBucket, u64)>,
 }
 
 impl Wires {
@@ -190,6 +192,9 @@ impl Net for Wires {
     fn send_datagram(&mut self, conn: ConnId, datagram: Datagram<'_>) {
         let mut bytes = Vec::new();
         datagram.encode(&mut bytes);
+        if let Some((_, sent_bytes)) = self.egress.get_mut(&self.sender) {
+            *sent_bytes += bytes.len() as u64;
+        }
         self.post(conn, Packet::Datagram(bytes));
     }
     fn max_datagram(&self, _: ConnId) -> usize {
@@ -249,7 +254,9 @@ impl World {
 
     /// Starts a relay, with nothing but this member list.
     pub fn start(&mut self, relay: RelayId, list: &Arc<[Member]>) {
+        let bucket = EgressBucket::new(self.now(), self.members[relay.0 as usize].capacity);
         for shard in 0..SHARDS {
+            self.wires.egress.insert(self.parties.len(), (bucket.clone(), 0));
             let (member, authority) = (self.members[relay.0 as usize].clone(), self.keys.clone());
             self.wires.listeners.insert(member.endpoint(shard).address, self.parties.len());
             let (strategy, seed) = (Default::default(), self.parties.len() as u64);
@@ -424,6 +431,8 @@ impl World {
         match &mut self.parties[index] {
             Node::Shard(_, shard) => {
                 wake(&mut **shard);
+                let (bucket, sent_bytes) = self.wires.egress.get_mut(&index).expect("it has one");
+                shard.sync_egress(now, *sent_bytes, bucket);
                 let (mail, relay): (Vec<_>, _) =
                     (shard.outbox().collect(), self.first_shard(index));
                 for (to, mail) in mail {
