@@ -20,6 +20,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use panorelay_cc::filter::Selection;
+use panorelay_cc::trunk::{Limits, Priority};
 use panorelay_proto::cache::Cache;
 use panorelay_proto::call::{CallName, Homes};
 use panorelay_proto::catalog::{Budget, Catalog, UplinkSummary};
@@ -380,6 +381,26 @@ impl Camera {
         }
     }
 
+    /// Lets the trunks send. They share the uplink, and each would take the other's packets for
+    /// congestion, so a recording's backlog goes to the second home only while the ingest's is idle.
+    fn send(&mut self, now: Time, net: &mut dyn Net) {
+        let is_ingest_busy = self.homes.first().is_some_and(|it| !it.filter.trunk.is_empty());
+        // The second home goes first, so that its base does not queue behind the tiles.
+        for (index, home) in self.homes.iter_mut().enumerate().rev() {
+            let trunk = &mut home.filter.trunk;
+            let must_wait = index > 0 && is_ingest_busy && trunk.waiting(Priority::Backlog) > 0;
+            let bytes_with_tiles = if must_wait { 0 } else { usize::MAX };
+            if trunk.deadline() <= now {
+                trunk.wake_within(
+                    now,
+                    Limits { bytes: usize::MAX, bytes_with_tiles },
+                    home.conn,
+                    net,
+                );
+            }
+        }
+    }
+
     fn stop(&mut self, net: &mut dyn Net) {
         self.homes.drain(..).for_each(|home| net.close(home.conn));
         self.search.stop(net);
@@ -439,10 +460,7 @@ impl Machine for Camera {
             self.publish_catalog(now, net);
             self.review_recording(now, net);
         }
-        // The second carries only the base, which should not queue behind the tiles.
-        for home in self.homes.iter_mut().rev().filter(|it| it.filter.trunk.deadline() <= now) {
-            home.filter.trunk.wake(now, home.conn, net);
-        }
+        self.send(now, net);
         let delivered = self.homes.first().is_some_and(Home::is_drained);
         let settled = self.uploader().is_none_or(|uploader| uploader.is_done());
         if settled && self.finish_by.is_some_and(|by| delivered || now >= by) {

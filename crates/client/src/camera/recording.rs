@@ -62,27 +62,19 @@ impl Recording {
 
     /// Queues what the recorders lack, behind all that is live. `homes` has the ingest first.
     pub fn send_backlog(&mut self, now: Time, homes: &mut [Home]) {
-        let [ingest, second @ ..] = homes else { return };
-        let trunk = &mut ingest.filter.trunk;
-        let room = trunk.rate().bytes_in(params().backlog_queue);
+        let Some(ingest) = homes.first().map(|home| &home.filter.trunk) else { return };
+        let room = ingest.rate().bytes_in(params().backlog_queue);
         // While live units queue, the ingest may lack a unit only because it is still among them.
-        let is_clear = trunk.waiting(Priority::Live) < room;
-        let Some(rtt) = trunk.rtt().filter(|_| is_clear) else { return };
-        let mut fill = |home, trunk: &mut TrunkSender, room: usize| {
+        let is_clear = ingest.waiting(Priority::Live) < room;
+        let Some(rtt) = ingest.rtt().filter(|_| is_clear) else { return };
+        for (index, home) in homes.iter_mut().enumerate() {
+            let trunk = &mut home.filter.trunk;
             let room = room.saturating_sub(trunk.waiting(Priority::Backlog));
-            for unit in self.uploader.backlog(now, home, rtt, room) {
+            for unit in self.uploader.backlog(now, index, rtt, room) {
                 trunk.push(now, unit, Priority::Backlog);
             }
-        };
-        fill(0, trunk, room);
-        // The two trunks share the uplink and know nothing of each other, so the second's backlog
-        // goes only while the ingest's trunk is idle, and a little at a time.
-        if let [second] = second
-            && trunk.is_empty()
-        {
-            fill(1, &mut second.filter.trunk, trunk.rate().bytes_in(params().review_interval));
         }
-        let is_waiting = trunk.waiting(Priority::Backlog) > 0;
+        let is_waiting = homes[0].filter.trunk.waiting(Priority::Backlog) > 0;
         self.backlog_since = is_waiting.then(|| self.backlog_since.unwrap_or(now));
     }
 

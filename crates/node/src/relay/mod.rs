@@ -20,9 +20,9 @@ pub use members::{MembersError, parse_member, read_members, write_members};
 
 use panorelay_proto::member::{Member, Web};
 use panorelay_recorder::{ArchiveMode, Recorder, Redundancy};
-use panorelay_relay::{EgressBucket, Shard};
 use panorelay_relay::admission::Floor;
 use panorelay_relay::feed::Strategy;
+use panorelay_relay::{EgressBucket, Shard};
 
 pub use status::{RelayStatus, ShardStatus};
 use tokio::runtime::Runtime;

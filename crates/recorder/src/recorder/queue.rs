@@ -192,6 +192,10 @@ impl ReplicationQueue {
         outbox: &mut Outbox,
     ) {
         let saving_rank = self.saving_rank(now, outbox.rate());
+        if is_late {
+            // Saving has stopped, so no frame is waiting for its chains.
+            self.jobs.iter_mut().for_each(|job| job.chains_from = Frame::MAX);
+        }
         while outbox.has_room() {
             let is_savings_turn =
                 !is_late && outbox.ordered_frames.is_multiple_of(params().saving_turn);

@@ -70,7 +70,7 @@ impl Planner<'_> {
     /// What the other relay of the camera's pair lacks, though the live path should have brought
     /// it: frames lost on the way, and the ancestors that a new holder needs.
     fn saving_job(&self, take: &TakeState) -> Option<ReplicationJob> {
-        let (from, pair) = (take.session.as_ref()?.from, &take.manifest.pair.relays);
+        let (from, pair) = (take.chains_from()?, &take.manifest.pair.relays);
         let &to = pair.iter().find(|&&relay| relay != self.me && pair.contains(&self.me))?;
         let has = status_at(take, to, self.peers)?.has();
         let mut frames = take.copyable(self.now).since(from).without(&has);

@@ -15,10 +15,10 @@ pub(super) struct Rescue {
 }
 
 impl Rescue {
-    /// Takes in the frames that are left, of a take that is growing at `growth`.
-    pub fn update(&mut self, now: Time, frames: &FrameSet, frame_bytes: usize, growth: Rate) {
+    /// Takes in the saved frames that are left, of a take with this `bitrate`.
+    pub fn update(&mut self, now: Time, frames: &FrameSet, frame_bytes: usize, bitrate: Rate) {
         if frames.len() > self.frames.len() {
-            (self.lost_at, self.help) = (now, growth * params().assumed_camera_help);
+            (self.lost_at, self.help) = (now, bitrate * params().assumed_camera_help);
         } else {
             let helped_bytes = self.frames.since(frames.end()).len() * frame_bytes;
             let fade = 1.0 - ((now - self.counted_at) / params().camera_help_window).min(1.0);

@@ -229,13 +229,9 @@ impl TakeState {
     /// saved ones, and all once the camera has gone, since it may have called more of them saved.
     pub fn on_replica_counts(&mut self, now: Time, single: FrameSet) -> FrameSet {
         self.lacking_copy = single.len();
-        let at_risk = if self.chains_from().is_some() {
-            single.before(self.manifest.saved.end())
-        } else {
-            single
-        };
-        self.rescue.update(now, &at_risk, self.frame_bytes, self.bitrate());
-        at_risk
+        let saved = single.before(self.manifest.saved.end());
+        self.rescue.update(now, &saved, self.frame_bytes, self.bitrate());
+        if self.chains_from().is_some() { saved } else { single }
     }
 
     /// The manifest, if it is time to write it.
