@@ -12,7 +12,7 @@ panorelay_proto::params! {
         heartbeat_interval: TimeDelta = TimeDelta::ms(250),
         /// How many takes a tick may go through for listings, and after a peer or the member list has
         /// changed.
-        takes_per_tick: usize = 256,
+        takes_per_tick: usize = 512,
         /// The share of the relay's egress with which recordings are read and replicated however many
         /// tiles wait. Status reports may take as much again.
         least_share: f64 = 0.03,
@@ -63,7 +63,7 @@ panorelay_proto::params! {
         repair_target: TimeDelta = TimeDelta::ms(1500),
         /// A rescue must end this soon after the loss was noticed, to end before the next failure.
         rescue_deadline: TimeDelta = TimeDelta::ms(6500),
-        /// For this long after a loss, its repair takes egress from tiles. It then goes on in what
+        /// For this long from its start, a repair takes egress from tiles. It then goes on in what
         /// viewers leave.
         repair_priority_time: TimeDelta = TimeDelta::ms(15_000),
         /// During a rescue, frames that a camera is waiting for get one of so many turns.

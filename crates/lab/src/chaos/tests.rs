@@ -85,6 +85,20 @@ fn a_trial_that_only_the_cameras_help_can_pass_loses_nothing() {
     assert_eq!(Trial::new(FIRST_RARE_SEED + 10_209, None).run(None).unwrap().wrong, [""; 0]);
 }
 
+/// Relays of 6 Mbit/s record 9, and two that took over from the first holders fail 5.6 s apart.
+#[test]
+fn relays_that_cannot_keep_up_lose_nothing_that_they_have_saved() {
+    assert_eq!(Trial::new(FIRST_RARE_SEED + 22_033, None).run(None).unwrap().wrong, [""; 0]);
+}
+
+/// In each, a full cluster's third failure comes while third replicas are being restored.
+#[test]
+fn saving_does_not_pause_for_a_rescue_that_third_replicas_could_have_spared() {
+    for seed in [FIRST_CROWD_SEED + 700_210, FIRST_CROWD_SEED + 901_053] {
+        assert_eq!(Trial::new(seed, None).run(None).unwrap().wrong, [""; 0], "seed {seed}");
+    }
+}
+
 /// A camera stops helping with a rescue just before its end, and the last other relay then fails.
 #[test]
 fn the_end_of_a_rescue_does_not_wait_behind_a_backlog() {

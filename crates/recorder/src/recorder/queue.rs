@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{FrameSet, Key};
@@ -42,13 +43,15 @@ pub(super) struct ReplicationJob {
     pub class: Class,
     to: RelayId,
     frames: FrameSet,
-    /// The oldest frame that the camera's unsaved frames need.
-    chains_from: Frame,
+    /// The frames that the peer needs before the camera can save more on it.
+    chains: Range<Frame>,
     frame_bytes: usize,
     /// The bitrate at which the take grows.
     pub bitrate: Rate,
     /// When the take's latest loss of a replica was noticed.
     pub lost_at: Time,
+    /// When the rescue that followed that loss could begin.
+    began_at: Time,
     /// The bitrate at which the camera sends the frames of a rescue too.
     pub help: Rate,
     /// The turn at which a frame of the take was last ordered.
@@ -57,15 +60,18 @@ pub(super) struct ReplicationJob {
 
 impl ReplicationJob {
     pub fn new(take: &TakeState, class: Class, to: RelayId, frames: FrameSet) -> Self {
+        // A rescue takes in any unsaved frames that lie between saved ones. Those can wait.
+        let chains_end = if class == Class::Rescue { take.manifest.settled } else { Frame::MAX };
         Self {
             key: take.manifest.key(),
             class,
             to,
             frames,
-            chains_from: take.chains_from().unwrap_or(Frame::MAX),
+            chains: take.chains_from().map_or(0..0, |from| from..chains_end),
             frame_bytes: take.frame_bytes,
             bitrate: take.bitrate(),
             lost_at: take.rescue.lost_at,
+            began_at: take.rescue.began_at.unwrap_or_default(),
             help: take.rescue.help,
             served_turn: take.served_turn,
         }
@@ -112,7 +118,10 @@ impl ReplicationJob {
         let may_skip = self.frames.run_count() <= params().max_holes;
         let is_helping = matches!(self.class, Class::Third { is_helping: true, .. });
         let from_newest = self.frames.iter().rev().take_while(move |_| may_skip && is_helping);
-        let chains = self.frames.runs().flat_map(|run| run.start.max(self.chains_from)..run.end);
+        let chains = self
+            .frames
+            .runs()
+            .flat_map(|run| run.start.max(self.chains.start)..run.end.min(self.chains.end));
         let can_catch_up = may_skip && rate > self.bitrate;
         from_newest.chain(chains.take_while(move |_| can_catch_up)).chain(self.frames.iter())
     }
@@ -156,10 +165,10 @@ impl ReplicationQueue {
         self.recent_rescues(now).filter(move |_| has_hope)
     }
 
-    /// The rescues that follow a recent loss.
+    /// The rescues that began recently.
     pub fn recent_rescues(&self, now: Time) -> impl Iterator<Item = &ReplicationJob> {
         let is_recent =
-            move |job: &&ReplicationJob| now - job.lost_at < params().repair_priority_time;
+            move |job: &&ReplicationJob| now - job.began_at < params().repair_priority_time;
         self.of_class(Class::Rescue).filter(is_recent)
     }
 
@@ -194,7 +203,7 @@ impl ReplicationQueue {
         let saving_rank = self.saving_rank(now, outbox.rate());
         if is_late {
             // Saving has stopped, so no frame is waiting for its chains.
-            self.jobs.iter_mut().for_each(|job| job.chains_from = Frame::MAX);
+            self.jobs.iter_mut().for_each(|job| job.chains = 0..0);
         }
         while outbox.has_room() {
             let is_savings_turn =

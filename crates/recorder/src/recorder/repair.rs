@@ -57,7 +57,10 @@ impl Planner<'_> {
         let Some(ReplicaCounts { single, shared }) = self.replica_counts(take) else { return };
         let at_risk = take.on_replica_counts(self.now, single);
         let before = queue.jobs.len();
-        queue.jobs.extend(self.job(take, Class::Rescue, at_risk, None));
+        let began_at = *take.rescue.began_at.get_or_insert(self.now);
+        let rescue = self.job(take, Class::Rescue, at_risk, None);
+        take.rescue.began_at = rescue.is_some().then_some(began_at);
+        queue.jobs.extend(rescue);
         if self.redundancy == Redundancy::Three {
             for (other, frames) in shared {
                 *queue.shared_bytes.entry(other).or_default() += frames.len() * take.frame_bytes;

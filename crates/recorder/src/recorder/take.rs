@@ -231,7 +231,11 @@ impl TakeState {
         self.lacking_copy = single.len();
         let saved = single.before(self.manifest.saved.end());
         self.rescue.update(now, &saved, self.frame_bytes, self.bitrate());
-        if self.chains_from().is_some() { saved } else { single }
+        let at_risk = if self.chains_from().is_some() { saved } else { single };
+        if at_risk.is_empty() {
+            self.rescue.lost_at = now;
+        }
+        at_risk
     }
 
     /// The manifest, if it is time to write it.

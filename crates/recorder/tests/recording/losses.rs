@@ -177,3 +177,57 @@ fn saving_goes_on_while_the_camera_helps_with_a_long_rescue() {
     assert!(site.on_disk(1).len() < 90 * FPS, "the rescue is over too soon to show anything");
     assert!(site.saved().len() >= saved + FPS);
 }
+
+/// The situation of trial 5000010209.
+#[test]
+fn the_camera_ends_a_rescue_in_time_that_the_last_holder_alone_could_not() {
+    let left_after_ten_seconds = |helping| {
+        let mut site = Site::new(2);
+        site.helping = helping;
+        site.run(30.0);
+        let saved = site.saved();
+        site.wipe(1);
+        site.start(1);
+        site.grant(THIN);
+        site.run(10.0);
+        saved.without(&site.on_disk(1)).len()
+    };
+    assert!(left_after_ten_seconds(false) > 10 * FPS, "the holder needs no help");
+    assert_eq!(left_after_ten_seconds(true), 0);
+}
+
+/// The situation of trial 4000900243: a relay returns empty and gets live frames at once, so all
+/// that the camera could not save meanwhile is a hole among them.
+#[test]
+fn a_rescue_does_not_wait_behind_a_long_backlog_of_unsaved_frames() {
+    let mut site = Site::new(2);
+    site.run(5.0);
+    let saved = site.saved();
+    site.wipe(1);
+    site.run(20.0);
+    let backlog = FrameSet::from(saved.end()..site.frames);
+    site.start(1);
+    site.grant(THIN);
+    site.run(8.0);
+    let returned = site.on_disk(1);
+    let is_hole = returned.end() > backlog.end() && backlog.without(&returned).len() > 10 * FPS;
+    assert!(is_hole, "there is no backlog among the live frames: {returned:?}");
+    assert_eq!(saved.without(&returned), FrameSet::default());
+}
+
+/// The situation of trial 5000022033: egress is below the take's bitrate, so saving never catches up.
+#[test]
+fn an_ingest_that_cannot_keep_up_gives_saved_frames_their_third_replica_first() {
+    let mut site = Site::new(3);
+    site.kill(2);
+    site.run(8.0);
+    let saved = site.saved();
+    site.trunk = false;
+    site.start(2);
+    site.grant(THIN * 0.7);
+    site.relays[1].recorder.as_mut().unwrap().set_egress(Rate::mbps(0.001));
+    site.run(30.0);
+    assert!(site.saved().len() + 10 * FPS < site.frames as usize, "saving has kept up");
+    assert!(site.saved().len() > saved.len() + 3 * FPS, "saving has stopped");
+    assert_eq!(saved.without(&site.on_disk(2)), FrameSet::default());
+}
