@@ -75,6 +75,7 @@ test:
 
 ## The lints and the quick tests, for before each commit.
 check: style test-binaries
+	scripts/need.sh ffmpeg:ffmpeg
 	scripts/test.sh quick
 	npm --prefix web test -- --project unit
 
