@@ -51,6 +51,17 @@ impl DelayTracker {
         self.base.push(now - params().base_delay_window + HINT_LIFETIME, delay);
     }
 
+    /// A packet's one-way `delay`, less its own `service` time at the bottleneck. A busy thin link
+    /// carries only full packets, whose tens of milliseconds would otherwise raise the base delay
+    /// again and again. The service time is an estimate, so it never lowers the base delay.
+    pub fn without_service(&self, delay: TimeDelta, service: TimeDelta) -> TimeDelta {
+        match self.base() {
+            // A shorter one is within the jitter that every use of the base delay allows for.
+            Some(base) if service > params().jitter => (delay - service).max(base).min(delay),
+            _ => delay,
+        }
+    }
+
     /// Notes the one-way delay of a packet, and that of the feedback which reported it.
     pub fn on_delays(&mut self, now: Time, forward: TimeDelta, backward: TimeDelta) {
         self.base.push(now, forward - self.drift);

@@ -29,7 +29,8 @@ impl<T: Clone> Sender<T> {
         while let Some((packet, fate)) = self.history.pop_decided(feedback) {
             self.on_fate(now, &packet, fate);
             if let Fate::Arrived(arrived) = fate {
-                let delay = arrived - packet.sent;
+                let service = self.capacity().time_for(packet.bytes.into());
+                let delay = self.delays.without_service(arrived - packet.sent, service);
                 min_delay = Some(min_delay.map_or(delay, |min| min.min(delay)));
             }
         }

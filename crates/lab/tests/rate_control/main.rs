@@ -84,6 +84,14 @@ fn a_clock_that_gains_is_not_taken_for_a_queue() {
 }
 
 #[test]
+fn the_queue_on_a_busy_thin_link_does_not_creep() {
+    let trace = alone(&link(&[(0, 2.0), (3, 0.375)]), &mut Ours::new(1.0));
+    let [early, late] = [5000..10_000, 25_000..END_MS].map(|ms| trace.queue_p95_ms(ms));
+    println!("p95 queue at 375 kbit/s: {early:.0} ms, and later {late:.0}");
+    assert!(late < early + 10.0);
+}
+
+#[test]
 fn a_deep_buffer_is_kept_short() {
     let link = Link { buffer: TimeDelta::ms(2000), ..link(&[(0, 10.0)]) };
     assert!(compare("p95 queue in ms, of 2,000", &link, |it| it.queue_p95_ms(0..END_MS)) < 30.0);
