@@ -304,3 +304,12 @@ test("the buffer keeps a chain for as long as it can be needed, and no longer", 
   units.advance(129);
   expect(units.chain(BASE, 7)).toBeUndefined();
 });
+
+test("a track's units go once the picture has reached its next keyframe", () => {
+  const units = new UnitBuffer(512);
+  for (let frame = 0; frame < 20; frame++) stock(units, frame);
+  units.advance(15);
+  expect(units.chain(BASE, 15)).toBeDefined();
+  units.advance(17);
+  expect([units.get(BASE, 12), units.chain(BASE, 17)?.length]).toEqual([undefined, 2]);
+});

@@ -9,7 +9,7 @@ use std::sync::LazyLock;
 use panorelay_media::Picture;
 use serde::{Deserialize, Serialize};
 
-use crate::drawing::Texture;
+use crate::texture::Texture;
 
 /// Cells around the horizon.
 pub const COLUMNS: usize = 48;

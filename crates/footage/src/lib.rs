@@ -14,6 +14,7 @@ mod files;
 mod footage;
 mod prepare;
 pub mod rival;
+mod texture;
 pub mod view;
 
 pub use footage::{Footage, Levels, Manifest, Payloads};

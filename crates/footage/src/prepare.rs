@@ -9,19 +9,21 @@ use panorelay_media::{Advance, Codec, Decoder, Format, Picture, Settings, Source
 use panorelay_proto::catalog::Catalog;
 use panorelay_proto::sphere::{Layout, Projection, Tile};
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::{Frame, Level, TakeId, Track, Unit};
+use panorelay_proto::unit::{Frame, Level, MAX_CHAIN_FRAMES, TakeId, Track, Unit};
 use panorelay_proto::units::{Rate, Time};
 use rayon::prelude::*;
 
 use crate::cells::{Errors, POINTS, Reference};
 use crate::clip::Clip;
-use crate::drawing::{Spot, Texture};
+use crate::drawing::Spot;
 use crate::footage::StoredFrame;
+use crate::texture::Texture;
 use crate::{Error, Footage, Manifest};
 
-/// The loop lasts at least this long. Looping costs each track up to one keyframe that a live
-/// camera would not send.
+/// Looping costs each track up to one keyframe that a live camera would not send. So the loop lasts
+/// at least this long, and at least so many of the usual keyframe intervals.
 const SHORTEST_LOOP_S: f64 = 8.0;
+const SHORTEST_LOOP_INTERVALS: f64 = 1.5;
 
 /// Encodes a clip as a camera with this format and codec would, and stores it in a folder. `progress` hears
 /// how many frames are done, and how many there will be at least.
@@ -42,17 +44,21 @@ pub fn prepare(
     let take = encoder.take().clone();
     let mut scorer = Scorer::new(&take)?;
     let settling = clip.settling_frames() as Frame;
-    let loop_frames =
-        ((SHORTEST_LOOP_S * clip.fps) as usize).next_multiple_of(clip.period()) as Frame;
+    let mut loop_frames = 0;
 
-    // Each track loops to its first keyframe after settling. One that is late with it, or never
-    // sends another, loops to its last one before.
+    // Each track loops to its first keyframe after settling, or to its last if it sends no more.
     let mut loop_starts: Vec<Frame> = vec![0; take.track_count()];
     let (mut frames, mut payloads, mut cpu) = (Vec::new(), Vec::new(), Duration::ZERO);
     for frame in 0.. {
-        let end =
-            loop_starts.iter().fold(settling, |latest, &start| latest.max(start)) + loop_frames;
-        if frame == end {
+        let interval = usual_keyframe_interval(&frames);
+        let shortest = (SHORTEST_LOOP_S * clip.fps).max(SHORTEST_LOOP_INTERVALS * interval);
+        loop_frames = loop_frames.max((shortest as usize).next_multiple_of(clip.period()) as Frame);
+        let latest_start = |&start: &Frame| match start < settling {
+            true if frame < settling + MAX_CHAIN_FRAMES => frame.max(settling),
+            _ => start,
+        };
+        let end = loop_starts.iter().map(latest_start).max().unwrap_or(0) + loop_frames;
+        if frame >= end {
             break;
         }
         progress(frame, end);
@@ -63,7 +69,7 @@ pub fn prepare(
         let mut stored = vec![None; take.track_count()];
         for Unit { header, bytes } in &units {
             let start = &mut loop_starts[header.track.index()];
-            if header.parent.is_none() && *start < settling && frame < 2 * settling {
+            if header.parent.is_none() && *start < settling {
                 *start = frame;
             }
             stored[header.track.index()] = Some((*header, payloads.len()));
@@ -97,6 +103,23 @@ pub fn prepare(
     footage.store_payloads(&payloads)?;
     footage.store(folder)?;
     Ok(footage)
+}
+
+/// The mean of the tracks' longest intervals between keyframes so far, weighted by keyframes' sizes.
+fn usual_keyframe_interval(frames: &[StoredFrame]) -> f64 {
+    let (mut weighted, mut weights) = (0.0, f64::MIN_POSITIVE);
+    for track in 0..frames.first().map_or(0, |frame| frame.units.len()) {
+        let (mut keyframe, mut longest, mut size) = (0, 0, 0);
+        for (header, _) in frames.iter().filter_map(|frame| frame.units[track]) {
+            longest = longest.max(header.frame - keyframe);
+            if header.parent.is_none() {
+                (keyframe, size) = (header.frame, header.size);
+            }
+        }
+        weighted += f64::from(longest) * f64::from(size);
+        weights += f64::from(size);
+    }
+    weighted / weights
 }
 
 /// A clip, as the encoder's source.

@@ -9,7 +9,7 @@ use panorelay_media::{
     SphereEncoder, stamp,
 };
 use panorelay_proto::sphere::{Layout, Projection, Tile};
-use panorelay_proto::unit::{Frame, Level, MAX_CHAIN_FRAMES, TakeId, Track, Unit};
+use panorelay_proto::unit::{Frame, Level, TakeId, Track, Unit};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 const CODECS: [Codec; 2] = [Codec::H264, Codec::Av1];
@@ -160,7 +160,7 @@ fn keyframes_sizes_and_quality_follow_a_camera_that_walks_stops_and_walks_on() {
     assert!(starting < 3.0, "{starting} times the bitrate in the second in which it walks on");
     for units in take.tracks().map(|name| run.track(name)) {
         let reach = |frame: usize| frame as Frame - chain(&units, frame)[0].header.frame;
-        assert!((0..900).all(|frame| reach(frame) < MAX_CHAIN_FRAMES));
+        assert!((0..900).all(|frame| reach(frame) < 128));
     }
     let base = run.track(Track::BASE);
     let seconds = |units: &[&Unit]| {

@@ -17,8 +17,10 @@ const BASE_REACHES: Frame = 4;
 /// However odd a camera's frame rate or numbering, no track spans more frames than this.
 const MAX_FRAMES: Frame = 2 * MAX_CHAIN_FRAMES;
 /// However large a camera's units, the cache holds no more than this much of its declared rate.
-const MAX_CONTENT: TimeDelta = TimeDelta::ms(12_000);
+const MAX_CONTENT: TimeDelta = TimeDelta::ms(20_000);
 
+/// How many frames a track's mean size is averaged over.
+const FRAMES_AVERAGED: u32 = 128;
 /// How many of the base's keyframes their mean size is averaged over.
 const KEYFRAMES_AVERAGED: u32 = 16;
 /// A keyframe's size in mean frames, on footage taken at a walk. Keyframes are seconds apart, so no
@@ -267,7 +269,7 @@ impl TrackBuffer {
         if parent.is_none() && frame == self.keyframes[0] {
             self.keyframe_bytes = size;
         }
-        self.counted = (self.counted + 1).min(MAX_CHAIN_FRAMES);
+        self.counted = (self.counted + 1).min(FRAMES_AVERAGED);
         self.mean_bytes += (size as f32 - self.mean_bytes) / self.counted as f32;
         true
     }

@@ -13,7 +13,7 @@ pub type Frame = u32;
 pub const MAX_UNIT_BYTES: u32 = 4 << 20;
 
 /// The farthest that a unit may lie from its keyframe. It bounds every cache and every chain.
-pub const MAX_CHAIN_FRAMES: Frame = 128;
+pub const MAX_CHAIN_FRAMES: Frame = 512;
 
 /// One unbroken run of a camera in a call. A later take has a larger number, below 2^53.
 #[derive(

@@ -12,6 +12,7 @@ const MAX_BYTES = 160 << 20;
 export class UnitBuffer {
   private readonly frames = new Map<number, Map<number, Unit>>();
   private bytes = 0;
+  private advancedTo = -1;
 
   constructor(private readonly maxChainFrames: number) {}
 
@@ -40,10 +41,20 @@ export class UnitBuffer {
 
   /** Drops what no chain to `frame` or a later one can hold. */
   advance(frame: number): void {
-    for (const [old, units] of this.frames) {
-      if (old >= frame - this.maxChainFrames) continue;
-      for (const unit of units.values()) this.bytes -= unit.bytes.length;
-      this.frames.delete(old);
+    const restarted = [];
+    for (const [at, units] of this.frames) {
+      if (at <= this.advancedTo || at > frame) continue;
+      for (const unit of units.values()) if (unit.parent === null) restarted.push(unit);
+    }
+    this.advancedTo = frame;
+    for (const [at, units] of this.frames) {
+      const dropped = at < frame - this.maxChainFrames ? [...units.values()] : [];
+      for (const keyframe of restarted) {
+        const unit = units.get(keyframe.track);
+        if (unit && at < keyframe.frame) dropped.push(unit);
+      }
+      for (const unit of dropped) if (units.delete(unit.track)) this.bytes -= unit.bytes.length;
+      if (units.size === 0) this.frames.delete(at);
     }
   }
 }

@@ -17,7 +17,7 @@ use std::slice::from_raw_parts;
 use libaom_sys as sys;
 use panorelay_proto::unit::Frame;
 
-use super::{Coded, Encoder, Layers, gather, mse_of};
+use super::interface::{Coded, Encoder, Layers, gather, mse_of};
 use crate::{Error, Picture, Size};
 
 /// What is set beyond libaom's real-time defaults, by the names that `aomenc` gives them.

@@ -13,7 +13,7 @@ use openh264_sys2::{self as sys, API, DynamicAPI, ISVCEncoder, ISVCEncoderVtbl, 
 
 use panorelay_proto::unit::Frame;
 
-use super::{Coded, Encoder, Layers, MAX_QP, gather, mse_of};
+use super::interface::{Coded, Encoder, Layers, MAX_QP, gather, mse_of};
 use crate::{Error, Picture, Size};
 
 /// BT.709, as H.264 numbers primaries, transfer curves and matrices.

@@ -9,6 +9,8 @@ use crate::Codec;
 const MAX_BASE_SHARE: f64 = 0.25;
 /// A level that is being sent stays until it has this much less than it needed to start.
 const HYSTERESIS: f64 = 0.8;
+/// Plain tiles get all that is due to them once their level leaves so many quantiser steps unspent.
+const AMPLE_SPARE_QP: f64 = 2.0;
 
 /// The whole sphere's bitrate for the base and then each level, lowest first. A level that is left
 /// out has 0.
@@ -40,8 +42,17 @@ pub(crate) fn fit(nominal: Ladder, available: Rate, before: Ladder) -> Ladder {
 /// The finest quantiser of the base or a level. The highest level that is sent has the finest of all.
 pub(crate) fn min_qp(ladder: &Ladder, rung: usize, codec: Codec) -> f64 {
     let levels_above = ladder[rung + 1..].iter().filter(|&&rate| rung > 0 && rate > Rate::ZERO);
-    let finest = if codec == Codec::Av1 { params().av1_min_qp } else { params().min_qp };
-    finest + params().level_qp * levels_above.count() as f64
+    finest_qp(codec) + params().level_qp * levels_above.count() as f64
+}
+
+/// How much finer than its level's `qp` a plain tile is quantised. That is paid for only with bitrate
+/// that the level would leave unspent, `spare_qp` steps' worth: taken from other tiles, it loses.
+pub(crate) fn plain_qp(qp: f64, spare_qp: f64, codec: Codec) -> f64 {
+    params().plain_share * (qp - finest_qp(codec)) * (spare_qp / AMPLE_SPARE_QP).min(1.0)
+}
+
+fn finest_qp(codec: Codec) -> f64 {
+    if codec == Codec::Av1 { params().av1_min_qp } else { params().min_qp }
 }
 
 #[cfg(test)]

@@ -38,6 +38,8 @@ const GOLDEN_RATIO: f64 = 0.618_033_988_749_895;
 const USUAL_QP: [f64; 4] = [46.0, 44.0, 38.0, 32.0];
 /// A keyframe of the base may exceed what rate control aims at by this factor before it is redone.
 const KEYFRAME_TOLERANCE: f64 = 1.25;
+/// A tile is wholly plain if the sphere's mean tile has this many times its detail.
+const PLAIN_RATIO: f64 = 2.5;
 /// Frames over which each track's time is averaged, and measurements of the base's error in a tile.
 const WORK_FRAMES: f64 = 16.0;
 const BASE_MEASUREMENTS: f64 = 3.0;
@@ -205,14 +207,16 @@ impl SphereEncoder {
             let max_keyframe_bytes = bytes * frames * KEYFRAME_TOLERANCE;
             if bytes > 0.0 {
                 let qp = controller.next_qp(bytes, ladder::min_qp(&self.ladder, rung, self.codec));
-                orders[rung] = Some(Order { frame, qp, max_keyframe_bytes });
+                let plain_qp = ladder::plain_qp(qp, controller.spare_qp(bytes), self.codec);
+                orders[rung] = Some(Order { frame, qp, plain_qp, max_keyframe_bytes });
             }
         }
         // The slowest go first, so that no thread is left alone with a long job at the end.
         let mut slots: Vec<_> = self.slots.iter().filter(|slot| slot.is_allowed).collect();
         slots.sort_by(|a, b| b.work_s.value.total_cmp(&a.work_s.value));
         for slot in slots {
-            if let Some(order) = orders[slot.rung] {
+            if let Some(mut order) = orders[slot.rung] {
+                order.plain_qp *= slot.track.tile().map_or(0.0, |(tile, _)| self.plainness(tile));
                 slot.worker.submit(Job { raw: raw.clone(), order, done: done.clone() }, &self.pool);
             }
         }
@@ -256,6 +260,14 @@ impl SphereEncoder {
         let times = self.slots.iter().map(|slot| slot.work_s.value);
         let shared = times.clone().sum::<f64>() / self.pool.current_num_threads() as f64;
         times.fold(shared, f64::max)
+    }
+
+    /// How little detail a tile has, by the base's error over it: 0 with the sphere's mean or more,
+    /// and 1 with [`PLAIN_RATIO`] times less.
+    fn plainness(&self, tile: Tile) -> f64 {
+        let detail = |mse: &Mean| mse.value + 1.0;
+        let mean = self.base_mse.iter().map(detail).sum::<f64>() / self.base_mse.len() as f64;
+        (mean / detail(&self.base_mse[tile.index()])).log(PLAIN_RATIO).clamp(0.0, 1.0)
     }
 
     fn paint(&mut self, source: &dyn Source, captured: Time) -> RawFrame {

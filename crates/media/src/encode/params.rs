@@ -20,7 +20,7 @@ panorelay_proto::params! {
         /// The finest quantiser of the highest level, in a frame that no other is predicted from.
         min_qp: f64 = 19.0,
         /// The same for AV1, whose deeper layers on still footage quantise references more finely.
-        av1_min_qp: f64 = 24.0,
+        av1_min_qp: f64 = 22.0,
         /// How much coarser that limit is for each level further down. As with a capped CRF, easy
         /// footage then gets a cheaper ladder, whose low level has keyframes that thin links can take.
         level_qp: f64 = 9.0,
@@ -30,6 +30,9 @@ panorelay_proto::params! {
         lowest_layer_qp: f64 = 1.0,
         /// How much finer again a tile's keyframe is quantised if all of it stays in place.
         still_keyframe_qp: f64 = 3.0,
+        /// How far a plain tile's quantiser moves from its level's toward the finest. As in x264's
+        /// adaptive quantisation: steam and sky show blocks that the same error would not in gravel.
+        plain_share: f64 = 0.45,
         /// What a picture's pixels cost, as a mean squared error, when its keyframe has a quantiser
         /// of 33. At half the width and height it is half. Higher makes pictures smaller and less blocky.
         pixel_price: f64 = 32.0,
@@ -43,10 +46,9 @@ panorelay_proto::params! {
         chain_keyframes: f64 = 4.0,
         /// The same for the base, whose chain every joining viewer waits for.
         base_chain_keyframes: f64 = 3.0,
-        /// The most frames from one keyframe of a tile to its next.
-        max_keyframe_interval: Frame = 128,
-        /// The same for the base.
-        base_max_keyframe_interval: Frame = 128,
+        /// The most frames of the lowest temporal layer from one keyframe to the next. A viewer that
+        /// enters the track decodes them all.
+        max_chain_units: Frame = 32,
         /// A keyframe of the base has at most this much of the base's bitrate, since no viewer sees
         /// a new picture while it is on its way.
         base_keyframe: TimeDelta = TimeDelta::ms(700),

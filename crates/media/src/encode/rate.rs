@@ -66,6 +66,11 @@ impl RateController {
         self.qp
     }
 
+    /// How many steps finer the quantiser could be within `target_bytes`, if its limit allowed that.
+    pub fn spare_qp(&self, target_bytes: f64) -> f64 {
+        (self.qp - steps_between(self.long.value, target_bytes)).max(0.0)
+    }
+
     /// The bytes a frame that the whole sphere is expected to have at the present quantiser.
     pub fn expected_bytes(&self) -> f64 {
         self.long.value / complexity(1.0, self.qp)

@@ -16,7 +16,7 @@ const TURN_FRAMES: Frame = 16;
 /// three times as many.
 const FIRST_INTERVAL: Frame = 16;
 /// However low the frame rate, keyframes are no more seconds apart: a relay's cache must hold a chain.
-const MAX_INTERVAL_S: f64 = 8.0;
+const MAX_INTERVAL_S: f64 = 18.0;
 /// Temporal layers on moving footage. Deeper hierarchies cost more than their shorter chains save.
 const MOVING_LAYERS: Layers = Layers(3);
 /// A track gets the deepest hierarchy if this share of its detail stays in place.
@@ -58,6 +58,8 @@ pub(crate) struct Order {
     pub frame: Frame,
     /// The level's quantiser: that of a frame from which no other is predicted.
     pub qp: f64,
+    /// How much finer than that the track is quantised from its next keyframe on, for being plain.
+    pub plain_qp: f64,
     /// The most bytes that a keyframe may have.
     pub max_keyframe_bytes: f64,
 }
@@ -137,7 +139,7 @@ impl TrackEncoder {
         }
         let mut gop = match last {
             Some(gop) if !self.needs_keyframe(&gop, source, order) => gop,
-            last => self.begin(last, source, order.frame, qp)?,
+            last => self.begin(last, source, Order { qp, ..order })?,
         };
 
         let mut picture = source;
@@ -183,12 +185,14 @@ impl TrackEncoder {
             return age >= FIRST_INTERVAL && is_turn(2 * FIRST_INTERVAL);
         }
         // Tracks whose chains would outlast the longest interval take turns over all of it.
-        let (longest, limit) = (self.max_interval(), self.chain_limit(gop));
+        let (longest, limit) = (self.max_interval(gop), self.chain_limit(gop));
         let would_last = gop.chain_bytes * f64::from(longest) < limit * f64::from(age);
         if age >= longest || (would_last && age >= TURN_FRAMES && is_turn(longest)) {
             return true;
         }
-        let is_spent = gop.chain_bytes >= limit;
+        // A deep hierarchy would predict moving footage from frames that are seconds old.
+        let has_moved = gop.layers > MOVING_LAYERS && self.stillness < STILL / 2.0;
+        let is_spent = has_moved || gop.chain_bytes >= limit;
         (is_turn(TURN_FRAMES) && (is_spent || source.size() != gop.source_size))
             || (is_turn(RESIZING_FRAMES) && (order.qp - gop.keyframe_qp).abs() >= RESIZING_QP)
     }
@@ -202,10 +206,11 @@ impl TrackEncoder {
             * if is_base { params.base_chain_keyframes } else { params.chain_keyframes }
     }
 
-    fn max_interval(&self) -> Frame {
-        let (params, is_base) = (params(), self.config.is_base);
-        let frames =
-            if is_base { params.base_max_keyframe_interval } else { params.max_keyframe_interval };
+    /// The most frames in a group. A deep hierarchy reaches far with few units, but the base does
+    /// not use that: its chain is what a standby and a second home are sent.
+    fn max_interval(&self, gop: &Gop) -> Frame {
+        let layers = if self.config.is_base { MOVING_LAYERS } else { gop.layers };
+        let frames = params().max_chain_units * layers.period();
         frames.min((MAX_INTERVAL_S * self.config.fps) as Frame).clamp(TURN_FRAMES, MAX_CHAIN_FRAMES)
     }
 
@@ -219,8 +224,7 @@ impl TrackEncoder {
         &mut self,
         last: Option<Gop>,
         source: &Picture,
-        frame: Frame,
-        qp: f64,
+        Order { frame, qp, plain_qp, .. }: Order,
     ) -> Result<Gop, Error> {
         let Config { codec, fps, density, .. } = self.config;
         let is_still = self.stillness >= STILL;
@@ -233,7 +237,7 @@ impl TrackEncoder {
             resolution::choose(
                 source,
                 codec,
-                qp - layer_offset(layers, is_still, 0) - self.keyframe_offset(),
+                qp - layer_offset(layers, is_still, 0) - self.keyframe_offset() - plain_qp,
                 weight,
             )
         };
@@ -243,7 +247,7 @@ impl TrackEncoder {
                 resolution.size.area() as f64 / last.scaled.size().area() as f64;
         }
         let area = resolution.size.area() as f64 / source.size().area() as f64;
-        let qp_offset = params().scaled_qp * (area / density).log2();
+        let qp_offset = params().scaled_qp * (area / density).log2() - plain_qp;
         let suits = |gop: &Gop| (gop.layers, gop.resolution.size) == (layers, resolution.size);
         let (encoder, scaled) = match last.filter(suits) {
             Some(gop) => (gop.encoder, gop.scaled),
@@ -289,7 +293,7 @@ impl TrackEncoder {
         let natural = 2.0 * self.chain_limit(gop) / self.inter_bytes.value;
         let interval = match self.config.keyframe_interval {
             Some(frames) => f64::from(frames),
-            None => natural.clamp(TURN_FRAMES.into(), self.max_interval().into()),
+            None => natural.clamp(TURN_FRAMES.into(), self.max_interval(gop).into()),
         };
         let keyframe_share = (gop.keyframe_bytes - self.inter_bytes.value).max(0.0) / interval;
         let (Resolution { size, loss }, mse) = (gop.resolution, self.coded_mse.value);

@@ -22,6 +22,7 @@ use self::avi::{RawFrame, Reader, Streams};
 use self::fisheye::Stitcher;
 use self::jitter_buffer::JitterBuffer;
 pub use self::probe::Probe;
+use self::probe::USUAL_FPS;
 pub use self::push::{Container, Push};
 use crate::ffmpeg::Ffmpeg;
 use crate::remap::Remap;
@@ -41,8 +42,6 @@ const GAP: Duration = Duration::from_millis(250);
 const QUEUED_FRAMES: usize = 4;
 /// How far from 2:1 a picture may be, as some cameras round their sizes to whole macroblocks.
 const SHAPE_TOLERANCE: f64 = 0.01;
-/// What is assumed of an input whose frame rate is not known.
-const USUAL_FPS: f64 = 30.0;
 /// For an input that cannot be probed, because it can be opened only once: converts by each frame's
 /// own tags.
 const COLOURS_BY_TAGS: &str = "scale=out_color_matrix=bt709:out_range=tv";

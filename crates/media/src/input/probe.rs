@@ -6,9 +6,10 @@ use std::process::{Child, Command, Stdio};
 
 use serde_json::Value;
 
-use super::USUAL_FPS;
 use crate::{Error, Size};
 
+/// What is assumed of an input whose frame rate is not known.
+pub(super) const USUAL_FPS: f64 = 30.0;
 /// Converts the range, and RGB. The matrix of YUV pictures is left alone.
 const AS_BT709: &str = "scale=in_color_matrix=bt709:out_color_matrix=bt709:out_range=tv";
 /// From PQ or HLG, with the reference white of ITU-R BT.2408.

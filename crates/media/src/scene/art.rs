@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use fontdue::{Font, FontSettings};
 use glam::{Vec2, Vec3, vec2};
 
-use super::hall::{ARCH, BAY, BAYS, HALF_WIDTH, WALL_HEIGHT};
+use super::dimensions::{ARCH, BAY, BAYS, HALF_WIDTH, WALL_HEIGHT};
 use super::texture::{Canvas, Colour, Sheet, rgb};
 
 const IRON: Colour = rgb(0x1f3a3d);

@@ -12,25 +12,16 @@ use glam::{Vec2, Vec3, vec2};
 use rayon::prelude::*;
 
 use super::art;
+use super::dimensions::{ARCH, BAY, BAYS, HALF_WIDTH, WALL_HEIGHT};
 use super::texture::{Colour, OPACITY, Sheet, Texel, rgb, texel};
 use crate::picture::mix;
 
-/// From the middle of the hall to a wall, in metres. Also the radius of the vault.
-pub const HALF_WIDTH: f32 = 3.5;
-/// From the floor to where the vault starts.
-pub const WALL_HEIGHT: f32 = 3.75;
-/// From one arch to the next.
-pub const BAY: f32 = 6.0;
-/// The hall repeats after so many bays.
-pub const BAYS: usize = 4;
 const EYE_HEIGHT: f32 = 1.7;
 /// Haze hides all that is further off.
 const SIGHT: f32 = 66.0;
 const HAZE: Colour = rgb(0xfdf1dc);
 /// How many times a surface's resolution is halved, across the hall and along it.
 const HALVINGS: [usize; 2] = [6, 9];
-/// An arch's width and height.
-pub const ARCH: Vec2 = vec2(2.0 * HALF_WIDTH, WALL_HEIGHT + HALF_WIDTH);
 /// The eye's place on an arch.
 const EYE: Vec2 = vec2(HALF_WIDTH, ARCH.y - EYE_HEIGHT);
 /// How finely the directions of the cross-section are told apart, for [`Hall::ironwork`].

@@ -1,6 +1,7 @@
 //! The built-in scene: an endless walk down a glass-roofed hall, with footsteps and a chime.
 
 mod art;
+mod dimensions;
 mod hall;
 mod texture;
 
@@ -9,7 +10,8 @@ use std::f64::consts::TAU;
 use panorelay_proto::sphere::Tile;
 use rayon::prelude::*;
 
-use self::hall::{BAY, BAYS, HALL, Ray};
+use self::dimensions::{BAY, BAYS};
+use self::hall::{HALL, Ray};
 use crate::format::directions;
 use crate::sound::{self, Sample};
 use crate::{Advance, Error, Format, Picture, Source};

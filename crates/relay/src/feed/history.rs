@@ -32,9 +32,9 @@ impl SendHistory {
 
     /// The same for what [`Self::covered`] looks at.
     pub fn prefetch_tile(&self, tile: Tile) {
-        prefetch(
-            &self.sent[Track::of(tile, Level::Low).index()..=Track::of(tile, Level::Top).index()],
-        );
+        for level in Level::ALL {
+            prefetch(self.sent[Track::of(tile, level).index()].newest());
+        }
     }
 
     pub fn has(&self, id: UnitId) -> bool {
