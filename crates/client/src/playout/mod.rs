@@ -15,7 +15,7 @@ use panorelay_cc::{Assembler, BadUnit};
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Level, TakeId, Track, Unit, UnitId};
-use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Due, Fragment, Limits, Partial, Start, Stop, View};
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +27,8 @@ use self::jitter_buffer::JitterBuffer;
 const PACKET_BYTES: usize = 1400;
 /// A modest link carries this many times the base's bitrate.
 const LINK_OVER_BASE: f64 = 6.0;
+/// The time over which the bitrate that arrives is measured.
+const THROUGHPUT_WINDOW: TimeDelta = TimeDelta::ms(2000);
 
 /// The playout delay that a page asks for. Either way it follows the link's jitter.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,12 +71,31 @@ pub struct Picture {
     pub levels: Vec<Option<Level>>,
 }
 
+/// The bitrate of the media that arrived in the last whole [`THROUGHPUT_WINDOW`].
+#[derive(Debug, Default)]
+struct Throughput {
+    rate: Rate,
+    /// When the present window began, and the bytes since.
+    since: Time,
+    bytes: usize,
+}
+
+impl Throughput {
+    fn add(&mut self, now: Time, bytes: usize) {
+        if now - self.since >= THROUGHPUT_WINDOW {
+            *self = Self { rate: Rate::of(self.bytes, now - self.since), since: now, bytes: 0 };
+        }
+        self.bytes += bytes;
+    }
+}
+
 /// A viewer's assembly and playout.
 #[derive(Debug)]
 pub struct Playout {
     settings: Settings,
     head: Head,
     assembler: Assembler,
+    received: Throughput,
     buffer: Option<JitterBuffer>,
     rtt: TimeDelta,
     inter_region_delay: TimeDelta,
@@ -83,8 +104,8 @@ pub struct Playout {
 impl Playout {
     /// A playout with nothing to show yet.
     pub fn new(settings: Settings) -> Self {
-        let (head, assembler, buffer, rtt, inter_region_delay) = Default::default();
-        Self { settings, head, assembler, buffer, rtt, inter_region_delay }
+        let (head, assembler, received, buffer, rtt, inter_region_delay) = Default::default();
+        Self { settings, head, assembler, received, buffer, rtt, inter_region_delay }
     }
 
     /// Notes the RTT to the edge, and how long media takes to reach the edge from another region.
@@ -121,6 +142,7 @@ impl Playout {
         now: Time,
         fragment: &Fragment<'_>,
     ) -> Result<Option<Unit>, BadUnit> {
+        self.received.add(now, fragment.len as usize);
         let header = &fragment.header;
         let Some(buffer) = self.buffer.as_mut().filter(|it| it.take.id == header.take) else {
             return Ok(None);
@@ -139,7 +161,9 @@ impl Playout {
     /// The picture to show now, if there is a new one.
     pub fn poll(&mut self, now: Time) -> Option<Picture> {
         let buffer = self.buffer.as_mut()?;
-        let serialisation = (buffer.take.base_rate * LINK_OVER_BASE).time_for(PACKET_BYTES);
+        // On a full link a packet waits for the one before it, and then takes as long itself.
+        let link = (buffer.take.base_rate * LINK_OVER_BASE).max(self.received.rate * 0.5);
+        let serialisation = link.time_for(PACKET_BYTES);
         let path = PathDelays { rtt: self.rtt, upstream: self.inter_region_delay + serialisation };
         let (gaze, Settings { fov_deg, limits, .. }) = (self.head.gaze, self.settings);
         let mut picture = buffer.poll(now, gaze, path)?;
