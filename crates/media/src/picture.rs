@@ -1,5 +1,6 @@
 //! Pictures in memory, and moving pixels between them.
 
+use std::cell::RefCell;
 use std::fmt;
 
 use fast_image_resize::images::{TypedImage, TypedImageRef};
@@ -55,6 +56,11 @@ impl fmt::Display for Size {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(out, "{}x{}", self.width, self.height)
     }
+}
+
+thread_local! {
+    /// Kept for its buffers: fresh ones of this size cost a page fault for every 4 kB.
+    static RESIZER: RefCell<Resizer> = RefCell::new(Resizer::new());
 }
 
 /// Moves `share` 256ths of the way from one value to another.
@@ -144,7 +150,7 @@ impl Picture {
 
     /// Fills the first so many planes from the left, top, right and bottom edges of another picture.
     fn resample(&mut self, from: &Picture, rect: [f64; 4], filter: FilterType, planes: usize) {
-        let (size, mut resizer) = (self.size, Resizer::new());
+        let size = self.size;
         let planes = self.planes_mut().into_iter().zip(from.planes()).take(planes);
         for (plane, (to, bytes)) in planes.enumerate() {
             let (source, target) = (from.size.of_plane(plane), size.of_plane(plane));
@@ -162,7 +168,9 @@ impl Picture {
                 TypedImageRef::<U8>::from_buffer(source.width as u32, source.height as u32, bytes);
             let target = TypedImage::from_buffer(target.width as u32, target.height as u32, to);
             let (source, mut target) = (source.expect("a plane"), target.expect("a plane"));
-            resizer.resize_typed(&source, &mut target, &options).expect("a rectangle within it");
+            RESIZER
+                .with_borrow_mut(|resizer| resizer.resize_typed(&source, &mut target, &options))
+                .expect("a rectangle within it");
         }
     }
 
