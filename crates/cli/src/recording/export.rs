@@ -46,8 +46,24 @@ pub fn run(args: Args) -> Outcome {
     Ok(ExitCode::SUCCESS)
 }
 
+/// The recording's takes. Those that declare no width get it from their pictures.
+fn takes(mut fetched: &File, accounts: &[Account]) -> anyhow::Result<Vec<Take>> {
+    let mut takes: Vec<Take> = accounts.iter().map(|it| it.manifest.take.clone()).collect();
+    for record in read_fetched(BufReader::new(fetched)) {
+        if !takes.iter().any(Export::lacks_width) {
+            break;
+        }
+        let Record::Frame(frame) = record? else { continue };
+        for take in &mut takes {
+            frame.units.iter().try_for_each(|unit| Export::infer_width(take, unit))?;
+        }
+    }
+    fetched.rewind()?;
+    Ok(takes)
+}
+
 fn export(fetched: File, accounts: &[Account], out: &Path) -> anyhow::Result<Exported> {
-    let takes: Vec<Take> = accounts.iter().map(|account| account.manifest.take.clone()).collect();
+    let takes = takes(&fetched, accounts)?;
     // Heeding Ctrl-C lets the half-written file be removed.
     let stop = Stop::listen()?;
     let mut export = Export::create(out, &takes).map_err(bad_input)?;

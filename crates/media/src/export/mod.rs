@@ -10,14 +10,15 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
+use panorelay_proto::sphere::Projection;
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::{Frame, Track, Unit};
+use panorelay_proto::unit::{Frame, Level, Track, Unit};
 use tempfile::TempDir;
 
 use self::stitcher::{Stitcher, source_width};
 use crate::ffmpeg::Ffmpeg;
 use crate::voices::SoundDecoder;
-use crate::{Error, Picture, Size, sound};
+use crate::{Codec, Decoder, Error, Picture, Size, sound};
 
 /// x264's settings: a second encoding that adds no visible loss, at about real time for 4K.
 const QUALITY: [&str; 6] = ["-c:v", "libx264", "-preset", "veryfast", "-crf", "17"];
@@ -67,6 +68,28 @@ impl Export {
     /// Whether ffmpeg is there. Worth knowing before a long recording is fetched.
     pub fn check() -> Result<(), Error> {
         Ffmpeg::spawn(Ffmpeg::command().arg("-version").stdout(Stdio::null()))?.wait()
+    }
+
+    /// Fills in the width of a take that was recorded before takes declared one, if `unit` is a
+    /// keyframe of its top level. Such a take's top level always had the source's resolution.
+    pub fn infer_width(take: &mut Take, unit: &Unit) -> Result<(), Error> {
+        let Some((tile, Level::Top)) = unit.header.track.tile() else { return Ok(()) };
+        if unit.header.take != take.id || unit.header.parent.is_some() || !Self::lacks_width(take) {
+            return Ok(());
+        }
+        let tile_width = Decoder::new(Codec::of(take)?)?.decode(&unit.bytes)?.size().width;
+        let [left, _, right, _] = take.layout.rect(tile);
+        // A cube's picture is three faces wide, and its horizon four.
+        let around = if take.layout.projection == Projection::Eac { 4.0 / 3.0 } else { 1.0 };
+        if let Some(pictures) = &mut take.pictures {
+            pictures.width = (tile_width as f64 / (right - left) * around).round() as u16;
+        }
+        Ok(())
+    }
+
+    /// Whether a take needs [`Self::infer_width`].
+    pub fn lacks_width(take: &Take) -> bool {
+        take.pictures.as_ref().is_some_and(|pictures| pictures.width == 0)
     }
 
     /// Starts a file with the largest size and the highest frame rate among `takes`.
@@ -165,5 +188,34 @@ impl Export {
         spherical::mark(&mut File::options().read(true).write(true).open(&whole)?)?;
         std::fs::rename(whole, self.path)?;
         Ok(self.written)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use panorelay_proto::sphere::{Layout, Tile};
+    use panorelay_proto::unit::{TakeId, UnitId};
+    use panorelay_proto::units::Time;
+
+    use super::*;
+    use crate::Format;
+    use crate::codec::Layers;
+
+    #[test]
+    fn a_take_without_a_width_gets_it_from_a_keyframe_of_its_top_level() {
+        for layout in [Layout::grid(Projection::Erp, 8, 4), Layout::grid(Projection::Eac, 6, 4)] {
+            let format = Format { layout, width: 768, fps: 30.0, top_rate: None };
+            let mut take = format.take(TakeId(1), Codec::H264, false);
+            take.pictures.as_mut().unwrap().width = 0;
+            let size = format.tile(Tile(3));
+            let mut encoder = Codec::H264.encoder(size, 30.0, Layers(3)).unwrap();
+            let bytes = encoder.encode(&Picture::new(size), 0, 30.0).unwrap().bytes;
+            for (level, width) in [(Level::Low, 0), (Level::Top, 768)] {
+                let id = UnitId { track: Track::of(Tile(3), level), frame: 0 };
+                let unit = Unit::seal(take.id, id, None, Time(0), bytes.clone().into());
+                Export::infer_width(&mut take, &unit).unwrap();
+                assert_eq!(take.pictures.as_ref().unwrap().width, width);
+            }
+        }
     }
 }
