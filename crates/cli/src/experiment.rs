@@ -9,7 +9,7 @@ use panorelay_lab::judge::judge;
 use panorelay_lab::population::Population;
 use panorelay_lab::scenario::Scenario;
 use panorelay_lab::source::Structure;
-use panorelay_proto::unit::{Frame, MAX_CHAIN_FRAMES};
+use panorelay_proto::unit::{Frame, USUAL_CHAIN_FRAMES};
 use panorelay_relay::feed::Strategy;
 
 use crate::failure::{Outcome, bad_input};
@@ -123,11 +123,11 @@ impl Experiment {
 }
 
 fn intervals(text: &str) -> Result<[Frame; 4], String> {
-    let number = |part: &str| part.parse().ok().filter(|n| (1..=MAX_CHAIN_FRAMES).contains(n));
+    let number = |part: &str| part.parse().ok().filter(|n| (1..=USUAL_CHAIN_FRAMES).contains(n));
     match text.split(',').map(number).collect::<Option<Vec<Frame>>>().as_deref() {
         Some(&[all]) => Ok([all; 4]),
         Some(&[base, low, middle, top]) => Ok([base, low, middle, top]),
-        _ => Err(format!("expected one or four numbers from 1 to {MAX_CHAIN_FRAMES}")),
+        _ => Err(format!("expected one or four numbers from 1 to {USUAL_CHAIN_FRAMES}")),
     }
 }
 

@@ -9,7 +9,7 @@ use panorelay_media::{Advance, Codec, Decoder, Format, Picture, Settings, Source
 use panorelay_proto::catalog::Catalog;
 use panorelay_proto::sphere::{Layout, Projection, Tile};
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::{Frame, Level, MAX_CHAIN_FRAMES, TakeId, Track, Unit};
+use panorelay_proto::unit::{Frame, Level, TakeId, Track, Unit};
 use panorelay_proto::units::{Rate, Time};
 use rayon::prelude::*;
 
@@ -54,7 +54,7 @@ pub fn prepare(
         let shortest = (SHORTEST_LOOP_S * clip.fps).max(SHORTEST_LOOP_INTERVALS * interval);
         loop_frames = loop_frames.max((shortest as usize).next_multiple_of(clip.period()) as Frame);
         let latest_start = |&start: &Frame| match start < settling {
-            true if frame < settling + MAX_CHAIN_FRAMES => frame.max(settling),
+            true if frame < settling + take.chain_frames() => frame.max(settling),
             _ => start,
         };
         let end = loop_starts.iter().map(latest_start).max().unwrap_or(0) + loop_frames;

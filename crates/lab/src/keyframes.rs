@@ -5,14 +5,12 @@
 //! keyframe's size, so footage from a tripod gets few keyframes and busy footage many.
 
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::{Frame, Header, Track};
+use panorelay_proto::unit::{Frame, Header, Track, USUAL_CHAIN_FRAMES};
 use panorelay_proto::units::TimeDelta;
 
 /// The interval until the footage has been measured, and the shortest ever chosen.
 const FIRST: Frame = 32;
 const SHORTEST: Frame = 8;
-/// The longest interval. With three temporal layers, a chain then has about 32 units.
-pub const LONGEST: Frame = 128;
 /// Sizes are judged once they have been seen for a whole round of the temporal layers or two.
 const FIRST_FRAMES: Frame = 8;
 /// The least factor by which the interval is changed, since each change costs some early keyframes.
@@ -70,7 +68,7 @@ impl KeyframeIntervals {
     /// Intervals for the base and then each level, lowest first. Those not fixed follow the footage.
     pub fn new(take: &Take, fixed: [Option<Frame>; 4]) -> Self {
         let class = |fixed: Option<Frame>| Class {
-            frames: fixed.unwrap_or(FIRST).clamp(1, LONGEST),
+            frames: fixed.unwrap_or(FIRST).clamp(1, USUAL_CHAIN_FRAMES),
             fixed: fixed.is_some(),
             keyframe_bytes: Mean::default(),
             other_bytes: Mean::default(),
@@ -95,7 +93,7 @@ impl KeyframeIntervals {
         let tracks = if header.track == Track::BASE { 1 } else { self.tiles };
         match header.parent {
             None => class.keyframe_bytes.add(header.size as f32, 8.max(2 * tracks)),
-            Some(_) => class.other_bytes.add(header.size as f32, LONGEST * tracks),
+            Some(_) => class.other_bytes.add(header.size as f32, USUAL_CHAIN_FRAMES * tracks),
         }
         if class.other_bytes.count < FIRST_FRAMES * tracks {
             return;
@@ -104,14 +102,15 @@ impl KeyframeIntervals {
         let ratio = class.keyframe_bytes.value / class.other_bytes.value;
         let best = SCALES[index] * (ratio * self.fps / 30.0).sqrt();
         if !(1.0 / WORTHWHILE..WORTHWHILE).contains(&(best / class.frames as f32)) {
-            class.frames = ((best / 4.0).round() as Frame * 4).clamp(SHORTEST, LONGEST);
+            class.frames = ((best / 4.0).round() as Frame * 4).clamp(SHORTEST, USUAL_CHAIN_FRAMES);
         }
     }
 }
 
 /// Whether a track's frame is a keyframe. `phase`, from 0 to 1, staggers the tracks.
 pub fn is_keyframe(frame: Frame, last_keyframe: Frame, interval: Frame, phase: f64) -> bool {
-    frame % interval == (phase * f64::from(interval)) as Frame || frame - last_keyframe >= LONGEST
+    frame % interval == (phase * f64::from(interval)) as Frame
+        || frame - last_keyframe >= USUAL_CHAIN_FRAMES
 }
 
 /// How many bytes a keyframe may have that has `whole_bytes` at its track's usual quality.
@@ -164,7 +163,7 @@ mod tests {
     #[test]
     fn dearer_keyframes_are_rarer_within_the_limits() {
         let intervals = [0.01, 1.0, 4.0, 400.0].map(|factor| after(factor, None));
-        assert_eq!([intervals[0], intervals[3]], [SHORTEST, LONGEST]);
+        assert_eq!([intervals[0], intervals[3]], [SHORTEST, USUAL_CHAIN_FRAMES]);
         assert!(intervals.is_sorted_by(|a, b| a < b), "{intervals:?}");
     }
 

@@ -2,7 +2,7 @@
 
 use panorelay_proto::sphere::{Layout, Projection, Tile};
 use panorelay_proto::take::{Pictures, Take};
-use panorelay_proto::unit::TakeId;
+use panorelay_proto::unit::{TakeId, USUAL_CHAIN_FRAMES};
 use panorelay_proto::units::Rate;
 
 use crate::encode::params::params;
@@ -74,7 +74,11 @@ impl Format {
         let usual =
             params.top_bitrate * (pixel_rate / (7680.0 * 3840.0 * 30.0)).powf(RATE_EXPONENT);
         let top_rate = self.top_rate.unwrap_or(usual);
-        let pictures = Pictures { codec: codec.webcodecs_name().into(), width: self.width as u16 };
+        let pictures = Pictures {
+            codec: codec.webcodecs_name().into(),
+            width: self.width as u16,
+            chain_frames: Some(codec.chain_frames()).filter(|&it| it > USUAL_CHAIN_FRAMES),
+        };
         Take {
             id,
             layout: self.layout,

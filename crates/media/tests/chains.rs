@@ -172,6 +172,21 @@ fn keyframes_sizes_and_quality_follow_a_camera_that_walks_stops_and_walks_on() {
 }
 
 #[test]
+fn chains_of_still_footage_reach_as_far_as_the_take_declares_and_no_farther() {
+    for (codec, declared) in [(Codec::H264, 128), (Codec::Av1, 512)] {
+        let mut run = Run::new(&format("2x1", 256), Settings { codec, ..Settings::default() });
+        let take = run.go(false, 1100).encoder.take().clone();
+        let farthest = |name| {
+            let units = run.track(name);
+            (0..1100).map(|frame| frame as Frame - chain(&units, frame)[0].header.frame).max()
+        };
+        assert_eq!(take.chain_frames(), declared);
+        assert_eq!(take.tracks().filter_map(farthest).max(), Some(declared - 1), "{codec}");
+        assert!(farthest(Track::BASE) < Some(128), "{codec}");
+    }
+}
+
+#[test]
 fn every_track_of_any_layout_has_its_stamp() {
     let cube = Layout::grid(Projection::Eac, 6, 4);
     for layout in [format("5x3", 0).layout, cube, format("1x1", 0).layout, Layout::DEFAULT] {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crate::catalog::Catalog;
 use crate::take::Take;
-use crate::unit::{Frame, Header, MAX_CHAIN_FRAMES, Track, Unit, UnitId};
+use crate::unit::{Frame, Header, MAX_CHAIN_FRAMES, Track, USUAL_CHAIN_FRAMES, Unit, UnitId};
 use crate::units::TimeDelta;
 
 /// The farthest that a viewer's playout may lag behind the newest frame. The cache keeps the chains
@@ -19,8 +19,6 @@ const MAX_FRAMES: Frame = 2 * MAX_CHAIN_FRAMES;
 /// However large a camera's units, the cache holds no more than this much of its declared rate.
 const MAX_CONTENT: TimeDelta = TimeDelta::ms(20_000);
 
-/// How many frames a track's mean size is averaged over.
-const FRAMES_AVERAGED: u32 = 128;
 /// How many of the base's keyframes their mean size is averaged over.
 const KEYFRAMES_AVERAGED: u32 = 16;
 /// A keyframe's size in mean frames, on footage taken at a walk. Keyframes are seconds apart, so no
@@ -269,7 +267,7 @@ impl TrackBuffer {
         if parent.is_none() && frame == self.keyframes[0] {
             self.keyframe_bytes = size;
         }
-        self.counted = (self.counted + 1).min(FRAMES_AVERAGED);
+        self.counted = (self.counted + 1).min(USUAL_CHAIN_FRAMES);
         self.mean_bytes += (size as f32 - self.mean_bytes) / self.counted as f32;
         true
     }

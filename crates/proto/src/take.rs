@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::sphere::Layout;
-use crate::unit::{Level, TakeId, Track};
+use crate::unit::{Frame, Level, MAX_CHAIN_FRAMES, TakeId, Track, USUAL_CHAIN_FRAMES};
 use crate::units::{Rate, TimeDelta};
 
 /// The facts that stay fixed for a whole take.
@@ -25,7 +25,7 @@ pub struct Take {
     pub sound: bool,
 }
 
-/// A decoder's configuration. Relays pass it on unread.
+/// How a take's video is coded.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pictures {
     /// A WebCodecs codec string. Units are Annex B, with parameter sets in every keyframe.
@@ -34,6 +34,9 @@ pub struct Pictures {
     /// own size, which may differ from the one before.
     #[serde(default)]
     pub width: u16,
+    /// The farthest that a unit lies from its keyframe, if that is beyond [`USUAL_CHAIN_FRAMES`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub chain_frames: Option<Frame>,
 }
 
 impl Take {
@@ -46,6 +49,12 @@ impl Take {
             && sane(&self.base_rate)
             && self.level_rates.iter().all(sane)
             && self.pictures.as_ref().is_none_or(|pictures| pictures.codec.len() <= 64)
+            && (USUAL_CHAIN_FRAMES..=MAX_CHAIN_FRAMES).contains(&self.chain_frames())
+    }
+
+    /// The farthest that any of its units lies from its keyframe.
+    pub fn chain_frames(&self) -> Frame {
+        self.pictures.as_ref().and_then(|it| it.chain_frames).unwrap_or(USUAL_CHAIN_FRAMES)
     }
 
     /// The time from one frame to the next.

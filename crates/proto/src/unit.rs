@@ -15,6 +15,9 @@ pub const MAX_UNIT_BYTES: u32 = 4 << 20;
 /// The farthest that a unit may lie from its keyframe. It bounds every cache and every chain.
 pub const MAX_CHAIN_FRAMES: Frame = 512;
 
+/// The farthest that a unit lies from its keyframe, unless its take declares otherwise.
+pub const USUAL_CHAIN_FRAMES: Frame = 128;
+
 /// One unbroken run of a camera in a call. A later take has a larger number, below 2^53.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,

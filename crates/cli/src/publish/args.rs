@@ -9,7 +9,7 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::recording::RecordMode;
 use panorelay_proto::sphere::{Layout, Projection};
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::{Frame, MAX_CHAIN_FRAMES};
+use panorelay_proto::unit::{Frame, USUAL_CHAIN_FRAMES};
 use panorelay_proto::units::{Rate, TimeDelta};
 use panorelay_publisher::{Config, Publisher, Report};
 
@@ -61,7 +61,7 @@ pub struct Args {
     pub keep_size: bool,
     /// Give each track a keyframe every so many frames [default: as the footage calls for]
     #[arg(long, value_name = "FRAMES")]
-    #[arg(value_parser = clap::value_parser!(Frame).range(1..=i64::from(MAX_CHAIN_FRAMES)))]
+    #[arg(value_parser = clap::value_parser!(Frame).range(1..=i64::from(USUAL_CHAIN_FRAMES)))]
     pub keyframe_every: Option<Frame>,
     /// Play a file over and over
     #[arg(long = "loop", requires = "input")]

@@ -9,6 +9,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use panorelay_proto::take::Take;
+use panorelay_proto::unit::{Frame, MAX_CHAIN_FRAMES, USUAL_CHAIN_FRAMES};
 
 pub use self::interface::{Coded, Encoder, Layers, MAX_QP};
 use crate::{Error, Picture, Size};
@@ -49,6 +50,14 @@ impl Codec {
             // OpenH264 can make four, but WebKitGTK fails on their chains.
             Self::H264 => Layers(3),
             Self::Av1 => Layers(8),
+        }
+    }
+
+    /// The farthest that a unit may lie from its keyframe. More layers reach farther with few units.
+    pub fn chain_frames(self) -> Frame {
+        match self {
+            Self::H264 => USUAL_CHAIN_FRAMES,
+            Self::Av1 => MAX_CHAIN_FRAMES,
         }
     }
 

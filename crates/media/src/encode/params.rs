@@ -1,6 +1,5 @@
 //! The encoder's constants. Quantisers are on H.264's scale, where 6 more doubles the step.
 
-use panorelay_proto::unit::Frame;
 use panorelay_proto::units::{Rate, TimeDelta};
 
 panorelay_proto::params! {
@@ -46,9 +45,6 @@ panorelay_proto::params! {
         chain_keyframes: f64 = 4.0,
         /// The same for the base, whose chain every joining viewer waits for.
         base_chain_keyframes: f64 = 3.0,
-        /// The most frames of the lowest temporal layer from one keyframe to the next. A viewer that
-        /// enters the track decodes them all.
-        max_chain_units: Frame = 32,
         /// A keyframe of the base has at most this much of the base's bitrate, since no viewer sees
         /// a new picture while it is on its way.
         base_keyframe: TimeDelta = TimeDelta::ms(700),

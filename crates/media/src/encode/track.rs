@@ -1,6 +1,6 @@
 //! One track of pictures: where its keyframes fall, and each frame's size, parent and quantiser.
 
-use panorelay_proto::unit::{Frame, MAX_CHAIN_FRAMES};
+use panorelay_proto::unit::{Frame, USUAL_CHAIN_FRAMES};
 
 use super::params::params;
 use super::rate::{self, Mean};
@@ -179,7 +179,7 @@ impl TrackEncoder {
         let age = order.frame - gop.keyframe;
         let is_turn = |every| self.is_turn(order.frame, every);
         if let Some(interval) = self.config.keyframe_interval {
-            return is_turn(interval.clamp(1, MAX_CHAIN_FRAMES));
+            return is_turn(interval.clamp(1, USUAL_CHAIN_FRAMES));
         }
         if gop.is_first {
             return age >= FIRST_INTERVAL && is_turn(2 * FIRST_INTERVAL);
@@ -209,9 +209,10 @@ impl TrackEncoder {
     /// The most frames in a group. A deep hierarchy reaches far with few units, but the base does
     /// not use that: its chain is what a standby and a second home are sent.
     fn max_interval(&self, gop: &Gop) -> Frame {
-        let layers = if self.config.is_base { MOVING_LAYERS } else { gop.layers };
-        let frames = params().max_chain_units * layers.period();
-        frames.min((MAX_INTERVAL_S * self.config.fps) as Frame).clamp(TURN_FRAMES, MAX_CHAIN_FRAMES)
+        let Config { codec, fps, is_base, .. } = self.config;
+        let is_deep = gop.layers > MOVING_LAYERS && !is_base;
+        let frames = if is_deep { codec.chain_frames() } else { USUAL_CHAIN_FRAMES };
+        frames.min((MAX_INTERVAL_S * fps) as Frame).max(TURN_FRAMES)
     }
 
     /// How much finer than other frames of its layer a keyframe is quantised. The base's must be small.

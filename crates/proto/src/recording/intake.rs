@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{LevelRun, Levels, RecordedFrame, recorded_tracks};
 use crate::take::Take;
-use crate::unit::{Frame, MAX_CHAIN_FRAMES, Track, Unit};
+use crate::unit::{Frame, Track, Unit};
 
 /// A frame of which only some units have come.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -126,9 +126,10 @@ impl Intake {
     /// Forgets the ancestors that no frame can need: neither one whose level is undecided, nor one
     /// for which `is_lacking` holds.
     pub fn prune_ancestors(&mut self, is_lacking: impl Fn(Range<Frame>) -> bool) {
-        let chain_before = |frame: Frame| frame.saturating_sub(MAX_CHAIN_FRAMES)..frame;
+        let chain_frames = self.take.chain_frames();
+        let chain_before = |frame: Frame| frame.saturating_sub(chain_frames)..frame;
         let is_open =
-            |run: &&LevelRun| is_lacking(run.start..run.start.saturating_add(MAX_CHAIN_FRAMES));
+            |run: &&LevelRun| is_lacking(run.start..run.start.saturating_add(chain_frames));
         let open_runs: Vec<_> = self.levels.runs().iter().filter(is_open).collect();
         self.ancestor_bytes = 0;
         for (track, units) in (0..).map(Track).zip(&mut self.ancestors) {

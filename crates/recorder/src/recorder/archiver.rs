@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{Archived, FrameSet, Key, Manifest};
-use panorelay_proto::unit::{Frame, MAX_CHAIN_FRAMES};
+use panorelay_proto::unit::Frame;
 use panorelay_proto::units::Time;
 
 use super::store::Store;
@@ -210,12 +210,13 @@ fn droppable(take: &TakeState) -> FrameSet {
     let mut frames = take.held.common(&manifest.archived.frames);
     // Unsaved frames need their ancestors on the homes, and only a holder can say where a take ends.
     if !manifest.is_closed() || manifest.archived.ended != manifest.ended {
-        frames = frames.before(manifest.settled.saturating_sub(MAX_CHAIN_FRAMES + 1));
+        frames = frames.before(manifest.settled.saturating_sub(manifest.take.chain_frames() + 1));
     }
     let mut existing = manifest.saved.clone();
     existing.add(&take.held);
     for gap in existing.without(&manifest.archived.frames).runs() {
-        frames = frames.without(&(gap.start..gap.end.saturating_add(MAX_CHAIN_FRAMES)).into());
+        frames = frames
+            .without(&(gap.start..gap.end.saturating_add(manifest.take.chain_frames())).into());
     }
     frames
 }
