@@ -25,6 +25,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [Placement](placement.md) | The camera chooses its homes, so relays never have to agree |
 | [Failover](failover.md) | When to doubt a relay, on falling links and after an outage |
 | [Sharp again within a second](sharp-again.md) | Live units before old chains; how a home finds that it is cut off |
+| [Change of ingest](change-of-ingest.md) | The second home takes over within 50 ms, and the missed frames are replayed |
 | *[Large keyframes of the base](base-keyframes.md)* | Halve them, and bound the frames that sharpen them |
 | [Membership](membership.md) | etcd advises, and a missing member fades |
 

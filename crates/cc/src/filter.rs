@@ -80,30 +80,51 @@ impl TrunkFilter {
     /// Changes what flows. A track that is new to it starts with what the far end needs to decode
     /// the units to come, so that it need not wait for a keyframe.
     pub fn select(&mut self, now: Time, selection: Selection, cache: &Cache) {
+        self.take_over(now, selection, None, cache);
+    }
+
+    /// As [`Self::select`], in place of another path that has delivered all before the frame
+    /// `undelivered`. The frames that viewers have missed and can still show go first, in order.
+    pub fn take_over(
+        &mut self,
+        now: Time,
+        selection: Selection,
+        undelivered: Option<Frame>,
+        cache: &Cache,
+    ) {
         let before = std::mem::replace(&mut self.selection, selection);
         if before == selection {
             return;
         }
         self.trunk.retain(|unit| selection.includes(unit.header.track));
-        let is_new = |&track: &Track| selection.includes(track) && !before.includes(track);
-        let lag = (params().viewer_lag / cache.take().frame_interval()) as Frame;
-        let seen = cache.newest().and_then(|newest| newest.checked_sub(lag));
-        let mut ancestors = Vec::new();
-        let left_out = self.left_out;
-        for track in cache.take().tracks().filter(is_new).filter(|&it| !left_out.contains(it)) {
-            let mut chain = self.lacking(track, cache);
-            if self.watched.contains(track) && !track.is_essential() {
-                ancestors.extend(chain.extract_if(.., |unit| Some(unit.header.frame) < seen));
+        let replayed = (params().replay / cache.take().frame_interval()) as Frame;
+        let oldest_shown = cache.newest().unwrap_or_default().saturating_sub(replayed);
+        let first_missed = oldest_shown.max(undelivered.unwrap_or_default());
+        let (mut missed, mut ancestors) = (Vec::new(), Vec::new());
+        for track in cache.take().tracks() {
+            if !selection.includes(track) || before.includes(track) || self.left_out.contains(track)
+            {
+                continue;
             }
-            chain.into_iter().for_each(|unit| self.offer(now, unit));
             if track.is_essential() {
+                self.open(now, track, cache);
                 self.open_older(now, track, cache);
+                continue;
             }
+            let mut units = self.lacking_since(first_missed, track, cache);
+            ancestors.extend(units.extract_if(.., |unit| unit.header.frame < first_missed));
+            missed.extend(units);
+        }
+        missed.sort_by_key(|unit| unit.header.frame);
+        for unit in missed {
+            self.offer(now, unit);
         }
         // The newer an ancestor, the likelier that a slow viewer still lacks it.
         ancestors.sort_by_key(|unit| Reverse(unit.header.frame));
         for unit in ancestors {
-            self.trunk.push(now, unit.clone(), Priority::Ancestors);
+            let is_watched = self.watched.contains(unit.header.track);
+            let priority = if is_watched { Priority::Ancestors } else { Priority::OtherAncestors };
+            self.trunk.push(now, unit.clone(), priority);
         }
     }
 
@@ -167,6 +188,22 @@ impl TrunkFilter {
     /// What the far end lacks of the chain to a track's newest unit, oldest first.
     fn lacking<'c>(&self, track: Track, cache: &'c Cache) -> Vec<&'c Arc<Unit>> {
         cache.units(track).next_back().map_or_else(Vec::new, |last| self.lacking_for(last, cache))
+    }
+
+    /// What the far end lacks of a track's units from the frame `first` on, and of their chains.
+    fn lacking_since<'c>(
+        &self,
+        first: Frame,
+        track: Track,
+        cache: &'c Cache,
+    ) -> Vec<&'c Arc<Unit>> {
+        let mut lacking = self.lacking(track, cache);
+        for unit in cache.units(track).rev().take_while(|unit| unit.header.frame >= first) {
+            lacking.extend(self.lacking_for(unit, cache));
+        }
+        lacking.sort_by_key(|unit| unit.header.frame);
+        lacking.dedup_by_key(|unit| unit.header.frame);
+        lacking
     }
 
     fn lacking_for<'c>(&self, last: &Unit, cache: &'c Cache) -> Vec<&'c Arc<Unit>> {
@@ -274,29 +311,29 @@ mod tests {
         assert_eq!(holds(&cache).frames, [Some(0)]);
     }
 
+    const TILES: Selection = Selection { essentials: false, ..Selection::ALL };
+
+    fn bytes(track: Track, frames: impl IntoIterator<Item = Frame>) -> usize {
+        frames.into_iter().map(|frame| sample::unit(track, frame).header.size as usize).sum()
+    }
+
     #[test]
-    fn new_units_of_a_watched_track_do_not_wait_for_the_part_of_its_chain_that_viewers_have() {
+    fn after_a_failover_every_missed_frame_goes_before_the_part_of_the_chain_that_viewers_have() {
         let (cache, track) = (sample::cache(53), Track(50));
         let mut filter = TrunkFilter::new(Time(0), Rate::mbps(100.0));
         filter.watch([track].into_iter().collect());
-        filter.select(Time(0), Selection { essentials: false, ..Selection::ALL }, &cache);
-        let bytes = |frames: &[Frame]| -> usize {
-            frames.iter().map(|&frame| sample::unit(track, frame).header.size as usize).sum()
-        };
+        filter.take_over(Time(0), TILES, Some(50), &cache);
         let waiting = [Priority::Watched, Priority::Ancestors].map(|it| filter.trunk.waiting(it));
-        assert_eq!(waiting, [bytes(&[48, 52, 53]), bytes(&[32, 36, 40, 44])]);
+        assert_eq!(waiting, [bytes(track, 50..=53), bytes(track, [32, 36, 40, 44, 48])]);
     }
 
     #[test]
     fn a_track_that_comes_to_be_watched_takes_its_waiting_chain_with_it() {
         let (cache, track) = (sample::cache(39), Track(50));
         let mut filter = TrunkFilter::new(Time(0), Rate::mbps(100.0));
-        filter.select(Time(0), Selection { essentials: false, ..Selection::ALL }, &cache);
-        let live = filter.trunk.waiting(Priority::Live);
+        filter.take_over(Time(0), TILES, Some(38), &cache);
         filter.watch([track].into_iter().collect());
-        let chain = [32, 36, 38, 39].map(|frame| sample::unit(track, frame).header.size as usize);
-        let chain: usize = chain.iter().sum();
-        let waiting = [Priority::Watched, Priority::Live].map(|it| filter.trunk.waiting(it));
-        assert_eq!(waiting, [chain, live - chain]);
+        let waiting = [Priority::Watched, Priority::Ancestors].map(|it| filter.trunk.waiting(it));
+        assert_eq!(waiting, [bytes(track, [38, 39]), bytes(track, [32, 36])]);
     }
 }

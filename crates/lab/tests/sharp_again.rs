@@ -35,3 +35,21 @@ fn tiles_are_sharp_within_a_second_of_the_ingests_death_though_their_chains_take
     let ms = sharp_again_ms("kill", 30);
     assert!(ms < 1000, "{ms}");
 }
+
+/// The call is spread over all relays, so the second home has every chain.
+#[test]
+fn the_camera_changes_homes_so_soon_that_the_median_viewer_sees_no_blur() {
+    let text = "name = 'change-of-ingest'
+        duration_s = 8
+        cluster = { relays = 3, threads = 1 }
+        events = [{ at_s = 5, fault = { kind = 'kill', relay = 'ingest:0' } }]
+        [[calls]]
+        viewers = 120
+        camera = { top_mbps = 6, uplink = { mbps = 15, rtt_ms = 20 } }
+        audience = [{ head = { model = 'still' }, link = { mbps = 2.5, rtt_ms = 40 } }]";
+    let population = Population::new(Scenario::parse(text).unwrap(), None).unwrap();
+    let history = sim::run(&population, &Options::default(), |_| {});
+    let report = judge(&population, history.run, &history.viewers, None).unwrap();
+    assert_eq!((report.exit_code(), report.faults[0].viewers), (0, 120));
+    assert_eq!(report.faults[0].sharp_again_p50_ms, 0);
+}

@@ -210,6 +210,11 @@ impl<T: Clone> Sender<T> {
         !self.history.runs.is_empty() && now - self.last_progress > timeout
     }
 
+    /// When the oldest packet that feedback has yet to account for was sent.
+    pub fn oldest_in_flight(&self) -> Option<Time> {
+        self.history.in_flight.front().map(|packet| packet.sent)
+    }
+
     /// How many bytes of units may be sent now.
     pub fn room(&self, now: Time) -> usize {
         self.room_after(now, self.drained_at(), self.payload_rate())

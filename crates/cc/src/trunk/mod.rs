@@ -39,10 +39,12 @@ pub enum Priority {
     Essential,
     /// Tiles that someone is looking at.
     Watched,
-    /// The older part of their chains, which those who are looking have already.
+    /// The older part of watched tiles' chains, which those who are looking have already.
     Ancestors,
-    /// The other live tiles.
+    /// The tiles that nobody is looking at.
     Live,
+    /// The older part of unwatched tiles' chains.
+    OtherAncestors,
     /// Old units for a recording. They wait for as long as it takes.
     Backlog,
 }
@@ -99,7 +101,7 @@ impl Queue {
 #[derive(Debug)]
 pub struct TrunkSender {
     sender: Sender<QueuedUnit>,
-    queues: [Queue; 5],
+    queues: [Queue; 6],
     send_at: Time,
     /// What has been sent before the first feedback.
     blind_bytes: usize,
@@ -144,12 +146,13 @@ impl TrunkSender {
     /// Moves what waits of these tracks ahead of the other live tiles. Their newer units would
     /// otherwise overtake it, and be of no use until it came.
     pub fn promote(&mut self, is_watched: impl Fn(Track) -> bool) {
-        let [_, watched, _, live, _] = &mut self.queues;
-        for mut run in std::mem::take(live).runs {
-            let is_watched = is_watched(run.unit.unit.header.track);
-            run.unit.priority = if is_watched { Priority::Watched } else { Priority::Live };
-            let queue = if is_watched { &mut *watched } else { &mut *live };
-            queue.push_back(run);
+        let moves =
+            [(Priority::Live, Priority::Watched), (Priority::OtherAncestors, Priority::Ancestors)];
+        for (from, to) in moves {
+            for mut run in std::mem::take(&mut self.queues[from as usize]).runs {
+                run.unit.priority = if is_watched(run.unit.unit.header.track) { to } else { from };
+                self.queues[run.unit.priority as usize].push_back(run);
+            }
         }
     }
 
@@ -277,6 +280,11 @@ impl TrunkSender {
     /// The minimum recent RTT, once one has been measured.
     pub fn rtt(&self) -> Option<TimeDelta> {
         self.sender.rtt()
+    }
+
+    /// When feedback on the oldest packet in flight could first have come.
+    pub fn feedback_due(&self) -> Option<Time> {
+        Some(self.sender.oldest_in_flight()? + self.sender.rtt()?)
     }
 
     /// How many bytes wait at a priority.

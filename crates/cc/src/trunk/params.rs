@@ -28,9 +28,9 @@ panorelay_proto::params! {
         feedback_delay: TimeDelta = TimeDelta::ms(10),
         /// How many of a tile's newest units may still be waiting for a parent that is on its way.
         recent_units: usize = 4,
-        /// When an ingest dies, viewers have the chains of their tracks up to about this long
-        /// before. The new ingest is sent that part of each chain last.
-        viewer_lag: TimeDelta = TimeDelta::ms(250),
+        /// A track that starts on a trunk starts with every frame of this much of the past, which
+        /// viewers' jitter buffers can still use.
+        replay: TimeDelta = TimeDelta::ms(250),
         /// A queued base unit is dropped for a keyframe that was captured this much later.
         old_chain: TimeDelta = TimeDelta::ms(1000),
     }

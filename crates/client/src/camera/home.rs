@@ -1,13 +1,15 @@
 //! A camera's connection to one home, and how well that is doing.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use panorelay_cc::filter::TrunkFilter;
 use panorelay_proto::catalog::CatalogSender;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::{Endpoint, RelayId};
-use panorelay_proto::unit::Unit;
+use panorelay_proto::unit::{Frame, Unit};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
+use panorelay_proto::windowed_min::WindowedMin;
 use panorelay_proto::wire::{SwitchCause, TransportFeedback};
 
 use super::params::params;
@@ -36,6 +38,9 @@ pub(super) struct Home {
     /// Its silence is counted from no earlier than this.
     silence_reset: Time,
     leaving_since: Option<Time>,
+    last_feedback_at: Time,
+    /// The greatest recent lateness of its feedback.
+    jitter: WindowedMin<Reverse<TimeDelta>>,
 }
 
 impl Home {
@@ -51,6 +56,8 @@ impl Home {
             unanswered_since: None,
             silence_reset: now,
             leaving_since: None,
+            last_feedback_at: now,
+            jitter: WindowedMin::new(params().jitter_window),
         }
     }
 
@@ -63,6 +70,8 @@ impl Home {
 
     pub fn on_feedback(&mut self, now: Time, feedback: &TransportFeedback) {
         self.unanswered_since = None;
+        self.jitter.push(now, Reverse(self.lateness(now)));
+        self.last_feedback_at = now;
         self.filter.on_feedback(now, feedback);
     }
 
@@ -98,12 +107,37 @@ impl Home {
         self.filter.trunk.rtt().is_some() && self.overdue(now) <= params().silence_timeout
     }
 
+    /// For how long feedback on a packet in flight has been due.
+    fn lateness(&self, now: Time) -> TimeDelta {
+        let due = self.filter.trunk.feedback_due();
+        due.map_or(TimeDelta::ZERO, |due| now - due.max(self.last_feedback_at))
+    }
+
+    /// Whether its feedback is far later than it has lately been, while the `other` home's comes on
+    /// time. Both share the uplink, so that rules out a queue or an outage there. It is the
+    /// reasoning of RACK (RFC 8985), across two connections.
+    pub fn is_overtaken(&self, now: Time, other: &Self) -> bool {
+        // A home that has lately been silent itself is no witness.
+        let jitters = self.jitter.get().zip(other.jitter.get());
+        let Some((Reverse(own), Reverse(others))) = jitters else { return false };
+        let timeout = (own.max(others) * 2.0).max(params().overtaken_timeout);
+        self.lateness(now) > timeout && self.lateness(other.last_feedback_at) > timeout * 0.5
+    }
+
+    /// The first frame that may have gone no further than this home. None if it is partitioned,
+    /// since what it has acknowledged then says nothing.
+    pub fn first_unforwarded(&self, newest: Frame) -> Option<Frame> {
+        let oldest = self.filter.trunk.oldest_undelivered(|_| true).unwrap_or(newest);
+        (!self.partitioned).then_some(oldest.saturating_sub(1))
+    }
+
     /// Whether it should be the ingest in place of `ingest`.
     pub fn outranks(&self, now: Time, ingest: &Self) -> bool {
         // An ingest that was the only relay alive is alone until this one has linked with it.
         let is_early =
             ingest.health(now) == Health::Partitioned && now - self.adopted < params().link_timeout;
-        self.health(now) > ingest.health(now) && !is_early
+        let is_quicker = self.health(now) == Health::Good && ingest.is_overtaken(now, self);
+        (self.health(now) > ingest.health(now) && !is_early) || is_quicker
     }
 
     fn health(&self, now: Time) -> Health {
@@ -120,7 +154,9 @@ impl Home {
         let cause = match self.health(now) {
             Health::Silent => SwitchCause::Silent,
             Health::Partitioned => SwitchCause::Partitioned,
-            Health::Leaving | Health::Good => SwitchCause::Leaving,
+            Health::Leaving => SwitchCause::Leaving,
+            Health::Good if self.leaving_since.is_some() => SwitchCause::Leaving,
+            Health::Good => SwitchCause::Silent,
         };
         (self.endpoint.relay, cause)
     }

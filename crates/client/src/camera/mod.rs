@@ -244,12 +244,14 @@ impl Camera {
     /// Makes the best home the ingest, lets go of a useless second, and tells them of any change.
     fn review(&mut self, now: Time, net: &mut dyn Net) {
         self.review_at = now + params().review_interval;
+        let mut undelivered = None;
         if let [ingest, second] = &mut self.homes[..] {
             let uplink = ingest.filter.trunk.rate();
             second.filter.trunk.assume(uplink * params().second_share..=uplink);
             if second.outranks(now, ingest) {
                 second.filter.trunk.assume(uplink..=uplink);
                 self.failed = Some(ingest.failure(now));
+                undelivered = ingest.first_unforwarded(self.cache.newest().unwrap_or_default());
                 std::mem::swap(ingest, second);
             }
             if !ingest.is_silent(now) && second.is_expired(now) {
@@ -263,7 +265,7 @@ impl Camera {
         if have_homes_changed {
             self.announce(false, net);
             for (home, selection) in self.homes.iter_mut().zip([Selection::ALL, Selection::BASE]) {
-                home.filter.select(now, selection, &self.cache);
+                home.filter.take_over(now, selection, undelivered, &self.cache);
             }
             if let Some(Recording { uploader, .. }) = &mut self.recording {
                 uploader.set_homes(now, self.homes.iter().map(|home| &home.endpoint), net);
@@ -350,6 +352,11 @@ impl Camera {
                     self.homes.iter_mut().for_each(|home| home.reset_silence(now));
                 }
                 self.homes[index].on_feedback(now, &feedback);
+                if let [ingest, second] = &self.homes[..]
+                    && second.outranks(now, ingest)
+                {
+                    self.review(now, net);
+                }
             }
             Event::Datagram(Datagram::Signal(signal)) => {
                 let voices = self.voices.new_voices(signal);

@@ -121,6 +121,11 @@ panorelay_proto::params! {
         /// A home whose feedback is this much later than an RTT is silent, and ceases to be the
         /// ingest. Viewers have the base from the other home meanwhile.
         silence_timeout: TimeDelta = TimeDelta::ms(120),
+        /// An ingest whose feedback is this late while the second home's is on time ceases to be the
+        /// ingest. The timeout is longer for one whose feedback has lately been late.
+        overtaken_timeout: TimeDelta = TimeDelta::ms(30),
+        /// How long the greatest lateness of a home's feedback is remembered.
+        jitter_window: TimeDelta = TimeDelta::ms(30_000),
         /// The RTT that is assumed until one has been measured.
         initial_rtt: TimeDelta = TimeDelta::ms(400),
         /// A replacement is sought for a home that has been silent for this long.

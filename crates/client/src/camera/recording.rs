@@ -65,7 +65,8 @@ impl Recording {
         let Some(ingest) = homes.first().map(|home| &home.filter.trunk) else { return };
         let room = ingest.rate().bytes_in(params().backlog_queue);
         // While live units queue, the ingest may lack a unit only because it is still among them.
-        let is_clear = ingest.waiting(Priority::Live) < room;
+        let is_clear =
+            ingest.waiting(Priority::Live) + ingest.waiting(Priority::OtherAncestors) < room;
         let Some(rtt) = ingest.rtt().filter(|_| is_clear) else { return };
         for (index, home) in homes.iter_mut().enumerate() {
             let trunk = &mut home.filter.trunk;
