@@ -11,6 +11,7 @@ use crate::failure::{Outcome, bad_input};
 const POLICIES: &[Policy] = &[
     // The viewer.
     panorelay_client::viewer::params::POLICY,
+    panorelay_client::dialer_params::POLICY,
     panorelay_client::playout::params::POLICY,
 
     // The camera.

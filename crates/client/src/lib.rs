@@ -4,3 +4,5 @@ pub mod camera;
 mod dialer;
 pub mod playout;
 pub mod viewer;
+
+pub use dialer::params as dialer_params;

@@ -245,7 +245,7 @@ impl Session {
         {
             snapshot.follow(edge, &mut self.outbox);
         }
-        if !self.wants_video && viewer.is_connected(self.now) {
+        if !self.wants_video && viewer.is_connected() {
             self.tracker.on_connected(self.now);
         }
         let status = self.tracker.status(self.now);

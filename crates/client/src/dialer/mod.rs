@@ -1,5 +1,6 @@
 //! How a camera or a viewer gets a first answer from a cluster in which some relays may be dead.
 
+pub mod params;
 mod probe;
 
 use std::net::SocketAddr;
@@ -8,39 +9,13 @@ use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::member::Endpoint;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 
+use self::params::params;
 use self::probe::Prober;
 
-/// The next address is tried after this long without a handshake, so that little time is lost
-/// when a link comes back.
-const EAGER_WAIT: TimeDelta = TimeDelta::ms(150);
-/// One whose picture has stopped makes its first few tries only this far apart. More would fill a
-/// thin link with handshakes just as it comes back.
-const HURRIED_WAIT: TimeDelta = TimeDelta::ms(50);
-const HURRIED_TRIES: usize = 4;
-/// After those it makes about two in each [`EAGER_WAIT`], since the first after an outage may go to
-/// a dead relay. They are out of step with QUIC's own repeats, so that those fill the gaps.
-const ANXIOUS_WAIT: TimeDelta = TimeDelta::ms(65);
-/// A try costs this much each way, as QUIC repeats its handshake. However thin the link, tries are
-/// no further apart than this.
-const TRY_BYTES: usize = 3 * 1200;
-const THRIFTY_WAIT: TimeDelta = TimeDelta::ms(500);
-/// After this many tries, which take half a minute, the wait is longer. One whose picture has
-/// stopped keeps it up for ten minutes: it may be in a tunnel, where its tries cost no relay anything.
-const EAGER_TRIES: usize = 200;
-const ANXIOUS_TRIES: usize = 8000;
-const WEARY_WAIT: TimeDelta = TimeDelta::ms(2000);
-/// How long a relay that has shaken hands gets to answer, beyond the round trip.
-const ANSWER_WAIT: TimeDelta = TimeDelta::ms(500);
-/// A relay that says `Waiting` says so again well within this time. Each further relay is believed
-/// for one such step longer.
-const TIMEOUT_STEP: TimeDelta = TimeDelta::ms(1000);
-const MAX_TIMEOUT_STEPS: usize = 15;
+/// What one dial costs each way, as QUIC retransmits its first flight.
+const DIAL_BYTES: usize = 3 * 1200;
 /// The most attempts under way at once. Each gets nearly a second or more, for a very long path.
 const MAX_ATTEMPTS: usize = 12;
-/// The most attempts of a browser under way at once.
-const MAX_PROBED_ATTEMPTS: usize = 4;
-/// An attempt that is no longer needed is kept until this long after it was dialled.
-const SPARE_FOR: TimeDelta = TimeDelta::ms(1000);
 /// How many addresses are remembered besides those given.
 const MAX_LEARNED: usize = 2;
 
@@ -49,14 +24,14 @@ const MAX_LEARNED: usize = 2;
 pub(crate) struct Dialer {
     entries: Vec<SocketAddr>,
     learned: Vec<SocketAddr>,
-    /// The tries since it began dialling, and since it was made.
+    /// The dials since it last started.
     turn: usize,
+    /// The dials since it was made, which choose the next address.
     dials: usize,
-    /// How many of the former have shaken hands.
+    /// The handshakes that have finished since it last started.
     opened: usize,
-    /// Whether a picture waits for it, and how often the link then allows.
-    hurried: bool,
-    least_wait: TimeDelta,
+    /// The interval between dials, once a picture has waited for it.
+    urgent_interval: Option<TimeDelta>,
     attempts: Vec<Attempt>,
     next_at: Time,
     /// In a browser, this chooses when and where to dial.
@@ -79,8 +54,7 @@ impl Dialer {
             turn: 0,
             dials: 0,
             opened: 0,
-            hurried: false,
-            least_wait: TimeDelta::ZERO,
+            urgent_interval: None,
             attempts: Vec::new(),
             next_at: now,
             prober: None,
@@ -93,7 +67,7 @@ impl Dialer {
     }
 
     /// Whether it runs in a browser.
-    pub fn is_probing(&self) -> bool {
+    fn is_probing(&self) -> bool {
         self.prober.is_some()
     }
 
@@ -137,9 +111,11 @@ impl Dialer {
         }
     }
 
-    /// The same when a picture waits for it, on a link that can `spare` so much for tries.
+    /// As [`Self::dial`] when a picture waits for it, on a link that can `spare` so much for dials.
     pub fn hurry(&mut self, at: Time, spare: Rate) {
-        (self.hurried, self.least_wait) = (true, spare.time_for(TRY_BYTES).min(THRIFTY_WAIT));
+        let interval = spare.time_for(DIAL_BYTES);
+        self.urgent_interval =
+            Some(interval.min(params().answer_timeout).max(params().urgent_interval));
         self.dial(at);
     }
 
@@ -152,7 +128,9 @@ impl Dialer {
     /// Stops dialling, but keeps its latest attempts for a moment. When a link comes back it first
     /// delivers what it held, perhaps from a relay that has died since.
     pub fn rest(&mut self, now: Time, net: &mut dyn Net) {
-        let old = self.attempts.extract_if(.., |attempt| now - attempt.dialled > SPARE_FOR);
+        let old = self
+            .attempts
+            .extract_if(.., |attempt| now - attempt.dialled > params().handshake_timeout);
         old.for_each(|attempt| net.close(attempt.conn));
         self.stop();
     }
@@ -162,11 +140,6 @@ impl Dialer {
         let address = self.address(conn);
         let same = self.attempts.extract_if(.., |attempt| Some(attempt.address) == address);
         same.filter(|attempt| attempt.conn != conn).for_each(|attempt| net.close(attempt.conn));
-    }
-
-    /// Whether it was given only one address.
-    pub fn knows_one(&self) -> bool {
-        self.entries.len() == 1
     }
 
     /// Whether a connection is one of its attempts.
@@ -184,7 +157,7 @@ impl Dialer {
         let Some(index) = self.attempts.iter().position(|it| it.conn == conn) else { return };
         let attempt = self.attempts.remove(index);
         self.shut(net);
-        self.next_at = now + (now - attempt.dialled) + ANSWER_WAIT;
+        self.next_at = now + (now - attempt.dialled) + params().answer_timeout;
         self.attempts.push(attempt);
         self.opened += 1;
     }
@@ -192,8 +165,10 @@ impl Dialer {
     /// A relay knows of no camera. It may only be cut off, so others are asked, ever less often.
     pub fn be_patient(&mut self, now: Time) {
         let Some(attempt) = self.attempts.first() else { return };
-        let timeout = TIMEOUT_STEP * self.opened.saturating_sub(1).min(MAX_TIMEOUT_STEPS) as f64;
-        self.next_at = (attempt.dialled + timeout).min(now + TIMEOUT_STEP);
+        // A relay that says `Waiting` says so again well within one step.
+        let step = params().handshake_timeout;
+        let timeout = (step * self.opened.saturating_sub(1) as f64).min(params().max_waiting);
+        self.next_at = (attempt.dialled + timeout).min(now + step);
     }
 
     /// An attempt has failed.
@@ -209,10 +184,10 @@ impl Dialer {
             return;
         }
         if let Some(prober) = &mut self.prober {
-            let step = prober.step(now, self.hurried, net);
+            let step = prober.step(now, self.urgent_interval.is_some(), net);
             self.next_at = now + step.wait;
             if let Some(endpoint) = step.dial {
-                self.make_room(MAX_PROBED_ATTEMPTS, net);
+                self.make_room(net);
                 let conn = net.dial_endpoint(&endpoint);
                 self.attempts.push(Attempt { conn, address: endpoint.address, dialled: now });
             }
@@ -222,7 +197,7 @@ impl Dialer {
     }
 
     fn dial_next(&mut self, now: Time, net: &mut dyn Net) {
-        self.make_room(MAX_ATTEMPTS, net);
+        self.make_room(net);
         self.next_at = now + self.wait();
         // What was learned is mostly where the party is being answered no longer, so it is tried less.
         let given = self.entries.len() * (self.entries.len() + 1);
@@ -234,9 +209,9 @@ impl Dialer {
         }
     }
 
-    /// Closes the oldest attempt if there are `most` already.
-    fn make_room(&mut self, most: usize, net: &mut dyn Net) {
-        if self.attempts.len() >= most {
+    /// Closes the oldest attempt if there is no room for another.
+    fn make_room(&mut self, net: &mut dyn Net) {
+        if self.attempts.len() >= MAX_ATTEMPTS {
             net.close(self.attempts.remove(0).conn);
         }
     }
@@ -249,12 +224,11 @@ impl Dialer {
     }
 
     fn wait(&self) -> TimeDelta {
-        match self.turn {
-            _ if self.is_probing() => probe::BLIND_INTERVAL,
-            ..HURRIED_TRIES if self.hurried => HURRIED_WAIT.max(self.least_wait),
-            ..ANXIOUS_TRIES if self.hurried => ANXIOUS_WAIT.max(self.least_wait),
-            ..EAGER_TRIES => EAGER_WAIT,
-            _ => WEARY_WAIT,
+        match self.urgent_interval {
+            _ if self.is_probing() => params().blind_interval,
+            Some(interval) => interval,
+            None if self.turn < params().eager_dials => params().interval,
+            None => params().idle_interval,
         }
     }
 
@@ -273,9 +247,9 @@ mod tests {
     #[test]
     fn a_viewer_in_a_long_tunnel_keeps_knocking_often_and_a_stranger_tires() {
         let mut dialer = Dialer { turn: 1000, ..Dialer::new(Time(0), Vec::new()) };
-        assert_eq!(dialer.wait(), WEARY_WAIT);
+        assert_eq!(dialer.wait(), params().idle_interval);
         dialer.hurry(Time(0), Rate::UNLIMITED);
-        assert!(dialer.wait() * 2.0 <= EAGER_WAIT);
+        assert!(dialer.wait() * 2.0 <= params().interval);
     }
 
     #[test]
@@ -287,7 +261,7 @@ mod tests {
         };
         assert_eq!(
             [wait(1.0), wait(0.144), wait(0.01)],
-            [HURRIED_WAIT, TimeDelta::ms(200), THRIFTY_WAIT]
+            [params().urgent_interval, TimeDelta::ms(200), params().answer_timeout]
         );
     }
 

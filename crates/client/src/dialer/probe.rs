@@ -9,22 +9,14 @@ use panorelay_proto::machine::{Host, Net};
 use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::units::{Time, TimeDelta};
 
+use super::params::params;
+
 /// How often each host is probed, while hosts have on average no probe unanswered, one, and more.
 ///
 /// A browser gives a host six sockets. One that is connecting cannot be freed: it stays for about
 /// 130 s, while TCP retransmits its SYN ever more rarely. So in a long outage a fifth of that time
 /// passes between two probes, and some socket of some host is always young.
 const ROUNDS: [TimeDelta; 3] = [TimeDelta::ms(1000), TimeDelta::ms(12_000), TimeDelta::ms(26_000)];
-/// A viewer whose picture has stopped makes its first round of probes only this far apart.
-const HURRIED_INTERVAL: TimeDelta = TimeDelta::ms(50);
-/// Probing resumes after this long without a handshake from a relay that has answered a probe.
-const HANDSHAKE_TIMEOUT: TimeDelta = TimeDelta::ms(1000);
-/// Relays that cannot be probed are dialled blindly. This is the first interval between two such
-/// dials.
-pub(super) const BLIND_INTERVAL: TimeDelta = TimeDelta::ms(400);
-/// The interval between blind dials grows by this factor until a handshake succeeds.
-const BLIND_BACKOFF: f64 = 3.0;
-const MAX_BLIND_INTERVAL: TimeDelta = TimeDelta::ms(60_000);
 /// The most relays remembered.
 const MAX_ENDPOINTS: usize = 8;
 
@@ -43,7 +35,7 @@ pub(super) struct Prober {
     probe_at: Time,
     /// Whose turn it is to be probed.
     turn: usize,
-    /// How many more probes follow each other at [`HURRIED_INTERVAL`].
+    /// How many more probes follow each other at the urgent interval.
     hurried_probes: usize,
     unanswered: usize,
     blind_dials: usize,
@@ -73,7 +65,7 @@ impl Prober {
             unanswered: 0,
             blind_dials: 0,
             blind_at: now,
-            blind_interval: BLIND_INTERVAL,
+            blind_interval: params().blind_interval,
         }
     }
 
@@ -98,7 +90,7 @@ impl Prober {
     /// Notes that a handshake has succeeded, so the link is up.
     pub fn on_opened(&mut self, now: Time) {
         self.blind_at = now;
-        self.blind_interval = BLIND_INTERVAL;
+        self.blind_interval = params().blind_interval;
     }
 
     /// Takes the answer to a probe: endpoints, the answering relay's first, or none if it failed.
@@ -128,7 +120,7 @@ impl Prober {
     pub fn step(&mut self, now: Time, is_hurried: bool, net: &mut dyn Net) -> Step {
         if let Some(endpoint) = self.found.take() {
             self.stop();
-            return Step { dial: Some(endpoint), wait: HANDSHAKE_TIMEOUT };
+            return Step { dial: Some(endpoint), wait: params().handshake_timeout };
         }
         if !self.is_searching {
             self.is_searching = true;
@@ -151,7 +143,7 @@ impl Prober {
         self.unanswered += 1;
         self.hurried_probes = self.hurried_probes.saturating_sub(1);
         self.probe_at =
-            now + if self.hurried_probes > 0 { HURRIED_INTERVAL } else { self.interval() };
+            now + if self.hurried_probes > 0 { params().urgent_interval } else { self.interval() };
     }
 
     /// The next relay that cannot be probed, if it is time to dial one.
@@ -163,7 +155,7 @@ impl Prober {
         let endpoint = hidden[self.blind_dials % hidden.len()].clone();
         self.blind_dials += 1;
         self.blind_at = now + self.blind_interval;
-        self.blind_interval = (self.blind_interval * BLIND_BACKOFF).min(MAX_BLIND_INTERVAL);
+        self.blind_interval = (self.blind_interval * 3.0).min(params().max_blind_interval);
         Some(endpoint)
     }
 

@@ -1,149 +1,64 @@
-//! A viewer: an edge, a standby, and the playout that they feed.
+//! A viewer: a pool of connections to relays, and the playout that they feed.
 //!
-//! `assignments` gets it admitted and keeps it supplied with two relays. `failover` decides which of the
-//! two to ask for media. Each is a `path`, and both feed one [`Playout`]. `migration` moves it to
-//! a lighter relay. When both have failed, `rejoin` dials afresh and `scouts` picks among those found.
+//! `signaling` gets it admitted and supplies the `pool` with candidates. Each `candidate` is one
+//! connection, judged by timeouts that follow the `link`. `select` decides which of them to ask for
+//! media, and each one's `reporter` does the asking. Whatever arrives goes to one [`Playout`].
 
-mod assignments;
-mod failover;
-mod migration;
+mod candidate;
+mod config;
+mod link;
+mod output;
 pub mod params;
-mod path;
-mod rejoin;
+mod pool;
+mod reporter;
 mod room;
-mod scouts;
+mod select;
+mod signaling;
 
-use std::net::SocketAddr;
-
-use panorelay_cc::{Meter, Restored};
-use panorelay_proto::call::CallName;
-use panorelay_proto::catalog::UplinkSummary;
+use bytes::Bytes;
+use panorelay_cc::Restored;
+use panorelay_proto::access::Ticket;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::prefetch::{prefetch, prefetch_room};
+use panorelay_proto::room::{ParticipantId, Presence, Ruling};
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::Unit;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
-use panorelay_proto::wire::{Datagram, Fragment, Limits, Media, Message, Reason, Refusal, Stop};
+use panorelay_proto::wire::{Datagram, Fragment, Limits, Media, Message, Reason, Refusal, SignalBody, Stop};
 
-use self::assignments::Assignments;
-use self::migration::PendingMigration;
-use self::path::Path;
+use self::candidate::Candidate;
+pub use self::config::{Config, Discovery};
+use self::link::Link;
+pub use self::output::Output;
+use self::params::params;
+use self::pool::Pool;
 use self::room::Room;
 pub use self::room::RoomEvent;
-use crate::playout::{Delay, Picture, Playout, Settings};
+use self::select::{Role, State};
+use self::signaling::Signaling;
+use crate::playout::{Playout, Settings};
 
-/// How often it looks at the health of its paths, if nothing else wakes it.
-const REVIEW_EVERY: TimeDelta = TimeDelta::ms(25);
-/// Turn-to-sharp times are sent this often.
-const TURNS_EVERY: TimeDelta = TimeDelta::ms(5000);
+/// How often turn-to-sharp times are sent.
+const TURNS_INTERVAL: TimeDelta = TimeDelta::ms(5000);
+/// A connection that has been silent for this long is about to time out at the relay's end.
+const IDLE_TIMEOUT: TimeDelta = TimeDelta::ms(29_000);
 /// One packet seldom finishes more units than this.
 const USUAL_OUTPUTS: usize = 6;
-
-/// What a viewer is told when it starts.
-#[derive(Clone)]
-pub struct Config {
-    /// Addresses of any relays of the cluster. With several, it starts even if some are dead.
-    pub entries: Vec<SocketAddr>,
-    /// How it finds a first relay, and another when both of its own have failed.
-    pub discovery: Discovery,
-    /// The call.
-    pub call: CallName,
-    /// What gives it the right to watch.
-    pub token: String,
-    /// The width and height of its viewport.
-    pub fov_deg: [u8; 2],
-    /// What its device can use.
-    pub limits: Limits,
-    /// The playout delay that its page asks for.
-    pub delay: Delay,
-    /// Whether it takes the picture. A guide's phone, which shares the camera's uplink, does not.
-    pub video: bool,
-    /// Whether it keeps a standby. Only tests of the judge go without.
-    pub standby: bool,
-    /// Should differ from viewer to viewer, so that they do not all retry at once.
-    pub seed: u64,
-}
-
-/// How a viewer finds a relay that is alive.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Discovery {
-    /// It dials [`Config::entries`] in turn, many times a second.
-    Dial,
-    /// It first asks by [`Net::probe`], because browsers penalise handshakes that fail.
-    Probe {
-        /// Whether it must ask by HTTPS, which only relays with a certified name can answer.
-        secure: bool,
-    },
-}
-
-impl Config {
-    /// A viewer with a view of 90 degrees each way and a standby.
-    pub fn new(entries: Vec<SocketAddr>, call: CallName, token: String, seed: u64) -> Self {
-        Self {
-            entries,
-            discovery: Discovery::Dial,
-            call,
-            token,
-            fov_deg: [90, 90],
-            limits: Limits::default(),
-            delay: Delay::Auto,
-            video: true,
-            standby: true,
-            seed,
-        }
-    }
-}
-
-/// What a viewer tells the program around it.
-#[derive(Clone, Debug, PartialEq)]
-pub enum Output {
-    /// It has been admitted, and assigned on this relay.
-    Admitted(RelayId),
-    /// Its media now comes from this relay.
-    Moved(RelayId),
-    /// This relay is now its standby.
-    Standby(RelayId),
-    /// It was not admitted. If the refusal has a time to retry, it tries again then.
-    Refused(Refusal),
-    /// It had been admitted, and a relay has now refused it.
-    Dropped(Refusal),
-    /// The call has no camera at the moment.
-    Waiting,
-    /// The camera has finished. A later take would still be shown.
-    Ended,
-    /// A take begins.
-    Take(Take),
-    /// What the camera's uplink carries, and what is left out. It may repeat.
-    Uplink(UplinkSummary),
-    /// A unit arrived whole, with a good checksum.
-    Unit(Unit),
-    /// A frame is shown now.
-    Picture(Picture),
-    /// Another participant has done something.
-    Room(RoomEvent),
-}
 
 /// One watcher of one call.
 pub struct Viewer {
     playout: Playout,
-    wants_video: bool,
+    pool: Pool,
+    signaling: Signaling,
     room: Room,
-    assignments: Assignments,
-    /// The edge, then the standby, and for a moment scouts if both seem to have failed.
-    paths: Vec<Path>,
-    migrating: Option<PendingMigration>,
-    /// Counts the times that it has turned to a relay.
-    starts: u32,
-    meter: Meter,
-    /// When anything last came, on any connection.
-    heard: Time,
-    shown_at: Option<Time>,
+    /// The edge and the standby that the program was last told of.
+    announced: [Option<RelayId>; 2],
     /// What it last said about the camera's absence, so that it does not repeat itself.
     notice: Option<Output>,
     turns_ms: Vec<u16>,
-    turns_sent: Time,
+    turns_sent_at: Time,
+    /// When to judge the candidates, if nothing else wakes it. Never, once it has left.
     review_at: Time,
     outputs: Vec<Output>,
 }
@@ -152,20 +67,16 @@ impl Viewer {
     /// A viewer that dials when first woken.
     pub fn new(now: Time, config: Config) -> Self {
         let Config { fov_deg, limits, delay, .. } = config;
+        let link = Link::new(now, config.discovery != Discovery::Dial);
         Self {
             playout: Playout::new(Settings { fov_deg, limits, delay }),
-            wants_video: config.video,
+            pool: Pool::new(link, config.video),
             room: Room::new(config.seed),
-            assignments: Assignments::new(now, config),
-            paths: Vec::new(),
-            migrating: None,
-            starts: 0,
-            meter: Meter::default(),
-            heard: now,
-            shown_at: None,
+            signaling: Signaling::new(now, config),
+            announced: [None; 2],
             notice: None,
             turns_ms: Vec::new(),
-            turns_sent: now,
+            turns_sent_at: now,
             review_at: now,
             outputs: Vec::new(),
         }
@@ -174,7 +85,9 @@ impl Viewer {
     /// Takes a sample of the head. Its report leaves at the next wake, which is due at once.
     pub fn look(&mut self, now: Time, gaze: Gaze) {
         self.playout.look(now, gaze);
-        self.paths.iter_mut().for_each(|path| path.on_look(now));
+        for candidate in self.pool.candidates.iter_mut().filter(|it| it.reporter.is_asking()) {
+            candidate.reporter.report_by(now);
+        }
     }
 
     /// Notes that the viewport or the device's limits have changed. The next report says so.
@@ -195,35 +108,64 @@ impl Viewer {
         }
     }
 
+    /// Enters the list of participants, or changes its entry.
+    pub fn set_presence(&mut self, presence: Presence) {
+        self.room.presence = Some(presence);
+    }
+
+    /// Sends 20 ms of mono Opus. `index` counts those steps on the microphone's clock.
+    pub fn speak(&mut self, index: u32, packet: Bytes, net: &mut dyn Net) {
+        self.room.speak(index, packet, &self.pool, net);
+    }
+
+    /// Points at a spot. Call it several times a second for as long as the pointer should show.
+    pub fn point(&mut self, spot: Gaze, net: &mut dyn Net) {
+        self.room.send_signal(SignalBody::Pointer(spot), &self.pool, net);
+    }
+
+    /// As a guide, turns everyone to a spot.
+    pub fn look_here(&mut self, now: Time, spot: Gaze, net: &mut dyn Net) {
+        self.room.look_here(now, spot, &self.pool, net);
+    }
+
+    /// As a guide, lets a participant speak, mutes it or puts it out.
+    pub fn rule(&mut self, participant: ParticipantId, ruling: Ruling, net: &mut dyn Net) {
+        Room::send_decision(|| Message::Rule { participant, ruling }, &self.pool, net);
+    }
+
+    /// As a guide, keeps out newcomers whose token could have been passed around, or lets them in.
+    pub fn lock(&mut self, locked: bool, net: &mut dyn Net) {
+        Room::send_decision(|| Message::Lock { locked }, &self.pool, net);
+    }
+
     /// Takes the answer to a [`Net::probe`]: endpoints, the answering relay's first, or none.
     pub fn on_probe_answer(&mut self, now: Time, probe: usize, endpoints: &[Endpoint]) {
-        self.assignments.dialer.on_probe_answer(now, probe, endpoints);
+        self.signaling.dialer.on_probe_answer(now, probe, endpoints);
     }
 
     /// The connections to its edge and to its standby, each once that relay has welcomed it.
     pub fn relays(&self) -> [Option<(ConnId, RelayId)>; 2] {
-        [0, 1].map(|index| {
-            let path = self.paths.get(index)?;
-            path.welcomed.map(|_| (path.conn, path.relay))
+        [self.pool.edge(), self.pool.standby()].map(|candidate| {
+            let candidate = candidate.filter(|it| it.welcomed_at.is_some())?;
+            Some((candidate.conn, candidate.relay?))
         })
     }
 
     /// Whether its edge is answering.
-    pub fn is_connected(&self, now: Time) -> bool {
-        self.paths.first().is_some_and(|edge| edge.welcomed.is_some() && !edge.is_gone(now))
+    pub fn is_connected(&self) -> bool {
+        self.pool.edge().is_some_and(|it| it.welcomed_at.is_some() && it.state != State::Failed)
     }
 
     /// Closes its connections, for good.
     pub fn leave(&mut self, net: &mut dyn Net) {
-        self.paths.drain(..).for_each(|path| net.close(path.conn));
-        self.give_up_migration(net);
-        self.assignments.dialer.shut(net);
+        self.pool.close_where(|_| true, net);
+        self.signaling.dialer.shut(net);
         self.review_at = Time::NEVER;
     }
 
     /// The link's rate, as it sees it.
     pub fn rate(&self) -> Rate {
-        self.meter.rate()
+        self.pool.link.meter.rate()
     }
 
     /// What has happened since this was last called.
@@ -235,73 +177,95 @@ impl Viewer {
         self.review_at == Time::NEVER
     }
 
-    fn frame_interval(&self) -> TimeDelta {
-        self.playout.take().map_or(TimeDelta::ZERO, Take::frame_interval)
+    /// Takes an event on one of the dialer's attempts.
+    fn on_dialer_event(&mut self, now: Time, conn: ConnId, event: Event<'_>, net: &mut dyn Net) {
+        match event {
+            Event::Opened => self.signaling.on_opened(now, conn, &mut self.pool, net),
+            Event::Message(Message::Assignment { endpoints, ticket, take }) => {
+                self.on_admitted(now, &endpoints, ticket, net);
+                if let Some(take) = take {
+                    self.begin(take);
+                }
+            }
+            Event::Message(Message::Waiting) => {
+                self.signaling.dialer.be_patient(now);
+                self.notify(Output::Waiting);
+            }
+            Event::Message(Message::Refused(refusal)) => self.on_refused(now, refusal, net),
+            Event::Message(Message::Leave) | Event::Closed => {
+                self.signaling.dialer.give_up(now, conn, net);
+            }
+            Event::Message(_) | Event::Datagram(_) => {}
+        }
     }
 
-    fn on_path_event(&mut self, now: Time, index: usize, event: Event<'_>, net: &mut dyn Net) {
+    fn on_candidate_event(&mut self, now: Time, index: usize, event: Event<'_>, net: &mut dyn Net) {
+        let candidate = &mut self.pool.candidates[index];
         match event {
-            Event::Opened => self.paths[index].on_opened(now),
+            Event::Opened => candidate.reporter.on_opened(now),
             Event::Closed => self.lose(now, index, net),
             Event::Message(message) => self.on_message(now, index, message, net),
             Event::Datagram(Datagram::Media(media)) => self.on_media(now, index, &media, net),
             Event::Datagram(Datagram::Heartbeat(heartbeat)) => {
-                self.assignments.on_rtt(now, now - heartbeat.answers);
-                let path = &mut self.paths[index];
-                path.on_heartbeat(now, heartbeat);
-                // A former edge is reported as the standby only once it has shown that it is alive.
-                let has_answered = path.demoted.take_if(|at| heartbeat.answers >= *at).is_some();
-                if has_answered && index == 1 && !path.leaving {
-                    self.outputs.extend(path.known_relay().map(Output::Standby));
-                }
+                self.pool.link.on_heartbeat(now, &heartbeat, candidate.role == Role::Edge);
+                candidate.on_heartbeat(now, heartbeat);
             }
-            Event::Datagram(Datagram::Signal(signal)) => self.on_signal(signal),
+            Event::Datagram(Datagram::Signal(signal)) => {
+ self.room.on_signal(signal, |event| self.outputs.push(Output::Room(event)));
+}
             Event::Datagram(_) => {}
         }
     }
 
     fn on_message(&mut self, now: Time, index: usize, message: Message, net: &mut dyn Net) {
-        let path = &mut self.paths[index];
+        let candidate = &mut self.pool.candidates[index];
+        let role = candidate.role;
         match message {
-            Message::Welcome { relay } => self.on_welcome(now, index, relay),
+            Message::Welcome { relay } => candidate.on_welcome(now, relay),
             Message::Take(take) => {
-                path.on_camera(now, true);
+                candidate.on_camera(now, true);
                 // Without video, no picture will tell the program that the camera is back.
-                if !self.wants_video && self.notice.take().is_some() && take.is_valid() {
+                if !self.pool.wants_video && self.notice.take().is_some() && take.is_valid() {
                     self.outputs.push(Output::Take(take.clone()));
                 }
                 self.begin(take);
             }
             Message::Waiting | Message::Ended => {
-                path.on_camera(now, false);
+                candidate.on_camera(now, false);
                 if message == Message::Ended {
                     self.notify(Output::Ended);
-                } else if self.paths.iter().all(|path| !path.has_camera) {
+                } else if self.pool.candidates.iter().all(|it| it.heartbeat.dry) {
                     self.notify(Output::Waiting);
                 }
             }
-            Message::Uplink(summary) if index == 0 => self.outputs.push(Output::Uplink(summary)),
-            Message::Leave => path.on_leave(now),
-            Message::InterRegionDelay { ms } => path.on_inter_region_delay(ms),
-            Message::Migrate(migration) => self.begin_migration(now, index, &migration, net),
-            Message::Ticket { ticket } => self.assignments.ticket = Some(ticket),
+            Message::Uplink(summary) if role == Role::Edge => {
+                self.outputs.push(Output::Uplink(summary));
+            }
+            Message::Leave => candidate.is_leaving = true,
+            Message::InterRegionDelay { ms } => {
+                candidate.inter_region_delay = TimeDelta::ms(ms.into());
+            }
+            Message::Migrate(migration) => {
+                self.signaling.on_migrate(now, role, &migration, &mut self.pool, net);
+            }
+            Message::Ticket { ticket } => self.signaling.ticket = Some(ticket),
+            Message::Assignment { endpoints, ticket, .. } if candidate.welcomed_at.is_some() => {
+                self.signaling.ticket = Some(ticket);
+                self.signaling.on_standby_assigned(now, &endpoints, &mut self.pool, net);
+            }
             // Its ticket was no longer good, and it has been admitted afresh.
             Message::Assignment { endpoints, ticket, .. }
-                if path.welcomed.is_none() && index == 0 =>
+                if matches!(role, Role::Edge | Role::Found) =>
             {
-                self.take_assignment(now, &endpoints, ticket, net);
+                self.on_admitted(now, &endpoints, ticket, net);
             }
-            Message::Assignment { endpoints, ticket, .. } => {
-                self.assignments.ticket = Some(ticket);
-                self.on_standby_assigned(now, endpoints, net);
-            }
-            Message::Room(update) => self.on_room_update(*update),
+            Message::Room(update) => self.outputs.push(Output::Room(self.room.on_update(*update))),
             Message::Refused(refusal) if refusal.reason == Reason::Removed => {
                 self.on_refused(now, refusal, net);
             }
             Message::Refused(refusal) => {
                 self.lose(now, index, net);
-                if self.paths.is_empty() {
+                if self.pool.candidates.is_empty() {
                     self.on_refused(now, refusal, net);
                 }
             }
@@ -309,18 +273,32 @@ impl Viewer {
         }
     }
 
-    /// A relay has said which it is, and that may be another than was expected there.
-    fn on_welcome(&mut self, now: Time, index: usize, relay: RelayId) {
-        let path = &mut self.paths[index];
-        path.on_welcome(now);
-        let is_news = std::mem::replace(&mut path.relay, relay) != relay;
-        match index {
-            0 if is_news => self.outputs.push(Output::Moved(relay)),
-            1 if is_news => self.outputs.push(Output::Standby(relay)),
-            // A scout may now be worth asking.
-            2.. => self.review_at = self.review_at.min(now),
-            _ => {}
+    fn on_admitted(
+        &mut self,
+        now: Time,
+        endpoints: &[Endpoint],
+        ticket: Ticket,
+        net: &mut dyn Net,
+    ) {
+        let Some(edge) = endpoints.first() else { return };
+        if self.signaling.ticket.replace(ticket).is_none() {
+            self.announced = [Some(edge.relay), None];
+            self.outputs.push(Output::Admitted(edge.relay));
         }
+        self.signaling.on_admitted(now, endpoints, &mut self.pool, net);
+    }
+
+    fn on_refused(&mut self, now: Time, refusal: Refusal, net: &mut dyn Net) {
+        let retry_ms = refusal.retry_ms;
+        let was_admitted = self.signaling.ticket.take().is_some();
+        self.outputs.push(if was_admitted {
+            Output::Dropped(refusal)
+        } else {
+            Output::Refused(refusal)
+        });
+        let Some(retry_ms) = retry_ms else { return self.leave(net) };
+        self.signaling.dialer.shut(net);
+        self.signaling.dialer.dial(now + TimeDelta::ms(retry_ms.into()));
     }
 
     fn on_media(&mut self, now: Time, index: usize, media: &Media<'_>, net: &mut dyn Net) {
@@ -330,28 +308,27 @@ impl Viewer {
         if media.fragments.iter().any(is_early) {
             return;
         }
-        let restored = self.paths[index].fec.on_media(media);
+        let restored = self.pool.candidates[index].fec.on_media(media);
         let restored = restored.as_ref().and_then(Restored::media);
         let restored = restored.as_ref().map_or(&[][..], |media| &media.fragments);
         if restored.iter().any(is_early) {
             return;
         }
-        self.paths[index].on_fragments(now, restored);
-        self.meter.on_media(now, media);
-        self.paths[index].on_media(now, media);
-        if let [edge, standby, ..] = &mut self.paths[..]
-            && !edge.has_started()
-            && !standby.is_asked()
-        {
-            // The new edge's answer is queued behind this, or has overflowed.
-            edge.heard = now;
-        }
+        self.pool.on_media(now, index, media);
         for fragment in [restored, &media.fragments[..]].into_iter().flatten() {
+            self.pool.candidates[index].on_fragment(now, fragment);
             match self.playout.on_fragment(now, fragment) {
                 Ok(unit) => self.outputs.extend(unit.map(Output::Unit)),
                 Err(_) => return self.lose(now, index, net),
             }
         }
+    }
+
+    /// Gives up a candidate whose connection has ended, or that has sent nonsense.
+    fn lose(&mut self, now: Time, index: usize, net: &mut dyn Net) {
+        let Candidate { conn, relay, .. } = self.pool.candidates[index];
+        self.signaling.avoid(now, relay);
+        self.pool.close_where(|it| it.conn == conn, net);
     }
 
     fn begin(&mut self, take: Take) {
@@ -369,10 +346,28 @@ impl Viewer {
         }
     }
 
+    /// Tells the program of a new edge or standby. A former edge counts as the standby only once
+    /// it has shown that it is alive.
+    fn announce_relays(&mut self) {
+        let edge = self.pool.edge().and_then(|edge| edge.relay);
+        if edge.is_some() && edge != self.announced[0] {
+            self.announced = [edge, None];
+            self.outputs.extend(edge.map(Output::Moved));
+        }
+        let standby = self.pool.standby().filter(|it| it.state.is_viable() && !it.is_leaving);
+        let standby = standby.and_then(|standby| standby.relay);
+        if standby.is_some() && standby != self.announced[1] {
+            self.announced[1] = standby;
+            self.outputs.extend(standby.map(Output::Standby));
+        }
+    }
+
     fn send_turns(&mut self, now: Time, net: &mut dyn Net) {
-        let due = !self.turns_ms.is_empty() && now - self.turns_sent >= TURNS_EVERY;
-        if let Some(edge) = self.paths.first().filter(|_| due) {
-            self.turns_sent = now;
+        if let Some(edge) = self.pool.edge()
+            && !self.turns_ms.is_empty()
+            && now - self.turns_sent_at >= TURNS_INTERVAL
+        {
+            self.turns_sent_at = now;
             net.send(edge.conn, Message::Turns { sharp_ms: std::mem::take(&mut self.turns_ms) });
         }
     }
@@ -380,13 +375,15 @@ impl Viewer {
 
 impl Machine for Viewer {
     fn handle(&mut self, now: Time, conn: ConnId, event: Event<'_>, net: &mut dyn Net) {
-        self.heard = now;
-        if let Some(index) = self.paths.iter().position(|path| path.conn == conn) {
-            self.on_path_event(now, index, event, net);
-        } else if self.migrating.as_ref().is_some_and(|it| it.path.conn == conn) {
-            self.on_migration_event(now, event, net);
-        } else if self.assignments.dialer.owns(conn) {
+        // Anything but media may change a candidate's state in a way that should be acted on now.
+        let is_media = matches!(event, Event::Datagram(Datagram::Media(_) | Datagram::Signal(_)));
+        if let Some(index) = self.pool.index_of(conn) {
+            self.on_candidate_event(now, index, event, net);
+        } else if self.signaling.dialer.owns(conn) {
             self.on_dialer_event(now, conn, event, net);
+        }
+        if !is_media && !self.has_left() {
+            self.review_at = now;
         }
     }
 
@@ -394,43 +391,38 @@ impl Machine for Viewer {
         if self.has_left() {
             return;
         }
-        self.review_at = now + REVIEW_EVERY;
         if let Some(picture) = self.playout.poll(now) {
-            self.shown_at = Some(now);
-            self.assignments.rejoining.on_picture();
+            self.signaling.on_picture();
             self.notice.take_if(|notice| *notice == Output::Waiting);
             self.outputs.push(Output::Picture(picture));
         }
-        self.note_outage(now);
-        self.migrate(now, net);
-        self.choose_edge(now, net);
-        self.keep_assignments(now, net);
-        self.tend_room(now, net);
+        self.pool.close_where(|it| now - it.last_heard_at > IDLE_TIMEOUT, net);
+        let silent_at = self.pool.update(now, &self.playout, net);
+        let next_review = now + params().max_feedback_delay;
+        self.review_at = if silent_at > now { next_review.min(silent_at) } else { next_review };
+        self.signaling.update(now, &self.pool, self.playout.take(), net);
+        self.announce_relays();
+        self.room.update(now, &mut self.pool, net);
         self.send_turns(now, net);
-        if let Some(edge) = self.paths.first() {
-            self.playout.set_path(self.assignments.rtt(), edge.inter_region_delay);
+        if let Some(edge) = self.pool.edge() {
+            self.playout.set_path(self.pool.link.rtt(), edge.inter_region_delay);
         }
-        let paths = self.paths.iter_mut().chain(self.migrating.as_mut().map(|it| &mut it.path));
-        paths.for_each(|path| path.report(now, &self.playout, self.meter.rate(), net));
     }
 
     fn deadline(&self) -> Time {
         if self.has_left() {
             return Time::NEVER;
         }
-        let own =
-            self.review_at.min(self.playout.deadline()).min(self.assignments.dialer.deadline());
-        let paths = self.paths.iter().chain(self.migrating.as_ref().map(|it| &it.path));
-        paths.map(Path::deadline).fold(own, Time::min)
+        let own = self.review_at.min(self.playout.deadline()).min(self.signaling.dialer.deadline());
+        self.pool.candidates.iter().map(|it| it.reporter.deadline()).fold(own, Time::min)
     }
 
     fn prefetch(&self) {
-        prefetch(&self.paths[..]);
+        prefetch(&self.pool.candidates[..]);
         prefetch_room(&self.outputs, USUAL_OUTPUTS);
         self.playout.prefetch();
-        self.paths.first().into_iter().for_each(Path::prefetch);
+        if let Some(first) = self.pool.candidates.first() {
+            first.reporter.prefetch();
+        }
     }
 }
-
-#[cfg(test)]
-mod tests;

@@ -1,0 +1,31 @@
+//! The constants of the policy `dialer`.
+
+use panorelay_proto::units::TimeDelta;
+
+panorelay_proto::params! {
+    /// How often a camera or a viewer dials while it has no relay.
+    "dialer" {
+        /// The next address is dialled as well after this long without a handshake (as in Happy
+        /// Eyeballs, RFC 8305).
+        interval: TimeDelta = TimeDelta::ms(150),
+        /// The interval while a picture is waiting. It is out of step with QUIC's own
+        /// retransmissions, so that those fill the gaps.
+        urgent_interval: TimeDelta = TimeDelta::ms(65),
+        /// The interval after `eager_dials`, unless a picture is waiting.
+        idle_interval: TimeDelta = TimeDelta::ms(2000),
+        /// How many dials are made before the dialer backs off to `idle_interval`.
+        eager_dials: usize = 200,
+        /// How long a relay that has finished its handshake gets to answer, beyond an RTT. It is
+        /// also the longest interval while a picture is waiting, however thin the link.
+        answer_timeout: TimeDelta = TimeDelta::ms(500),
+        /// How long a handshake is waited for, when it is the only one or is no longer needed.
+        handshake_timeout: TimeDelta = TimeDelta::ms(1000),
+        /// The longest that a relay is believed which says that the call has no camera.
+        max_waiting: TimeDelta = TimeDelta::ms(15_000),
+        /// The first interval between a browser's dials to relays that it cannot probe. It then
+        /// triples, up to `max_blind_interval`.
+        blind_interval: TimeDelta = TimeDelta::ms(400),
+        /// The longest interval between a browser's dials to relays that it cannot probe.
+        max_blind_interval: TimeDelta = TimeDelta::ms(60_000),
+    }
+}

@@ -1,0 +1,227 @@
+//! A viewer's connection to one relay: what has come on it, and what state that puts it in.
+
+use panorelay_cc::FecDecoder;
+use panorelay_proto::machine::ConnId;
+use panorelay_proto::member::RelayId;
+use panorelay_proto::room::Presence;
+use panorelay_proto::unit::{Frame, Header, TakeId, Track};
+use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_proto::wire::{Fragment, RelayHeartbeat};
+
+use super::link::Timeouts;
+use super::params::params;
+use super::reporter::{Reporter, Request};
+use super::select::{Role, State, Status, Symptom};
+
+pub(super) struct Candidate {
+    pub conn: ConnId,
+    /// None for a relay that was found by its address, until it says which it is.
+    pub relay: Option<RelayId>,
+    pub role: Role,
+    /// As of the last [`Self::update`].
+    pub state: State,
+    pub reporter: Reporter,
+    pub fec: FecDecoder,
+    pub dialled_at: Time,
+    pub welcomed_at: Option<Time>,
+    /// What its relay last said of itself.
+    pub heartbeat: RelayHeartbeat,
+    /// Whether its relay is draining.
+    pub is_leaving: bool,
+    /// When it last answered, with media or otherwise.
+    pub last_heard_at: Time,
+    /// The edge that it was last told it stands by for.
+    pub told_edge: Option<RelayId>,
+    /// The presence that it was last told.
+    pub presence: Option<Box<Presence>>,
+    /// How long media takes to reach its relay from another region.
+    pub inter_region_delay: TimeDelta,
+    last_heartbeat_at: Option<Time>,
+    /// When its state last got better.
+    improved_at: Option<Time>,
+    /// When it last answered a start, or got its camera back.
+    started_at: Time,
+    /// The newest frame of the base whose end it has sent.
+    newest: Option<(TakeId, Frame)>,
+    /// When `newest` last grew, but no earlier than `started_at`.
+    last_base_at: Time,
+    /// When it last showed that more of the base is on its way, unless that has come.
+    receiving_at: Option<Time>,
+}
+
+impl Candidate {
+    pub fn new(now: Time, conn: ConnId, relay: Option<RelayId>, role: Role) -> Self {
+        Self {
+            conn,
+            relay,
+            role,
+            state: State::Connecting,
+            reporter: Reporter::new(now),
+            fec: FecDecoder::default(),
+            dialled_at: now,
+            welcomed_at: None,
+            heartbeat: RelayHeartbeat::default(),
+            is_leaving: false,
+            last_heard_at: now,
+            told_edge: None,
+            presence: None,
+            inter_region_delay: TimeDelta::ZERO,
+            last_heartbeat_at: None,
+            improved_at: None,
+            started_at: now,
+            newest: None,
+            last_base_at: now,
+            receiving_at: None,
+        }
+    }
+
+    pub fn has_started(&self) -> bool {
+        self.reporter.request == Request::Started
+    }
+
+    pub fn on_welcome(&mut self, now: Time, relay: RelayId) {
+        self.relay = Some(relay);
+        self.welcomed_at = Some(now);
+        self.on_answer(now);
+    }
+
+    /// Notes whether its relay says that the call has a camera.
+    pub fn on_camera(&mut self, now: Time, has_camera: bool) {
+        if has_camera && self.heartbeat.dry {
+            self.restart_timers(now);
+        }
+        self.heartbeat.dry = !has_camera;
+        self.heartbeat.live &= has_camera;
+    }
+
+    pub fn on_heartbeat(&mut self, now: Time, heartbeat: RelayHeartbeat) {
+        let had_started = self.has_started();
+        if !self.reporter.on_heartbeat(now, &heartbeat) {
+            return;
+        }
+        if self.has_started() && !had_started {
+            self.restart_timers(now);
+        }
+        if heartbeat.queued {
+            self.receiving_at = Some(now);
+        }
+        self.on_camera(now, !heartbeat.dry);
+        self.heartbeat = heartbeat;
+        self.last_heartbeat_at = Some(now);
+        self.on_answer(now);
+    }
+
+    /// Notes a fragment that arrived, or that parity restored.
+    pub fn on_fragment(&mut self, now: Time, fragment: &Fragment<'_>) {
+        // What comes before a start is answered may have lain in the link all through an outage.
+        let is_current = !self.reporter.has_start();
+        if is_current {
+            self.on_answer(now);
+        }
+        let Header { take, track, frame, .. } = fragment.header;
+        if track != Track::BASE {
+            return;
+        }
+        self.heartbeat.live |= is_current && !self.heartbeat.dry;
+        if Some((take, frame)) <= self.newest {
+            return;
+        }
+        if fragment.ends_base() {
+            self.newest = Some((take, frame));
+            self.last_base_at = now;
+            self.receiving_at = None;
+        } else {
+            self.receiving_at = Some(now);
+        }
+    }
+
+    /// Works out its state, and returns what the selection goes by.
+    pub fn update(&mut self, now: Time, timeouts: &Timeouts) -> Status {
+        let state = self.state_at(now, timeouts);
+        if state > self.state {
+            self.improved_at = Some(now);
+        }
+        self.state = state;
+        Status {
+            role: self.role,
+            state: self.state,
+            is_asked: self.reporter.is_asking(),
+            is_fresh: self.last_heartbeat_at.is_some_and(|at| now - at < params().max_silence),
+            is_settled: self.improved_at.is_none_or(|at| now - at >= params().reorder_window),
+            is_receiving: self.is_receiving(now),
+            newest: self.newest,
+        }
+    }
+
+    /// Whether it has been asked for media, and its next frame is so late that others should be
+    /// asked whether they lack it too.
+    pub fn is_late(&self, now: Time, frame_interval: TimeDelta) -> bool {
+        let is_expected = self.has_started() && !self.heartbeat.dry && !self.is_receiving(now);
+        is_expected && now - self.last_base_at > params().max_silence + frame_interval
+    }
+
+    /// Whether its base has advanced since `other` last answered.
+    pub fn has_base_since(&self, other: &Self) -> bool {
+        self.state == State::Streaming && self.last_base_at > other.last_heard_at
+    }
+
+    fn state_at(&self, now: Time, timeouts: &Timeouts) -> State {
+        let RelayHeartbeat { live, dry, alone, .. } = self.heartbeat;
+        let has_answered = self.welcomed_at.or(self.last_heartbeat_at).is_some();
+        // A relay that is new to the call takes longer to find out that it is partitioned.
+        let cannot_pull = self.has_started()
+            && !dry
+            && self.newest.is_none()
+            && now - self.started_at > params().max_silence;
+        if self.reporter.unanswered_for(now) > params().failure_timeout
+            || (!has_answered && now - self.dialled_at > timeouts.handshake)
+        {
+            State::Failed
+        } else if self.is_silent(now, timeouts) {
+            State::Suspect(Symptom::Silent)
+        } else if !live && (alone || self.is_leaving || cannot_pull) {
+            State::Suspect(Symptom::Stranded)
+        } else if dry || self.has_stalled(now, timeouts) {
+            State::Suspect(Symptom::NoMedia)
+        } else if !live {
+            State::Connecting
+        } else if self.is_leaving {
+            State::Leaving
+        } else if alone {
+            State::Partitioned
+        } else if self.has_started() {
+            State::Streaming
+        } else {
+            State::Ready
+        }
+    }
+
+    /// A relay that has started sends packets all the time. Any other only answers reports.
+    fn is_silent(&self, now: Time, timeouts: &Timeouts) -> bool {
+        now - self.last_heard_at > timeouts.silence
+            && (self.has_started() || self.reporter.unanswered_for(now) > timeouts.answer)
+    }
+
+    /// Whether it has sent no newer base that can be decoded for too long. A relay that cannot
+    /// hear the viewer goes on sending, but retransmits nothing.
+    fn has_stalled(&self, now: Time, timeouts: &Timeouts) -> bool {
+        let decoded_at = timeouts.decoded_at.map_or(Time::NEVER, |at| at.max(self.started_at));
+        let since = self.last_base_at.min(decoded_at).max(timeouts.blameless_until);
+        let grace = if self.is_receiving(now) { params().stall_timeout } else { TimeDelta::ZERO };
+        self.has_started() && now - since > timeouts.stall + grace
+    }
+
+    fn is_receiving(&self, now: Time) -> bool {
+        self.receiving_at.is_some_and(|at| now - at < params().max_silence)
+    }
+
+    fn on_answer(&mut self, now: Time) {
+        self.last_heard_at = now;
+        self.reporter.on_answer();
+    }
+
+    fn restart_timers(&mut self, now: Time) {
+        self.started_at = now;
+        self.last_base_at = now;
+    }
+}

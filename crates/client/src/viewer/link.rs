@@ -1,0 +1,103 @@
+//! What a viewer knows of its own link, whichever relays are sending, and the timeouts that follow.
+
+use std::cmp::Reverse;
+
+use panorelay_cc::Meter;
+use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_proto::windowed_min::WindowedMin;
+use panorelay_proto::wire::{Media, RelayHeartbeat};
+
+use super::params::params;
+use crate::playout::Playout;
+
+/// What every candidate is judged by at one moment.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Timeouts {
+    /// For how long a relay that is sending may be silent.
+    pub silence: TimeDelta,
+    /// How long a report may go unanswered.
+    pub answer: TimeDelta,
+    /// How long a relay may take from the dial to its welcome.
+    pub handshake: TimeDelta,
+    /// How long the base may stall.
+    pub stall: TimeDelta,
+    /// When a frame of the base last became decodable, if one has.
+    pub decoded_at: Option<Time>,
+    /// No relay is to blame for a stall before this time.
+    pub blameless_until: Time,
+}
+
+pub(super) struct Link {
+    pub meter: Meter,
+    /// When media last came, from any relay.
+    pub last_media_at: Time,
+    rtt: WindowedMin<TimeDelta>,
+    /// The longest recent gap between two packets from the edge.
+    gap: WindowedMin<Reverse<TimeDelta>>,
+    /// When a relay other than the edge last said that it lacks the next frame too.
+    starved_at: Time,
+    is_browser: bool,
+}
+
+impl Link {
+    pub fn new(now: Time, is_browser: bool) -> Self {
+        Self {
+            meter: Meter::default(),
+            last_media_at: now,
+            rtt: WindowedMin::new(params().window),
+            gap: WindowedMin::new(params().window),
+            starved_at: now,
+            is_browser,
+        }
+    }
+
+    pub fn rtt(&self) -> TimeDelta {
+        self.rtt.get().unwrap_or(params().initial_rtt)
+    }
+
+    pub fn on_media(&mut self, now: Time, media: &Media<'_>) {
+        self.meter.on_media(now, media);
+        self.last_media_at = now;
+    }
+
+    /// Notes the time between two packets from an edge that is sending.
+    pub fn on_gap(&mut self, now: Time, gap: TimeDelta) {
+        // Shorter gaps would not move the timeout, and are nearly all of them.
+        if gap > params().max_feedback_delay || self.gap.get().is_none() {
+            self.gap.push(now, Reverse(gap));
+        }
+    }
+
+    pub fn on_heartbeat(&mut self, now: Time, heartbeat: &RelayHeartbeat, is_from_edge: bool) {
+        self.rtt.push(now, now - heartbeat.answers);
+        if heartbeat.starved && !is_from_edge {
+            self.starved_at = now;
+        }
+    }
+
+    /// `is_shared` says that more than one relay may be sending, so that a busy link excuses none.
+    pub fn timeouts(&self, now: Time, playout: &Playout, is_shared: bool) -> Timeouts {
+        let params = params();
+        let gap = self.gap.get().map_or(params.max_silence, |gap| gap.0);
+        let handshake = self.rtt() * params.handshake_rtts + params.stall_timeout;
+        let mut stall = params.stall_timeout;
+        if let Some(take) = playout.take() {
+            stall += take.frame_interval();
+            if !is_shared && self.meter.flow(now) >= take.base_rate * params.busy_rate {
+                stall += params.stall_timeout;
+            }
+        }
+        Timeouts {
+            silence: (gap + params.silence_margin).clamp(params.min_silence, params.max_silence),
+            answer: self.rtt() + params.answer_margin,
+            handshake: if self.is_browser {
+                handshake * 2.0 + params.failure_timeout
+            } else {
+                handshake
+            },
+            stall,
+            decoded_at: playout.last_base_at(),
+            blameless_until: self.starved_at,
+        }
+    }
+}

@@ -1,0 +1,260 @@
+//! A viewer's candidates: it carries out what [`select`] decides, and closes those that are spare.
+
+use panorelay_proto::machine::{ConnId, Net};
+use panorelay_proto::member::RelayId;
+use panorelay_proto::take::Take;
+use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_proto::wire::{Datagram, Media, Message, SwitchCause};
+use smallvec::SmallVec;
+
+use super::candidate::Candidate;
+use super::link::{Link, Timeouts};
+use super::params::params;
+use super::reporter::Request;
+use super::select::{Decision, Role, State, Status, Symptom, select};
+use crate::playout::Playout;
+
+/// An edge, a standby, and enough others to find a good relay beside two that have failed.
+const MAX_CANDIDATES: usize = 5;
+
+/// At most one candidate is the edge, and one the standby.
+pub(super) struct Pool {
+    pub candidates: Vec<Candidate>,
+    pub link: Link,
+    pub wants_video: bool,
+    /// The edge that was last left and why, until the new edge has been told.
+    left: Option<(RelayId, SwitchCause)>,
+}
+
+impl Pool {
+    pub fn new(link: Link, wants_video: bool) -> Self {
+        Self { candidates: Vec::new(), link, wants_video, left: None }
+    }
+
+    pub fn edge(&self) -> Option<&Candidate> {
+        self.candidates.iter().find(|it| it.role == Role::Edge)
+    }
+
+    pub fn standby(&self) -> Option<&Candidate> {
+        self.candidates.iter().find(|it| it.role == Role::Standby)
+    }
+
+    pub fn index_of(&self, conn: ConnId) -> Option<usize> {
+        self.candidates.iter().position(|it| it.conn == conn)
+    }
+
+    /// Whether a relay other than the edge may be sending.
+    pub fn is_hedging(&self) -> bool {
+        self.candidates
+            .iter()
+            .any(|it| it.role != Role::Edge && it.reporter.request != Request::Idle)
+    }
+
+    /// Adds a candidate. If the pool is full, it replaces the worst that was found.
+    pub fn add(&mut self, candidate: Candidate, net: &mut dyn Net) {
+        let found = self.candidates.iter().filter(|it| it.role == Role::Found);
+        let worst = found.min_by_key(|it| (it.reporter.is_asking(), it.state));
+        if let Some(conn) = worst.map(|it| it.conn)
+            && self.candidates.len() >= MAX_CANDIDATES
+        {
+            self.close_where(|it| it.conn == conn, net);
+        }
+        self.candidates.push(candidate);
+    }
+
+    /// Closes the candidates that match.
+    pub fn close_where(&mut self, matches: impl Fn(&Candidate) -> bool, net: &mut dyn Net) {
+        for closed in self.candidates.extract_if(.., |it| matches(it)) {
+            if closed.role == Role::Edge {
+                self.left = closed.relay.map(|relay| (relay, SwitchCause::Closed));
+            }
+            net.close(closed.conn);
+        }
+    }
+
+    /// Notes a packet of media from the candidate at `index`.
+    pub fn on_media(&mut self, now: Time, index: usize, media: &Media<'_>) {
+        self.link.on_media(now, media);
+        self.candidates[index].reporter.on_media(now, media);
+        if !self.is_hedging()
+            && let Some(edge) = self.candidates.iter_mut().find(|it| it.role == Role::Edge)
+        {
+            if edge.has_started() {
+                self.link.on_gap(now, now - edge.last_heard_at);
+            } else {
+                // A new edge's answer may be queued behind what the old one has sent.
+                edge.last_heard_at = now;
+            }
+        }
+    }
+
+    /// Judges the candidates, acts on that, and sends the reports that are due. Returns when the
+    /// edge will be silent, if nothing comes until then.
+    pub fn update(&mut self, now: Time, playout: &Playout, net: &mut dyn Net) -> Time {
+        let timeouts = self.link.timeouts(now, playout, self.is_hedging());
+        let statuses = self.judge(now, &timeouts);
+        let hedge = match select(&statuses) {
+            Decision::Stay => None,
+            Decision::Hedge(index) => Some(self.candidates[index].conn),
+            Decision::Switch(index, cause) => {
+                self.switch(index, cause);
+                None
+            }
+        };
+        self.request_media(now, hedge, &timeouts);
+        self.check_others(now, playout.take().map_or(TimeDelta::ZERO, Take::frame_interval));
+        self.prune(now, &timeouts, playout, net);
+        self.tell_relays(net);
+        for candidate in &mut self.candidates {
+            if now >= candidate.reporter.deadline() {
+                let report = candidate.reporter.report(now, playout, self.link.meter.rate());
+                net.send_datagram(candidate.conn, Datagram::Report(report));
+            }
+        }
+        self.edge().map_or(Time::NEVER, |edge| edge.last_heard_at + timeouts.silence + TimeDelta(1))
+    }
+
+    fn judge(&mut self, now: Time, timeouts: &Timeouts) -> SmallVec<[Status; MAX_CANDIDATES]> {
+        // The edge and the standby are dialled together, and are about equally far.
+        let welcomed_at = self.standby().and_then(|standby| standby.welcomed_at);
+        let is_overtaken = welcomed_at.is_some_and(|at| now - at > params().max_silence);
+        let judge = |candidate: &mut Candidate| {
+            let mut status = candidate.update(now, timeouts);
+            if is_overtaken && candidate.role == Role::Edge && !candidate.reporter.is_open() {
+                status.state = status.state.min(State::Suspect(Symptom::Silent));
+                candidate.state = status.state;
+            }
+            status
+        };
+        self.candidates.iter_mut().map(judge).collect()
+    }
+
+    /// Makes a candidate the edge. The better of the old edge and the old standby stands by.
+    fn switch(&mut self, index: usize, cause: SwitchCause) {
+        if let Some(old) = self.edge() {
+            self.left = old.relay.map(|relay| (relay, cause));
+        }
+        let mut new = self.candidates.remove(index);
+        let olds =
+            self.candidates.iter().filter(|it| matches!(it.role, Role::Edge | Role::Standby));
+        let kept =
+            olds.max_by_key(|it| (it.relay != new.relay, it.state, it.role)).map(|it| it.conn);
+        for old in &mut self.candidates {
+            if Some(old.conn) == kept {
+                old.role = Role::Standby;
+            } else if matches!(old.role, Role::Edge | Role::Standby) {
+                old.role = Role::Found;
+            }
+        }
+        new.role = Role::Edge;
+        // The edge's reports leave first, so that its answers are the first after an outage.
+        self.candidates.insert(0, new);
+    }
+
+    /// Asks the edge for media, and the `hedge` if there is one.
+    fn request_media(&mut self, now: Time, hedge: Option<ConnId>, timeouts: &Timeouts) {
+        let is_edge_silent = self.edge().is_some_and(|edge| !edge.state.is_answering());
+        for candidate in self.candidates.iter_mut().filter(|_| self.wants_video) {
+            let reporter = &mut candidate.reporter;
+            if candidate.role == Role::Edge || Some(candidate.conn) == hedge {
+                // After an outage, a new start is one RTT quicker than finding out what was lost.
+                let is_stale = reporter.request == Request::Started
+                    && reporter.unanswered_for(now) > params().stall_timeout.max(timeouts.answer);
+                if !reporter.is_asking() || is_stale {
+                    reporter.request(now, Request::Starting(now));
+                }
+            } else if is_edge_silent && hedge.is_none() && candidate.role == Role::Standby {
+                // The link is probably out. Two relays that resumed at once would overflow it.
+                reporter.request(now, Request::Offered);
+            } else {
+                reporter.request(now, Request::Idle);
+            }
+        }
+    }
+
+    /// Has idle candidates answer, if the edge is in doubt or they may be about to replace it.
+    fn check_others(&mut self, now: Time, frame_interval: TimeDelta) {
+        let Some(edge) = self.candidates.iter_mut().find(|it| it.role == Role::Edge) else {
+            return;
+        };
+        // Without video, heartbeats are the only sign of the edge's health.
+        if !self.wants_video {
+            edge.reporter.check(now, params().min_silence);
+        }
+        let in_doubt = !edge.state.is_answering() || edge.is_late(now, frame_interval);
+        let state = edge.state;
+        // A check that leaves with the edge's report meets the same outage, or the same end of one.
+        let at = if edge.reporter.is_asking() && edge.reporter.is_open() {
+            edge.reporter.deadline()
+        } else {
+            now
+        };
+        for other in self.candidates.iter_mut().filter(|it| it.role != Role::Edge) {
+            let is_better = other.state > state && state != State::Connecting;
+            if in_doubt || is_better || other.role == Role::NextEdge {
+                other.reporter.check(at, params().max_feedback_delay);
+            }
+        }
+    }
+
+    /// Lets a ready candidate replace a worse standby, and closes all that are of no more use.
+    fn prune(&mut self, now: Time, timeouts: &Timeouts, playout: &Playout, net: &mut dyn Net) {
+        let Some(edge) = self.edge() else { return };
+        let twin = edge.relay.filter(|_| edge.welcomed_at.is_some() && edge.state.is_answering());
+        let edge_state = edge.state;
+        let is_served = edge.has_started() || !self.wants_video;
+        let is_well = is_served && edge.state.is_usable() && edge.state != State::Connecting;
+        let has_standby = self.standby().is_some_and(|standby| standby.state.is_usable());
+        let successor = self.candidates.iter().position(|it| {
+            let is_wanted =
+                it.role == Role::NextStandby || (it.role == Role::Found && !has_standby);
+            is_wanted && it.state == State::Ready && it.relay != edge.relay
+        });
+        if let Some(index) = successor {
+            let conn = self.candidates[index].conn;
+            self.close_where(|it| it.role == Role::Standby, net);
+            self.candidates
+                .iter_mut()
+                .filter(|it| it.conn == conn)
+                .for_each(|it| it.role = Role::Standby);
+        }
+        let is_viable = edge_state.is_viable();
+        let lifetime = timeouts.handshake + params().failure_timeout;
+        let is_spare = |it: &Candidate| match it.role {
+            Role::Edge => false,
+            _ if it.relay.is_some() && it.relay == twin => true,
+            _ if it.reporter.is_asking() => false,
+            Role::Standby => it.is_leaving && is_served,
+            Role::Found if is_well && has_standby => true,
+            _ => {
+                matches!(it.state, State::Failed | State::Suspect(Symptom::Stranded))
+                    || (is_viable && now - it.dialled_at > lifetime)
+            }
+        };
+        for spare in self.candidates.iter_mut().filter(|it| is_spare(it) && it.reporter.is_open()) {
+            // It may be sending, and a close waits for its stream to be acknowledged.
+            spare.reporter.request(now, Request::Idle);
+            let report = spare.reporter.report(now, playout, self.link.meter.rate());
+            net.send_datagram(spare.conn, Datagram::Report(report));
+        }
+        self.close_where(is_spare, net);
+    }
+
+    /// Tells a new edge which relay was left for it, and the standby which edge it stands by for.
+    fn tell_relays(&mut self, net: &mut dyn Net) {
+        let Some(&Candidate { conn, relay: Some(edge), welcomed_at, .. }) = self.edge() else {
+            return;
+        };
+        if welcomed_at.is_some()
+            && let Some((from, cause)) = self.left.take()
+        {
+            net.send(conn, Message::Switched { from, cause });
+        }
+        if let Some(standby) = self.candidates.iter_mut().find(|it| it.role == Role::Standby)
+            && !standby.reporter.is_asking()
+            && standby.told_edge.replace(edge) != Some(edge)
+        {
+            net.send(standby.conn, Message::Standby { beside: edge });
+        }
+    }
+}

@@ -1,0 +1,246 @@
+//! How a viewer gets its candidates: by admission, by asking its edge, or by dialling any relay.
+
+use std::collections::VecDeque;
+
+use panorelay_proto::access::Ticket;
+use panorelay_proto::machine::{ConnId, Net};
+use panorelay_proto::member::{Endpoint, RelayId};
+use panorelay_proto::take::Take;
+use panorelay_proto::units::{Rate, Time, TimeDelta};
+use panorelay_proto::wire::{Constraints, Hello, Message, Migration};
+
+use super::candidate::Candidate;
+use super::config::{Config, Discovery};
+use super::params::params;
+use super::pool::Pool;
+use super::select::{Role, State};
+use crate::dialer::Dialer;
+
+pub(super) struct Signaling {
+    pub dialer: Dialer,
+    /// None until it has been admitted.
+    pub ticket: Option<Ticket>,
+    hello: Hello,
+    wants_standby: bool,
+    /// Whether it has ever had a standby, and so knows that there are other relays to find.
+    has_had_standby: bool,
+    /// When to ask for a new standby, while it needs one.
+    ask_at: Option<Time>,
+    /// The earliest that it may dial again, and how long it will wait after that.
+    dial_at: Time,
+    backoff: TimeDelta,
+    avoided: VecDeque<(RelayId, Time)>,
+    random: fastrand::Rng,
+}
+
+impl Signaling {
+    pub fn new(now: Time, config: Config) -> Self {
+        Self {
+            hello: Hello::new(&config.call, &config.token),
+            dialer: match config.discovery {
+                Discovery::Dial => Dialer::new(now, config.entries),
+                Discovery::Probe { secure } => Dialer::probing(now, secure),
+            },
+            ticket: None,
+            wants_standby: config.standby,
+            has_had_standby: false,
+            ask_at: None,
+            dial_at: now,
+            backoff: params().initial_backoff,
+            avoided: VecDeque::new(),
+            random: fastrand::Rng::with_seed(config.seed),
+        }
+    }
+
+    pub fn on_picture(&mut self) {
+        self.backoff = params().initial_backoff;
+    }
+
+    /// Greets a relay that the dialer has reached. A newcomer asks it for admission. For an
+    /// admitted viewer it becomes a candidate.
+    pub fn on_opened(&mut self, now: Time, conn: ConnId, pool: &mut Pool, net: &mut dyn Net) {
+        self.dialer.on_handshake(now);
+        net.send(conn, self.join());
+        if self.ticket.is_none() {
+            return self.dialer.opened(now, conn, net);
+        }
+        self.dialer.take(conn, net);
+        if now >= self.dial_at {
+            self.dial_at = now + self.backoff;
+            self.backoff = (self.backoff * 2.0).min(params().max_backoff);
+        }
+        let mut found = Candidate::new(now, conn, None, Role::Found);
+        found.reporter.on_opened(now);
+        pool.add(found, net);
+    }
+
+    /// Replaces all candidates by the edge and the standby that admission has assigned.
+    pub fn on_admitted(
+        &mut self,
+        now: Time,
+        endpoints: &[Endpoint],
+        pool: &mut Pool,
+        net: &mut dyn Net,
+    ) {
+        self.dialer.shut(net);
+        pool.close_where(|_| true, net);
+        let count = 1 + usize::from(self.wants_standby);
+        for (endpoint, role) in endpoints.iter().zip([Role::Edge, Role::Standby]).take(count) {
+            self.dial(now, endpoint, role, pool, net);
+        }
+    }
+
+    /// Takes the answer to its request for a standby.
+    pub fn on_standby_assigned(
+        &mut self,
+        now: Time,
+        endpoints: &[Endpoint],
+        pool: &mut Pool,
+        net: &mut dyn Net,
+    ) {
+        // A new connection to a relay that answers would gain nothing.
+        let is_new = |endpoint: &&Endpoint| {
+            !pool
+                .candidates
+                .iter()
+                .any(|it| it.relay == Some(endpoint.relay) && it.state.is_answering())
+        };
+        if let Some(endpoint) = endpoints.iter().find(is_new)
+            && self.needs_standby(pool)
+        {
+            pool.close_where(|it| it.role == Role::Standby, net);
+            self.dial(now, endpoint, Role::Standby, pool, net);
+        }
+    }
+
+    /// Takes a request to migrate, from the candidate that has this `role`. A relay can give away
+    /// only its own place.
+    pub fn on_migrate(
+        &mut self,
+        now: Time,
+        role: Role,
+        migration: &Migration,
+        pool: &mut Pool,
+        net: &mut dyn Net,
+    ) {
+        let role = match (role, migration.beside) {
+            (Role::Edge, None) => Role::NextEdge,
+            (Role::Standby, Some(_)) => Role::NextStandby,
+            _ => return,
+        };
+        if pool.candidates.iter().all(|it| matches!(it.role, Role::Edge | Role::Standby)) {
+            self.dial(now, &migration.endpoint, role, pool, net);
+        }
+    }
+
+    /// Asks not to be assigned to a relay for a while.
+    pub fn avoid(&mut self, now: Time, relay: Option<RelayId>) {
+        let Some(relay) = relay else { return };
+        self.avoided.retain(|&(other, _)| other != relay);
+        self.avoided.push_front((relay, now));
+        self.avoided.truncate(Constraints::MAX_AVOIDED);
+    }
+
+    /// Seeks what the pool lacks.
+    pub fn update(&mut self, now: Time, pool: &Pool, take: Option<&Take>, net: &mut dyn Net) {
+        let is_sound = |it: &Candidate| it.welcomed_at.is_some() && it.state.is_viable();
+        self.has_had_standby |= pool.standby().is_some();
+        if pool.edge().is_some_and(is_sound) && pool.standby().is_some_and(is_sound) {
+            self.dialer.shut(net);
+        } else if !self.is_lost(now, pool) {
+            self.dialer.rest(now, net);
+        } else if self.ticket.is_some() {
+            self.dialer.hurry(self.dial_at.max(now), dial_rate(pool, take));
+        }
+        self.dialer.wake(now, net);
+        if self.needs_standby(pool) {
+            self.ask_for_standby(now, pool, net);
+        } else {
+            self.ask_at = None;
+        }
+    }
+
+    /// Whether no candidate is of any use, so that any relay is worth dialling.
+    fn is_lost(&self, now: Time, pool: &Pool) -> bool {
+        let candidates = &pool.candidates;
+        if candidates.iter().any(|it| it.state.is_viable()) {
+            return false;
+        }
+        let [edge, standby] = [pool.edge(), pool.standby()];
+        let Some(edge) = edge else { return true };
+        let unanswered = edge.reporter.unanswered_for(now);
+        let is_on_its_way = now - pool.link.last_media_at < params().max_silence
+            || (edge.has_started()
+                && !edge.state.is_answering()
+                && unanswered < pool.link.rtt() + params().answer_margin);
+        // Relays that fall silent together get longer, since the viewer's own link is probably out.
+        let is_outage = match standby {
+            Some(standby) => {
+                let head_start = standby.reporter.unanswered_for(now) - unanswered;
+                !standby.state.is_answering()
+                    && standby.welcomed_at.is_some()
+                    && head_start < params().max_silence
+            }
+            None => !self.has_had_standby,
+        };
+        let is_waiting = is_outage && !edge.state.is_answering() && edge.state != State::Failed;
+        !is_on_its_way && !is_waiting
+    }
+
+    fn needs_standby(&self, pool: &Pool) -> bool {
+        let is_reachable =
+            |edge: &&Candidate| edge.welcomed_at.is_some() && edge.state.is_answering();
+        let Some(edge) = pool.edge().filter(is_reachable) else { return false };
+        let Some(standby) = pool.standby() else { return self.wants_standby || edge.is_leaving };
+        // A partition or a missing camera is the standby's fault only if the edge does better.
+        standby.state == State::Failed
+            || (standby.heartbeat.alone && !edge.heartbeat.alone)
+            || (standby.heartbeat.dry && edge.has_base_since(standby))
+    }
+
+    fn ask_for_standby(&mut self, now: Time, pool: &Pool, net: &mut dyn Net) {
+        let Some(edge) = pool.edge() else { return };
+        if self.ask_at.is_none() {
+            let standby = pool.standby();
+            self.avoid(now, standby.and_then(|it| it.relay));
+            // A standby that never answered is this viewer's trouble alone, and starts no rush.
+            let is_shared = standby.is_some_and(|it| it.welcomed_at.is_some());
+            let jitter = if is_shared { params().standby_jitter } else { TimeDelta::ZERO };
+            self.ask_at = Some(now + jitter * self.random.f64());
+        }
+        if self.ask_at.is_some_and(|at| at <= now) {
+            self.ask_at = Some(now + params().failure_timeout * (1.0 + self.random.f64()));
+            let recent = self.avoided.iter().filter(|&&(_, at)| now - at < params().avoid_time);
+            let avoid = recent.map(|&(relay, _)| relay).collect();
+            net.send(edge.conn, Message::Move(Constraints { edge: edge.relay, avoid }));
+        }
+    }
+
+    fn dial(
+        &mut self,
+        now: Time,
+        endpoint: &Endpoint,
+        role: Role,
+        pool: &mut Pool,
+        net: &mut dyn Net,
+    ) {
+        self.dialer.learn(endpoint);
+        let conn = net.dial_endpoint(endpoint);
+        net.send(conn, self.join());
+        pool.add(Candidate::new(now, conn, Some(endpoint.relay), role), net);
+    }
+
+    fn join(&self) -> Message {
+        Message::Join { hello: self.hello.clone(), ticket: self.ticket.clone() }
+    }
+}
+
+/// How much of the link may go to handshakes. Those that are under way when an outage ends are in
+/// the picture's way.
+fn dial_rate(pool: &Pool, take: Option<&Take>) -> Rate {
+    let is_out = pool.edge().is_some() && pool.candidates.iter().all(|it| !it.state.is_answering());
+    match take {
+        Some(take) if is_out => (pool.link.meter.rate() * params().dial_share).max(take.base_rate),
+        _ => Rate::UNLIMITED,
+    }
+}
