@@ -25,7 +25,9 @@ use panorelay_proto::room::{ParticipantId, Presence, Ruling};
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::take::Take;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
-use panorelay_proto::wire::{Datagram, Fragment, Limits, Media, Message, Reason, Refusal, SignalBody, Stop};
+use panorelay_proto::wire::{
+    Datagram, Fragment, Limits, Media, Message, Reason, Refusal, SignalBody, Stop,
+};
 
 use self::candidate::Candidate;
 pub use self::config::{Config, Discovery};
@@ -211,8 +213,8 @@ impl Viewer {
                 candidate.on_heartbeat(now, heartbeat);
             }
             Event::Datagram(Datagram::Signal(signal)) => {
- self.room.on_signal(signal, |event| self.outputs.push(Output::Room(event)));
-}
+                self.room.on_signal(signal, |event| self.outputs.push(Output::Room(event)));
+            }
             Event::Datagram(_) => {}
         }
     }

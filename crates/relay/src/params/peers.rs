@@ -11,26 +11,18 @@ panorelay_proto::params! {
         pong_margin: TimeDelta = TimeDelta::ms(100),
         /// The RTT between relays that is assumed until a trunk has measured one.
         initial_rtt: TimeDelta = TimeDelta::ms(200),
-        /// How often each relay sends its load to a peer, which also shows it to be alive.
+        /// How often each relay sends its load to a peer, which also shows it to be alive. A relay
+        /// that has had no new base for this long asks where the call's homes are.
         load_interval: TimeDelta = TimeDelta::ms(300),
-        /// A relay that has been silent for this long is given no more work.
+        /// A relay that has been silent for this long is given no more work. After twice as
+        /// long its connection is closed. A relay that no other has answered for this long is
+        /// partitioned.
         suspect_after: TimeDelta = TimeDelta::ms(750),
-        /// A connection to a relay that has been silent for this long is closed, and dialled afresh
-        /// if it is still needed.
-        close_after: TimeDelta = TimeDelta::ms(1500),
         /// A relay that has not answered a dial within this time is passed over, though the dial
-        /// goes on.
+        /// goes on. A relay is dialled at most once in twice this time.
         dial_timeout: TimeDelta = TimeDelta::ms(250),
-        /// A relay is partitioned once no other has answered it for this long, which allows a
-        /// handshake and a first message on the longest path.
-        partition_after: TimeDelta = TimeDelta::ms(750),
-        /// A relay is dialled at most this often, even if it hangs up at once.
-        redial_interval: TimeDelta = TimeDelta::ms(500),
         /// A relay pulls a call's tiles for this long after its last viewer has gone, since
         /// starting again costs every chain.
         tiles_linger: TimeDelta = TimeDelta::ms(3000),
-        /// With no new base for this long a call may have moved, and a relay asks where its homes
-        /// are.
-        lookup_after: TimeDelta = TimeDelta::ms(300),
     }
 }

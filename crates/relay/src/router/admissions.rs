@@ -1,7 +1,5 @@
 //! Requests for assignments: a home answers them, and any other relay passes them to a home.
 
-use std::collections::BTreeMap;
-
 use panorelay_proto::call::{CallName, Homes};
 use panorelay_proto::catalog::Catalog;
 use panorelay_proto::machine::ConnId;
@@ -11,86 +9,17 @@ use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Constraints, Message};
 
 use super::CallRouter;
+use super::admission_queue::{Asker, Request};
 use super::links::MAX_WIDTH;
 use crate::admission::params::params;
-use crate::admission::{AdmissionContext, Applicant, LoadTable, threshold};
+use crate::admission::{AdmissionContext, Applicant, threshold};
 use crate::context::Context;
 use crate::shard_message::{AssignRequest, AssignResponse, ShardMessage};
 
-/// Links that were dialled for a request are kept this long for the next.
-const LINGER: TimeDelta = TimeDelta::ms(2000);
 /// How many members hold a call's homes for whoever asks: its two homes, usually, and one more.
 pub(super) const DIRECTORY_WIDTH: usize = 3;
 /// The most requests waiting for one call. Beyond it, those from other relays are dropped.
 const MAX_WAITING: usize = 1 << 16;
-
-#[derive(Default)]
-pub(super) struct AdmissionQueue {
-    pub load_table: LoadTable,
-    waiting: BTreeMap<u64, Request>,
-    numbered: u64,
-    asked_at: Option<Time>,
-    /// When assignments are next evened out.
-    pub migrate_at: Time,
-    review_at: Option<Time>,
-    /// A width that was needed to find room, and when.
-    widened: Option<(usize, Time)>,
-}
-
-struct Request {
-    from: Asker,
-    applicant: Applicant,
-    since: Time,
-    /// How many homes it has been passed to, and when last.
-    passes: usize,
-    passed_at: Time,
-}
-
-impl Request {
-    /// Whether its viewer is at this relay.
-    fn is_local(&self) -> bool {
-        matches!(self.from, Asker::Shard(..))
-    }
-}
-
-#[derive(Clone, Copy)]
-enum Asker {
-    Shard(usize, ConnId),
-    Relay(ConnId, u64),
-}
-
-impl AdmissionQueue {
-    pub fn is_busy(&self, now: Time) -> bool {
-        !self.waiting.is_empty() || self.asked_at.is_some_and(|at| now - at < LINGER)
-    }
-
-    /// Whether a request has waited longer than a healthy home takes.
-    pub fn is_kept_waiting(&self, now: Time) -> bool {
-        self.waiting
-            .values()
-            .next()
-            .is_some_and(|oldest| now - oldest.since > params().home_timeout)
-    }
-
-    /// How many members a home should be linked with in each region that has viewers. Twice the
-    /// edges that it needs lets it choose from the lighter half.
-    pub fn widths(&self, now: Time) -> impl Iterator<Item = (&str, usize)> {
-        let widened = self.widened(now);
-        let width = move |region| (2 * self.load_table.spread(region) + 1).max(widened);
-        self.load_table.regions().into_iter().map(move |region| (region, width(region)))
-    }
-
-    /// How many it has lately needed to find room.
-    pub fn widened(&self, now: Time) -> usize {
-        self.widened
-            .filter(|&(_, at)| now - at < params().widened_time)
-            .map_or(0, |(width, _)| width)
-    }
-
-    pub fn deadline(&self) -> Time {
-        self.review_at.unwrap_or(Time::NEVER)
-    }
-}
 
 impl CallRouter {
     /// Takes a request from a viewer at this relay.

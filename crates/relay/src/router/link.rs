@@ -85,7 +85,7 @@ impl Link {
     }
 
     pub fn is_dead(&self, now: Time) -> bool {
-        now - self.heard.unwrap_or(self.since) > params().close_after
+        now - self.heard.unwrap_or(self.since) > params().suspect_after * 2.0
     }
 
     /// Whether media is going along it, or has been.

@@ -124,7 +124,7 @@ impl Links {
 
     /// Whether it has been trying some relay for long enough to expect an answer.
     pub fn has_tried(&self, now: Time) -> bool {
-        self.sought.values().any(|sought| now - sought.since > params().partition_after)
+        self.sought.values().any(|sought| now - sought.since > params().suspect_after)
     }
 
     /// Whether it hears from any relay.
@@ -227,7 +227,8 @@ impl Links {
             let linked = self.to(relay).is_some();
             let sought =
                 self.sought.entry(relay).or_insert(Sought { since: cx.now, dialled: None });
-            if !linked && sought.dialled.is_none_or(|at| cx.now - at >= params().redial_interval) {
+            if !linked && sought.dialled.is_none_or(|at| cx.now - at >= params().dial_timeout * 2.0)
+            {
                 self.dial(call, relay, cx);
             }
         }

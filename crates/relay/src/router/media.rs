@@ -19,8 +19,6 @@ const BATCH: TimeDelta = TimeDelta::ms(2);
 /// camera may not keep up more than this many times that rate, and a token bucket for sound.
 const BASE_EXCESS: f64 = 4.0;
 const SOUND_TOKEN_BUCKET: Rate = Rate::mbps(0.5);
-/// How much of that it may send at once.
-pub(super) const BASE_BURST: TimeDelta = TimeDelta::ms(4000);
 /// Once a unit with this much of the base's rate has come, the homes are told. One that is short of
 /// egress may still have its own copy queued.
 const LARGE_SPAN: TimeDelta = TimeDelta::ms(200);

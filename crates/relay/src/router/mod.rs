@@ -4,6 +4,7 @@
 //! [`Homes`] from the camera or from any link, and passes them on. It pulls what its subscriber list
 //! needs from the homes, and serves whatever others pull from it.
 
+mod admission_queue;
 mod admissions;
 mod catalog;
 mod link;
@@ -24,14 +25,14 @@ use panorelay_proto::machine::{ConnId, Event};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::room::RoomState;
 use panorelay_proto::unit::Unit;
-use panorelay_proto::units::{Rate, Time};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{
     Datagram, Message, Reason, Refusal, Signal, TransportFeedback, misbehaved,
 };
 pub(super) use room::Origin;
 pub(super) use source::candidates;
 
-use self::admissions::AdmissionQueue;
+use self::admission_queue::AdmissionQueue;
 use self::link::Link;
 use self::links::Links;
 use self::partition::PartitionDetector;
@@ -50,6 +51,8 @@ use super::watched::Watched;
 const MAX_SOURCES: usize = 4;
 /// The declared rate sets the size of the cache, so it has a limit: five times that of 8K.
 const MAX_TAKE_RATE: Rate = Rate::mbps(500.0);
+/// The size of the token bucket that limits a camera's base and sound.
+const BASE_BURST: TimeDelta = TimeDelta::ms(4000);
 
 pub(super) struct CallRouter {
     pub homes: Option<Arc<Homes>>,
@@ -95,7 +98,7 @@ impl CallRouter {
             watched_sent: now,
             inter_region_delay_ms: 0,
             room: RoomRouter::default(),
-            essentials: RateLimit::new(now, media::BASE_BURST),
+            essentials: RateLimit::new(now, BASE_BURST),
         }
     }
 

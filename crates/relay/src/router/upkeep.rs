@@ -12,6 +12,7 @@ use panorelay_proto::wire::{Message, Want};
 
 use super::CallRouter;
 use super::admissions::DIRECTORY_WIDTH;
+use super::partition::PartitionDetector;
 use crate::admission::base_reservation;
 use crate::context::Context;
 use crate::egress::{MaxLevel, Usage};
@@ -98,7 +99,7 @@ impl CallRouter {
         let mut wanted: Vec<_> = self.homes.iter().flat_map(|homes| homes.relays()).collect();
         let frame =
             self.homes.as_ref().map_or(TimeDelta::ZERO, |homes| homes.take.frame_interval());
-        let stalled = has_subscribers && cx.now - self.advanced > params().lookup_after + frame;
+        let stalled = has_subscribers && cx.now - self.advanced > params().load_interval + frame;
         let missing = wanted.iter().any(|&home| self.links.is_missing(cx.now, home));
         let width = if self.is_home(cx) {
             DIRECTORY_WIDTH.max(self.admissions.widened(cx.now))
@@ -200,5 +201,41 @@ impl CallRouter {
                 cx.net.send(conn, watched.to_message());
             }
         }
+    }
+
+    /// Whether it reaches no other relay, as far as this call or any other has shown.
+    pub(super) fn is_partitioned(&self, cx: &Context<'_>) -> bool {
+        self.partition.is_lost() || cx.shard.summary.partitioned
+    }
+
+    /// Pings every link, if that is due.
+    pub(super) fn check_partition(&mut self, cx: &mut Context<'_>) {
+        if cx.now >= self.partition.deadline() {
+            let filters = self.links.open.values().filter_map(|link| link.filter.as_ref());
+            let rtt = filters.filter_map(|filter| filter.trunk.rtt()).min();
+            let pinged = self.partition.pinged(cx.now, rtt.unwrap_or(params().initial_rtt));
+            self.links.open.keys().for_each(|&conn| cx.net.send(conn, Message::Ping));
+            self.set_reachable(pinged, cx);
+        }
+    }
+
+    /// Tells the camera and the subscriber lists at once if contact has been lost or regained.
+    pub(super) fn set_reachable(&mut self, partition: PartitionDetector, cx: &mut Context<'_>) {
+        if std::mem::replace(&mut self.partition, partition).is_lost() != partition.is_lost() {
+            let kind =
+                if partition.is_lost() { EventKind::Partitioned } else { EventKind::Rejoined };
+            cx.shard.events.push(RelayEvent::of_call(kind, &self.call, None));
+            self.tell_cameras_alone(cx);
+            for &shard in self.by_call.keys() {
+                cx.shard.post(shard, ShardMessage::CutOff(self.call.clone(), partition.is_lost()));
+            }
+        }
+    }
+
+    pub(super) fn tell_cameras_alone(&mut self, cx: &mut Context<'_>) {
+        let partitioned = self.is_partitioned(cx);
+        self.sources
+            .iter_mut()
+            .for_each(|(&conn, source)| source.tell_alone(conn, partitioned, cx));
     }
 }

@@ -1,0 +1,80 @@
+//! The requests for assignments that are waiting at one router.
+
+use std::collections::BTreeMap;
+
+use panorelay_proto::machine::ConnId;
+use panorelay_proto::units::{Time, TimeDelta};
+
+use crate::admission::params::params;
+use crate::admission::{Applicant, LoadTable};
+
+/// Links that were dialled for a request are kept this long for the next.
+const LINGER: TimeDelta = TimeDelta::ms(2000);
+
+#[derive(Default)]
+pub(super) struct AdmissionQueue {
+    pub load_table: LoadTable,
+    pub waiting: BTreeMap<u64, Request>,
+    pub numbered: u64,
+    pub asked_at: Option<Time>,
+    /// When assignments are next evened out.
+    pub migrate_at: Time,
+    pub review_at: Option<Time>,
+    /// A width that was needed to find room, and when.
+    pub widened: Option<(usize, Time)>,
+}
+
+pub(super) struct Request {
+    pub from: Asker,
+    pub applicant: Applicant,
+    pub since: Time,
+    /// How many homes it has been passed to, and when last.
+    pub passes: usize,
+    pub passed_at: Time,
+}
+
+impl Request {
+    /// Whether its viewer is at this relay.
+    pub fn is_local(&self) -> bool {
+        matches!(self.from, Asker::Shard(..))
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Asker {
+    Shard(usize, ConnId),
+    Relay(ConnId, u64),
+}
+
+impl AdmissionQueue {
+    pub fn is_busy(&self, now: Time) -> bool {
+        !self.waiting.is_empty() || self.asked_at.is_some_and(|at| now - at < LINGER)
+    }
+
+    /// Whether a request has waited longer than a healthy home takes.
+    pub fn is_kept_waiting(&self, now: Time) -> bool {
+        self.waiting
+            .values()
+            .next()
+            .is_some_and(|oldest| now - oldest.since > params().home_timeout)
+    }
+
+    /// How many members a home should be linked with in each region that has viewers. Twice the
+    /// edges that it needs lets it choose from the lighter half.
+    pub fn widths(&self, now: Time) -> impl Iterator<Item = (&str, usize)> {
+        let widened = self.widened(now);
+        let width = move |region| (2 * self.load_table.spread(region) + 1).max(widened);
+        self.load_table.regions().into_iter().map(move |region| (region, width(region)))
+    }
+
+    /// How many it has lately needed to find room.
+    pub fn widened(&self, now: Time) -> usize {
+        self.widened
+            .filter(|&(_, at)| now - at < params().widened_time)
+            .map_or(0, |(width, _)| width)
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.review_at.unwrap_or(Time::NEVER)
+    }
+}
