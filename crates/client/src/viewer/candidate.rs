@@ -225,3 +225,69 @@ impl Candidate {
         self.last_base_at = now;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use panorelay_proto::sample;
+
+    use super::*;
+    use crate::playout::{Playout, Settings};
+    use crate::viewer::link::Link;
+
+    const LIVE: RelayHeartbeat = RelayHeartbeat {
+        answers: Time(0),
+        live: true,
+        dry: false,
+        queued: false,
+        alone: false,
+        starved: false,
+    };
+
+    /// When an edge first becomes suspect and why, if it sends these frames, 40 ms apart, after
+    /// this heartbeat. It answers reports only if it `hears` them.
+    fn suspected(
+        heartbeat: RelayHeartbeat,
+        hears: bool,
+        is_sent: impl Fn(Frame) -> bool,
+    ) -> Option<(i64, State)> {
+        let (mut link, mut playout) =
+            (Link::new(Time(0), false), Playout::new(Settings::default()));
+        playout.begin(sample::take());
+        link.on_gap(Time(0), TimeDelta::ms(40));
+        let mut edge = Candidate::new(Time(0), ConnId(0), None, Role::Edge);
+        edge.reporter.request(Time(0), Request::Starting(Time(0)));
+        edge.on_heartbeat(Time(0), heartbeat);
+        (1..1000).find_map(|ms| {
+            let (now, frame) = (Time(ms * 1000), ms as Frame / 40);
+            if ms % 40 == 1 && is_sent(frame) {
+                let unit = sample::unit(Track::BASE, frame);
+                let fragment = Fragment::of(&unit, 0, unit.header.size);
+                edge.on_fragment(now, &fragment);
+                playout.on_fragment(now, &fragment).unwrap();
+            } else if ms % 40 == 1 && hears {
+                edge.on_heartbeat(now, heartbeat);
+            }
+            let state = edge.update(now, &link.timeouts(now, &playout, false)).state;
+            (!state.is_usable()).then_some((ms, state))
+        })
+    }
+
+    #[test]
+    fn an_edge_that_dies_is_silent_within_two_frames() {
+        assert_eq!(suspected(LIVE, false, |_| true), None);
+        let (ms, state) = suspected(LIVE, false, |frame| frame <= 5).unwrap();
+        assert!(ms < 7 * 40 && state == State::Suspect(Symptom::Silent), "{ms} {state:?}");
+    }
+
+    #[test]
+    fn an_edge_that_goes_on_sending_but_retransmits_nothing_has_stalled() {
+        let (ms, state) = suspected(LIVE, true, |frame| frame != 8).unwrap();
+        assert!(ms < 600 && state == State::Suspect(Symptom::NoMedia), "{ms} {state:?}");
+    }
+
+    #[test]
+    fn a_relay_that_cannot_pull_its_first_base_is_stranded() {
+        let (ms, state) = suspected(RelayHeartbeat::default(), true, |_| false).unwrap();
+        assert!(ms < 150 && state == State::Suspect(Symptom::Stranded), "{ms} {state:?}");
+    }
+}

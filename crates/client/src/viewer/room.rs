@@ -4,9 +4,7 @@
 
 use bytes::Bytes;
 use panorelay_proto::machine::Net;
-use panorelay_proto::room::{
-    Participant, ParticipantId, Presence, RoomUpdate, RoomView, Ruling, Voice,
-};
+use panorelay_proto::room::{Participant, ParticipantId, Presence, RoomUpdate, RoomView, Voice};
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, DuplicateFilter, Message, Signal, SignalBody};

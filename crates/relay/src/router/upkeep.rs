@@ -16,6 +16,7 @@ use super::partition::PartitionDetector;
 use crate::admission::base_reservation;
 use crate::context::Context;
 use crate::egress::{MaxLevel, Usage};
+use crate::events::{EventKind, RelayEvent};
 use crate::params::peers::params;
 use crate::shard_message::ShardMessage;
 use crate::watched::Watched;

@@ -1,7 +1,10 @@
 //! Cameras and viewers whose own links go out, and come back.
 
-use crate::calls::running;
-use crate::world::{Node, World};
+use panorelay_client::camera;
+use panorelay_proto::unit::TakeId;
+
+use crate::calls::{ingest, running};
+use crate::world::{Node, Watched, World, take};
 
 /// Takes the first node of a kind out of the world for so long.
 fn cut_off(world: &mut World, is_of_kind: fn(&Node) -> bool, ms: i64) {
@@ -31,4 +34,123 @@ fn when_the_camera_comes_back_only_the_edge_sends() {
     world.run(1500);
     world.assert_all_well(750);
     assert_eq!(takeovers(&world), 0);
+}
+
+/// Adds a viewer whose RTT is 150 ms, and returns its node.
+fn add_far_viewer(world: &mut World) -> usize {
+    let node = world.add_viewer(0);
+    world.wires.far.node = Some(node);
+    node
+}
+
+fn cut_far_link(world: &mut World, ms: i64) {
+    world.wires.far.is_cut = true;
+    world.run(ms);
+    world.wires.far.is_cut = false;
+}
+
+fn far_viewer(world: &World) -> &Watched {
+    world.viewers().last().unwrap()
+}
+
+/// Runs until the far viewer shows a new picture, and returns how many milliseconds that took.
+fn until_picture(world: &mut World) -> i64 {
+    let before = far_viewer(world).last_picture;
+    let waited_ms = (0..5000).find(|_| {
+        world.run(1);
+        far_viewer(world).last_picture != before
+    });
+    waited_ms.expect("the picture comes")
+}
+
+#[test]
+fn an_outage_of_a_viewers_own_link_moves_it_nowhere() {
+    for cut_ms in [90, 200, 600, 1500] {
+        let mut world = running(3, 1000.0, 0);
+        add_far_viewer(&mut world);
+        world.run(3000);
+        let edge = far_viewer(&world).edge;
+        cut_far_link(&mut world, cut_ms);
+        world.run(2000);
+        world.assert_all_well(cut_ms + 300);
+        assert_eq!(far_viewer(&world).edge, edge, "after {cut_ms} ms");
+    }
+}
+
+#[test]
+fn a_standby_that_knows_the_edge_to_be_dead_sends_at_the_first_report_after_an_outage() {
+    let mut world = running(3, 1000.0, 0);
+    add_far_viewer(&mut world);
+    world.run(3000);
+    let edge = ingest(&world);
+    assert_eq!(far_viewer(&world).edge, Some(edge));
+    cut_far_link(&mut world, 300);
+    world.kill(edge);
+    cut_far_link(&mut world, 700);
+    assert_eq!(takeovers(&world), 0);
+    // No answer can have reached the viewer yet, so the standby has taken up its offer.
+    world.run(120);
+    assert_eq!(takeovers(&world), 1);
+    assert!(until_picture(&mut world) < 150);
+    world.run(1000);
+    assert_ne!(far_viewer(&world).edge, Some(edge));
+}
+
+#[test]
+fn a_viewer_that_is_cut_off_as_it_is_admitted_needs_only_a_handshake_and_a_request() {
+    let mut world = running(2, 1000.0, 0);
+    add_far_viewer(&mut world);
+    while far_viewer(&world).edge.is_none() {
+        world.run(1);
+    }
+    assert_eq!(world.wires.far.unopened.len(), 2, "it is dialling its edge and its standby");
+    cut_far_link(&mut world, 2600);
+    assert_eq!(far_viewer(&world).last_picture, None);
+    let waited_ms = until_picture(&mut world);
+    assert!(waited_ms < 800, "{waited_ms} ms");
+}
+
+#[test]
+fn viewers_whose_relays_both_die_while_the_camera_is_away_see_it_as_soon_as_it_is_back() {
+    let mut world = running(4, 1000.0, 4);
+    let index = world.parties.iter().position(is_camera).unwrap();
+    world.parties[index] = Node::Dead;
+    world.run(1000);
+    let used = world.hall().into_iter().filter(|(_, call)| call.viewers + call.standbys > 0);
+    let used: Vec<_> = used.map(|(relay, _)| relay).collect();
+    assert_eq!(used.len(), 2);
+    for &relay in &used {
+        world.kill(relay);
+    }
+    world.run(15_000);
+    world.add_camera(0, take(2));
+    world.run(1000);
+    assert!(world.viewers().all(|it| it.last_picture.unwrap().1 == TakeId(2)));
+}
+
+/// The homes that the camera has announced.
+fn changes_of_home(world: &World) -> usize {
+    let Some(Node::Camera(.., outputs)) = world.parties.iter().find(|it| is_camera(it)) else {
+        unreachable!()
+    };
+    outputs.iter().filter(|it| matches!(it, camera::Output::Homes { .. })).count()
+}
+
+#[test]
+fn the_camera_leaves_a_dead_ingest_within_three_frames_but_not_for_an_outage_of_its_uplink() {
+    let mut world = running(3, 1000.0, 4);
+    let before = changes_of_home(&world);
+    world.kill(ingest(&world));
+    world.run(120);
+    assert_eq!(changes_of_home(&world), before + 1);
+
+    for cut_ms in [50, 100, 300] {
+        let mut world = running(3, 1000.0, 4);
+        world.wires.far.node = world.parties.iter().position(is_camera);
+        world.run(3000);
+        let before = changes_of_home(&world);
+        cut_far_link(&mut world, cut_ms);
+        world.run(1000);
+        assert_eq!(changes_of_home(&world), before, "after {cut_ms} ms");
+    }
 }

@@ -1,0 +1,111 @@
+//! The worst moments for a relay to fail, scripted. Each test checks that its moment was hit.
+
+use panorelay_lab::history::{Note, ViewerHistory};
+use panorelay_lab::judge::judge;
+use panorelay_lab::population::Population;
+use panorelay_lab::scenario::Scenario;
+use panorelay_lab::sim::{self, History, Options};
+use panorelay_proto::unit::{Frame, Track};
+use panorelay_proto::units::{Time, TimeDelta};
+
+fn run(scenario: &str, faults: &[String]) -> (Population, History) {
+    let text = format!("name = 'failover'\nevents = [{}]\n{scenario}", faults.join(", "));
+    let population = Population::new(Scenario::parse(&text).unwrap(), None).unwrap();
+    let history = sim::run(&population, &Options::default(), |_| {});
+    (population, history)
+}
+
+/// Runs a scenario with one fault, checks the promises, and returns what the viewers saw.
+fn survives(scenario: &str, kind: &str, at: Time, for_s: f64) -> Vec<ViewerHistory> {
+    let at_s = at.0 as f64 / 1e6;
+    let fault = format!("{{ kind = '{kind}', relay = 'ingest:0', for_s = {for_s:.1} }}");
+    let (population, history) = run(scenario, &[format!("{{ at_s = {at_s}, fault = {fault} }}")]);
+    let viewers = history.viewers.iter().map(|log| log.unpack(&population)).collect();
+    let report = judge(&population, history.run, &history.viewers, None).unwrap();
+    assert_eq!(report.violations, Default::default(), "{}", report.summary());
+    viewers
+}
+
+/// The base's first keyframe after 4 s, and when it is captured.
+fn keyframe(scenario: &str) -> (Frame, Time) {
+    let (_, history) = run(scenario, &[]);
+    let take = &history.run.cameras[0].takes[0];
+    let is_keyframe = |frame: Frame| take.units[frame as usize][0].parent(frame).is_none();
+    let mut frames = (0..).zip(take.captured.iter().copied());
+    frames.find(|&(frame, at)| at > Time(4_000_000) && is_keyframe(frame)).unwrap()
+}
+
+/// When a viewer first changed its edge after `since`.
+fn moved_at(viewer: &ViewerHistory, since: Time) -> Option<Time> {
+    let is_move = |&&(at, note): &&(Time, Note)| at > since && matches!(note, Note::Relay(_));
+    viewer.notes.iter().find(is_move).map(|&(at, _)| at)
+}
+
+/// Kills the ingest `after` a keyframe's capture, and counts the viewers that then had to get the
+/// keyframe, or its rest, from another relay.
+fn killed_under_a_keyframe(scenario: &str, after: TimeDelta) -> usize {
+    let (frame, captured) = keyframe(scenario);
+    let killed = captured + after;
+    let is_hit = |viewer: &&ViewerHistory| {
+        let keyframe =
+            viewer.received.iter().find(|it| it.track == Track::BASE && it.frame == frame);
+        moved_at(viewer, killed).is_some() && keyframe.is_some_and(|it| it.at > killed + viewer.rtt)
+    };
+    survives(scenario, "kill", killed, 2.0).iter().filter(is_hit).count()
+}
+
+#[test]
+fn an_edge_dies_while_a_fixed_cameras_keyframe_is_crossing_thin_links() {
+    let scenario = "duration_s = 12
+        cluster = { relays = 3, threads = 1 }
+        [[calls]]
+        viewers = 20
+        camera = { grid = [4, 2], fps = 15, motion = 'still' }
+        audience = [{ gaze_hz = 30, link = { mbps = 3, rtt_ms = [20, 150], loss = 0.002 } }]";
+    assert!(killed_under_a_keyframe(scenario, TimeDelta::ms(60)) >= 15);
+}
+
+#[test]
+fn the_ingest_dies_just_after_a_keyframe_where_egress_is_ten_bases() {
+    let scenario = "duration_s = 12
+        cluster = { relays = 6, threads = 1, egress_mbps = 10 }
+        [[calls]]
+        viewers = 7
+        record = true
+        join_over_s = 1
+        camera = { grid = [3, 2], motion = 'still', uplink = { mbps = 160, rtt_ms = 135 } }
+        audience = [{ head = { model = 'still' }, link = { mbps = [4, 18], rtt_ms = [20, 50] } }]";
+    assert!(killed_under_a_keyframe(scenario, TimeDelta::ms(90)) >= 1);
+}
+
+/// Far viewers on thin links that change several times a second.
+const FALLING: &str = "duration_s = 9
+    cluster = { relays = 3, threads = 1 }
+    [[calls]]
+    viewers = 40
+    camera = { top_mbps = 6, grid = [4, 2], uplink = { mbps = 20, rtt_ms = 20 } }
+    [[calls.audience]]
+    gaze_hz = 30
+    head = { model = 'still' }
+    link = { mbps = [0.3, 2.5], swing_s = [0.4, 0.8], rtt_ms = [100, 150], loss = 0.002 }";
+
+#[test]
+fn viewers_are_drained_just_as_their_links_fall_by_half() {
+    let drained = Time(5_000_000);
+    let is_hit = |viewer: &&ViewerHistory| {
+        let moved = moved_at(viewer, drained).unwrap_or(Time(0));
+        viewer.link.windows(2).any(|steps| {
+            let [(_, before), (at, after)] = [steps[0], steps[1]];
+            after < before * 0.5 && at > moved - TimeDelta::ms(300) && at < moved + viewer.rtt
+        })
+    };
+    assert!(survives(FALLING, "drain", drained, 3.0).iter().filter(is_hit).count() >= 2);
+}
+
+#[test]
+fn a_relay_wakes_from_a_pause_after_all_its_viewers_have_left_it() {
+    let (paused, woken) = (Time(4_000_000), Time(6_500_000));
+    let viewers = survives(FALLING, "pause", paused, 2.5);
+    assert!(viewers.iter().all(|it| moved_at(it, paused).is_some_and(|at| at < woken)));
+    assert!(viewers.iter().all(|it| moved_at(it, woken).is_none()));
+}
