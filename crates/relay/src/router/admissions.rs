@@ -14,6 +14,7 @@ use super::links::MAX_WIDTH;
 use crate::admission::params::params;
 use crate::admission::{AdmissionContext, Applicant, threshold};
 use crate::context::Context;
+use crate::params::room::params as room_params;
 use crate::shard_message::{AssignRequest, AssignResponse, ShardMessage};
 
 /// How many members hold a call's homes for whoever asks: its two homes, usually, and one more.
@@ -111,12 +112,14 @@ impl CallRouter {
         // Neither home sees the other's assignments until they are taken, so the second gives few.
         let hears_ingest = || ingest.is_some_and(|it| self.links.is_alive(cx.now, it));
         let defers = request.is_local() && age < params().home_timeout && hears_ingest();
-        // A home without the camera may have been replaced while it was cut off.
-        // One that is alone soon will be, unless the camera finds none better.
-        let is_sure = self.has_camera()
-            && (!cx.shard.summary.partitioned
-                || ingest == Some(cx.shard.id())
-                || age >= params().newcomer_timeout);
+        // A new second home has yet to hear whether the call is locked.
+        let is_informed =
+            self.home_since.is_some_and(|at| cx.now - at > room_params().refresh_interval * 2.0);
+        // A home without the camera may have been replaced while it was cut off. One that is
+        // partitioned soon will be, unless the camera finds none better.
+        let is_trusted = !cx.shard.summary.partitioned || age >= params().newcomer_timeout;
+        let is_sure =
+            self.has_camera() && (ingest == Some(cx.shard.id()) || (is_informed && is_trusted));
         (self.is_home(cx) && !defers && (is_sure || is_mover))
             || (request.is_local() && is_mover && age >= params().move_timeout)
     }

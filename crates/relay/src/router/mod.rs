@@ -59,6 +59,8 @@ pub(super) struct CallRouter {
     pub cache: Option<Cache>,
     pub alarm: Alarm,
     call: CallName,
+    /// Since when this relay has been a home, if it is one.
+    home_since: Option<Time>,
     sources: BTreeMap<ConnId, Source>,
     links: Links,
     partition: PartitionDetector,
@@ -86,6 +88,7 @@ impl CallRouter {
             cache: None,
             alarm: Alarm::OFF,
             call,
+            home_since: None,
             sources: BTreeMap::new(),
             links: Links::default(),
             partition: PartitionDetector::default(),
@@ -341,6 +344,7 @@ impl CallRouter {
             let event = RelayEvent::of_call(EventKind::HomeChange(cause), &self.call, Some(relay));
             cx.shard.events.push(event);
         }
+        self.home_since = homes.include(cx.shard.id()).then(|| self.home_since.unwrap_or(cx.now));
         let homes = self.homes.insert(Arc::new(homes));
         for &shard in self.by_call.keys() {
             cx.shard.post(shard, ShardMessage::Homes(self.call.clone(), homes.clone()));
