@@ -41,15 +41,15 @@ fn moved_at(viewer: &ViewerHistory, since: Time) -> Option<Time> {
     viewer.notes.iter().find(is_move).map(|&(at, _)| at)
 }
 
-/// Kills the ingest `after` a keyframe's capture, and counts the viewers that then had to get the
-/// keyframe, or its rest, from another relay.
+/// Kills the ingest `after` a keyframe's capture, and counts the viewers that completed the
+/// keyframe too late for the ingest to have sent its end.
 fn killed_under_a_keyframe(scenario: &str, after: TimeDelta) -> usize {
     let (frame, captured) = keyframe(scenario);
     let killed = captured + after;
     let is_hit = |viewer: &&ViewerHistory| {
         let keyframe =
             viewer.received.iter().find(|it| it.track == Track::BASE && it.frame == frame);
-        moved_at(viewer, killed).is_some() && keyframe.is_some_and(|it| it.at > killed + viewer.rtt)
+        keyframe.is_some_and(|it| it.at > killed + viewer.rtt)
     };
     survives(scenario, "kill", killed, 2.0).iter().filter(is_hit).count()
 }

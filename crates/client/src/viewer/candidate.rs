@@ -39,6 +39,7 @@ pub(super) struct Candidate {
     last_heartbeat_at: Option<Time>,
     /// When its state last got better.
     improved_at: Option<Time>,
+    has_ever_started: bool,
     /// When it last answered a start, or got its camera back.
     started_at: Time,
     /// The newest frame of the base whose end it has sent.
@@ -68,6 +69,7 @@ impl Candidate {
             inter_region_delay: TimeDelta::ZERO,
             last_heartbeat_at: None,
             improved_at: None,
+            has_ever_started: false,
             started_at: now,
             newest: None,
             last_base_at: now,
@@ -100,6 +102,7 @@ impl Candidate {
             return;
         }
         if self.has_started() && !had_started {
+            self.has_ever_started = true;
             self.restart_timers(now);
         }
         if heartbeat.queued {
@@ -169,7 +172,7 @@ impl Candidate {
         let RelayHeartbeat { live, dry, alone, .. } = self.heartbeat;
         let has_answered = self.welcomed_at.or(self.last_heartbeat_at).is_some();
         // A relay that is new to the call takes longer to find out that it is partitioned.
-        let cannot_pull = self.has_started()
+        let cannot_pull = self.has_ever_started
             && !dry
             && self.newest.is_none()
             && now - self.started_at > params().max_silence;

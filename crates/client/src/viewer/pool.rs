@@ -226,10 +226,8 @@ impl Pool {
             _ if it.reporter.is_asking() => false,
             Role::Standby => it.is_leaving && is_served,
             Role::Found if is_well && has_standby => true,
-            _ => {
-                matches!(it.state, State::Failed | State::Suspect(Symptom::Stranded))
-                    || (is_viable && now - it.dialled_at > lifetime)
-            }
+            // While the edge is of no use, any relay that answers may be the first to get the base.
+            _ => it.state == State::Failed || (is_viable && now - it.dialled_at > lifetime),
         };
         for spare in self.candidates.iter_mut().filter(|it| is_spare(it) && it.reporter.is_open()) {
             // It may be sending, and a close waits for its stream to be acknowledged.

@@ -162,8 +162,11 @@ impl Signaling {
 
     /// Whether no candidate is of any use, so that any relay is worth dialling.
     fn is_lost(&self, now: Time, pool: &Pool) -> bool {
-        let candidates = &pool.candidates;
-        if candidates.iter().any(|it| it.state.is_viable()) {
+        let is_of_use = |it: &Candidate| match it.role {
+            Role::Found => it.state.is_usable(),
+            _ => it.state.is_viable(),
+        };
+        if pool.candidates.iter().any(is_of_use) {
             return false;
         }
         let [edge, standby] = [pool.edge(), pool.standby()];
