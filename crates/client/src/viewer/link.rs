@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 
 use panorelay_cc::Meter;
+use panorelay_proto::take::Take;
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::windowed_min::WindowedMin;
 use panorelay_proto::wire::{Media, RelayHeartbeat};
@@ -80,13 +81,9 @@ impl Link {
         let params = params();
         let gap = self.gap.get().map_or(params.max_silence, |gap| gap.0);
         let handshake = self.rtt() * params.handshake_rtts + params.stall_timeout;
-        let mut stall = params.stall_timeout;
-        if let Some(take) = playout.take() {
-            stall += take.frame_interval();
-            if !is_shared && self.meter.flow(now) >= take.base_rate * params.busy_rate {
-                stall += params.stall_timeout;
-            }
-        }
+        let take = playout.take();
+        let is_busy =
+            take.is_some_and(|it| self.meter.flow(now) >= it.base_rate * params.busy_rate);
         Timeouts {
             silence: (gap + params.silence_margin).clamp(params.min_silence, params.max_silence),
             answer: self.rtt() + params.answer_margin,
@@ -95,9 +92,9 @@ impl Link {
             } else {
                 handshake
             },
-            stall,
+            stall: params.stall_timeout + take.map_or(TimeDelta::ZERO, Take::frame_interval),
             decoded_at: playout.last_base_at(),
-            blameless_until: self.starved_at,
+            blameless_until: if is_busy && !is_shared { now } else { self.starved_at },
         }
     }
 }

@@ -13,8 +13,8 @@ panorelay_proto::params! {
         silence_margin: TimeDelta = TimeDelta::ms(20),
         /// The answer to a report is overdue this long after one RTT.
         answer_margin: TimeDelta = TimeDelta::ms(60),
-        /// The base has stalled when a frame of it is this late. The timeout is longer by as much
-        /// again while a unit is arriving, and again while the link is busy.
+        /// The base has stalled when a frame of it is this late, or twice that while a unit of it is
+        /// arriving.
         stall_timeout: TimeDelta = TimeDelta::ms(270),
         /// A relay has failed once a report has gone unanswered for this long.
         failure_timeout: TimeDelta = TimeDelta::ms(800),
@@ -24,7 +24,8 @@ panorelay_proto::params! {
         /// How long a relay must have been better before it is preferred to the edge. When a link
         /// or a camera comes back, all relays answer at about the same time.
         reorder_window: TimeDelta = TimeDelta::ms(10),
-        /// The link is busy while media comes at this multiple of the base's bitrate.
+        /// The link is busy while media comes at this multiple of the base's bitrate. A stall is
+        /// then the link's fault, and a second relay would only add to it.
         busy_rate: f64 = 1.3,
         /// The share of the link that handshakes may take while it seems to be out.
         dial_share: f64 = 0.25,
