@@ -29,6 +29,8 @@ const PACKET_BYTES: usize = 1400;
 const LINK_OVER_BASE: f64 = 6.0;
 /// The time over which the bitrate that arrives is measured.
 const THROUGHPUT_WINDOW: TimeDelta = TimeDelta::ms(2000);
+/// The most units that wait for their take to be declared: several seconds' worth.
+const MAX_EARLY_UNITS: usize = 2048;
 
 /// The playout delay that a page asks for. Either way it follows the link's jitter.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,6 +99,8 @@ pub struct Playout {
     assembler: Assembler,
     received: Throughput,
     buffer: Option<JitterBuffer>,
+    /// Units that have overtaken the message which declares their take.
+    early: Vec<Unit>,
     rtt: TimeDelta,
     inter_region_delay: TimeDelta,
 }
@@ -104,8 +108,9 @@ pub struct Playout {
 impl Playout {
     /// A playout with nothing to show yet.
     pub fn new(settings: Settings) -> Self {
-        let (head, assembler, received, buffer, rtt, inter_region_delay) = Default::default();
-        Self { settings, head, assembler, received, buffer, rtt, inter_region_delay }
+        let (head, assembler, received, buffer, early, rtt, inter_region_delay) =
+            Default::default();
+        Self { settings, head, assembler, received, buffer, early, rtt, inter_region_delay }
     }
 
     /// Notes the RTT to the edge, and how long media takes to reach the edge from another region.
@@ -126,6 +131,14 @@ impl Playout {
         self.buffer = Some(JitterBuffer::new(take, self.settings.delay, self.buffer.is_none()));
     }
 
+    /// Takes in the units that came before their take began, and returns those that were new.
+    pub fn catch_up(&mut self, now: Time) -> Vec<Unit> {
+        let early = std::mem::take(&mut self.early);
+        let take_in =
+            |unit: &Unit| self.on_fragment(now, &Fragment::of(unit, 0, unit.header.size)).ok()?;
+        early.iter().filter_map(take_in).collect()
+    }
+
     /// The take being followed.
     pub fn take(&self) -> Option<&Take> {
         self.buffer.as_ref().map(|buffer| &buffer.take)
@@ -144,6 +157,13 @@ impl Playout {
     ) -> Result<Option<Unit>, BadUnit> {
         self.received.add(now, fragment.len as usize);
         let header = &fragment.header;
+        if Some(header.take) > self.take().map(|take| take.id) {
+            if self.early.len() >= MAX_EARLY_UNITS {
+                return Err(BadUnit::Fragments);
+            }
+            self.early.extend(self.assembler.push(now, fragment)?);
+            return Ok(None);
+        }
         let Some(buffer) = self.buffer.as_mut().filter(|it| it.take.id == header.take) else {
             return Ok(None);
         };

@@ -56,6 +56,16 @@ fn frames_are_shown_once_each_and_a_little_slowly_while_the_buffer_fills() {
 }
 
 #[test]
+fn units_that_overtake_the_declaration_of_their_take_are_kept() {
+    let mut playout = Playout::new(Settings::default());
+    assert_eq!(play(&mut playout, &[(0, Track::BASE, 0), (0, Track::BASE, 1)]), []);
+    playout.begin(sample::take());
+    assert_eq!(playout.catch_up(Time(0)).len(), 2);
+    let shown = play(&mut playout, &[]);
+    assert_eq!(shown.last().map(|(_, picture)| picture.frame), Some(1));
+}
+
+#[test]
 fn a_device_with_few_decoders_draws_the_tiles_that_fill_its_view() {
     let mut playout = playout();
     playout.set_view([90, 90], Limits { decoders: 5, ..Limits::default() });

@@ -25,9 +25,7 @@ use panorelay_proto::room::{ParticipantId, Presence, Ruling};
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::take::Take;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
-use panorelay_proto::wire::{
-    Datagram, Fragment, Limits, Media, Message, Reason, Refusal, SignalBody, Stop,
-};
+use panorelay_proto::wire::{Datagram, Limits, Media, Message, Reason, Refusal, SignalBody, Stop};
 
 use self::candidate::Candidate;
 pub use self::config::{Config, Discovery};
@@ -186,7 +184,7 @@ impl Viewer {
             Event::Message(Message::Assignment { endpoints, ticket, take }) => {
                 self.on_admitted(now, &endpoints, ticket, net);
                 if let Some(take) = take {
-                    self.begin(take);
+                    self.begin(now, take);
                 }
             }
             Event::Message(Message::Waiting) => {
@@ -230,7 +228,7 @@ impl Viewer {
                 if !self.pool.wants_video && self.notice.take().is_some() && take.is_valid() {
                     self.outputs.push(Output::Take(take.clone()));
                 }
-                self.begin(take);
+                self.begin(now, take);
             }
             Message::Waiting | Message::Ended => {
                 candidate.on_camera(now, false);
@@ -304,18 +302,9 @@ impl Viewer {
     }
 
     fn on_media(&mut self, now: Time, index: usize, media: &Media<'_>, net: &mut dyn Net) {
-        // Media may overtake the message that declares its take. Unacknowledged, it comes again.
-        let take = self.playout.take().map(|take| take.id);
-        let is_early = |fragment: &Fragment<'_>| Some(fragment.header.take) > take;
-        if media.fragments.iter().any(is_early) {
-            return;
-        }
         let restored = self.pool.candidates[index].fec.on_media(media);
         let restored = restored.as_ref().and_then(Restored::media);
         let restored = restored.as_ref().map_or(&[][..], |media| &media.fragments);
-        if restored.iter().any(is_early) {
-            return;
-        }
         self.pool.on_media(now, index, media);
         for fragment in [restored, &media.fragments[..]].into_iter().flatten() {
             self.pool.candidates[index].on_fragment(now, fragment);
@@ -333,11 +322,12 @@ impl Viewer {
         self.pool.close_where(|it| it.conn == conn, net);
     }
 
-    fn begin(&mut self, take: Take) {
+    fn begin(&mut self, now: Time, take: Take) {
         if take.is_valid() && self.playout.take().is_none_or(|current| current.id < take.id) {
             self.notice = None;
             self.outputs.push(Output::Take(take.clone()));
             self.playout.begin(take);
+            self.outputs.extend(self.playout.catch_up(now).into_iter().map(Output::Unit));
         }
     }
 
