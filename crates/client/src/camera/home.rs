@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 
 use panorelay_cc::filter::TrunkFilter;
+use panorelay_proto::cache::Cache;
 use panorelay_proto::catalog::CatalogSender;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::{Endpoint, RelayId};
@@ -68,9 +69,12 @@ impl Home {
         }
     }
 
-    pub fn on_feedback(&mut self, now: Time, feedback: &TransportFeedback) {
-        self.unanswered_since = None;
+    pub fn on_feedback(&mut self, now: Time, feedback: &TransportFeedback, cache: &Cache) {
         self.jitter.push(now, Reverse(self.lateness(now)));
+        if self.overdue(now) > params().long_outage {
+            self.filter.resume(now, cache);
+        }
+        self.unanswered_since = None;
         self.last_feedback_at = now;
         self.filter.on_feedback(now, feedback);
     }

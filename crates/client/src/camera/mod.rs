@@ -344,14 +344,11 @@ impl Camera {
     fn on_home_event(&mut self, now: Time, index: usize, event: Event<'_>, net: &mut dyn Net) {
         match event {
             Event::Datagram(Datagram::Feedback(feedback)) => {
-                if self.homes[index].overdue(now) > params().long_outage {
-                    self.homes[index].filter.resume(now, &self.cache);
-                }
                 // If all homes were silent, the uplink was out and none of them is to blame.
                 if self.homes.iter().all(|home| home.is_silent(now)) {
                     self.homes.iter_mut().for_each(|home| home.reset_silence(now));
                 }
-                self.homes[index].on_feedback(now, &feedback);
+                self.homes[index].on_feedback(now, &feedback, &self.cache);
                 if let [ingest, second] = &self.homes[..]
                     && second.outranks(now, ingest)
                 {

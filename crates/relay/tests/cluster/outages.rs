@@ -144,7 +144,7 @@ fn the_camera_leaves_a_dead_ingest_within_three_frames_but_not_for_an_outage_of_
     world.run(120);
     assert_eq!(changes_of_home(&world), before + 1);
 
-    for cut_ms in [50, 100, 300] {
+    for cut_ms in [50, 100, 300, 2500] {
         let mut world = running(3, 1000.0, 4);
         world.wires.far.node = world.parties.iter().position(is_camera);
         world.run(3000);
