@@ -64,6 +64,8 @@ pub(super) struct CallRouter {
     sources: BTreeMap<ConnId, Source>,
     links: Links,
     partition: PartitionDetector,
+    /// Whether it last reported itself as partitioned.
+    was_partitioned: bool,
     admissions: AdmissionQueue,
     /// The call's viewers on each shard of this relay that has any, or standbys.
     by_call: BTreeMap<usize, Interest>,
@@ -92,6 +94,7 @@ impl CallRouter {
             sources: BTreeMap::new(),
             links: Links::default(),
             partition: PartitionDetector::default(),
+            was_partitioned: false,
             admissions: AdmissionQueue::default(),
             by_call: BTreeMap::new(),
             fresh: Vec::new(),

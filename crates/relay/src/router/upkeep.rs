@@ -35,7 +35,7 @@ impl CallRouter {
         for (&conn, source) in &mut self.sources {
             source.tick(&self.call, conn, cx);
         }
-        self.tell_cameras_alone(cx);
+        self.report_partition(cx);
         self.reconcile(cx);
         if cx.now - self.watched_sent >= WATCHED_EVERY {
             self.watched_sent = cx.now;
@@ -223,18 +223,20 @@ impl CallRouter {
     /// Tells the camera and the subscriber lists at once if contact has been lost or regained.
     pub(super) fn set_reachable(&mut self, partition: PartitionDetector, cx: &mut Context<'_>) {
         if std::mem::replace(&mut self.partition, partition).is_lost() != partition.is_lost() {
-            let kind =
-                if partition.is_lost() { EventKind::Partitioned } else { EventKind::Rejoined };
-            cx.shard.events.push(RelayEvent::of_call(kind, &self.call, None));
-            self.tell_cameras_alone(cx);
+            self.report_partition(cx);
             for &shard in self.by_call.keys() {
                 cx.shard.post(shard, ShardMessage::CutOff(self.call.clone(), partition.is_lost()));
             }
         }
     }
 
-    pub(super) fn tell_cameras_alone(&mut self, cx: &mut Context<'_>) {
+    /// Tells the cameras and the operator whether it is partitioned, if that has changed.
+    pub(super) fn report_partition(&mut self, cx: &mut Context<'_>) {
         let partitioned = self.is_partitioned(cx);
+        if std::mem::replace(&mut self.was_partitioned, partitioned) != partitioned {
+            let kind = if partitioned { EventKind::Partitioned } else { EventKind::Rejoined };
+            cx.shard.events.push(RelayEvent::of_call(kind, &self.call, None));
+        }
         self.sources
             .iter_mut()
             .for_each(|(&conn, source)| source.tell_alone(conn, partitioned, cx));
