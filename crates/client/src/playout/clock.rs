@@ -7,9 +7,20 @@ use std::cmp::Reverse;
 
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::windowed_min::WindowedMin;
+use serde::{Deserialize, Serialize};
 
-use super::Delay;
 use super::params::params;
+
+/// The playout delay that a page asks for. Either way it follows the link's jitter.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Delay {
+    /// With room for a retransmission, and for more jitter than has been seen.
+    #[default]
+    Auto,
+    /// No more than the jitter that has been seen.
+    Shortest,
+}
 
 /// What the path to the relay adds to the bounds of the delay.
 #[derive(Clone, Copy, Debug, Default)]

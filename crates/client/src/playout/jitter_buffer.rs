@@ -7,17 +7,29 @@ use std::collections::VecDeque;
 use panorelay_proto::prefetch::prefetch_queue;
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::{Frame, Header, Track};
+use panorelay_proto::unit::{Frame, Header, Level, TakeId, Track};
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::Due;
 
-use super::clock::{PathDelays, PlayoutClock};
+use super::clock::{Delay, PathDelays, PlayoutClock};
 use super::dependencies::DependencyTracker;
 use super::params::params;
-use super::{Delay, Picture};
 
 /// The most frames that wait to be shown.
 const MAX_WAITING: usize = 256;
+
+/// One composed frame. Its base, and each tile named, have arrived with their whole chains.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Picture {
+    /// The take.
+    pub take: TakeId,
+    /// The one source frame that all of it comes from.
+    pub frame: Frame,
+    /// When that was captured, on the camera's clock.
+    pub captured: Time,
+    /// For each tile, the level drawn over the base, if any.
+    pub levels: Vec<Option<Level>>,
+}
 
 /// A frame, and when it was captured on the camera's clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -14,14 +14,15 @@ mod units;
 use panorelay_cc::{Assembler, BadUnit};
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::{Frame, Level, TakeId, Track, Unit, UnitId};
+use panorelay_proto::unit::{Track, Unit, UnitId};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Due, Fragment, Limits, Partial, Start, Stop, View};
-use serde::{Deserialize, Serialize};
 
+pub use self::clock::Delay;
 use self::clock::PathDelays;
 use self::head::Head;
 use self::jitter_buffer::JitterBuffer;
+pub use self::jitter_buffer::Picture;
 
 /// The size of a full packet, whose serialisation delay matters on the links that suit a thin take.
 const PACKET_BYTES: usize = 1400;
@@ -31,17 +32,6 @@ const LINK_OVER_BASE: f64 = 6.0;
 const THROUGHPUT_WINDOW: TimeDelta = TimeDelta::ms(2000);
 /// The most units that wait for their take to be declared: several seconds' worth.
 const MAX_EARLY_UNITS: usize = 2048;
-
-/// The playout delay that a page asks for. Either way it follows the link's jitter.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Delay {
-    /// With room for a retransmission, and for more jitter than has been seen.
-    #[default]
-    Auto,
-    /// No more than the jitter that has been seen.
-    Shortest,
-}
 
 /// What the viewer's device is like.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -58,19 +48,6 @@ impl Default for Settings {
     fn default() -> Self {
         Self { fov_deg: [90, 90], limits: Limits::default(), delay: Delay::Auto }
     }
-}
-
-/// One composed frame. Its base, and each tile named, have arrived with their whole chains.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Picture {
-    /// The take.
-    pub take: TakeId,
-    /// The one source frame that all of it comes from.
-    pub frame: Frame,
-    /// When that was captured, on the camera's clock.
-    pub captured: Time,
-    /// For each tile, the level drawn over the base, if any.
-    pub levels: Vec<Option<Level>>,
 }
 
 /// The bitrate of the media that arrived in the last whole [`THROUGHPUT_WINDOW`].

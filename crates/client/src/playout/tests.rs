@@ -1,5 +1,6 @@
 use panorelay_proto::sample;
 use panorelay_proto::sphere::Tile;
+use panorelay_proto::unit::{Frame, Level, TakeId};
 
 use super::*;
 
