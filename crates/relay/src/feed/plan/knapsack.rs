@@ -204,21 +204,16 @@ pub fn fill(items: &mut [Item], focus: Level, mut budget: Budget) {
 /// Lowers each tile that may be outside a resting viewport to the focus's level: quality outside the
 /// viewport is the first to be sacrificed.
 pub fn favour_focus(items: &mut [Item], it: &Situation<'_>) {
+    let recent = it.cache.newest().unwrap_or(0).saturating_sub(2);
     let in_focus = items.iter().filter(|item| item.attention.touches_focus);
-    let (approached, other) = if it.has_errors() {
-        // A plain tile in the focus rightly has a low level, so the best that is being sent counts.
-        let recent = it.cache.newest().unwrap_or(0).saturating_sub(2);
-        let sent = |item: &Item| item.level.min(it.history.flowing(item.attention.tile, recent));
-        let best = in_focus.map(sent).max().flatten().max(Some(Level::Low));
-        (best, best)
-    } else {
-        // With the lowest level outside, no lost packet in the focus leaves the outside the sharper.
-        let softest = in_focus.map(|item| item.level).min().flatten();
-        (softest, softest.min(Some(Level::Low)))
-    };
+    let sent = in_focus.map(|item| item.level.min(it.history.flowing(item.attention.tile, recent)));
+    // With measured errors a plain tile in the focus rightly has a low level, so the best counts.
+    let focus = if it.has_errors() { sent.max() } else { sent.min() }.flatten();
     for item in items {
         if item.attention.seen[0] < SURELY_SEEN && !item.attention.touches_focus {
-            item.level = item.level.min(if item.look() >= 0.5 { approached } else { other });
+            // With the lowest level outside, no lost packet in the focus leaves the outside the sharper.
+            let most = if it.has_errors() || item.look() >= 0.5 { focus } else { None };
+            item.level = item.level.min(most.or(Some(Level::Low)));
         }
     }
 }
