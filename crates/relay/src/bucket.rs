@@ -3,8 +3,7 @@
 //! The bucket is a single number, as in the generic cell rate algorithm (ITU-T I.371): the time at
 //! which the network card will have sent all that it has been given. Priority is strict, and set by
 //! depth: each kind of traffic is sent only while the queue is shorter than its own depth, so
-//! whatever fills the queue stops all that ranks below it. The depths are in
-//! [`params::egress`](crate::params::egress).
+//! whatever fills the queue stops all that ranks below it.
 
 use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,6 +13,34 @@ use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_recorder::{EgressGates, Need, Recorder};
 
 use crate::params::egress::params;
+
+/// What a relay sends, from the lowest priority to the highest.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Priority {
+    /// What the recorder sends beyond the bitrate that it has claimed.
+    UnclaimedReplicas,
+    /// Tiles to a viewer.
+    Tiles,
+    /// Tiles to another relay.
+    TrunkTiles,
+    /// What the recorder sends within the bitrate that it has claimed.
+    ClaimedReplicas,
+    /// Tiles to a recording's second home.
+    RecordedTiles,
+    /// The base to a relay that gets it from the ingest too.
+    SpareBase,
+    /// The base to a viewer.
+    Base,
+    /// The base to another relay, where many viewers may be waiting for it.
+    TrunkBase,
+}
+
+impl Priority {
+    /// The longest queue that traffic of this priority may join.
+    pub fn depth(self) -> TimeDelta {
+        params().depth_step * f64::from(self as u8 + 1)
+    }
+}
 
 /// One thread's handle on a relay's bucket. Each thread takes a clone, and syncs after every turn.
 #[derive(Clone, Debug)]
@@ -68,8 +95,8 @@ impl EgressBucket {
     pub fn sync_recorder(&mut self, now: Time, sent_bytes: u64, recorder: &mut Recorder) {
         let drained_at = self.charge_recorder(now, sent_bytes);
         recorder.set_egress_gates(EgressGates {
-            claimed: drained_at - params().claimed_replica_depth,
-            idle: drained_at - params().idle_replica_depth,
+            claimed: drained_at - Priority::ClaimedReplicas.depth(),
+            idle: drained_at - Priority::UnclaimedReplicas.depth(),
         });
         if let Ok(mut shared) = self.shared.recorder.try_lock() {
             shared.0 = recorder.needed_egress();
@@ -86,7 +113,7 @@ impl EgressBucket {
         let elapsed = now - std::mem::replace(&mut self.synced_at, now);
         let owed = (self.debt + self.cost(sent_bytes)).min(params().max_depth);
         let queue = (Time(self.shared.drained_at.load(Relaxed)) - now).max(TimeDelta::ZERO);
-        let room = (params().spare_base_depth - queue).max(elapsed * params().unpaced_share);
+        let room = (Priority::SpareBase.depth() - queue).max(elapsed * params().unpaced_share);
         self.debt = (owed - room).max(TimeDelta::ZERO);
         self.lengthen_queue(now, owed - self.debt)
     }
@@ -163,7 +190,7 @@ mod tests {
     fn bases_make_way_for_a_recorders_acknowledgements_but_not_for_its_retransmissions() {
         let delay_of_bases = |share: f64| {
             let mut bucket = EgressBucket::new(Time(0), LIMIT);
-            let (now, bases) = (Time(10_000), TimeDelta::ms(10) + params().base_depth);
+            let (now, bases) = (Time(10_000), TimeDelta::ms(10) + Priority::Base.depth());
             let before = bucket.lengthen_queue(Time(0), bases);
             let sent = (bucket.rate * share).bytes_in(now - Time(0));
             ((bucket.charge_recorder(now, sent as u64) - before) / (now - Time(0)) * 100.0).round()

@@ -142,7 +142,7 @@ impl Accounts {
             partitioned: self.partitioned,
             work: self.shards.iter().map(|shard| shard.work).collect(),
             max_level: self.max_level,
-            budgets: divide(&self.shards, self.max_level, for_viewers),
+            budgets: divide(&self.shards, for_viewers),
             for_recorder: Some(
                 for_recorder.max(limit * panorelay_recorder::params::params().least_share),
             ),
@@ -206,17 +206,13 @@ impl Accounts {
     }
 }
 
-/// Each shard's budget. Every viewer of the relay gets the same, whatever its shard, and what is
-/// left of the `total` is spread.
-fn divide(shards: &[Usage], max_level: MaxLevel, total: Rate) -> Vec<Rate> {
+/// Each shard's budget. Every viewer of the relay gets the same, whatever its shard. Any shard may
+/// grow into what is left of the `total`, since the bucket holds the limit until the next tick.
+fn divide(shards: &[Usage], total: Rate) -> Vec<Rate> {
     let level = water_level(shards.iter().map(|it| (it.demand, it.viewers)), total);
     let share = |shard: &Usage| shard.demand.min(level * shard.viewers.into());
     let left = (total - shards.iter().map(share).sum()).max(Rate::ZERO);
-    // The busy need room for their bursts, and the idle for whatever comes next.
-    let idle = total * (params().idle_shard_weight / shards.len() as f64);
-    let weight = |shard: &Usage| share(shard) + shard.trunks_under(max_level) + idle;
-    let weights = shards.iter().map(weight).sum::<Rate>().max(Rate(1));
-    shards.iter().map(|shard| share(shard) + left * (weight(shard) / weights)).collect()
+    shards.iter().map(|shard| share(shard) + left).collect()
 }
 
 #[cfg(test)]

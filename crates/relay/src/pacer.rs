@@ -10,7 +10,7 @@ use panorelay_cc::trunk::Limits;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 
-use super::bucket::paced_rate;
+use super::bucket::{Priority, paced_rate};
 use crate::params::egress::params;
 
 /// A trunk sends at least a packet's worth, or waits.
@@ -19,17 +19,6 @@ const LEAST_BURST_BYTES: usize = 1200;
 const HEADER_SHARE: f64 = 0.06;
 /// The header of a burst's last, short packet.
 const BURST_OVERHEAD_BYTES: usize = 90;
-
-/// How much the far end of a trunk depends on the base that it carries.
-#[derive(Clone, Copy, Debug)]
-pub(super) enum TrunkRole {
-    /// The far end has viewers of the call.
-    Watched,
-    /// The far end has no viewers yet, being a standby or a second home.
-    Unwatched,
-    /// The far end gets the same base from the ingest.
-    Spare,
-}
 
 #[derive(Debug)]
 pub(super) struct Pacer {
@@ -77,11 +66,11 @@ impl Pacer {
 
     /// Whether a viewer may be sent the base.
     pub fn has_room(&self, now: Time) -> bool {
-        self.queue(now) <= params().base_depth
+        self.queue(now) <= Priority::Base.depth()
     }
 
     pub fn has_room_for_tiles(&self, now: Time) -> bool {
-        self.queue(now) <= params().tiles_depth
+        self.queue(now) <= Priority::Tiles.depth()
     }
 
     /// Has a viewer wait, behind those whose turn is earlier.
@@ -95,25 +84,17 @@ impl Pacer {
         Some(first)
     }
 
-    /// The most that a trunk may send now. One that `records` leads to a recording's second home.
-    pub fn trunk_limits(&self, now: Time, role: TrunkRole, records: bool) -> Limits {
-        let is_starving =
-            |&Reverse((turn, _)): &Reverse<(Time, _)>| now - turn > params().starving_after;
-        let depth = match role {
-            TrunkRole::Spare => params().spare_base_depth,
-            TrunkRole::Unwatched if self.waiting.peek().is_some_and(is_starving) => {
-                params().spare_base_depth
-            }
-            TrunkRole::Unwatched | TrunkRole::Watched => params().trunk_base_depth,
-        };
-        let tiles_depth =
-            if records { params().recorded_tiles_depth } else { params().trunk_tiles_depth };
-        Limits { bytes: self.room(now, depth), bytes_with_tiles: self.room(now, tiles_depth) }
+    /// The most that a trunk may send now. Its base `is_spare` if the far end gets that from the
+    /// ingest too, and it `records` if the far end is a recording's second home.
+    pub fn trunk_limits(&self, now: Time, is_spare: bool, records: bool) -> Limits {
+        let base = if is_spare { Priority::SpareBase } else { Priority::TrunkBase };
+        let tiles = if records { Priority::RecordedTiles } else { Priority::TrunkTiles };
+        Limits { bytes: self.room(now, base), bytes_with_tiles: self.room(now, tiles) }
     }
 
-    /// The bytes that would fill the queue to `depth`.
-    fn room(&self, now: Time, depth: TimeDelta) -> usize {
-        let free = depth - self.queue(now);
+    /// The bytes that would fill the queue as far as `priority` may.
+    fn room(&self, now: Time, priority: Priority) -> usize {
+        let free = priority.depth() - self.queue(now);
         if free > TimeDelta::ZERO { self.share.bytes_in(free).max(LEAST_BURST_BYTES) } else { 0 }
     }
 
@@ -134,7 +115,7 @@ impl Pacer {
 
     /// When the next waiting viewer may be served.
     pub fn deadline(&self) -> Time {
-        if self.waiting.is_empty() { Time::NEVER } else { self.drained_at - params().base_depth }
+        if self.waiting.is_empty() { Time::NEVER } else { self.drained_at - Priority::Base.depth() }
     }
 }
 

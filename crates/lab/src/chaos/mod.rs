@@ -38,10 +38,8 @@ pub const FIRST_ARCHIVE_SEED: u64 = 9_000_000_000;
 
 /// One seed's scenario, with all its faults.
 pub struct Trial {
-    /// Its scenario, with everyone who takes part.
-    pub population: Population,
-    /// What a scenario cannot say, such as partitions and restarts of cameras.
-    pub options: Options,
+    population: Population,
+    options: Options,
 }
 
 impl Trial {

@@ -21,34 +21,15 @@ panorelay_proto::params! {
         raise_share: f64 = 0.85,
         /// How long a higher level must have fitted before the level cap on trunks rises.
         raise_after: TimeDelta = TimeDelta::ms(2000),
-        /// An idle shard's weight when spare egress is divided, against an even split.
-        idle_shard_weight: f64 = 0.1,
-        /// The queue up to which a base may be sent to another relay, where many viewers may wait for
-        /// it. This and the following depths set the priorities, from the highest down.
-        trunk_base_depth: TimeDelta = TimeDelta::ms(30),
-        /// The queue up to which a base may be sent to a viewer.
-        base_depth: TimeDelta = TimeDelta::ms(23),
-        /// The queue up to which a base may be sent to a relay that gets it from the other home too.
-        spare_base_depth: TimeDelta = TimeDelta::ms(20),
-        /// The queue up to which tiles may be sent to a recording's second home.
-        recorded_tiles_depth: TimeDelta = TimeDelta::ms(17),
-        /// The queue up to which the recorder may replicate at the bitrate that it claims.
-        claimed_replica_depth: TimeDelta = TimeDelta::ms(14),
-        /// The queue up to which tiles may be sent to another relay.
-        trunk_tiles_depth: TimeDelta = TimeDelta::ms(12),
-        /// The queue up to which tiles may be sent to a viewer.
-        tiles_depth: TimeDelta = TimeDelta::ms(10),
-        /// The queue up to which the recorder may send more than it claims.
-        idle_replica_depth: TimeDelta = TimeDelta::ms(3),
+        /// Each priority may fill the relay's queue by this much more than the one below it. The
+        /// highest must leave room in the network card's own queue.
+        depth_step: TimeDelta = TimeDelta::ms(4),
         /// The longest that the queue is taken to be, whatever has been sent regardless of it. The
         /// network card has dropped the rest.
         max_depth: TimeDelta = TimeDelta::ms(100),
         /// The largest share of the egress that bases leave to what the recorder's QUIC sends
         /// regardless of the queue.
         unpaced_share: f64 = 0.1,
-        /// Once one of a shard's own viewers has waited this long, bases to relays without viewers
-        /// rank as spare copies.
-        starving_after: TimeDelta = TimeDelta::ms(120),
         /// Viewers use less than their caps, so the caps may add up to this many times a shard's
         /// budget.
         max_overbooking: f64 = 1.5,

@@ -15,7 +15,6 @@ use panorelay_proto::wire::{Holds, Message, Want};
 
 use crate::context::Context;
 use crate::egress::MaxLevel;
-use crate::pacer::TrunkRole;
 use crate::params::peers::params;
 use crate::watched::Watched;
 
@@ -180,12 +179,7 @@ impl Link {
         self.receiver.wake(cx.now, conn, cx.net);
         let filter = self.filter.as_mut().filter(|it| it.trunk.deadline() <= cx.now);
         let Some(filter) = filter else { return 0 };
-        let role = match self.pull.want {
-            _ if is_spare => TrunkRole::Spare,
-            Want::All => TrunkRole::Watched,
-            _ => TrunkRole::Unwatched,
-        };
-        let limits = cx.shard.pacer.trunk_limits(cx.now, role, self.records);
+        let limits = cx.shard.pacer.trunk_limits(cx.now, is_spare, self.records);
         let sent = filter.trunk.wake_within(cx.now, limits, conn, cx.net);
         cx.shard.pacer.spend_on_trunk(cx.now, sent);
         cx.shard.counters.bytes_to_relays += sent as u64;
