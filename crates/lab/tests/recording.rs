@@ -1,15 +1,18 @@
 //! Recordings in a whole simulated cluster, where they must share links with live video.
 
-use panorelay_lab::history::CameraLog;
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use panorelay_lab::history::{CameraLog, Kept};
 use panorelay_lab::judge::judge;
 use panorelay_lab::population::Population;
 use panorelay_lab::scenario::{Scenario, moment};
 use panorelay_lab::sim::{self, InjectedFault, Options};
-use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 /// Runs one recorded call of 12 Mbit/s, in which no promise may be broken.
 fn run(
-    egress_mbps: u32,
+    (relays, egress_mbps): (u32, u32),
     call: &str,
     events: &str,
     injected_faults: Vec<(Time, InjectedFault)>,
@@ -17,7 +20,7 @@ fn run(
     let text = format!(
         "name = 'recording'
         duration_s = 36
-        cluster = {{ relays = 4, threads = 1, egress_mbps = {egress_mbps} }}
+        cluster = {{ relays = {relays}, threads = 1, egress_mbps = {egress_mbps} }}
         events = [{events}]
         [[calls]]
         record = true
@@ -38,11 +41,22 @@ fn assert_all_saved(camera: &CameraLog) {
     assert_eq!(saved, camera.takes[0].captured.len());
 }
 
+fn longest_pause(camera: &CameraLog) -> TimeDelta {
+    camera.saved.windows(2).map(|pair| pair[1].at - pair[0].at).max().unwrap_or_default()
+}
+
+/// The units that a relay synced between two moments, which are in seconds.
+fn synced(camera: &CameraLog, relay: usize, during: Range<f64>) -> impl Iterator<Item = &Kept> {
+    let during = moment(during.start)..moment(during.end);
+    let there = camera.synced.iter().filter(move |it| it.1 == relay && during.contains(&it.0));
+    there.map(|(_, _, unit)| unit)
+}
+
 #[test]
 fn two_holders_may_be_wiped_ten_seconds_apart_while_viewers_want_all_the_egress() {
     let events = "{ at_s = 20, fault = { kind = 'wipe', relay = 'recorder:0', for_s = 2 } },
         { at_s = 30, fault = { kind = 'wipe', relay = 'ingest:0' } }";
-    assert_all_saved(&run(120, "viewers = 150", events, vec![]));
+    assert_all_saved(&run((4, 120), "viewers = 150", events, vec![]));
 }
 
 #[test]
@@ -50,30 +64,61 @@ fn saving_resumes_within_two_seconds_of_each_loss_though_egress_is_short_for_the
     let wipe = |at_s| {
         format!("{{ at_s = {at_s}, fault = {{ kind = 'wipe', relay = 'ingest:0', for_s = 3 }} }}")
     };
-    let camera = run(50, "viewers = 300", &[12, 22, 32].map(wipe).join(","), vec![]);
-    let longest = camera.saved.windows(2).map(|pair| pair[1].at - pair[0].at).max();
-    assert!(longest < Some(TimeDelta::ms(2000)), "{longest:?}");
+    let camera = run((4, 50), "viewers = 300", &[12, 22, 32].map(wipe).join(","), vec![]);
+    assert!(longest_pause(&camera) < TimeDelta::ms(2000), "{:?}", longest_pause(&camera));
     assert_all_saved(&camera);
+}
+
+/// The situation of trial 6000700210: bases fill the relays, and each failure comes while the third
+/// replicas that the one before took are being restored.
+#[test]
+fn a_full_cluster_restores_enough_third_replicas_to_shorten_the_next_rescue() {
+    let events = "{ at_s = 5, fault = { kind = 'wipe', relay = 'ingest:0', for_s = 3 } },
+        { at_s = 15.1, fault = { kind = 'wipe', relay = 'recorder:0', for_s = 2.4 } },
+        { at_s = 25.2, fault = { kind = 'wipe', relay = 'ingest:0', for_s = 0.7 } }";
+    let call = "viewers = 330\ncamera.uplink = { mbps = 26, rtt_ms = 110 }";
+    let camera = run((3, 58), call, events, vec![]);
+    let wiped = camera.homes.iter().rfind(|(at, _)| *at < moment(15.1)).unwrap().1[1];
+    let restored_by = |at_s| {
+        let frames = synced(&camera, wiped, 17.5..at_s).map(|&Kept(_, _, frame, _)| frame);
+        frames.filter(|&frame| frame < 400).collect::<BTreeSet<_>>().len()
+    };
+    assert!(restored_by(19.5) < 150, "there is egress to spare");
+    assert!(restored_by(25.2) > 150, "only {} of 400", restored_by(25.2));
+    assert!(longest_pause(&camera) < TimeDelta::ms(4000), "{:?}", longest_pause(&camera));
+}
+
+/// The situation of trial 6000901053: the ingest cannot refill the second home by itself, so both of
+/// the camera's trunks want all of its uplink.
+#[test]
+fn a_camera_that_refills_its_second_home_goes_on_saving() {
+    let wipe = "{ at_s = 16, fault = { kind = 'wipe', relay = 'recorder:0', for_s = 0.5 } }";
+    let camera =
+        run((2, 20), "viewers = 2\ncamera.uplink = { mbps = 30, rtt_ms = 110 }", wipe, vec![]);
+    let wiped = camera.homes.iter().rfind(|(at, _)| *at < moment(16.0)).unwrap().1[1];
+    let bytes = synced(&camera, wiped, 18.0..23.0).map(|Kept(.., made)| made.1 as usize).sum();
+    assert!(Rate::of(bytes, TimeDelta::secs(5.0)) > Rate::mbps(20.0), "the camera has not helped");
+    assert!(longest_pause(&camera) < TimeDelta::ms(6000), "{:?}", longest_pause(&camera));
 }
 
 #[test]
 fn a_far_camera_finds_a_new_holder_without_waiting_for_the_dead_one() {
     let kill = "{ at_s = 20, fault = { kind = 'kill', relay = 'ingest:0' } }";
-    let camera = run(1000, "viewers = 2\ncamera.uplink = { rtt_ms = 140 }", kill, vec![]);
+    let camera = run((4, 1000), "viewers = 2\ncamera.uplink = { rtt_ms = 140 }", kill, vec![]);
     let (found, _) = camera.homes.last().unwrap();
     assert!(*found < moment(21.0), "{found}");
 }
 
 #[test]
 fn an_uplink_that_carries_the_recording_but_not_every_track_saves_every_frame() {
-    assert_all_saved(&run(1000, "viewers = 2\ncamera.uplink = { mbps = 18 }", "", vec![]));
+    assert_all_saved(&run((4, 1000), "viewers = 2\ncamera.uplink = { mbps = 18 }", "", vec![]));
 }
 
 #[test]
 fn a_recording_leaves_either_home_when_its_disk_is_full() {
-    let homes = run(1000, "viewers = 2", "", vec![]).homes.pop().unwrap().1;
+    let homes = run((4, 1000), "viewers = 2", "", vec![]).homes.pop().unwrap().1;
     for relay in homes {
         let full = (moment(5.0), InjectedFault::Disk { relay, full: true });
-        assert_all_saved(&run(1000, "viewers = 2", "", vec![full]));
+        assert_all_saved(&run((4, 1000), "viewers = 2", "", vec![full]));
     }
 }

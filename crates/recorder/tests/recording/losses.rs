@@ -231,3 +231,20 @@ fn an_ingest_that_cannot_keep_up_gives_saved_frames_their_third_replica_first() 
     assert!(site.saved().len() > saved.len() + 3 * FPS, "saving has stopped");
     assert_eq!(saved.without(&site.on_disk(2)), FrameSet::default());
 }
+
+#[test]
+fn a_rescue_that_a_stuck_disk_holds_up_takes_no_egress_from_viewers() {
+    let mut site = Site::new(2);
+    site.run(60.0);
+    site.finish();
+    site.wipe(1);
+    site.start(1);
+    site.grant(THIN);
+    site.run(3.0);
+    assert!(is_hurrying(&site, 0));
+    site.relays[1].disk_stuck = true;
+    site.run(3.0);
+    assert!(site.on_disk(1).len() < site.frames as usize, "the rescue is over");
+    let need = site.relays[0].recorder.as_ref().unwrap().needed_egress();
+    assert!(need.urgent + need.pressing + need.steady < THIN * 0.01, "{need:?}");
+}
