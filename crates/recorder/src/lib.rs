@@ -2,7 +2,8 @@
 //!
 //! Three machines take part. The camera's `Uploader` keeps frames until both homes hold them. Each
 //! relay's [`Recorder`] writes what its shards hand it, and copies to another relay whatever too
-//! few hold, and moves finished stretches to the archive. An [`AdminClient`] lists, reads and deletes. `docs/guide/recording.md` tells the whole story.
+//! few hold, and moves finished stretches to the archive. An [`AdminClient`] lists, reads and deletes.
+//! `docs/dev/recorder.md` has the design.
 
 mod admin;
 mod archive;

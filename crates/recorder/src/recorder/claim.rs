@@ -1,4 +1,8 @@
-//! How much egress replication takes from live tiles. Whatever tiles leave is its own anyway.
+//! How much egress replication takes from live tiles: its *claim*. It may use whatever tiles leave in
+//! any case.
+//!
+//! A *rescue* replicates saved frames that a loss has left with one replica. It must end before the
+//! next failure, so it claims the most.
 
 use std::collections::BTreeMap;
 
@@ -21,7 +25,8 @@ pub struct Need {
     pub exposed_bytes: usize,
 }
 
-/// What the next loss would leave to be rescued, for `repair_priority_time` after each.
+/// The bytes that the next loss would leave to be rescued. They count only for
+/// `repair_priority_time` after each loss.
 #[derive(Debug, Default)]
 struct Exposure {
     bytes: usize,
@@ -70,8 +75,8 @@ fn restoring_rate(exposed_bytes: usize, rate: Rate) -> Rate {
     Rate::of(excess, params().repair_target)
 }
 
-/// What ends the rescues in time, beside the cameras' help. It is zero if saving takes so little of
-/// the `rate` that stopping it would hardly help.
+/// The bitrate that ends the rescues by their deadline, beside what the cameras send of them. It is
+/// zero if saving takes so little of the recorder's `rate` that stopping it would hardly help.
 fn pressing_rate(now: Time, queue: &ReplicationQueue, rate: Rate) -> Rate {
     let saving: Rate = queue.of_class(Class::Saving).map(|job| job.bitrate).sum();
     if saving.max(queue.ingest_bitrate) * params().saving_turn as f64 <= rate {

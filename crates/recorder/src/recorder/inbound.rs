@@ -63,7 +63,7 @@ pub(super) struct Server<'a> {
     pub outbox: &'a mut Outbox,
     pub archiver: &'a mut Archiver,
     pub listings: &'a mut Listings,
-    /// Whether a rescue is late, which cameras are follower.
+    /// Whether a rescue is late. Cameras are told, and then give it their uplinks.
     pub is_late: bool,
 }
 

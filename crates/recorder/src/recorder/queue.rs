@@ -113,7 +113,8 @@ impl ReplicationJob {
     ///
     /// A frame is of no use without those before it, so the oldest go first. The exception is the
     /// chains of the newest frames: the peer is the camera's home or its likely next one, and can
-    /// save nothing without them. But a `rate` below the take's would never catch up with those. A holder that helps works from the other end.
+    /// save nothing without them. But a `rate` below the take's would never catch up with
+    /// those. A holder that helps the other works from the newest end.
     fn order(&self, rate: Rate) -> impl Iterator<Item = Frame> {
         let may_skip = self.frames.run_count() <= params().max_holes;
         let is_helping = matches!(self.class, Class::Third { is_helping: true, .. });
