@@ -169,14 +169,14 @@ fn a_cluster_that_answers_nobody_is_caught() {
 #[test]
 fn outages_that_outlast_every_connection_heal_by_themselves() {
     let text = "name = 'x'\nduration_s = 42\n[[calls]]\nviewers = 2\nrecord = true\n[calls.camera]\ntop_mbps = 8";
-    for (party, until_s) in
+    for (client, until_s) in
         [(ClientId::Viewer(0), 36.0), (ClientId::Viewer(1), 36.9), (ClientId::Camera(0), 36.0)]
     {
         let mut population = Population::new(Scenario::parse(text).unwrap(), None).unwrap();
-        population.outages.insert(party, moment(4.0)..moment(until_s));
-        let verdict = Trial { population, options: Options::default() }.run(None).unwrap();
-        assert!(verdict.wrong.is_empty(), "{party:?}: {:?}", verdict.wrong);
-        assert!(verdict.report.longest_freeze_ms > 30_000, "the outage did not happen");
+        population.outages.insert(client, moment(4.0)..moment(until_s));
+        let result = Trial { population, options: Options::default() }.run(None).unwrap();
+        assert!(result.wrong.is_empty(), "{client:?}: {:?}", result.wrong);
+        assert!(result.report.longest_freeze_ms > 30_000, "the outage did not happen");
     }
 }
 
@@ -202,8 +202,8 @@ fn a_stale_tile_is_caught() {
 fn one_seed_gives_one_report_on_any_number_of_threads() {
     let report = |seed, threads| {
         let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
-        let verdict = pool.install(|| Trial::new(seed, None).run(None)).unwrap();
-        serde_json::to_string(&verdict.report).unwrap()
+        let result = pool.install(|| Trial::new(seed, None).run(None)).unwrap();
+        serde_json::to_string(&result.report).unwrap()
     };
     for seed in 0..4 {
         let alone = report(seed, 1);
