@@ -129,7 +129,7 @@ pub fn sharpening_budget(take: &Take) -> usize {
     base_bytes(take, SHARPENING_SPAN)
 }
 
-/// So much of the base's rate, or more for a camera so slow that this is only a few frames.
+/// The bytes of the base in `span`, or more for a camera so slow that this is only a few frames.
 fn base_bytes(take: &Take, span: TimeDelta) -> usize {
     take.base_rate.bytes_in(span.max(take.frame_interval() * WHOLE_FRAMES))
 }

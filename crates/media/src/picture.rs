@@ -25,7 +25,7 @@ impl Size {
         self.width * self.height
     }
 
-    /// So much of it across and down, to the nearest even pixel.
+    /// This size scaled by a factor across and one down, to the nearest even pixel.
     pub(crate) fn scaled(self, [across, down]: [f64; 2]) -> Self {
         let side = |side: usize, scale: f64| (side as f64 * scale / 2.0).round() as usize * 2;
         Self { width: side(self.width, across), height: side(self.height, down) }
@@ -92,7 +92,7 @@ impl Picture {
         &self.bytes
     }
 
-    /// The same, to be filled.
+    /// The picture's bytes, to be filled.
     pub fn bytes_mut(&mut self) -> &mut [u8] {
         &mut self.bytes
     }

@@ -9,7 +9,7 @@ use crate::units::Time;
 /// A frame's number within its take, from 0. The camera alone numbers frames.
 pub type Frame = u32;
 
-/// The largest unit that any party accepts.
+/// The largest unit that any peer accepts.
 pub const MAX_UNIT_BYTES: u32 = 4 << 20;
 
 /// The farthest that a unit may lie from its keyframe. It bounds every cache and every chain.

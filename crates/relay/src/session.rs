@@ -231,22 +231,22 @@ impl ViewerSession {
         subscribers: &Subscribers,
         cx: &mut Context<'_>,
     ) {
-        let alone = subscribers.is_alone(cx);
+        let partitioned = subscribers.is_partitioned(cx);
         let timeout = params().heartbeat_interval.max(cx.shard.gap * 1.5);
-        let is_news = std::mem::replace(&mut self.told_partitioned, alone) != alone;
+        let is_news = std::mem::replace(&mut self.told_partitioned, partitioned) != partitioned;
         let is_due = is_news
             || cx.now - self.last_sent_at >= timeout
-            || (alone && cx.now - self.last_heartbeat_at >= params().partitioned_interval);
+            || (partitioned && cx.now - self.last_heartbeat_at >= params().partitioned_interval);
         if is_due || !report.active || report.start.is_some() {
             (self.last_sent_at, self.last_heartbeat_at) = (cx.now, cx.now);
-            let (live, dry) = (subscribers.is_live(), subscribers.is_dry());
+            let (live, no_camera) = (subscribers.is_live(), subscribers.has_no_camera());
             let heartbeat = RelayHeartbeat {
                 answers: report.arrivals.sent,
                 live,
-                dry,
+                no_camera,
                 queued: self.turn.is_some(),
-                alone,
-                starved: subscribers.is_starved(cx.now),
+                partitioned,
+                upstream_late: subscribers.is_upstream_late(cx.now),
             };
             cx.net.send_datagram(conn, Datagram::Heartbeat(heartbeat));
         }

@@ -79,7 +79,7 @@ impl Subscribers {
     }
 
     /// Whether the base has been coming, and its next frame is overdue.
-    pub fn is_starved(&self, now: Time) -> bool {
+    pub fn is_upstream_late(&self, now: Time) -> bool {
         let cache = self.cache.as_ref().filter(|cache| cache.newest().is_some());
         cache.is_some_and(|it| {
             now - self.advanced > params().late_base_after + it.take().frame_interval()
@@ -87,7 +87,7 @@ impl Subscribers {
     }
 
     /// Whether the shard has stopped expecting more of the take.
-    pub fn is_dry(&self) -> bool {
+    pub fn has_no_camera(&self) -> bool {
         self.notice != Notice::Live
     }
 
@@ -98,7 +98,7 @@ impl Subscribers {
 
     /// Whether this relay is partitioned, so that its viewers would do better elsewhere. That does
     /// not hold while it is the ingest: the camera leaves first, if it finds a better one.
-    pub fn is_alone(&self, cx: &Context<'_>) -> bool {
+    pub fn is_partitioned(&self, cx: &Context<'_>) -> bool {
         let is_ingest = || self.homes.as_ref().is_some_and(|homes| homes.ingest == cx.shard.id());
         let is_new = self.homes.is_none() && cx.now - self.advanced < ROUTER_WAIT;
         (self.is_cut_off || cx.shard.summary.partitioned)

@@ -286,8 +286,8 @@ mod tests {
         } })
     }
 
-    /// A session that has greeted a relay on connection 1.
-    fn greeted() -> Session {
+    /// A session that has sent its hello on connection 1.
+    fn connected() -> Session {
         let mut session = Session::default();
         tell(&mut session, invitation("hall"));
         assert_eq!(tell(&mut session, json!("wake"))[0]["type"], "probe");
@@ -303,7 +303,7 @@ mod tests {
 
     #[test]
     fn a_message_may_come_in_pieces() {
-        let (mut session, mut bytes) = (greeted(), Vec::new());
+        let (mut session, mut bytes) = (connected(), Vec::new());
         Message::Waiting.encode(&mut bytes);
         for byte in bytes {
             assert!(outputs(&mut session).is_empty());
@@ -315,10 +315,10 @@ mod tests {
     #[test]
     fn nonsense_closes_its_connection() {
         let closed = [json!({ "type": "close", "conn": 1 })];
-        let mut session = greeted();
+        let mut session = connected();
         session.on_datagram(Time(0), ConnId(1), &[9]);
         assert_eq!(outputs(&mut session), closed);
-        let mut session = greeted();
+        let mut session = connected();
         session.on_stream(Time(0), ConnId(1), b"\0\0\0\x01{and more");
         assert_eq!(outputs(&mut session), closed);
     }

@@ -89,10 +89,10 @@ impl Candidate {
 
     /// Notes whether its relay says that the call has a camera.
     pub fn on_camera(&mut self, now: Time, has_camera: bool) {
-        if has_camera && self.heartbeat.dry {
+        if has_camera && self.heartbeat.no_camera {
             self.restart_timers(now);
         }
-        self.heartbeat.dry = !has_camera;
+        self.heartbeat.no_camera = !has_camera;
         self.heartbeat.live &= has_camera;
     }
 
@@ -108,7 +108,7 @@ impl Candidate {
         if heartbeat.queued {
             self.receiving_at = Some(now);
         }
-        self.on_camera(now, !heartbeat.dry);
+        self.on_camera(now, !heartbeat.no_camera);
         self.heartbeat = heartbeat;
         self.last_heartbeat_at = Some(now);
         self.on_answer(now);
@@ -125,7 +125,7 @@ impl Candidate {
         if track != Track::BASE {
             return;
         }
-        self.heartbeat.live |= is_current && !self.heartbeat.dry;
+        self.heartbeat.live |= is_current && !self.heartbeat.no_camera;
         if Some((take, frame)) <= self.newest {
             return;
         }
@@ -159,7 +159,8 @@ impl Candidate {
     /// Whether it has been asked for media, and its next frame is so late that others should be
     /// asked whether they lack it too.
     pub fn is_late(&self, now: Time, frame_interval: TimeDelta) -> bool {
-        let is_expected = self.has_started() && !self.heartbeat.dry && !self.is_receiving(now);
+        let is_expected =
+            self.has_started() && !self.heartbeat.no_camera && !self.is_receiving(now);
         is_expected && now - self.last_base_at > params().max_silence + frame_interval
     }
 
@@ -169,11 +170,11 @@ impl Candidate {
     }
 
     fn state_at(&self, now: Time, timeouts: &Timeouts) -> State {
-        let RelayHeartbeat { live, dry, alone, .. } = self.heartbeat;
+        let RelayHeartbeat { live, no_camera, partitioned, .. } = self.heartbeat;
         let has_answered = self.welcomed_at.or(self.last_heartbeat_at).is_some();
         // A relay that is new to the call takes longer to find out that it is partitioned.
         let cannot_pull = self.has_ever_started
-            && !dry
+            && !no_camera
             && self.newest.is_none()
             && now - self.started_at > params().max_silence;
         if self.reporter.unanswered_for(now) > params().failure_timeout
@@ -182,15 +183,15 @@ impl Candidate {
             State::Failed
         } else if self.is_silent(now, timeouts) {
             State::Suspect(Symptom::Silent)
-        } else if !live && (alone || self.is_leaving || cannot_pull) {
+        } else if !live && (partitioned || self.is_leaving || cannot_pull) {
             State::Suspect(Symptom::Stranded)
-        } else if dry || self.has_stalled(now, timeouts) {
+        } else if no_camera || self.has_stalled(now, timeouts) {
             State::Suspect(Symptom::NoMedia)
         } else if !live {
             State::Connecting
         } else if self.is_leaving {
             State::Leaving
-        } else if alone {
+        } else if partitioned {
             State::Partitioned
         } else if self.has_started() {
             State::Streaming
@@ -240,10 +241,10 @@ mod tests {
     const LIVE: RelayHeartbeat = RelayHeartbeat {
         answers: Time(0),
         live: true,
-        dry: false,
+        no_camera: false,
         queued: false,
-        alone: false,
-        starved: false,
+        partitioned: false,
+        upstream_late: false,
     };
 
     /// When an edge first becomes suspect and why, if it sends these frames, 40 ms apart, after

@@ -71,7 +71,7 @@ impl Link {
 
     pub fn on_heartbeat(&mut self, now: Time, heartbeat: &RelayHeartbeat, is_from_edge: bool) {
         self.rtt.push(now, now - heartbeat.answers);
-        if heartbeat.starved && !is_from_edge {
+        if heartbeat.upstream_late && !is_from_edge {
             self.starved_at = now;
         }
     }

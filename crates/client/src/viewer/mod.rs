@@ -234,7 +234,7 @@ impl Viewer {
                 candidate.on_camera(now, false);
                 if message == Message::Ended {
                     self.notify(Output::Ended);
-                } else if self.pool.candidates.iter().all(|it| it.heartbeat.dry) {
+                } else if self.pool.candidates.iter().all(|it| it.heartbeat.no_camera) {
                     self.notify(Output::Waiting);
                 }
             }

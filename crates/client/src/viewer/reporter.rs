@@ -94,7 +94,7 @@ impl Reporter {
             Request::Starting(since) if heartbeat.answers < since => return false,
             Request::Starting(_) | Request::Started => self.request = Request::Started,
             Request::Idle | Request::Offered => {
-                if (heartbeat.live || heartbeat.dry) && !heartbeat.alone {
+                if (heartbeat.live || heartbeat.no_camera) && !heartbeat.partitioned {
                     self.next_at = Some(self.last_at + params().keepalive_interval);
                 }
             }

@@ -197,8 +197,8 @@ impl Signaling {
         let Some(standby) = pool.standby() else { return self.wants_standby || edge.is_leaving };
         // A partition or a missing camera is the standby's fault only if the edge does better.
         standby.state == State::Failed
-            || (standby.heartbeat.alone && !edge.heartbeat.alone)
-            || (standby.heartbeat.dry && edge.has_base_since(standby))
+            || (standby.heartbeat.partitioned && !edge.heartbeat.partitioned)
+            || (standby.heartbeat.no_camera && edge.has_base_since(standby))
     }
 
     fn ask_for_standby(&mut self, now: Time, pool: &Pool, net: &mut dyn Net) {

@@ -53,7 +53,9 @@ impl Program {
     pub fn input(&mut self, now: Time, input: Input, net: &mut dyn Net) {
         let now = self.clock.local(now);
         match (&mut self.role, input) {
-            (Role::Shard(shard), Input::ShardEnvelope(envelope)) => shard.deliver(now, envelope, net),
+            (Role::Shard(shard), Input::ShardEnvelope(envelope)) => {
+                shard.deliver(now, envelope, net)
+            }
             (Role::Shard(shard), Input::Members(members)) => shard.set_members(now, members),
             (Role::Shard(shard), Input::Drain) => shard.drain(now, net),
             (Role::Recorder(it), Input::Members(members)) => it.recorder.set_members(members),
@@ -72,7 +74,9 @@ impl Program {
     /// Adds what it has for the relay's other threads, each with its receiver's port.
     pub fn outputs(&mut self, recorder_port: usize, outputs: &mut Vec<(usize, Input)>) {
         if let Role::Shard(shard) = &mut self.role {
-            outputs.extend(shard.outbox().map(|(port, envelope)| (port, Input::ShardEnvelope(envelope))));
+            outputs.extend(
+                shard.outbox().map(|(port, envelope)| (port, Input::ShardEnvelope(envelope))),
+            );
             let record = |(call, unit)| (recorder_port, Input::Record(call, unit));
             outputs.extend(shard.recorded().map(record));
         }

@@ -7,7 +7,7 @@ use crate::{Error, Picture, Size};
 /// The coarsest quantiser. All quantisers here are on H.264's scale, where 6 more doubles the step.
 pub const MAX_QP: f64 = 51.0;
 
-/// So many dyadic temporal layers, as in WebRTC's `L1T3`: each layer doubles the frame rate, and a
+/// A number of dyadic temporal layers, as in WebRTC's `L1T3`: each layer doubles the frame rate, and a
 /// frame is predicted from the latest one of a lower layer, or for layer 0 from the last of layer 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Layers(pub u8);

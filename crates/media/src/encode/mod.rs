@@ -107,7 +107,7 @@ impl SphereEncoder {
         Self::at_width(id, format, format.width, source, settings)
     }
 
-    /// The same, with the source painted at a smaller `width` for a start.
+    /// Like `new`, with the source painted at a smaller `width` for a start.
     pub(crate) fn at_width(
         id: TakeId,
         format: &Format,

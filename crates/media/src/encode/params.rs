@@ -18,7 +18,7 @@ panorelay_proto::params! {
         level_step: f64 = 1.5,
         /// The finest quantiser of the highest level, in a frame that no other is predicted from.
         min_qp: f64 = 19.0,
-        /// The same for AV1, whose deeper layers on still footage quantise references more finely.
+        /// `min_qp` for AV1, whose deeper layers on still footage quantise references more finely.
         av1_min_qp: f64 = 22.0,
         /// How much coarser that limit is for each level further down. As with a capped CRF, easy
         /// footage then gets a cheaper ladder, whose low level has keyframes that thin links can take.
@@ -35,7 +35,7 @@ panorelay_proto::params! {
         /// What a picture's pixels cost, as a mean squared error, when its keyframe has a quantiser
         /// of 33. At half the width and height it is half. Higher makes pictures smaller and less blocky.
         pixel_price: f64 = 32.0,
-        /// The same for AV1, whose large blocks make plain pixels cheap.
+        /// `pixel_price` for AV1, whose large blocks make plain pixels cheap.
         av1_pixel_price: f64 = 10.0,
         /// How many times dearer the base's pixels are, each of which holds far more detail.
         base_pixel_price: f64 = 4.0,
@@ -43,7 +43,7 @@ panorelay_proto::params! {
         scaled_qp: f64 = 1.5,
         /// A tile gets a keyframe once the rest of its chain is this many keyframes' worth of bytes.
         chain_keyframes: f64 = 4.0,
-        /// The same for the base, whose chain every joining viewer waits for.
+        /// `chain_keyframes` for the base, whose chain every joining viewer waits for.
         base_chain_keyframes: f64 = 3.0,
         /// A keyframe of the base has at most this much of the base's bitrate, since no viewer sees
         /// a new picture while it is on its way.

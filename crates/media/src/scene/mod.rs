@@ -46,7 +46,7 @@ impl Scene {
         Self { fps, frames: 0, rays: Vec::new(), pixel: 0.0, sound: Vec::new(), stop_s: [0.0; 2] }
     }
 
-    /// The same walk, in which the camera stands still from one second until another.
+    /// This walk, but the camera stands still from one second until another.
     pub fn stopping(self, stop_s: [f64; 2]) -> Self {
         Self { stop_s, ..self }
     }

@@ -13,26 +13,27 @@ pub struct RelayHeartbeat {
     /// Whether the relay has a live base to send.
     pub live: bool,
     /// Whether the relay has stopped expecting a base, as when the call has no camera.
-    pub dry: bool,
+    pub no_camera: bool,
     /// Whether the viewer's next burst is waiting in the relay's pacer.
     pub queued: bool,
     /// Whether the relay reaches no other relay, because it is cut off or the last alive. False on
     /// an ingest that has a live base.
-    pub alone: bool,
+    pub partitioned: bool,
     /// Whether the relay's own next frame of the base is overdue from upstream.
-    pub starved: bool,
+    pub upstream_late: bool,
 }
 
 impl RelayHeartbeat {
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
         put(out, zigzag(self.answers.0));
-        let flags = [self.live, self.dry, self.queued, self.alone, self.starved];
+        let flags = [self.live, self.no_camera, self.queued, self.partitioned, self.upstream_late];
         out.push(flags.into_iter().rfold(0, |bits, flag| bits << 1 | u8::from(flag)));
     }
 
     pub(super) fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
         let (answers, bits) = (Time(reader.signed()?), reader.byte()?);
-        let [live, dry, queued, alone, starved] = [0, 1, 2, 3, 4].map(|bit| bits >> bit & 1 == 1);
-        Ok(Self { answers, live, dry, queued, alone, starved })
+        let [live, no_camera, queued, partitioned, upstream_late] =
+            [0, 1, 2, 3, 4].map(|bit| bits >> bit & 1 == 1);
+        Ok(Self { answers, live, no_camera, queued, partitioned, upstream_late })
     }
 }

@@ -28,9 +28,9 @@ pub enum Redundancy {
 
 /// A relay's frames of one take, by how many live peers hold them too.
 struct ReplicaCounts {
-    /// Those that none does.
+    /// The frames that no live peer holds.
     single: FrameSet,
-    /// Those that exactly one does, with that peer.
+    /// The frames that exactly one live peer holds, with that peer.
     shared: Vec<(RelayId, FrameSet)>,
 }
 

@@ -26,7 +26,7 @@ pub(super) struct Links {
     /// Links come and go only by the methods here, which keep `by_relay` in step.
     pub open: BTreeMap<ConnId, Link>,
     by_relay: BTreeSet<(RelayId, ConnId)>,
-    /// Those on which media flows, as of the last [`Self::note_flows`].
+    /// The links on which media flows, as of the last [`Self::note_flows`].
     flowing: Vec<ConnId>,
     /// Relays as they have described themselves, which the member list may lack or lag behind.
     met: BTreeMap<RelayId, Member>,
@@ -47,7 +47,7 @@ struct Sought {
 struct Ranking {
     members: Arc<[Member]>,
     best: Vec<(RelayId, Rate)>,
-    /// The same within each region that has been asked about.
+    /// The call's ranking of relays within each region that has been asked about.
     regional: BTreeMap<String, Vec<RelayId>>,
 }
 
@@ -176,7 +176,7 @@ impl Links {
         self.enough(cx.now, self.ranking.best.iter().map(|&(relay, _)| relay), width)
     }
 
-    /// The same within one region, from the list that [`Self::best`] last used.
+    /// The best relays within one region, from the list that [`Self::best`] last used.
     pub fn best_in(
         &mut self,
         now: Time,

@@ -17,7 +17,7 @@ pub(super) enum PartitionDetector {
     Owed(Time),
     /// The links have been pinged, and an answer is due by this time.
     Pinged(Time),
-    /// The same, and earlier pings have gone unanswered.
+    /// Pings went out at this time, and earlier ones have gone unanswered.
     Lost(Time),
 }
 

@@ -42,10 +42,8 @@ impl Browser {
         let mut world = World::with(4, 1000.0, |member| member.web = Some(Web::default()));
         let mut config = viewer::Config::new(Vec::new(), "hall".parse().unwrap(), TOKEN.into(), 1);
         config.discovery = Discovery::Probe { secure };
-        let node = world.parties.len();
-        world
-            .parties
-            .push(Node::Viewer(Box::new(Viewer::new(Time(0), config)), Watched::default()));
+        let node = world.nodes.len();
+        world.nodes.push(Node::Viewer(Box::new(Viewer::new(Time(0), config)), Watched::default()));
         world.wires.far.node = Some(node);
         Self { world, node, origin: RelayId(0), requests: Vec::new() }
     }
@@ -59,7 +57,7 @@ impl Browser {
     }
 
     fn viewer(&mut self) -> &mut Viewer {
-        let Node::Viewer(viewer, _) = &mut self.world.parties[self.node] else { unreachable!() };
+        let Node::Viewer(viewer, _) = &mut self.world.nodes[self.node] else { unreachable!() };
         viewer
     }
 
@@ -94,8 +92,8 @@ impl Browser {
     }
 
     fn tell(&mut self, conn: ConnId, event: Event<'_>) {
-        let (now, World { parties, wires, .. }) = (self.world.now(), &mut self.world);
-        let Node::Viewer(viewer, _) = &mut parties[self.node] else { unreachable!() };
+        let (now, World { nodes, wires, .. }) = (self.world.now(), &mut self.world);
+        let Node::Viewer(viewer, _) = &mut nodes[self.node] else { unreachable!() };
         wires.sender = self.node;
         viewer.handle(now, conn, event, wires);
     }
@@ -139,7 +137,7 @@ impl Browser {
         let is_alive = |it: &Node| matches!(it, Node::Shard(id, _) if *id == relay);
         if SYNS_MS.map(TimeDelta::ms).contains(&(now - request.sent))
             && !self.world.wires.far.is_cut
-            && self.world.parties.iter().any(is_alive)
+            && self.world.nodes.iter().any(is_alive)
         {
             request.answer_at.get_or_insert(now + FAR_DELAY * 4.0);
         }
@@ -272,8 +270,8 @@ fn a_handshake_outlives_a_false_recovery() {
 fn a_relay_that_is_found_in_an_outage_replaces_no_old_one_unless_it_has_the_base() {
     let mut browser = Browser::watching(false);
     let dead = browser.relays();
-    let index = browser.world.parties.iter().position(|it| matches!(it, Node::Camera(..))).unwrap();
-    browser.world.parties[index] = Node::Dead;
+    let index = browser.world.nodes.iter().position(|it| matches!(it, Node::Camera(..))).unwrap();
+    browser.world.nodes[index] = Node::Dead;
     browser.run(1000);
     let dialled = browser.world.wires.far.dialled.len();
     dead.into_iter().for_each(|relay| browser.world.kill(relay));

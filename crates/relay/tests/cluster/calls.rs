@@ -184,7 +184,7 @@ fn viewers_wait_for_the_camera_see_it_end_and_follow_the_next_take() {
     let camera = world.add_camera(0, take(1));
     world.run(1000);
     let now = world.now();
-    if let Node::Camera(camera, ..) = &mut world.parties[camera] {
+    if let Node::Camera(camera, ..) = &mut world.nodes[camera] {
         camera.finish(now);
     }
     world.run(3000);
@@ -204,7 +204,7 @@ fn a_later_camera_takes_the_call_from_an_earlier() {
     world.run(1000);
     world.assert_all_well(500);
     assert!(world.viewers().all(|viewer| viewer.last_picture.unwrap().1 == TakeId(2)));
-    let Node::Camera(first, _, _, outputs) = &world.parties[3 * SHARDS] else { panic!() };
+    let Node::Camera(first, _, _, outputs) = &world.nodes[3 * SHARDS] else { panic!() };
     let Some(camera::Output::Refused(refusal)) = outputs.last() else { panic!("{outputs:?}") };
     assert!(first.is_done() && refusal.reason == Reason::Superseded);
 }

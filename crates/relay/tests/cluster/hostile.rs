@@ -44,7 +44,7 @@ fn hello(call: &str) -> Hello {
 }
 
 fn heard(world: &World, puppet: usize) -> (&[Message], usize) {
-    let Node::Puppet(messages, bytes) = &world.parties[puppet] else { panic!("not a puppet") };
+    let Node::Puppet(messages, bytes) = &world.nodes[puppet] else { panic!("not a puppet") };
     (messages, *bytes)
 }
 

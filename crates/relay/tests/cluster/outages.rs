@@ -8,10 +8,10 @@ use crate::world::{Node, Watched, World, take};
 
 /// Takes the first node of a kind out of the world for so long.
 fn cut_off(world: &mut World, is_of_kind: fn(&Node) -> bool, ms: i64) {
-    let index = world.parties.iter().position(is_of_kind).unwrap();
-    let node = std::mem::replace(&mut world.parties[index], Node::Dead);
+    let index = world.nodes.iter().position(is_of_kind).unwrap();
+    let node = std::mem::replace(&mut world.nodes[index], Node::Dead);
     world.run(ms);
-    world.parties[index] = node;
+    world.nodes[index] = node;
 }
 
 fn is_camera(node: &Node) -> bool {
@@ -24,7 +24,7 @@ fn takeovers(world: &World) -> u64 {
         Node::Shard(_, shard) => shard.status().counters.takeovers,
         _ => 0,
     };
-    world.parties.iter().map(of_shard).sum()
+    world.nodes.iter().map(of_shard).sum()
 }
 
 #[test]
@@ -113,8 +113,8 @@ fn a_viewer_that_is_cut_off_as_it_is_admitted_needs_only_a_handshake_and_a_reque
 #[test]
 fn viewers_whose_relays_both_die_while_the_camera_is_away_see_it_as_soon_as_it_is_back() {
     let mut world = running(4, 1000.0, 4);
-    let index = world.parties.iter().position(is_camera).unwrap();
-    world.parties[index] = Node::Dead;
+    let index = world.nodes.iter().position(is_camera).unwrap();
+    world.nodes[index] = Node::Dead;
     world.run(1000);
     let used = world.hall().into_iter().filter(|(_, call)| call.viewers + call.standbys > 0);
     let used: Vec<_> = used.map(|(relay, _)| relay).collect();
@@ -130,7 +130,7 @@ fn viewers_whose_relays_both_die_while_the_camera_is_away_see_it_as_soon_as_it_i
 
 /// The homes that the camera has announced.
 fn changes_of_home(world: &World) -> usize {
-    let Some(Node::Camera(.., outputs)) = world.parties.iter().find(|it| is_camera(it)) else {
+    let Some(Node::Camera(.., outputs)) = world.nodes.iter().find(|it| is_camera(it)) else {
         unreachable!()
     };
     outputs.iter().filter(|it| matches!(it, camera::Output::Homes { .. })).count()
@@ -146,7 +146,7 @@ fn the_camera_leaves_a_dead_ingest_within_three_frames_but_not_for_an_outage_of_
 
     for cut_ms in [50, 100, 300, 2500] {
         let mut world = running(3, 1000.0, 4);
-        world.wires.far.node = world.parties.iter().position(is_camera);
+        world.wires.far.node = world.nodes.iter().position(is_camera);
         world.run(3000);
         let before = changes_of_home(&world);
         cut_far_link(&mut world, cut_ms);

@@ -16,7 +16,7 @@ use crate::world::{Node, Watched, World};
 /// Adds a participant whose token has this role. A guide takes no video.
 fn join(world: &mut World, role: &str, name: &str) -> usize {
     let (token, guide) = (format!("good {role} for {name}"), role == "guide");
-    let entry = world.parties.len();
+    let entry = world.nodes.len();
     let node = world.add_viewer_with(entry, |config| Config { token, video: !guide, ..config });
     let presence = Presence { name: name.into(), guide, ..Presence::default() };
     act(world, node, |viewer, _, _| viewer.set_presence(presence));
@@ -25,12 +25,12 @@ fn join(world: &mut World, role: &str, name: &str) -> usize {
 
 fn act(world: &mut World, node: usize, action: impl FnOnce(&mut Viewer, Time, &mut dyn Net)) {
     let now = world.now();
-    let Node::Viewer(viewer, _) = &mut world.parties[node] else { panic!("not a viewer") };
+    let Node::Viewer(viewer, _) = &mut world.nodes[node] else { panic!("not a viewer") };
     action(viewer, now, &mut world.wires);
 }
 
 fn watched(world: &World, node: usize) -> &Watched {
-    let Node::Viewer(_, watched) = &world.parties[node] else { panic!("not a viewer") };
+    let Node::Viewer(_, watched) = &world.nodes[node] else { panic!("not a viewer") };
     watched
 }
 

@@ -206,7 +206,7 @@ pub struct World {
     pub members: Vec<Member>,
     pub floor: Floor,
     pub keys: Arc<Keys>,
-    pub parties: Vec<Node>,
+    pub nodes: Vec<Node>,
     pub wires: Wires,
     /// Whether packets from one relay to another are lost.
     pub is_cut: Box<dyn Fn(RelayId, RelayId) -> bool>,
@@ -219,7 +219,7 @@ impl World {
             Node::Shard(_, shard) => shard.take_events(),
             _ => Vec::new(),
         };
-        self.parties.iter_mut().flat_map(of_shard).map(|event| event.kind).collect()
+        self.nodes.iter_mut().flat_map(of_shard).map(|event| event.kind).collect()
     }
 
     /// So many relays, each with this egress, and all knowing of each other.
@@ -227,12 +227,12 @@ impl World {
         Self::with(relays, mbps, |_| {})
     }
 
-    /// The same, with a change to each.
+    /// Like [`Self::new`], with a change to each member.
     pub fn with(relays: u32, mbps: f64, change: impl Fn(&mut Member)) -> Self {
         Self::with_floor(relays, mbps, Floor::Base, change)
     }
 
-    /// The same, with a floor for admission.
+    /// Like [`Self::with`], with a floor for admission.
     pub fn with_floor(relays: u32, mbps: f64, floor: Floor, change: impl Fn(&mut Member)) -> Self {
         let member = |id: u32| {
             let mut member =
@@ -240,9 +240,9 @@ impl World {
             change(&mut member);
             member
         };
-        let (parties, keys, wires) = Default::default();
+        let (nodes, keys, wires) = Default::default();
         let (members, is_cut) = ((0..relays).map(member).collect(), Box::new(|_, _| false));
-        let mut world = Self { members, floor, keys, parties, wires, is_cut };
+        let mut world = Self { members, floor, keys, nodes, wires, is_cut };
         let list = world.members.clone().into();
         (0..relays).for_each(|id| world.start(RelayId(id), &list));
         world
@@ -256,20 +256,20 @@ impl World {
     pub fn start(&mut self, relay: RelayId, list: &Arc<[Member]>) {
         let bucket = EgressBucket::new(self.now(), self.members[relay.0 as usize].capacity);
         for shard in 0..SHARDS {
-            self.wires.egress.insert(self.parties.len(), (bucket.clone(), 0));
+            self.wires.egress.insert(self.nodes.len(), (bucket.clone(), 0));
             let (member, authority) = (self.members[relay.0 as usize].clone(), self.keys.clone());
-            self.wires.listeners.insert(member.endpoint(shard).address, self.parties.len());
-            let (strategy, seed) = (Default::default(), self.parties.len() as u64);
+            self.wires.listeners.insert(member.endpoint(shard).address, self.nodes.len());
+            let (strategy, seed) = (Default::default(), self.nodes.len() as u64);
             let config =
                 relay::Config { member, shard, authority, strategy, floor: self.floor, seed };
             let mut shard = Box::new(Shard::new(self.now(), config));
             shard.set_members(self.now(), list.clone());
-            self.parties.push(Node::Shard(relay, shard));
+            self.nodes.push(Node::Shard(relay, shard));
         }
     }
 
     pub fn kill(&mut self, relay: RelayId) {
-        for (index, node) in self.parties.iter_mut().enumerate() {
+        for (index, node) in self.nodes.iter_mut().enumerate() {
             if matches!(node, Node::Shard(id, _) if *id == relay) {
                 *node = Node::Dead;
                 self.wires.listeners.retain(|_, listener| *listener != index);
@@ -283,7 +283,7 @@ impl World {
         relay: RelayId,
         mut act: impl FnMut(Time, &mut Shard, &mut Wires),
     ) {
-        for (index, node) in self.parties.iter_mut().enumerate() {
+        for (index, node) in self.nodes.iter_mut().enumerate() {
             if let Node::Shard(id, shard) = node
                 && *id == relay
             {
@@ -295,7 +295,7 @@ impl World {
 
     /// What each living shard that knows of the call `hall` says of it.
     pub fn hall(&self) -> Vec<(RelayId, CallStatus)> {
-        let shards = self.parties.iter().filter_map(|node| match node {
+        let shards = self.nodes.iter().filter_map(|node| match node {
             Node::Shard(id, shard) => Some((*id, shard.status().calls)),
             _ => None,
         });
@@ -325,7 +325,7 @@ impl World {
         entry: usize,
         change: impl FnOnce(viewer::Config) -> viewer::Config,
     ) -> usize {
-        let (call, seed) = ("hall".parse().unwrap(), self.parties.len() as u64);
+        let (call, seed) = ("hall".parse().unwrap(), self.nodes.len() as u64);
         let config = change(viewer::Config::new(self.entries(entry), call, TOKEN.into(), seed));
         self.add(Node::Viewer(Box::new(Viewer::new(self.now(), config)), Watched::default()))
     }
@@ -339,12 +339,12 @@ impl World {
     }
 
     fn add(&mut self, node: Node) -> usize {
-        self.parties.push(node);
-        self.parties.len() - 1
+        self.nodes.push(node);
+        self.nodes.len() - 1
     }
 
     pub fn viewers(&self) -> impl Iterator<Item = &Watched> {
-        self.parties.iter().filter_map(|node| match node {
+        self.nodes.iter().filter_map(|node| match node {
             Node::Viewer(_, watched) => Some(watched),
             _ => None,
         })
@@ -382,14 +382,14 @@ impl World {
             {
                 self.deliver(conn, packet);
             }
-            (0..self.parties.len()).for_each(|index| self.step(index));
+            (0..self.nodes.len()).for_each(|index| self.step(index));
         }
     }
 
     fn deliver(&mut self, conn: ConnId, packet: Packet) {
         let Some(owner) = self.wires.owners[conn.0 as usize] else { return };
-        let sender = self.wires.owners[conn.0 as usize ^ 1].map(|it| &self.parties[it]);
-        if let (Some(&Node::Shard(from, _)), &Node::Shard(to, _)) = (sender, &self.parties[owner])
+        let sender = self.wires.owners[conn.0 as usize ^ 1].map(|it| &self.nodes[it]);
+        if let (Some(&Node::Shard(from, _)), &Node::Shard(to, _)) = (sender, &self.nodes[owner])
             && (self.is_cut)(from, to)
         {
             return;
@@ -410,7 +410,7 @@ impl World {
         }
         let (now, net) = (self.wires.now, &mut self.wires);
         net.sender = owner;
-        match (&mut self.parties[owner], &packet) {
+        match (&mut self.nodes[owner], &packet) {
             (Node::Shard(_, shard), _) => shard.handle(now, conn, event, net),
             (Node::Camera(camera, ..), _) => camera.handle(now, conn, event, net),
             (Node::Viewer(viewer, _), _) => viewer.handle(now, conn, event, net),
@@ -428,17 +428,17 @@ impl World {
                 machine.wake(now, net);
             }
         };
-        match &mut self.parties[index] {
+        match &mut self.nodes[index] {
             Node::Shard(_, shard) => {
                 wake(&mut **shard);
                 let (bucket, sent_bytes) = self.wires.egress.get_mut(&index).expect("it has one");
                 shard.sync_egress(now, *sent_bytes, bucket);
-                let (mail, relay): (Vec<_>, _) =
+                let (envelopes, relay): (Vec<_>, _) =
                     (shard.outbox().collect(), self.first_shard(index));
-                for (to, mail) in mail {
+                for (to, envelope) in envelopes {
                     self.wires.sender = relay + to;
-                    if let Node::Shard(_, shard) = &mut self.parties[relay + to] {
-                        shard.deliver(now, mail, &mut self.wires);
+                    if let Node::Shard(_, shard) = &mut self.nodes[relay + to] {
+                        shard.deliver(now, envelope, &mut self.wires);
                     }
                 }
             }
@@ -461,9 +461,9 @@ impl World {
         }
     }
 
-    /// A relay's shards are neighbours among the parties.
+    /// A relay's shards are neighbours among the nodes.
     fn first_shard(&self, index: usize) -> usize {
-        match &self.parties[index.saturating_sub(1)..=index] {
+        match &self.nodes[index.saturating_sub(1)..=index] {
             [Node::Shard(before, _), Node::Shard(own, _)] if before == own => index - 1,
             _ => index,
         }
