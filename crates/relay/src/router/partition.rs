@@ -14,17 +14,17 @@ pub(super) enum PartitionDetector {
     #[default]
     Answered,
     /// Media has left at this time, and nothing has come back since.
-    Owed(Time),
+    Waiting(Time),
     /// The links have been pinged, and an answer is due by this time.
     Pinged(Time),
-    /// Pings went out at this time, and earlier ones have gone unanswered.
+    /// Earlier pings have gone unanswered, and an answer to the latest is due by this time.
     Lost(Time),
 }
 
 impl PartitionDetector {
     pub fn on_sent(&mut self, now: Time) {
         if *self == Self::Answered {
-            *self = Self::Owed(now);
+            *self = Self::Waiting(now);
         }
     }
 
@@ -32,17 +32,17 @@ impl PartitionDetector {
         matches!(self, Self::Lost(_))
     }
 
-    /// What it becomes with a ping. The wait counts from the ping, so a relay that
+    /// The state after a ping. The wait counts from the ping, so a relay that
     /// was paused does not take its own silence for the others'.
     pub fn pinged(self, now: Time, rtt: TimeDelta) -> Self {
         let due = now + rtt + params().pong_margin;
-        if matches!(self, Self::Owed(_)) { Self::Pinged(due) } else { Self::Lost(due) }
+        if matches!(self, Self::Waiting(_)) { Self::Pinged(due) } else { Self::Lost(due) }
     }
 
     pub fn deadline(self) -> Time {
         match self {
             Self::Answered => Time::NEVER,
-            Self::Owed(since) => since + params().ping_after,
+            Self::Waiting(since) => since + params().ping_after,
             Self::Pinged(due) | Self::Lost(due) => due,
         }
     }
@@ -55,7 +55,7 @@ mod tests {
     #[test]
     fn a_relay_that_wakes_from_a_pause_asks_before_it_believes_itself_alone() {
         let woken = Time(5_000_000);
-        let pinged = PartitionDetector::Owed(Time(0)).pinged(woken, TimeDelta::ZERO);
+        let pinged = PartitionDetector::Waiting(Time(0)).pinged(woken, TimeDelta::ZERO);
         assert!(!pinged.is_lost() && pinged.deadline() == woken + params().pong_margin);
         assert!(pinged.pinged(pinged.deadline(), TimeDelta::ZERO).is_lost());
     }
