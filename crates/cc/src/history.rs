@@ -64,7 +64,7 @@ pub(crate) struct PacketHistory<T> {
     pub runs: VecDeque<Run<T>>,
     /// Runs that were lost, until the caller takes them.
     pub lost: VecDeque<Run<T>>,
-    pending: PendingRepair<T>,
+    pending: PendingRepair<Run<T>>,
     reorder_window: TimeDelta,
     losses_since_reordering: u8,
     /// The number of the packet that was last declared lost.

@@ -4,7 +4,7 @@
 //! packets meet a full buffer. The viewer has meanwhile seen the last relay's packets slow down.
 
 use panorelay_proto::units::{Rate, Time, TimeDelta};
-use panorelay_proto::wire::{Fec, Media};
+use panorelay_proto::wire::{Fec, Media, Parity};
 
 use super::PACKET_OVERHEAD_BYTES;
 use super::bandwidth::BandwidthEstimator;
@@ -51,7 +51,7 @@ impl Meter {
         self.last_number = media.number;
         self.on_packet(now, media.encoded_len());
         // Parity is as long as a full packet, but may well end its burst.
-        self.was_full &= !matches!(media.fec, Fec::Parity { .. });
+        self.was_full &= !matches!(media.fec, Fec::Parity(_));
     }
 
     fn on_packet(&mut self, now: Time, bytes: usize) {
@@ -63,7 +63,7 @@ impl Meter {
             self.estimate.sample(bytes, gap);
         }
         self.full_bytes = self.full_bytes.saturating_sub(1).max(bytes);
-        self.was_full = bytes >= self.full_bytes.max(LEAST_FULL_BYTES);
+        self.was_full = bytes + Parity::HEADER_BYTES >= self.full_bytes.max(LEAST_FULL_BYTES);
     }
 
     /// The rate that the link can carry; 0 if unknown.
@@ -99,7 +99,8 @@ mod tests {
     #[test]
     fn the_pause_after_a_parity_packet_does_not_count() {
         let (mut meter, mut now) = (Meter::default(), Time(0));
-        let parity = Media { fec: Fec::Parity { count: 3, xor: vec![0; 1397] }, ..Media::empty(3) };
+        let parity = Parity { groups: [3, 0, 0], power: 0, sum: vec![0; 1394] };
+let parity = Media { fec: Fec::Parity(parity), ..Media::empty(3) };
         for _ in 0..30 {
             bursts(&mut meter, &mut now, 1, 2.5);
             meter.on_media(now, &parity);

@@ -73,6 +73,8 @@ panorelay_proto::params! {
         retransmit_margin: TimeDelta = TimeDelta::ms(50),
         /// The ratio of isolated losses below which no parity is sent.
         fec_min_loss: f64 = 0.001,
+        /// X
+        fec_prior: f64 = 0.0,
         /// The packets that one parity packet protects at 1% loss.
         fec_group_at_one_percent: f64 = 12.0,
         /// The longest that a packet waits for its parity to be sent, however much slack it has.

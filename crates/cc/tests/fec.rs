@@ -62,7 +62,7 @@ fn run(is_late: bool, is_lost: impl Fn(u64) -> bool) -> Outcome {
         for bytes in wire.0.drain(..) {
             let Ok(Datagram::Media(media)) = Datagram::decode(&bytes) else { panic!() };
             outcome.packets += 1;
-            outcome.parity_packets += usize::from(matches!(media.fec, Fec::Parity { .. }));
+            outcome.parity_packets += usize::from(matches!(media.fec, Fec::Parity(_)));
             if is_lost(media.number) {
                 continue;
             }
@@ -94,11 +94,19 @@ fn single_losses_are_restored_and_not_retransmitted() {
 }
 
 #[test]
-fn exactly_what_parity_cannot_restore_is_retransmitted() {
-    let outcome =
-        run(true, |number| number.wrapping_mul(number).wrapping_mul(2_654_435_761) % 1009 < 60);
+fn two_or_three_losses_in_one_group_are_restored_by_later_parity() {
+    for lost in [&[5, 7][..], &[5, 7, 9]] {
+        let outcome = run(true, |number| lost.contains(&(number % 211)));
+        assert!(outcome.incomplete.is_empty() && !outcome.retransmitted.is_empty(), "{outcome:?}");
+    }
+}
+
+#[test]
+fn all_that_parity_cannot_restore_is_retransmitted() {
+    let hash = |number: u64| number.wrapping_mul(number).wrapping_mul(2_654_435_761) % 1009;
+    let outcome = run(true, |number| hash(number) < 160);
     assert!(outcome.parity_packets > 0 && outcome.incomplete.len() > 20, "{outcome:?}");
-    assert_eq!(outcome.incomplete, outcome.retransmitted);
+    assert!(outcome.incomplete.iter().all(|it| outcome.retransmitted.contains(it)), "{outcome:?}");
 }
 
 #[test]

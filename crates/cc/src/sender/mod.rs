@@ -10,13 +10,13 @@ use std::ops::RangeInclusive;
 
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
-use panorelay_proto::wire::{Datagram, Fec, Fragment, Media};
+use panorelay_proto::wire::{Datagram, Fec, Fragment, Media, Parity};
 
 use crate::bandwidth::BandwidthEstimator;
 use crate::burst::BurstSizer;
 use crate::controller::Controller;
 use crate::delay::DelayTracker;
-use crate::fec::{FecEncoder, MAX_GROUP, Role};
+use crate::fec::{FecEncoder, MAX_GROUP};
 use crate::history::{PacketHistory, Run, SentPacket};
 use crate::overrun::OverrunDetector;
 use crate::params::params;
@@ -332,10 +332,10 @@ impl<T: Clone> Sender<T> {
         while let Some(take) = runs.peek().map(|(_, run)| run.header.take) {
             let mut media = Media::empty(self.history.next_number());
             media.fec = self.fec.next_place(now);
-            // The group's parity is as long as this packet, but its number may be wider.
+            // Parity over this packet has a longer header, and perhaps a wider number.
             let header_bytes = match media.fec {
                 Fec::None => Media::overhead(media.number, take),
-                _ => Media::overhead(media.number + u64::from(MAX_GROUP), take) + 1,
+                _ => Media::overhead(media.number + u64::from(MAX_GROUP + 1) * Parity::GROUPS as u64, take) + Parity::HEADER_BYTES,
             };
             let mut free = max_bytes - header_bytes;
             while let Some((unit, rest)) = runs.peek_mut().filter(|it| it.1.header.take == take) {
@@ -408,7 +408,7 @@ impl<T: Clone> Sender<T> {
             sent: now,
             bytes: bytes as u16,
             runs: media.fragments.len() as u16,
-            role: Role::of(&media.fec),
+            role: self.fec.role(&media.fec),
             in_second_half: backlog > pace.half_burst,
             is_tail: false,
             is_expected: backlog < SAFE_QUEUE,

@@ -51,24 +51,34 @@ pub struct Media<'a> {
     pub fec: Fec,
 }
 
-/// A packet's part in a group of consecutive packets that one XOR parity packet protects.
+/// A packet's part in forward error correction, which protects groups of consecutive packets.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub enum Fec {
     /// The packet is in no group.
     #[default]
     None,
     /// It is protected.
-    Source {
-        /// Its place in the group, from 0.
-        index: u8,
-    },
-    /// It is the parity, and has no fragments.
-    Parity {
-        /// How many packets directly before it form the group.
-        count: u8,
-        /// The XOR of their [payloads](Media::encode_payload), each extended with zeros.
-        xor: Vec<u8>,
-    },
+    Source,
+    /// It ends a group, and has no fragments.
+    Parity(Parity),
+}
+
+/// A weighted sum of the [payloads](Media::encode_payload) of the last few groups.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Parity {
+    /// How many packets each group has, newest first. One parity packet lies between two groups.
+    pub groups: [u8; Self::GROUPS],
+    /// Each payload's weight is this power of 2 times that of the next, and the last one's is 1.
+    pub power: u8,
+    /// The sum in GF(2^8), byte by byte, of the payloads extended with zeros.
+    pub sum: Vec<u8>,
+}
+
+impl Parity {
+    /// How many groups one parity covers.
+    pub const GROUPS: usize = 3;
+    /// How much longer a parity packet is than the longest packet that it covers.
+    pub const HEADER_BYTES: usize = Self::GROUPS + 1;
 }
 
 /// A contiguous range of one unit's bytes.
@@ -200,7 +210,7 @@ impl<'a> Media<'a> {
         Media { number: self.number, fragments, padding: self.padding, fec: self.fec.clone() }
     }
 
-    /// The bytes that precede the fragments on the wire, and one more with forward error correction.
+    /// The bytes that precede the fragments on the wire.
     pub fn overhead(number: u64, take: TakeId) -> usize {
         1 + width(number) + width(take.0)
     }
@@ -208,9 +218,8 @@ impl<'a> Media<'a> {
     /// The packet's size on the wire, counting the bytes that a simulated fragment stands for.
     pub fn encoded_len(&self) -> usize {
         let rest = match &self.fec {
-            Fec::None => self.payload_len(),
-            Fec::Source { .. } => 1 + self.payload_len(),
-            Fec::Parity { xor, .. } => 1 + xor.len(),
+            Fec::None | Fec::Source => self.payload_len(),
+            Fec::Parity(parity) => Parity::HEADER_BYTES + parity.sum.len(),
         };
         1 + width(self.number) + rest + usize::from(self.padding)
     }
@@ -263,17 +272,18 @@ impl<'a> Media<'a> {
     }
 
     fn encode(&self, out: &mut Vec<u8>) {
-        let (kind, place) = match self.fec {
-            Fec::None => (MEDIA, None),
-            Fec::Source { index } => (FEC_SOURCE, Some(index)),
-            Fec::Parity { count, .. } => (FEC_PARITY, Some(count)),
-        };
-        out.push(kind);
+        out.push(match self.fec {
+            Fec::None => MEDIA,
+            Fec::Source => FEC_SOURCE,
+            Fec::Parity(_) => FEC_PARITY,
+        });
         put(out, self.number);
-        out.extend(place);
-        match &self.fec {
-            Fec::Parity { xor, .. } => out.extend_from_slice(xor),
-            _ => self.encode_payload(out),
+        if let Fec::Parity(parity) = &self.fec {
+            out.extend(parity.groups);
+            out.push(parity.power);
+            out.extend_from_slice(&parity.sum);
+        } else {
+            self.encode_payload(out);
         }
         out.resize(out.len() + usize::from(self.padding), 0);
     }
@@ -282,12 +292,12 @@ impl<'a> Media<'a> {
         let number = reader.unsigned()?;
         match kind {
             FEC_PARITY => {
-                let fec = Fec::Parity { count: reader.byte()?, xor: reader.0.to_vec() };
+                let groups = [reader.byte()?, reader.byte()?, reader.byte()?];
+let fec = Fec::Parity(Parity { groups, power: reader.byte()?, sum: reader.0.to_vec() });
                 Ok(Self { fec, ..Self::empty(number) })
             }
             FEC_SOURCE => {
-                let fec = Fec::Source { index: reader.byte()? };
-                Ok(Self { fec, ..Self::decode_payload(number, reader.0, false)? })
+                Ok(Self { fec: Fec::Source, ..Self::decode_payload(number, reader.0, false)? })
             }
             _ => Self::decode_payload(number, reader.0, false),
         }

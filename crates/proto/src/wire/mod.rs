@@ -15,7 +15,7 @@ mod signal;
 mod whole;
 
 pub use crate::cause::{MigrationCause, SwitchCause};
-pub use datagram::{Datagram, Fec, Fragment, Media};
+pub use datagram::{Datagram, Fec, Fragment, Media, Parity};
 pub use heartbeat::RelayHeartbeat;
 pub use message::{
     Constraints, Hello, Holds, MAX_MESSAGE_BYTES, Message, Migration, Reason, Refusal,
