@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::ops::Deref;
 
 use fastrand::Rng;
-use panorelay_proto::call::CallName;
+use panorelay_proto::call::{CallName, Homes};
 use panorelay_proto::load::Load;
 use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::placement::router_shard;
@@ -13,9 +13,22 @@ use panorelay_proto::take::Take;
 use panorelay_proto::unit::Level;
 use panorelay_proto::units::{Rate, Time};
 
-use super::AdmissionContext;
 use crate::admission::params::params;
 
+/// What the choice of assignments depends on, besides the loads.
+#[derive(Clone, Copy, Debug)]
+pub struct AdmissionContext<'a> {
+    /// The call.
+    pub call: &'a CallName,
+    /// The call's homes.
+    pub homes: &'a Homes,
+    /// The egress that one viewer is reserved, from [`super::Floor::reservation`].
+    pub reservation: Rate,
+    /// The share of a relay's egress that may be committed, from [`super::threshold`].
+    pub threshold: f64,
+}
+
+/// A relay to which viewers could be assigned.
 #[derive(Debug)]
 pub(super) struct Candidate {
     pub load: Load,
@@ -25,11 +38,11 @@ pub(super) struct Candidate {
     pub stands_by: bool,
     /// When a viewer last asked not to be sent to it, if that was lately.
     pub avoided: Option<Time>,
-    /// When it was so named, of the times that its load may not show yet.
+    /// When it was named as a standby, for each time that its load may not show yet.
     named: VecDeque<Time>,
     /// Assignments given that its load does not show yet: when, and on which shard.
     promised: VecDeque<(Time, usize)>,
-    /// Each shard's work, likewise.
+    /// Each shard's work, with the promised assignments counted in.
     work: Vec<u32>,
 }
 
@@ -64,19 +77,19 @@ impl Candidate {
         &self.load.member.region
     }
 
-    /// Bytewise: the library's comparison of two empty names was most of the cost of an assignment.
+    /// Whether it is in a region. Compared bytewise: the library's comparison of two empty names was most of the cost of an assignment.
     pub fn is_in(&self, region: &str) -> bool {
         self.region().bytes().eq(region.bytes())
     }
 
     /// Whether it has every track of the call already.
-    pub fn is_edge(&self, outlook: AdmissionContext<'_>) -> bool {
-        self.viewers > 0 || self.id() == outlook.homes.ingest
+    pub fn is_edge(&self, context: AdmissionContext<'_>) -> bool {
+        self.viewers > 0 || self.id() == context.homes.ingest
     }
 
     /// Whether it has the call's base already.
-    pub fn carries(&self, outlook: AdmissionContext<'_>) -> bool {
-        self.viewers > 0 || self.stands_by || outlook.homes.include(self.id())
+    pub fn carries(&self, context: AdmissionContext<'_>) -> bool {
+        self.viewers > 0 || self.stands_by || context.homes.include(self.id())
     }
 
     /// The share of its egress that is asked for.
@@ -90,22 +103,22 @@ impl Candidate {
         take.level_rates[Level::Top.index()] * params().viewer_share / self.load.member.capacity
     }
 
-    /// Its viewers of the call that have come.
+    /// Its viewers of the call, without those that are only promised.
     pub fn assigned(&self) -> u32 {
         self.load.viewers.iter().sum()
     }
 
-    fn committed(&self, claim: Rate) -> Rate {
-        self.load.committed + claim * self.promised.len() as f64
+    fn committed(&self, reservation: Rate) -> Rate {
+        self.load.committed + reservation * self.promised.len() as f64
     }
 
     /// The share of its egress that cannot make way, with the assignments that its load does not show yet.
-    pub fn fullness(&self, claim: Rate) -> f64 {
-        (self.load.firm + claim * self.promised.len() as f64) / self.load.member.capacity
+    pub fn fullness(&self, reservation: Rate) -> f64 {
+        (self.load.firm + reservation * self.promised.len() as f64) / self.load.member.capacity
     }
 
-    fn can_take_over(&self, claim: Rate) -> bool {
-        self.committed(claim) + self.load.reserved
+    fn can_take_over(&self, reservation: Rate) -> bool {
+        self.committed(reservation) + self.load.reserved
             < self.load.member.capacity * params().takeover_share
     }
 
@@ -115,25 +128,26 @@ impl Candidate {
     }
 
     /// Whether it can take a viewer from a relay that is overfull, and not become so itself.
-    pub fn can_relieve(&self, claim: Rate) -> bool {
+    pub fn can_relieve(&self, reservation: Rate) -> bool {
         !self.load.strained
-            && self.fullness(claim) + claim / self.load.member.capacity < params().committed_share
+            && self.fullness(reservation) + reservation / self.load.member.capacity
+                < params().committed_share
     }
 
     /// What its fullness would be after the worst failure of another relay.
-    pub fn exposure(&self, claim: Rate) -> f64 {
-        let handed = self.load.reserved + claim * self.named.len() as f64;
-        self.fullness(claim) + handed / self.load.member.capacity
+    pub fn exposure(&self, reservation: Rate) -> f64 {
+        let handed = self.load.reserved + reservation * self.named.len() as f64;
+        self.fullness(reservation) + handed / self.load.member.capacity
     }
 
     /// Whether it seems to be in reach of relays but not of viewers: one has failed, and none is there.
-    pub fn is_shunned(&self) -> bool {
+    pub fn seems_unreachable(&self) -> bool {
         self.avoided.is_some() && self.assigned() == 0
     }
 
-    /// How ill it would take over one more viewer: 0 with ease, 1 at a pinch, and 2 not at all.
-    pub fn strain_as_standby(&self, claim: Rate) -> usize {
-        let exposure = self.exposure(claim);
+    /// How hard it would be for it to take over one more viewer: 0 with ease, 1 at a pinch, and 2 not at all.
+    pub fn strain_as_standby(&self, reservation: Rate) -> usize {
+        let exposure = self.exposure(reservation);
         [params().committed_share, params().takeover_share]
             .into_iter()
             .filter(|&share| exposure >= share)
@@ -156,12 +170,13 @@ impl Candidate {
 
     pub fn has_room(
         &self,
-        AdmissionContext { claim, threshold, .. }: AdmissionContext<'_>,
+        AdmissionContext { reservation, threshold, .. }: AdmissionContext<'_>,
     ) -> bool {
         !self.load.strained
-            && self.committed(claim) < self.load.member.capacity * threshold
-            && self.committed(claim) + claim < self.load.member.capacity * params().takeover_share
-            && self.can_take_over(claim)
+            && self.committed(reservation) < self.load.member.capacity * threshold
+            && self.committed(reservation) + reservation
+                < self.load.member.capacity * params().takeover_share
+            && self.can_take_over(reservation)
     }
 
     /// The shards for so many of a call's viewers. Each must be sent every unit, so they are few.

@@ -3,28 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use fastrand::Rng;
-use panorelay_proto::call::{CallName, Homes};
+use panorelay_proto::call::Homes;
 use panorelay_proto::load::Load;
 use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::take::Take;
 use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::Constraints;
 
-use super::candidate::{Candidate, by_usage};
+use super::candidate::{AdmissionContext, Candidate, by_usage};
 use crate::admission::params::params;
-
-/// What the choice of assignments depends on, besides the loads.
-#[derive(Clone, Copy, Debug)]
-pub struct AdmissionContext<'a> {
-    /// The call.
-    pub call: &'a CallName,
-    /// Where it lives.
-    pub homes: &'a Homes,
-    /// From [`super::Floor::reservation`].
-    pub claim: Rate,
-    /// From [`super::threshold`].
-    pub threshold: f64,
-}
 
 /// One viewer's need of assignments.
 #[derive(Clone, Debug, Default)]
@@ -91,7 +78,7 @@ impl LoadTable {
     pub fn assign(
         &mut self,
         now: Time,
-        outlook: AdmissionContext<'_>,
+        context: AdmissionContext<'_>,
         applicant: &Applicant,
         random: &mut Rng,
     ) -> Vec<Endpoint> {
@@ -99,26 +86,30 @@ impl LoadTable {
             self.relays.entry(*relay).and_modify(|it| it.avoided = Some(now));
         }
         let mut endpoints = Vec::new();
-        if applicant.newcomer && self.is_full(outlook) {
+        if applicant.newcomer && self.is_full(context) {
             return endpoints;
         }
         if applicant.constraints.edge.is_none() {
-            let Some(edge) = self.edge(outlook, applicant, random) else { return endpoints };
+            let Some(edge) = self.edge(context, applicant, random) else { return endpoints };
             endpoints
-                .extend(self.relays.get_mut(&edge).map(|edge| edge.promise(now, outlook.call)));
+                .extend(self.relays.get_mut(&edge).map(|edge| edge.promise(now, context.call)));
         }
         let edge = applicant.constraints.edge.or(endpoints.first().map(|endpoint| endpoint.relay));
         let per_edge = edge.and_then(|edge| self.relays.get(&edge)).map_or(0, |edge| edge.viewers);
-        let standby = self.standby(outlook, applicant, edge, random);
+        let standby = self.standby(context, applicant, edge, random);
         let standby = standby.and_then(|standby| self.relays.get_mut(&standby));
-        endpoints.extend(standby.map(|it| it.name_as_standby(now, outlook.call, per_edge, random)));
+        endpoints.extend(standby.map(|it| it.name_as_standby(now, context.call, per_edge, random)));
         endpoints
     }
 
     /// Whether its relays together have promised all that they may, as when one has come back empty
     /// and the others still carry its viewers.
-    fn is_full(&self, AdmissionContext { claim, threshold, .. }: AdmissionContext<'_>) -> bool {
-        let room = |it: &Candidate| it.load.member.capacity * (threshold - it.fullness(claim));
+    fn is_full(
+        &self,
+        AdmissionContext { reservation, threshold, .. }: AdmissionContext<'_>,
+    ) -> bool {
+        let room =
+            |it: &Candidate| it.load.member.capacity * (threshold - it.fullness(reservation));
         self.relays.values().map(room).sum::<Rate>() <= Rate::ZERO
     }
 
@@ -126,20 +117,20 @@ impl LoadTable {
     /// those. A far one only if no near one has room.
     fn edge(
         &self,
-        outlook: AdmissionContext<'_>,
+        context: AdmissionContext<'_>,
         applicant: &Applicant,
         random: &mut Rng,
     ) -> Option<RelayId> {
-        let take = &outlook.homes.take;
-        let allowed = self.allowed(outlook, &applicant.constraints, None);
-        let allowed = allowed.filter(|relay| !applicant.newcomer || relay.has_room(outlook));
-        let remoteness = |it: &&Candidate| (!it.is_in(&applicant.region), !it.is_edge(outlook));
+        let take = &context.homes.take;
+        let allowed = self.allowed(context, &applicant.constraints, None);
+        let allowed = allowed.filter(|relay| !applicant.newcomer || relay.has_room(context));
+        let remoteness = |it: &&Candidate| (!it.is_in(&applicant.region), !it.is_edge(context));
         let region = allowed.clone().min_by_key(remoteness)?.region();
         let (old, mut new): (Vec<_>, Vec<_>) =
-            allowed.filter(|it| it.is_in(region)).partition(|it| it.is_edge(outlook));
+            allowed.filter(|it| it.is_in(region)).partition(|it| it.is_edge(context));
         if let Some(old) = old.into_iter().min_by(by_usage(take)) {
-            if !self.is_outgrown(outlook, region) {
-                self.keep_relievers(outlook, old, &mut new);
+            if !self.is_outgrown(context, region) {
+                self.keep_relievers(context, old, &mut new);
             }
             if new.is_empty() {
                 return Some(old.id());
@@ -153,21 +144,21 @@ impl LoadTable {
     /// Keeps those of the `new` relays that are worth making an edge, only to relieve the `old` one.
     fn keep_relievers(
         &self,
-        outlook: AdmissionContext<'_>,
+        context: AdmissionContext<'_>,
         old: &Candidate,
         new: &mut Vec<&Candidate>,
     ) {
-        let Homes { take, ingest, second, record, .. } = outlook.homes;
+        let Homes { take, ingest, second, record, .. } = context.homes;
         let pull = take.full_rate() / old.load.member.capacity;
         // The ingest must keep room for the pulls of the edges that will relieve it.
         let usage = old.usage(take) + if old.id() == *ingest { 2.0 * pull } else { 0.0 };
         new.retain(|new| usage > params().crowded_share && new.usage(take) < usage - pull);
         // A recorded call's second home is sent most of it anyway.
         let is_cheap = |it: &&Candidate| record.is_on() && *second == Some(it.id());
-        let edges = || self.within(old.region()).filter(|it| it.is_edge(outlook));
+        let edges = || self.within(old.region()).filter(|it| it.is_edge(context));
         let is_small = edges().map(|it| it.viewers).sum::<u32>()
             < params().pull_viewers * edges().count() as u32;
-        if new.iter().any(is_cheap) || (is_small && old.usage(take) < params().small_call_share) {
+        if new.iter().any(is_cheap) || (is_small && old.usage(take) < params().takeover_share) {
             new.retain(is_cheap);
         }
     }
@@ -176,21 +167,21 @@ impl LoadTable {
     /// viewers scatter. Others are brought in when those are too few or too full.
     fn standby(
         &self,
-        outlook: AdmissionContext<'_>,
+        context: AdmissionContext<'_>,
         applicant: &Applicant,
         edge: Option<RelayId>,
         random: &mut Rng,
     ) -> Option<RelayId> {
-        let take = &outlook.homes.take;
+        let take = &context.homes.take;
         let class = |it: &Candidate| {
-            let strain = it.strain_as_standby(outlook.claim);
-            (it.is_shunned(), strain > 1, !it.is_in(&applicant.region), strain)
+            let strain = it.strain_as_standby(context.reservation);
+            (it.seems_unreachable(), strain > 1, !it.is_in(&applicant.region), strain)
         };
-        let allowed = self.allowed(outlook, &applicant.constraints, edge);
+        let allowed = self.allowed(context, &applicant.constraints, edge);
         let best @ (_, are_full, ..) = allowed.clone().map(class).min()?;
 
         let (mut pool, mut others): (Vec<_>, Vec<_>) =
-            allowed.filter(|it| class(it) == best).partition(|it| are_full || it.carries(outlook));
+            allowed.filter(|it| class(it) == best).partition(|it| are_full || it.carries(context));
         let lacking = self.spread(&applicant.region).saturating_sub(pool.len());
         if lacking > 0 {
             others.sort_by(by_usage(take));
@@ -204,28 +195,28 @@ impl LoadTable {
     }
 
     /// Whether the call should have another edge in a region.
-    fn is_outgrown(&self, outlook: AdmissionContext<'_>, region: &str) -> bool {
-        self.within(region).filter(|relay| relay.is_edge(outlook)).count() < self.spread(region)
+    fn is_outgrown(&self, context: AdmissionContext<'_>, region: &str) -> bool {
+        self.within(region).filter(|relay| relay.is_edge(context)).count() < self.spread(region)
     }
 
     /// Whether a home could send the base to one more relay, if the other home failed under a keyframe.
-    pub(super) fn can_feed_another(&self, outlook: AdmissionContext<'_>) -> bool {
-        let Some(ingest) = self.relays.get(&outlook.homes.ingest) else { return true };
-        let most = ingest.load.member.capacity * params().fanout_share / outlook.claim;
+    pub(super) fn can_feed_another(&self, context: AdmissionContext<'_>) -> bool {
+        let Some(ingest) = self.relays.get(&context.homes.ingest) else { return true };
+        let most = ingest.load.member.capacity * params().fanout_share / context.reservation;
         self.relays.len() as f64 <= most
-            || self.relays.values().filter(|it| it.carries(outlook)).count() as f64 <= most
+            || self.relays.values().filter(|it| it.carries(context)).count() as f64 <= most
     }
 
     /// The relays other than `edge`, less those to avoid and those that could not be fed, if that leaves any.
     fn allowed<'a>(
         &'a self,
-        outlook: AdmissionContext<'a>,
+        context: AdmissionContext<'a>,
         constraints: &'a Constraints,
         edge: Option<RelayId>,
     ) -> impl Iterator<Item = &'a Candidate> + Clone {
-        let can_grow = self.can_feed_another(outlook);
+        let can_grow = self.can_feed_another(context);
         let is_liked = move |relay: &Candidate| {
-            !constraints.avoid.contains(&relay.id()) && (can_grow || relay.carries(outlook))
+            !constraints.avoid.contains(&relay.id()) && (can_grow || relay.carries(context))
         };
         let others = self.relays.values().filter(move |relay| Some(relay.id()) != edge);
         let has_choice = others.clone().any(is_liked);

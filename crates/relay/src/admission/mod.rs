@@ -10,7 +10,8 @@ pub mod params;
 #[cfg(test)]
 mod tests;
 
-pub use load_table::{AdmissionContext, Applicant, LoadTable};
+pub use candidate::AdmissionContext;
+pub use load_table::{Applicant, LoadTable};
 use panorelay_proto::cache::Cache;
 use panorelay_proto::catalog::Catalog;
 use panorelay_proto::member::Member;

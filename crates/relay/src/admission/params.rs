@@ -21,7 +21,7 @@ panorelay_proto::params! {
         /// above `committed_share`, so that a full cluster which has lost a relay stays still.
         overfull_share: f64 = 0.7,
         /// The share of its egress that a relay may come to commit by taking over a failed relay's
-        /// viewers.
+        /// viewers. A call that is too small to pay for another pull stays on its edge up to it too.
         takeover_share: f64 = 0.9,
         /// The share of the sphere's tiles that a viewport of 90 degrees touches, with their entry
         /// chains.
@@ -48,9 +48,6 @@ panorelay_proto::params! {
         /// Above this share of its egress in use, a relay is crowded, and a call's next viewers go
         /// elsewhere.
         crowded_share: f64 = 0.5,
-        /// A call with too few viewers to pay for another pull stays on its edge up to this share
-        /// of that relay's egress.
-        small_call_share: f64 = 0.9,
         /// A call's base goes to no more relays than one home can feed with this share of its
         /// egress.
         fanout_share: f64 = 0.4,
@@ -93,12 +90,9 @@ panorelay_proto::params! {
         /// The longest that a home holds a request for admission while relays that it has just
         /// dialled answer.
         dial_wait: TimeDelta = TimeDelta::ms(100),
-        /// An admitted viewer that no home has answered within this time is assigned by the relay
-        /// that it asked.
-        move_timeout: TimeDelta = TimeDelta::ms(400),
-        /// A newcomer that no home has answered within this time is told that the call has no
-        /// camera yet.
-        newcomer_timeout: TimeDelta = TimeDelta::ms(400),
+        /// If no home has answered within this time, an admitted viewer is assigned by the relay that
+        /// it asked, and a newcomer is told that the call has no camera yet.
+        answer_timeout: TimeDelta = TimeDelta::ms(400),
         /// How many members a home considers once its usual ones are all crowded.
         crowded_width: usize = 8,
         /// How long a home goes on considering more members than usual.

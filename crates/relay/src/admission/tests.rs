@@ -55,9 +55,10 @@ impl Home {
         };
         let members: Vec<_> = self.loads.iter().map(|load| load.member.clone()).collect();
         let (call, threshold) = (&"hall".parse().unwrap(), threshold(&members, Rate::ZERO));
-        let outlook = AdmissionContext { call, homes, claim: homes.take.base_rate, threshold };
+        let context =
+            AdmissionContext { call, homes, reservation: homes.take.base_rate, threshold };
         self.loads.iter().for_each(|load| self.load_table.update(Time(0), load.clone()));
-        ask(self, outlook)
+        ask(self, context)
     }
 
     /// The answers to so many viewers who ask at one moment.
@@ -69,9 +70,9 @@ impl Home {
     ) -> Vec<Vec<Endpoint>> {
         let applicant =
             Applicant { constraints: constraints.clone(), newcomer, region: self.region.clone() };
-        self.ask(|home, outlook| {
+        self.ask(|home, context| {
             (0..count)
-                .map(|_| home.load_table.assign(Time(0), outlook, &applicant, &mut home.random))
+                .map(|_| home.load_table.assign(Time(0), context, &applicant, &mut home.random))
                 .collect()
         })
     }
@@ -85,8 +86,8 @@ impl Home {
 
     /// How many viewers one round moves.
     fn migrations(&mut self) -> usize {
-        self.ask(|home, outlook| {
-            home.load_table.migrations(Time(0), outlook, &mut home.random).len()
+        self.ask(|home, context| {
+            home.load_table.migrations(Time(0), context, &mut home.random).len()
         })
     }
 
@@ -212,7 +213,7 @@ fn a_relay_that_returns_to_a_full_cluster_takes_standbys_and_no_newcomers() {
     let mut home = after_a_return();
     assert_eq!(home.admit(1), [[]]);
     let migrations =
-        home.ask(|home, outlook| home.load_table.migrations(Time(0), outlook, &mut home.random));
+        home.ask(|home, context| home.load_table.migrations(Time(0), context, &mut home.random));
     let moves = tally(migrations.iter().map(|(from, it)| (from.0, it.beside, it.endpoint.relay.0)));
     let [first, second] = [0, 1].map(|relay| Some(RelayId(relay)));
     assert_eq!(moves, [((0, second, 2), 256), ((1, first, 2), 256)].into());
@@ -269,7 +270,7 @@ fn a_tour_that_has_all_its_edges_takes_on_a_few_idle_relays_but_no_others() {
         (32..50).for_each(|relay| home.fill(relay, 0, work));
         home.admit(arriving);
         let migrations = home
-            .ask(|home, outlook| home.load_table.migrations(Time(0), outlook, &mut home.random));
+            .ask(|home, context| home.load_table.migrations(Time(0), context, &mut home.random));
         tally(migrations.into_iter().map(|(_, migration)| migration.endpoint.relay)).len()
     };
     assert!((1..=5).contains(&targets(0, 0)));

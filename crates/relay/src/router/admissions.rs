@@ -96,7 +96,7 @@ impl CallRouter {
                 endpoints.extend(edge.and_then(|edge| self.guess(edge, constraints, cx)));
                 return self.answer(&request, Some(endpoints), self.room.everyone.is_locked(), cx);
             }
-        } else if cx.now - request.since >= params().newcomer_timeout {
+        } else if cx.now - request.since >= params().answer_timeout {
             return self.answer(&request, None, false, cx);
         } else if request.is_local() {
             self.pass_on(number, &mut request, cx);
@@ -117,11 +117,11 @@ impl CallRouter {
             self.home_since.is_some_and(|at| cx.now - at > room_params().refresh_interval * 2.0);
         // A home without the camera may have been replaced while it was cut off. One that is
         // partitioned soon will be, unless the camera finds none better.
-        let is_trusted = !cx.shard.summary.partitioned || age >= params().newcomer_timeout;
+        let is_trusted = !cx.shard.summary.partitioned || age >= params().answer_timeout;
         let is_sure =
             self.has_camera() && (ingest == Some(cx.shard.id()) || (is_informed && is_trusted));
         (self.is_home(cx) && !defers && (is_sure || is_mover))
-            || (request.is_local() && is_mover && age >= params().move_timeout)
+            || (request.is_local() && is_mover && age >= params().answer_timeout)
     }
 
     /// Assignments from the load table, unless it is worth waiting for the load table to grow.
@@ -140,41 +140,42 @@ impl CallRouter {
             return None;
         }
         let call = self.call.clone();
-        let mut outlook = self.outlook(&call, &homes, cx);
+        let mut context = self.context(&call, &homes, cx);
         let is_secondary = request.applicant.newcomer && self.links.is_alive(cx.now, homes.ingest);
-        outlook.claim = outlook.claim * if is_secondary { params().secondary_weight } else { 1.0 };
+        context.reservation =
+            context.reservation * if is_secondary { params().secondary_weight } else { 1.0 };
         let endpoints = self.admissions.load_table.assign(
             cx.now,
-            outlook,
+            context,
             &request.applicant,
             &mut cx.shard.random,
         );
         if endpoints.is_empty() && request.applicant.newcomer {
             // Nobody is refused before every member in reach has had its say, nor on a guess.
             self.widen(MAX_WIDTH, cx);
-            let is_guess = is_secondary || self.known_claim(cx).is_none();
-            let may_shrink = is_guess && cx.now - request.since < params().newcomer_timeout;
+            let is_guess = is_secondary || self.known_reservation(cx).is_none();
+            let may_shrink = is_guess && cx.now - request.since < params().answer_timeout;
             return (!may_shrink && !self.links.is_settling(cx.now)).then_some(endpoints);
         }
         Some(endpoints)
     }
 
-    pub(super) fn outlook<'a>(
+    pub(super) fn context<'a>(
         &self,
         call: &'a CallName,
         homes: &'a Homes,
         cx: &Context<'_>,
     ) -> AdmissionContext<'a> {
         let threshold = threshold(&cx.shard.members, self.links.lost_capacity(cx.now));
-        let claim = self.known_claim(cx).unwrap_or_else(|| {
+        let reservation = self.known_reservation(cx).unwrap_or_else(|| {
             let tiles = cx.shard.config.floor.tile_reservation(&Catalog::nominal(&homes.take));
             homes.take.base_rate * params().unknown_bases + tiles
         });
-        AdmissionContext { call, homes, claim, threshold }
+        AdmissionContext { call, homes, reservation, threshold }
     }
 
     /// What one viewer needs, once a keyframe has shown how still the picture is.
-    fn known_claim(&self, cx: &Context<'_>) -> Option<Rate> {
+    fn known_reservation(&self, cx: &Context<'_>) -> Option<Rate> {
         let cache = self.cache.as_ref().filter(|cache| cache.knows_base_keyframes())?;
         Some(cx.shard.config.floor.reservation(cache))
     }

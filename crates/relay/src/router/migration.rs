@@ -18,9 +18,9 @@ impl CallRouter {
         };
 
         let call = self.call.clone();
-        let outlook = self.outlook(&call, &homes, cx);
+        let context = self.context(&call, &homes, cx);
         let migrations =
-            self.admissions.load_table.migrations(cx.now, outlook, &mut cx.shard.random);
+            self.admissions.load_table.migrations(cx.now, context, &mut cx.shard.random);
         let pause = if migrations.is_empty() {
             params().migration_check_interval
         } else {
