@@ -21,9 +21,9 @@ pub(super) struct Allocator<'a> {
     pub popularity: &'a [f32],
     /// A track is added only if all that goes before it, and itself, stays within this bitrate.
     pub add_limit: Rate,
-    /// The same for a track that is being sent. It is higher, so that noise changes nothing.
+    /// A track that is being sent is kept within this bitrate. It is above `add_limit`, as hysteresis.
     pub keep_limit: Rate,
-    /// What the base and the sound take of those, on the way to both homes.
+    /// The bitrate of the base and the sound, on the way to both homes.
     pub essentials: Rate,
     pub record: RecordMode,
     /// What a level that is not whole leaves free, so that a queue or a recording's backlog drains.

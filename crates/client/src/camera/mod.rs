@@ -8,6 +8,7 @@
 mod allocator;
 mod catalog;
 mod home;
+mod interface;
 pub mod params;
 mod recording;
 mod search;
@@ -15,81 +16,27 @@ mod selector;
 mod uplink;
 mod uploader;
 
-use std::net::SocketAddr;
-use std::ops::Range;
 use std::sync::Arc;
 
 use panorelay_cc::filter::Selection;
 use panorelay_cc::trunk::{Limits, Priority};
 use panorelay_proto::cache::Cache;
-use panorelay_proto::call::{CallName, Homes};
-use panorelay_proto::catalog::{Budget, Catalog, UplinkSummary};
+use panorelay_proto::call::Homes;
+use panorelay_proto::catalog::{Budget, Catalog};
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::RecordMode;
-use panorelay_proto::room::Voice;
-use panorelay_proto::take::Take;
-use panorelay_proto::unit::{Frame, Level, Tracks, Unit};
+use panorelay_proto::unit::{Tracks, Unit};
 use panorelay_proto::units::Time;
-use panorelay_proto::wire::{Datagram, DuplicateFilter, Message, Reason, Refusal, SwitchCause};
+use panorelay_proto::wire::{Datagram, DuplicateFilter, Message, Reason, SwitchCause};
 
 use self::home::Home;
+pub use self::interface::{Config, Output};
 use self::params::params;
 use self::recording::Recording;
 use self::search::{Found, Search};
 use self::selector::TrackSelector;
 pub use self::uploader::Uploader;
-
-/// What a camera is told when it starts.
-#[derive(Clone)]
-pub struct Config {
-    /// Addresses of any relays of the cluster. With several, it starts even if some are dead.
-    pub entries: Vec<SocketAddr>,
-    /// The call.
-    pub call: CallName,
-    /// What gives it the right to publish.
-    pub token: String,
-    /// What it will send. The take's number must exceed that of the call's earlier takes.
-    pub take: Take,
-    /// Whether the take is to be recorded, and at which level.
-    pub record: RecordMode,
-}
-
-/// What a camera tells the program around it.
-#[derive(Clone, Debug, PartialEq)]
-pub enum Output {
-    /// Its homes are now these.
-    Homes {
-        /// The one that gets every track.
-        ingest: RelayId,
-        /// The other: the recorder, if the take is recorded.
-        second: Option<RelayId>,
-    },
-    /// What the uplink carries, or what is left out, has changed.
-    Uplink(UplinkSummary),
-    /// Two relays have synced this frame and all that is needed to decode it.
-    Saved {
-        /// The frame.
-        frame: Frame,
-        /// The level of its tiles; none if the uplink carried only the base and the sound.
-        level: Option<Level>,
-        /// The relays.
-        holders: [RelayId; 2],
-    },
-    /// These frames were dropped unsaved, because the camera could keep no more.
-    GaveUp(Range<Frame>),
-    /// A home will not save frames at present. The call goes on, and they are kept for later.
-    NotSaving {
-        /// Which.
-        relay: RelayId,
-        /// Its reason, for people.
-        why: String,
-    },
-    /// A participant's voice has arrived at this time, to be recorded.
-    Voice(Time, Voice),
-    /// The cluster will not have it. It has stopped.
-    Refused(Refusal),
-}
 
 /// One take's publisher.
 pub struct Camera {

@@ -8,8 +8,8 @@ use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::{Hello, Message};
 
-use super::Config;
 use super::home::Home;
+use super::interface::Config;
 use super::params::params;
 use crate::dialer::Dialer;
 

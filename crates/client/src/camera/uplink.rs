@@ -46,7 +46,7 @@ impl Bandwidth {
         self.recent.get().map(|rate| rate * self.efficiency)
     }
 
-    /// The same, without waiting for a rise to last.
+    /// What the uplink carries of units' own bytes, without waiting for a rise to last.
     pub fn latest(&self) -> Rate {
         self.latest * self.efficiency
     }

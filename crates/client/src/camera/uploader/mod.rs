@@ -23,7 +23,7 @@ use panorelay_proto::wire::Message;
 use self::confirm::Confirmations;
 use self::replica::Replica;
 use self::spool::Spool;
-use crate::camera::Output;
+use crate::camera::interface::Output;
 use crate::camera::params::params;
 
 /// The most reasons for not saving that are reported between two saved frames.

@@ -1,0 +1,65 @@
+//! What a camera is told by the program around it, and what it tells that program.
+
+use std::net::SocketAddr;
+use std::ops::Range;
+
+use panorelay_proto::call::CallName;
+use panorelay_proto::catalog::UplinkSummary;
+use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::RecordMode;
+use panorelay_proto::room::Voice;
+use panorelay_proto::take::Take;
+use panorelay_proto::unit::{Frame, Level};
+use panorelay_proto::units::Time;
+use panorelay_proto::wire::Refusal;
+
+/// What a camera is told when it starts.
+#[derive(Clone)]
+pub struct Config {
+    /// Addresses of any relays of the cluster. With several, it starts even if some are dead.
+    pub entries: Vec<SocketAddr>,
+    /// The call.
+    pub call: CallName,
+    /// What gives it the right to publish.
+    pub token: String,
+    /// What it will send. The take's number must exceed that of the call's earlier takes.
+    pub take: Take,
+    /// Whether the take is to be recorded, and at which level.
+    pub record: RecordMode,
+}
+
+/// What a camera tells the program around it.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Output {
+    /// Its homes are now these.
+    Homes {
+        /// The one that gets every track.
+        ingest: RelayId,
+        /// The other: the recorder, if the take is recorded.
+        second: Option<RelayId>,
+    },
+    /// What the uplink carries, or what is left out, has changed.
+    Uplink(UplinkSummary),
+    /// Two relays have synced this frame and all that is needed to decode it.
+    Saved {
+        /// The frame.
+        frame: Frame,
+        /// The level of its tiles; none if the uplink carried only the base and the sound.
+        level: Option<Level>,
+        /// The relays.
+        holders: [RelayId; 2],
+    },
+    /// These frames were dropped unsaved, because the camera could keep no more.
+    GaveUp(Range<Frame>),
+    /// A home will not save frames at present. The call goes on, and they are kept for later.
+    NotSaving {
+        /// Which.
+        relay: RelayId,
+        /// Its reason, for people.
+        why: String,
+    },
+    /// A participant's voice has arrived at this time, to be recorded.
+    Voice(Time, Voice),
+    /// The cluster will not have it. It has stopped.
+    Refused(Refusal),
+}
