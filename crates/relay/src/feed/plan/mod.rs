@@ -109,7 +109,8 @@ impl Plan {
         }) {
             return;
         }
-        let link = self.link.observe(it.now, steady, it.is_measured);
+        let mut link = self.link.observe(it.now, steady, it.is_measured);
+        link.present = it.bandwidth.min(it.cap * f64::from(params().share_keep)).0 as f32;
         let mut items = self.items(it);
         let budget = budget(it, link, &items);
         let is_tight = self.choose_focus_level(it, &budget);

@@ -43,6 +43,9 @@ panorelay_proto::params! {
         /// How much of its share of a short relay a viewer counts on for levels above the lowest.
         /// A share, unlike a link, never has room for the peaks that keyframes make.
         share_fill: f32 = 0.6,
+        /// How much of that share it counts on for the levels that tiles already have. The share
+        /// wavers with what other viewers take, and each fall of a level would be seen.
+        share_keep: f32 = 0.8,
         /// How much fuller the link may get before a tile loses a level that it has.
         hysteresis: f32 = 0.1,
         /// What it is worth that a tile in the viewport does not show the base. A tile that is as likely as
