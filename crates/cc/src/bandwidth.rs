@@ -92,6 +92,15 @@ impl BandwidthEstimator {
         self.sampled >= MEASURED_AFTER
     }
 
+    /// Takes in a lower bound. Only half of a rise is believed, as jitter can crowd one batch.
+    pub fn raise_toward(&mut self, bound: Rate) {
+        if bound > self.rate {
+            let rate = (self.rate + (bound - self.rate) * 0.5).min(MAX_RATE);
+            self.work.bytes *= rate / self.rate;
+            self.rate = rate;
+        }
+    }
+
     /// Counts bytes that arrived `gap` after those they queued behind.
     pub fn sample(&mut self, bytes: usize, gap: TimeDelta) {
         let sample = Work { bytes: bytes as f64, busy_us: gap.0 as f64 };

@@ -49,6 +49,8 @@ pub(crate) struct Path {
     pub capacity: Rate,
     pub base_delay: TimeDelta,
     pub rtt: TimeDelta,
+    /// How long a radio may hold a packet for its next batch, which is no sign of a queue.
+    pub batch_interval: TimeDelta,
 }
 
 impl Path {
@@ -218,7 +220,8 @@ impl Controller {
         }
         let service = path.capacity.time_for(packet.bytes);
         let unqueued_arrival = packet.sent + path.base_delay;
-        let queue = (packet.arrived - unqueued_arrival - service).max(TimeDelta::ZERO);
+        let queue = (packet.arrived - unqueued_arrival - service - path.batch_interval)
+            .max(TimeDelta::ZERO);
         let interval = self.interval.get_or_insert(Interval {
             began: packet.sent,
             base_delay: path.base_delay,

@@ -1,4 +1,4 @@
-//! What a viewer sees of its own link, whichever relays are sending on it.
+//! A viewer's own estimate of its link's capacity, whichever relays are sending on it.
 //!
 //! A relay that takes over has no measure of its own for a round trip, or longer if its first
 //! packets meet a full buffer. The viewer has meanwhile seen the last relay's packets slow down.
@@ -6,15 +6,12 @@
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Fec, Media, Parity};
 
-use super::PACKET_OVERHEAD_BYTES;
-use super::bandwidth::BandwidthEstimator;
+use crate::bandwidth::BandwidthEstimator;
+use crate::train::MAX_GAP;
+use crate::{MIN_FULL_PACKET_BYTES, PACKET_OVERHEAD_BYTES};
 
 /// The flow is a mean over about this long.
 const FLOW_MEMORY: TimeDelta = TimeDelta::ms(70);
-/// No path's full packets are smaller.
-const LEAST_FULL_BYTES: usize = 1000;
-/// A longer gap is an outage rather than a rate.
-const LONGEST_GAP: TimeDelta = TimeDelta::ms(150);
 
 /// Measures the media that comes on all of a viewer's connections.
 #[derive(Debug)]
@@ -59,11 +56,11 @@ impl Meter {
         self.recent_bytes = self.recent_bytes * self.fading(now) + bytes as f64;
         self.last_arrival = now;
         // Only a burst's last packet is short, so the gap after a full one is the link's doing.
-        if self.was_full && gap < LONGEST_GAP {
+        if self.was_full && gap < MAX_GAP {
             self.estimate.sample(bytes, gap);
         }
         self.full_bytes = self.full_bytes.saturating_sub(1).max(bytes);
-        self.was_full = bytes + Parity::HEADER_BYTES >= self.full_bytes.max(LEAST_FULL_BYTES);
+        self.was_full = bytes + Parity::HEADER_BYTES >= self.full_bytes.max(MIN_FULL_PACKET_BYTES);
     }
 
     /// The rate that the link can carry; 0 if unknown.
@@ -100,7 +97,7 @@ mod tests {
     fn the_pause_after_a_parity_packet_does_not_count() {
         let (mut meter, mut now) = (Meter::default(), Time(0));
         let parity = Parity { groups: [3, 0, 0], power: 0, sum: vec![0; 1394] };
-let parity = Media { fec: Fec::Parity(parity), ..Media::empty(3) };
+        let parity = Media { fec: Fec::Parity(parity), ..Media::empty(3) };
         for _ in 0..30 {
             bursts(&mut meter, &mut now, 1, 2.5);
             meter.on_media(now, &parity);

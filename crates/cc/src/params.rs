@@ -11,7 +11,7 @@ panorelay_proto::params! {
         capacity_window: TimeDelta = TimeDelta::ms(250),
         /// The capacity has changed once arrivals have strayed this far from the estimate.
         change_threshold: TimeDelta = TimeDelta(9500),
-        /// How much that threshold grows on a noisy path, for each unit of noise in one sample.
+        /// How much `change_threshold` grows on a noisy path, for each unit of noise in one sample.
         change_noise_gain: f64 = 8.0,
         /// The share of a packet's expected service time that does not count as straying.
         change_tolerance: f64 = 0.12,
@@ -28,9 +28,9 @@ panorelay_proto::params! {
         /// The span of send times over which the controller measures the standing queue.
         control_interval: TimeDelta = TimeDelta::ms(100),
         /// The standing queue at which a sender with the whole link begins to back off.
-        target_delay: TimeDelta = TimeDelta::ms(15),
-        /// How much higher that target is for each halving of the share.
-        target_delay_slope: TimeDelta = TimeDelta::ms(9),
+        target_delay: TimeDelta = TimeDelta::ms(10),
+        /// How much higher `target_delay` is for each halving of the share.
+        target_delay_slope: TimeDelta = TimeDelta::ms(7),
         /// The share's growth in an interval with no queue, and its fall with twice the target.
         delay_gain: f64 = 0.05,
         /// The power of the share by which a smaller flow rises faster and falls slower.
@@ -41,7 +41,7 @@ panorelay_proto::params! {
         slow_start_gain: f64 = 1.5,
         /// The intervals without an empty queue after which a sender holds back to empty it.
         drain_every: u32 = 20,
-        /// How much shorter than usual its congestion window then is, as time at its rate.
+        /// How much shorter the congestion window is while the queue is being emptied, as time at our rate.
         drain_depth: TimeDelta = TimeDelta::ms(10),
         /// A queue that has not drained after backing off for this long and four RTTs belongs to a loss-based flow.
         compete_after: TimeDelta = TimeDelta::ms(1000),
@@ -55,7 +55,7 @@ panorelay_proto::params! {
         compete_increase: f64 = 0.5,
         /// The share's further growth each second beside a loss-based flow, to keep up with CUBIC.
         compete_growth: f64 = 0.05,
-        /// The same until the first overflow, so that a sender that joins such a flow catches up.
+        /// What takes the place of `compete_growth` until the first overflow, so that a latecomer catches up.
         compete_start_growth: f64 = 0.3,
         /// How long an overflow of the buffer counts as evidence of a loss-based flow.
         compete_memory: TimeDelta = TimeDelta::ms(10_000),
@@ -63,20 +63,18 @@ panorelay_proto::params! {
         urgent_gain: f64 = 2.0,
         /// A rate limit from a policer doubles in this time when first seen.
         policer_hold: TimeDelta = TimeDelta::ms(3000),
-        /// The most that this time grows to while the policer keeps showing the same rate.
+        /// The most that `policer_hold` grows to while the policer keeps showing the same rate.
         max_policer_hold: TimeDelta = TimeDelta::ms(60_000),
         /// The longest wait for a packet that others have overtaken.
         max_reorder_window: TimeDelta = TimeDelta::ms(30),
         /// The RTTs of slack that retransmission needs. Over one, since tiles that a turn calls for have less.
         retransmit_rtts: f64 = 1.5,
-        /// The slack that it needs beyond those: noticing the loss, and waiting for a burst.
+        /// The slack that retransmission needs beyond `retransmit_rtts`: noticing the loss, and waiting for a burst.
         retransmit_margin: TimeDelta = TimeDelta::ms(50),
         /// The ratio of isolated losses below which no parity is sent.
         fec_min_loss: f64 = 0.001,
-        /// X
-        fec_prior: f64 = 0.0,
-        /// The packets that one parity packet protects at 1% loss.
-        fec_group_at_one_percent: f64 = 12.0,
+        /// The packets between two parity packets at 1% loss.
+        fec_group_at_one_percent: f64 = 20.0,
         /// The longest that a packet waits for its parity to be sent, however much slack it has.
         fec_max_delay: TimeDelta = TimeDelta::ms(100),
         /// Time without sending after which a tail loss probe goes (as in RFC 8985).

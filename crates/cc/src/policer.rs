@@ -13,8 +13,9 @@ use crate::params::params;
 const DELIVERED_TAIL_WEIGHT: f64 = 0.3;
 /// The evidence that random loss of a few percent does not reach.
 const ENOUGH_EVIDENCE: f64 = 4.0;
-/// The rate is measured over at least this long, and at most the second.
+/// The shortest time over which a policer's rate is measured.
 const MIN_SPAN: TimeDelta = TimeDelta::ms(100);
+/// The time after which the measurement of a policer's rate begins anew.
 const MAX_SPAN: TimeDelta = TimeDelta::ms(600);
 /// Two measured rates that differ by less than this share are of the same policer.
 const SAME_RATE: f64 = 0.15;

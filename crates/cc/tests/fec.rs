@@ -40,6 +40,7 @@ impl Net for Wire {
 #[derive(Debug, Default)]
 struct Outcome {
     packets: usize,
+    /// The parity packets after the warm-up.
     parity_packets: usize,
     /// The frames after the warm-up that did not arrive whole.
     incomplete: Vec<u32>,
@@ -62,7 +63,8 @@ fn run(is_late: bool, is_lost: impl Fn(u64) -> bool) -> Outcome {
         for bytes in wire.0.drain(..) {
             let Ok(Datagram::Media(media)) = Datagram::decode(&bytes) else { panic!() };
             outcome.packets += 1;
-            outcome.parity_packets += usize::from(matches!(media.fec, Fec::Parity(_)));
+            let is_parity = matches!(media.fec, Fec::Parity(_));
+            outcome.parity_packets += usize::from(is_parity && frame >= WARM_UP_FRAMES);
             if is_lost(media.number) {
                 continue;
             }

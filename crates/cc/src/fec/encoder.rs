@@ -12,7 +12,8 @@ use crate::params::params;
 const MIN_GROUP: u8 = 4;
 /// The loss ratio is a mean over about this many packets.
 const LOSS_WINDOW_PACKETS: f64 = 3000.0;
-/// A new path counts as having delivered this many packets, so that one early loss is not a trend.
+/// A new path counts as having lost one packet in this many. So the chain that a far viewer joins with
+/// is protected, and one early loss is not a trend.
 const PRIOR_PACKETS: f64 = 200.0;
 
 /// Measures the loss that parity can repair: single packets, and not runs of them.
@@ -75,7 +76,7 @@ pub(crate) struct FecEncoder {
 
 impl FecEncoder {
     pub fn new() -> Self {
-        let loss = IsolatedLoss { packets: PRIOR_PACKETS, lost: params().fec_prior, run: 0 };
+        let loss = IsolatedLoss { packets: PRIOR_PACKETS, lost: 1.0, run: 0 };
         Self { max_delay: None, loss, group: None, window: None }
     }
 

@@ -8,7 +8,7 @@ use crate::bandwidth::BandwidthEstimator;
 use crate::controller::Path;
 use crate::history::{Fate, Run, SentPacket};
 use crate::params::params;
-use crate::train::Delivery;
+use crate::train::{Delivery, Sample};
 
 /// An overrun cuts the capacity estimate to no less than this share at once. Where little is sent,
 /// runs of random loss can look like one, and a rate far too low is slow to be measured again.
@@ -94,11 +94,14 @@ impl<T: Clone> Sender<T> {
             let cut = (rate / self.share_rate()).max(DEEPEST_CUT);
             self.capacity = BandwidthEstimator::new(capacity * cut);
         }
-        if let Some((bytes, busy)) = self.trains.add(packet, self.capacity()) {
-            self.capacity.sample(bytes, busy);
+        match self.trains.add(packet, self.capacity()) {
+            Some(Sample::Busy(bytes, busy)) => self.capacity.sample(bytes, busy),
+            Some(Sample::AtLeast(rate)) => self.capacity.raise_toward(rate),
+            None => {}
         }
         if let (Some(base_delay), Some(rtt)) = (self.delays.base(), self.rtt()) {
-            let path = Path { capacity: self.capacity(), base_delay, rtt };
+            let batch_interval = self.trains.batch_interval();
+            let path = Path { capacity: self.capacity(), base_delay, rtt, batch_interval };
             if self.controller.on_delivered(packet, path) {
                 self.delays.on_route_change();
             }

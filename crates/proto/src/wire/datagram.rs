@@ -293,7 +293,8 @@ impl<'a> Media<'a> {
         match kind {
             FEC_PARITY => {
                 let groups = [reader.byte()?, reader.byte()?, reader.byte()?];
-let fec = Fec::Parity(Parity { groups, power: reader.byte()?, sum: reader.0.to_vec() });
+                let fec =
+                    Fec::Parity(Parity { groups, power: reader.byte()?, sum: reader.0.to_vec() });
                 Ok(Self { fec, ..Self::empty(number) })
             }
             FEC_SOURCE => {
