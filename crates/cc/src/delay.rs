@@ -46,8 +46,9 @@ impl DelayTracker {
         self.rtt.get()
     }
 
-    /// Takes a base delay that is known from elsewhere, and soon forgets it.
-    pub fn hint(&mut self, now: Time, delay: TimeDelta) {
+    /// Takes a base delay and an RTT that are known from elsewhere, and soon forgets them.
+    pub fn hint(&mut self, now: Time, delay: TimeDelta, rtt: TimeDelta) {
+        self.rtt.push(now - params().rtt_window + HINT_LIFETIME, rtt);
         self.base.push(now - params().base_delay_window + HINT_LIFETIME, delay);
     }
 
@@ -92,7 +93,7 @@ mod tests {
     fn a_hint_reveals_a_queue_that_the_first_packets_meet_and_then_expires() {
         let mut delays = DelayTracker::new();
         let (hinted, met) = (TimeDelta::ms(30), TimeDelta::ms(230));
-        delays.hint(Time(0), hinted);
+        delays.hint(Time(0), hinted, hinted * 2.0);
         delays.on_delays(Time(0) + met, met, hinted);
         assert_eq!(delays.base(), Some(hinted));
         delays.on_delays(Time(1) + HINT_LIFETIME, met, hinted);

@@ -26,11 +26,6 @@ pub(crate) struct OverrunDetector {
 }
 
 impl OverrunDetector {
-    /// Whether so much has just been lost that a buffer must be overflowing.
-    pub fn is_overflowing(&self) -> bool {
-        self.loss_runs >= 2 && self.loss_ratio() > OVERRUN_LOSS * 0.5
-    }
-
     fn loss_ratio(&self) -> f64 {
         f64::from(self.lost) / f64::from(self.packets.max(1))
     }

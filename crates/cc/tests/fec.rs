@@ -78,7 +78,7 @@ fn run(is_late: bool, is_lost: impl Fn(u64) -> bool) -> Outcome {
                 }
             }
         }
-        sender.on_arrivals(now, &receiver.arrivals(now));
+        sender.on_feedback(now, &receiver.arrivals(now));
         outcome.retransmitted.extend(std::iter::from_fn(|| sender.pop_lost()).map(|run| run.unit));
     }
     for frames in [&mut outcome.incomplete, &mut outcome.retransmitted] {

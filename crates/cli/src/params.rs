@@ -23,7 +23,7 @@ const POLICIES: &[Policy] = &[
 
     // What a relay sends to a viewer.
     panorelay_relay::feed::planner_params::POLICY,
-    panorelay_relay::feed::recovery_params::POLICY,
+    panorelay_relay::feed::RECOVERY_POLICY,
 
     // The rest of a relay.
     panorelay_relay::admission::params::POLICY,

@@ -20,7 +20,7 @@ const POLICER_QUEUE: TimeDelta = TimeDelta::ms(25);
 
 impl<T: Clone> Sender<T> {
     /// Learns what arrived and when. What did not can then be had from [`Self::pop_lost`].
-    pub fn on_arrivals(&mut self, now: Time, feedback: &TransportFeedback) {
+    pub fn on_feedback(&mut self, now: Time, feedback: &TransportFeedback) {
         if feedback.first + feedback.times.len() as u64 > self.history.next_number() {
             return;
         }
@@ -134,7 +134,7 @@ impl<T: Clone> Sender<T> {
 
     /// After the link's rate has fallen, returns the runs that `matter` and have probably overflowed
     /// its buffer. Feedback on their loss would have to wait for that buffer, and then for an RTT.
-    pub fn give_up(&mut self, now: Time, matter: impl Fn(&T) -> bool) -> Vec<Run<T>> {
+    pub fn presume_lost(&mut self, now: Time, matter: impl Fn(&T) -> bool) -> Vec<Run<T>> {
         let mut presumed_lost = Vec::new();
         let Some(mut busy_until) = self.confirmed_until() else { return presumed_lost };
         if self.backlog(now) <= SAFE_QUEUE {
@@ -155,7 +155,7 @@ impl<T: Clone> Sender<T> {
         presumed_lost
     }
 
-    /// The runs that `feedback` confirms, if it has yet to be passed to [`Self::on_arrivals`].
+    /// The runs that `feedback` confirms, if it has yet to be passed to [`Self::on_feedback`].
     pub fn confirmed_by(&self, feedback: &TransportFeedback) -> impl Iterator<Item = &Run<T>> {
         self.history.confirmed_by(feedback)
     }
@@ -168,11 +168,6 @@ impl<T: Clone> Sender<T> {
     /// The runs that were lost, and have yet to be popped.
     pub fn lost(&self) -> impl Iterator<Item = &Run<T>> {
         self.history.lost.iter()
-    }
-
-    /// Whether the latest losses were those of a full buffer.
-    pub fn is_overflowing(&self) -> bool {
-        self.overrun.is_overflowing()
     }
 
     /// The next run that was lost. The caller decides whether to retransmit it.

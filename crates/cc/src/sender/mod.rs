@@ -35,6 +35,8 @@ const REFILL_AT: TimeDelta = TimeDelta::ms(3);
 const PAYLOAD_SHARE: f64 = 0.94;
 /// A packet that is sent behind less than this much queue is expected to find room in the buffer.
 const SAFE_QUEUE: TimeDelta = TimeDelta::ms(100);
+/// The last parity that covers a packet is numbered at most this much higher.
+const PARITY_REACH: u64 = (MAX_GROUP as u64 + 1) * Parity::GROUPS as u64;
 
 /// Sends media on one connection. `T` is however the caller names a unit.
 #[derive(Debug)]
@@ -97,17 +99,23 @@ impl<T: Clone> Sender<T> {
         *self = Self { history, min_rate, receive_queue, ..Self::new(now, rate) };
     }
 
-    /// Tells a fresh sender the one-way `delay` without a queue, between the two clocks, and the
-    /// `queue` that is there already. Otherwise it takes a queue that its first packets meet for
+    /// Tells a fresh sender the one-way `delay` without a queue, between the two clocks, the `rtt`,
+    /// and the `queue` that is there already. Otherwise it takes a queue that its first packets meet for
     /// the length of the path.
-    pub fn expect(&mut self, now: Time, delay: TimeDelta, queue: TimeDelta) {
+    pub fn expect(&mut self, now: Time, delay: TimeDelta, rtt: TimeDelta, queue: TimeDelta) {
         self.busy_until = now + queue;
-        self.delays.hint(now, delay + params().jitter);
+        self.delays.hint(now, delay + params().jitter, rtt);
         let (sent, arrived) = (now - TimeDelta(1), now + delay + queue);
         self.trains.last = Some(Delivery { sent, arrived, bytes: 0 });
     }
 
-    /// Asks the processor for what [`Self::on_arrivals`] needs beyond the sender's own bytes.
+    /// Has a fresh sender begin slow start from the `rate` that another was sending on the link, as in
+    /// Careful Resume (draft-ietf-tsvwg-careful-resume). Essential data may still use the capacity.
+    pub fn resume_from(&mut self, rate: Rate) {
+        self.controller = Controller::new(rate.min(self.capacity()) * params().slow_start_gain);
+    }
+
+    /// Asks the processor for what [`Self::on_feedback`] needs beyond the sender's own bytes.
     pub fn prefetch(&self) {
         self.history.prefetch();
         self.delays.prefetch();
@@ -133,8 +141,8 @@ impl<T: Clone> Sender<T> {
     /// and the path loses packets, parity goes with them. The receiver must then use a
     /// [`FecDecoder`](crate::FecDecoder).
     pub fn set_slack(&mut self, slack: TimeDelta) {
-        let needed = self.rtt().unwrap_or_default() * params().retransmit_rtts;
-        let is_late = slack < needed + params().retransmit_margin;
+        let needed = |rtt: TimeDelta| rtt * params().retransmit_rtts + params().retransmit_margin;
+        let is_late = self.rtt().is_some_and(|rtt| slack < needed(rtt));
         // Parity would only add to congestion loss.
         let is_useful = is_late && !self.policer.is_loss_lasting();
         self.fec.max_delay = is_useful.then(|| (slack * 0.5).min(params().fec_max_delay));
@@ -145,7 +153,7 @@ impl<T: Clone> Sender<T> {
         std::mem::take(&mut self.parity_bytes)
     }
 
-    /// Keeps its rate within `rates`, which are known from elsewhere.
+    /// Keeps the sender's rate within `rates`, which are known from elsewhere.
     pub fn assume(&mut self, rates: RangeInclusive<Rate>) {
         let (min, max) = rates.into_inner();
         let capacity = self.capacity().clamp(min, (max * self.controller.share().recip()).max(min));
@@ -188,7 +196,7 @@ impl<T: Clone> Sender<T> {
         self.rate() * (PAYLOAD_SHARE * (1.0 - parity_share))
     }
 
-    /// The minimum recent RTT, once one has been measured.
+    /// The minimum recent RTT, once one is known.
     pub fn rtt(&self) -> Option<TimeDelta> {
         self.delays.rtt()
     }
@@ -220,7 +228,7 @@ impl<T: Clone> Sender<T> {
         self.room_after(now, self.drained_at(), self.payload_rate())
     }
 
-    /// The same for the little that a viewer cannot do without, which may be urgent.
+    /// How many bytes of essential data may be sent now: the little that a viewer cannot do without.
     pub fn essential_room(&self, now: Time) -> usize {
         if !self.essentials_may_overtake() {
             return self.room(now);
@@ -335,7 +343,7 @@ impl<T: Clone> Sender<T> {
             // Parity over this packet has a longer header, and perhaps a wider number.
             let header_bytes = match media.fec {
                 Fec::None => Media::overhead(media.number, take),
-                _ => Media::overhead(media.number + u64::from(MAX_GROUP + 1) * Parity::GROUPS as u64, take) + Parity::HEADER_BYTES,
+                _ => Media::overhead(media.number + PARITY_REACH, take) + Parity::HEADER_BYTES,
             };
             let mut free = max_bytes - header_bytes;
             while let Some((unit, rest)) = runs.peek_mut().filter(|it| it.1.header.take == take) {

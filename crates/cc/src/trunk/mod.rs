@@ -189,7 +189,7 @@ impl TrunkSender {
         arrivals: &TransportFeedback,
         wanted: impl Fn(&Unit) -> bool,
     ) {
-        self.sender.on_arrivals(now, arrivals);
+        self.sender.on_feedback(now, arrivals);
         self.sender.assume(Rate::ZERO..=self.peak_rate * params().max_growth);
         if now - self.peak_at >= params().peak_interval {
             self.peak_rate = self.sender.rate().max(self.peak_rate * params().peak_decay);

@@ -110,7 +110,7 @@ impl Flow for Ours {
             self.feedback.push(path.backward(now, 100), self.receiver.arrivals(theirs(now)));
         }
         while let Some((_, feedback)) = self.feedback.pop(now) {
-            self.sender.on_arrivals(now, &feedback);
+            self.sender.on_feedback(now, &feedback);
             while self.sender.pop_lost().is_some() {
                 self.declared_lost += 1;
             }

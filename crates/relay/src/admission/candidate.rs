@@ -77,7 +77,8 @@ impl Candidate {
         &self.load.member.region
     }
 
-    /// Whether it is in a region. Compared bytewise: the library's comparison of two empty names was most of the cost of an assignment.
+    /// Whether it is in a region. Compared bytewise: the library's comparison of two empty names was
+    /// most of the cost of an assignment.
     pub fn is_in(&self, region: &str) -> bool {
         self.region().bytes().eq(region.bytes())
     }

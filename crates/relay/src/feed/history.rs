@@ -180,15 +180,20 @@ impl SendHistory {
     pub fn write_off(&mut self, first: Frame, cache: &Cache) {
         let sent = &mut self.sent;
         self.debts.retain(|&Run { unit: id, .. }| {
-            // A chain with a hole, which the camera has yet to fill, may lead to any earlier frame.
-            let mut chain = cache.steps(UnitId { frame: first, ..id });
-            let needed = id.frame >= first
-                || chain.find(|step| step.parent < Some(id.frame)).is_none_or(|step| step.id == id);
-            let keep = needed && cache.get(id).is_some();
+            let keep = is_needed(id, first, cache);
             if !keep {
                 sent[id.track.index()].remove(id.frame);
             }
             keep
         });
     }
+}
+
+/// Whether a unit is in the cache, and any frame from `first` on can need it.
+pub(super) fn is_needed(id: UnitId, first: Frame, cache: &Cache) -> bool {
+    // A chain with a hole, which the camera has yet to fill, may lead to any earlier frame.
+    let mut chain = cache.steps(UnitId { frame: first, ..id });
+    let is_needed = id.frame >= first
+        || chain.find(|step| step.parent < Some(id.frame)).is_none_or(|step| step.id == id);
+    is_needed && cache.get(id).is_some()
 }

@@ -13,6 +13,7 @@ mod plan;
 mod recovery;
 mod schedule;
 mod start;
+mod strategy;
 mod timeline;
 mod token_bucket;
 mod window;
@@ -24,14 +25,15 @@ use panorelay_proto::prefetch::prefetch;
 use panorelay_proto::unit::{Frame, Track, UnitId};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Due, Report, Start};
-use serde::{Deserialize, Serialize};
 
 use self::burst::Burst;
 use self::flow::{Flow, Settled};
-use self::plan::Predictor;
 pub use self::plan::params as planner_params;
-pub use self::recovery::params as recovery_params;
+use self::plan::{Predictor, Situation};
+pub use self::recovery::POLICY as RECOVERY_POLICY;
+use self::recovery::Urgency;
 use self::schedule::Scheduler;
+pub use self::strategy::Strategy;
 use self::window::PlayoutWindow;
 
 /// A feed looks for new units this often even if no report comes.
@@ -39,6 +41,8 @@ const IDLE_WAKE: TimeDelta = TimeDelta::ms(25);
 /// A slow head that has all it wants is looked at again with the next frame, or after this long.
 /// That halves the bursts, and a burst costs the relay more than its bytes do.
 const REST: TimeDelta = TimeDelta::ms(40);
+/// The head is foreseen no further ahead than this, however long the link's queue.
+const LONGEST_LEAD: TimeDelta = TimeDelta::ms(500);
 /// The round trip assumed until it has been measured.
 const FIRST_RTT: TimeDelta = TimeDelta::ms(80);
 /// In a queue for the egress, a second of the base that is lacking counts against this much waiting.
@@ -59,19 +63,6 @@ const UNHEARD_AFTER: TimeDelta = TimeDelta::ms(120);
 /// Nor do tiles go to a viewer that says that its next picture is this late. Whatever it waits for,
 /// they would be in its way.
 const STOPPED_AFTER: TimeDelta = TimeDelta::ms(200);
-
-/// How tiles are chosen and entered. All but the first are baselines, for benchmarks.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Strategy {
-    /// Follow the gaze, and enter a tile at once by its chain.
-    #[default]
-    Chain,
-    /// Follow the gaze, but enter a tile only at its next keyframe.
-    Keyframe,
-    /// Send the whole sphere at the one level that fits.
-    Sphere,
-}
 
 /// A relay's whole state for one viewer. A standby's holds nothing on the heap.
 #[derive(Debug)]
@@ -142,7 +133,7 @@ impl Feed {
         if let Some(recovery) = self.flow.as_mut().and_then(|flow| flow.recovery.as_mut()) {
             self.sender.confirmed_by(&report.arrivals).for_each(|&run| recovery.on_arrived(run));
         }
-        self.sender.on_arrivals(now, &report.arrivals);
+        self.sender.on_feedback(now, &report.arrivals);
         self.deadline = if self.is_pausing(now) { self.deadline } else { now };
     }
 
@@ -160,8 +151,9 @@ impl Feed {
         let Some(newest) = cache.newest().filter(|_| self.active) else { return 0 };
         let mut flow = self.resume(now, cache);
         self.sender.space_bursts(self.gap);
-        flow.note_losses(now, &mut self.sender);
-        flow.recovery.take_if(|recovery| recovery.is_over(self.due));
+        let due = self.due.filter(|due| due.take == flow.take);
+        flow.recovery.take_if(|recovery| due.is_some_and(|due| recovery.on_due(due.frame)));
+        self.queue_losses(now, &mut flow, cache, newest);
         let mut sent = 0;
         if !self.rests(now, &flow, cache) && !self.sender.is_stalled(now) {
             let (link_room, has_waited) = (self.sender.room(now), self.yielding);
@@ -190,6 +182,38 @@ impl Feed {
         sent + parity
     }
 
+    /// Queues for retransmission what was lost, and the base that a fall of the link has likely lost.
+    fn queue_losses(&mut self, now: Time, flow: &mut Flow, cache: &Cache, newest: Frame) {
+        let mut presumed = self.sender.presume_lost(now, |id| id.track == Track::BASE).into_iter();
+        while let Some(run) = presumed.next().or_else(|| self.sender.pop_lost()) {
+            flow.history.owe(run);
+            flow.settled = None;
+            if run.unit.track != Track::BASE {
+                continue;
+            }
+            let due = self.due.filter(|due| due.take == flow.take);
+            let first = PlayoutWindow::new(cache, newest, due, self.arrival(now)).first;
+            let (wanted, late) = self.lateness(now, run.unit.frame, cache);
+            let urgency = Urgency::of(late, self.sender.rtt().unwrap_or(FIRST_RTT));
+            if urgency > Urgency::Normal && history::is_needed(run.unit, first, cache) {
+                flow.recovery.get_or_insert_default().on_loss(now, run, wanted, urgency);
+            }
+        }
+    }
+
+    /// The first frame from `frame` on that the viewer will show, and by how much a burst sent now
+    /// misses it. A viewer that has nothing of this take waits for its newest frame.
+    fn lateness(&self, now: Time, frame: Frame, cache: &Cache) -> (Frame, TimeDelta) {
+        let (take, newest) = (cache.take(), cache.newest().unwrap_or(frame));
+        let Some(due) = self.due else { return (newest, TimeDelta::ZERO) };
+        let late = self.arrival(now) - due.at;
+        if due.take != take.id {
+            return (newest, late);
+        }
+        let wanted = frame.max(due.frame);
+        (wanted, late - take.frame_interval() * f64::from(wanted - due.frame))
+    }
+
     /// Sends a burst that has been chosen, and returns its size.
     fn send(
         &mut self,
@@ -200,11 +224,15 @@ impl Feed {
         net: &mut dyn Net,
     ) -> usize {
         burst.prefetch();
-        let sent = flow.account(burst);
+        let sent = burst.bytes();
+        flow.capped.overdraw(sent);
         if burst.fragments().any(|(_, fragment)| fragment.ends_base()) {
             self.fed_at = now;
         }
         self.sender.send(now, burst.fragments(), conn, net);
+        if let Some(recovery) = &mut flow.recovery {
+            recovery.on_burst(now, burst, &self.sender);
+        }
         if sent > 0 {
             (flow.sent_at, flow.resumes) = (now, now + self.gap);
         }
@@ -293,7 +321,29 @@ impl Feed {
     /// Whether the last burst left nothing wanting, and nothing has changed since.
     fn rests(&self, now: Time, flow: &Flow, cache: &Cache) -> bool {
         flow.settled.is_some_and(|it| Some(it.newest) == cache.newest() && now - it.at < REST)
+            && !flow.recovery.as_ref().is_some_and(|it| it.has_copies())
             && self.predictor.is_slow()
+    }
+
+    /// Decides afresh which tiles are wanted.
+    fn replan(&self, now: Time, flow: &mut Flow, cache: &Cache, cap: Rate) {
+        let view = self.predictor.view();
+        let lead = (self.arrival(now) - view.at).clamp(TimeDelta::ZERO, LONGEST_LEAD);
+        let situation = Situation {
+            now,
+            cache,
+            history: &flow.history,
+            view,
+            forecast: self.predictor.forecast(lead),
+            bandwidth: self.sender.payload_rate(),
+            cap,
+            is_measured: self.sender.is_measured(),
+        };
+        match self.strategy {
+            Strategy::Chain | Strategy::Keyframe => flow.plan.follow_gaze(&situation),
+            Strategy::Sphere => flow.plan.cover_sphere(&situation),
+        }
+        flow.demand = self.sender.rate().min(flow.plan.appetite).max(cache.take().base_rate);
     }
 
     /// Chooses a burst, and says whether more was wanted than there was room for.
@@ -313,13 +363,13 @@ impl Feed {
         let (link_room, base_rate) = (self.sender.room(now), cache.take().base_rate);
         let room = link_room.min(flow.capped.earn(now, cap));
         if let Some(recovery) = &mut flow.recovery {
-            recovery.repeat(self.sender.essential_room(now), &self.sender, &mut flow.history);
+            recovery.queue_copies(now, self.sender.essential_room(now), &mut flow.history);
         }
         let has_waited = std::mem::take(&mut self.yielding);
-        let is_base_only = has_waited || flow.pauses_tiles(now) || self.is_out_of_step(now, due);
+        let is_base_only = has_waited || flow.pauses_tiles() || self.is_out_of_step(now, due);
         let room = if is_base_only { 0 } else { room };
-        let trickle = flow.trickle(now, base_rate, self.sender.rate());
-        let essential_room = self.sender.essential_room(now).max(trickle);
+        let base_floor = flow.base_floor(now, base_rate, self.sender.rate());
+        let essential_room = self.sender.essential_room(now).max(base_floor);
         if let Some(shown) =
             due.filter(|due| due.has_shown).and_then(|due| due.frame.checked_sub(1))
         {

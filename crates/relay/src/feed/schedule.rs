@@ -8,12 +8,12 @@ use panorelay_proto::unit::{Track, Unit, UnitId};
 use panorelay_proto::units::{Rate, TimeDelta};
 use smallvec::SmallVec;
 
-use super::Strategy;
 use super::booking::{Booker, Booking};
 use super::burst::Burst;
 use super::history::SendHistory;
 use super::plan::TileRequest;
 use super::plan::params::params;
+use super::strategy::Strategy;
 use super::window::PlayoutWindow;
 
 /// Before a unit of the base that takes the link this long, late frames still go if they take under

@@ -2,13 +2,12 @@
 
 use panorelay_proto::cache::Cache;
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::Track;
+use panorelay_proto::unit::{Frame, Track, UnitId};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
-use panorelay_proto::wire::{Due, Start};
+use panorelay_proto::wire::Start;
 
 use super::flow::Flow;
-use super::recovery::Recovery;
-use super::recovery::params::params;
+use super::recovery::{Urgency, params};
 use super::{Feed, Reported};
 
 /// A link that turns out to have under this share of the rate first believed has been flooded.
@@ -17,6 +16,8 @@ const FLOOD_SHARE: f64 = 0.5;
 const FLOOD_QUEUE: TimeDelta = TimeDelta::ms(150);
 /// About how long a viewer has gone without the base when it turns to a relay.
 const WANTED_FOR: TimeDelta = TimeDelta::ms(200);
+/// A track whose newest unit is at most this many frames behind the base's was being sent.
+const RECENT_FRAMES: Frame = 8;
 
 impl Feed {
     /// Takes in a report's start. That is repeated, each time more up to date, until it is answered.
@@ -60,20 +61,27 @@ impl Feed {
         self.sender.restart(now, self.first_rate(rate, take));
         self.sender.set_min_rate(take.base_rate * params().min_rate);
         if let Some(Reported { sent, came }) = self.reported.filter(|_| rtt > TimeDelta::ZERO) {
-            self.sender.expect(now, rtt - (came - sent), queue);
+            self.sender.expect(now, rtt - (came - sent), rtt, queue);
         }
         let mut flow = Box::new(Flow::new(now, take));
-        let Some(Due { frame, at, .. }) = self.due.filter(|due| due.take == take.id) else {
-            return flow;
-        };
-        holds.iter().for_each(|&id| flow.history.credit(id, cache));
-        partial.iter().for_each(|partial| flow.history.credit_part(partial, cache));
-
-        let held = holds.iter().find(|id| id.track == Track::BASE);
-        let in_hand = held.map_or(0, |id| id.frame.saturating_add(1).saturating_sub(frame));
-        let late = self.arrival(now) - at - take.frame_interval() * f64::from(in_hand);
-        flow.recovery = Recovery::begin(frame + in_hand, late + rtt);
-        if flow.recovery.is_some() {
+        let Some(due) = self.due else { return flow };
+        let mut lacking = 0;
+        if due.take == take.id {
+            holds.iter().for_each(|&id| flow.history.credit(id, cache));
+            partial.iter().for_each(|partial| flow.history.credit_part(partial, cache));
+            if let Some(bitrate) = recent_bitrate(&holds, cache) {
+                self.sender.resume_from(bitrate);
+            }
+            let held = holds.iter().find(|id| id.track == Track::BASE);
+            lacking = held.map_or(0, |id| id.frame.saturating_add(1));
+        }
+        let (wanted, late) = self.lateness(now, lacking, cache);
+        // The link's rate is a guess for an RTT, so the first try is not counted on.
+        let urgency = Urgency::of(late + rtt, TimeDelta::ZERO);
+        if urgency > Urgency::Normal {
+            flow.recovery.get_or_insert_default().on_start(wanted, urgency);
+        }
+        if urgency == Urgency::Critical {
             self.sender.assume(Rate::ZERO..=take.base_rate * params().max_stale_rate);
         }
         flow
@@ -95,4 +103,14 @@ impl Feed {
         let count = self.start.count;
         std::mem::replace(&mut self.start, Start { count, ..Start::default() })
     }
+}
+
+/// About the bitrate that the last relay was sending, by the tracks that the viewer `holds` recent
+/// units of. None if that was no tile. On a shared link it is far below the capacity, which is all
+/// that the viewer can measure.
+fn recent_bitrate(holds: &[UnitId], cache: &Cache) -> Option<Rate> {
+    let newest = holds.iter().map(|id| id.frame).max()?;
+    let recent = || holds.iter().filter(|id| newest - id.frame <= RECENT_FRAMES);
+    let infos = recent().filter_map(|id| cache.catalog().tracks.get(id.track.index()));
+    recent().any(|id| !id.track.is_essential()).then(|| infos.map(|info| info.bitrate).sum())
 }

@@ -275,7 +275,8 @@ fn base_that_a_fall_has_likely_lost_goes_again_before_any_word_of_that() {
         let (mut bench, due_at) = (Bench::new(Strategy::Chain, 20.0), Time(0) + SLACK);
         bench.answer(&far_report(Time(0), 20.0, due_at));
         // It turns out that the burst has met this much queue.
-        bench.feed.sender.expect(Time(0), TimeDelta::ms(100), TimeDelta::ms(queue_ms));
+        let delay = TimeDelta::ms(100);
+        bench.feed.sender.expect(Time(0), delay, delay * 2.0, TimeDelta::ms(queue_ms));
         for sent in [Time(5000), Time(30_000)] {
             bench.answer(&Report { start: None, ..far_report(sent, 0.0, due_at) });
         }
