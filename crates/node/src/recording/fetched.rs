@@ -2,7 +2,7 @@
 
 use std::io::{self, BufRead, Write};
 
-use super::record::{HEAD_BYTES, Head, Record, write_parts};
+use super::record::{HEAD_BYTES, Head, Record, write_records};
 
 /// Writes a fetched recording.
 pub struct FetchedWriter<W> {
@@ -17,7 +17,7 @@ impl<W: Write> FetchedWriter<W> {
 
     /// Appends a record.
     pub fn write(&mut self, record: &Record) -> io::Result<()> {
-        write_parts(&mut self.out, &record.encode(0))
+        write_records(&mut self.out, &[record.encode(0)])
     }
 }
 

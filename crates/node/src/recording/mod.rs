@@ -2,6 +2,7 @@
 
 mod archive;
 mod client;
+mod crc;
 mod disk;
 mod fetched;
 mod index;

@@ -6,9 +6,11 @@ use std::io::{self, IoSlice, Write};
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
-use crc_fast::{CrcAlgorithm, Digest};
+
 use panorelay_proto::recording::{Manifest, RecordedFrame};
 use panorelay_proto::unit::{Frame, Header, Unit, checksum};
+
+use super::crc;
 
 /// Starts every record, so that a reader can find its way again after damage.
 pub(super) const MAGIC: [u8; 4] = *b"Pan1";
@@ -61,41 +63,62 @@ impl Head {
     }
 }
 
+/// A record's bytes. Those of its units stay where they are.
+pub(super) struct Encoded {
+    /// The head, then the manifest or the header of each unit.
+    own: Vec<u8>,
+    units: Arc<[Arc<Unit>]>,
+}
+
+impl Encoded {
+    /// Its bytes, in order.
+    pub fn slices(&self) -> impl Iterator<Item = &[u8]> {
+        let (front, headers) = self.own.split_at(self.own.len() - self.units.len() * Header::BYTES);
+        let units = headers.chunks(Header::BYTES).zip(self.units.iter());
+        std::iter::once(front).chain(units.flat_map(|(header, unit)| [header, &unit.bytes]))
+    }
+
+    /// A copy of its bytes.
+    pub fn to_vec(&self) -> Vec<u8> {
+        self.slices().collect::<Vec<_>>().concat()
+    }
+
+    pub fn size(&self) -> u64 {
+        self.slices().map(|slice| slice.len() as u64).sum()
+    }
+}
+
 impl Record {
-    /// Its bytes, in parts that share the units' memory: a head, and then the body.
-    pub(super) fn encode(&self, synced_bytes: u64) -> Vec<Bytes> {
-        let mut parts = vec![Bytes::new()];
-        let frame = match self {
+    /// Encodes it for a file of which `synced_bytes` have been synced.
+    pub(super) fn encode(&self, synced_bytes: u64) -> Encoded {
+        let mut own = vec![0; HEAD_BYTES];
+        let (frame, units, body_checksum) = match self {
             Self::Manifest(manifest) => {
-                let json = serde_json::to_vec(manifest).expect("a manifest has only string keys");
-                parts.push(json.into());
-                MANIFEST
+                serde_json::to_writer(&mut own, manifest).expect("a manifest has only string keys");
+                (MANIFEST, Arc::default(), checksum(&own[HEAD_BYTES..]))
             }
-            Self::Frame(frame) => {
-                let mut headers = Vec::with_capacity(frame.units.len() * Header::BYTES);
-                for unit in frame.units.iter() {
-                    unit.header.encode(&mut headers);
+            Self::Frame(RecordedFrame { frame, units }) => {
+                own.reserve(units.len() * Header::BYTES);
+                let mut sum = checksum(&[]);
+                for header in units.iter().map(|unit| unit.header) {
+                    header.encode(&mut own);
+                    let encoded = &own[own.len() - Header::BYTES..];
+                    sum = crc::combine(sum, checksum(encoded), Header::BYTES as u32);
+                    sum = crc::combine(sum, header.checksum, header.size);
                 }
-                let mut headers = Bytes::from(headers);
-                for unit in frame.units.iter() {
-                    parts.extend([headers.split_to(Header::BYTES), unit.bytes.clone()]);
-                }
-                frame.frame
+                (*frame, units.clone(), sum)
             }
         };
-        let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
-        for part in &parts {
-            digest.update(part);
-        }
+        let mut encoded = Encoded { own, units };
         let mut head = Vec::with_capacity(HEAD_BYTES);
         head.put_slice(&MAGIC);
         head.put_u32(frame);
-        head.put_u32(digest.get_amount() as u32);
+        head.put_u32(encoded.size() as u32 - HEAD_BYTES as u32);
         head.put_u64(synced_bytes);
-        head.put_u32(digest.finalize() as u32);
+        head.put_u32(body_checksum);
         head.put_u32(checksum(&head));
-        parts[0] = head.into();
-        parts
+        encoded.own[..HEAD_BYTES].copy_from_slice(&head);
+        encoded
     }
 
     /// None unless `body` is intact and is what `head` says.
@@ -116,9 +139,9 @@ impl Record {
     }
 }
 
-/// Writes all of some parts, in as few system calls as it can.
-pub(super) fn write_parts(mut out: impl Write, parts: &[Bytes]) -> io::Result<()> {
-    let mut slices: Vec<_> = parts.iter().map(|part| IoSlice::new(part)).collect();
+/// Writes some records, in as few system calls as it can.
+pub(super) fn write_records(mut out: impl Write, records: &[Encoded]) -> io::Result<()> {
+    let mut slices: Vec<_> = records.iter().flat_map(Encoded::slices).map(IoSlice::new).collect();
     let mut rest = &mut slices[..];
     while !rest.is_empty() {
         match out.write_vectored(rest) {

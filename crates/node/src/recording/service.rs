@@ -19,8 +19,8 @@ use crate::transport::{Config, Host};
 
 /// Units waiting for the recorder: a second of 60 calls. More are dropped, and sent again later.
 const MAX_TAPPED: usize = 1 << 16;
-/// Turns are this far apart, so that a copy at full speed is taken in many packets at a time.
-const TURN: TimeDelta = TimeDelta(500);
+/// The least time between two wake-ups of the thread, so that each takes in many packets.
+const TICK: TimeDelta = TimeDelta::ms(1);
 /// How often a disk that stays full is mentioned in the log.
 const COMPLAIN_EVERY: TimeDelta = TimeDelta::ms(60_000);
 
@@ -48,7 +48,7 @@ pub(crate) fn start(
     archive: Option<Archive>,
     mut egress: EgressBucket,
 ) -> io::Result<(Running<Recorder>, Tap)> {
-    let runner = Runner::new(socket, Host::new(&transport.clone().bulk(), recorder), TURN)?;
+    let runner = Runner::new(socket, Host::new(&transport.clone().bulk(), recorder), TICK)?;
     let (units, tapped) = crossbeam_channel::bounded(MAX_TAPPED);
     let tap = Tap { units };
     // Events answer requests, which the recorder bounds. None may be dropped.

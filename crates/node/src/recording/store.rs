@@ -6,14 +6,13 @@ use std::io::{self, Seek, SeekFrom};
 use std::path::PathBuf;
 use std::sync::Mutex;
 
-use bytes::Bytes;
 use panorelay_proto::recording::{FrameSet, Key, Manifest, RecordedFrame};
 use panorelay_proto::unit::Frame;
 use panorelay_recorder::DiskEvent;
 
 use super::index::{Index, Offsets};
 use super::log;
-use super::record::{Record, write_parts};
+use super::record::{Encoded, Record, write_records};
 use super::sync_log::{Contents, SyncLog};
 
 /// A log goes on in a new file once its last has this size. Whole files are removed.
@@ -52,23 +51,23 @@ struct Dirty {
 }
 
 impl Dirty {
-    fn append(&mut self, parts: &[Bytes]) -> io::Result<()> {
+    fn append(&mut self, records: &[Encoded]) -> io::Result<()> {
         self.file.seek(SeekFrom::Start(self.bytes))?;
-        write_parts(&self.file, parts)?;
-        self.bytes += size(parts);
+        write_records(&self.file, records)?;
+        self.bytes += records.iter().map(Encoded::size).sum::<u64>();
         Ok(())
     }
 
     fn write_and_sync(&mut self) -> io::Result<()> {
-        let (mut parts, mut offset) = (Vec::new(), self.bytes);
+        let (mut records, mut offset) = (Vec::new(), self.bytes);
         for frame in std::mem::take(&mut self.frames) {
             self.offsets.push((frame.frame, offset));
             self.contents.push(Contents::of(&frame));
             let record = Record::Frame(frame).encode(self.synced_bytes);
-            offset += size(&record);
-            parts.extend(record);
+            offset += record.size();
+            records.push(record);
         }
-        self.append(&parts)?;
+        self.append(&records)?;
         self.file.sync_data()
     }
 }
@@ -251,7 +250,7 @@ impl Store {
 
     fn append(&mut self, manifest: Box<Manifest>) -> io::Result<()> {
         let log = self.open_log(&manifest.key())?;
-        log.append(&Record::Manifest(manifest).encode(log.synced_bytes))
+        log.append(&[Record::Manifest(manifest).encode(log.synced_bytes)])
     }
 
     fn open_log(&mut self, key: &Key) -> io::Result<&mut Dirty> {
@@ -288,15 +287,16 @@ impl Store {
     /// Leaves nothing of a take's log but a manifest. Whenever the power fails, a manifest is there.
     fn replace(&mut self, manifest: Box<Manifest>) -> io::Result<()> {
         let (key, fresh) = (manifest.key(), self.index.directory.join("manifest.new"));
-        let (parts, file) = (Record::Manifest(manifest).encode(0), File::create(&fresh)?);
-        write_parts(&file, &parts)?;
+        let (record, file) = (Record::Manifest(manifest).encode(0), File::create(&fresh)?);
+        let bytes = record.size();
+        write_records(&file, &[record])?;
         file.sync_data()?;
         fs::rename(fresh, self.path(&key, 0))?;
         self.index.lock().remove(&key);
         if let Some(log) = self.dirty.remove(&key) {
             self.set_size(&key, log.segment, log.bytes);
         }
-        self.set_size(&key, 0, size(&parts));
+        self.set_size(&key, 0, bytes);
         self.directory.sync_all()?;
         self.remove_segments(&key, &[0].into());
         Ok(())
@@ -322,7 +322,7 @@ impl Store {
     }
 }
 
-/// Checksumming and copying into the page cache take CPU, and syncs wait: both go side by side.
+/// Copying into the page cache takes CPU, and syncs wait: both go side by side.
 fn sync_side_by_side(logs: &mut BTreeMap<Key, Dirty>) -> io::Result<()> {
     let writers = logs.len().div_ceil(LOGS_PER_WRITER).min(MAX_WRITERS);
     let queue = Mutex::new(logs.values_mut());
@@ -341,8 +341,4 @@ fn sync_side_by_side(logs: &mut BTreeMap<Key, Dirty>) -> io::Result<()> {
         }
         outcome
     })
-}
-
-fn size(parts: &[Bytes]) -> u64 {
-    parts.iter().map(|part| part.len() as u64).sum()
 }

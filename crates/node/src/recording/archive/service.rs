@@ -134,7 +134,7 @@ async fn upload(archive: &Archive, index: Option<Index>, upload: Upload) -> Arch
             match index.as_ref().map(|index| index.read(key.clone(), frame)) {
                 // One buffer for each frame: units are too small to be written one by one.
                 Some(DiskEvent::Read(_, whole)) => {
-                    records.push(Record::Frame(whole).encode(0).concat().into())
+                    records.push(Record::Frame(whole).encode(0).to_vec().into())
                 }
                 _ => return Err(frame),
             }

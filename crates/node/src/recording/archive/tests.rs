@@ -7,8 +7,10 @@ use crate::recording::Record;
 use crate::recording::tests::{frame, key, manifest};
 
 async fn upload(archive: &Archive, frames: Range<Frame>) -> Archived {
-    let records =
-        frames.clone().flat_map(|number| Record::Frame(frame(number)).encode(0)).collect();
+    let records = frames
+        .clone()
+        .map(|number| Bytes::from(Record::Frame(frame(number)).encode(0).to_vec()))
+        .collect();
     let upload = Upload { key: key(), manifest: Some(manifest()), frames };
     archive.upload(&upload, records).await.unwrap()
 }
