@@ -41,5 +41,7 @@ pub use sender::Sender;
 const PACKET_OVERHEAD_BYTES: usize = 58;
 /// The largest packet, headers included.
 const MTU_BYTES: usize = 1500;
+/// The size of a jumbo frame, which paths between relays may carry.
+const JUMBO_MTU_BYTES: usize = 9000;
 /// On any path, a packet that was filled is at least this large.
 const MIN_FULL_PACKET_BYTES: usize = 1000;

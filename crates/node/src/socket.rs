@@ -16,6 +16,8 @@ const KERNEL_BUFFER_BYTES: usize = 8 << 20;
 /// The kernel may join up to this much from one sender. The excess over 64 KiB keeps the starts of
 /// an inbox's rooms from falling on the same lines of the processor's cache.
 const JOINED_BYTES: usize = (1 << 16) + 2048;
+/// About how much one system call reads, so that it is still in the processor's cache when it is used.
+const READ_BYTES: usize = 192 << 10;
 /// What IPv4 and UDP add to each packet.
 const HEADER_BYTES: usize = 28;
 
@@ -37,11 +39,15 @@ pub struct Socket {
 }
 
 /// Room for the packets of one system call. The sockets of a thread can share one.
-pub struct RecvBuffer(Vec<u8>);
+pub struct RecvBuffer {
+    bytes: Vec<u8>,
+    /// How many datagrams the next system call may read.
+    slots: usize,
+}
 
 impl Default for RecvBuffer {
     fn default() -> Self {
-        Self(vec![0; BATCH_SIZE * JOINED_BYTES])
+        Self { bytes: vec![0; BATCH_SIZE * JOINED_BYTES], slots: BATCH_SIZE }
     }
 }
 
@@ -102,13 +108,19 @@ impl Socket {
         inbox: &mut RecvBuffer,
         take: impl FnOnce(&[(Packet<'_>, TimeDelta)]),
     ) -> bool {
-        let mut rooms = inbox.0.chunks_mut(JOINED_BYTES);
+        let mut rooms = inbox.bytes.chunks_mut(JOINED_BYTES);
         let mut buffers: [_; BATCH_SIZE] =
             std::array::from_fn(|_| IoSliceMut::new(rooms.next().unwrap_or_default()));
         let mut metas = [RecvMeta::default(); BATCH_SIZE];
-        let count = self.state.recv((&self.udp).into(), &mut buffers, &mut metas).unwrap_or(0);
+        let slots = inbox.slots;
+        let count =
+            self.state.recv((&self.udp).into(), &mut buffers[..slots], &mut metas).unwrap_or(0);
+        let read_bytes: usize = metas[..count].iter().map(|meta| meta.len).sum();
+        if let Some(fitting) = (READ_BYTES * count).checked_div(read_bytes) {
+            inbox.slots = fitting.clamp(1, BATCH_SIZE);
+        }
         if ISOLATED.load(Ordering::Relaxed) {
-            return count == BATCH_SIZE;
+            return count == slots;
         }
         let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let mut batch = Batch::new();
@@ -120,7 +132,7 @@ impl Socket {
             }
         }
         take(&batch);
-        count == BATCH_SIZE
+        count == slots
     }
 }
 

@@ -23,7 +23,7 @@ use crate::params::params;
 use crate::policer::PolicerDetector;
 use crate::receive_queue::ReceiveQueueDetector;
 use crate::train::{Delivery, TrainSampler};
-use crate::{MIN_FULL_PACKET_BYTES, MTU_BYTES, PACKET_OVERHEAD_BYTES};
+use crate::{JUMBO_MTU_BYTES, MIN_FULL_PACKET_BYTES, PACKET_OVERHEAD_BYTES};
 
 /// A burst has at least two packets, since one alone says nothing about the link's capacity.
 const MIN_BURST_BYTES: usize = 2500;
@@ -336,7 +336,7 @@ impl<T: Clone> Sender<T> {
         if runs.peek().is_none() {
             return;
         }
-        let (max_bytes, pace) = (net.max_datagram(conn).clamp(256, MTU_BYTES), self.pace());
+        let (max_bytes, pace) = (net.max_datagram(conn).clamp(256, JUMBO_MTU_BYTES), self.pace());
         while let Some(take) = runs.peek().map(|(_, run)| run.header.take) {
             let mut media = Media::empty(self.history.next_number());
             media.fec = self.fec.next_place(now);

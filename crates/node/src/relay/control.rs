@@ -1,5 +1,6 @@
 //! The handle by which other threads reach a running relay, and give it its member list.
 
+use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -57,8 +58,13 @@ impl Control {
         let hashes = all.iter().filter_map(|member| member.web.as_ref()?.certificate_hash.as_ref());
         self.trust.pin(hashes.filter_map(|hash| hash.parse().ok()));
         let all: Arc<[Member]> = all.into();
+        let mut relays = Vec::new();
+        for member in all.iter() {
+            relays.extend(member.ports.iter().map(|&port| SocketAddr::new(member.host, port)));
+        }
         for shard in &self.shards {
-            let all = all.clone();
+            let (all, relays) = (all.clone(), relays.clone());
+            shard.command(move |_, host, _| host.set_relays(relays)).ok();
             shard.act(|now, shard, _| shard.set_members(now, all)).ok();
         }
         self.recorder.act(|_, recorder, _| recorder.set_members(all)).ok();

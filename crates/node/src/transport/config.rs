@@ -18,9 +18,12 @@ use crate::tls::{BROWSER_PROTOCOL, Identity, Trust};
 /// What cameras, native viewers and relays offer in ALPN.
 pub const NATIVE_PROTOCOL: &[u8] = b"panorelay";
 
-/// The largest UDP payload: 1,500 bytes with IPv6 headers, or with IPv4 over PPPoE. Connections
+/// The largest UDP payload for cameras and viewers: 1,500 bytes with IPv6 headers, or with IPv4 over PPPoE. Connections
 /// start at 1,200 bytes and probe this size at once, so that they know before media flows.
 pub const MAX_PACKET_BYTES: u16 = 1452;
+
+/// The UDP payload of the largest jumbo frame.
+const MAX_JUMBO_BYTES: u16 = 9168;
 
 /// The RTT assumed during the handshake. A lost packet is retransmitted after three times this.
 const INITIAL_RTT: Duration = Duration::from_millis(50);
@@ -53,6 +56,35 @@ const ORDINARY: StreamLimits = StreamLimits {
 const BULK: StreamLimits =
     StreamLimits { window_bytes: 4 << 20, unsent_bytes: 128 << 20, keeps_buffer: true, ..ORDINARY };
 
+/// Who is at the other end of a connection, as far as the size of packets goes.
+#[derive(Clone, Copy)]
+enum Peer {
+    /// A camera, a viewer or an operator; or, seen from one of those, a relay.
+    Client,
+    /// Another relay.
+    Relay,
+}
+
+impl Peer {
+    fn max_packet_bytes(self) -> u16 {
+        match self {
+            Self::Client => MAX_PACKET_BYTES,
+            Self::Relay => params().relay_packet_bytes.clamp(MAX_PACKET_BYTES, MAX_JUMBO_BYTES),
+        }
+    }
+
+    /// Path MTU discovery (RFC 8899), which is repeated every `interval`.
+    fn mtu_discovery(self, interval: Duration) -> MtuDiscoveryConfig {
+        let mut discovery = MtuDiscoveryConfig::default();
+        discovery.upper_bound(self.max_packet_bytes());
+        discovery.interval(interval).black_hole_cooldown(interval);
+        if self.max_packet_bytes() == MAX_PACKET_BYTES {
+            discovery.minimum_change(MTU_STEP_BYTES);
+        }
+        discovery
+    }
+}
+
 /// What encrypts, numbers and acknowledges the packets of an established connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PacketPath {
@@ -81,8 +113,15 @@ impl PacketPath {
             Self::Fast => ClientConfig::new(Arc::new(KeyExporting(tls))),
             Self::Quinn => ClientConfig::new(tls),
         };
-        client.transport_config(Arc::new(self.for_media()));
-        Config { client, server: None, limits: ORDINARY, packet_path: self }
+        client.transport_config(Arc::new(self.for_media(Peer::Client)));
+        Config {
+            client,
+            server: None,
+            server_for_relays: None,
+            max_packet_bytes: MAX_PACKET_BYTES,
+            limits: ORDINARY,
+            packet_path: self,
+        }
     }
 
     /// The configuration for a host that also accepts connections, from native peers and browsers.
@@ -99,13 +138,20 @@ impl PacketPath {
             Self::Quinn => ServerConfig::with_crypto(tls),
         };
         let (two_way, one_way) = (webtransport::TWO_WAY_STREAMS, webtransport::ONE_WAY_STREAMS);
-        server.transport_config(Arc::new(accepting(self.for_media(), two_way, one_way)));
-        Config { server: Some(Arc::new(server)), ..self.client(trust) }
+        let mut accepts = |peer| {
+            server.transport_config(Arc::new(accepting(self.for_media(peer), two_way, one_way)));
+            Some(Arc::new(server.clone()))
+        };
+        let mut config = self.client(trust);
+        (config.server, config.server_for_relays) = (accepts(Peer::Client), accepts(Peer::Relay));
+        config.client.transport_config(Arc::new(self.for_media(Peer::Relay)));
+        config.max_packet_bytes = Peer::Relay.max_packet_bytes();
+        config
     }
 
     /// Transport settings under which quinn's congestion control never holds a datagram back.
-    fn for_media(self) -> TransportConfig {
-        let mut config = for_streams(ORDINARY);
+    fn for_media(self, peer: Peer) -> TransportConfig {
+        let mut config = for_streams(ORDINARY, peer);
         if self == Self::Quinn {
             let mut acks = AckFrequencyConfig::default();
             acks.ack_eliciting_threshold(ACK_EVERY_PACKETS.into())
@@ -115,7 +161,7 @@ impl PacketPath {
                 .datagram_receive_buffer_size(Some(DATAGRAM_QUEUE_BYTES))
                 .datagram_send_buffer_size(DATAGRAM_QUEUE_BYTES)
                 .ack_frequency_config(Some(acks))
-                .mtu_discovery_config(Some(mtu_discovery(QUINN_MTU_PROBE_INTERVAL)))
+                .mtu_discovery_config(Some(peer.mtu_discovery(QUINN_MTU_PROBE_INTERVAL)))
                 .congestion_controller_factory(Arc::new(OpenWindow::default()));
         }
         config
@@ -127,6 +173,9 @@ impl PacketPath {
 pub struct Config {
     pub(super) client: ClientConfig,
     pub(super) server: Option<Arc<ServerConfig>>,
+    pub(super) server_for_relays: Option<Arc<ServerConfig>>,
+    /// The largest packet that peers are told they may send.
+    pub(super) max_packet_bytes: u16,
     pub(super) limits: StreamLimits,
     pub(super) packet_path: PacketPath,
 }
@@ -151,10 +200,13 @@ impl Config {
     /// Suits machines that send bulk data as messages, under QUIC's own congestion control.
     pub fn bulk(mut self) -> Self {
         self.limits = StreamLimits { local_pages_only: self.limits.local_pages_only, ..BULK };
-        self.client.transport_config(Arc::new(for_streams(BULK)));
+        self.client.transport_config(Arc::new(for_streams(BULK, Peer::Relay)));
         if let Some(server) = &mut self.server {
-            Arc::make_mut(server).transport_config(Arc::new(accepting(for_streams(BULK), 1, 0)));
+            let transport = accepting(for_streams(BULK, Peer::Client), 1, 0);
+            Arc::make_mut(server).transport_config(Arc::new(transport));
         }
+        // A recorder sends replicas only on the connections that it dials.
+        self.server_for_relays = None;
         self
     }
 }
@@ -168,7 +220,7 @@ fn accepting(mut config: TransportConfig, two_way: u8, one_way: u8) -> Transport
     config
 }
 
-fn for_streams(StreamLimits { window_bytes, .. }: StreamLimits) -> TransportConfig {
+fn for_streams(StreamLimits { window_bytes, .. }: StreamLimits, peer: Peer) -> TransportConfig {
     let mut config = TransportConfig::default();
     config
         .max_concurrent_bidi_streams(0u8.into())
@@ -179,13 +231,6 @@ fn for_streams(StreamLimits { window_bytes, .. }: StreamLimits) -> TransportConf
         .initial_rtt(INITIAL_RTT)
         .max_idle_timeout(IDLE_TIMEOUT.try_into().ok())
         .keep_alive_interval(Some(KEEP_ALIVE))
-        .mtu_discovery_config(Some(mtu_discovery(MTU_PROBE_INTERVAL)));
+        .mtu_discovery_config(Some(peer.mtu_discovery(MTU_PROBE_INTERVAL)));
     config
-}
-
-fn mtu_discovery(interval: Duration) -> MtuDiscoveryConfig {
-    let mut discovery = MtuDiscoveryConfig::default();
-    discovery.upper_bound(MAX_PACKET_BYTES).minimum_change(MTU_STEP_BYTES);
-    discovery.interval(interval).black_hole_cooldown(interval);
-    discovery
 }

@@ -10,9 +10,10 @@ use panorelay_proto::machine::ConnId;
 use panorelay_proto::prefetch::prefetch;
 use panorelay_proto::units::Time;
 use quinn_proto::{
-    ClientConfig, ConnectError, ConnectionHandle, DatagramEvent, EndpointConfig, Incoming, Transmit,
+    ClientConfig, ConnectError, ConnectionHandle, DatagramEvent, EndpointConfig, Incoming,
+    ServerConfig, Transmit,
 };
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use super::config::{Config, PacketPath};
@@ -41,6 +42,9 @@ pub(super) struct Endpoint {
     /// Connections that ended in the middle of a call from the machine, which hears after it.
     pub failed: Vec<ConnId>,
     client: ClientConfig,
+    /// The addresses of other relays, and how connections from those are accepted.
+    pub relays: FxHashSet<SocketAddr>,
+    server_for_relays: Option<Arc<ServerConfig>>,
     /// None if it accepts no connections.
     limiter: Option<HandshakeLimiter>,
     ids: Ids,
@@ -64,6 +68,9 @@ impl Endpoint {
         let (mut endpoint, ids) = (EndpointConfig::default(), Ids::new(tag));
         let generator = ids.clone();
         endpoint.grease_quic_bit(false).cid_generator(move || Box::new(generator.clone()));
+        endpoint
+            .max_udp_payload_size(config.max_packet_bytes)
+            .expect("the size is within QUIC's range");
         let quic = Box::new(quinn_proto::Endpoint::new(
             Arc::new(endpoint),
             config.server.clone(),
@@ -75,6 +82,8 @@ impl Endpoint {
             tunnels: FxHashMap::default(),
             failed: Vec::new(),
             client: config.client.clone(),
+            relays: FxHashSet::default(),
+            server_for_relays: config.server_for_relays.clone(),
             limiter: config.server.is_some().then(HandshakeLimiter::new),
             ids,
             slots: SmallVec::new(),
@@ -113,7 +122,11 @@ impl Endpoint {
         let load = Load { handshakes: self.handshakes, connections: self.connections() };
         match self.limiter.as_mut().map(|limiter| limiter.decide(now, from, validated, load)) {
             Some(Decision::Accept) if self.reserve_slot().is_some() => {
-                let made = self.quic.accept(incoming, clock::instant(now), reply, None);
+                let address = incoming.remote_address();
+                let is_relay =
+                    self.relays.contains(&SocketAddr::new(from.to_canonical(), address.port()));
+                let config = self.server_for_relays.clone().filter(|_| is_relay);
+                let made = self.quic.accept(incoming, clock::instant(now), reply, config);
                 Ok(self.insert(now, made.map_err(|error| error.response)?))
             }
             Some(Decision::Retry) if incoming.may_retry() => {

@@ -21,6 +21,8 @@ mod tick;
 mod tunnel;
 mod webtransport;
 
+use std::net::SocketAddr;
+
 pub use config::{Config, MAX_PACKET_BYTES, NATIVE_PROTOCOL, PacketPath};
 use connection::Connection;
 use endpoint::Endpoint;
@@ -66,6 +68,11 @@ impl<M: Machine> Host<M> {
     pub fn prefetch(&self) {
         self.endpoint.prefetch();
         self.machine.prefetch();
+    }
+
+    /// Names the addresses from which other relays dial. Their paths are probed for jumbo frames.
+    pub fn set_relays(&mut self, addresses: impl IntoIterator<Item = SocketAddr>) {
+        self.endpoint.relays = addresses.into_iter().collect();
     }
 
     /// Takes in one packet.

@@ -12,8 +12,9 @@ use super::fastpath::{FastPath, HandshakeResult, short_packet_start};
 use crate::clock;
 use crate::packet::{Burst, Sink};
 
-/// As many full packets as one system call takes.
-const BURST_PACKETS: usize = 65_000 / MAX_PACKET_BYTES as usize;
+/// The most that one system call sends with segmentation offload: in bytes, and in packets.
+const BURST_BYTES: usize = 65_000;
+const BURST_PACKETS: usize = BURST_BYTES / MAX_PACKET_BYTES as usize;
 /// What every path carries.
 const MIN_PACKET_BYTES: usize = 1200;
 
@@ -26,8 +27,9 @@ pub(super) struct Draft {
 }
 
 impl Draft {
-    pub fn is_full(&self) -> bool {
-        self.sizes.len() >= BURST_PACKETS
+    /// Whether one more packet of `mtu` bytes might not fit one system call.
+    pub fn is_full(&self, mtu: usize) -> bool {
+        self.sizes.len() >= BURST_PACKETS || self.bytes.len() + mtu > BURST_BYTES
     }
 
     /// Moves the datagrams to quinn's queue. Any that it cannot take are lost, as on a full link.
@@ -51,12 +53,22 @@ pub(super) struct Path {
     may_move: bool,
     /// The most bytes that a DATAGRAM frame can hold.
     pub capacity: usize,
+    /// The largest UDP payload that the path is known to take.
+    pub mtu: usize,
 }
 
 impl Path {
     pub fn new(quic: &quinn_proto::Connection, kind: PacketPath) -> Self {
         let (peer, local_ip) = (quic.remote_address(), quic.local_ip());
-        Self { kind, fast: None, peer, local_ip, may_move: quic.side().is_server(), capacity: 0 }
+        Self {
+            kind,
+            fast: None,
+            peer,
+            local_ip,
+            may_move: quic.side().is_server(),
+            capacity: 0,
+            mtu: MIN_PACKET_BYTES,
+        }
     }
 
     /// Whether quinn would listen to this address. What it would drop must not be acknowledged.
@@ -67,6 +79,7 @@ impl Path {
     /// Refreshes the copy of quinn's state. During the handshake, returns what ALPN has agreed.
     pub fn follow(&mut self, quic: &mut quinn_proto::Connection) -> Option<Vec<u8>> {
         self.peer = quic.remote_address();
+        self.mtu = quic.current_mtu().into();
         self.capacity = quic.datagrams().max_size().unwrap_or(0);
         match self.kind {
             PacketPath::Fast if self.fast.is_none() => {
@@ -89,7 +102,8 @@ impl Path {
         buffer: &mut Vec<u8>,
         sink: Sink<'_>,
     ) {
-        while let Some(transmit) = quic.poll_transmit(clock::instant(now), BURST_PACKETS, buffer) {
+        let packets = BURST_PACKETS.min(BURST_BYTES / self.mtu);
+        while let Some(transmit) = quic.poll_transmit(clock::instant(now), packets, buffer) {
             let (to, local_ip) = (transmit.destination, transmit.src_ip);
             let packet_bytes = transmit.segment_size.unwrap_or(transmit.size);
             if self.kind == PacketPath::Quinn || self.seal_for_quinn(buffer, packet_bytes, to) {

@@ -9,9 +9,8 @@ use quinn_proto::{ReadError, Side, StreamId};
 /// The longest first message, token included. It is also the receive window until that is accepted.
 pub(super) const MAX_HELLO_BYTES: u32 = 16 << 10;
 
-/// Messages are handed to quinn in chunks of about this size. For every packet that it sends, quinn
-/// walks all unacknowledged chunks, so many small ones cost more than copying does.
-const CHUNK_BYTES: usize = 128 << 10;
+/// Enough for all of a piece but its payload.
+const HEAD_BYTES: usize = 40;
 
 /// What a peer is allowed on its stream.
 #[derive(Clone, Copy, Default)]
@@ -50,9 +49,8 @@ pub(super) struct Stream {
     pub ended: bool,
     /// Whether a message was ever queued.
     pub used: bool,
-    /// The chunks that quinn has yet to take, the one that is being filled, and the size of all.
+    /// What quinn has yet to take, and its size. Recorded units are shared with quinn, not copied.
     unsent: VecDeque<Bytes>,
-    filling: Vec<u8>,
     unsent_bytes: usize,
     has_new_messages: bool,
     pub limits: StreamLimits,
@@ -66,21 +64,18 @@ impl Stream {
     }
 
     pub fn queue(&mut self, message: &Message) -> Result<(), Malformed> {
-        let start = self.filling.len();
-        message.encode(&mut self.filling);
-        let unsent_bytes = self.unsent_bytes + self.filling.len() - start;
+        let mut head = Vec::with_capacity(HEAD_BYTES);
+        let payload = message.encode_head(&mut head);
+        let unsent_bytes = self.unsent_bytes + head.len() + payload.len();
         if unsent_bytes > self.limits.unsent_bytes {
-            self.filling.truncate(start);
             return Err(Malformed("reading: messages are piling up"));
         }
         self.unsent_bytes = unsent_bytes;
-        (self.used, self.has_new_messages) = (true, true);
-        if self.filling.len() >= CHUNK_BYTES {
-            // More is likely to follow. The spare half takes the message that fills the next chunk.
-            let full =
-                std::mem::replace(&mut self.filling, Vec::with_capacity(CHUNK_BYTES * 3 / 2));
-            self.unsent.push_back(full.into());
+        self.unsent.push_back(head.into());
+        if !payload.is_empty() {
+            self.unsent.push_back(payload);
         }
+        (self.used, self.has_new_messages) = (true, true);
         Ok(())
     }
 
@@ -93,10 +88,6 @@ impl Stream {
     pub fn write(&mut self, quic: &mut quinn_proto::Connection, last: bool) {
         let Some(id) = self.id else { return };
         self.has_new_messages = false;
-        let filling = std::mem::take(&mut self.filling);
-        if !filling.is_empty() {
-            self.unsent.push_back(filling.into());
-        }
         // quinn says when there is room again only after it has refused a write outright.
         while !self.unsent.is_empty()
             && let Ok(written) = quic.send_stream(id).write_chunks(self.unsent.as_mut_slices().0)

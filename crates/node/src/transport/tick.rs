@@ -347,10 +347,11 @@ impl Net for Tick<'_> {
     }
 
     fn send_datagram(&mut self, conn: ConnId, datagram: Datagram<'_>) {
-        let Some((slot, _)) = self.endpoint.find(conn) else {
+        let Some((slot, connection)) = self.endpoint.find(conn) else {
             return self.endpoint.tunnels.get(&conn).map_or((), |to| to.send_datagram(&datagram));
         };
-        let starts_burst = self.drafting != Some(slot) || self.scratch.draft.is_full();
+        let starts_burst =
+            self.drafting != Some(slot) || self.scratch.draft.is_full(connection.path.mtu);
         if starts_burst {
             self.send_draft();
         }

@@ -251,3 +251,35 @@ fn packets_that_arrive_together_lose_and_repeat_nothing_of_a_stream() {
     assert!(world.largest_join >= 10, "at most {} packets came together", world.largest_join);
     assert!(world.probe(SERVER).messages == messages);
 }
+
+#[test]
+fn only_listed_relays_get_jumbo_frames_and_only_on_paths_that_carry_them() {
+    let cases = [(true, 9000, 8800..8952), (true, 1472, 1380..1472), (false, 9000, 1400..1452)];
+    for (is_listed, path_bytes, expected) in cases {
+        let mut world = World::new(PATH, Identity::self_signed(), "127.0.0.1:1");
+        world.loses = Box::new(move |_, packet| packet.len() > path_bytes);
+        let down = world.dial_as_relay(is_listed);
+        let size = world.act(SERVER, |net| net.max_datagram(down));
+        assert!(expected.contains(&size), "{size} bytes on a path of {path_bytes}");
+        world.burst(SERVER, down, 100);
+        world.run(SECOND);
+        assert_eq!(world.probe(CLIENT).datagrams, 100);
+    }
+}
+
+#[test]
+fn a_path_between_relays_that_loses_its_jumbo_frames_loses_a_quarter_of_a_second() {
+    let mut world = World::new(PATH, Identity::self_signed(), "127.0.0.1:1");
+    let down = world.dial_as_relay(true);
+    let up = world.probe(CLIENT).opened[0];
+    stream(&mut world, up, down, 60);
+    world.loses = Box::new(|_, packet| packet.len() > 1472);
+    for _ in 0..1200 {
+        stream(&mut world, up, down, 1);
+        // A trunk that gets no feedback sends small probes.
+        world.act(SERVER, |net| net.send_datagram(down, datagram(20)));
+    }
+    world.run(SECOND);
+    let missed = 1260 * 16 + 1200 - world.probe(CLIENT).datagrams;
+    assert!((1..=15 * 16).contains(&missed), "{missed} missed");
+}

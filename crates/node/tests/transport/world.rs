@@ -103,6 +103,17 @@ impl World {
         (client, self.act(client, |net| net.dial(server)))
     }
 
+    /// Adds a second relay that dials the server, and returns the server's end of that connection.
+    pub fn dial_as_relay(&mut self, is_listed: bool) -> ConnId {
+        let config = self.path.server(Identity::self_signed(), Trust::loopback());
+        let relay = self.add(&config, "127.0.0.1:3");
+        let (server, address) = (self.peers[SERVER].address, self.peers[relay].address);
+        self.peers[SERVER].host.set_relays(is_listed.then_some(address));
+        self.act(relay, |net| net.dial(server));
+        self.run(SECOND * 5.0);
+        self.probe(SERVER).opened[0]
+    }
+
     pub fn probe(&self, peer: usize) -> &Probe {
         self.peers[peer].host.machine()
     }

@@ -386,14 +386,21 @@ impl Message {
 
     /// Appends its length, as four bytes in network order, and its JSON.
     pub fn encode(&self, out: &mut Vec<u8>) {
+        let payload = self.encode_head(out);
+        out.extend_from_slice(&payload);
+    }
+
+    /// As [`Self::encode`], but returns a piece's payload, which must follow, without copying it.
+    pub fn encode_head(&self, out: &mut Vec<u8>) -> bytes::Bytes {
         if let Self::Piece(piece) = self {
             let len = 1 + piece.encoded_len() as u32;
             out.extend(len.to_be_bytes().into_iter().chain([PIECE]));
-            return piece.encode(out);
+            return piece.encode_head(out);
         }
         let json = serde_json::to_vec(self).expect("messages have only string keys");
         out.extend_from_slice(&(json.len() as u32).to_be_bytes());
         out.extend_from_slice(&json);
+        bytes::Bytes::new()
     }
 
     /// Reads the message that starts `bytes`, with how many it took. None until all have come.

@@ -94,10 +94,11 @@ impl Piece {
         Header::BYTES + size_of::<u32>() + self.len as usize
     }
 
-    pub(super) fn encode(&self, out: &mut Vec<u8>) {
+    /// Appends all of it but the unit's bytes, which it returns.
+    pub(super) fn encode_head(&self, out: &mut Vec<u8>) -> Bytes {
         self.header.encode(out);
         out.put_u32(self.offset);
-        out.put_slice(&self.bytes);
+        self.bytes.clone()
     }
 
     pub(super) fn decode(mut bytes: &[u8]) -> Result<Self, Malformed> {
