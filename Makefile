@@ -17,7 +17,7 @@ NEXTEST := $(if $(shell command -v cargo-nextest),,target/tools/bin/cargo-nextes
 export PATH := $(PATH):$(abspath target/tools/bin)
 
 .DELETE_ON_ERROR:
-.PHONY: build serve measure-latency page demo measure-browser measure-delay measure-devices measure-outages measure-snapshot measure-voice test check lint style test-binaries test-rust test-web tools s3-server
+.PHONY: build microbench serve measure-latency page demo measure-browser measure-delay measure-devices measure-outages measure-snapshot measure-voice test check lint style test-binaries test-rust test-web tools s3-server
 
 ## The binary, with the viewer's page inside it.
 build: tools web/dist/index.html
@@ -66,6 +66,10 @@ measure-voice: build
 measure-latency: build
 	scripts/need.sh chromium:chromium ffmpeg:ffmpeg ip:iproute2
 	PANORELAY=$(abspath $(PANORELAY)) npm --prefix web run latency
+
+## Micro-benchmarks of the planner and of both packet paths.
+microbench: tools
+	cargo bench --locked -p panorelay-relay -p panorelay-node --bench planner --bench packets
 
 ## Formatting, lints and all tests: exactly what CI runs.
 test:

@@ -22,7 +22,10 @@ const SCRUB_RATE: Rate = Rate::mbps(400.0);
 /// A store and its threads. Dropping it ends them, once they have done what they were given.
 pub(super) struct Disk {
     // The queues need no limit of their own: the recorder bounds what it has under way.
-    writes: Sender<DiskRequest>,
+    writes: Sender<Vec<DiskRequest>>,
+    /// Frames to be written. They go with the next other request, such as their sync, because waking the
+    /// writer for each costs more than it saves.
+    batch: Vec<DiskRequest>,
     reads: Sender<(Key, Frame)>,
     _threads: Threads,
 }
@@ -47,7 +50,7 @@ impl Disk {
         let writer = Builder::new().name("disk-write".into());
         let Some(store) = store else {
             let writer = writer.spawn(move || refuse(&to_write, tell))?;
-            return Ok(Self { writes, reads, _threads: Threads(vec![writer]) });
+            return Ok(Self { writes, batch: Vec::new(), reads, _threads: Threads(vec![writer]) });
         };
         let (loaded, alive) = crossbeam_channel::bounded(1);
         let reader = Builder::new().name("disk-read".into()).spawn({
@@ -59,27 +62,36 @@ impl Disk {
             move || scrub(&index, &alive, tell)
         })?;
         let writer = writer.spawn(move || write(store, &to_write, &loaded, tell))?;
-        Ok(Self { writes, reads, _threads: Threads(vec![writer, reader, scrubber]) })
+        Ok(Self {
+            writes,
+            batch: Vec::new(),
+            reads,
+            _threads: Threads(vec![writer, reader, scrubber]),
+        })
     }
 
     /// Never waits. If a thread has died, nothing more is confirmed, which is safe.
-    pub fn ask(&self, request: DiskRequest) {
+    pub fn ask(&mut self, request: DiskRequest) {
         match request {
             DiskRequest::Read(key, frame) => drop(self.reads.send((key, frame))),
-            request => drop(self.writes.send(request)),
+            DiskRequest::Write(..) => self.batch.push(request),
+            _ => {
+                self.batch.push(request);
+                self.writes.send(std::mem::take(&mut self.batch)).ok();
+            }
         }
     }
 }
 
 fn write(
     mut store: Store,
-    requests: &Receiver<DiskRequest>,
+    requests: &Receiver<Vec<DiskRequest>>,
     loaded: &Sender<()>,
     tell: impl Fn(DiskEvent),
 ) {
     tell(DiskEvent::Loaded(store.load()));
     loaded.send(()).ok();
-    for request in requests {
+    for request in requests.iter().flatten() {
         match request {
             DiskRequest::WriteManifest(manifest) => store.write_manifest(manifest),
             DiskRequest::Trim(manifest, frames) => store.trim(manifest, &frames),
@@ -96,9 +108,9 @@ fn write(
 }
 
 /// Stands in for the disk of a relay that was given none.
-fn refuse(requests: &Receiver<DiskRequest>, tell: impl Fn(DiskEvent)) {
+fn refuse(requests: &Receiver<Vec<DiskRequest>>, tell: impl Fn(DiskEvent)) {
     tell(DiskEvent::Loaded(Vec::new()));
-    for _ in requests.iter().filter(|request| matches!(request, DiskRequest::Sync)) {
+    for _ in requests.iter().flatten().filter(|request| matches!(request, DiskRequest::Sync)) {
         tell(DiskEvent::Synced(Err("the relay was started without --recordings".into())));
     }
 }

@@ -62,7 +62,7 @@ pub(crate) fn start(
     };
     let index = store.as_ref().map(Store::index);
     let archive = archive.map(|it| ArchiveService::start(it, index, tell)).transpose()?;
-    let disk = Disk::start(store, move |event| {
+    let mut disk = Disk::start(store, move |event| {
         events.send(event).ok();
         handle.act(|_, _, _| ()).ok();
     })?;
