@@ -8,7 +8,7 @@ use quinn_proto::{
     AckFrequencyConfig, ClientConfig, MtuDiscoveryConfig, ServerConfig, TransportConfig,
 };
 
-use super::fastpath::KeyExporting;
+use super::fastpath::{KeyExporting, SecretLog};
 use super::open_window::OpenWindow;
 use super::params::params;
 use super::stream::{MAX_HELLO_BYTES, StreamLimits};
@@ -105,6 +105,9 @@ impl PacketPath {
         let mut tls = trust.client_config();
         tls.alpn_protocols = vec![NATIVE_PROTOCOL.into()];
         tls.resumption = rustls::client::Resumption::disabled();
+        if self == Self::Fast {
+            tls.key_log = Arc::new(SecretLog);
+        }
         let tls = Arc::new(QuicClientConfig::try_from(tls).expect("the provider has AES-128-GCM"));
         let mut client = match self {
             Self::Fast => ClientConfig::new(Arc::new(KeyExporting(tls))),
@@ -126,6 +129,9 @@ impl PacketPath {
         let mut tls = identity.server_config();
         tls.alpn_protocols = vec![NATIVE_PROTOCOL.into(), BROWSER_PROTOCOL.into()];
         tls.send_tls13_tickets = 0;
+        if self == Self::Fast {
+            tls.key_log = Arc::new(SecretLog);
+        }
         let tls = Arc::new(QuicServerConfig::try_from(tls).expect("the provider has AES-128-GCM"));
         let mut server = match self {
             Self::Fast => ServerConfig::with_crypto(Arc::new(KeyExporting(tls))),

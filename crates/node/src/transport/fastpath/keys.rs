@@ -1,16 +1,11 @@
 //! Sealing and opening packets with short headers, and changing keys: RFC 9001, sections 5 and 6.
 
-use bytes::BytesMut;
 use panorelay_proto::prefetch::prefetch;
 use panorelay_proto::wire::Malformed;
-use quinn_proto::crypto::{self, HeaderKey, KeyPair, PacketKey};
 
+use super::cipher::{HeaderKey, NUMBER_BYTES, PacketKey, Secret, TAG_BYTES};
 use crate::transport::ids::ID_BYTES;
 
-/// The size of an AEAD tag, and of the sample that protects a header, in every cipher of QUIC's.
-pub const TAG_BYTES: usize = 16;
-/// The most that a packet number takes. The sample begins this far after the number does.
-pub const NUMBER_BYTES: usize = 4;
 /// The first byte of our packets, but for the key phase. Our numbers always take the most room, so
 /// that any run of losses leaves them unambiguous.
 pub const SHORT_HEADER: u8 = 0x40 | (NUMBER_BYTES as u8 - 1);
@@ -29,19 +24,39 @@ const EXHAUSTED_KEY_PACKETS: u64 = MAX_KEY_PACKETS / 4 * 3;
 /// ChaCha20-Poly1305 withstands this many forgeries, and AES-GCM more.
 const MAX_FORGERIES: u64 = 1 << 36;
 
-/// Derives the packet keys of the next generation: RFC 9001, section 6.1.
-pub type KeySchedule = Box<dyn FnMut() -> KeyPair<Box<dyn PacketKey>> + Send>;
+/// The present keys of one direction, in one block.
+struct Direction {
+    header: HeaderKey,
+    packet: PacketKey,
+}
 
-/// A connection's 1-RTT keys, and the packet numbers that it sends.
+impl Direction {
+    fn new(secret: &Secret) -> Box<Self> {
+        Box::new(Self { header: secret.header_key(), packet: secret.packet_key() })
+    }
+}
+
+/// What is needed only around a change of keys.
+struct Generations {
+    /// The peer's last key, for packets that were overtaken.
+    previous: Option<PacketKey>,
+    /// Made beforehand, or the time that a forgery takes would give its key phase away.
+    next: PacketKey,
+    /// The next generation's: ours, and the peer's.
+    secrets: [Secret; 2],
+}
+
+impl Generations {
+    fn after(secrets: &[Secret; 2], previous: Option<PacketKey>) -> Self {
+        let secrets = secrets.each_ref().map(Secret::next);
+        Self { previous, next: secrets[1].packet_key(), secrets }
+    }
+}
+
 pub struct Keys {
-    header: KeyPair<Box<dyn HeaderKey>>,
-    packet: KeyPair<Box<dyn PacketKey>>,
-    /// The peer's last key, for packets that were reordered across a key update.
-    previous: Option<Box<dyn PacketKey>>,
-    /// The next keys. They are made beforehand, or the time that a forgery takes would give its key
-    /// phase away (RFC 9001, section 6.3).
-    next: KeyPair<Box<dyn PacketKey>>,
-    schedule: KeySchedule,
+    local: Box<Direction>,
+    remote: Box<Direction>,
+    others: Box<Generations>,
     phase: u8,
     /// The first number that came under the current key.
     first_received: Option<u64>,
@@ -53,13 +68,12 @@ pub struct Keys {
 }
 
 impl Keys {
-    pub fn new(first: crypto::Keys, mut schedule: KeySchedule) -> Self {
+    /// Takes the first generation's secrets: ours, and the peer's.
+    pub fn new(secrets: &[Secret; 2]) -> Self {
         Self {
-            header: first.header,
-            packet: first.packet,
-            previous: None,
-            next: schedule(),
-            schedule,
+            local: Direction::new(&secrets[0]),
+            remote: Direction::new(&secrets[1]),
+            others: Box::new(Generations::after(secrets, None)),
             phase: 0,
             first_received: None,
             first_sealed: 0,
@@ -70,13 +84,11 @@ impl Keys {
     }
 
     pub fn prefetch_for_opening(&self) {
-        prefetch(&*self.header.remote);
-        prefetch(&*self.packet.remote);
+        prefetch(&*self.remote);
     }
 
     pub fn prefetch_for_sealing(&self) {
-        prefetch(&*self.header.local);
-        prefetch(&*self.packet.local);
+        prefetch(&*self.local);
     }
 
     pub fn next_number(&self) -> u64 {
@@ -107,8 +119,8 @@ impl Keys {
         let header_bytes = number_at + NUMBER_BYTES;
         packet[0] = SHORT_HEADER | self.phase;
         packet[number_at..header_bytes].copy_from_slice(&(number as u32).to_be_bytes());
-        self.packet.local.encrypt(number, packet, header_bytes);
-        self.header.local.encrypt(number_at, packet);
+        self.local.packet.seal(number, packet, header_bytes);
+        self.local.header.protect(packet, number_at);
     }
 
     /// Decrypts a packet's frames into `payload`, and gives its number if it is genuine.
@@ -116,7 +128,7 @@ impl Keys {
         &mut self,
         packet: &[u8],
         expected: u64,
-        payload: &mut BytesMut,
+        payload: &mut Vec<u8>,
     ) -> Result<Option<u64>, Malformed> {
         let Some((first_byte, number)) = self.decrypt(packet, expected, payload) else {
             self.forgeries += 1;
@@ -134,24 +146,24 @@ impl Keys {
         &mut self,
         packet: &[u8],
         expected: u64,
-        payload: &mut BytesMut,
+        payload: &mut Vec<u8>,
     ) -> Option<(u8, u64)> {
         const NUMBER_AT: usize = 1 + ID_BYTES;
         let mut head: [u8; NUMBER_AT + NUMBER_BYTES + TAG_BYTES] = *packet.first_chunk()?;
-        self.header.remote.decrypt(NUMBER_AT, &mut head);
+        self.remote.header.unprotect(&mut head, NUMBER_AT);
         let header = &head[..=NUMBER_AT + usize::from(head[0] & 0x03)];
         let number = expand(&header[NUMBER_AT..], expected);
         payload.clear();
         payload.extend_from_slice(&packet[header.len()..]);
 
         if head[0] & KEY_PHASE == self.phase {
-            self.packet.remote.decrypt(number, header, payload).ok()?;
-        } else if let Some(previous) = &self.previous
+            self.remote.packet.open(number, header, payload)?;
+        } else if let Some(previous) = &self.others.previous
             && self.first_received.is_none_or(|first| number < first)
         {
-            return previous.decrypt(number, header, payload).ok().map(|()| (head[0], number));
+            return previous.open(number, header, payload).map(|()| (head[0], number));
         } else {
-            self.next.remote.decrypt(number, header, payload).ok()?;
+            self.others.next.open(number, header, payload)?;
             self.change();
         }
         self.first_received.get_or_insert(number);
@@ -159,8 +171,10 @@ impl Keys {
     }
 
     fn change(&mut self) {
-        let current = std::mem::replace(&mut self.next, (self.schedule)());
-        self.previous = Some(std::mem::replace(&mut self.packet, current).remote);
+        let secrets = &self.others.secrets;
+        self.local.packet = secrets[0].packet_key();
+        let previous = std::mem::replace(&mut self.remote.packet, secrets[1].packet_key());
+        *self.others = Generations::after(secrets, Some(previous));
         (self.phase, self.first_received) = (self.phase ^ KEY_PHASE, None);
         (self.first_sealed, self.change_after) = (self.next_number, MAX_KEY_PACKETS / 2);
     }

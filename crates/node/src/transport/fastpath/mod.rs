@@ -7,11 +7,13 @@
 
 mod acks;
 mod black_hole;
-
+mod cipher;
 mod frames;
 mod keys;
 mod session;
 mod stream_run;
+#[cfg(test)]
+mod tests;
 
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -19,15 +21,15 @@ use std::ops::Range;
 use acks::{DATAGRAM_ACK_DELAY, QuinnPackets, Received};
 use black_hole::BlackHoleDetector;
 use bytes::BytesMut;
-
+use cipher::{NUMBER_BYTES, TAG_BYTES};
 pub(super) use frames::short_packet_start;
 use frames::{Frame, Frames, StreamFrame};
-use keys::{KEY_PHASE, Keys, NUMBER_BYTES, SHORT_HEADER, TAG_BYTES};
+use keys::{KEY_PHASE, Keys, SHORT_HEADER};
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, Malformed};
 use quinn_proto::ConnectionId;
 use session::{Handover, INNER_TRAILER, Trailer};
-pub(super) use session::{HandshakeResult, KeyExporting};
+pub(super) use session::{HandshakeResult, KeyExporting, SecretLog};
 pub(super) use stream_run::StreamRun;
 
 use super::ids::ID_BYTES;
@@ -39,7 +41,7 @@ const DATAGRAM_HEADER: [u8; 3] = [frames::DATAGRAM, 0, 0];
 #[derive(Default)]
 pub(super) struct Opened {
     /// Its frames.
-    pub payload: BytesMut,
+    pub payload: Vec<u8>,
     /// Where in those its datagrams are.
     pub datagrams: Vec<Range<usize>>,
     /// Its other frames, as quinn should see them.

@@ -2,11 +2,12 @@
 //! stand-ins that encrypt nothing.
 
 use std::any::Any;
-
+use std::cell::RefCell;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex};
 
+use aws_lc_rs::constant_time::verify_slices_are_equal;
 use bytes::BytesMut;
 use quinn_proto::crypto::rustls::{HandshakeData, QuicClientConfig, QuicServerConfig};
 use quinn_proto::crypto::{
@@ -15,9 +16,11 @@ use quinn_proto::crypto::{
 };
 use quinn_proto::transport_parameters::TransportParameters;
 use quinn_proto::{ConnectError, ConnectionId, Side, TransportError};
+use zeroize::Zeroizing;
 
 use super::acks::MAX_ACK_DELAY_MS;
-use super::keys::{Keys, NUMBER_BYTES, TAG_BYTES};
+use super::cipher::{NUMBER_BYTES, SUITES, Secret, TAG_BYTES};
+use super::keys::Keys;
 
 /// The room after an inner packet: enough for the real tag, and for its number to grow.
 const TRAILER_BYTES: usize = TAG_BYTES + NUMBER_BYTES - 1;
@@ -118,47 +121,82 @@ impl HandshakeResult {
     }
 }
 
+thread_local! {
+    /// The client's and the server's secret, while the session that made them reads its handshake.
+    static LOGGED: RefCell<Secrets> = RefCell::default();
+}
+
+type Secrets = [Option<Zeroizing<Vec<u8>>>; 2];
+
+/// How rustls tells a connection's secrets. They go to its session, and nowhere else.
+#[derive(Debug)]
+pub struct SecretLog;
+
+impl rustls::KeyLog for SecretLog {
+    fn log(&self, label: &str, _: &[u8], secret: &[u8]) {
+        let side = match label {
+            "CLIENT_TRAFFIC_SECRET_0" => Side::Client,
+            "SERVER_TRAFFIC_SECRET_0" => Side::Server,
+            _ => return,
+        };
+        LOGGED.with_borrow_mut(|logged| logged[side as usize] = Some(secret.to_vec().into()));
+    }
+}
+
 /// The session that quinn drives.
 struct KeyExportingSession {
-    /// The real session, which the fast path also asks for each key update.
-    tls: Arc<Mutex<Box<dyn Session>>>,
+    tls: Box<dyn Session>,
+    side: Side,
+    secrets: Secrets,
     /// TLS yields keys twice: for the handshake, then for the connection.
     has_handshake_keys: bool,
-    /// The connection's first keys, until the fast path takes them.
-    exported: Mutex<Option<crypto::Keys>>,
+    exported: Mutex<Option<Keys>>,
     null_key: NullKey,
 }
 
-/// Only the connection's own thread takes these locks, so none is ever contended or poisoned.
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
 impl KeyExportingSession {
-    fn around(tls: Box<dyn Session>) -> Box<dyn Session> {
-        let (tls, exported, null_key) =
-            (Arc::new(Mutex::new(tls)), Mutex::new(None), NullKey::default());
-        Box::new(Self { tls, has_handshake_keys: false, exported, null_key })
+    fn around(tls: Box<dyn Session>, side: Side) -> Box<dyn Session> {
+        let (secrets, exported, null_key) = Default::default();
+        Box::new(Self { tls, side, secrets, has_handshake_keys: false, exported, null_key })
     }
 
-    fn take_keys(&self) -> Option<Keys> {
-        let (first, tls) = (lock(&self.exported).take()?, self.tls.clone());
-        let schedule = move || lock(&tls).next_1rtt_keys().expect("TLS has made 1-RTT keys");
-        Some(Keys::new(first, Box::new(schedule)))
+    /// The fast path's keys, in the suite under which they seal as TLS's own key does. That both finds
+    /// the suite, which quinn does not tell, and proves the secrets to be this session's.
+    fn keys_like(&mut self, real: &dyn PacketKey) -> Option<Keys> {
+        /// No packet has this number, so its nonce is free.
+        const PROBE: u64 = u64::MAX;
+        let mut take = |side: Side| self.secrets[side as usize].take();
+        let bytes = [take(self.side)?, take(!self.side)?];
+        let mut expected = [0; TAG_BYTES];
+        real.encrypt(PROBE, &mut expected, 0);
+        SUITES.into_iter().find_map(|suite| {
+            let (secrets, mut tag) =
+                (bytes.each_ref().map(|it| Secret::new(it, suite)), [0; TAG_BYTES]);
+            secrets[0].packet_key().seal(PROBE, &mut tag, 0);
+            verify_slices_are_equal(&tag, &expected).ok().map(|()| Keys::new(&secrets))
+        })
     }
 }
 
 impl Session for KeyExportingSession {
     fn read_handshake(&mut self, bytes: &[u8]) -> Result<bool, TransportError> {
-        lock(&self.tls).read_handshake(bytes)
+        let result = self.tls.read_handshake(bytes);
+        for (secret, logged) in self.secrets.iter_mut().zip(LOGGED.take()) {
+            *secret = logged.or(secret.take());
+        }
+        result
     }
 
     fn write_handshake(&mut self, out: &mut Vec<u8>) -> Option<crypto::Keys> {
-        let keys = lock(&self.tls).write_handshake(out)?;
+        let keys = self.tls.write_handshake(out)?;
         if !std::mem::replace(&mut self.has_handshake_keys, true) {
             return Some(keys);
         }
-        self.exported = Mutex::new(Some(keys));
+        let Some(exported) = self.keys_like(&*keys.packet.local) else {
+            tracing::error!("no keys for the fast path: run with --set transport.fast_path=false");
+            return None;
+        };
+        self.exported = Mutex::new(Some(exported));
         Some(crypto::Keys {
             header: self.null_key.header_keys(),
             packet: self.null_key.packet_keys(),
@@ -170,10 +208,11 @@ impl Session for KeyExportingSession {
     }
 
     fn handshake_data(&self) -> Option<Box<dyn Any>> {
-        let data = lock(&self.tls).handshake_data();
-        let protocol = data.and_then(|data| data.downcast::<HandshakeData>().ok()?.protocol);
-        let (keys, handover) = (self.take_keys(), self.null_key.0.clone());
-        Some(Box::new(HandshakeResult { protocol, keys, handover }))
+        let data = self.tls.handshake_data();
+        let data = data.and_then(|data| data.downcast::<HandshakeData>().ok());
+        let keys = self.exported.lock().ok()?.take();
+        let protocol = data.and_then(|data| data.protocol);
+        Some(Box::new(HandshakeResult { protocol, keys, handover: self.null_key.0.clone() }))
     }
 
     fn early_crypto(&self) -> Option<(Box<dyn HeaderKey>, Box<dyn PacketKey>)> {
@@ -181,27 +220,27 @@ impl Session for KeyExportingSession {
     }
 
     fn early_data_accepted(&self) -> Option<bool> {
-        lock(&self.tls).early_data_accepted()
+        self.tls.early_data_accepted()
     }
 
     fn initial_keys(&self, id: &ConnectionId, side: Side) -> crypto::Keys {
-        lock(&self.tls).initial_keys(id, side)
+        self.tls.initial_keys(id, side)
     }
 
     fn peer_identity(&self) -> Option<Box<dyn Any>> {
-        lock(&self.tls).peer_identity()
+        self.tls.peer_identity()
     }
 
     fn is_handshaking(&self) -> bool {
-        lock(&self.tls).is_handshaking()
+        self.tls.is_handshaking()
     }
 
     fn transport_parameters(&self) -> Result<Option<TransportParameters>, TransportError> {
-        lock(&self.tls).transport_parameters()
+        self.tls.transport_parameters()
     }
 
     fn is_valid_retry(&self, id: &ConnectionId, header: &[u8], payload: &[u8]) -> bool {
-        lock(&self.tls).is_valid_retry(id, header, payload)
+        self.tls.is_valid_retry(id, header, payload)
     }
 
     fn export_keying_material(
@@ -210,7 +249,7 @@ impl Session for KeyExportingSession {
         label: &[u8],
         context: &[u8],
     ) -> Result<(), ExportKeyingMaterialError> {
-        lock(&self.tls).export_keying_material(out, label, context)
+        self.tls.export_keying_material(out, label, context)
     }
 }
 
@@ -236,7 +275,7 @@ impl crypto::ClientConfig for KeyExporting<QuicClientConfig> {
         self.0
             .clone()
             .start_session(version, name, &with_ack_delay(params))
-            .map(KeyExportingSession::around)
+            .map(|tls| KeyExportingSession::around(tls, Side::Client))
     }
 }
 
@@ -246,7 +285,10 @@ impl crypto::ServerConfig for KeyExporting<QuicServerConfig> {
         version: u32,
         params: &TransportParameters,
     ) -> Box<dyn Session> {
-        KeyExportingSession::around(self.0.clone().start_session(version, &with_ack_delay(params)))
+        KeyExportingSession::around(
+            self.0.clone().start_session(version, &with_ack_delay(params)),
+            Side::Server,
+        )
     }
 
     fn initial_keys(
