@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
-# Usage: cost.sh TRACES [KEY=VALUE]...
-# Runs scenarios/capacity.toml with some of its keys changed, and prints what the relays cost.
+# Usage: [SCENARIO=NAME] cost.sh TRACES [KEY=VALUE]... [-- ARGUMENTS OF BENCH]
+# Runs scenarios/NAME.toml (capacity by default) with some of its keys changed, and prints what the
+# relays cost. Recordings go to $TMPDIR.
 set -euo pipefail
 root=$(dirname "$0")/..
 traces=$1
@@ -8,16 +9,17 @@ shift
 out=$(mktemp -d)
 trap 'rm -rf "$out"' EXIT
 
-cp "$root/scenarios/capacity.toml" "$out/scenario.toml"
-for change in "$@"; do
+cp "$root/scenarios/${SCENARIO:-capacity}.toml" "$out/scenario.toml"
+while change=${1:-} && shift && [ "$change" != -- ]; do
   grep -q "^${change%%=*} = " "$out/scenario.toml" || { echo "no key ${change%%=*}" >&2; exit 2; }
   sed -i "s|^${change%%=*} = .*|${change%%=*} = ${change#*=}|" "$out/scenario.toml"
 done
 # A run that is void or breaks a promise still has a report, which says so.
 "${PANORELAY:-$root/target/release/panorelay}" bench "$out/scenario.toml" \
-  --traces "$traces" --out "$out" >/dev/null || true
+  --traces "$traces" --out "$out" "$@" >/dev/null || true
 node -e '
-  const { cost, gaze, turns, violations, void: isVoid } = require(process.argv[1]);
+  const { cost, gaze, guards, turns, violations, void: isVoid } = require(process.argv[1]);
+  const failed = Object.entries(guards).filter(([, guard]) => !guard.ok);
   console.log([
     `${cost.gbit_per_core.toFixed(2)} Gbit/s a core`,
     `${cost.viewers_per_core.toFixed(0)} viewers a core`,
@@ -26,5 +28,6 @@ node -e '
     `gaze lag ${gaze.lag_p99_ms} ms`,
     `${(100 * turns.all.within_150ms).toFixed(1)}% of turns`,
     `${Object.values(violations).reduce((sum, count) => sum + count)} violations`,
+    ...failed.map(([name, guard]) => `FAILED ${name} (${guard.value.toPrecision(3)})`),
   ].join(", ") + (isVoid ? ", VOID" : ""));
 ' "$out/report.json"
