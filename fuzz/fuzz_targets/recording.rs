@@ -2,9 +2,12 @@
 //! after their checksums are made.
 #![no_main]
 
+#[path = "../../crates/node/src/recording/crc.rs"]
+mod crc;
 #[allow(dead_code, reason = "only its reading half is fuzzed")]
 #[path = "../../crates/node/src/recording/log.rs"]
 mod log;
+#[allow(dead_code, reason = "the archive alone copies records")]
 #[path = "../../crates/node/src/recording/record.rs"]
 mod record;
 
@@ -48,7 +51,7 @@ impl Piece {
                 })
             });
         let mut head = Vec::new();
-        record::write_parts(&mut head, &record.encode(self.synced_bytes.into())).unwrap();
+        record::write_records(&mut head, &[record.encode(self.synced_bytes.into())]).unwrap();
         let mut body = head.split_off(HEAD_BYTES);
         self.before.iter().for_each(|splice| splice.apply(&mut body));
         head[8..12].copy_from_slice(&(body.len() as u32).to_be_bytes());

@@ -51,8 +51,7 @@ mod tests {
 
     #[test]
     fn it_agrees_with_the_checksum_of_the_whole() {
-        let mut bytes = vec![0; (1 << 24) + 999];
-        fastrand::Rng::with_seed(1).fill(&mut bytes);
+        let bytes: Vec<u8> = (0..(1 << 24) + 999).map(|at| (at % 251) as u8).collect();
         for second_bytes in [0, 1, 31, 256, 7001, 70_001, (1 << 24) + 3] {
             let (first, second) = bytes[..second_bytes + 500].split_at(500);
             let combined = combine(checksum(first), checksum(second), second_bytes as u32);

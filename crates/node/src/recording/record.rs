@@ -6,7 +6,6 @@ use std::io::{self, IoSlice, Write};
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
-
 use panorelay_proto::recording::{Manifest, RecordedFrame};
 use panorelay_proto::unit::{Frame, Header, Unit, checksum};
 
