@@ -278,7 +278,11 @@ impl TrackBuffer {
         let is_keyframe = |frame| self.get(frame).is_some_and(|held| held.back == 0);
         // Looking at a few frames is enough, as this runs for every unit that arrives.
         let recent = oldest_shown.saturating_sub(3)..=oldest_shown;
-        let keyframe = recent.rev().find(|&frame| is_keyframe(frame)).unwrap_or(0);
+        // Those frames have left the CPU's cache, so they are not read unless one may be a keyframe.
+        let [last, before] = self.keyframes;
+        let may_have_keyframe = recent.contains(&last) || before >= *recent.start();
+        let keyframe =
+            recent.rev().find(|&frame| may_have_keyframe && is_keyframe(frame)).unwrap_or(0);
         self.floor = self.floor.max(keyframe);
         let keep_from = keyframe.max(incoming.saturating_sub(MAX_FRAMES - 1));
         let surplus = (keep_from.saturating_sub(self.first) as usize).min(self.units.len());
