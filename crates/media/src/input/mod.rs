@@ -7,6 +7,7 @@ mod mpegts;
 mod probe;
 mod push;
 
+use std::io::ErrorKind;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
@@ -147,14 +148,14 @@ impl Input {
         let mut reader = match Reader::new(ours.try_clone()?) {
             Ok(Some(reader)) => reader,
             Ok(None) => return Err(refusal(name, ffmpeg.wait())),
-            Err(_) => return Err(Error::Stalled(patience)),
+            Err(error) => return Err(stall_or(error, patience)),
         };
         let streams = reader.streams;
         check_shape(streams.size, streams.fps)?;
         let frame = match reader.next(|| Picture::new(streams.size)) {
             Ok(Some(frame)) => frame,
             Ok(None) => return Err(refusal(name, ffmpeg.wait())),
-            Err(_) => return Err(Error::Stalled(patience)),
+            Err(error) => return Err(stall_or(error, patience)),
         };
         ours.set_read_timeout(None)?;
 
@@ -297,6 +298,17 @@ fn conceal(name: &str, words: &str) -> String {
     words.replace(&format!("{name}: "), "").replace(name, "the input")
 }
 
+/// Why ffmpeg's first output could not be read. Only a timeout means that the input has stalled.
+fn stall_or(error: Error, patience: Duration) -> Error {
+    match error {
+        Error::Io(error) => match error.kind() {
+            ErrorKind::WouldBlock | ErrorKind::TimedOut => Error::Stalled(patience),
+            _ => Error::Ffmpeg(format!("its output cannot be read: {error}")),
+        },
+        other => other,
+    }
+}
+
 fn check_shape(size: Size, fps: f64) -> Result<(), Error> {
     let shape = size.width as f64 / size.height as f64 / 2.0;
     if !(1.0 - SHAPE_TOLERANCE..=1.0 + SHAPE_TOLERANCE).contains(&shape) {
@@ -383,5 +395,25 @@ impl Source for Input {
 
     fn sound(&self) -> &[Sample] {
         &self.frame.sound
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How an input fails if a shell script stands in for ffmpeg.
+    fn failure(script: &str, patience: Duration) -> Option<Error> {
+        let mut command = Command::new("sh");
+        command.args(["-c", script]).stderr(std::process::Stdio::piped());
+        Input::start("input", command, |_| (), None, patience).err()
+    }
+
+    #[test]
+    fn a_header_that_cannot_be_read_is_not_taken_for_a_stall() {
+        let garbled = failure("printf 'not an AVI header'", Duration::from_secs(120));
+        assert!(matches!(garbled, Some(Error::Ffmpeg(_))), "{garbled:?}");
+        let silent = failure("exec sleep 120", Duration::from_millis(10));
+        assert!(matches!(silent, Some(Error::Stalled(_))), "{silent:?}");
     }
 }
