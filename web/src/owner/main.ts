@@ -77,11 +77,15 @@ function showOwner(): () => Promise<void> {
     rowOf(api, recording),
   );
   return async () => {
-    cards.show((await api.request<{ calls: Call[] }>("GET", "calls")).calls);
+    const listed = (await api.request<{ calls: Call[] }>("GET", "calls")).calls;
+    cards.show(listed);
     form.hidden = false;
     type Listing = { recordings: Recording[]; keep_s: number | null };
     const { recordings, keep_s } = await api.request<Listing>("GET", "recordings");
-    rows.show(recordings);
+    // A recording that a crash cut short has no end, and yet no camera adds to it.
+    const running = listed.filter(({ camera }) => camera && camera.state !== "ended");
+    const isOver = (it: Recording) => it.ended || !running.some(({ name }) => name === it.call);
+    rows.show(recordings.map((it) => ({ ...it, ended: isOver(it) })));
     section.hidden = recordings.length === 0;
     setText(section, ".hint", keep_s ? `Each is deleted ${period(keep_s)} after its end.` : "");
   };

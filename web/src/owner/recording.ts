@@ -28,8 +28,10 @@ export class RecordingRow implements View<Recording> {
     ];
     button.disabled = file?.state === "working";
     setText(element, ".export", button.disabled ? "Making the MP4…" : "Make an MP4");
-    button.hidden = file?.state === "ready";
-    link.hidden = !button.hidden;
+    // The server neither exports nor deletes what is still being recorded.
+    find(element, ".delete").hidden = !ended;
+    link.hidden = file?.state !== "ready";
+    button.hidden = !ended || !link.hidden;
     if (file?.state === "ready") {
       link.href = new URL(file.url).pathname;
       setText(element, "a", `Download (${Math.ceil(file.bytes / 1e6)} MB)`);
