@@ -103,6 +103,7 @@ export class ViewerElement extends HTMLElement {
     this.toggle("#details", (on) => {
       viewer.grid = on;
       this.find(".details").hidden = !on;
+      if (on && this.find("#people").ariaPressed === "true") this.find("#people").click();
     });
     this.toggle("#motion", async (on) => {
       this.motion?.abort();

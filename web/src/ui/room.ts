@@ -34,6 +34,8 @@ export function bindRoom(
   find("#people").onclick = () => {
     press("#people", !isPressed("#people"));
     find(".people").hidden = !isPressed("#people");
+    // The two panels have the same place.
+    if (isPressed("#people") && isPressed("#details")) find("#details").click();
   };
   find("#microphone").onclick = () =>
     room
