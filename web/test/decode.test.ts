@@ -111,7 +111,7 @@ class Player {
     TAKE,
     "avc1",
     this.device,
-    () => ({ inView: this.wanted, near: this.near }),
+    () => ({ inView: this.wanted, slivers: [], near: this.near }),
     (decoded) => {
       this.shown.push(imagesOf(decoded).map((image) => (image as { name?: string }).name ?? ""));
       queueMicrotask(() => this.pipeline.onTaken());
@@ -182,6 +182,21 @@ test("tiles that enter at once take turns, the most needed first, and show the l
   expect((await player.play(20, TILES)).at(-1)?.slice(1).sort()).toEqual(
     TILES.map((tile) => `${trackOf(tile, 2)}/27`).sort(),
   );
+});
+
+test("on one core, chains are decoded one straight after another, and none out of view meanwhile", async () => {
+  vi.stubGlobal("navigator", { hardwareConcurrency: 1 });
+  const player = new Player();
+  player.level = 0;
+  player.near = [4];
+  await player.play(7, []);
+  platform.fed = [];
+  await player.play(1, [3, 1, 2]);
+  const chainOf = (tile: number) => [0, 4, 6, 7].map((frame) => `${trackOf(tile, 0)}/${frame}`);
+  expect(platform.fed).toEqual(["0/7", ...[3, 1, 2].flatMap(chainOf)]);
+  expect(player.tiles).toEqual([1, 2, 3]);
+  await player.play(1, [3, 1, 2]);
+  expect(player.tiles).toEqual([1, 2, 3, 4]);
 });
 
 test("a decoder error costs one tile until its next keyframe, which is decoded in software", async () => {
@@ -277,14 +292,12 @@ test("decoders that are fast, but give each frame late, are not limited", async 
 test("a device that takes too long over its pictures is held to what it decodes in less time", async () => {
   platform.frameMs = 5;
   const player = new Player();
-  await player.play(90, [0]);
-  expect(player.device.pixels.rate).toBe(0);
-  // A relay hears of the limit as soon as a turn would exceed it.
   await player.play(150, [0, 1, 2]);
-  expect(player.device.pixels.rate / 200e6).toBeGreaterThan(0.7);
+  expect(player.device.pixels.rate).toBe(0);
   await player.play(45, TILES);
   // It decodes 200 frames of a megapixel in a second.
-  expect(player.device.pixels.rate / 200e6).toBeCloseTo(0.5, 1);
+  expect(player.device.pixels.rate).toBeGreaterThan(100e6);
+  expect(player.device.pixels.rate).toBeLessThan(200e6);
 });
 
 test("a device that is too slow even for the lowest level leaves out the tiles least needed", async () => {

@@ -14,8 +14,8 @@ const TILE_TIMEOUT_MS = 150;
 /** A tile's first chain is long, and a picture waits for it only this share of a frame interval. */
 const ENTRY_TIMEOUT_FRAMES = 0.5;
 /**
- * How many tiles' chains are decoded at once, above the low level. More would take the cores from the
- * tiles that are showing, and most of those that a turn sweeps over are soon out of view again.
+ * How many tiles' chains are decoded at once. More would take the cores from the tiles that are showing,
+ * and make the most needed chain as slow as the last.
  */
 const maxEntering = () => Math.ceil(navigator.hardwareConcurrency / 2);
 /**
@@ -73,8 +73,10 @@ export class Pipeline {
   private undrawn = 0;
   /** The tiles of the newest picture whose decoders have finished a chain of theirs. */
   private readonly entered = new Set<number>();
-  /** The decoders that are at work on their first chain of a track above the low level. */
+  /** The decoders that are at work on their first chain of a track. */
   private readonly entering = new Set<Decoder>();
+  /** Begins each tile of the newest picture that waits for one of those to finish. */
+  private deferred: (() => void)[] = [];
   /** For each track, the size of its last image. */
   private readonly pixels = new Map<number, number>();
   /** For each track, the keyframe of the last chain that would not decode. */
@@ -115,6 +117,7 @@ export class Pipeline {
       for (const { image } of tiles.values()) release(image);
     }
     this.waiting = undefined;
+    this.deferred = [];
     this.entered.clear();
     this.pool.close();
     this.meter = new LoadMeter(1000 / this.take.fps, performance.now(), this.pool.pixels);
@@ -169,34 +172,53 @@ export class Pipeline {
     this.jobs.push(job);
     const { base } = this.pool;
     void base.decode(chain).then((image) => this.onBase(job, base, image));
-    const assigned = this.pool.assign(this.choose(levels));
+    const wanted = this.wanted();
+    const assigned = this.pool.assign(this.choose(wanted, levels));
     for (const tile of this.entered) if (!assigned.has(tile)) this.entered.delete(tile);
+    this.deferred = [];
     for (const [tile, decoder] of assigned) {
-      const level = this.levelNow(frame, tile, levels[tile] ?? 0, decoder);
-      if (level !== undefined) this.beginTile(job, tile, level, decoder);
+      const [best, isNear] = [levels[tile] ?? 0, wanted.near.includes(tile)];
+      // While chains are being decoded, what is out of view leaves the cores to them.
+      const mayGoOn = wanted.inView.includes(tile) || (!isNear && this.entered.has(tile));
+      const attempt = () => {
+        let level: Level | undefined = best;
+        if (this.isBusy) level = mayGoOn ? this.cheapLevel(frame, tile, best, decoder) : undefined;
+        if (level !== undefined) this.beginTile(job, tile, level, decoder);
+        else if (!isNear) this.deferred.push(attempt);
+      };
+      attempt();
     }
   }
 
+  /** Whether as many chains are being decoded as may be. */
+  private get isBusy(): boolean {
+    return [...this.entering].filter((it) => it.silentMs < TILE_TIMEOUT_MS).length >= maxEntering();
+  }
+
   /**
-   * The level at which to decode a tile for one frame, given the `best` that has arrived. While too many
-   * chains are being decoded, it stays at its level, takes the low one, or if it is not showing, waits.
+   * The level of a tile that may not begin a long chain now, given the `best` that has arrived. It stays
+   * at its level, takes the low one in place of a higher, or if it is not showing, waits.
    */
-  private levelNow(frame: number, tile: number, best: Level, decoder: Decoder): Level | undefined {
-    const busy = [...this.entering].filter((it) => it.silentMs < TILE_TIMEOUT_MS);
-    if (busy.length < maxEntering()) return best;
+  private cheapLevel(
+    frame: number,
+    tile: number,
+    best: Level,
+    decoder: Decoder,
+  ): Level | undefined {
     const cheap = LEVELS.findLast((level) => {
       const track = trackOf(tile, level);
-      const isCheap = level === 0 || track === decoder.track;
+      const isCheap = (level === 0 && best > 0) || track === decoder.track;
       return level <= best && isCheap && this.units.chain(track, frame);
     });
     return cheap ?? (this.entered.has(tile) ? best : undefined);
   }
 
   /** The tiles to decode, the most needed first. */
-  private choose(levels: Picture["levels"]): number[] {
-    const { inView, near } = this.wanted();
+  private choose({ inView, slivers, near }: Wanted, levels: Picture["levels"]): number[] {
     // Beside the view a relay sends only reference frames, which are decoded if a chain needs them.
-    const flowing = near.filter((tile) => this.offered[1]?.[tile] === levels[tile]);
+    const flowing = [...slivers, ...near].filter(
+      (tile) => this.offered[1]?.[tile] === levels[tile],
+    );
     const tiles = [...inView, ...flowing].filter((tile) => levels[tile] != null);
     if (tiles.some((tile) => levels[tile] !== 0)) return tiles;
     const tracks = [BASE, ...tiles.map((tile) => trackOf(tile, 0))];
@@ -215,7 +237,7 @@ export class Pipeline {
     if (!keyframe || this.spoiled.get(track) === keyframe) return;
     if (decoder.pending >= this.depth) return;
     job.awaited.add(tile);
-    const isEntry = level > 0 && track !== decoder.track;
+    const isEntry = track !== decoder.track;
     if (isEntry) this.entering.add(decoder);
     void decoder.decode(chain).then((image) => {
       if (isEntry) this.entering.delete(decoder);
@@ -225,6 +247,7 @@ export class Pipeline {
       if (image && this.jobs.includes(job)) job.tiles.set(tile, { level, image });
       else release(image);
       job.awaited.delete(tile);
+      if (isEntry) for (const attempt of this.deferred.splice(0)) attempt();
       this.advance();
     });
   }

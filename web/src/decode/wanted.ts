@@ -1,44 +1,62 @@
 /** Which tiles to decode. Those that a relay sends further ahead wait, compressed. */
 
 import type { Viewport } from "../messages";
-import { cachedCoverage, type Fov, gaze, type Layout, wrapDeg } from "../sphere";
+import { angleDeg, cachedCoverage, type Fov, gaze, type Layout, wrapDeg } from "../sphere";
+import { FOCUS_RADIUS_DEG } from "../turns";
 
 /** Tiles this far beyond the screen are decoded too: a head turns before the next picture. */
 const MARGIN_DEG = 5;
 /** Tiles where the head will be after this long are decoded too: it is the time to decode a chain. */
 const LEAD_MS = 100;
+/** They are at most this far ahead: a fast drag stops dead, and the chains beyond were for nothing. */
+const MAX_LEAD_DEG = 20;
 
 /** A tile with less of the view than this counts as beside it, as it does for a relay. */
 const SLIVER = 0.02;
 
-/** The tiles worth decoding, each list with the largest first. */
+/** The tiles worth decoding, each list with the most needed first. */
 export interface Wanted {
   readonly inView: readonly number[];
-  /** The tiles that are about to come into view. */
+  /** Those that are barely in view. */
+  readonly slivers: readonly number[];
+  /** Those that are about to come into view. */
   readonly near: readonly number[];
 }
 
 /** Makes a function that is called for each picture. */
 export function tileChooser(layout: Layout): (now: Viewport) => Wanted {
-  const [inView, ahead, around] = [
+  const [view, ahead, around, focus] = [
     cachedCoverage(layout),
     cachedCoverage(layout),
     cachedCoverage(layout),
+    cachedCoverage(layout, FOCUS_RADIUS_DEG),
   ];
   let before = { gaze: gaze(0, 0), atMs: Number.NEGATIVE_INFINITY };
   return (now) => {
     const atMs = performance.now();
-    const steps = LEAD_MS / Math.max(atMs - before.atMs, LEAD_MS / 4);
+    const steps = Math.min(
+      LEAD_MS / Math.max(atMs - before.atMs, LEAD_MS / 4),
+      MAX_LEAD_DEG / angleDeg(before.gaze, now.gaze),
+    );
     const expected = gaze(
       now.gaze.yawDeg + wrapDeg(now.gaze.yawDeg - before.gaze.yawDeg) * steps,
       now.gaze.pitchDeg + (now.gaze.pitchDeg - before.gaze.pitchDeg) * steps,
     );
     before = { gaze: now.gaze, atMs };
+    const shares = view(now.gaze, now.fov);
+    const shareOf = (tile: number) => shares.get(tile) ?? 0;
     const wider: Fov = [now.fov[0] + 2 * MARGIN_DEG, now.fov[1] + 2 * MARGIN_DEG];
-    const seen = [...inView(now.gaze, now.fov)].flatMap(([tile, share]) =>
-      share > SLIVER ? [tile] : [],
-    );
-    const near = new Set([...ahead(expected, wider).keys(), ...around(now.gaze, wider).keys()]);
-    return { inView: seen, near: [...near].filter((tile) => !seen.includes(tile)) };
+    const lists = [
+      focus(expected, now.fov),
+      shares,
+      ahead(expected, wider),
+      around(now.gaze, wider),
+    ];
+    const tiles = [...new Set(lists.flatMap((list) => [...list.keys()]))];
+    return {
+      inView: tiles.filter((tile) => shareOf(tile) > SLIVER),
+      slivers: tiles.filter((tile) => shareOf(tile) > 0 && shareOf(tile) <= SLIVER),
+      near: tiles.filter((tile) => shareOf(tile) === 0),
+    };
   };
 }
