@@ -5,6 +5,8 @@
  * has failed. WebRTC's overuse detector backs off in the same way.
  */
 
+import { clamp } from "../sphere";
+
 /** How many video decoders may be open at once, the base's included. */
 export interface DecoderLimit {
   readonly most: number;
@@ -28,7 +30,7 @@ export function afterRefusal(limit: DecoderLimit, open: number, nowMs: number): 
   const { first, longest } = DECODER_WAIT_MS;
   // Decoders that were opened together are refused together, and count as one failure.
   const grown = nowMs < limit.retryAtMs ? limit.waitMs : limit.waitMs * BACKOFF;
-  const waitMs = Math.min(Math.max(grown, first), longest);
+  const waitMs = clamp(grown, first, longest);
   return { most: Math.max(1, Math.min(limit.most, open)), retryAtMs: nowMs + waitMs, waitMs };
 }
 
@@ -51,8 +53,9 @@ export interface LoadSample {
 export interface PixelLimit {
   /** 0 for no limit. */
   readonly rate: number;
-  /** The load, smoothed, since the rate last changed. */
+  /** The load and the throughput, smoothed, since the rate last changed. */
   readonly load: number;
+  readonly throughput: number;
   /** For how long the load has been below {@link UNDERUSE}. */
   readonly underusedMs: number;
   /** How long underuse must last before the rate is raised. */
@@ -61,10 +64,10 @@ export interface PixelLimit {
   readonly raisedMs: number | undefined;
 }
 
-/** The load that the rate is set for. A turn about doubles it for half a second. */
+/** The load that the rate is raised for. A turn about doubles it for half a second. */
 const TARGET_LOAD = 0.5;
-/** Above this load the rate is cut. */
-const OVERUSE = 0.7;
+/** Above this load the rate is cut to what would make it. */
+const OVERUSE = 0.8;
 /** Below this load the rate may be raised. */
 const UNDERUSE = 0.4;
 /**
@@ -76,12 +79,16 @@ const SMOOTHING = { spanMs: 1200, mostLoad: 1.2 };
 const CUT = 0.8;
 /** A rise smaller than this factor is not worth the risk of a change of level. */
 const LEAST_RISE = 1.15;
-/** The wait before a first rise, and the longest. A rise that lasts the longest has succeeded. */
-const PIXEL_WAIT_MS = { first: 1000, longest: 60_000 };
+/**
+ * The wait before a first rise, the least after one has failed, and the longest. A rise that lasts
+ * the longest has succeeded.
+ */
+const PIXEL_WAIT_MS = { first: 1000, failed: 10_000, longest: 60_000 };
 
 export const NO_PIXEL_LIMIT: PixelLimit = {
   rate: 0,
   load: 0,
+  throughput: 0,
   underusedMs: 0,
   waitMs: PIXEL_WAIT_MS.first,
   raisedMs: undefined,
@@ -89,29 +96,28 @@ export const NO_PIXEL_LIMIT: PixelLimit = {
 
 /** The limit after one more sample. */
 export function afterLoad(limit: PixelLimit, sample: LoadSample): PixelLimit {
-  const { spanMs, throughput } = sample;
-  const { first, longest } = PIXEL_WAIT_MS;
+  const { spanMs } = sample;
+  const { first, failed, longest } = PIXEL_WAIT_MS;
   const weight = 1 - Math.exp(-spanMs / SMOOTHING.spanMs);
-  const load = limit.load + (Math.min(sample.load, SMOOTHING.mostLoad) - limit.load) * weight;
+  const smooth = (before: number, now: number) => before + (now - before) * weight;
+  const load = smooth(limit.load, Math.min(sample.load, SMOOTHING.mostLoad));
+  const throughput = smooth(limit.throughput || sample.throughput, sample.throughput);
   const underusedMs = Math.max(load, sample.load) < UNDERUSE ? limit.underusedMs + spanMs : 0;
   const raisedMs = limit.raisedMs === undefined ? undefined : limit.raisedMs + spanMs;
   const waitMs = raisedMs !== undefined && raisedMs > longest ? first : limit.waitMs;
-  const fitting = Math.ceil(throughput * TARGET_LOAD);
   if (load > OVERUSE) {
+    const rate = Math.min(throughput * OVERUSE, (limit.rate || Number.POSITIVE_INFINITY) * CUT);
     return {
       ...NO_PIXEL_LIMIT,
-      rate: limit.rate ? Math.min(fitting, Math.ceil(limit.rate * CUT)) : fitting,
-      waitMs: raisedMs === undefined ? waitMs : Math.min(waitMs * BACKOFF, longest),
+      rate: Math.ceil(rate),
+      waitMs: raisedMs === undefined ? waitMs : clamp(waitMs * BACKOFF, failed, longest),
     };
   }
-  // A turn about doubles the work, so a relay must hear of the limit before it is reached.
-  if (limit.rate === 0 && Math.min(load, sample.load) > UNDERUSE && sample.load < OVERUSE) {
-    return { ...NO_PIXEL_LIMIT, rate: Math.ceil(throughput * OVERUSE), load };
-  }
+  const fitting = Math.ceil(throughput * TARGET_LOAD);
   if (underusedMs >= waitMs && limit.rate > 0 && fitting > limit.rate * LEAST_RISE) {
     return { ...NO_PIXEL_LIMIT, rate: fitting, waitMs, raisedMs: 0 };
   }
-  return { rate: limit.rate, load, underusedMs, waitMs, raisedMs };
+  return { rate: limit.rate, load, throughput, underusedMs, waitMs, raisedMs };
 }
 
 /**

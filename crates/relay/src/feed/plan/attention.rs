@@ -179,6 +179,14 @@ impl TilePoints {
         &self.like_horizon
     }
 
+    /// How many tiles a viewport overlaps on average, if they are like those on the horizon.
+    pub fn tiles_in_view(&self, fov_deg: [u8; 2]) -> f32 {
+        let [_, top, _, bottom] = self.layout.rect(self.like_horizon[0]);
+        let across = f32::from(fov_deg[0]) / self.tile_deg + 1.0;
+        let down = f32::from(fov_deg[1]) / (180.0 * (bottom - top) as f32) + 1.0;
+        (across * down).min(self.patches.len() as f32)
+    }
+
     /// The most tiles that the focus overlaps as the view turns along the horizon.
     pub fn widest_focus(&self, fov_deg: [u8; 2]) -> usize {
         let [wide, tall] = fov_deg.map(|fov| (f32::from(fov) / 2.0).clamp(5.0, FOCUS_RADIUS_DEG));

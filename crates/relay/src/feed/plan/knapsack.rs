@@ -1,7 +1,7 @@
 //! A level for each tile: a greedy multiple-choice knapsack (Sinha and Zoltners, 1979).
 //!
 //! A step raises one tile by one level. Steps are taken in the order of the error that they save
-//! this viewer for each bit, while they fit its link and its decoder.
+//! this viewer for each bit, while they fit its link.
 
 use panorelay_proto::unit::Level;
 use smallvec::SmallVec;
@@ -40,10 +40,6 @@ pub struct Budget {
     pub header_bitrate: f32,
     /// The bits a second that are spoken for.
     pub bitrate: f32,
-    /// The pixels a second that the viewer can decode, beside the lowest level of all in view.
-    pub spare_pixel_rate: f32,
-    /// All that it can decode; 0 for no limit.
-    pub pixel_limit: f32,
 }
 
 /// What a step is for, in the order in which the link is handed out: the order of sacrifice, reversed.
@@ -65,7 +61,6 @@ struct Step {
     to: Level,
     need: Need,
     bitrate: f32,
-    pixel_rate: f32,
     /// Orders the steps of one need, the highest first.
     merit: f32,
 }
@@ -152,13 +147,7 @@ impl Item {
                 Need::Focus => self.look() + self.attention.share[1] - 2.0 * to.index() as f32,
                 _ => efficiency,
             };
-            // The lowest level's decoding is set aside beforehand, and what is out of view is not decoded.
-            let pixel_rate = if from.is_some() && is_in_view {
-                offer.pixel_rate - below.pixel_rate
-            } else {
-                0.0
-            };
-            steps.push(Step { item, from, to, need, bitrate, pixel_rate, merit });
+            steps.push(Step { item, from, to, need, bitrate, merit });
             (from, below) = (Some(to), offer);
         }
     }
@@ -188,15 +177,9 @@ pub fn fill(items: &mut [Item], focus: Level, mut budget: Budget) {
             Need::Spare if is_held => link.present * (spare_fill + hysteresis),
             Need::Spare => link.trusted * spare_fill,
         };
-        // Decoding too has some room left for turns.
-        let for_turns =
-            if step.need == Need::Spare { 1.0 - params.spare_fill - hysteresis } else { 0.0 };
-        let decoder_room = (budget.spare_pixel_rate - for_turns * budget.pixel_limit).max(0.0);
-        let fits = budget.bitrate + step.bitrate <= room && step.pixel_rate <= decoder_room;
-        if item.level == step.from && fits {
+        if item.level == step.from && budget.bitrate + step.bitrate <= room {
             item.level = Some(step.to);
             budget.bitrate += step.bitrate;
-            budget.spare_pixel_rate -= step.pixel_rate;
         }
     }
 }

@@ -34,7 +34,6 @@ use self::predict::Forecast;
 pub(super) use self::predict::Predictor;
 pub(super) use self::request::{Purpose, TileRequest};
 pub(super) use self::situation::Situation;
-use self::slow_decoder::EntryLimiter;
 
 /// A plan is kept while the forecast stays the same and the bandwidth within this share, but for no
 /// longer than this. It would cost as much as a burst to make one for each.
@@ -58,7 +57,6 @@ pub(super) struct Plan {
     /// A field of view, and the most tiles that its focus has.
     widest_focus: Option<([u8; 2], usize)>,
     link: LinkHistory,
-    entries: EntryLimiter,
     /// The tiles that were given a level.
     levels: Vec<(Tile, Level)>,
     /// The level that the link affords the whole focus.
@@ -76,7 +74,6 @@ impl Plan {
             points: TilePoints::shared(take.layout),
             widest_focus: None,
             link: LinkHistory::new(now),
-            entries: EntryLimiter::new(now),
             levels: Vec::new(),
             focus: Level::Low,
             before_rise: (Level::Low, now),
@@ -111,11 +108,11 @@ impl Plan {
         }
         let mut link = self.link.observe(it.now, steady, it.is_measured);
         link.present = it.bandwidth.min(it.cap * f64::from(params().share_keep)).0 as f32;
-        let mut items = self.items(it);
-        let budget = budget(it, link, &items);
-        let is_tight = self.choose_focus_level(it, &budget);
+        let decodable = slow_decoder::highest_level(it.view, &self.points, it.cache);
+        let mut items = self.items(it, decodable);
+        let budget = budget(it, link);
+        let is_tight = self.choose_focus_level(it, &budget, decodable);
         knapsack::fill(&mut items, self.focus, budget);
-        self.entries.apply(it.now, &mut items, it.view.limits.pixel_rate, it.forecast.is_resting());
         if it.forecast.is_resting() {
             knapsack::favour_focus(&mut items, it);
         }
@@ -149,13 +146,13 @@ impl Plan {
     }
 
     /// The tiles that matter, but no more of them than the viewer has decoders for.
-    fn items(&self, it: &Situation<'_>) -> SmallVec<[Item; 32]> {
+    fn items(&self, it: &Situation<'_>, decodable: Level) -> SmallVec<[Item; 32]> {
         let limits = it.view.limits;
         let mut items: SmallVec<[Item; 32]> = SmallVec::new();
         let later = (it.weights().later > 0.0).then(|| it.forecast.later());
         for attention in self.points.attend(&it.forecast, it.view.fov_deg, later) {
             let held = self.levels.iter().find(|&&(tile, _)| tile == attention.tile).map(|it| it.1);
-            let mut offers = Offers::of(attention.tile, it.cache, limits);
+            let mut offers = Offers::of(attention.tile, it.cache, limits, decodable);
             let bytes = it.bandwidth.bytes_in(params().longest_keyframe);
             offers.limit_keyframes(held, bytes);
             items.push(Item { attention, offers, held, level: None });
@@ -172,7 +169,12 @@ impl Plan {
     /// Finds the highest level that the whole focus can keep wherever it turns. To follow the number
     /// of tiles that happen to be in it would change every tile's level in mid-turn.
     /// Returns whether that level leaves too little of the link for the chains of a turn.
-    fn choose_focus_level(&mut self, it: &Situation<'_>, budget: &Budget) -> bool {
+    fn choose_focus_level(
+        &mut self,
+        it: &Situation<'_>,
+        budget: &Budget,
+        decodable: Level,
+    ) -> bool {
         let (params, View { fov_deg, limits, .. }) = (params(), *it.view);
         let tiles = match self.widest_focus {
             Some((fov, tiles)) if fov == fov_deg => tiles,
@@ -191,11 +193,9 @@ impl Plan {
                 true => (link.present, params.hysteresis),
                 false => (link.lasting, 0.0),
             };
-            let decoding = tiles * (offer.pixel_rate - low.pixel_rate);
             // The estimate of a bandwidth is far steadier than the load of a turn.
-            level <= weights.highest_focus
+            level <= weights.highest_focus.min(decodable)
                 && bitrate(offer) <= bandwidth * (weights.focus_fill + hysteresis / 5.0)
-                && decoding <= budget.spare_pixel_rate * (params.spare_fill + hysteresis)
         };
         let level = [Level::Middle, Level::Top].into_iter().rfind(fits).unwrap_or(Level::Low);
         if level > self.focus && self.made.is_some() {
@@ -216,13 +216,8 @@ impl Plan {
     }
 }
 
-/// What is left for tiles. Every tile in view has the decoding of its lowest level set aside, so
-/// that a slow device lowers levels before it leaves tiles out.
-fn budget(it: &Situation<'_>, link: Bandwidth, items: &[Item]) -> Budget {
-    let mut decoding = pixel_rate(Track::BASE, it.cache);
-    for item in items.iter().filter(|item| item.seen() >= params().least_chance) {
-        decoding += item.offers.levels.iter().flatten().next().map_or(0.0, |it| it.pixel_rate);
-    }
+/// What is left for tiles.
+fn budget(it: &Situation<'_>, link: Bandwidth) -> Budget {
     let bitrate = |track| it.cache.catalog().track(track).bitrate.0 as f32;
     Budget {
         link,
@@ -231,11 +226,6 @@ fn budget(it: &Situation<'_>, link: Bandwidth, items: &[Item]) -> Budget {
         is_resting: it.forecast.is_resting(),
         header_bitrate: Rate::of(UNIT_HEADER_BYTES, it.cache.take().frame_interval()).0 as f32,
         bitrate: bitrate(Track::BASE) + bitrate(Track::SOUND),
-        pixel_limit: it.view.limits.pixel_rate as f32,
-        spare_pixel_rate: match it.view.limits.pixel_rate {
-            0 => f32::INFINITY,
-            limit => limit as f32 - decoding,
-        },
     }
 }
 

@@ -16,8 +16,6 @@ pub struct Offer {
     pub bitrate: f32,
     /// The bits of its last keyframe.
     pub keyframe_bits: f32,
-    /// Pixels a second to decode.
-    pub pixel_rate: f32,
     /// The mean squared error that it leaves.
     pub error: f32,
 }
@@ -31,7 +29,8 @@ pub struct Offers {
 }
 
 impl Offers {
-    pub fn of(tile: Tile, cache: &Cache, limits: Limits) -> Self {
+    /// A level above `decodable` is offered only if it is the tile's lowest.
+    pub fn of(tile: Tile, cache: &Cache, limits: Limits, decodable: Level) -> Self {
         let (take, catalog) = (cache.take(), cache.catalog());
         let info = |level| catalog.track(Track::of(tile, level));
         let is_measured = catalog.mse(tile, None).is_some()
@@ -48,7 +47,9 @@ impl Offers {
         for level in Level::ALL.into_iter().filter(|&level| info(level).is_sent()) {
             let track = Track::of(tile, level);
             let is_useless = |below| {
-                has_stopped(track, below, cache) || is_too_fine(track, below, cache, limits)
+                level > decodable
+                    || has_stopped(track, below, cache)
+                    || is_too_fine(track, below, cache, limits)
             };
             if below.replace(track).is_some_and(is_useless) {
                 break;
@@ -56,7 +57,6 @@ impl Offers {
             offers.levels[level.index()] = Some(Offer {
                 bitrate: info(level).bitrate.0 as f32,
                 keyframe_bits: keyframe_bits(track, cache),
-                pixel_rate: pixel_rate(track, cache),
                 error: error(Some(level)),
             });
         }
@@ -85,9 +85,8 @@ pub fn mean(tiles: &[Tile], level: Level, cache: &Cache) -> Offer {
     for track in tiles.iter().map(|&tile| Track::of(tile, level)) {
         sum.bitrate += cache.catalog().track(track).bitrate.0 as f32;
         sum.keyframe_bits += keyframe_bits(track, cache) / count;
-        sum.pixel_rate += pixel_rate(track, cache);
     }
-    Offer { bitrate: sum.bitrate / count, pixel_rate: sum.pixel_rate / count, ..sum }
+    Offer { bitrate: sum.bitrate / count, ..sum }
 }
 
 fn keyframe_bits(track: Track, cache: &Cache) -> f32 {

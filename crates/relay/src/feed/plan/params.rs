@@ -33,7 +33,7 @@ panorelay_proto::params! {
         focus_fill: f32 = 0.85,
         /// The same where the camera measures errors. Tiles then rise above that level by their worth.
         measured_focus_fill: f32 = 0.4,
-        /// How much of a link, or of a decoder, may be filled with higher levels. The rest is left for turns.
+        /// How much of a link may be filled with higher levels. The rest is left for turns.
         spare_fill: f32 = 0.7,
         /// The same share of a steady link where the camera measures errors. Tiles out of view then hold the
         /// room for turns: they are the first to give way.

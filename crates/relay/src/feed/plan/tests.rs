@@ -200,27 +200,20 @@ fn no_more_tiles_are_asked_for_than_the_viewer_has_decoders_beside_the_base() {
 }
 
 #[test]
-fn a_slow_decoder_lowers_levels_before_it_loses_tiles() {
+fn a_slow_decoder_has_one_lower_level_for_all_tiles_and_loses_none() {
     let tiles = Viewer::new(Limits::default()).watch(25.0, 2000).plan.levels.len();
-    for (pixel_rate, focus) in [(40_000_000, Low), (120_000_000, Middle)] {
+    for (pixel_rate, level) in [(40_000_000, Low), (160_000_000, Middle), (320_000_000, Top)] {
         let mut viewer = Viewer::new(Limits { pixel_rate, ..Limits::default() });
         assert_eq!(viewer.watch(25.0, 2000).plan.levels.len(), tiles);
-        assert_eq!(viewer.focus().into_iter().min().flatten(), Some(focus));
+        for yaw_deg in [0.0, 20.0, 180.0] {
+            viewer.view.gaze.yaw_deg = yaw_deg;
+            let requests = &viewer.watch(25.0, 200).plan.requests;
+            assert_eq!(requests.iter().map(|request| request.level).max(), Some(level));
+        }
         assert!(
             viewer.sum(|track| super::pixel_rate(track, &viewer.cache).into()) <= pixel_rate.into()
         );
     }
-}
-
-#[test]
-fn a_slow_decoder_enters_tiles_at_the_low_level_and_raises_one_at_a_time() {
-    let mut viewer = Viewer::new(Limits { pixel_rate: 75_000_000, ..Limits::default() });
-    viewer.view.fov_deg = [60, 60];
-    viewer.watch(25.0, 3000).view.gaze.yaw_deg = 180.0;
-    let raised = |viewer: &Viewer| viewer.plan.levels.iter().filter(|it| it.1 > Low).count();
-    assert_eq!(raised(viewer.watch(25.0, 100)), 1);
-    assert!(viewer.plan.levels.len() >= 4);
-    assert!(raised(viewer.watch(25.0, 2000)) >= 4);
 }
 
 #[test]
