@@ -31,15 +31,18 @@ pub struct LinkHistory {
     least: WindowedMin<Rate>,
     most: WindowedMin<Reverse<Rate>>,
     unsteady_until: Time,
+    /// No plan can use more than this, so what the bandwidth does above it is no fall.
+    ample: Rate,
 }
 
 impl LinkHistory {
-    pub fn new(now: Time) -> Self {
+    pub fn new(now: Time, ample: Rate) -> Self {
         Self {
             lasting: WindowedMin::new(params().rise_after),
             least: WindowedMin::new(params().trust_after),
             most: WindowedMin::new(params().trust_after),
             unsteady_until: now,
+            ample,
         }
     }
 
@@ -51,7 +54,8 @@ impl LinkHistory {
             self.least.push(now, bandwidth);
             self.most.push(now, Reverse(bandwidth));
         }
-        let has_fallen = self.most.get().is_some_and(|most| most.0 > bandwidth * FALL);
+        let has_fallen =
+            self.most.get().is_some_and(|most| most.0.min(self.ample) > bandwidth * FALL);
         if has_fallen {
             self.unsteady_until = now + UNSTEADY_FOR;
         }

@@ -73,7 +73,7 @@ impl Plan {
             made: None,
             points: TilePoints::shared(take.layout),
             widest_focus: None,
-            link: LinkHistory::new(now),
+            link: LinkHistory::new(now, take.base_rate + take.level_rates[Level::Top.index()]),
             levels: Vec::new(),
             focus: Level::Low,
             before_rise: (Level::Low, now),

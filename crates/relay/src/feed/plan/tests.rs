@@ -177,6 +177,16 @@ fn a_link_too_fast_to_be_measured_gets_the_top_level_of_real_pictures() {
 }
 
 #[test]
+fn a_link_that_swings_far_above_the_whole_sphere_is_planned_for_like_a_steady_one() {
+    let [steady, swinging] = [400.0, 200.0].map(|mbps| {
+        let mut viewer = Viewer::new(Limits::default());
+        viewer.watch(400.0, 3000).view.gaze.yaw_deg = 180.0;
+        viewer.watch(mbps, 200).plan.requests.clone()
+    });
+    assert_eq!(steady, swinging);
+}
+
+#[test]
 fn only_tracks_that_the_camera_sends_are_asked_for() {
     let mut viewer = Viewer::new(Limits::default());
     viewer.describe(|tile, level, info| {
