@@ -44,7 +44,7 @@ struct Outcome {
     parity_packets: usize,
     /// The frames after the warm-up that did not arrive whole.
     incomplete: Vec<u32>,
-    /// Those that the sender asked to retransmit.
+    /// The packets that the sender asked to retransmit.
     retransmitted: Vec<u32>,
 }
 

@@ -45,7 +45,7 @@ pub fn run(args: Args) -> Outcome {
 
 fn fetch(cluster: &Cluster) -> anyhow::Result<ClusterStatus> {
     let (trust, token) = (cluster.trust()?, cluster.token.clone());
-    let (client, mut failures) = (Client { trust, token, patience: TIMEOUT }, Vec::new());
+    let (client, mut failures) = (Client { trust, token, timeout: TIMEOUT }, Vec::new());
     for &relay in &cluster.entries {
         match client.get_blocking(relay, "/status") {
             Ok(json) => return Ok(serde_json::from_str(&json)?),

@@ -11,7 +11,7 @@ use panorelay_proto::sphere::Projection;
 use panorelay_proto::sphere::Tile;
 
 const SIZE: Size = Size { width: 384, height: 192 };
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 fn ffmpeg(arguments: &str) -> Vec<u8> {
     let output = Command::new("ffmpeg").args(["-v", "error"]).args(arguments.split(' ')).output();
@@ -24,7 +24,7 @@ fn file(source: &str, encoding: &str) -> Input {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("input.mkv").display().to_string();
     ffmpeg(&format!("-f lavfi -i {source} -t 0.5 {encoding} {path}"));
-    Input::open(&path, &[], None, PATIENCE).unwrap()
+    Input::open(&path, &[], None, TIMEOUT).unwrap()
 }
 
 /// The whole of the next picture.
@@ -103,7 +103,7 @@ fn a_live_picture_is_given_before_the_next_has_been_sent() {
         }
     });
     (0..30).for_each(|_| order.send(50).unwrap());
-    let mut input = Input::open(&name, &[], None, PATIENCE).unwrap();
+    let mut input = Input::open(&name, &[], None, TIMEOUT).unwrap();
     while input.advance().unwrap() == Advance::Frame {}
     // What follows a stall is skipped until a frame has to be waited for.
     std::thread::spawn(move || {

@@ -245,7 +245,7 @@ impl LocalCluster {
     /// The body of a relay's answer to an operator's HTTPS request, if that is a success.
     pub fn get(&self, relay: usize, path: &str) -> io::Result<String> {
         let (trust, token) = (Trust::loopback(), self.token(&[Right::Monitor])?);
-        Client { trust, token, patience: ANSWER_TIME }.get_blocking(self.http(relay), path)
+        Client { trust, token, timeout: ANSWER_TIME }.get_blocking(self.http(relay), path)
     }
 
     /// What a relay says about itself. It answers even while isolated.

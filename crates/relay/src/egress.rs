@@ -21,7 +21,7 @@ use crate::params::egress::params;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum MaxLevel {
     Base,
-    /// And the levels that may be recorded, to a call's recorder.
+    /// The base and the levels that may be recorded, to a call's recorder.
     Recording,
     Low,
     Middle,

@@ -75,7 +75,7 @@ pub struct Args {
     pub fisheye_fov: Option<f32>,
     /// Give up when the input has given no picture for so long
     #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = options::seconds)]
-    pub patience_s: TimeDelta,
+    pub input_timeout_s: TimeDelta,
     /// Burn the frame's number and the level into every tile, for tests
     #[arg(long)]
     pub stamp: bool,

@@ -39,9 +39,9 @@ pub fn input(args: &Args, name: &str) -> anyhow::Result<()> {
     if args.repeat {
         options.extend(["-stream_loop", "-1"].map(String::from));
     }
-    let patience = clock::duration(args.patience_s);
+    let timeout = clock::duration(args.input_timeout_s);
     let mut input =
-        Input::open(name, &options, args.fps, patience).map_err(|error| match error {
+        Input::open(name, &options, args.fps, timeout).map_err(|error| match error {
             Error::Stalled(_) | Error::Io(_) => error.into(),
             _ => bad_input(error),
         })?;

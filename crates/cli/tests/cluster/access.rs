@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::live_call::{
-    CAMERA, LiveCall, PATIENCE, PROGRAM, Process, ask, edge, entries, eventually,
+    CAMERA, LiveCall, PROGRAM, Process, TIMEOUT, ask, edge, entries, eventually,
 };
 use crate::pki::Authority;
 
@@ -52,7 +52,7 @@ impl LiveCall {
     }
 
     fn ask(&self, relay: usize, path: &str, token: &str) -> Result<String, String> {
-        let client = Client { trust: Trust::loopback(), token: token.into(), patience: PATIENCE };
+        let client = Client { trust: Trust::loopback(), token: token.into(), timeout: TIMEOUT };
         client.get_blocking(self.cluster.http(relay), path).map_err(|error| error.to_string())
     }
 }

@@ -11,7 +11,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, Socket, Type};
 use tungstenite::WebSocket;
 
-use crate::live_call::{CALL, LiveCall, PATIENCE, Process, eventually};
+use crate::live_call::{CALL, LiveCall, Process, TIMEOUT, eventually};
 
 pub struct Fallback(WebSocket<TcpStream>);
 
@@ -20,7 +20,7 @@ impl Fallback {
         let http = format!("{}:{}", place.address.ip(), place.web.as_ref().unwrap().http_port);
         let url = format!("ws://{http}/ws?shard={}", place.address);
         let stream = TcpStream::connect(http).unwrap();
-        stream.set_read_timeout(Some(PATIENCE)).unwrap();
+        stream.set_read_timeout(Some(TIMEOUT)).unwrap();
         Self(tungstenite::client(url, stream).unwrap().0)
     }
 

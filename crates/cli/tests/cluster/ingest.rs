@@ -12,7 +12,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::live_call::{PATIENCE, PROGRAM, Process, eventually};
+use crate::live_call::{PROGRAM, Process, TIMEOUT, eventually};
 
 /// A small moving pattern, which any machine can tile.
 pub const PATTERN: &str = "testsrc2=s=768x384:r=10";
@@ -79,7 +79,7 @@ impl Cluster {
         let ports = "--rtmp-port 0 --rtmps-port 0 --srt-port 0 --http-port 0";
         let mut process = self.run(&format!("ingest {ports} --keep-size {more}"));
         let token = self.relays.token(&[Right::Monitor]).unwrap();
-        let client = Client { trust: Trust::loopback(), token, patience: PATIENCE };
+        let client = Client { trust: Trust::loopback(), token, timeout: TIMEOUT };
         Ingest { ports: serde_json::from_str(&process.line()).unwrap(), process, client }
     }
 }

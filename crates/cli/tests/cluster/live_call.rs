@@ -29,13 +29,13 @@ pub const PROGRAM: &str = env!("CARGO_BIN_EXE_panorelay");
 pub const CALL: &str = "hall";
 /// Light enough for a small machine that is running other tests.
 pub const CAMERA: &str = "publish --call hall --synthetic walk --top-mbps 6";
-pub const PATIENCE: Duration = Duration::from_secs(45);
+pub const TIMEOUT: Duration = Duration::from_secs(45);
 
 /// Waits until something holds.
 pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
     let started = Instant::now();
     while !holds() {
-        assert!(started.elapsed() < PATIENCE, "gave up waiting until {what}");
+        assert!(started.elapsed() < TIMEOUT, "gave up waiting until {what}");
         std::thread::sleep(Duration::from_millis(5));
     }
 }
@@ -194,7 +194,7 @@ pub fn entries(cluster: &LocalCluster) -> String {
 /// Asks a relay without keys something over HTTPS.
 pub fn ask(relay: &Member, path: &str, trust: Trust) -> io::Result<String> {
     let http = (relay.host, relay.web.as_ref().unwrap().http_port).into();
-    Client { trust, token: String::new(), patience: PATIENCE }.get_blocking(http, path)
+    Client { trust, token: String::new(), timeout: TIMEOUT }.get_blocking(http, path)
 }
 
 /// The relay that a line of `watch --json` names as its edge.

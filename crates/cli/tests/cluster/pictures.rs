@@ -108,7 +108,7 @@ fn a_stream_that_stalls_goes_on_in_the_same_take_and_is_given_up_in_the_end() {
     let folder = folder.path();
     let stream = run(folder, "ffmpeg", &format!("{PATTERN} -t 4 -f yuv4mpegpipe -")).stdout;
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let input = format!("tcp://{} --patience-s 8", listener.local_addr().unwrap());
+    let input = format!("tcp://{} --input-timeout-s 8", listener.local_addr().unwrap());
     let mut camera =
         Process::start(&format!("publish {input} --call hall --record --keep-size {relay}"));
     let (mut socket, _) = listener.accept().unwrap();

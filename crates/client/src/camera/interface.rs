@@ -53,7 +53,7 @@ pub enum Output {
     GaveUp(Range<Frame>),
     /// A home will not save frames at present. The call goes on, and they are kept for later.
     NotSaving {
-        /// Which.
+        /// The relay.
         relay: RelayId,
         /// Its reason, for people.
         why: String,

@@ -1,6 +1,6 @@
 //! A camera: it chooses its call's two homes, and sends them its units.
 //!
-//! The camera is the one party that decides where a call lives, so relays never need to agree.
+//! The camera alone decides where a call lives, so relays never need to agree.
 //! It sends the ingest every track that fits its uplink (`selector`), and the base to the second
 //! home as well. When the ingest falls silent the two change endpoints, and a new second is sought
 //! (`search`). A recorded frame is kept until both homes have it on disk (`uploader`).
@@ -136,7 +136,7 @@ impl Camera {
         }
     }
 
-    /// The same, before a later take: viewers are not told that the call is over.
+    /// Finishes this take before a later one: viewers are not told that the call is over.
     pub fn hand_over(&mut self, now: Time) {
         self.last = false;
         self.finish(now);

@@ -73,11 +73,8 @@ impl ClusterUnderTest {
                     Member::new(RelayId::default(), entry.ip(), vec![entry.port()], Rate::ZERO)
                 };
                 let members = entries.iter().map(member).collect();
-                let client = Client {
-                    trust: trust.clone(),
-                    token: token.clone(),
-                    patience: WITNESS_TIMEOUT,
-                };
+                let client =
+                    Client { trust: trust.clone(), token: token.clone(), timeout: WITNESS_TIMEOUT };
                 let accounts = vec![Account::default(); witnesses.len()];
                 let witnesses =
                     witnesses.iter().map(|&witness| (witness, client.clone())).collect();

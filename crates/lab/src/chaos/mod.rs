@@ -68,8 +68,8 @@ impl Trial {
         for (at, fault) in injected_faults {
             writeln!(text, "# at {at}: {fault:?}").ok();
         }
-        for (party, during) in &self.population.outages {
-            writeln!(text, "# {party:?} is cut off from {} to {}", during.start, during.end).ok();
+        for (client, during) in &self.population.outages {
+            writeln!(text, "# {client:?} is cut off from {} to {}", during.start, during.end).ok();
         }
         text
     }
@@ -131,8 +131,8 @@ impl Sweep {
         let work = || {
             while let Some(seed) = next() {
                 let trial = AssertUnwindSafe(|| Trial::new(seed, sabotage).run(None));
-                let verdict = catch_unwind(trial).ok().and_then(Result::ok);
-                sweep.lock().expect("adding up never panics").add(seed, verdict);
+                let result = catch_unwind(trial).ok().and_then(Result::ok);
+                sweep.lock().expect("adding up never panics").add(seed, result);
                 done();
             }
         };
@@ -149,8 +149,8 @@ impl Sweep {
         sweep
     }
 
-    fn add(&mut self, seed: u64, verdict: Option<TrialResult>) {
-        let Some(TrialResult { report, wrong, dropped }) = verdict else {
+    fn add(&mut self, seed: u64, result: Option<TrialResult>) {
+        let Some(TrialResult { report, wrong, dropped }) = result else {
             return self.failures.push((seed, "panic".into()));
         };
         self.admitted += report.viewers.admitted;

@@ -57,7 +57,7 @@ pub struct Input {
     streams: Streams,
     /// None unless it is live.
     jitter_buffer: Option<JitterBuffer>,
-    patience: Duration,
+    timeout: Duration,
     /// Only `advance` reads it; the lock is what lets tiles be painted from many threads.
     frames: Mutex<Receiver<Result<Decoded, Error>>>,
     /// Used pictures go back to the reader, as fresh memory of this size is slow to touch.
@@ -98,13 +98,13 @@ enum Cut {
 
 impl Input {
     /// Starts ffmpeg on `name`, with `options` before it, and waits for the first picture.
-    /// Whenever there is none for as long as `patience`, it gives up. With `fps`, frames are
+    /// Whenever there is none for as long as `timeout`, it gives up. With `fps`, frames are
     /// dropped or repeated to make that rate.
     pub fn open(
         name: &str,
         options: &[String],
         fps: Option<f64>,
-        patience: Duration,
+        timeout: Duration,
     ) -> Result<Self, Error> {
         // With a format named, the name may be something else than a path.
         let is_path =
@@ -127,7 +127,7 @@ impl Input {
         command.args(["-threads:a", "1"]);
         let colours = probe.as_ref().map_or(COLOURS_BY_TAGS, |probe| &probe.colour_filter);
         output_options(command.args(options).args(["-i", name]), colours, fps);
-        Self::start(name, command, |_| (), is_live(name).then(Instant::now), patience)
+        Self::start(name, command, |_| (), is_live(name).then(Instant::now), timeout)
     }
 
     /// Runs ffmpeg until its first picture. A live input has been sending since `live_since`.
@@ -136,11 +136,11 @@ impl Input {
         mut command: Command,
         feed: impl FnOnce(&mut Ffmpeg),
         live_since: Option<Instant>,
-        patience: Duration,
+        timeout: Duration,
     ) -> Result<Self, Error> {
         // A socket has a larger buffer than a pipe, and can time out.
         let (ours, theirs) = UnixStream::pair()?;
-        ours.set_read_timeout(Some(patience))?;
+        ours.set_read_timeout(Some(timeout))?;
         let mut ffmpeg = Ffmpeg::spawn(command.stdout(OwnedFd::from(theirs)))?;
         // The command holds the other end, which must close when ffmpeg ends.
         drop(command);
@@ -148,14 +148,14 @@ impl Input {
         let mut reader = match Reader::new(ours.try_clone()?) {
             Ok(Some(reader)) => reader,
             Ok(None) => return Err(refusal(name, ffmpeg.wait())),
-            Err(error) => return Err(stall_or(error, patience)),
+            Err(error) => return Err(stall_or(error, timeout)),
         };
         let streams = reader.streams;
         check_shape(streams.size, streams.fps)?;
         let frame = match reader.next(|| Picture::new(streams.size)) {
             Ok(Some(frame)) => frame,
             Ok(None) => return Err(refusal(name, ffmpeg.wait())),
-            Err(error) => return Err(stall_or(error, patience)),
+            Err(error) => return Err(stall_or(error, timeout)),
         };
         ours.set_read_timeout(None)?;
 
@@ -168,7 +168,7 @@ impl Input {
             ffmpeg,
             streams,
             jitter_buffer: live_since.map(|_| JitterBuffer::new(interval)),
-            patience,
+            timeout,
             frames: Mutex::new(frames),
             spares,
             frame,
@@ -218,8 +218,8 @@ impl Input {
             let frames = self.frames.get_mut().expect("never locked");
             let (frame, arrived) = match frames.recv_timeout(STALL) {
                 Ok(decoded) => decoded?,
-                Err(RecvTimeoutError::Timeout) if self.arrived.elapsed() < self.patience => break,
-                Err(RecvTimeoutError::Timeout) => return Err(Error::Stalled(self.patience)),
+                Err(RecvTimeoutError::Timeout) if self.arrived.elapsed() < self.timeout => break,
+                Err(RecvTimeoutError::Timeout) => return Err(Error::Stalled(self.timeout)),
                 Err(RecvTimeoutError::Disconnected) => {
                     return match self.ffmpeg.wait() {
                         Err(Error::Ffmpeg(words)) => {
@@ -299,10 +299,10 @@ fn conceal(name: &str, words: &str) -> String {
 }
 
 /// Why ffmpeg's first output could not be read. Only a timeout means that the input has stalled.
-fn stall_or(error: Error, patience: Duration) -> Error {
+fn stall_or(error: Error, timeout: Duration) -> Error {
     match error {
         Error::Io(error) => match error.kind() {
-            ErrorKind::WouldBlock | ErrorKind::TimedOut => Error::Stalled(patience),
+            ErrorKind::WouldBlock | ErrorKind::TimedOut => Error::Stalled(timeout),
             _ => Error::Ffmpeg(format!("its output cannot be read: {error}")),
         },
         other => other,
@@ -403,10 +403,10 @@ mod tests {
     use super::*;
 
     /// How an input fails if a shell script stands in for ffmpeg.
-    fn failure(script: &str, patience: Duration) -> Option<Error> {
+    fn failure(script: &str, timeout: Duration) -> Option<Error> {
         let mut command = Command::new("sh");
         command.args(["-c", script]).stderr(std::process::Stdio::piped());
-        Input::start("input", command, |_| (), None, patience).err()
+        Input::start("input", command, |_| (), None, timeout).err()
     }
 
     #[test]

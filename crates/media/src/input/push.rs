@@ -98,7 +98,7 @@ impl<R: Read + Send + 'static> Push<R> {
             std::thread::spawn(move || io::copy(&mut stream, &mut input));
         };
         let mut input = Input::start("pipe:0", command, feed, Some(began), START_TIMEOUT)?;
-        input.patience = Duration::MAX;
+        input.timeout = Duration::MAX;
         Ok(input)
     }
 }

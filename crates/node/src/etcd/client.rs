@@ -15,7 +15,7 @@ use tonic_prost::ProstCodec;
 use super::proto::*;
 
 /// How long a connection or an answer may take, before another of etcd's members is tried.
-const PATIENCE: Duration = Duration::from_secs(3);
+const TIMEOUT: Duration = Duration::from_secs(3);
 /// The longest answer: a list of many thousands of members.
 const MAX_ANSWER_BYTES: usize = 16 << 20;
 
@@ -145,8 +145,8 @@ impl Watch {
 }
 
 async fn promptly<T>(work: impl Future<Output = Result<T, impl Error>>) -> Result<T, EtcdError> {
-    match tokio::time::timeout(PATIENCE, work).await {
+    match tokio::time::timeout(TIMEOUT, work).await {
         Ok(result) => result.map_err(EtcdError::from_cause),
-        Err(_) => Err(EtcdError(format!("no answer within {PATIENCE:?}"))),
+        Err(_) => Err(EtcdError(format!("no answer within {TIMEOUT:?}"))),
     }
 }

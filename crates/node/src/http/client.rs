@@ -26,13 +26,13 @@ pub struct Client {
     /// Empty will do for a cluster without keys.
     pub token: String,
     /// How long to wait. A paused relay accepts a connection and never answers.
-    pub patience: Duration,
+    pub timeout: Duration,
 }
 
 impl Client {
     /// The body of a relay's answer. If that is not a success, it is the text of the error.
     pub async fn get(&self, relay: SocketAddr, path: &str) -> io::Result<String> {
-        let answer = tokio::time::timeout(self.patience, self.converse(relay, path)).await;
+        let answer = tokio::time::timeout(self.timeout, self.converse(relay, path)).await;
         answer.map_err(|_| io::Error::new(io::ErrorKind::TimedOut, "no answer"))?
     }
 

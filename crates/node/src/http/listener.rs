@@ -18,7 +18,7 @@ use super::room::Room;
 use crate::tls::Identity;
 
 /// How long a client may take over its first byte, its handshake, or a request's headers.
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 /// Bounds a request's headers.
 const BUFFER_BYTES: usize = 32 << 10;
 /// What the kernel may hold unsent. Any more waits in the tunnel, which drops what is late.
@@ -69,12 +69,12 @@ async fn greet(stream: TcpStream, tls: TlsAcceptor, routers: Routers) -> io::Res
     #[cfg(target_os = "linux")]
     socket2::SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES)?;
     let mut first = [0];
-    timeout(PATIENCE, stream.peek(&mut first)).await??;
+    timeout(TIMEOUT, stream.peek(&mut first)).await??;
     let peer = stream.peer_addr()?;
     let is_local = peer.ip().to_canonical().is_loopback();
     match first {
         [TLS_HANDSHAKE] => {
-            converse(timeout(PATIENCE, tls.accept(stream)).await??, peer, routers.private).await
+            converse(timeout(TIMEOUT, tls.accept(stream)).await??, peer, routers.private).await
         }
         _ if is_local => converse(stream, peer, routers.private).await,
         _ => converse(stream, peer, routers.exposed).await,
@@ -89,7 +89,7 @@ async fn converse(
     let service = TowerToHyperService::new(router.layer(Extension(peer)));
     http1::Builder::new()
         .timer(TokioTimer::new())
-        .header_read_timeout(PATIENCE)
+        .header_read_timeout(TIMEOUT)
         .max_buf_size(BUFFER_BYTES)
         .serve_connection(TokioIo::new(stream), service)
         .with_upgrades()
@@ -115,7 +115,7 @@ mod tests {
             Identity::self_signed(),
             routers,
             Room::new(ROOM),
-            PATIENCE * 10,
+            TIMEOUT * 10,
         ));
         let mut dawdlers = Vec::new();
         for _ in 0..2 * ROOM {

@@ -101,7 +101,7 @@ fn log(now: Time, event: &DiskEvent, quiet_until: &mut Time) {
     }
 }
 
-/// The same for the archive.
+/// Logs what has happened to the archive.
 fn log_archive(now: Time, event: &ArchiveEvent, quiet_until: &mut Time) {
     match event {
         ArchiveEvent::Unreadable(key, frame) => {

@@ -17,7 +17,7 @@ use super::status::RelayStatus;
 use crate::http::Client;
 
 /// A handshake and a question take four round trips, perhaps across the world.
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 /// How many relays are asked at once.
 const AT_ONCE: usize = 128;
 
@@ -116,7 +116,7 @@ impl Control {
     /// Asks every member.
     pub async fn cluster_status(&self) -> ClusterStatus {
         let token = authority(&self.keys).peer_token();
-        let client = &Client { trust: self.trust.clone(), token, patience: PATIENCE };
+        let client = &Client { trust: self.trust.clone(), token, timeout: TIMEOUT };
         let this = self.member();
         let mut members = self.members().to_vec();
         members.retain(|member| member.id != this.id);

@@ -34,7 +34,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const KEEP_ALIVE: Duration = Duration::from_millis(2500);
 /// How long a path that lost large packets stays at a small MTU before it is probed again.
 const MTU_PROBE_INTERVAL: Duration = Duration::from_secs(10);
-/// The same without the fast path, where quinn takes any heavy loss for a smaller MTU.
+/// The interval between MTU probes without the fast path, where quinn takes any heavy loss for a smaller MTU.
 const QUINN_MTU_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// The least step of the MTU search. At over half of the range, the first probe is the largest.
 const MTU_STEP_BYTES: u16 = 127;

@@ -27,7 +27,7 @@ use crate::clock;
 
 /// A [`ConnId`] is a serial number, then so many bits of slot.
 const SLOT_BITS: u32 = u16::BITS;
-/// So many slots lie in the endpoint itself: a viewer's door, edge and standby, and a spare.
+/// How many slots lie in the endpoint itself: a viewer's entry, edge and standby, and a spare.
 const VIEWER_SLOTS: usize = 4;
 
 /// When a connection's timer goes off, and when the connection needs it, which may be later.

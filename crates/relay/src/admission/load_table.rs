@@ -20,7 +20,7 @@ pub struct Applicant {
     pub constraints: Constraints,
     /// Whether it has yet to be admitted.
     pub newcomer: bool,
-    /// That of the relay at which it asks, which is taken to be near it.
+    /// The region of the relay at which the viewer asks, which is taken to be near it.
     pub region: String,
 }
 
