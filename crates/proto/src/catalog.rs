@@ -35,6 +35,9 @@ pub struct Catalog {
 }
 
 /// One track's entry in a [`Catalog`].
+///
+/// In JSON it is `[first frame, end, kbit/s, mse, [width, height]]`, where `end` is null while the
+/// track is being sent.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(from = "PackedTrackInfo", into = "PackedTrackInfo")]
 pub struct TrackInfo {
@@ -61,8 +64,7 @@ impl TrackInfo {
     }
 }
 
-/// A [`TrackInfo`] on the wire: first frame, end, kbit/s, error, size. A catalog has hundreds of
-/// them, and shares a thin uplink with the media.
+/// A [`TrackInfo`] on the wire. A catalog has hundreds, and shares a thin uplink with the media.
 #[derive(Serialize, Deserialize)]
 struct PackedTrackInfo(Frame, Option<Frame>, u32, Option<f32>, Option<[u16; 2]>);
 

@@ -28,7 +28,7 @@ pub struct Take {
 /// How a take's video is coded.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pictures {
-    /// A WebCodecs codec string. Units are Annex B, with parameter sets in every keyframe.
+    /// A WebCodecs codec string. Every keyframe carries the headers that its decoder needs.
     pub codec: String,
     /// Pixels around the horizon at the source, which no track exceeds. Each keyframe states its
     /// own size, which may differ from the one before.

@@ -1,5 +1,5 @@
-//! What cameras, relays and viewers say to each other, and its encoding. `docs/dev/protocol.md` is the
-//! specification.
+//! What cameras, relays and viewers say to each other, and its encoding. `docs/dev/protocol.md` has the
+//! bytes, and the order of a conversation.
 //!
 //! Media and feedback travel as [`Datagram`]s. Everything rare travels as a [`Message`] on one
 //! ordered stream.
