@@ -75,6 +75,7 @@ pub struct Cache {
     take: Take,
     catalog: Arc<Catalog>,
     buffers: Vec<TrackBuffer>,
+    reach: Frame,
     newest: Option<Frame>,
     bytes: usize,
     /// The mean size of the base's keyframes, and how many have been averaged.
@@ -86,7 +87,8 @@ impl Cache {
     pub fn new(take: Take) -> Self {
         let buffers = (0..take.track_count()).map(|_| TrackBuffer::default()).collect();
         let catalog = Arc::new(Catalog::nominal(&take));
-        Self { take, catalog, buffers, newest: None, bytes: 0, base_keyframes: (0.0, 0) }
+        let reach = ((REACH / take.frame_interval()) as Frame).clamp(2, MAX_CHAIN_FRAMES);
+        Self { take, catalog, buffers, reach, newest: None, bytes: 0, base_keyframes: (0.0, 0) }
     }
 
     /// The take whose units the cache holds.
@@ -115,7 +117,7 @@ impl Cache {
 
     /// How many frames behind the newest the cache still has a whole chain for.
     pub fn reach(&self) -> Frame {
-        ((REACH / self.take.frame_interval()) as Frame).clamp(2, MAX_CHAIN_FRAMES)
+        self.reach
     }
 
     /// The total size of the cached units.

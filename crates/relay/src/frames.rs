@@ -1,43 +1,45 @@
 //! A set of recent frames of one track.
 
+use std::array::from_fn;
+
 use panorelay_proto::unit::{Frame, MAX_CHAIN_FRAMES};
 
 /// Enough words for the longest chain and 64 frames more, wherever in its word the newest frame is.
 const WORDS: usize = MAX_CHAIN_FRAMES as usize / 64 + 2;
+/// The words that are kept inline. Nearly every question is about those.
+const NEW_WORDS: usize = 2;
 
 /// Remembers more frames, up to the newest, than any chain spans.
 ///
-/// The newest come first in memory, so that the usual question reads one line of the CPU's cache.
-#[derive(Clone, Copy, Debug, Default)]
-#[repr(C)]
+/// A viewer has one for each track, and two fit one line of the CPU's cache.
+#[derive(Clone, Debug, Default)]
+#[repr(align(32))]
 pub(crate) struct RecentFrames {
-    /// Which run of 64 frames `words[0]` stands for. Each further word stands for the run before.
+    /// Which run of 64 frames `new[0]` stands for. Each further word stands for the run before.
     newest_word: u32,
-    words: [u64; WORDS],
+    new: [u64; NEW_WORDS],
+    /// The words after those. None until one of them has a frame.
+    old: Option<Box<[u64; WORDS - NEW_WORDS]>>,
 }
 
 impl RecentFrames {
     pub fn insert(&mut self, frame: Frame) {
         let word = frame / 64;
         if word > self.newest_word {
-            self.words = std::array::from_fn(|age| self.word(word.wrapping_sub(age as u32)));
-            self.newest_word = word;
+            let aged = |age: usize| self.word(word.wrapping_sub(age as u32));
+            let (new, old) = (from_fn(aged), from_fn(|age| aged(NEW_WORDS + age)));
+            (self.newest_word, self.new) = (word, new);
+            self.old = old.iter().any(|&word| word != 0).then(|| Box::new(old));
         }
-        if let Some(word) = self.words.get_mut((self.newest_word - word) as usize) {
+        if let Some(word) = self.word_mut(word) {
             *word |= 1 << (frame % 64);
         }
     }
 
     pub fn remove(&mut self, frame: Frame) {
-        let age = self.newest_word.wrapping_sub(frame / 64);
-        if let Some(word) = self.words.get_mut(age as usize) {
+        if let Some(word) = self.word_mut(frame / 64) {
             *word &= !(1 << (frame % 64));
         }
-    }
-
-    /// The part that questions about the newest frames read, for a prefetch.
-    pub fn newest(&self) -> &[u64] {
-        &self.words[..2]
     }
 
     pub fn contains(&self, frame: Frame) -> bool {
@@ -51,7 +53,19 @@ impl RecentFrames {
     }
 
     fn word(&self, word: u32) -> u64 {
-        self.words.get(self.newest_word.wrapping_sub(word) as usize).copied().unwrap_or(0)
+        match self.newest_word.wrapping_sub(word) as usize {
+            age @ ..NEW_WORDS => self.new[age],
+            age @ NEW_WORDS..WORDS => self.old.as_ref().map_or(0, |old| old[age - NEW_WORDS]),
+            _ => 0,
+        }
+    }
+
+    fn word_mut(&mut self, word: u32) -> Option<&mut u64> {
+        match self.newest_word.wrapping_sub(word) as usize {
+            age @ ..NEW_WORDS => Some(&mut self.new[age]),
+            age @ NEW_WORDS..WORDS => Some(&mut self.old.get_or_insert_default()[age - NEW_WORDS]),
+            _ => None,
+        }
     }
 }
 

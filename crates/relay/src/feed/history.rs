@@ -32,9 +32,8 @@ impl SendHistory {
 
     /// The same for what [`Self::covered`] looks at.
     pub fn prefetch_tile(&self, tile: Tile) {
-        for level in Level::ALL {
-            prefetch(self.sent[Track::of(tile, level).index()].newest());
-        }
+        let [low, top] = [Level::Low, Level::Top].map(|level| Track::of(tile, level).index());
+        prefetch(&self.sent[low..=top]);
     }
 
     pub fn has(&self, id: UnitId) -> bool {

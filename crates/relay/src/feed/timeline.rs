@@ -9,21 +9,25 @@ use smallvec::{SmallVec, smallvec};
 
 use super::window::PlayoutWindow;
 
+/// Slots are handled this many at a time, in SIMD registers and without a branch. Most timelines
+/// have no more.
+const LANES: usize = 16;
+
 /// Bytes against time. It has one slot for each frame interval, in the order of sending: a frame's
 /// slot is its place in the window, moved by its deadline offset.
 pub(super) struct Timeline {
     window: PlayoutWindow,
     bytes_a_second: f32,
     /// For each slot, the bytes booked up to and in it.
-    booked: SmallVec<[f32; 24]>,
+    booked: SmallVec<[[f32; LANES]; 2]>,
     /// For each slot, the most that those may be if all are to arrive in time.
-    limits: SmallVec<[f32; 24]>,
+    limits: SmallVec<[[f32; LANES]; 2]>,
 }
 
 impl Timeline {
     pub fn new(window: PlayoutWindow, rate: Rate) -> Self {
-        let slots = 2 * window.len();
-        let (booked, limits) = (smallvec![0.0; slots], smallvec![f32::INFINITY; slots]);
+        let groups = (2 * window.len()).div_ceil(LANES);
+        let [booked, limits] = [0.0, f32::INFINITY].map(|bytes| smallvec![[bytes; LANES]; groups]);
         Self { window, bytes_a_second: rate.0 as f32 / 8.0, booked, limits }
     }
 
@@ -35,23 +39,33 @@ impl Timeline {
     /// Whether so many more bytes can arrive by a frame's deadline, and leave all others in time.
     pub fn fits(&self, frame: Frame, offset: TimeDelta, bytes: f32) -> bool {
         let slot = self.slot(frame, offset);
-        let mut later = self.booked[slot..].iter().zip(&self.limits[slot..]);
-        self.booked[slot] + bytes <= self.capacity(frame)
-            && later.all(|(booked, limit)| booked + bytes <= *limit)
+        let mut is_late = false;
+        for (group, (booked, limits)) in self.booked.iter().zip(&self.limits).enumerate() {
+            for lane in 0..LANES {
+                is_late |= is_from(slot, group, lane) & (booked[lane] + bytes > limits[lane]);
+            }
+        }
+        !is_late && self.booked.as_flattened()[slot] + bytes <= self.capacity(frame)
     }
 
     /// Books bytes that must arrive by a frame's deadline.
     pub fn book(&mut self, frame: Frame, offset: TimeDelta, bytes: f32) {
-        let slot = self.slot(frame, offset);
-        self.limits[slot] = self.limits[slot].min(self.capacity(frame));
-        self.occupy(frame, offset, bytes);
+        let (slot, capacity) = (self.slot(frame, offset), self.capacity(frame));
+        let limit = &mut self.limits.as_flattened_mut()[slot];
+        *limit = limit.min(capacity);
+        self.add_from(slot, bytes);
     }
 
     /// Books bytes that go whether or not they arrive in time.
     pub fn occupy(&mut self, frame: Frame, offset: TimeDelta, bytes: f32) {
-        let slot = self.slot(frame, offset);
-        for booked in &mut self.booked[slot..] {
-            *booked += bytes;
+        self.add_from(self.slot(frame, offset), bytes);
+    }
+
+    fn add_from(&mut self, slot: usize, bytes: f32) {
+        for (group, booked) in self.booked.iter_mut().enumerate() {
+            for (lane, booked) in booked.iter_mut().enumerate() {
+                *booked += if is_from(slot, group, lane) { bytes } else { 0.0 };
+            }
         }
     }
 
@@ -66,4 +80,9 @@ impl Timeline {
     fn capacity(&self, frame: Frame) -> f32 {
         self.bytes_in(self.window.slack_of(frame).0 as f32 / 1e6)
     }
+}
+
+/// Whether a lane of a group is `slot` or a later one. It compares 32 bits, as SSE2 can.
+fn is_from(slot: usize, group: usize, lane: usize) -> bool {
+    lane as i32 >= slot as i32 - (group * LANES) as i32
 }

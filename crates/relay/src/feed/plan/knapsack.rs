@@ -61,8 +61,18 @@ struct Step {
     to: Level,
     need: Need,
     bitrate: f32,
-    /// Orders the steps of one need, the highest first.
-    merit: f32,
+    /// The lowest is taken first.
+    rank: u64,
+}
+
+/// Room for three levels of the tiles that a usual viewport may soon show.
+type Steps = SmallVec<[Step; 96]>;
+
+/// Orders steps by need, then by merit from the highest, then by level. One integer sorts fastest.
+fn rank(need: Need, merit: f32, to: Level) -> u64 {
+    // The bits of a negative float grow as it falls. Those of a positive one are turned round.
+    let falling = merit.to_bits() ^ if merit.is_sign_negative() { 0 } else { u32::MAX >> 1 };
+    (need as u64) << 40 | u64::from(falling) << 8 | to.index() as u64
 }
 
 impl Item {
@@ -117,13 +127,7 @@ impl Item {
     }
 
     /// Adds its steps, from the base up to its highest level.
-    fn add_steps(
-        &self,
-        item: usize,
-        focus: Level,
-        budget: &Budget,
-        steps: &mut SmallVec<[Step; 64]>,
-    ) {
+    fn add_steps(&self, item: usize, focus: Level, budget: &Budget, steps: &mut Steps) {
         let (mut from, mut below) =
             (None, Offer { error: self.offers.base_error, ..Offer::default() });
         let (mut efficiency, is_in_view) = (f32::INFINITY, self.is_in_view());
@@ -147,7 +151,7 @@ impl Item {
                 Need::Focus => self.look() + self.attention.share[1] - 2.0 * to.index() as f32,
                 _ => efficiency,
             };
-            steps.push(Step { item, from, to, need, bitrate, merit });
+            steps.push(Step { item, from, to, need, bitrate, rank: rank(need, merit, to) });
             (from, below) = (Some(to), offer);
         }
     }
@@ -156,16 +160,14 @@ impl Item {
 /// Gives each item its level, given the level that the link affords the whole `focus`.
 pub fn fill(items: &mut [Item], focus: Level, mut budget: Budget) {
     let (params, link) = (params(), budget.link);
-    let mut steps: SmallVec<[Step; 64]> = SmallVec::new();
+    let mut steps = Steps::new();
     for (index, item) in items.iter().enumerate() {
         item.add_steps(index, focus, &budget, &mut steps);
     }
-    steps.sort_unstable_by(|a, b| {
-        a.need.cmp(&b.need).then(b.merit.total_cmp(&a.merit)).then(a.to.cmp(&b.to))
-    });
+    steps.sort_unstable_by_key(|step| step.rank);
     let spare_fill =
         if link.is_unsteady { params.unsteady_fill } else { budget.weights.spare_fill };
-    for step in steps {
+    for step in &steps {
         let item = &mut items[step.item];
         let is_held = item.held >= Some(step.to);
         let hysteresis = if is_held { params.hysteresis } else { 0.0 };

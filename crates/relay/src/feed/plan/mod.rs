@@ -28,7 +28,7 @@ use self::attention::TilePoints;
 use self::knapsack::{Budget, Item};
 use self::link::{Bandwidth, LinkHistory};
 pub(super) use self::offers::pixel_rate;
-use self::offers::{Offer, Offers};
+use self::offers::{ErrorModel, Offer, Offers};
 use self::params::params;
 use self::predict::Forecast;
 pub(super) use self::predict::Predictor;
@@ -147,12 +147,12 @@ impl Plan {
 
     /// The tiles that matter, but no more of them than the viewer has decoders for.
     fn items(&self, it: &Situation<'_>, decodable: Level) -> SmallVec<[Item; 32]> {
-        let limits = it.view.limits;
+        let (limits, model) = (it.view.limits, ErrorModel::of(it.cache.take()));
         let mut items: SmallVec<[Item; 32]> = SmallVec::new();
         let later = (it.weights().later > 0.0).then(|| it.forecast.later());
         for attention in self.points.attend(&it.forecast, it.view.fov_deg, later) {
             let held = self.levels.iter().find(|&&(tile, _)| tile == attention.tile).map(|it| it.1);
-            let mut offers = Offers::of(attention.tile, it.cache, limits, decodable);
+            let mut offers = Offers::of(attention.tile, it.cache, model, limits, decodable);
             let bytes = it.bandwidth.bytes_in(params().longest_keyframe);
             offers.limit_keyframes(held, bytes);
             items.push(Item { attention, offers, held, level: None });

@@ -2,7 +2,9 @@
 
 use panorelay_proto::cache::Cache;
 use panorelay_proto::sphere::Tile;
+use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Level, Track};
+use panorelay_proto::units::Rate;
 use panorelay_proto::wire::Limits;
 
 /// Where the camera gives no errors, a picture's squared error is taken to fall with this power of
@@ -28,19 +30,38 @@ pub struct Offers {
     pub levels: [Option<Offer>; 3],
 }
 
+/// The error of the base and of each level, against that of the lowest level, by their bitrates.
+#[derive(Clone, Copy, Debug)]
+pub struct ErrorModel {
+    base: f32,
+    levels: [f32; 3],
+}
+
+impl ErrorModel {
+    pub fn of(take: &Take) -> Self {
+        let error = |rate: Rate| ((take.level_rates[0] / rate) as f32).powf(ERROR_EXPONENT);
+        Self { base: error(take.base_rate), levels: take.level_rates.map(error) }
+    }
+}
+
 impl Offers {
     /// A level above `decodable` is offered only if it is the tile's lowest.
-    pub fn of(tile: Tile, cache: &Cache, limits: Limits, decodable: Level) -> Self {
-        let (take, catalog) = (cache.take(), cache.catalog());
+    pub fn of(
+        tile: Tile,
+        cache: &Cache,
+        model: ErrorModel,
+        limits: Limits,
+        decodable: Level,
+    ) -> Self {
+        let catalog = cache.catalog();
         let info = |level| catalog.track(Track::of(tile, level));
         let is_measured = catalog.mse(tile, None).is_some()
             && Level::ALL.iter().all(|&level| !info(level).is_sent() || info(level).mse.is_some());
         // A tile that takes more bits has more detail to lose.
         let detail = info(Level::Low).bitrate.0 as f32;
-        let modelled = |rate| detail * ((take.level_rates[0] / rate) as f32).powf(ERROR_EXPONENT);
         let error = |level: Option<Level>| match catalog.mse(tile, level) {
             Some(mse) if is_measured => mse,
-            _ => modelled(level.map_or(take.base_rate, |it| take.level_rates[it.index()])),
+            _ => detail * level.map_or(model.base, |it| model.levels[it.index()]),
         };
         let mut offers = Self { base_error: error(None), levels: [None; 3] };
         let mut below: Option<Track> = None;
