@@ -50,6 +50,9 @@ panorelay_proto::params! {
         backlog_grace: TimeDelta = TimeDelta::ms(300),
         /// The share of the uplink that a level which is not whole leaves to a recording's backlog.
         backlog_share: f64 = 0.2,
+        /// The share of the uplink that a level which is not whole leaves to a recording without a
+        /// backlog. Its watched tiles go first, so recorded keyframes drain only in what they leave.
+        burst_share: f64 = 0.1,
         /// A recording that fits the uplink gets the whole top level only if this share of the middle
         /// level, which most viewers are sent, still fits beside it.
         middle_beside_top: f64 = 0.75,

@@ -145,11 +145,16 @@ impl TrackSelector {
         carried.max(self.bandwidth.latest() * params().keep_load)
     }
 
-    /// The share of the uplink that is needed to drain a lasting queue, or a recording's backlog.
+    /// The share of the uplink that is needed to drain a lasting queue, or kept for a recording.
     fn reserved_share(&self) -> f64 {
         let queue = self.bandwidth.lasting_queue();
         let drain = if queue >= params().drop_queue { queue / params().drain_within } else { 0.0 };
-        drain.max(if self.backpressure.has_backlog { params().backlog_share } else { 0.0 })
+        let recording = match self.record {
+            RecordMode::Off => 0.0,
+            _ if self.backpressure.has_backlog => params().backlog_share,
+            _ => params().burst_share,
+        };
+        drain.max(recording)
     }
 
     /// The bitrate of one copy of the base and the sound.
