@@ -36,7 +36,6 @@ Later entries on failover and replication supersede them where they differ.
 |---|---|
 | 7000003085 | Two viewers freeze for 540 and 560 ms, around a gaze storm and a relay's pause. The camera has 256 tiles on 2.7 Mbit/s, and its estimate of that then stays under 0.6 for seconds. **This breaks the promise** |
 | 7000040035 | A viewer 140 ms away, on a shared link, is cut off as it is admitted. Its picture returns 1.1 s after its link |
-| 5000022033, 6000901053 | See promise 3 |
 
 [Finding rare freezes by their near misses](random-trials.md#finding-rare-freezes-by-their-near-misses) and [Coming back to a cluster that has changed](failover.md#coming-back-to-a-cluster-that-has-changed) have the causes that were removed.
 
@@ -44,6 +43,8 @@ Later entries on failover and replication supersede them where they differ.
 200 ms each. That shortens a freeze as it is measured, so reports also give `stall`, which counts all such time.
 
 ## 3. Saved is saved
+
+The pauses here are from `sim` with [one bucket and one queue](one-bucket-one-queue.md). No trial is known that loses a saved frame.
 
 **Not promised:**
 
@@ -64,14 +65,12 @@ Later entries on failover and replication supersede them where they differ.
   11 s after the third wipe, 8% of all frames were lost.
 - *Frames whose two holders both fail within 10 s,* before a third has them. That includes a holder that is wiped while its acknowledgement is on its way
   ([Saved means held by two at one moment](recording-two-copies.md#saved-means-held-by-two-at-one-moment)).
-  It also includes holders that took over from the first two. In trial 5000022033, relays of 6 Mbit/s record 9 and have no room for third copies. One holder
-  is cut off for good and the other wiped 5.6 s later. The judge knows only the first holders, and counts 66 frames lost: all are on the disk that is cut off.
-- *That tiles stay sharp while such copies are hurried.* A loss that leaves one pair of relays with 7 to 40 s × *E* blurs their viewers for up to 15 s.
+  It also includes holders that took over from the first two.
+- *That tiles stay sharp while such copies are hurried.* A loss that leaves one pair of relays with about 7 to 30 s × *E* can leave their viewers only the base for up to 15 s.
 - *That saving resumes within 2 s where both egress and uplink are short.* A new holder needs the chains of the newest frames, and the
-  camera must send again what the lost ingest took with it, behind the watched tiles. A rescue that would be late also goes first, for up to 15 s.
-  Saving pauses for about 1 s with room in either: 1.3 s at most in `audit-full.toml` and `audit-full-8k.toml`.
-  In the full-cluster trials, with three failures each, 10 of 160 had a pause over 2 s ([why](replication-priorities.md#why-saving-paused)).
-  A rescue that is late stops saving altogether, and a trial in which that lasts over 4 s fails: 6000901053 does, with 6.9 s, about one in 180. Real processes paused for 6.9 s in `audit-returns.toml`, whose uplinks are full.
+  camera must send again what the lost ingest took with it, behind the watched tiles. With room in either, saving pauses for about 1 s: 1.5 s at most in
+  `audit-uneven.toml`, and 1.2 s in `audit-fit.toml`. A rescue that would be late stops saving altogether, for up to 15 s. In `audit-returns.toml` that
+  lasts 5.8 s, and only 74% of frames are saved within 1 s ([why that stays](one-bucket-one-queue.md#where-saving-is-still-late)).
 - *That saving keeps up where the recorded tracks alone exceed the uplink or a relay's egress.*
 - *Frames that the archive loses,* once relays have dropped theirs.
 

@@ -3,6 +3,7 @@
 After a loss, saved frames with one replica must be copied before the next failure (a *rescue*), through the egress that viewers
 and new frames also need. Four rounds each changed who waits, and each supersedes the rules of the one before.
 Two results last: every frame gets a third replica, and the camera keeps saved frames and helps with a rescue.
+The lending of egress and the kinds of job were replaced by [one bucket and one queue](one-bucket-one-queue.md).
 
 ## A claim on egress
 

@@ -20,7 +20,7 @@ import time
 
 PROGRAM = pathlib.Path(sys.argv[1]).resolve()
 CAMERA = "publish --call hall --synthetic walk --grid 4x2 --top-mbps 2 --record --duration-s"
-RECORD = struct.Struct(">4sIIQII")  # See "On disk" in docs/guide/recording.md.
+RECORD = struct.Struct(">4sIIQII")  # See "On disk" in docs/dev/recorder.md.
 MANIFEST = 0xFFFFFFFF
 SETTLE_S = 3
 REPAIR_S = 10

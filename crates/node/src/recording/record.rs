@@ -1,6 +1,6 @@
 //! The format of recordings in files: a run of records, each a manifest or a frame.
 //!
-//! A relay's logs and a fetched recording are the same in this. `docs/guide/recording.md` has the bytes.
+//! A relay's logs and a fetched recording are the same in this. `docs/dev/recorder.md` has the bytes.
 
 use std::io::{self, IoSlice, Write};
 use std::sync::Arc;

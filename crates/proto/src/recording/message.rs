@@ -1,4 +1,4 @@
-//! What is said to and by a recorder. `docs/guide/recording.md` shows the conversations.
+//! What is said to and by a recorder. `docs/dev/recorder.md` shows the conversations.
 
 use std::net::SocketAddr;
 
