@@ -311,7 +311,7 @@ mod tests {
     }
 
     #[test]
-    fn repeats_and_strangers_are_refused() {
+    fn duplicates_and_foreign_units_are_refused() {
         let mut cache = sample::cache(3);
         let mut other_take = sample::unit(Track::BASE, 4);
         other_take.header.take.0 += 1;

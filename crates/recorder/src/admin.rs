@@ -136,7 +136,7 @@ impl AdminClient {
                 connection.found.retain(|it| wanted.is_none_or(|id| id == it.manifest.take.id));
                 connection.found.drain(..).for_each(|found| self.listing.add(relay, found));
                 self.listing.answered.insert(relay);
-                self.listing.vouched |= in_touch;
+                self.listing.is_in_touch |= in_touch;
                 self.listing.silent.remove(&relay);
                 if matches!(self.stage, Stage::Entering) {
                     self.listing.archive = archive;

@@ -16,7 +16,7 @@ pub struct Listing {
     /// Members that did not.
     pub silent: BTreeSet<RelayId>,
     /// Whether some relay that answered has been in touch with another since it started.
-    pub vouched: bool,
+    pub is_in_touch: bool,
     /// Whether the archive was listed.
     pub archive: ArchiveAnswer,
 }
@@ -100,7 +100,7 @@ impl Listing {
     pub fn may_hide_takes(&self) -> bool {
         // A relay that came back alone cannot know whether its disk is an old one, nor can several
         // that came back with nothing to tell each other.
-        let may_be_old = !self.vouched && (self.answered.len() < 2 || self.takes.is_empty());
+        let may_be_old = !self.is_in_touch && (self.answered.len() < 2 || self.takes.is_empty());
         self.archive == ArchiveAnswer::Silent
             || self.silent.len() >= if may_be_old { 1 } else { Self::ENOUGH_TO_HIDE_A_TAKE }
     }

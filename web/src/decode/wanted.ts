@@ -17,9 +17,9 @@ const SLIVER = 0.02;
 /** The tiles worth decoding, each list with the most needed first. */
 export interface Wanted {
   readonly inView: readonly number[];
-  /** Those that are barely in view. */
+  /** The tiles that are barely in view. */
   readonly slivers: readonly number[];
-  /** Those that are about to come into view. */
+  /** The tiles that are about to come into view. */
   readonly near: readonly number[];
 }
 

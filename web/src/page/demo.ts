@@ -32,8 +32,8 @@ export function addDemoPanel(player: ViewerElement, port: number): void {
     output.value = answer?.ok ? `Killed relay ${victim}.` : "The demo has stopped.";
     if (answer?.ok) {
       await new Promise((resolve) => setTimeout(resolve, WATCH_MS));
-      const heir = viewer.link.relay?.id;
-      const outcome = heir === victim ? "No other has taken over." : `Relay ${heir} took over.`;
+      const successor = viewer.link.relay?.id;
+      const outcome = successor === victim ? "No other has taken over." : `Relay ${successor} took over.`;
       output.value += ` ${outcome} Longest gap in the picture: ${Math.round(longestGapMs())} ms.`;
     }
     button.disabled = false;

@@ -55,7 +55,7 @@ impl Search {
     pub fn new(now: Time, config: &Config) -> Self {
         // If the camera has restarted, its viewers are waiting.
         let mut dialer = Dialer::new(now, config.entries.clone());
-        dialer.hurry(now, Rate::UNLIMITED);
+        dialer.dial_urgently(now, Rate::UNLIMITED);
         Self {
             ticket: None,
             hello: Hello::new(&config.call, &config.token),

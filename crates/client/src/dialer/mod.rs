@@ -112,7 +112,7 @@ impl Dialer {
     }
 
     /// As [`Self::dial`] when a picture waits for it, on a link that can `spare` so much for dials.
-    pub fn hurry(&mut self, at: Time, spare: Rate) {
+    pub fn dial_urgently(&mut self, at: Time, spare: Rate) {
         let interval = spare.time_for(DIAL_BYTES);
         self.urgent_interval =
             Some(interval.min(params().answer_timeout).max(params().urgent_interval));
@@ -199,7 +199,7 @@ impl Dialer {
     fn dial_next(&mut self, now: Time, net: &mut dyn Net) {
         self.make_room(net);
         self.next_at = now + self.wait();
-        // What was learned is mostly where the party is being answered no longer, so it is tried less.
+        // What was learned is mostly where the client is no longer being answered, so it is tried less.
         let given = self.entries.len() * (self.entries.len() + 1);
         let mut addresses = self.entries.iter().cycle().take(given).chain(&self.learned);
         let count = given + self.learned.len();
@@ -245,10 +245,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_viewer_in_a_long_tunnel_keeps_knocking_often_and_a_stranger_tires() {
+    fn a_viewer_in_a_long_tunnel_keeps_dialling_often_and_a_newcomer_backs_off() {
         let mut dialer = Dialer { turn: 1000, ..Dialer::new(Time(0), Vec::new()) };
         assert_eq!(dialer.wait(), params().idle_interval);
-        dialer.hurry(Time(0), Rate::UNLIMITED);
+        dialer.dial_urgently(Time(0), Rate::UNLIMITED);
         assert!(dialer.wait() * 2.0 <= params().interval);
     }
 
@@ -256,7 +256,7 @@ mod tests {
     fn a_viewer_dials_no_more_often_than_its_link_can_spare() {
         let mut dialer = Dialer::new(Time(0), Vec::new());
         let mut wait = |mbps| {
-            dialer.hurry(Time(0), Rate::mbps(mbps));
+            dialer.dial_urgently(Time(0), Rate::mbps(mbps));
             dialer.wait()
         };
         assert_eq!(

@@ -106,7 +106,7 @@ impl PlayoutClock {
         self.started = self.started.min(now);
         let (params, delay) = (params(), self.delay());
         let target = self.target(now, path);
-        // With no delay left at all, the route or the camera's clock has changed by a leap.
+        // With no delay left at all, the route or the camera's clock has jumped.
         self.is_refilling = (self.is_refilling || delay < TimeDelta::ZERO) && delay < target;
         let rate = if self.is_refilling { params.refill_rate } else { params.slew_rate };
         let slewed = delay + (target - delay).clamp(-(elapsed * rate), elapsed * rate);

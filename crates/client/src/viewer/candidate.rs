@@ -184,7 +184,7 @@ impl Candidate {
         } else if self.is_silent(now, timeouts) {
             State::Suspect(Symptom::Silent)
         } else if !live && (partitioned || self.is_leaving || cannot_pull) {
-            State::Suspect(Symptom::Stranded)
+            State::Suspect(Symptom::NoUpstream)
         } else if no_camera || self.has_stalled(now, timeouts) {
             State::Suspect(Symptom::NoMedia)
         } else if !live {
@@ -292,6 +292,6 @@ mod tests {
     #[test]
     fn a_relay_that_cannot_pull_its_first_base_is_stranded() {
         let (ms, state) = suspected(RelayHeartbeat::default(), true, |_| false).unwrap();
-        assert!(ms < 150 && state == State::Suspect(Symptom::Stranded), "{ms} {state:?}");
+        assert!(ms < 150 && state == State::Suspect(Symptom::NoUpstream), "{ms} {state:?}");
     }
 }

@@ -36,7 +36,7 @@ pub(super) struct Link {
     /// The longest recent gap between two packets from the edge.
     gap: WindowedMin<Reverse<TimeDelta>>,
     /// When a relay other than the edge last said that it lacks the next frame too.
-    starved_at: Time,
+    upstream_late_at: Time,
     is_browser: bool,
 }
 
@@ -47,7 +47,7 @@ impl Link {
             last_media_at: now,
             rtt: WindowedMin::new(params().window),
             gap: WindowedMin::new(params().window),
-            starved_at: now,
+            upstream_late_at: now,
             is_browser,
         }
     }
@@ -72,7 +72,7 @@ impl Link {
     pub fn on_heartbeat(&mut self, now: Time, heartbeat: &RelayHeartbeat, is_from_edge: bool) {
         self.rtt.push(now, now - heartbeat.answers);
         if heartbeat.upstream_late && !is_from_edge {
-            self.starved_at = now;
+            self.upstream_late_at = now;
         }
     }
 
@@ -94,7 +94,7 @@ impl Link {
             },
             stall: params.stall_timeout + take.map_or(TimeDelta::ZERO, Take::frame_interval),
             decoded_at: playout.last_base_at(),
-            blameless_until: if is_busy && !is_shared { now } else { self.starved_at },
+            blameless_until: if is_busy && !is_shared { now } else { self.upstream_late_at },
         }
     }
 }

@@ -46,7 +46,7 @@ pub(super) enum Symptom {
     /// Nothing comes from it.
     Silent,
     /// It has no base, and no way to get one.
-    Stranded,
+    NoUpstream,
     /// It answers, but its base has stopped, as it does when the camera is away.
     NoMedia,
 }
@@ -59,7 +59,7 @@ impl State {
 
     /// Whether it will have the base whenever the camera sends it.
     pub fn is_viable(self) -> bool {
-        self > Self::Suspect(Symptom::Stranded)
+        self > Self::Suspect(Symptom::NoUpstream)
     }
 
     /// Whether it is worth asking for media.

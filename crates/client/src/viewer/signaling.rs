@@ -56,7 +56,7 @@ impl Signaling {
         self.backoff = params().initial_backoff;
     }
 
-    /// Greets a relay that the dialer has reached. A newcomer asks it for admission. For an
+    /// Sends the first message to a relay that the dialer has reached. A newcomer asks it for admission. For an
     /// admitted viewer it becomes a candidate.
     pub fn on_opened(&mut self, now: Time, conn: ConnId, pool: &mut Pool, net: &mut dyn Net) {
         self.dialer.on_handshake(now);
@@ -150,7 +150,7 @@ impl Signaling {
         } else if !self.is_lost(now, pool) {
             self.dialer.rest(now, net);
         } else if self.ticket.is_some() {
-            self.dialer.hurry(self.dial_at.max(now), dial_rate(pool, take));
+            self.dialer.dial_urgently(self.dial_at.max(now), dial_rate(pool, take));
         }
         self.dialer.wake(now, net);
         if self.needs_standby(pool) {
@@ -206,7 +206,7 @@ impl Signaling {
         if self.ask_at.is_none() {
             let standby = pool.standby();
             self.avoid(now, standby.and_then(|it| it.relay));
-            // A standby that never answered is this viewer's trouble alone, and starts no rush.
+            // A standby that never answered is this viewer's trouble alone, and starts no thundering herd.
             let is_shared = standby.is_some_and(|it| it.welcomed_at.is_some());
             let jitter = if is_shared { params().standby_jitter } else { TimeDelta::ZERO };
             self.ask_at = Some(now + jitter * self.random.f64());

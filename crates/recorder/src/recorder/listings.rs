@@ -97,11 +97,11 @@ impl Listings {
         }
     }
 
-    /// Gives listings their turns, until all have had one or the tick's allowance is spent.
+    /// Gives listings their turns, until all have had one or the tick's budget is spent.
     pub fn tick(&mut self, source: &Source<'_>, archiver: &mut Archiver, net: &mut dyn Net) {
-        let mut allowance = params().takes_per_tick;
+        let mut budget = params().takes_per_tick;
         for _ in 0..self.queue.len() {
-            let Some(mut listing) = self.queue.pop_front_if(|_| allowance > 0) else {
+            let Some(mut listing) = self.queue.pop_front_if(|_| budget > 0) else {
                 break;
             };
             if matches!(listing.archive, ArchiveListing::Due)
@@ -111,7 +111,7 @@ impl Listings {
                 archiver.requests.push(ArchiveRequest::List(listing.conn, listing.call.clone()));
                 listing.archive = ArchiveListing::Asked;
             }
-            if !source.advance(&mut listing, &mut allowance, net) {
+            if !source.advance(&mut listing, &mut budget, net) {
                 self.queue.push_back(listing);
             }
         }
@@ -127,12 +127,7 @@ pub(super) struct Source<'a> {
 
 impl Source<'_> {
     /// Sends the archive's takes and then the relay's own. Returns whether the listing is done.
-    fn advance(
-        &self,
-        listing: &mut PendingListing,
-        allowance: &mut usize,
-        net: &mut dyn Net,
-    ) -> bool {
+    fn advance(&self, listing: &mut PendingListing, budget: &mut usize, net: &mut dyn Net) -> bool {
         let PendingListing {
             conn,
             ref hello,
@@ -148,8 +143,8 @@ impl Source<'_> {
             None => (Bound::Unbounded, Bound::Unbounded),
         };
         let mut own = self.store.takes.range((after.clone().map_or(first, Bound::Excluded), last));
-        while *allowance > 0 {
-            *allowance -= 1;
+        while *budget > 0 {
+            *budget -= 1;
             let (manifest, held, has_tail) = if let Some(manifest) = archived.pop() {
                 (manifest, FrameSet::default(), false)
             } else if let Some((key, take)) = own.next() {

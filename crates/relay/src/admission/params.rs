@@ -80,7 +80,7 @@ panorelay_proto::params! {
         /// Rounds of migration are one to two times this apart: long enough for load reports to
         /// show the last one, and at random so that calls do not act in step.
         migration_interval: TimeDelta = TimeDelta::ms(1500),
-        /// The same interval as `migration_interval`, after a round in which nobody migrated.
+        /// What replaces `migration_interval` after a round in which nobody migrated.
         migration_check_interval: TimeDelta = TimeDelta::ms(500),
         /// How often a home looks again at requests that wait for admission.
         review_interval: TimeDelta = TimeDelta::ms(20),
