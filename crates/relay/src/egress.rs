@@ -52,16 +52,17 @@ pub(super) struct Usage {
     pub work: u32,
     pub bases: Rate,
     /// The room that those bases need, which is more if their keyframes are huge.
-    pub claims: Rate,
+    pub reservations: Rate,
     /// What its viewers would take, bases included.
     pub demand: Rate,
     /// What it would send to other relays under each level cap.
     pub trunks: [Rate; MaxLevel::ALL.len()],
-    /// The claims of its standbys, by the edge that they are on.
+    /// The reservations of its standbys, by the edge that they are on.
     pub handovers: BTreeMap<RelayId, Rate>,
-    /// Whether any of its calls hears another relay, and whether any has long tried in vain.
-    pub hears: bool,
-    pub unheard: bool,
+    /// Whether any of its calls hears another relay.
+    pub has_live_peer: bool,
+    /// Whether any of its calls has long tried in vain to reach another relay.
+    pub has_unreachable_peer: bool,
     /// Whether it is short of CPU.
     pub strained: bool,
 }
@@ -121,19 +122,19 @@ impl Accounts {
         let usable = limit * params().usable_share;
         self.move_max_level(now, usable);
         let any = |flag: fn(&Usage) -> bool| self.shards.iter().any(flag);
-        self.partitioned =
-            (self.partitioned || any(|shard| shard.unheard)) && !any(|shard| shard.hears);
+        self.partitioned = (self.partitioned || any(|shard| shard.has_unreachable_peer))
+            && !any(|shard| shard.has_live_peer);
 
         let (bases, demand) = (self.sum(|shard| shard.bases), self.sum(|shard| shard.demand));
         let (trunks, all_trunks) = (self.trunks(self.max_level), self.trunks(MaxLevel::Top));
         let for_viewers = usable - trunks - self.need.urgent - self.need.steady;
         let for_recorder = usable - bases - self.trunks(MaxLevel::Base);
 
-        let claims = self.sum(|shard| shard.claims);
-        let firm = claims + firm_trunks + self.need.steady;
+        let reservations = self.sum(|shard| shard.reservations);
+        let firm = reservations + firm_trunks + self.need.steady;
         let handover = self.worst_handover();
         Summary {
-            committed: firm.max(claims + trunks),
+            committed: firm.max(reservations + trunks),
             firm,
             reserved: handover.map_or(Rate::ZERO, |(_, rate)| rate),
             reserved_for: handover.map(|(edge, _)| edge),
@@ -149,7 +150,7 @@ impl Accounts {
         }
     }
 
-    /// The edge whose death would hand this relay the most, and the claims of those viewers.
+    /// The edge whose death would hand this relay the most, and the reservations of those viewers.
     fn worst_handover(&self) -> Option<(RelayId, Rate)> {
         let mut handovers = BTreeMap::<RelayId, Rate>::new();
         for (&edge, &rate) in self.shards.iter().flat_map(|shard| &shard.handovers) {

@@ -305,7 +305,7 @@ impl Shard {
                     .entry(call)
                     .and_modify(|subscribers| subscribers.on_inter_region_delay(ms, cx));
             }
-            ShardMessage::CutOff(call, is_cut_off) => {
+            ShardMessage::Partitioned(call, is_cut_off) => {
                 by_call.entry(call).and_modify(|subscribers| subscribers.is_cut_off = is_cut_off);
             }
             ShardMessage::RoomUp(call, shard, state) => {

@@ -38,7 +38,7 @@ pub(super) enum ShardMessage {
     /// milliseconds.
     InterRegionDelay(CallName, u16),
     /// From a router to each shard with subscribers: whether no other relay answers the router.
-    CutOff(CallName, bool),
+    Partitioned(CallName, bool),
     /// From a router to one shard with subscribers: one of its viewers should migrate.
     Migrate(CallName, Migration),
     /// To a call's router: what a shard knows of its own viewers.

@@ -296,18 +296,18 @@ impl Viewers {
                 .cache
                 .as_ref()
                 .map(|cache| (cache.take().base_rate, floor.reservation(cache)));
-            let (base, claim) = rates.unwrap_or_default();
+            let (base, reservation) = rates.unwrap_or_default();
             if let Some(feed) = session.active_feed(cx.now) {
                 let demand = feed.demand().max(base);
                 demands.push(demand);
                 usage.viewers += 1;
                 usage.bases += base;
-                usage.claims += claim;
+                usage.reservations += reservation;
                 usage.demand += demand;
                 subscribers.counted.viewers += 1;
                 subscribers.counted.watched.add_viewer(feed.watched());
             } else if let Some(edge) = session.beside.filter(|_| session.is_present(cx.now)) {
-                *usage.handovers.entry(edge).or_default() += claim;
+                *usage.handovers.entry(edge).or_default() += reservation;
             }
         }
         usage.work = usage.viewers;

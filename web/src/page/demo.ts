@@ -33,7 +33,8 @@ export function addDemoPanel(player: ViewerElement, port: number): void {
     if (answer?.ok) {
       await new Promise((resolve) => setTimeout(resolve, WATCH_MS));
       const successor = viewer.link.relay?.id;
-      const outcome = successor === victim ? "No other has taken over." : `Relay ${successor} took over.`;
+      const outcome =
+        successor === victim ? "No other has taken over." : `Relay ${successor} took over.`;
       output.value += ` ${outcome} Longest gap in the picture: ${Math.round(longestGapMs())} ms.`;
     }
     button.disabled = false;

@@ -43,7 +43,7 @@ impl LoadTable {
             migrations.extend(self.relieve(now, context, from));
         }
         for region in large {
-            migrations.extend(self.even_out(now, context, &region));
+            migrations.extend(self.rebalance(now, context, &region));
         }
         for from in
             self.ids_where(|relay| relay.exposure(context.reservation) > params().overfull_share)
@@ -136,7 +136,7 @@ impl LoadTable {
     }
 
     /// Moves a large call's viewers from its busiest edges in a region to its lightest.
-    fn even_out(&mut self, now: Time, context: AdmissionContext<'_>, region: &str) -> Migrations {
+    fn rebalance(&mut self, now: Time, context: AdmissionContext<'_>, region: &str) -> Migrations {
         let mut migrations = Vec::new();
         let mut loads = self.edge_loads(context, region);
         for _ in 0..params().max_migrations {

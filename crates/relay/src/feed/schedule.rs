@@ -26,7 +26,7 @@ const LAST_PACKET_BYTES: u32 = 1400;
 
 type SendCandidates = SmallVec<[SendCandidate; 32]>;
 
-/// One track's claim on the burst.
+/// One track that has something to send in this burst.
 #[derive(Clone, Copy, Debug)]
 struct SendCandidate {
     track: Track,
@@ -54,7 +54,7 @@ impl<'c> Scheduler<'_, 'c> {
     /// Fills `room` bytes, or `essential_room` if only the base and the sound need it.
     /// Returns whether more was wanted.
     pub fn fill(&mut self, requests: &[TileRequest], room: usize, essential_room: usize) -> bool {
-        let mut claims = SendCandidates::new();
+        let mut candidates = SendCandidates::new();
         let sound = self.cache.take().sound.then_some(Track::SOUND);
         for track in [Track::BASE].into_iter().chain(sound) {
             let frames = !self.history.window(track, self.window.first);
@@ -63,86 +63,91 @@ impl<'c> Scheduler<'_, 'c> {
                 self.history.lacking_bytes(UnitId { track, frame: self.window.newest }, self.cache);
             let sending = self.rate.time_for(cost);
             let head_start = params().base_head_start + sending * 2.0;
-            claims.extend(self.claim(track, frames, -head_start));
+            candidates.extend(self.candidate(track, frames, -head_start));
         }
         if room > 0 {
-            self.claim_tiles(requests, &mut claims);
+            self.add_tiles(requests, &mut candidates);
         }
         let (mut used, mut starved) = (0, room == 0);
-        while let Some(index) = (0..claims.len()).min_by_key(|&index| claims[index].rank) {
-            let claim = &mut claims[index];
-            let limit = if claim.track.is_essential() { room.max(essential_room) } else { room };
+        while let Some(index) = (0..candidates.len()).min_by_key(|&index| candidates[index].rank) {
+            let candidate = &mut candidates[index];
+            let limit =
+                if candidate.track.is_essential() { room.max(essential_room) } else { room };
             if used >= limit {
                 starved = true;
-                let is_essential = claim.track.is_essential();
-                claims.retain(|it| it.track.is_essential() && !is_essential);
+                let is_essential = candidate.track.is_essential();
+                candidates.retain(|it| it.track.is_essential() && !is_essential);
                 continue;
             }
-            used += self.serve(claim, limit - used);
-            if !self.rank(claim) {
-                claims.remove(index);
+            used += self.serve(candidate, limit - used);
+            if !self.rank(candidate) {
+                candidates.remove(index);
             }
         }
         starved
     }
 
-    fn claim_tiles(&self, requests: &[TileRequest], claims: &mut SendCandidates) {
+    fn add_tiles(&self, requests: &[TileRequest], candidates: &mut SendCandidates) {
         if self.strategy == Strategy::Keyframe {
             for &TileRequest { tile, level, deadline_offset, .. } in requests {
                 let frames = !self.history.covered(tile, self.window.first)[level.index()];
-                claims.extend(self.claim(Track::of(tile, level), frames, deadline_offset));
+                candidates.extend(self.candidate(Track::of(tile, level), frames, deadline_offset));
             }
             return;
         }
         let mut booker =
             Booker::new(self.cache, self.history, self.window, self.rate, self.pixel_rate);
-        for &SendCandidate { track, frames, deadline_offset, .. } in claims.iter() {
+        for &SendCandidate { track, frames, deadline_offset, .. } in candidates.iter() {
             booker.reserve(Booking { track, frames, deadline_offset });
         }
         booker.book_all(requests);
         for &Booking { track, frames, deadline_offset } in &booker.bookings {
-            claims.extend(self.claim(track, frames, deadline_offset));
+            candidates.extend(self.candidate(track, frames, deadline_offset));
         }
     }
 
-    fn claim(
+    fn candidate(
         &self,
         track: Track,
         frames: u64,
         deadline_offset: TimeDelta,
     ) -> Option<SendCandidate> {
         let frames = frames & self.window.bits_from(self.window.first);
-        let mut claim = SendCandidate {
+        let mut candidate = SendCandidate {
             track,
             frames,
             indebted: false,
             deadline_offset,
             rank: TimeDelta::ZERO,
         };
-        self.rank(&mut claim).then_some(claim)
+        self.rank(&mut candidate).then_some(candidate)
     }
 
-    /// Ranks a claim by its most urgent need. False if it has none.
-    fn rank(&self, claim: &mut SendCandidate) -> bool {
-        let next = (claim.frames != 0).then(|| self.window.first + claim.frames.trailing_zeros());
-        let debt = self.history.debts(claim.track).map(|run| run.unit.frame).min();
-        claim.indebted = debt.is_some_and(|debt| next.is_none_or(|next| debt <= next));
-        let Some(frame) = (if claim.indebted { debt } else { next }) else { return false };
-        claim.rank = self.window.slack_of(frame) + claim.deadline_offset;
+    /// Ranks a candidate by its most urgent need. False if it has none.
+    fn rank(&self, candidate: &mut SendCandidate) -> bool {
+        let next =
+            (candidate.frames != 0).then(|| self.window.first + candidate.frames.trailing_zeros());
+        let debt = self.history.debts(candidate.track).map(|run| run.unit.frame).min();
+        candidate.indebted = debt.is_some_and(|debt| next.is_none_or(|next| debt <= next));
+        let Some(frame) = (if candidate.indebted { debt } else { next }) else { return false };
+        candidate.rank = self.window.slack_of(frame) + candidate.deadline_offset;
         true
     }
 
-    /// Sends the next run that a claim needs, and returns its length.
-    fn serve(&mut self, claim: &mut SendCandidate, room: usize) -> usize {
-        if let Some(unit) = self.stepping_stone(claim) {
+    /// Sends the next run that a candidate needs, and returns its length.
+    fn serve(&mut self, candidate: &mut SendCandidate, room: usize) -> usize {
+        if let Some(unit) = self.stepping_stone(candidate) {
             // Whole, whatever the room: it is too late for the rest of it to be owed.
             let run = Run { unit: unit.header.id(), offset: 0, len: unit.header.size };
             self.history.mark(run.unit);
             self.burst.push(run, unit);
             return run.len as usize;
         }
-        let run =
-            if claim.indebted { self.history.take_debt(claim.track) } else { self.advance(claim) };
+        let run = if candidate.indebted {
+            self.history.take_debt(candidate.track)
+        } else {
+            self.advance(candidate)
+        };
         let Some((run, unit)) = run.and_then(|run| Some((run, self.cache.get(run.unit)?))) else {
             return 0;
         };
@@ -160,14 +165,14 @@ impl<'c> Scheduler<'_, 'c> {
 
     /// A small frame of the base that is too late for its time, but comes just before a unit so
     /// large that the viewer would otherwise have nothing to show meanwhile.
-    fn stepping_stone(&self, claim: &SendCandidate) -> Option<&'c Arc<Unit>> {
+    fn stepping_stone(&self, candidate: &SendCandidate) -> Option<&'c Arc<Unit>> {
         let PlayoutWindow { wanted, first, .. } = self.window;
-        if claim.track != Track::BASE || claim.indebted || wanted >= first {
+        if candidate.track != Track::BASE || candidate.indebted || wanted >= first {
             return None;
         }
         let oldest =
             |frame| self.history.unsent(UnitId { track: Track::BASE, frame }, self.cache).last();
-        let next = oldest(first + claim.frames.trailing_zeros())?;
+        let next = oldest(first + candidate.frames.trailing_zeros())?;
         let stone = oldest(next.id.frame.checked_sub(1)?)?;
         let time = |step: Step| self.rate.time_for(step.size as usize);
         let is_decodable = self.history.has(UnitId { frame: stone.parent?, ..stone.id });
@@ -177,18 +182,18 @@ impl<'c> Scheduler<'_, 'c> {
             .filter(|_| is_decodable && is_worthwhile && stone.id.frame >= wanted)
     }
 
-    /// Starts the oldest unit that the claim's next frame lacks. If the cache cannot complete
+    /// Starts the oldest unit that the candidate's next frame lacks. If the cache cannot complete
     /// that frame, passes over it for this burst.
-    fn advance(&mut self, claim: &mut SendCandidate) -> Option<Run<UnitId>> {
-        let frame = self.window.first + claim.frames.trailing_zeros();
-        let id = UnitId { track: claim.track, frame };
+    fn advance(&mut self, candidate: &mut SendCandidate) -> Option<Run<UnitId>> {
+        let frame = self.window.first + candidate.frames.trailing_zeros();
+        let id = UnitId { track: candidate.track, frame };
         let rooted = |oldest: &Step| match oldest.parent {
             Some(frame) => self.history.has(UnitId { frame, ..id }),
             None => self.may_enter_at(oldest.id),
         };
         let oldest = self.history.unsent(id, self.cache).last().filter(rooted);
         if oldest.is_none_or(|oldest| oldest.id.frame == frame) {
-            claim.frames &= claim.frames - 1;
+            candidate.frames &= candidate.frames - 1;
         }
         let oldest = oldest?;
         self.history.mark(oldest.id);

@@ -26,7 +26,7 @@ impl CallRouter {
         };
         let catalog = Arc::new(catalog);
         if cache.set_catalog(catalog.clone()) {
-            for &shard in self.by_call.keys() {
+            for &shard in self.shards.keys() {
                 cx.shard.post(shard, ShardMessage::Catalog(self.call.clone(), catalog.clone()));
             }
             self.links.each_flowing(|conn, link| link.send_catalog(conn, cache, cx));

@@ -93,7 +93,7 @@ impl Link {
     }
 
     /// Sends a load, if it is time.
-    pub fn beat(&mut self, conn: ConnId, load: &Load, cx: &mut Context<'_>) {
+    pub fn send_heartbeat(&mut self, conn: ConnId, load: &Load, cx: &mut Context<'_>) {
         // A relay that is not heard gets no heartbeat, and so learns of a cut that goes one way.
         if self
             .load_sent

@@ -89,7 +89,7 @@ impl CallRouter {
             return;
         }
         let units: Arc<[_]> = self.fresh.drain(..).collect();
-        for &shard in self.by_call.keys() {
+        for &shard in self.shards.keys() {
             cx.shard.post(shard, ShardMessage::Units(self.call.clone(), units.clone()));
         }
         let is_large = |cache: &Cache, Header { track, size, .. }| {
@@ -111,10 +111,11 @@ impl CallRouter {
         });
     }
 
-    /// Gives a shard that has just gained a subscriber list all that it has missed.
+    /// Gives a shard that has just gained its first viewer all that it has missed.
     pub(super) fn catch_up(&self, shard: usize, cx: &mut Context<'_>) {
         let (Some(homes), Some(cache)) = (&self.homes, &self.cache) else { return };
-        cx.shard.post(shard, ShardMessage::CutOff(self.call.clone(), self.partition.is_lost()));
+        cx.shard
+            .post(shard, ShardMessage::Partitioned(self.call.clone(), self.partition.is_lost()));
         cx.shard.post(
             shard,
             ShardMessage::InterRegionDelay(self.call.clone(), self.inter_region_delay_ms),

@@ -10,7 +10,7 @@ use crate::shard_message::{Interest, ShardMessage};
 
 impl CallRouter {
     /// Starts a round of moves, if this is the ingest and one is due.
-    pub(super) fn even_out(&mut self, cx: &mut Context<'_>) {
+    pub(super) fn rebalance(&mut self, cx: &mut Context<'_>) {
         let leads = self.has_camera() && cx.now >= self.admissions.migrate_at;
         let Some(homes) = self.homes.clone().filter(|it| leads && it.ingest == cx.shard.id())
         else {
@@ -43,8 +43,8 @@ impl CallRouter {
         let weight = |subscribers: &Interest| {
             if migration.beside.is_some() { 1 } else { subscribers.viewers }
         };
-        let mut left = cx.shard.random.u32(..self.by_call.values().map(weight).sum::<u32>().max(1));
-        for (&shard, subscribers) in &self.by_call {
+        let mut left = cx.shard.random.u32(..self.shards.values().map(weight).sum::<u32>().max(1));
+        for (&shard, subscribers) in &self.shards {
             match left.checked_sub(weight(subscribers)) {
                 Some(rest) => left = rest,
                 None => {

@@ -1,8 +1,8 @@
 //! One relay's part in one call, apart from its viewers. It lives on one shard.
 //!
 //! Every relay that has anything to do with a call runs the same router. It learns the call's
-//! [`Homes`] from the camera or from any link, and passes them on. It pulls what its subscriber list
-//! needs from the homes, and serves whatever others pull from it.
+//! [`Homes`] from the camera or from any link, and passes them on. It pulls what its viewers
+//! need from the homes, and serves whatever others pull from it.
 
 mod admission_queue;
 mod admissions;
@@ -68,7 +68,7 @@ pub(super) struct CallRouter {
     was_partitioned: bool,
     admissions: AdmissionQueue,
     /// The call's viewers on each shard of this relay that has any, or standbys.
-    by_call: BTreeMap<usize, Interest>,
+    shards: BTreeMap<usize, Interest>,
     /// Units not yet passed on, and when they will be.
     fresh: Vec<Arc<Unit>>,
     flush_at: Option<Time>,
@@ -77,8 +77,9 @@ pub(super) struct CallRouter {
     /// When this relay last had a viewer that was not a standby.
     watched_at: Option<Time>,
     watched_sent: Time,
-    /// What its subscriber lists were last told of the way from the ingest.
+    /// What the shards were last told of the delay from the ingest.
     inter_region_delay_ms: u16,
+    /// Limits the camera's base and sound.
     essentials: RateLimit,
     room: RoomRouter,
 }
@@ -96,7 +97,7 @@ impl CallRouter {
             partition: PartitionDetector::default(),
             was_partitioned: false,
             admissions: AdmissionQueue::default(),
-            by_call: BTreeMap::new(),
+            shards: BTreeMap::new(),
             fresh: Vec::new(),
             flush_at: None,
             advanced: now,
@@ -114,7 +115,7 @@ impl CallRouter {
             stalest.into_iter().for_each(|(&stalest, _)| cx.close(stalest));
         }
         let mut source = Source::new(credentials, cx);
-        source.tell_alone(conn, self.is_partitioned(cx), cx);
+        source.send_partitioned(conn, self.is_partitioned(cx), cx);
         cx.net.send(conn, Message::Welcome { relay: cx.shard.id() });
         self.sources.insert(conn, source);
         self.reconcile(cx);
@@ -122,7 +123,7 @@ impl CallRouter {
 
     pub fn add_link(&mut self, conn: ConnId, relay: RelayId, cx: &mut Context<'_>) {
         let mut link = Link::new(cx.now, relay, false);
-        link.beat(conn, &self.load(cx), cx);
+        link.send_heartbeat(conn, &self.load(cx), cx);
         if let (Some(homes), Some(cache)) = (&self.homes, &self.cache) {
             link.update(conn, homes, cache, cx);
         }
@@ -136,11 +137,11 @@ impl CallRouter {
 
     pub fn on_interest(&mut self, shard: usize, interest: Option<Interest>, cx: &mut Context<'_>) {
         let Some(interest) = interest else {
-            self.by_call.remove(&shard);
+            self.shards.remove(&shard);
             return;
         };
         self.flush(cx);
-        let before = self.by_call.insert(shard, interest);
+        let before = self.shards.insert(shard, interest);
         if before.is_none() {
             self.catch_up(shard, cx);
         }
@@ -219,7 +220,7 @@ impl CallRouter {
         let cameras = self.sources.iter().filter(|(_, it)| is_recorded && it.take.is_some());
         // A camera that reconnects leaves a silent connection behind.
         let recording_camera = cameras.max_by_key(|(_, it)| it.heard).map(|(&conn, _)| conn);
-        let Self { call, links, by_call: shards, room, .. } = self;
+        let Self { call, links, shards, room, .. } = self;
         (room, Destinations { call, links, shards, recording_camera })
     }
 
@@ -229,7 +230,7 @@ impl CallRouter {
 
     /// Whether nothing at all refers to it.
     pub fn is_idle(&self, now: Time) -> bool {
-        let unused = self.by_call.is_empty() && !self.admissions.is_busy(now);
+        let unused = self.shards.is_empty() && !self.admissions.is_busy(now);
         unused && self.sources.is_empty() && self.links.open.is_empty()
     }
 
@@ -349,7 +350,7 @@ impl CallRouter {
         }
         self.home_since = homes.include(cx.shard.id()).then(|| self.home_since.unwrap_or(cx.now));
         let homes = self.homes.insert(Arc::new(homes));
-        for &shard in self.by_call.keys() {
+        for &shard in self.shards.keys() {
             cx.shard.post(shard, ShardMessage::Homes(self.call.clone(), homes.clone()));
         }
         self.reconcile(cx);

@@ -57,7 +57,7 @@ impl Source {
         self.messages.allows(now, MESSAGE_COST)
     }
 
-    pub fn tell_alone(&mut self, conn: ConnId, partitioned: bool, cx: &mut Context<'_>) {
+    pub fn send_partitioned(&mut self, conn: ConnId, partitioned: bool, cx: &mut Context<'_>) {
         if std::mem::replace(&mut self.partitioned, partitioned) != partitioned {
             cx.net.send(conn, Message::Partitioned { partitioned });
         }

@@ -1,7 +1,7 @@
 //! Keeps a router's links, and what flows on them, in line with what it knows.
 //!
 //! Nothing here remembers how things came to be. Each time, it works out what should be so from
-//! the homes, the members and the subscriber list, and changes what is not.
+//! the homes, the members and each shard's viewers, and changes what is not.
 
 use panorelay_cc::filter::holds;
 use panorelay_proto::call::Homes;
@@ -21,7 +21,7 @@ use crate::params::peers::params;
 use crate::shard_message::ShardMessage;
 use crate::watched::Watched;
 
-/// What is watched and what is held go upstream this often.
+/// How often `Watched` and `Holds` messages go upstream.
 const WATCHED_EVERY: TimeDelta = TimeDelta::ms(200);
 /// Sending or receiving all of a call's tiles takes about as much CPU as this many viewers.
 const TRUNK_WORK: u32 = 8;
@@ -29,8 +29,8 @@ const TRUNK_WORK: u32 = 8;
 impl CallRouter {
     /// Does the slow, regular work, and adds its trunks to the shard's usage.
     pub(crate) fn tick(&mut self, usage: &mut Usage, cx: &mut Context<'_>) {
-        usage.hears |= self.links.hears(cx.now);
-        usage.unheard |= self.links.has_tried(cx.now);
+        usage.has_live_peer |= self.links.hears(cx.now);
+        usage.has_unreachable_peer |= self.links.has_tried(cx.now);
         self.links.report_silence(&self.call, cx);
         for (&conn, source) in &mut self.sources {
             source.tick(&self.call, conn, cx);
@@ -45,7 +45,7 @@ impl CallRouter {
         }
         let (room, to) = self.room();
         room.tick(to, cx);
-        self.even_out(cx);
+        self.rebalance(cx);
         self.count_trunks(usage, cx);
     }
 
@@ -57,7 +57,7 @@ impl CallRouter {
         for link in self.links.open.values().filter(|link| link.is_alive(cx.now)) {
             usage.work += TRUNK_WORK * u32::from(link.pull.want > Want::Base);
             if link.pull.want >= Want::Base {
-                usage.claims += keyframes;
+                usage.reservations += keyframes;
             }
             for (sum, max_level) in usage.trunks.iter_mut().zip(MaxLevel::ALL) {
                 *sum += link.selection(homes, max_level).bitrate(cache);
@@ -68,7 +68,7 @@ impl CallRouter {
     pub(crate) fn reconcile(&mut self, cx: &mut Context<'_>) {
         // A track that starts now starts from the cache, which already has the fresh units.
         self.flush(cx);
-        if self.by_call.values().any(|subscribers| subscribers.viewers > 0) {
+        if self.shards.values().any(|subscribers| subscribers.viewers > 0) {
             self.watched_at = Some(cx.now);
         }
         let wanted = self.wanted(cx);
@@ -93,7 +93,7 @@ impl CallRouter {
     /// The relays to have dialled: the homes, and as many of the call's best members as it takes
     /// to be found, to find the homes, or to assign viewers.
     fn wanted(&mut self, cx: &Context<'_>) -> Vec<RelayId> {
-        let has_subscribers = !self.by_call.is_empty();
+        let has_subscribers = !self.shards.is_empty();
         if self.sources.is_empty() && !has_subscribers && !self.admissions.is_busy(cx.now) {
             return Vec::new();
         }
@@ -126,10 +126,10 @@ impl CallRouter {
     /// What to pull from the ingest, and from the other home.
     fn wants(&self, homes: &Homes, cx: &Context<'_>) -> (Want, Want) {
         let is_home = self.is_home(cx) && !self.sources.is_empty();
-        let base = if is_home || !self.by_call.is_empty() { Want::Base } else { Want::Nothing };
+        let base = if is_home || !self.shards.is_empty() { Want::Base } else { Want::Nothing };
         // A camera's uplink is slow to carry every chain, so the next ingest gets them from the last.
-        let is_heir = is_home && self.links.is_draining(homes.ingest);
-        if is_heir || self.watched_at.is_some_and(|at| cx.now - at < params().tiles_linger) {
+        let is_next_ingest = is_home && self.links.is_draining(homes.ingest);
+        if is_next_ingest || self.watched_at.is_some_and(|at| cx.now - at < params().tiles_linger) {
             (Want::All, base)
         } else if is_home && homes.record.is_on() {
             (Want::Recorded, base)
@@ -140,7 +140,7 @@ impl CallRouter {
 
     pub(super) fn load(&self, cx: &Context<'_>) -> Load {
         let summary = &cx.shard.summary;
-        let viewers = |shard| self.by_call.get(&shard).map_or(0, |subscribers| subscribers.viewers);
+        let viewers = |shard| self.shards.get(&shard).map_or(0, |subscribers| subscribers.viewers);
         Load {
             member: cx.shard.config.member.clone(),
             committed: summary.committed,
@@ -156,18 +156,18 @@ impl CallRouter {
 
     fn send_loads(&mut self, cx: &mut Context<'_>) {
         let load = self.load(cx);
-        self.links.open.iter_mut().for_each(|(&conn, link)| link.beat(conn, &load, cx));
+        self.links.open.iter_mut().for_each(|(&conn, link)| link.send_heartbeat(conn, &load, cx));
         let (me, links) = (cx.shard.id(), &self.links);
         self.admissions.load_table.update(cx.now, load);
         self.admissions.load_table.retain(|relay| relay == me || links.is_alive(cx.now, relay));
     }
 
-    /// Tells the subscriber lists how far the ingest is, if that has changed.
+    /// Tells the shards with viewers how far the ingest is, if that has changed.
     fn send_inter_region_delay(&mut self, cx: &mut Context<'_>) {
         let conn = self.homes.as_ref().and_then(|homes| self.links.to(homes.ingest));
         let ms = conn.map_or(0, |conn| self.links.open[&conn].inter_region_delay_ms);
         if std::mem::replace(&mut self.inter_region_delay_ms, ms) != ms {
-            for &shard in self.by_call.keys() {
+            for &shard in self.shards.keys() {
                 cx.shard.post(shard, ShardMessage::InterRegionDelay(self.call.clone(), ms));
             }
         }
@@ -188,7 +188,7 @@ impl CallRouter {
     /// Tells the camera, or the ingest, what is watched here and beyond.
     fn send_watched(&mut self, cx: &mut Context<'_>) {
         let mut watched = Watched::default();
-        self.by_call.values().for_each(|subscribers| watched.merge(&subscribers.watched));
+        self.shards.values().for_each(|subscribers| watched.merge(&subscribers.watched));
         let beyond = self.links.open.values().filter(|it| !it.dialled && it.pull.want == Want::All);
         beyond.for_each(|link| watched.merge(&link.watched));
         let is_ingest = self.homes.as_ref().is_some_and(|homes| homes.ingest == cx.shard.id());
@@ -220,12 +220,13 @@ impl CallRouter {
         }
     }
 
-    /// Tells the camera and the subscriber lists at once if contact has been lost or regained.
+    /// Tells the camera and the shards at once if a partition has begun or ended.
     pub(super) fn set_reachable(&mut self, partition: PartitionDetector, cx: &mut Context<'_>) {
         if std::mem::replace(&mut self.partition, partition).is_lost() != partition.is_lost() {
             self.report_partition(cx);
-            for &shard in self.by_call.keys() {
-                cx.shard.post(shard, ShardMessage::CutOff(self.call.clone(), partition.is_lost()));
+            for &shard in self.shards.keys() {
+                cx.shard
+                    .post(shard, ShardMessage::Partitioned(self.call.clone(), partition.is_lost()));
             }
         }
     }
@@ -239,6 +240,6 @@ impl CallRouter {
         }
         self.sources
             .iter_mut()
-            .for_each(|(&conn, source)| source.tell_alone(conn, partitioned, cx));
+            .for_each(|(&conn, source)| source.send_partitioned(conn, partitioned, cx));
     }
 }
