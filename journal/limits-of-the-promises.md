@@ -70,7 +70,7 @@ The pauses here are from `sim` with [one bucket and one queue](one-bucket-one-qu
 - *That saving resumes within 2 s where both egress and uplink are short.* A new holder needs the chains of the newest frames, and the
   camera must send again what the lost ingest took with it, behind the watched tiles. With room in either, saving pauses for about 1 s: 1.5 s at most in
   `audit-uneven.toml`, and 1.2 s in `audit-fit.toml`. A rescue that would be late stops saving altogether, for up to 15 s. In `audit-returns.toml` that
-  lasts 5.8 s, and only 74% of frames are saved within 1 s ([why that stays](one-bucket-one-queue.md#where-saving-is-still-late)).
+  lasts 5.8 s (5.4 s on real processes), and only 74% of frames are saved within 1 s ([why that stays](one-bucket-one-queue.md#where-saving-is-still-late)).
 - *That saving keeps up where the recorded tracks alone exceed the uplink or a relay's egress.*
 - *Frames that the archive loses,* once relays have dropped theirs.
 
