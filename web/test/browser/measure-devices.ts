@@ -29,12 +29,19 @@ const TURNS = Number(process.env.TURNS ?? 30);
 /** Drags for each level that is forced. */
 const FORCED_TURNS = Number(process.env.FORCED_TURNS ?? 8);
 const SHARES = (process.env.CORES ?? "1 0.5").split(" ").map(Number);
-const CORE = process.env.CORE ?? `${availableParallelism() - 1}`;
+/** Each browser has one of these to itself. The other cores are for the relays and the mouse. */
+const CORES = Array.from(
+  { length: Math.ceil(availableParallelism() / 4) },
+  (_, index) => 4 * index,
+);
 /** Each window has two pixels for each of CSS. */
 const WINDOWS = Object.entries({ phone: PHONE, laptop: LAPTOP }).filter(([name]) =>
   (process.env.WINDOWS ?? name).includes(name),
 );
-/** A window that claims this much detail is sent at most that level of the built-in scene at 8K. */
+/**
+ * A window that claims this much detail is sent that level of the built-in scene at 8K. For the middle
+ * level it also gets some tiles at the top one, mostly where the two are of one size.
+ */
 const FORCED_DETAIL = [1, 12, 0];
 const LEVELS = ["low", "middle", "top"];
 /** A device keeps up if it draws this many frames a second, and no picture stands for longer. */
@@ -70,15 +77,15 @@ function occupy(busyMs: number, periodMs: number): void {
 }
 
 /** Starts a Chromium that has a share of one core. */
-async function launchSlow(share: number): Promise<{ browser: Browser; stop(): Promise<void> }> {
+async function launchSlow(share: number, core: number) {
   const pin = (...args: string[]) =>
     execFileSync("taskset", ["-p", ...args, `${process.pid}`], { encoding: "utf8" });
   const mask = String(pin().match(/\S+$/m));
-  pin("-c", CORE);
+  pin("-c", `${core}`);
   const server = await chromium.launchServer(chromiumOptions()).finally(() => pin(mask));
   // Stopping the browser by signals would wake each of its threads twice in every period.
   const script = `(${occupy})(${PERIOD_MS * (1 - share)}, ${PERIOD_MS})`;
-  const command = ["--fifo", "1", "taskset", "-c", CORE, process.execPath, "-e", script];
+  const command = ["--fifo", "1", "taskset", "-c", `${core}`, process.execPath, "-e", script];
   const rival = share < 1 ? spawn("chrt", command, { stdio: "inherit" }) : undefined;
   rival?.on("exit", (code) => code && assert.fail("a share of a core takes real-time priority"));
   const stop = async () => {
@@ -140,14 +147,19 @@ function cellsOf(recording: Awaited<ReturnType<typeof record>>, level: number): 
 
 /** Forces each level until one is not smooth, and holds the viewer by itself to the best that was. */
 async function measure(browser: Browser, viewport: typeof PHONE, ...labels: string[]) {
+  const rows = [];
   let best = 0;
   for (const [level, pixelsPerDeg] of FORCED_TURNS > 0 ? FORCED_DETAIL.entries() : []) {
     const forced = await record(browser, viewport, { pixelRate: 0, pixelsPerDeg }, FORCED_TURNS);
-    row(...labels, `${LEVELS[level]}`, ...cellsOf(forced, level));
+    rows.push([...labels, `${LEVELS[level]}`, ...cellsOf(forced, level)]);
     if (!forced.isSmooth) break;
     best = level;
   }
-  row(...labels, "by itself", ...cellsOf(await record(browser, viewport, {}, TURNS), best));
+  const own = await record(browser, viewport, {}, TURNS);
+  const usual = own.eye.shares.indexOf(Math.max(...own.eye.shares)) - 1;
+  rows.push([...labels, "by itself", ...cellsOf(own, best)]);
+  if (usual >= 0 && usual < best) rows.push([...labels, "the same run", ...cellsOf(own, usual)]);
+  return rows;
 }
 
 const { demo, link } = await startDemo(...process.argv.slice(2));
@@ -164,12 +176,19 @@ try {
     "Median",
     "Limit",
   );
-  for (const share of SHARES) {
-    const { browser, stop } = await launchSlow(share);
+  const devices = SHARES.flatMap((share) => WINDOWS.map((window) => ({ share, window })));
+  while (devices.length > 0) {
+    const running = [];
     try {
-      for (const [name, viewport] of WINDOWS) await measure(browser, viewport, `${share}`, name);
+      for (const [index, { share, window }] of devices.splice(0, CORES.length).entries()) {
+        running.push({ share, window, ...(await launchSlow(share, Number(CORES[index]))) });
+      }
+      const tables = running.map(({ browser, share, window: [name, viewport] }) =>
+        measure(browser, viewport, `${share}`, name),
+      );
+      for (const cells of (await Promise.all(tables)).flat()) row(...cells);
     } finally {
-      await stop();
+      await Promise.all(running.map(({ stop }) => stop()));
     }
   }
 } finally {
