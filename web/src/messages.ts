@@ -3,7 +3,7 @@
 import type { LivePicture } from "./decode/pipeline";
 import type { Limits, Picture, Take, Unit } from "./media";
 import type { RoomInput, RoomOutput } from "./room/types";
-import type { Fov, Gaze } from "./sphere";
+import type { Gaze, Viewport } from "./sphere";
 import type { NetStatus } from "./status";
 
 /** How a connection reaches its relay. */
@@ -75,12 +75,6 @@ export const NO_LINK: Link = {
   rate: 0,
   uplink: null,
 };
-
-/** A head and a screen, as the page has them now. */
-export interface Viewport {
-  readonly gaze: Gaze;
-  readonly fov: Fov;
-}
 
 /** The frame and the tiles of a snapshot. */
 export interface SnapshotRequest {

@@ -8,8 +8,8 @@ import { type Decoded, imagesOf } from "./decode/pipeline";
 import { cameraOf } from "./draw/camera";
 import { Renderer } from "./draw/renderer";
 import { BASE, type Level, type Take, trackOf, type Unit } from "./media";
-import type { SnapshotOutput, SnapshotRequest, Viewport } from "./messages";
-import { clamp, coverage, radians } from "./sphere";
+import type { SnapshotOutput, SnapshotRequest } from "./messages";
+import { clamp, coverage, radians, type Viewport } from "./sphere";
 
 /** A snapshot fails if no unit arrives for this long. On a thin link a keyframe takes many seconds. */
 const TIMEOUT_MS = 60_000;

@@ -12,6 +12,12 @@ export type Place = readonly [across: number, down: number];
 /** A width and a height, in degrees. */
 export type Fov = readonly [widthDeg: number, heightDeg: number];
 
+/** A head and a screen, as the page has them now. */
+export interface Viewport {
+  readonly gaze: Gaze;
+  readonly fov: Fov;
+}
+
 /** Where a head points. */
 export interface Gaze {
   /** From -180 to 180. */

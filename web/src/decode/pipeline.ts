@@ -237,7 +237,9 @@ export class Pipeline {
     if (!keyframe || this.spoiled.get(track) === keyframe) return;
     if (decoder.pending >= this.depth) return;
     job.awaited.add(tile);
-    const isEntry = track !== decoder.track;
+    // A spare decoder that is still on this track may be a whole chain behind.
+    const isSpare = !this.entered.has(tile) && !this.entering.has(decoder);
+    const isEntry = isSpare || track !== decoder.track;
     if (isEntry) this.entering.add(decoder);
     void decoder.decode(chain).then((image) => {
       if (isEntry) this.entering.delete(decoder);

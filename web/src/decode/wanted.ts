@@ -1,7 +1,14 @@
 /** Which tiles to decode. Those that a relay sends further ahead wait, compressed. */
 
-import type { Viewport } from "../messages";
-import { angleDeg, cachedCoverage, type Fov, gaze, type Layout, wrapDeg } from "../sphere";
+import {
+  angleDeg,
+  cachedCoverage,
+  type Fov,
+  gaze,
+  type Layout,
+  type Viewport,
+  wrapDeg,
+} from "../sphere";
 import { FOCUS_RADIUS_DEG } from "../turns";
 
 /** Tiles this far beyond the screen are decoded too: a head turns before the next picture. */

@@ -5,8 +5,8 @@
 
 import { isHardwareWrong } from "../check/clip";
 import type { Take } from "../media";
-import type { DecodeCommand, DecodeEvent, Viewport } from "../messages";
-import { gaze } from "../sphere";
+import type { DecodeCommand, DecodeEvent } from "../messages";
+import { gaze, type Viewport } from "../sphere";
 import { recycle, transferable } from "./image";
 import { type Device, NO_DECODER_LIMIT, NO_PIXEL_LIMIT } from "./limits";
 import { imagesOf, type LivePicture, Pipeline } from "./pipeline";

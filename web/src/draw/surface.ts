@@ -2,8 +2,7 @@
 
 import type { Decoded } from "../decode/pipeline";
 import type { Level } from "../media";
-import type { Viewport } from "../messages";
-import type { Fov, Layout } from "../sphere";
+import type { Fov, Layout, Viewport } from "../sphere";
 import { type Camera, cameraOf } from "./camera";
 import { Renderer } from "./renderer";
 
