@@ -117,14 +117,57 @@ rose from -3.1 dB to 0, and its flicker fell from 13 to 8. A low level that is c
 
 A fragment's header was 16 to 18 bytes, a tenth of the thinnest link, where most units have under 100. It is now 7 for a whole unit of the same frame as the one before.
 
+## One rule for both kinds of track
+
+Those weights grew into a second mode that shared little with the first: its own steps, its own requests and its own cap on tiles out of
+view. A gain in one never reached the other, and the synthetic scenarios measured a planner that no real camera used. They are now one
+path, and differ in the five `Weights` of `plan/situation.rs`. Percent of turns late, by `panorelay sim` on one seed, before and after:
+
+| `steady` | `swing` | `mobile` | `snap` | `hands` | 12x6 | `still` | 45 by 80 | 15 frames/s |
+|---|---|---|---|---|---|---|---|---|
+| 0.4, 0.2 | 1.6, 1.5 | 4.6, 3.4 to 4.5 | 4.1, 2.3 | 1.8, 0.6 | 8.8, 6.3 | 10.9, 7.3 | 7.6, 5.8 | 16, 19 |
+
+Seeds differ by more than some of these steps: `swing` has 1.5 on one and 2.1 on the next. What made the gains:
+
+- **A small tile of the focus is worth as much as a large one,** since the focus is as sharp as its softest part: 15% fewer late turns.
+- **No tile is entered at a lower level only to bridge the wait for its own.** That second chain made 30 to 50% more of `snap`'s turns late.
+  Its bare share rose from 3.5 to 4.3% with these changes.
+- **On a link that the focus's level fills, a turn falls back one level** if its chains cannot all be in time. A threshold on the bandwidth
+  for the same purpose was a cliff: 22% late at 15 frames/s.
+- **A level must pay for its keyframe within a second,** and an entry waits longer for a keyframe the less it is worth.
+- **A tile is entered at its planned level only on a link that has not lately fallen.** Real cameras had that rule on all links. On
+  `mobile` it doubled the late turns, 3.7 to 7.5%, which nobody could see while the modes were apart.
+
+These gained nothing beyond the noise: parity always on, or whenever a unit is urgent; more worth for the low level that is kept ready; sending
+the low level beside the higher one; leaving a higher level at once when the link falls; holding a level down after a fall; and a
+shorter head start for the base, which also doubled `stall`. With no packet loss at all, few turns were saved. A playout delay longer by
+100 ms gave `swing` 1.0 and `mobile` 3.2, but puts a conversation beyond ITU-T G.114, and breaks the `age` guard.
+
+## Storms: learning from the other viewers
+
+A turn's own end is clear about 100 ms before it stops, and five chains need 240 to 360 ms of a link that their level only just fits.
+But people react at different speeds, so the quickest show the target to the rest (`plan/common_target.rs`). Once four fast turns in a row
+on one shard end within 20 degrees, a fast turn toward that place is expected to stop there. No gaze leaves its relay.
+`storm`, cut to 200 viewers on three shards, percent of the storm's turns in time on seeds 1 to 3:
+
+| | Storm turns | Elsewhere |
+|---|---|---|
+| Each viewer alone | 89.1, 89.8, 88.2 | `snap` 98.5 |
+| Two of the last four agree | 91.9, 91.5 | Turns outside the storms got worse: 93.2% of all, against 94.3 |
+| Three of the last four | 91.4, 92.0, 90.6 | `snap` 98.1: they agree by chance |
+| **Four in a row, and only for fast turns** | 91.8, 91.0, 91.0 | `snap` 98.6 |
+
+Viewers at rest do not fetch the target, since nothing says that they will turn.
+
 ## What is left
 
-- **Deep falls.** From 20 Mbit/s to 4, the last round trip's tiles fill the queue for the whole playout delay. That is half of
-  the late turns on `swing`.
-- **Links that the focus fills.** On 12x6, at 15 frames/s and in a narrow view, the owed level leaves nothing for entering tiles.
+- **Deep falls.** From 20 Mbit/s to 4, what is in flight fills the link's 200 ms queue within an RTT and 20 ms, before any feedback can
+  arrive. That and the chains into the lower level after it are 60% of the late turns on `swing`.
+- **Links of 3 Mbit/s.** The base, five low tiles and a turn's chains take all of one. Half of `mobile`'s late turns are on a link too
+  thin for the focus at that moment.
+- **Links that the focus fills.** On 12x6, on still footage and in a narrow view, the owed level leaves little for entering tiles.
   At 15 frames/s the synthetic source's true rates are a fifth above its nominal ones, so on some links the focus stays a level
-  below what the judge asks, and the `sharp` guard fails (92% for 95). On 12x6 the viewport's cover and the focus's level compete outright.
-- **A storm as the ingest dies.** Tiles of the frames that were captured during the change of ingest reach viewers too late or not
-  at all, so the focus falls to the base for about 200 ms just after the turn. The playout's holds used to hide that.
-- **Storms.** Nearly half of their late turns are the turn before, which had not been sharp for 300 ms when the head was thrown elsewhere.
-  The others need five keyframes at once on a link that the level only just fits.
+  below what the judge asks, and the `sharp`, `fair` and `quality` guards fail. Keyframes half as often gave 11% late, but change the trials' workload.
+- **`sacrifice` on phones.** With a view of 50 by 80 degrees on lossy LTE it is 98%, for 99. In half of those frames a tile just beyond the
+  view's edge has the focus's level, while one inside has yet to be entered at it; in the rest a tile of the focus is late and one outside has the low level.
+  Four stricter caps on tiles outside moved it by under half a point, and giving the low level to all that may be outside made it worse.

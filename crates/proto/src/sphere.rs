@@ -26,6 +26,11 @@ impl Gaze {
         Self { yaw_deg: wrap_deg(yaw_deg), pitch_deg: pitch_deg.clamp(-90.0, 90.0) }
     }
 
+    /// The change of yaw and pitch from here to another gaze, the short way round.
+    pub fn offset_deg(self, to: Self) -> [f32; 2] {
+        [wrap_deg(to.yaw_deg - self.yaw_deg), to.pitch_deg - self.pitch_deg]
+    }
+
     /// The arc length in degrees of a small change of yaw and pitch from this gaze.
     pub fn length_deg(self, [yaw, pitch]: [f32; 2]) -> f32 {
         let across = yaw * self.pitch_deg.to_radians().cos();

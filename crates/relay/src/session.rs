@@ -176,7 +176,7 @@ impl ViewerSession {
         &mut self,
         conn: ConnId,
         report: &Report,
-        subscribers: &Subscribers,
+        subscribers: &mut Subscribers,
         cx: &mut Context<'_>,
     ) {
         // A start in a standby's report is an offer, from a viewer that hears neither relay. Taking
@@ -220,6 +220,7 @@ impl ViewerSession {
         self.answer(conn, report, subscribers, cx);
         if let Some(feed) = &mut self.feed {
             feed.on_report(cx.now, report);
+            feed.share_target(cx.now, &mut subscribers.common_target);
         }
     }
 

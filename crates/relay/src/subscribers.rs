@@ -17,6 +17,7 @@ use panorelay_proto::wire::Message;
 use super::context::Context;
 use super::room::Room;
 use super::shard_message::Interest;
+use crate::feed::CommonTarget;
 use crate::params::session::params;
 
 /// How long new subscribers wait to hear from the call's router before they conclude that there is
@@ -38,6 +39,7 @@ pub(super) struct Subscribers {
     pub homes: Option<Arc<Homes>>,
     pub cache: Option<Cache>,
     pub room: Room,
+    pub common_target: CommonTarget,
     pub conns: BTreeSet<(ViewerId, ConnId)>,
     /// What the router was last told, and what is being counted for it now.
     pub told: Interest,
@@ -61,6 +63,7 @@ impl Subscribers {
             homes: None,
             cache: None,
             room: Room::default(),
+            common_target: CommonTarget::default(),
             conns,
             told,
             counted,

@@ -1,6 +1,6 @@
 //! A viewer's gaze and how fast it moves.
 
-use panorelay_proto::sphere::{Gaze, wrap_deg};
+use panorelay_proto::sphere::Gaze;
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::Stop;
 
@@ -21,8 +21,7 @@ impl Head {
     pub fn look(&mut self, now: Time, gaze: Gaze) {
         let elapsed = now - self.at;
         if self.seen && elapsed > TimeDelta::ZERO {
-            let moved =
-                [wrap_deg(gaze.yaw_deg - self.gaze.yaw_deg), gaze.pitch_deg - self.gaze.pitch_deg];
+            let moved = self.gaze.offset_deg(gaze);
             let weight = (elapsed / SMOOTHING).min(1.0) as f32;
             for (velocity, moved) in self.velocity_deg_s.iter_mut().zip(moved) {
                 *velocity += weight * (moved / elapsed.as_secs() as f32 - *velocity);

@@ -28,6 +28,7 @@ use panorelay_proto::wire::{Due, Report, Start};
 
 use self::burst::Burst;
 use self::flow::{Flow, Settled};
+pub use self::plan::CommonTarget;
 pub use self::plan::params as planner_params;
 use self::plan::{Predictor, Situation};
 pub use self::recovery::POLICY as RECOVERY_POLICY;
@@ -135,6 +136,11 @@ impl Feed {
         }
         self.sender.on_feedback(now, &report.arrivals);
         self.deadline = if self.is_pausing(now) { self.deadline } else { now };
+    }
+
+    /// Tells the call's other viewers where this one's turn will end, or learns that from them.
+    pub fn share_target(&mut self, now: Time, common: &mut CommonTarget) {
+        self.predictor.share_target(now, common);
     }
 
     /// Sends a burst: the base in any case, and tiles within `cap`. Returns the bytes of units

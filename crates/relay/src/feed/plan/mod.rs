@@ -5,6 +5,7 @@
 //! `knapsack` which levels are worth their bits. `request` turns those into work for the scheduler.
 
 mod attention;
+mod common_target;
 mod knapsack;
 mod link;
 mod offers;
@@ -25,6 +26,7 @@ use panorelay_proto::wire::View;
 use smallvec::SmallVec;
 
 use self::attention::TilePoints;
+pub use self::common_target::CommonTarget;
 use self::knapsack::{Budget, Item};
 use self::link::{Bandwidth, LinkHistory};
 pub(super) use self::offers::pixel_rate;

@@ -3,10 +3,11 @@
 //! One model serves heads, mice and fingers: the present velocity dies away exponentially. The
 //! faster the movement the sooner it does, and sooner still once the movement is seen to brake.
 
-use panorelay_proto::sphere::{Gaze, wrap_deg};
-use panorelay_proto::units::TimeDelta;
+use panorelay_proto::sphere::Gaze;
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Stop, View};
 
+use super::common_target::CommonTarget;
 use super::params::params;
 
 /// A movement begins when the view exceeds this speed.
@@ -16,6 +17,10 @@ const MOVING_DEG_S: f32 = 40.0;
 const NOISE_DEG_S: f32 = 20.0;
 /// A movement is braking once its speed is below this share of its peak.
 const BRAKING_SHARE: f32 = 0.95;
+/// A movement's end is clear once its speed is below this share of its peak.
+const CLEAR_SHARE: f32 = 0.75;
+/// A fast turn that has begun is over within about this long.
+const FAST_TURN: TimeDelta = TimeDelta::ms(200);
 /// A movement gathers speed at its fastest if it would double its speed within this many seconds.
 const GATHERING_S: f32 = 0.1;
 /// People take this many times as far to slow down as they took to speed up.
@@ -70,7 +75,7 @@ impl Forecast {
     /// Whether it says nothing new beside an earlier one.
     pub fn is_like(&self, earlier: &Self) -> bool {
         self.estimates.iter().zip(&earlier.estimates).all(|(new, old)| {
-            let [yaw, pitch] = offset_deg(old.gaze, new.gaze);
+            let [yaw, pitch] = old.gaze.offset_deg(new.gaze);
             yaw.abs().max(pitch.abs()) < 2.0 + ALIKE_SPREADS * new.spread_deg[0]
                 && (new.dwell - old.dwell).abs() < 0.2
         })
@@ -85,6 +90,8 @@ struct Movement {
     /// How far it had come at its peak speed.
     travelled_at_peak_deg: f32,
     deceleration_deg_s2: f32,
+    /// Whether the call's other viewers have been told where it ends.
+    is_shared: bool,
 }
 
 /// Follows one viewer's reports.
@@ -125,13 +132,36 @@ impl Predictor {
             return;
         }
         let movement = &mut self.movement;
-        let step = view.gaze.length_deg(offset_deg(before.gaze, view.gaze));
+        let step = view.gaze.length_deg(before.gaze.offset_deg(view.gaze));
         movement.travelled_deg += step;
         movement.deceleration_deg_s2 = (speed_before - self.speed_deg_s) / elapsed.as_secs() as f32;
         if self.speed_deg_s > movement.peak_deg_s {
             movement.peak_deg_s = self.speed_deg_s;
             // A velocity is measured over the step before it.
             movement.travelled_at_peak_deg = movement.travelled_deg - step / 2.0;
+        }
+    }
+
+    /// Adds the end of a fast turn to the call's `common` target, once that end is clear. A fast turn
+    /// toward that target is expected to stop there.
+    pub fn share_target(&mut self, now: Time, common: &mut CommonTarget) {
+        let (speed, Movement { peak_deg_s, is_shared, .. }) = (self.speed_deg_s, self.movement);
+        if peak_deg_s < params().blur_deg_s || self.view.stop.is_some() {
+            return;
+        }
+        if !is_shared && speed < peak_deg_s * CLEAR_SHARE {
+            self.movement.is_shared = true;
+            common.note(now, self.forecast(TimeDelta::ZERO).estimates[2].gaze);
+        }
+        let Some(target) = common.get(now).filter(|_| speed > params().blur_deg_s) else { return };
+        let View { gaze, at, .. } = self.view;
+        let offset = gaze.offset_deg(target);
+        let needs_s = gaze.length_deg(offset) / speed;
+        let astray = [0, 1].map(|axis| self.velocity_deg_s[axis] - offset[axis] / needs_s);
+        // It heads within about 30 degrees of the target, and will take twice as long for braking.
+        if gaze.length_deg(astray) < speed / 2.0 {
+            let takes = TimeDelta::secs(f64::from(2.0 * needs_s)).min(FAST_TURN);
+            self.view.stop = Some(Stop { gaze: target, at: at + takes });
         }
     }
 
@@ -197,7 +227,7 @@ impl Predictor {
     /// The estimate for a view that has said where it will stop, and is taken to slow down evenly.
     fn toward(&self, stop: Stop, lead_s: f32, after_s: f32) -> Estimate {
         let (ahead_s, takes_s) = (lead_s + after_s, (stop.at - self.view.at).as_secs() as f32);
-        let whole_deg = offset_deg(self.view.gaze, stop.gaze);
+        let whole_deg = self.view.gaze.offset_deg(stop.gaze);
         let left = (1.0 - ahead_s / takes_s).max(0.0);
         let moved_deg = whole_deg.map(|whole| whole * (1.0 - left * left));
         let speed_deg_s = 2.0 * left * self.view.gaze.length_deg(whole_deg) / takes_s;
@@ -220,19 +250,23 @@ impl Predictor {
     }
 }
 
-/// The change of yaw and pitch from one gaze to another, the short way round.
-fn offset_deg(from: Gaze, to: Gaze) -> [f32; 2] {
-    [wrap_deg(to.yaw_deg - from.yaw_deg), to.pitch_deg - from.pitch_deg]
-}
-
 #[cfg(test)]
 mod tests {
-    use panorelay_proto::units::Time;
+    use panorelay_proto::sphere::wrap_deg;
 
     use super::*;
 
     /// The forecast after following `yaw_at` at 60 Hz for so many seconds.
     fn follow(seconds: f32, stop: Option<Stop>, yaw_at: impl Fn(f32) -> f32) -> Forecast {
+        follow_among(&mut CommonTarget::default(), seconds, stop, yaw_at)
+    }
+
+    fn follow_among(
+        common: &mut CommonTarget,
+        seconds: f32,
+        stop: Option<Stop>,
+        yaw_at: impl Fn(f32) -> f32,
+    ) -> Forecast {
         let mut predictor = Predictor::default();
         for sample in -6..=(seconds * 60.0) as i64 {
             let (now_s, step_s) = (sample as f32 / 60.0, 1.0 / 60.0);
@@ -243,6 +277,7 @@ mod tests {
                 stop,
                 ..View::default()
             });
+            predictor.share_target(predictor.view.at, common);
         }
         predictor.forecast(TimeDelta::ms(40))
     }
@@ -261,6 +296,25 @@ mod tests {
             assert!(error_deg.abs() < 15.0, "{size_deg}: {error_deg}");
             assert!(end.spread_deg[0] < 15.0 && end.dwell > 0.9, "{end:?}");
         }
+    }
+
+    #[test]
+    fn once_four_viewers_have_turned_to_one_place_a_turn_toward_it_is_expected_to_end_there() {
+        let turn = |from: f32, to: f32| {
+            move |t: f32| from + (to - from) * (1.0 - (t.clamp(0.0, 0.3) * 10.47).cos()) / 2.0
+        };
+        let mut common = CommonTarget::default();
+        let expected_deg = |common: &mut _, from, to| {
+            follow_among(common, 0.07, None, turn(from, to)).estimates[2].gaze.yaw_deg
+        };
+        let alone = [170.0, -60.0].map(|to| expected_deg(&mut common, 0.0, to));
+        assert!(alone[0] < 140.0, "{alone:?}");
+        for from in [50.0, 260.0, 90.0, 300.0] {
+            assert_eq!(expected_deg(&mut common, 0.0, 170.0), alone[0]);
+            follow_among(&mut common, 0.3, None, turn(from, 170.0));
+        }
+        assert!((expected_deg(&mut common, 0.0, 170.0) - 170.0).abs() < 10.0);
+        assert_eq!(expected_deg(&mut common, 0.0, -60.0), alone[1]);
     }
 
     #[test]
