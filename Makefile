@@ -17,7 +17,7 @@ NEXTEST := $(if $(shell command -v cargo-nextest),,target/tools/bin/cargo-nextes
 export PATH := $(PATH):$(abspath target/tools/bin)
 
 .DELETE_ON_ERROR:
-.PHONY: build microbench serve measure-latency page demo measure-browser measure-delay measure-devices measure-outages measure-snapshot measure-voice test check lint style test-binaries test-rust test-web tools s3-server
+.PHONY: build audit-browsers microbench serve measure-latency page demo measure-browser measure-delay measure-devices measure-outages measure-snapshot measure-voice test check lint style test-binaries test-rust test-web tools s3-server
 
 ## The binary, with the viewer's page inside it.
 build: tools web/dist/index.html
@@ -70,6 +70,12 @@ measure-latency: build
 ## Micro-benchmarks of the planner and of both packet paths.
 microbench: tools
 	cargo bench --locked -p panorelay-relay -p panorelay-node --bench planner --bench packets
+
+## What browsers get while relays (STORY=relays) or ingests (STORY=ingests) fail under load: see journal/outside-check.md. Linux only.
+audit-browsers: STORY ?= relays
+audit-browsers: build
+	scripts/need.sh chromium:chromium ffmpeg:ffmpeg ip:iproute2 nft:nftables
+	PANORELAY=$(abspath $(PANORELAY)) unshare -rn npm --prefix web run audit -- $(STORY) $(abspath out/audit-$(STORY)) $(SEED)
 
 ## Formatting, lints and all tests: exactly what CI runs.
 test:

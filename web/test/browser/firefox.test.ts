@@ -7,7 +7,8 @@ import puppeteer, { type Browser, type Page } from "puppeteer-core";
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import type { Layout } from "../../src/sphere";
 import { Cluster, PATIENCE_MS } from "./harness";
-import { judgeShots, marksOf, record } from "./probe";
+import { judgeShots } from "./judge-shots";
+import { marksOf, record } from "./probe";
 
 /** Each frame of the view is several times the ten datagrams that Firefox queues. */
 const STAMPED = ["--stamp", "--width", "1536", "--keep-size", "--fps", "5", "--top-mbps", "20"];

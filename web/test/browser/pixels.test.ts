@@ -4,7 +4,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { Browser, Page } from "playwright-core";
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import { Cluster, launch, openPage, settled, startDemo } from "./harness";
-import { judgeShots, startProbe } from "./probe";
+import { judgeShots } from "./judge-shots";
+import { startProbe } from "./probe";
 
 /** Slow enough for two busy cores, and just fine enough for the stamps of the base to be read. */
 const STAMPED = ["--stamp", "--width", "1536", "--keep-size", "--fps", "10", "--top-mbps", "8"];

@@ -1,7 +1,6 @@
 /** Reads back, from the pixels of each screen that is drawn, what `publish --stamp` burned in. */
 
 import type { Page } from "playwright-core";
-import { expect } from "vitest";
 import { directionOf, type Layout, type Vec3 } from "../../src/sphere";
 
 /** What one tile's stamp says. */
@@ -89,22 +88,4 @@ export function record(marks: Marks[]): void {
 export async function startProbe(page: Page): Promise<void> {
   const layout = await page.waitForFunction(() => viewer.take?.layout);
   await page.evaluate(record, marksOf((await layout.jsonValue()) as Layout));
-}
-
-/** Checks that no screen has a black region or two frames, and that frames only go forward. */
-export function judgeShots(drawn: Shot[]): void {
-  let newest = 0;
-  for (const shot of drawn) {
-    const context = JSON.stringify(shot);
-    const numbers = new Set(shot.stamps.map((stamp) => stamp.frame));
-    expect(shot.blackShare, `a black region in ${context}`).toBe(0);
-    expect(
-      shot.stamps.filter((stamp) => !stamp.legible),
-      context,
-    ).toEqual([]);
-    expect(numbers.size, `two frames in ${context}`).toBeLessThanOrEqual(1);
-    const [frame = newest] = numbers;
-    expect(frame, `an older frame in ${context}`).toBeGreaterThanOrEqual(newest);
-    newest = frame;
-  }
 }
