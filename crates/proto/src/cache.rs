@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use crate::catalog::Catalog;
+use crate::prefetch::prefetch;
 use crate::take::Take;
 use crate::unit::{Frame, Header, MAX_CHAIN_FRAMES, Track, USUAL_CHAIN_FRAMES, Unit, UnitId};
 use crate::units::TimeDelta;
@@ -184,6 +185,15 @@ impl Cache {
     /// One unit, if held.
     pub fn get(&self, id: UnitId) -> Option<&Arc<Unit>> {
         Some(&self.buffers.get(id.track.index())?.get(id.frame)?.unit)
+    }
+
+    /// Asks the processor for the [`Step`]s of a track's newest frames: two lines of its cache.
+    #[inline]
+    pub fn prefetch_newest(&self, track: Track) {
+        let Some(TrackBuffer { units, .. }) = self.buffers.get(track.index()) else { return };
+        for back in [1, 5] {
+            units.get(units.len().wrapping_sub(back)).into_iter().for_each(prefetch);
+        }
     }
 
     /// A unit's chain, newest first, as [`Step`]s. Unlike [`Self::chain`], it does not touch the

@@ -43,11 +43,22 @@ impl RecentFrames {
     }
 
     pub fn contains(&self, frame: Frame) -> bool {
-        self.word(frame / 64) >> (frame % 64) & 1 == 1
+        self.window(frame) & 1 == 1
     }
 
     /// One bit for each of the 64 frames from `first`, lowest first.
+    #[inline]
     pub fn window(&self, first: Frame) -> u64 {
+        // Nearly always the inline words hold the answer, which then takes no further branch.
+        let inline = u128::from(self.new[0]) << 64 | u128::from(self.new[1]);
+        match (u64::from(first) + 64).checked_sub(u64::from(self.newest_word) * 64) {
+            Some(shift) => inline.unbounded_shr(shift.min(128) as u32) as u64,
+            None => self.old_window(first),
+        }
+    }
+
+    #[cold]
+    fn old_window(&self, first: Frame) -> u64 {
         let pair = u128::from(self.word(first / 64 + 1)) << 64 | u128::from(self.word(first / 64));
         (pair >> (first % 64)) as u64
     }
@@ -78,6 +89,7 @@ mod tests {
         let mut set = RecentFrames::default();
         [3, 63, 64, 66, 639].into_iter().for_each(|frame| set.insert(frame));
         assert_eq!(set.window(62), 0b10110);
+        assert_eq!([set.window(576), set.window(639), set.window(640)], [1 << 63, 1, 0]);
         set.insert(640);
         set.remove(66);
         let held = [3, 63, 64, 66, 639, 640].map(|frame| set.contains(frame));

@@ -217,15 +217,15 @@ impl Viewers {
     }
 
     fn prefetch_for_bursts(&self, due: &[(Time, ConnId)], cx: &Context<'_>) {
-        let likely = |&(at, conn): &(Time, ConnId)| {
-            let session = self.sessions.get(&conn).filter(|session| session.alarm.is_for(at))?;
-            let cache = self.by_call.get(&session.call)?.cache.as_ref()?;
-            let feed = session.feed.as_deref().filter(|it| it.prefetch_for_burst(cx.now, cache))?;
-            cx.net.prefetch(conn);
-            Some(feed)
-        };
-        let feeds: Batch<&Feed> = due.iter().filter_map(likely).collect();
-        feeds.into_iter().for_each(Feed::prefetch_tiles);
+        for &(at, conn) in due {
+            if let Some(session) = self.sessions.get(&conn).filter(|it| it.alarm.is_for(at))
+                && let Some(cache) =
+                    self.by_call.get(&session.call).and_then(|it| it.cache.as_ref())
+                && session.feed.as_ref().is_some_and(|it| it.prefetch_for_burst(cx.now, cache))
+            {
+                cx.net.prefetch(conn);
+            }
+        }
     }
 
     fn serve(&mut self, conn: ConnId, cx: &mut Context<'_>) {

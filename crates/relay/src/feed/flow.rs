@@ -1,5 +1,6 @@
 //! The sending of one take to one viewer: what has been sent, and which tiles are wanted.
 
+use panorelay_proto::cache::Cache;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, TakeId, Track};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
@@ -89,6 +90,13 @@ impl Flow {
     pub fn prefetch(&self) {
         self.plan.prefetch();
         self.history.prefetch();
+    }
+
+    /// The same for the tiles that it wanted last time. Other viewers' bursts pass so many bytes
+    /// through the CPU's cache that this helps only just before its own.
+    pub fn prefetch_tiles(&self, cache: &Cache) {
+        self.plan.tiles().for_each(|tile| self.history.prefetch_tile(tile));
+        self.plan.tracks().for_each(|track| cache.prefetch_newest(track));
     }
 }
 

@@ -165,6 +165,7 @@ impl Feed {
             let (link_room, has_waited) = (self.sender.room(now), self.yielding);
             // With no room for tiles, it does not matter which are wanted.
             if link_room > 0 {
+                flow.prefetch_tiles(cache);
                 self.replan(now, &mut flow, cache, cap);
             }
             let (burst, starved) = self.schedule(now, &mut flow, cache, cap, newest);
@@ -255,13 +256,6 @@ impl Feed {
     pub fn prefetch_for_burst(&self, now: Time, cache: &Cache) -> bool {
         let flow = self.flow.as_deref().filter(|flow| !self.rests(now, flow, cache));
         flow.inspect(|flow| flow.prefetch()).is_some()
-    }
-
-    /// The same for the tiles that it wanted last time. Best called a while after
-    /// [`Self::prefetch_for_burst`], which fetches the list of them.
-    pub fn prefetch_tiles(&self) {
-        let Some(Flow { plan, history, .. }) = self.flow.as_deref() else { return };
-        plan.tiles().for_each(|tile| history.prefetch_tile(tile));
     }
 
     /// Keeps its bursts at least `gap` apart from now on, and makes them larger to match.
