@@ -155,8 +155,7 @@ impl Plan {
         for attention in self.points.attend(&it.forecast, it.view.fov_deg, later) {
             let held = self.levels.iter().find(|&&(tile, _)| tile == attention.tile).map(|it| it.1);
             let mut offers = Offers::of(attention.tile, it.cache, model, limits, decodable);
-            let bytes = it.bandwidth.bytes_in(params().longest_keyframe);
-            offers.limit_keyframes(held, bytes);
+            offers.limit_keyframes(held, |level| it.largest_keyframe(attention.tile, level));
             items.push(Item { attention, offers, held, level: None });
         }
         if items.len() > limits.tiles() {
@@ -208,7 +207,7 @@ impl Plan {
         self.appetite = Rate((budget.bitrate + most) as i64);
         let offer = typical[level.index()];
         let entering = tiles * params.entry_rate * offer.keyframe_bits;
-        bitrate(offer) + entering > link.present * weights.focus_fill
+        weights.prefers_cover || bitrate(offer) + entering > link.present * weights.focus_fill
     }
 
     /// The focus's level, or the one before while a rise has yet to prove lasting.

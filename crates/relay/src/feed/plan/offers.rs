@@ -85,11 +85,12 @@ impl Offers {
     }
 
     /// Withdraws each level, but the lowest and the one that is `held`, whose last keyframe had more
-    /// than so many bytes.
-    pub fn limit_keyframes(&mut self, held: Option<Level>, bytes: usize) {
+    /// `bytes` than that level may have.
+    pub fn limit_keyframes(&mut self, held: Option<Level>, bytes: impl Fn(Level) -> usize) {
         let kept = self.nearest(Level::Low).max(held);
         for level in Level::ALL.into_iter().filter(|&level| Some(level) > kept) {
-            self.levels[level.index()].take_if(|offer| offer.keyframe_bits > 8.0 * bytes as f32);
+            self.levels[level.index()]
+                .take_if(|offer| offer.keyframe_bits > 8.0 * bytes(level) as f32);
         }
     }
 

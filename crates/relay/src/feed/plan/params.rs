@@ -63,6 +63,9 @@ panorelay_proto::params! {
         quick_entry: TimeDelta = TimeDelta::ms(100),
         /// A level is not worth having if its keyframe takes the link longer: the base would show.
         longest_keyframe: TimeDelta = TimeDelta::ms(130),
+        /// Where the camera measures errors, a rare keyframe may take up to twice as long, but no more than
+        /// this share of the time until the next.
+        rare_keyframe_share: f64 = 0.04,
         /// How long a bandwidth must last before the focus begins to rise to it.
         rise_after: TimeDelta = TimeDelta::ms(200),
         /// How long the focus's former level is then still sent first.

@@ -1,7 +1,8 @@
 //! What a plan is made from.
 
 use panorelay_proto::cache::Cache;
-use panorelay_proto::unit::Level;
+use panorelay_proto::sphere::Tile;
+use panorelay_proto::unit::{Level, Track};
 use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::View;
 
@@ -36,12 +37,27 @@ pub struct Weights {
     pub cover: f32,
     /// What the view a second or two from now counts for, beside the view over the forecast.
     pub later: f32,
+    /// Whether a turn's chains into the focus's level always give way if they would be late, so that
+    /// the rest of the viewport keeps its tiles. Otherwise they do only on a tight link.
+    pub prefers_cover: bool,
+    /// The share of the time between keyframes that one may take the link, if that is more than usual.
+    pub keyframe_share: f64,
 }
 
 impl Situation<'_> {
     /// Whether the camera measures each track's error. Every real encoder does.
     pub fn has_errors(&self) -> bool {
         !self.cache.catalog().base_mse.is_empty()
+    }
+
+    /// The most bytes that a track's keyframes may have for this viewer to be given it. The base
+    /// shows while a larger one is on its way, which matters less the more seldom it happens.
+    pub fn largest_keyframe(&self, tile: Tile, level: Level) -> usize {
+        let [last, next] = self.cache.keyframes(Track::of(tile, level));
+        let interval = self.cache.take().frame_interval() * f64::from(next - last);
+        let usual = params().longest_keyframe;
+        self.bandwidth
+            .bytes_in((interval * self.weights().keyframe_share).clamp(usual, usual * 2.0))
     }
 
     /// With measured errors, bits go wherever they save the most. Without, only a level that the whole
@@ -56,6 +72,8 @@ impl Situation<'_> {
                 spare_fill: params.measured_fill,
                 cover: params.measured_cover_worth,
                 later: params.later_weight,
+                prefers_cover: true,
+                keyframe_share: params.rare_keyframe_share,
             }
         } else {
             Weights {
@@ -64,6 +82,8 @@ impl Situation<'_> {
                 spare_fill: params.spare_fill,
                 cover: params.cover_worth,
                 later: 0.0,
+                prefers_cover: false,
+                keyframe_share: 0.0,
             }
         }
     }
