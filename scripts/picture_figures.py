@@ -30,7 +30,7 @@ def runs():
             yield f"{codec}-{clip}", codec, text
     for clip, text in texts.items():
         yield f"h264-{clip}-8-decoders", "h264", text.replace("\nhead =", "\ndecoders = 8\nhead =")
-    swinging = re.sub(r"link = \{ mbps = \d+", "link = { mbps = [3, 25], swing_s = [2, 5]", texts["hall"])
+    swinging = re.sub(r"\nlink = \{ mbps = \d+", "\nlink = { mbps = [3, 25], swing_s = [2, 5]", texts["hall"])
     yield "h264-hall-swing", "h264", swinging
     for codec in ["h264", "av1"]:
         yield f"{codec}-failover", codec, scenario("picture-failover")
