@@ -25,6 +25,9 @@ const HEADER_BYTES: usize = 10;
 const PACKET_S: f64 = PACKET_SAMPLES as f64 / SAMPLE_RATE as f64;
 /// While the source makes no frames, only this many packets are kept: two seconds of four voices.
 const MAX_WAITING: usize = 400;
+/// A packet that arrived longer than this before a frame's capture came while the source made no frames.
+/// The recording has no time for that gap, so the packet would be mixed over what came before.
+const MAX_EARLY_MS: i16 = 200;
 /// Up to this many missing packets in a row are concealed. A longer gap is a silence.
 const MAX_CONCEALED: u32 = 5;
 /// A voice is placed anew when its packets arrive this far from where its own clock puts them.
@@ -50,9 +53,8 @@ impl VoiceQueue {
         let (header, sound) = (units[base].header, find(Track::SOUND));
         let mut bytes = sound.map_or(sound::SILENT_UNIT.to_vec(), |at| units[at].bytes.to_vec());
         for (at, voice) in self.0.drain(..) {
-            let Ok(late_ms) = i16::try_from((at - header.captured).as_ms() as i64) else {
-                continue;
-            };
+            let late_ms = i16::try_from((at - header.captured).as_ms() as i64);
+            let Some(late_ms) = late_ms.ok().filter(|&ms| ms >= -MAX_EARLY_MS) else { continue };
             bytes.put_u16(VOICE_FLAG | (HEADER_BYTES + voice.packet.len()) as u16);
             bytes.put_u32(voice.from.0 as u32);
             bytes.put_u32(voice.index);
@@ -218,5 +220,19 @@ mod tests {
         let peaks = record(arrivals);
         let loud: Vec<_> = (0..peaks.len()).filter(|&step| peaks[step] > 0.1).collect();
         assert_eq!(loud, (50..75).collect::<Vec<_>>(), "{peaks:?}");
+    }
+
+    #[test]
+    fn what_is_said_while_the_source_makes_no_frames_is_not_recorded() {
+        let (mut queue, captured) = (VoiceQueue::default(), Time(0) + TimeDelta::ms(5000));
+        for (before_ms, packet) in [(3000, "gap"), (500, "gap"), (30, "now")] {
+            let voice = Voice { from: ParticipantId(1), index: 0, packet: packet.into() };
+            queue.push(captured - TimeDelta::ms(before_ms), voice);
+        }
+        let id = UnitId { track: Track::BASE, frame: 1 };
+        let mut units = vec![Unit::seal(TakeId(1), id, None, captured, "base".into())];
+        queue.add_to(&mut units);
+        let sound = String::from_utf8_lossy(&units[1].bytes);
+        assert!(sound.contains("now") && !sound.contains("gap"), "{sound:?}");
     }
 }
