@@ -11,7 +11,7 @@ it gave. Its geometry was a table that took 8 ms to build for each new field of 
 Each step is one file under `crates/relay/src/feed/`.
 
 1. **`plan/predict.rs`: three estimates, each with a spread.** The velocity dies away exponentially: in 750 ms for a slow head,
-   and within 70 degrees for a fast one (140 while it gathers speed). Once a movement brakes, what is left is the lesser of its
+   and within 70 degrees for a fast one. Once a movement brakes, what is left is the lesser of its
    stopping distance and the mirror of its first half. No curve is assumed. A viewer that animates its view names the stop.
 2. **`plan/attention.rs`: no table.** A tile is a few weighted points. The viewport and the focus are laid over them with edges as
    soft as the spread, which gives each tile's share of the view and the chance that it is looked at. Any field of view costs the
@@ -142,6 +142,26 @@ These gained nothing beyond the noise: parity always on, or whenever a unit is u
 the low level beside the higher one; leaving a higher level at once when the link falls; holding a level down after a fall; and a
 shorter head start for the base, which also doubled `stall`. With no packet loss at all, few turns were saved. A playout delay longer by
 100 ms gave `swing` 1.0 and `mobile` 3.2, but puts a conversation beyond ITU-T G.114, and breaks the `age` guard.
+
+## Each mechanism switched off
+
+Percent of turns late, on the large call of each scenario, as the mean of two seeds. A tenth of a figure is noise.
+
+| Switched off | `swing` | `mobile` | `snap` | |
+|---|---|---|---|---|
+| Nothing | 1.6 | 4.6 | 2.1 | |
+| A nod goes less far than a turn | 1.65 | 4.6 | 2.15 | **Removed** |
+| A movement that gathers speed goes farther | 1.45 | 4.55 | 2.15 | **Removed.** Nothing on `hands`, `storm` or the variants either |
+| The filter for a sensor's noise | 1.5 | 4.55 | 2.05 | Kept: a noisier sensor than these would never count as resting |
+| A viewer who has turned fast may do so again | 1.5 | 4.9 | 2.5 | |
+| Braking mirrors the turn's first half | 1.55 | 4.65 | 2.75 | |
+| An unsure forecast needs a larger share to count as looking | 1.8 | 5.05 | 7.95 | |
+| After a rise the former level still goes first | 1.6 | 7.4 | 2.15 | |
+| A turn falls back one level | 1.45 | 4.7 | 2.1 | `still` 5.9 to 8.6, 12x6 6.8 to 7.9 |
+| A tile stays on a lower level until its own is entered | 1.65 | 5.05 | 1.95 | |
+| A tile stays on a higher level until a keyframe | 2.05 | 5.2 | 2.1 | |
+| The lower level is prefetched meanwhile | 1.65 | 4.9 | 2.4 | |
+| A level in a resting view counts double | 1.55 | 4.95 | 2.3 | |
 
 ## Storms: learning from the other viewers
 

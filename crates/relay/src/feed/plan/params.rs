@@ -9,8 +9,7 @@ panorelay_proto::params! {
         horizon: TimeDelta = TimeDelta::ms(500),
         /// The time constant with which a slow movement of the view dies away.
         damping: TimeDelta = TimeDelta::ms(750),
-        /// How much farther a movement is expected to go, however fast it is. Up to twice that while it
-        /// gathers speed.
+        /// How much farther a movement is expected to go, however fast it is.
         reach_deg: f32 = 70.0,
         /// How fast the view strays sideways from its forecast, even from rest. Up and down it is half.
         stray_deg_s: f32 = 8.0,

@@ -21,12 +21,8 @@ const BRAKING_SHARE: f32 = 0.95;
 const CLEAR_SHARE: f32 = 0.75;
 /// A fast turn that has begun is over within about this long.
 const FAST_TURN: TimeDelta = TimeDelta::ms(200);
-/// A movement gathers speed at its fastest if it would double its speed within this many seconds.
-const GATHERING_S: f32 = 0.1;
 /// People take this many times as far to slow down as they took to speed up.
 const BRAKING_EXCESS: f32 = 1.2;
-/// A nod goes this share of the distance that a turn at the same speed would.
-const NOD_DAMPING: f32 = 0.8;
 /// The view rests while it is slower than this.
 const RESTING_DEG_S: f32 = 25.0;
 /// The moments that are forecast, as shares of the horizon.
@@ -194,11 +190,7 @@ impl Predictor {
     /// The distance that the view has left to go, in seconds at its present speed.
     fn coast_s(&self) -> f32 {
         let (params, speed, movement) = (params(), self.speed_deg_s, self.movement);
-        // A movement that is still gathering speed has most of its way ahead.
-        let gathering =
-            (-movement.deceleration_deg_s2 * GATHERING_S / speed.max(1.0)).clamp(0.0, 1.0);
-        let reach_deg = params.reach_deg * (1.0 + gathering);
-        let coast_s = 1.0 / (1.0 / params.damping.as_secs() as f32 + speed / reach_deg);
+        let coast_s = 1.0 / (1.0 / params.damping.as_secs() as f32 + speed / params.reach_deg);
         let is_braking = movement.peak_deg_s > params.blur_deg_s
             && speed < movement.peak_deg_s * BRAKING_SHARE
             && movement.deceleration_deg_s2 > 0.0;
@@ -217,8 +209,7 @@ impl Predictor {
     fn coasting(&self, coast_s: f32, lead_s: f32, after_s: f32) -> Estimate {
         let ahead_s = lead_s + after_s;
         let left = (-ahead_s / coast_s).exp();
-        let [yaw, pitch] = self.velocity_deg_s.map(|velocity| velocity * coast_s * (1.0 - left));
-        let moved_deg = [yaw, pitch * NOD_DAMPING];
+        let moved_deg = self.velocity_deg_s.map(|velocity| velocity * coast_s * (1.0 - left));
         let error_deg = params().stray_deg_s * ahead_s
             + params().stray_share * self.speed_deg_s * coast_s * (1.0 - left);
         self.estimate(after_s, moved_deg, error_deg, self.speed_deg_s * left)
