@@ -7,7 +7,7 @@ the footage: 1/2, 4/5 and 1 on a walk, all 1 from a tripod. But people walk, sto
 **Method.** A few tiles of three clips (the hall at 8K and at 2K, and a real tripod clip at 2K) were encoded at 22 pairs of
 horizontal and vertical scale and four or five quantisers, decoded, enlarged bilinearly as the player does, and compared
 with the source. Rules were then tried on that table. Figures are luma PSNR weighted by solid angle, from one run each, at
-a level's bitrate for the whole sphere. `cargo run --release -p panorelay-media --example cost` gives the same for the encoder as it is.
+a level's bitrate for the whole sphere. `panorelay footage prepare` prints the same for the encoder as it is.
 
 ## Size
 
@@ -53,7 +53,7 @@ Stillness is now measured on the source (`encode/stillness.rs`).
 **Not built: intervals beyond 128.** On the tripod, 256 frames would gain 0.6, 0.45 and 0.3 dB at the three levels, and 512
 frames 1.0, 0.7 and 0.4, for someone who never leaves the tile. But in H.264 every entry would be dearer, which is what already
 makes turns late on the thinnest link, and the limit sizes every cache, send history and recording chain. It is most worth
-trying for AV1, whose chains would stay short.
+trying for AV1, whose chains would stay short. [It was built for AV1 later.](still-footage.md)
 
 ## The base
 

@@ -22,7 +22,7 @@ differently would stop the camera and not corrupt viewers.
 
 **What keyframe interval costs.** Each clip was encoded at three rates and five intervals, 512 frames each, and the rate
 interpolated to the PSNR of the middle rate at interval 32:
-`cargo run --release -p panorelay-media --example cost -- CLIP WIDTH GRID MBPS SPACING 512`.
+the example `cost` of `panorelay-media` did that, and `panorelay footage prepare` has since taken its place.
 
 | Clip | Width, grid, Mbit/s | PSNR | 8 | 16 | 32 | 64 | 128 |
 |---|---|---|---|---|---|---|---|
