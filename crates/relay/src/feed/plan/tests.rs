@@ -169,6 +169,24 @@ fn with_measured_errors_all_in_view_is_covered_and_the_tiles_beside_it_are_kept_
 }
 
 #[test]
+fn a_level_of_real_pictures_with_large_keyframes_is_given_only_if_they_are_rare() {
+    for (interval, expected) in [(32, Middle), (128, Top)] {
+        let mut viewer = Viewer::new(Limits::default());
+        viewer.describe(|_, level, info| info.mse = Some([16.0, 4.0, 1.0][level.index()]));
+        viewer.edit_catalog(|catalog| catalog.base_mse = vec![200.0; 32]);
+        for track in sample::take().tracks() {
+            let mut keyframe = sample::unit(track, interval);
+            if track == Track::of(FOCUS[0], Top) {
+                // 150 ms of the link.
+                keyframe.header.size = 750_000;
+            }
+            assert!(viewer.cache.insert(Arc::new(keyframe)));
+        }
+        assert_eq!(viewer.watch(40.0, 3000).level(FOCUS[0]), Some(expected));
+    }
+}
+
+#[test]
 fn a_link_too_fast_to_be_measured_gets_the_top_level_of_real_pictures() {
     let mut viewer = Viewer { is_measured: false, ..Viewer::new(Limits::default()) };
     viewer.describe(|_, level, info| info.mse = Some([16.0, 4.0, 1.0][level.index()]));
