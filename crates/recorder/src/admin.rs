@@ -250,7 +250,7 @@ impl AdminClient {
         let conn_of =
             |relay| connections.iter().find(|connection| connection.relay == Some(relay))?.conn;
         loop {
-            for (conn, frame, archived) in reading.asks(conn_of) {
+            for (conn, frame, archived) in reading.requests(conn_of) {
                 RecorderMessage::Read { key: reading.key.clone(), frame, archived }.send(conn, net);
             }
             if !reading.is_first_known() || !findings.is_empty() {

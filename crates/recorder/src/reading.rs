@@ -12,8 +12,8 @@ use crate::{Copies, Finding, Listing, Task};
 /// The most frames under way at once, and their most bytes: 64 frames at 60 Mbit/s.
 pub(super) const READ_WINDOW: usize = 64;
 const READ_WINDOW_BYTES: usize = 16 << 20;
-/// While a call runs, a manifest can be newer than a holder's answer. So many saved frames past
-/// those that anyone claimed are asked for all the same.
+/// While a call runs, a manifest can be newer than a holder's answer. This many saved frames beyond
+/// the last that any holder listed are requested all the same.
 const OVERTAKEN_FRAMES: Frame = 512;
 
 /// Where a frame can be asked for.
@@ -26,28 +26,31 @@ struct Source {
 
 /// One frame that is under way.
 #[derive(Debug)]
-struct Wanted {
-    /// The last is tried first.
+struct PendingFrame {
+    /// The sources not yet asked. The last is tried first.
     untried: Vec<Source>,
     asked: Vec<Source>,
     found: Option<RecordedFrame>,
     copies: usize,
 }
 
+/// The reading of one take, with a sliding window of requests.
 #[derive(Debug)]
 pub(super) struct Reading {
     pub key: Key,
     pub copies: Copies,
+    /// Whether every replica is read and compared, as `recording verify` does.
     every_copy: bool,
-    /// The relays through which the archive is read. The last is tried first, and so caches.
+    /// The relays through which the archive is read. The last is always tried first, so its cache stays warm.
     gateways: Vec<RelayId>,
     to_read: FrameSet,
     next: Frame,
-    window: BTreeMap<Frame, Wanted>,
+    window: BTreeMap<Frame, PendingFrame>,
     /// For recent frames, which units have their whole chain.
     decodable: BTreeMap<Frame, Tracks>,
-    /// Frames handed on that can be decoded, and frames of which two equal copies were seen.
+    /// The frames handed on that can be decoded.
     pub present: FrameSet,
+    /// The frames of which two equal replicas were seen.
     pub twice: FrameSet,
 }
 
@@ -81,7 +84,7 @@ impl Reading {
 
     /// The reads to send now, to the relays that still have a connection, each with whether it is
     /// of the archive.
-    pub fn asks(
+    pub fn requests(
         &mut self,
         conn_of: impl Fn(RelayId) -> Option<ConnId>,
     ) -> Vec<(ConnId, Frame, bool)> {
@@ -92,9 +95,9 @@ impl Reading {
             self.next = frame + 1;
             let untried = self.sources_of(frame);
             self.window
-                .insert(frame, Wanted { untried, asked: Vec::new(), found: None, copies: 0 });
+                .insert(frame, PendingFrame { untried, asked: Vec::new(), found: None, copies: 0 });
         }
-        let mut asks = Vec::new();
+        let mut requests = Vec::new();
         for (&frame, wanted) in &mut self.window {
             wanted.asked.retain(|source| conn_of(source.relay).is_some());
             loop {
@@ -106,11 +109,11 @@ impl Reading {
                 let Some(source) = wanted.untried.pop_if(is_next) else { break };
                 if let Some(conn) = conn_of(source.relay) {
                     wanted.asked.push(source);
-                    asks.push((conn, frame, source.archived));
+                    requests.push((conn, frame, source.archived));
                 }
             }
         }
-        asks
+        requests
     }
 
     /// A relay's answer: the frame, or that it has none.
@@ -130,14 +133,14 @@ impl Reading {
         }
     }
 
-    /// Whether, after [`Self::asks`], the oldest frame under way has been found or given up.
+    /// Whether, after [`Self::requests`], the oldest frame under way has been found or given up.
     pub fn is_first_known(&self) -> bool {
         self.window.first_key_value().is_some_and(|(_, wanted)| wanted.asked.is_empty())
     }
 
     /// Ends the wait for the oldest frame. Returns it, if it was found.
     pub fn pop(&mut self) -> Option<Finding> {
-        let (number, Wanted { found, copies, .. }) = self.window.pop_first()?;
+        let (number, PendingFrame { found, copies, .. }) = self.window.pop_first()?;
         if copies >= 2 {
             self.twice.insert(number);
         }

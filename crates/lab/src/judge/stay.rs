@@ -36,7 +36,7 @@ pub struct Moment<'a> {
     pub picture: Option<usize>,
     /// The link's true rate.
     pub link: Rate,
-    /// The best grade that the camera's uplink allows.
+    /// The best grade (0 for the base, then 1 to 3 by level) that the camera's uplink allows.
     pub ceiling: Grade,
     /// The grade owed now.
     pub owed: Grade,
@@ -166,7 +166,7 @@ impl<'a> Stay<'a> {
         self.directions[self.step(at)]
     }
 
-    /// Whether, in the `span` up to a moment, the gaze was ever so far from where it is then.
+    /// Whether, in the `span` before `at`, the gaze was ever `degrees` from where it is at `at`.
     pub fn came_from(&self, degrees: f32, span: TimeDelta, at: Time) -> bool {
         let (now, limit) = (self.direction(at), degrees.to_radians().cos());
         let before = &self.directions[self.step(at - span)..self.step(at)];

@@ -34,9 +34,9 @@ pub struct Reader<R> {
     /// A picture that waits for its sound.
     waiting: Option<Picture>,
     frames: u64,
-    /// Sound for the frames to come, and the number of the sample that follows it.
+    /// Sound for the frames to come.
     sound: Vec<Sample>,
-    heard: u64,
+    samples_read: u64,
 }
 
 impl<R: Read> Reader<R> {
@@ -46,7 +46,14 @@ impl<R: Read> Reader<R> {
         while let Some((name, len)) = next_chunk(&mut from)? {
             if &name == b"movi" {
                 let sound = Vec::new();
-                return Ok(Some(Self { from, streams, waiting: None, frames: 0, sound, heard: 0 }));
+                return Ok(Some(Self {
+                    from,
+                    streams,
+                    waiting: None,
+                    frames: 0,
+                    sound,
+                    samples_read: 0,
+                }));
             }
             let body = read_body(&mut from, len)?;
             let word =
@@ -67,7 +74,7 @@ impl<R: Read> Reader<R> {
     pub fn next(&mut self, mut spare: impl FnMut() -> Picture) -> Result<Option<RawFrame>, Error> {
         loop {
             let end = sound::start_of(self.frames + 1, self.streams.fps);
-            if self.waiting.is_some() && (!self.streams.has_sound || self.heard >= end) {
+            if self.waiting.is_some() && (!self.streams.has_sound || self.samples_read >= end) {
                 return Ok(self.replace(None));
             }
             match next_chunk(&mut self.from)? {
@@ -80,27 +87,27 @@ impl<R: Read> Reader<R> {
                     self.from.read_exact(picture.bytes_mut())?;
                     // Every chunk is padded to an even length.
                     self.from.read_exact(&mut [0][..len % 2])?;
-                    if let Some(shot) = self.replace(Some(picture)) {
-                        return Ok(Some(shot));
+                    if let Some(frame) = self.replace(Some(picture)) {
+                        return Ok(Some(frame));
                     }
                 }
                 Some((name, len)) => {
                     let body = read_body(&mut self.from, len)?;
                     if &name == b"01wb" {
-                        self.hear(&body);
+                        self.push_sound(&body);
                     }
                 }
             }
         }
     }
 
-    fn hear(&mut self, bytes: &[u8]) {
+    fn push_sound(&mut self, bytes: &[u8]) {
         let samples = bytes.as_chunks::<4>().0.as_chunks::<2>().0;
         // Sound that comes after its picture has gone is dropped, so the rest stays in step.
-        let late = sound::start_of(self.frames, self.streams.fps).saturating_sub(self.heard);
+        let late = sound::start_of(self.frames, self.streams.fps).saturating_sub(self.samples_read);
         self.sound.extend(samples.iter().skip(late as usize).map(|it| it.map(f32::from_le_bytes)));
         self.sound.truncate(MAX_SAMPLES);
-        self.heard += samples.len() as u64;
+        self.samples_read += samples.len() as u64;
     }
 
     /// Gives up the waiting picture, with silence for whatever of its sound has not come.
