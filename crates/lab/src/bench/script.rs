@@ -21,34 +21,34 @@ enum Step {
 
 /// The steps to come, in order of time.
 pub(super) struct Script {
-    cues: VecDeque<(Time, Step)>,
+    steps: VecDeque<(Time, Step)>,
     /// Every fault so far, with the times at which it really began and ended.
     pub faults: Vec<Struck>,
 }
 
 impl Script {
     pub fn new(scenario: &Scenario) -> Self {
-        let mut script = Self { cues: VecDeque::new(), faults: Vec::new() };
+        let mut script = Self { steps: VecDeque::new(), faults: Vec::new() };
         script.add(scenario.warm(), Step::Warm);
         script.add(scenario.end(), Step::End);
         scenario.faults().for_each(|(at, fault)| script.add(at, Step::Strike(fault.clone())));
         script
     }
 
-    fn add(&mut self, at: Time, cue: Step) {
-        self.cues.insert(self.cues.partition_point(|&(other, _)| other <= at), (at, cue));
+    fn add(&mut self, at: Time, step: Step) {
+        self.steps.insert(self.steps.partition_point(|&(other, _)| other <= at), (at, step));
     }
 
     /// When the next step is due; none after the end.
     pub fn deadline(&self) -> Option<Time> {
-        self.cues.front().map(|&(at, _)| at)
+        self.steps.front().map(|&(at, _)| at)
     }
 
     /// Does all that is due.
     pub fn play(&mut self, run_state: &RunState, cluster: &mut ClusterUnderTest) -> io::Result<()> {
         cluster.watch();
-        while let Some((_, cue)) = self.cues.pop_front_if(|(at, _)| *at <= run_state.now()) {
-            match cue {
+        while let Some((_, step)) = self.steps.pop_front_if(|(at, _)| *at <= run_state.now()) {
+            match step {
                 Step::Warm => cluster.measure(true),
                 Step::Strike(Fault { kind, relay, for_s }) => {
                     let relay = run_state.aim(relay);
@@ -67,7 +67,7 @@ impl Script {
                 }
                 Step::End => {
                     cluster.measure(false);
-                    self.cues.clear();
+                    self.steps.clear();
                 }
             }
         }

@@ -1,9 +1,10 @@
-//! Bytes that may be sent, earned at some rate.
+//! A token bucket of bytes, whose rate may change at each use, and which may be overdrawn.
 
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 
-/// An unused token bucket is kept for this long, and an overdrawn one for this many times as long.
-const MEMORY: TimeDelta = TimeDelta::ms(50);
+/// The bucket's size, as a time at its rate.
+const BURST: TimeDelta = TimeDelta::ms(50);
+/// The most that the bucket may be overdrawn by, as a multiple of its size.
 const OVERDRAFT: i64 = 20;
 
 #[derive(Debug)]
@@ -14,13 +15,13 @@ pub(super) struct TokenBucket {
 
 impl TokenBucket {
     pub fn full(now: Time) -> Self {
-        Self { at: now - MEMORY, bytes: 0 }
+        Self { at: now - BURST, bytes: 0 }
     }
 
-    /// How much may be sent now.
+    /// Refills the bucket at `rate`, and returns how much may be sent now.
     pub fn earn(&mut self, now: Time, rate: Rate) -> usize {
-        let most = rate.bytes_in(MEMORY) as i64;
-        let earned = rate.bytes_in((now - self.at).min(MEMORY)) as i64;
+        let most = rate.bytes_in(BURST) as i64;
+        let earned = rate.bytes_in((now - self.at).min(BURST)) as i64;
         (self.at, self.bytes) = (now, (self.bytes + earned).clamp(-OVERDRAFT * most, most));
         self.bytes.max(0) as usize
     }

@@ -40,14 +40,15 @@ pub struct Uploader {
     confirmations: Confirmations,
     /// How often each holder has been given a part of the backlog.
     backlog_turns: [usize; 2],
-    told: Time,
-    /// When they were last sent the levels, and up to which frame those were decided.
-    levels_told: (Time, Frame),
+    /// When the recorders were last sent the manifest.
+    manifest_sent_at: Time,
+    /// When the recorders were last sent the levels, and up to which frame those were decided.
+    levels_sent: (Time, Frame),
     /// Once the take has ended, until when it will stay for a rescue.
     stays_until: Option<Time>,
     /// Whether nothing more of this take can ever be saved.
     abandoned: bool,
-    /// When it last asked for another home, and how long it must then wait.
+    /// When a stuck home was last replaced, and how long to wait before the next.
     replaced_at: Time,
     backoff: TimeDelta,
     /// The reasons for not saving that have been reported since a frame was last saved.
@@ -65,8 +66,8 @@ impl Uploader {
             replicas: Vec::new(),
             confirmations: Confirmations::default(),
             backlog_turns: [0; 2],
-            told: now,
-            levels_told: (now, 0),
+            manifest_sent_at: now,
+            levels_sent: (now, 0),
             stays_until: None,
             abandoned: false,
             replaced_at: now - params().max_move_backoff,
@@ -90,9 +91,9 @@ impl Uploader {
         net: &mut dyn Net,
     ) {
         let mut former = std::mem::take(&mut self.replicas);
-        for place in homes.into_iter().take(2) {
-            let stays = former.extract_if(.., |replica| replica.relay == place.relay).next();
-            self.replicas.push(stays.unwrap_or_else(|| Replica::new(now, place)));
+        for endpoint in homes.into_iter().take(2) {
+            let stays = former.extract_if(.., |replica| replica.relay == endpoint.relay).next();
+            self.replicas.push(stays.unwrap_or_else(|| Replica::new(now, endpoint)));
         }
         former.iter_mut().for_each(|replica| replica.disconnect(net));
         let relays: Vec<_> = self.replicas.iter().map(|replica| replica.relay).collect();
@@ -104,8 +105,9 @@ impl Uploader {
 
     /// The camera has had to dial a home anew, so the connection to its recorder is likely dead too.
     pub fn redial(&mut self, now: Time, home: RelayId, net: &mut dyn Net) {
-        let replica = self.replicas.iter_mut().find(|replica| replica.relay == home);
-        replica.into_iter().for_each(|replica| replica.redial(now, &self.hello, net));
+        if let Some(replica) = self.replicas.iter_mut().find(|replica| replica.relay == home) {
+            replica.redial(now, &self.hello, net);
+        }
     }
 
     /// Takes in a unit that the camera is sending live. Each track's come in order.
@@ -121,7 +123,7 @@ impl Uploader {
         self.spool.oldest_undecided()
     }
 
-    /// Decides that frame's level, for good. It must have been pushed with every tile at that level.
+    /// Decides the oldest undecided frame's level, for good. It must have been pushed with every tile at that level.
     pub fn decide(&mut self, level: Option<Level>) {
         self.spool.decide(level);
     }
@@ -215,14 +217,14 @@ impl Uploader {
     }
 
     fn send_manifest(&mut self, now: Time, net: &mut dyn Net) {
-        self.told = now;
+        self.manifest_sent_at = now;
         self.manifest.settled = self.spool.oldest_unsaved().unwrap_or(self.spool.end());
         let may_go = self.stays_until.is_some_and(|until| now >= until || self.rescue_bytes() == 0);
         if may_go && self.spool.oldest_unsaved().is_none() && self.oldest_undecided().is_none() {
             self.manifest.close(self.spool.end());
         }
         let from = self.spool.oldest_needed();
-        self.levels_told = (now, self.spool.levels().end());
+        self.levels_sent = (now, self.spool.levels().end());
         for replica in &mut self.replicas {
             if let Some(conn) = replica.connect(now, &self.hello, net) {
                 let (manifest, levels) = (self.manifest.clone(), self.spool.levels().clone());
@@ -233,16 +235,16 @@ impl Uploader {
 
     /// The holders can write no frame before they know its level.
     fn send_levels(&mut self, now: Time, net: &mut dyn Net) {
-        let (levels, (told_at, told_end)) = (self.spool.levels(), self.levels_told);
+        let (levels, (sent_at, sent_end)) = (self.spool.levels(), self.levels_sent);
         let Some(&LevelRun { start, .. }) = levels.runs().last() else { return };
         let end = levels.end();
-        if levels.is_fixed() || end == told_end || now - told_at < params().levels_interval {
+        if levels.is_fixed() || end == sent_end || now - sent_at < params().levels_interval {
             return;
         }
-        if start >= told_end {
+        if start >= sent_end {
             return self.send_manifest(now, net);
         }
-        self.levels_told = (now, end);
+        self.levels_sent = (now, end);
         for conn in self.replicas.iter().filter_map(|replica| replica.conn) {
             RecorderMessage::Decided { start, end }.send(conn, net);
         }
@@ -270,7 +272,7 @@ impl Machine for Uploader {
         };
         replica.heard = now;
         let relay = replica.relay;
-        let note = match event {
+        let message = match event {
             Event::Closed => {
                 (replica.conn, replica.status) = (None, None);
                 return;
@@ -278,10 +280,10 @@ impl Machine for Uploader {
             Event::Message(Message::Refused(refusal)) => {
                 return self.report_refusal(relay, refusal.detail);
             }
-            Event::Message(Message::Recording(note)) => *note,
+            Event::Message(Message::Recording(message)) => *message,
             _ => return,
         };
-        match note {
+        match message {
             RecorderMessage::Status(status)
                 if status.held.end() > self.spool.end() && !self.abandoned =>
             {
@@ -293,7 +295,9 @@ impl Machine for Uploader {
             }
             RecorderMessage::Alive { refusal } => {
                 replica.refusing = refusal.is_some();
-                refusal.into_iter().for_each(|why| self.report_refusal(relay, why));
+                if let Some(why) = refusal {
+                    self.report_refusal(relay, why);
+                }
             }
             RecorderMessage::Manifest { manifest } if manifest.deleted => {
                 self.abandon(relay, "the recording has been deleted");
@@ -311,6 +315,10 @@ impl Machine for Uploader {
     }
 
     fn deadline(&self) -> Time {
-        if self.is_done() { Time::NEVER } else { self.told + params().manifest_interval }
+        if self.is_done() {
+            Time::NEVER
+        } else {
+            self.manifest_sent_at + params().manifest_interval
+        }
     }
 }

@@ -24,10 +24,10 @@ pub(super) struct Replica {
 }
 
 impl Replica {
-    pub fn new(now: Time, place: &Endpoint) -> Self {
+    pub fn new(now: Time, endpoint: &Endpoint) -> Self {
         Self {
-            relay: place.relay,
-            address: place.recorder(),
+            relay: endpoint.relay,
+            address: endpoint.recorder(),
             conn: None,
             heard: now - params().recorder_redial_delay,
             status: None,
