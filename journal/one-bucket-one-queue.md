@@ -62,6 +62,13 @@ on 30 seeds of `thin.toml` the longest freeze was 234 ms against 248 (470 before
 
 The last had stopped failing by 3834615, only because its second fault had come to hit another relay. So each now has a scripted test that asserts its situation.
 
+## A fourth, from new seeds
+
+Of 2,480 more trials on a later build, two failed. 5064000120 freezes viewers at a partition, with ample egress and no recording. **5064000453 lost 91 saved frames.**
+Its last holder died 4 s after the only other relay had come back empty, on egress of under twice the take's bitrate. The camera still had every frame. But it went on
+sending new ones, which one relay cannot save, and the call ended before the old ones had crossed in what was left of the uplink. Only a relay with a rescue of its own could ask for the whole uplink, and this one
+had nobody to send to. Now a camera with one home gives it by itself, and the frames are back in 14 s.
+
 ## Where saving is still late
 
 **`audit-returns.toml` saves 74% of its frames within 1 s,** where the guard asks for 99%. Its relays fail 1 to 4 s after another has come back empty. The last failure leaves

@@ -91,6 +91,12 @@ fn relays_that_cannot_keep_up_lose_nothing_that_they_have_saved() {
     assert_eq!(Trial::new(FIRST_RARE_SEED + 22_033, None).run(None).unwrap().wrong, [""; 0]);
 }
 
+/// One relay is left, and only the camera has most of the saved frames.
+#[test]
+fn a_camera_refills_its_last_home_before_the_call_ends() {
+    assert_eq!(Trial::new(FIRST_RARE_SEED + 64_000_453, None).run(None).unwrap().wrong, [""; 0]);
+}
+
 /// In each, a full cluster's third failure comes while third replicas are being restored.
 #[test]
 fn saving_does_not_pause_for_a_rescue_that_third_replicas_could_have_spared() {

@@ -248,3 +248,23 @@ fn a_rescue_that_a_stuck_disk_holds_up_takes_no_egress_from_viewers() {
     let need = site.relays[0].recorder.as_ref().unwrap().needed_egress();
     assert!(need.urgent + need.pressing + need.steady < THIN * 0.01, "{need:?}");
 }
+
+/// The situation of trial 5064000453: the last holder dies before it has refilled the only other relay.
+#[test]
+fn saved_frames_that_only_the_camera_has_go_before_new_ones_that_cannot_be_saved() {
+    let mut site = Site::new(2);
+    site.run(20.0);
+    let saved = site.saved();
+    site.wipe(1);
+    site.start(1);
+    site.kill(0);
+    site.set_homes(&[1]);
+    site.uplink = false;
+    site.run(3.0);
+    assert!(site.on_disk(1).is_empty(), "a relay still has them");
+    assert!(site.is_rescue_late());
+    site.uplink = true;
+    site.run(5.0);
+    assert_eq!(saved.without(&site.on_disk(1)), FrameSet::default());
+    assert!(!site.is_rescue_late());
+}

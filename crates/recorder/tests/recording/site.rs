@@ -220,6 +220,11 @@ impl Site {
         assert!(self.uploader.as_ref().unwrap().is_done());
     }
 
+    /// Whether the camera gives a rescue the uplink that unwatched tiles would take.
+    pub fn is_rescue_late(&self) -> bool {
+        self.uploader.as_ref().unwrap().is_rescue_late()
+    }
+
     pub fn kill_camera(&mut self) {
         let ends = self.wires.ends.iter().filter(|(_, node)| **node == CAMERA);
         let conns: Vec<_> = ends.map(|(&conn, _)| conn).collect();

@@ -69,9 +69,15 @@ impl Uploader {
         self.spool.among(&wanted).len() * self.manifest.frame_bytes()
     }
 
-    /// Whether a rescue needs the whole uplink, so that new frames must wait here.
+    /// Whether a rescue needs the whole uplink, so that new frames must wait here. A home says so.
+    /// It is also the case when the only home, which can save nothing new, lacks saved frames that
+    /// no other relay has.
     pub fn is_rescue_late(&self) -> bool {
-        let is_late = self.replicas.iter().filter_map(Replica::accepting).any(|status| status.late);
+        let has_lost_frames = |status: &ReplicaStatus| {
+            self.replicas.len() == 1 && !self.spool.among(&status.wanted.lost).is_empty()
+        };
+        let mut statuses = self.replicas.iter().filter_map(Replica::accepting);
+        let is_late = statuses.any(|status| status.late || has_lost_frames(status));
         is_late && self.rescue_bytes() > 0
     }
 
