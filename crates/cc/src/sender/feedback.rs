@@ -92,7 +92,9 @@ impl<T: Clone> Sender<T> {
             && rate < self.share_rate() * 0.5
         {
             let cut = (rate / self.share_rate()).max(DEEPEST_CUT);
-            self.capacity = BandwidthEstimator::new(capacity * cut);
+            // On a shared policer the losses are another flow's doing, and the base must still go.
+            let least = self.min_rate.min(capacity);
+            self.capacity = BandwidthEstimator::new((capacity * cut).max(least));
         }
         match self.trains.add(packet, self.capacity()) {
             Some(Sample::Busy(bytes, busy)) => self.capacity.sample(bytes, busy),
