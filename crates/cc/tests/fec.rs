@@ -42,6 +42,10 @@ struct Outcome {
     packets: usize,
     /// The parity packets after the warm-up.
     parity_packets: usize,
+    /// The frame with which the last parity packet went.
+    last_parity_frame: Option<u32>,
+    /// The frames of which any packet was lost.
+    damaged: Vec<u32>,
     /// The frames after the warm-up that did not arrive whole.
     incomplete: Vec<u32>,
     /// The packets that the sender asked to retransmit.
@@ -65,7 +69,11 @@ fn run(is_late: bool, is_lost: impl Fn(u64) -> bool) -> Outcome {
             outcome.packets += 1;
             let is_parity = matches!(media.fec, Fec::Parity(_));
             outcome.parity_packets += usize::from(is_parity && frame >= WARM_UP_FRAMES);
+            if is_parity {
+                outcome.last_parity_frame = Some(frame);
+            }
             if is_lost(media.number) {
+                outcome.damaged.extend(media.fragments.iter().map(|it| it.header.frame));
                 continue;
             }
             receiver.on_media(now, &media);
@@ -81,7 +89,7 @@ fn run(is_late: bool, is_lost: impl Fn(u64) -> bool) -> Outcome {
         sender.on_feedback(now, &receiver.arrivals(now));
         outcome.retransmitted.extend(std::iter::from_fn(|| sender.pop_lost()).map(|run| run.unit));
     }
-    for frames in [&mut outcome.incomplete, &mut outcome.retransmitted] {
+    for frames in [&mut outcome.incomplete, &mut outcome.retransmitted, &mut outcome.damaged] {
         frames.retain(|frame| (WARM_UP_FRAMES..FRAMES).contains(frame));
         frames.dedup();
     }
@@ -103,17 +111,25 @@ fn two_or_three_losses_in_one_group_are_restored_by_later_parity() {
     }
 }
 
+/// The sender waits for parity only while it is sure to help, so it also retransmits some of what a
+/// later parity restores.
 #[test]
-fn all_that_parity_cannot_restore_is_retransmitted() {
+fn all_that_parity_cannot_restore_is_retransmitted_and_not_all_that_was_lost() {
     let hash = |number: u64| number.wrapping_mul(number).wrapping_mul(2_654_435_761) % 1009;
-    let outcome = run(true, |number| hash(number) < 160);
-    assert!(outcome.parity_packets > 0 && outcome.incomplete.len() > 20, "{outcome:?}");
-    assert!(outcome.incomplete.iter().all(|it| outcome.retransmitted.contains(it)), "{outcome:?}");
+    for (lost_of_1009, least_incomplete, most_percent) in [(60, 20, 55), (160, 20, 90)] {
+        let Outcome { incomplete, retransmitted, damaged, .. } =
+            run(true, |number| hash(number) < lost_of_1009);
+        assert!(incomplete.len() >= least_incomplete);
+        assert!(incomplete.iter().all(|frame| retransmitted.contains(frame)));
+        assert!(retransmitted.iter().all(|frame| damaged.contains(frame)));
+        assert!(retransmitted.len() * 100 <= damaged.len() * most_percent);
+    }
 }
 
 #[test]
 fn no_parity_goes_without_loss_or_with_time_to_retransmit_or_against_runs_of_loss() {
-    assert_eq!(run(true, |_| false).parity_packets, 0);
-    assert_eq!(run(false, |number| number % 97 == 5).parity_packets, 0);
+    // A new path is protected until some 800 packets have shown that it loses none.
+    assert!(run(true, |_| false).last_parity_frame < Some(WARM_UP_FRAMES));
+    assert_eq!(run(false, |number| number % 97 == 5).last_parity_frame, None);
     assert_eq!(run(true, |number| number % 297 < 3).parity_packets, 0);
 }

@@ -81,6 +81,9 @@ impl Recovery {
 
     /// Notes a run that is being retransmitted, without which the `wanted` frame cannot be shown.
     pub fn on_loss(&mut self, now: Time, run: Run<UnitId>, wanted: Frame, urgency: Urgency) {
+        if run.unit.track != Track::BASE {
+            return;
+        }
         self.repeats_next |= urgency == Urgency::Critical && !self.pauses_tiles();
         self.raise(wanted, urgency);
         self.add_copy(now + params().copy_gap, run);
@@ -220,6 +223,26 @@ mod tests {
         };
         assert_eq!([send(), send(), send(), send()], [Some(4), Some(4), Some(8), None]);
         assert!(!recovery.pauses_tiles());
+    }
+
+    #[test]
+    fn copies_wait_for_their_gap_and_are_limited() {
+        let (mut recovery, mut history) = (Recovery::default(), SendHistory::new(1));
+        for offset in 0..2 * MAX_RUNS as u32 {
+            recovery.on_loss(Time(0), run(4, offset * 1000, 900), 4, Urgency::Tight);
+        }
+        recovery.queue_copies(Time(0), usize::MAX, &mut history);
+        assert_eq!(history.debts(Track::BASE).count(), 0);
+        recovery.queue_copies(Time(0) + params().copy_gap, usize::MAX, &mut history);
+        assert_eq!(history.debts(Track::BASE).count(), MAX_RUNS);
+    }
+
+    #[test]
+    fn a_lost_tile_is_never_copied() {
+        let mut recovery = Recovery::default();
+        let tile = Run { unit: UnitId { track: Track(5), frame: 4 }, offset: 0, len: 900 };
+        recovery.on_loss(Time(0), tile, 4, Urgency::Critical);
+        assert!(!recovery.has_copies() && !recovery.pauses_tiles());
     }
 
     #[test]
