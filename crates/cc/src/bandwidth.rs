@@ -116,11 +116,6 @@ impl BandwidthEstimator {
         self.noise_us += (2.0 * early_us - self.noise_us) * NOISE_WEIGHT;
         let slower = self.slower.weigh(sample, surprise_us - tolerance_us, threshold_us);
         let faster = self.faster.weigh(sample, -surprise_us - tolerance_us, threshold_us);
-        // Jitter can squeeze two or three packets together, so it takes more to double the rate.
-        let faster = faster.filter(|since| {
-            since.bytes >= MIN_EVIDENCE_BYTES * 2.5
-                || since.bytes * 8e6 / since.busy_us < self.rate.0 as f64 * 2.0
-        });
         if let Some(since) = slower.or(faster) {
             // Packets that arrive in one batch would otherwise show an endless rate.
             let busy_us = since.busy_us.max(since.bytes * 8e6 / self.rate.0 as f64 / 3.0);
@@ -141,17 +136,6 @@ impl BandwidthEstimator {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn three_squeezed_packets_are_no_rise_of_a_thin_link_but_six_are() {
-        let mut estimate = BandwidthEstimator::new(Rate::mbps(2.0));
-        let mut add = |packets, gap_ms| {
-            (0..packets).for_each(|_| estimate.sample(1250, TimeDelta::ms(gap_ms)));
-            estimate.rate().as_mbps()
-        };
-        add(100, 5);
-        assert!(add(3, 0) < 2.2 && add(3, 0) > 5.0);
-    }
 
     #[test]
     fn two_squeezed_packets_do_not_triple_a_rate_twice() {

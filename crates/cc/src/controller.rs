@@ -20,11 +20,10 @@ use crate::train::Delivery;
 const MIN_SHARE: f64 = 0.01;
 /// A queue counts in full once this share of our packets' time at the bottleneck went to others.
 const FOREIGN_SHARE: f64 = 0.15;
-/// With the whole link, the mean queue counts for at most this many times the minimum, which jitter
-/// does not raise.
+/// The mean queue counts for at most this many times the minimum, which jitter does not raise.
 const MEAN_OVER_MIN: f64 = 3.0;
-/// The target queue grows with the inverse of the share to this power. Swift has 0.5, and NADA 1.
-const TARGET_EXPONENT: f64 = 0.7;
+/// The share that rises and falls equally fast.
+const EVEN_SHARE: f64 = 0.2;
 /// One interval changes the share by no more than this factor, either way.
 const MAX_STEP: f64 = 1.4;
 /// A queue of this many times its target is congestion, and not mere variation.
@@ -33,6 +32,8 @@ const CONGESTED: f64 = 1.5;
 const REROUTE_SHARE: f64 = 0.8;
 /// The intervals over which a queue must not vary. A sender that was alone waits for them.
 const REROUTE_INTERVALS: usize = 4;
+/// This many bursts that lose their tail during congestion show a full buffer.
+const FULL_BUFFER_TAILS: u32 = 3;
 /// After this many calm intervals, a sender with the whole link is alone, and any other speeds up.
 const CALM_INTERVALS: u32 = 5;
 /// How much each further interval with an empty queue adds to the share's growth.
@@ -77,12 +78,10 @@ struct Interval {
 
 impl Interval {
     /// The standing queue, as far as it is not our own. Ours is the congestion window's concern.
-    fn foreign_queue(&self, share: f64) -> TimeDelta {
+    fn foreign_queue(&self) -> TimeDelta {
         let foreign = 1.0 - self.served / self.occupied.max(TimeDelta(1));
         let mean = self.queue_sum * f64::from(self.packets).recip();
-        // A flow with more packets finds a lower minimum, so among several flows the mean must decide.
-        let most = self.min_queue * (MEAN_OVER_MIN / share.powi(4));
-        mean.min(most) * (foreign / FOREIGN_SHARE).clamp(0.0, 1.0)
+        mean.min(self.min_queue * MEAN_OVER_MIN) * (foreign / FOREIGN_SHARE).clamp(0.0, 1.0)
     }
 }
 
@@ -91,6 +90,7 @@ impl Interval {
 struct Congestion {
     began: Time,
     intervals: usize,
+    tail_losses: u32,
     share_before: f64,
     /// Whether the sender had found its share, and was not still joining.
     was_calm: bool,
@@ -186,9 +186,7 @@ impl Controller {
     }
 
     fn target(&self) -> TimeDelta {
-        let added = params().target_delay_scale * (self.share.powf(-TARGET_EXPONENT) - 1.0);
-        // A longer queue than that would be taken for a loss-based flow's.
-        (params().target_delay + added).min(params().compete_queue - params().target_delay)
+        params().target_delay - params().target_delay_slope * self.share.log2()
     }
 
     /// The queue that may stand ahead of a burst without holding it back.
@@ -247,6 +245,9 @@ impl Controller {
 
     /// Takes in a loss. It is a congestion signal if the sender is competing, or if it `is_lasting`.
     pub fn on_lost(&mut self, now: Time, packet: &SentPacket, is_lasting: bool) {
+        if let Some(congestion) = &mut self.congestion {
+            congestion.tail_losses += u32::from(packet.is_tail);
+        }
         // Random loss strikes at any delay, and a full buffer only at the greatest.
         if self.peak_delay.get().is_some_and(|peak| self.last_delay > -peak - params().jitter * 2.0)
         {
@@ -261,13 +262,15 @@ impl Controller {
         }
     }
 
-    /// Whether the queue is really a longer route. Other flows' packets would make it vary.
+    /// Whether the queue is really a longer route. Other flows' packets would make it vary, unless
+    /// they kept the buffer full.
     fn is_rerouted(&self) -> bool {
         let Some(congestion) = self.congestion else { return false };
         let min = self.recent_queues.into_iter().fold(self.recent_queues[0], Ord::min);
         congestion.share_before >= REROUTE_SHARE
             && congestion.was_calm
             && (REROUTE_INTERVALS + 1..=2 * REROUTE_INTERVALS).contains(&congestion.intervals)
+            && congestion.tail_losses < FULL_BUFFER_TAILS
             && self.recent_queues.iter().all(|&queue| queue - min < params().jitter)
             && !self.is_competing()
     }
@@ -285,7 +288,7 @@ impl Controller {
 
     /// Classifies an interval that has ended.
     fn observe(&mut self, interval: &Interval) {
-        self.queue = interval.foreign_queue(self.share);
+        self.queue = interval.foreign_queue();
         self.peak_delay.push(interval.began, -interval.max_delay);
         self.recent_queues.rotate_right(1);
         self.recent_queues[0] = interval.min_queue;
@@ -295,6 +298,7 @@ impl Controller {
             let congestion = self.congestion.get_or_insert(Congestion {
                 began: interval.began,
                 intervals: 0,
+                tail_losses: 0,
                 share_before: self.share,
                 was_calm: self.has_been_calm,
             });
@@ -361,6 +365,9 @@ impl Controller {
         // A queue that overflows is partly a loss-based flow's. NADA discounts it too.
         let weight = if now < self.overflow_until { params().lossy_queue_weight } else { 1.0 };
         let mut growth = params().delay_gain * (1.0 - weight * (self.queue / self.target()));
+        // As in AIMD, a small flow gains more from each lull and loses less to each queue.
+        let favour = (EVEN_SHARE / self.share).powf(params().small_flow_bias).clamp(0.5, 2.0);
+        growth *= if growth > 0.0 { favour } else { favour.recip() };
         if self.queue < params().jitter {
             growth += ACCELERATION * f64::from(self.calm_intervals.saturating_sub(CALM_INTERVALS));
         }

@@ -29,10 +29,12 @@ panorelay_proto::params! {
         control_interval: TimeDelta = TimeDelta::ms(100),
         /// The standing queue at which a sender with the whole link begins to back off.
         target_delay: TimeDelta = TimeDelta::ms(10),
-        /// How steeply the target rises above `target_delay` as the share falls.
-        target_delay_scale: TimeDelta = TimeDelta::ms(9),
+        /// How much higher `target_delay` is for each halving of the share.
+        target_delay_slope: TimeDelta = TimeDelta::ms(7),
         /// The share's growth in an interval with no queue, and its fall with twice the target.
-        delay_gain: f64 = 0.04,
+        delay_gain: f64 = 0.05,
+        /// The power of the share by which a smaller flow rises faster and falls slower.
+        small_flow_bias: f64 = 0.35,
         /// How much of the queue counts while an overflow of the buffer is remembered.
         lossy_queue_weight: f64 = 0.88,
         /// What each interval of slow start multiplies the rate by.
