@@ -15,7 +15,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [The planner](planner.md) | One knapsack, which weighs a tile's worth against its bytes |
 | *[The first two planners](earlier-planners.md)* | Rank by deadline; plan by when a tile is needed |
 | [Playout](playout.md) | One steady clock, and a delay that follows the link |
-| [Delivery](delivery.md) | Datagrams and retransmission, with XOR parity on long paths |
+| [Delivery](delivery.md) | Datagrams and retransmission, with parity on long paths |
 | [Congestion control](congestion-control.md) | Measure capacity from each burst, and search only for a share of it |
 
 ## Through a failure
@@ -24,6 +24,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 |---|---|
 | [Placement](placement.md) | The camera chooses its homes, so relays never have to agree |
 | [Failover](failover.md) | When to doubt a relay, on falling links and after an outage |
+| [One urgency](one-urgency.md) | The base's loss recovery follows how near the viewer is to running out |
 | [Sharp again within a second](sharp-again.md) | Live units before old chains; how a home finds that it is cut off |
 | [Change of ingest](change-of-ingest.md) | The second home takes over within 50 ms, and the missed frames are replayed |
 | *[Large keyframes of the base](base-keyframes.md)* | Halve them, and bound the frames that sharpen them |

@@ -131,12 +131,8 @@ packets (`receive_queue.rs`), which will also stop applying when Firefox changes
 
 - A sender that starts behind a download never sees the whole queue. In the harness it gets 15 to 35%, where one that was there first gets 34 to 38.
 - Twenty greedy flows on one link, or four on 2 Mbit/s, still fall into competing at times. They then behave like TCP: a full buffer, 1 to 9%
-  loss, and a least share of about 0.4.
-- Shares converge with a time constant of about 5 s. The least share of eight viewers over 34 s is 0.66 to 0.79.
-- A viewer tells a new relay the capacity, not its share. An office that fails over together overshoots once.
+  loss, and a least share of 0.2 to 0.4. The harness's tests of this, and of a download on a 50 ms buffer, pass with little slack.
 - A longer route on a *shared* link counts as a queue until the base delay expires, after 30 s.
-- The base's recovery (`feed/recovery/`) still has several triggers. One urgency, from the viewer's margin alone, was not built: showing it
-  no worse takes thousands of trials.
 
 ### Trials that passed by luck
 
@@ -154,3 +150,49 @@ ran each with a few harmless variations (`--set cc.max_burst=22.1ms`, and so on)
 
 All then passed in each variation, but two have little slack. In 9723 the relay's card still overflows while a recorder copies, and 9166 needs
 three and a half round trips of 135 ms.
+
+## Radios, offices and a shared policer
+
+Figures are from `panorelay sim` with recorded heads, on one cohort of `rough.toml` at a time.
+
+**A radio's estimate stuck after a rise.** We took the radio's features away one by one: with none, 98.4% of turns were in time, with runs of loss 97.9%,
+with batches alone 95.8%, and with all 93.7%. A late turn showed an estimate of 13 Mbit/s on a link of 23. Short bursts span only part-full batches, and those
+were averaged in as if they were measurements. They are now lower bounds, summed over all bursts in a batch, and move the estimate half way up: 95.6%.
+Longer bursts, or less allowance for the batching, changed nothing.
+
+**An office that changed relay drowned itself.** Each viewer told its new relay the whole link's capacity. The feed now begins slow start from the bitrate of
+the tracks that the viewer holds. With eight wandering viewers on each 20 Mbit/s and a drain, turns went from 67% to 90%, and congestion loss from 7% to under 0.5%.
+
+**Shares did not converge.** We had blamed slow convergence. A log of the controllers showed a bias instead: on one link the smallest flow measured a queue of 33 ms
+and the largest 29, which cancelled the difference in their targets. Among three flows the queue is often empty, and the largest has the most packets and so the lowest minimum.
+
+| Tried | Least share of eight | Turns with three on a link |
+|---|---|---|
+| A target that rises 7 ms for each halving of the share | 0.63 to 0.64 | 92.4 to 94.7% |
+| The same, by the share that is really used | 0.60 to 0.63 | |
+| A target inverse to the share, as in NADA | 0.69 to 0.77 | 89.2 to 93.9% |
+| The power 0.7, a lower gain, and the mean queue alone | 0.68 to 0.79 | 95.3 to 96.2% |
+
+The mean alone took a lone viewer under 15 ms of jitter from 88% to 66%, so the last was finished with a bound from the minimum that fades as the share falls. On all of `rough.toml`, with seeds 401 to 403,
+its least share was 0.69 to 0.76 and its worst cohort 94.2%. **It is not in use:** see below. Backing off in proportion to heavy loss, and leaving the competing mode on it,
+did not keep our own kind from filling a buffer; the first cost us up to half of our share beside CUBIC.
+
+**Jitter tripled the estimate on a thin link.** On a full relay a viewer gets two packets at a time, and two squeezed gaps counted as a rise. The next keyframe then
+overflowed a buffer of 60 ms (trial 6061000063). Asking four full packets of any rise brought estimates of over three times the link from 0.11% to 0.014% in that trial.
+It is not in use either, so that cause remains.
+
+**Two viewers behind one policer: not solved.** Each takes what it gets through for the policer's rate. So the one that is ahead keeps the bucket empty and loses a
+few packets, while the other falls to its minimum rate and loses most. In trial 7061000086 its capacity estimate even fell below the base's rate, for a gap of 1.5 s. That is mended,
+but gaps of about 600 ms remain. With 40 such pairs on 3.4 to 5 Mbit/s, 100 ms away, a run of 12 s has one in every second to sixth seed.
+
+| Tried | Result |
+|---|---|
+| Lower the limit when drops outlast it | No change in stalls; a lone flow fails its test |
+| AIMD on the limit at the first dropped tails | Stalls of 260 to 400 ms a minute instead of about 500; a lone flow fails its test, and freezes remain |
+| Let a late base go at twice the minimum rate | No change in stalls |
+
+Not tried: spacing the base's packets, so that they do not all follow the neighbour's burst.
+
+**Why two of these were taken back.** Both are in the commit "Make shares converge on a shared link", which the next one reverts. With it, trial 9723 froze a viewer, and 5000010209 lost 64 saved frames.
+That may be chance. Over six harmless variations (`--set cc.max_burst=22.1ms`, and so on) the second failed once with it and never without, but 9723 failed once with it and *twice without*. That viewer has
+0.75 Mbit/s, a buffer of 60 ms and an RTT of 127 ms, and a late keyframe overflows the buffer. Seed 2029 of `thin.toml` also came and went with the constants. These want mending before the commit returns.

@@ -95,7 +95,7 @@ playout delay and losses come singly. [That has since been built](#forward-error
 ## What the comparison found: freezes on long paths
 
 At 300 ms and 3%, the picture froze for over 500 ms with no relay at fault: a part of the base is lost, and then its
-resend. So above 170 ms a lost part of the base is now sent twice, 30 ms apart (`feed/recovery/redundancy.rs`). That costs the
+resend. So above 170 ms a lost part of the base is now sent twice, 30 ms apart ([since replaced](one-urgency.md)). That costs the
 loss rate times the base's rate, and nothing new on the wire. The tables above are from before it.
 
 | Freezes in 100 viewers, 45 s | Once | Twice |
@@ -138,6 +138,14 @@ We first tuned the group size, which changed nothing between 6 and 14: what a sm
 
 On `steady` parity never starts. With the shortest playout delay and 0.2% loss it does, and changes nothing that we can measure.
 
-**Left open.** Seven to nine points remain against a link without loss, from double losses and from the overhead. A second parity packet for
-groups twice as long, as in RAID 6, would leave a quarter as many losses unrepaired at the same overhead. The simulated link drops packets in runs
-only when asked; real long paths often do, and there parity stays off.
+### Each parity covers three groups
+
+XOR left seven to nine points against a link without loss, from double losses and from the overhead. Each parity is now a sum in GF(2^8) over the last three groups, with
+other weights each time, so the viewer solves for losses that fall together. Groups grew from 12 packets to 20. On all of `far.toml` with seed 301, turns went from 79.8% to 86.9%
+and flicker from 9.3 to 5.6. That build also had [the new recovery](one-urgency.md), whose part we did not measure apart.
+
+A new path is assumed to lose one packet in 200, so parity protects the chain that a far viewer joins with. Without that the `join` guard's figure was 1,030 ms, and with it 872.
+It needs a known RTT, or any start would cost the relay the encoder's buffers.
+
+**Left open.** Of the late turns, a third follow a fall of the link: the relay hears of it an RTT later, and tiles then pause for another while the base recovers. Where packets are lost in runs,
+as on many real long paths, parity stays off.
