@@ -68,6 +68,7 @@ pub enum Message {
     },
 
     /// To a viewer or a camera: this relay will serve it.
+    #[cfg_attr(target_family = "wasm", serde(skip_serializing))]
     Welcome {
         /// Which relay this is.
         relay: RelayId,
@@ -78,6 +79,7 @@ pub enum Message {
     /// was welcomed is served until it has.
     Leave,
     /// To a viewer or a camera: a fresh ticket, to replace the last.
+    #[cfg_attr(target_family = "wasm", serde(skip_serializing))]
     Ticket {
         /// The new ticket.
         ticket: Ticket,
@@ -85,6 +87,7 @@ pub enum Message {
 
     /// To a viewer: where to connect. The first endpoint is its edge, the second its standby. The
     /// answer to `Move` has at most as many as were asked for.
+    #[cfg_attr(target_family = "wasm", serde(skip_serializing))]
     Assignment {
         /// Up to two endpoints, on different relays.
         endpoints: Vec<Endpoint>,
@@ -94,8 +97,10 @@ pub enum Message {
         take: Option<Take>,
     },
     /// To a viewer: the take that media on this connection belongs to from now on.
+    #[cfg_attr(target_family = "wasm", serde(skip_serializing))]
     Take(Take),
     /// To a viewer: what the camera's uplink carries, when that changes.
+    #[cfg_attr(target_family = "wasm", serde(skip_serializing))]
     Uplink(UplinkSummary),
     /// To a viewer: the call has no camera at the moment. It should stay connected.
     Waiting,
@@ -103,16 +108,20 @@ pub enum Message {
     Ended,
     /// From the ingest to a busy relay, and from there to one viewer: asks the viewer to replace
     /// that relay by another, once the other answers. The viewer may decline.
+    #[cfg_attr(target_family = "wasm", serde(skip_serializing))]
     Migrate(Migration),
     /// From a home to a relay of another region, and from there to its viewers: how long media
     /// takes to cross. They shorten their playout delay by it.
+    #[cfg_attr(target_family = "wasm", serde(skip_serializing))]
     InterRegionDelay {
         /// One way, in milliseconds.
         ms: u16,
     },
     /// From a viewer with a ticket: it wants more endpoints. Answered by `Assignment`.
+    #[cfg_attr(target_family = "wasm", serde(skip_deserializing))]
     Move(Constraints),
     /// From a viewer, to its standby: which relay is its edge, so that room is kept for it.
+    #[cfg_attr(target_family = "wasm", serde(skip_deserializing))]
     Standby {
         /// The edge.
         beside: RelayId,
@@ -126,6 +135,7 @@ pub enum Message {
         cause: SwitchCause,
     },
     /// From a viewer: how long its latest turns took to become sharp, for the relay's metrics.
+    #[cfg_attr(target_family = "wasm", serde(skip_deserializing))]
     Turns {
         /// Each turn's time in milliseconds; 9,999 if it never became sharp.
         sharp_ms: Vec<u16>,
@@ -133,6 +143,7 @@ pub enum Message {
     /// From a viewer: asks for the relay's estimate of its bandwidth. Answered by `Estimate`.
     Gauge,
     /// To a viewer: the answer to `Gauge`.
+    #[cfg_attr(target_family = "wasm", serde(skip_serializing))]
     Estimate {
         /// The relay's estimate of its link; 0 if it has sent nothing on it.
         rate: Rate,
