@@ -32,6 +32,9 @@ test("a camera that drops out and returns by each protocol stays one call and on
   const page = await site.open(link);
   const fallback = await site.open(link.replace("#", "&transport=websocket#"));
   await page.getByText("Waiting for the camera").waitFor();
+  // Its heartbeats arrive after messages that the relays sent later.
+  const far = await site.open(link);
+  await far.evaluate(() => viewer.throttle(20, 120));
 
   const talk = await site.open(await linkOf(guide, "Talk to the viewers"));
   await talk.waitForFunction(() => viewer.status === "waiting");
@@ -48,13 +51,14 @@ test("a camera that drops out and returns by each protocol stays one call and on
   ] as const) {
     const camera = await site.push(guide, protocol, `${SOURCE} -c:v ${codec}`, { stdio: "ignore" });
     await page.waitForFunction(() => viewer.status === "live");
-    const [frame] = await Promise.all([watch(page), watch(fallback)]);
+    const [frame] = await Promise.all([watch(page), watch(fallback), watch(far)]);
     expect(frame).toBeGreaterThan(lastFrame);
     lastFrame = frame;
     takes.add(await page.evaluate(() => viewer.take?.id));
     await owner.getByText("Live · recording").waitFor();
     camera.kill(cut);
     await page.getByText("The camera is reconnecting").waitFor();
+    await far.getByText("The camera is reconnecting").waitFor();
     await owner.getByText("Camera reconnecting").waitFor();
   }
   expect(takes.size).toBe(1);

@@ -28,6 +28,9 @@ pub(super) struct Candidate {
     pub heartbeat: RelayHeartbeat,
     /// Whether its relay is draining.
     pub is_leaving: bool,
+    /// Whether its last message about the camera said that there is none. A heartbeat says so too,
+    /// but an older one may arrive after the message.
+    pub awaits_camera: bool,
     /// When it last answered, with media or otherwise.
     pub last_heard_at: Time,
     /// The edge that it was last told it stands by for.
@@ -63,6 +66,7 @@ impl Candidate {
             welcomed_at: None,
             heartbeat: RelayHeartbeat::default(),
             is_leaving: false,
+            awaits_camera: false,
             last_heard_at: now,
             told_edge: None,
             presence: None,

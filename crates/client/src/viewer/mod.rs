@@ -224,6 +224,7 @@ impl Viewer {
             Message::Welcome { relay } => candidate.on_welcome(now, relay),
             Message::Take(take) => {
                 candidate.on_camera(now, true);
+                candidate.awaits_camera = false;
                 // Without video, no picture will tell the program that the camera is back.
                 if !self.pool.wants_video && self.notice.take().is_some() && take.is_valid() {
                     self.outputs.push(Output::Take(take.clone()));
@@ -232,9 +233,10 @@ impl Viewer {
             }
             Message::Waiting | Message::Ended => {
                 candidate.on_camera(now, false);
+                candidate.awaits_camera = true;
                 if message == Message::Ended {
                     self.notify(Output::Ended);
-                } else if self.pool.candidates.iter().all(|it| it.heartbeat.no_camera) {
+                } else if self.pool.candidates.iter().all(|it| it.awaits_camera) {
                     self.notify(Output::Waiting);
                 }
             }
