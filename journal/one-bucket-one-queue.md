@@ -79,6 +79,7 @@ had nobody to send to. Now a camera with one home gives it by itself, and the fr
 | **A rescue that would be late** | 77% | Passes |
 | New frames (`--set recorder.rescue_deadline=60000ms`, and both `saving_turn`s at 1) | 100% | Loses 229 saved frames |
 
+Even as it is, that trial has little slack: a change of congestion control once made it lose 64 frames.
 A frame that waits is safe in the camera, and nobody has been told that it is saved. So the guard stays missed.
 
 **`audit-fit.toml` was at 96%.** We suspected the delay in telling recorders a frame's level, but a third of it gave 96.8%. The cause was a partial level that filled the uplink: its watched

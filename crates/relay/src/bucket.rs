@@ -152,6 +152,7 @@ mod tests {
     const LIMIT: Rate = Rate::mbps(100.0);
 
     /// The tenths of the limit that each of some shards sends, if it sends whenever it has room.
+    /// Together they must never exceed the limit.
     fn tenths<const N: usize>(has_room: [fn(&Pacer, Time) -> bool; N]) -> [f64; N] {
         let bucket = EgressBucket::new(Time(0), LIMIT);
         let mut shards = [(); N].map(|()| (Pacer::new(Time(0), LIMIT, N), bucket.clone(), 0));
@@ -164,6 +165,8 @@ mod tests {
                 pacer.set_drained_at(bucket.charge_shard(now, *sent));
             }
         }
+        let sent: u64 = shards.iter().map(|(.., sent)| sent).sum();
+        assert!(Rate::of(sent as usize, TimeDelta::ms(2000)) <= LIMIT, "{sent} bytes in 2 s");
         shards.map(|(.., sent)| (Rate::of(sent as usize, TimeDelta::ms(200)) / LIMIT).round())
     }
 
