@@ -63,6 +63,11 @@ export class Snapshot {
     if (this.bytes && this.bytes.received >= this.bytes.all) this.finish();
   }
 
+  /** Whether more than the base has arrived. */
+  get hasTiles(): boolean {
+    return this.units.some((unit) => unit.track !== BASE);
+  }
+
   /** Gives up, unless all of it has arrived. */
   fail(why: string): void {
     this.reject(new Error(why));

@@ -36,7 +36,7 @@ interface Turn {
   heldMs: number;
 }
 
-/** Follows one take's turns, as `docs/guide/browser.md` defines them. */
+/** Follows one take's turns, as `docs/dev/measuring.md` defines them. */
 export class TurnMeter {
   /** The focus's level when the head last was slow, with no turn under way. */
   private levelBefore = 0;

@@ -39,6 +39,9 @@ const MAX_TICK_MS = 500;
 /** The longest that a decoded picture waits, so that pictures are drawn evenly. */
 const MAX_HOLD_MS = 20;
 
+/** A relay that has only just taken over has no tiles, so a snapshot without any is asked for again. */
+const SNAPSHOT_RETRY = { tries: 4, afterMs: 500 };
+
 /** What a viewer tells its listeners. */
 export interface ViewerEvents {
   /** Its `status`, `link`, `take`, `hasSound` or `inHeadset` has changed. */
@@ -181,10 +184,16 @@ export class Viewer {
     const [{ take }, { frame }, { gaze, fov }] = [this, this.drawn, this.eye];
     if (!take || frame === undefined) throw new Error("there is no picture");
     if (this.pendingSnapshot) throw new Error("a snapshot is being taken");
-    this.pendingSnapshot = new Snapshot(take, frame, { gaze, fov }, onProgress);
-    this.net?.postMessage({ type: "snapshot", request: this.pendingSnapshot.request });
     try {
-      return await this.pendingSnapshot.image;
+      for (let tries = SNAPSHOT_RETRY.tries; ; tries--) {
+        const snapshot = new Snapshot(take, this.drawn.frame ?? frame, { gaze, fov }, onProgress);
+        this.pendingSnapshot = snapshot;
+        this.net?.postMessage({ type: "snapshot", request: snapshot.request });
+        const image = await snapshot.image;
+        if (snapshot.hasTiles || tries === 1) return image;
+        await new Promise((resolve) => setTimeout(resolve, SNAPSHOT_RETRY.afterMs));
+        if (take !== this.take || this.life.signal.aborted) return image;
+      }
     } finally {
       this.pendingSnapshot = undefined;
     }

@@ -35,5 +35,6 @@ test("a viewer at the low level saves its view at the top level, though its rela
     expect(stamps.every((stamp) => stamp.legible)).toBe(true);
     // A relay that has only just taken over may not yet have every level.
     if (!stops) expect(stamps.map((stamp) => stamp.quality)).toEqual(stamps.map(() => 3));
+    expect(stamps.some((stamp) => stamp.quality > 0)).toBe(true);
   }
 });
