@@ -26,7 +26,7 @@ The trials' own check (`dropped_early`) looks into the store at each drop, becau
 Half the trials then wipe every relay, unknown to the judge. A store that confirms without keeping is caught by both.
 
 `scripts/soak_archive.py` recorded 20 minutes at 12 Mbit/s into Garage, with one of three relays lost for good halfway. No disk held more than 44 MB
-in any minute, of 1.8 GB recorded, and the archive alone then gave back all 36,000 frames.
+in any minute, of 1.8 GB recorded, and the archive alone then gave back all 36,000 frames. A later run into `s3s-fs`, with one relay down for a minute, gave the same figures.
 
 ## The cost of recording
 
@@ -43,6 +43,21 @@ a message, then into a buffer that was freed whenever it emptied, then into QUIC
 We considered several recorders in a relay, each with a share of the calls. That needs a port for each, the same number on every relay, and one egress divided among
 queues that cannot see each other's rescues. We moved the bytes off the one thread instead. It still seals and opens the packets of third replicas.
 
-**This is not shown to be enough.** We could only measure a development build, on a machine with a load of 100 to 240 on its 32 cores, where every run was void. There, five recorded calls took
-2.6 times the CPU of the same unrecorded, hardly less than before, and the recorder's thread alone about as much as all shards had without it. Its profile is now flat: the cost is quinn's for each packet
-of a stream. To halve it, third replicas should travel on the shards' trunks, as second ones do, or be left out (`--copies 2`) while the archive keeps up.
+That was not enough: five recorded calls still took 2.6 times the CPU of the same unrecorded, in a development build on a busy machine. The recorder's profile was flat, and most of it was paid for each packet. So:
+
+| Was | Is |
+|---|---|
+| quinn handled each packet of a stream | Packets that arrive together reach it as one (c15247d) |
+| Replicas went in packets of 1,500 bytes | Relays probe for jumbo frames between each other (f4a5b5e) |
+| A record's checksum read its units again | It is combined from theirs, which were checked on arrival (baa47a2) |
+
+Only jumbo frames were measured alone: they save 8%. With all, `recorded.toml` holds the `saving` guard, where it had saved 0 to 43% in time. **It still misses the aim of twice the CPU**; [cost.md](../docs/dev/cost.md#recording) has the runs.
+Of 6.3 cores that recording adds, 4.5 would be allowed. Second replicas take 2.1, the recorders' threads 2.4, and writing 1.8.
+
+- Writing is the kernel's allocating and clearing of pages for the RAM disk. Mounted with `huge=within_size`, the whole took 160 to 165 s of CPU in place of 172 to 179, against 72 unrecorded: 2.25 times.
+- We had expected third replicas to cost half as much on the shards' trunks. But second replicas travel that way, and cost nearly as much. Not built.
+- Handing quinn's buffers to the recorder without a copy would save 3% at most, by the profile, and would let a small unit pin a large buffer. Not built.
+- What is left is to send less: `--copies 2`, at the price in the table above.
+
+One run, the first after the VM had started, collapsed: 2% saved in time, 818 violations, and void, while the host kept 110 s of CPU from the VM. The two after it, on the same binary, saved in time
+but failed `sharp`. Since then the RAM disk has been filled once before measuring, and egress has become one token bucket; we did not separate the two.

@@ -1,7 +1,7 @@
 # What a viewer costs a relay, and what was done about it
 
-The results are in [docs/dev/cost.md](../docs/dev/cost.md), which also names the two machines. This is how
-they came about. Profiles are from `perf record -p` on the relays during `panorelay bench`.
+The results are in [docs/dev/cost.md](../docs/dev/cost.md). This is how they came about, on two 32-core VMs: an idle EPYC, and a Xeon
+that had other work. Profiles are from `perf record -p` on the relays during `panorelay bench`.
 
 ## The large step
 
@@ -137,3 +137,24 @@ Small calls gained least. Their cost is taking in 8,000 packets a second from ea
 assembler and the caches. Only sending less would change that, such as a camera that holds back tracks which nobody is near.
 
 In the widest gap, one send in nine is a bare acknowledgement. A longer delay would save them, and slow every resend of a message.
+
+## Third round: paying for the new planner
+
+With the planner that books every request on a timeline, and with FEC, `capacity` cost 19% more than at 8a60bcb (medians of three alternating runs).
+Profiles of both on one seed showed the same time in encryption. Planning and booking had grown from about 4,400 samples to 8,000, of 28,000 at first,
+and the rest was spread over feedback, encoding and the kernel.
+
+| Change | Why | Effect |
+|---|---|---|
+| The record of sent frames in 32 bytes a track, not 88; a timeline without a branch for each slot; an integer key for sorting; one error model for a plan (68bf922) | Each was 1 to 3% of the profile | About 2 points of the profile, which five runs could not show: still 21% more |
+| Prefetch a viewer's tiles, and the cache's newest frames, just before its own burst | See below | About 1.5 points of the profile. The next six runs gave 10% more, but most of that fall is within the noise between VMs |
+
+`sim` gave identical reports on `swing` and `snap` before and after.
+
+**A wrong guess.** We took the misses in the record of sent frames for a matter of its size. They stayed when it shrank, although it had been prefetched for a batch
+of viewers. The likely reason is that each burst pushes tens of kilobytes through the CPU's cache, and so evicts what was fetched for the later viewers of the batch.
+
+Not tried: profile-guided optimisation, which suits so flat a profile but needs two builds and LLVM's tools; and booking less often than for every burst, which would change what viewers get.
+
+**One crypto library.** We built the fast path on rustls's own keys (c9fa098), to be rid of ring. `capacity` then cost 17% more, so ring came back (8ccac1c).
+The single runs behind that figure were not kept.
