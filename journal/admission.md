@@ -42,3 +42,11 @@ Sending other relays only the watched tracks is the next thing to try.
 
 **A liar.** A viewer that claimed a new start in every report was sent 6.9 Mbit/s of a relay's 10, because the base
 ignores the cap. Starts are now limited, and so is everything that one viewer is sent.
+
+## A crowd: keeping a level on a wavering share
+
+In `crowd.toml` most flicker was middle tiles that fell to the low level while the viewer's link had not changed. A viewer counts on 60% of its share of a short relay, and that share wavers with what
+the others take. Levels that tiles already have may now count on 80% (`planner.share_keep`). In `sim` with seed 302, flicker went from 6.3 to 3.0 a minute, and turns in time from 52% to 59%.
+
+The guards `sharp` (67 to 73%) and at times `quality` (49 to 55%) still fail there. They are waived for 97% of the run. What is left for the newcomers is the three seconds in which they arrive, and the one whose
+frames we read took 0.8 s from its first picture to a sharp focus. Holding that picture back would pass the guard and help nobody. A faster slow start was not kept: offices overflowed their links.

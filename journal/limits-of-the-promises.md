@@ -34,7 +34,7 @@ Later entries on failover and replication supersede them where they differ.
 
 | `panorelay chaos --replay` | What happens |
 |---|---|
-| 7061000086 | Two viewers share a policed link, and one keeps its bucket empty. The other has gaps of about 600 ms on some builds ([congestion-control.md](congestion-control.md#radios-offices-and-a-shared-policer)). **This breaks the promise** |
+| 7061000086 | Two viewers share a policed link, and one keeps its bucket empty. The other freezes, for about 600 ms ([congestion-control.md](congestion-control.md#radios-offices-and-a-shared-policer)). **This breaks the promise** |
 | 6061000063 | Jitter triples the estimate of a thin link on a full relay, and a keyframe overflows its buffer: 520 ms on some builds. **This breaks the promise** |
 | 9723 | It passes, but not under every harmless variation of the constants: a late keyframe overflows the 60 ms buffer of a thin link 127 ms away. **That breaks the promise too** |
 | 7000040035 | A viewer 140 ms away, on a shared link, is cut off as it is admitted. Its picture returns 1.1 s after its link |
