@@ -296,6 +296,22 @@ mod tests {
     #[test]
     fn a_relay_that_cannot_pull_its_first_base_is_stranded() {
         let (ms, state) = suspected(RelayHeartbeat::default(), true, |_| false).unwrap();
+        assert!(TimeDelta::ms(ms) > params().max_silence, "{ms} ms is too soon");
         assert!(ms < 150 && state == State::Suspect(Symptom::NoUpstream), "{ms} {state:?}");
+    }
+
+    #[test]
+    fn a_partitioned_relay_whose_camera_is_back_is_usable_during_a_keyframe() {
+        let (link, playout) = (Link::new(Time(0), false), Playout::new(Settings::default()));
+        let state =
+            |it: &mut Candidate, now| it.update(now, &link.timeouts(now, &playout, false)).state;
+        let (mut relay, back) =
+            (Candidate::new(Time(0), ConnId(0), None, Role::Edge), Time(900_000));
+        let away = RelayHeartbeat { live: false, no_camera: true, partitioned: true, ..LIVE };
+        relay.on_heartbeat(Time(0), away);
+        assert_eq!(state(&mut relay, Time(0)), State::Suspect(Symptom::NoUpstream));
+        relay.on_camera(back, true);
+        relay.on_fragment(back, &Fragment::of(&sample::unit(Track::BASE, 32), 0, 1));
+        assert_eq!(state(&mut relay, back), State::Partitioned);
     }
 }

@@ -256,3 +256,69 @@ impl Pool {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use panorelay_proto::sample::{self, Wire};
+    use panorelay_proto::unit::Track;
+    use panorelay_proto::wire::{Fragment, RelayHeartbeat};
+
+    use super::*;
+    use crate::playout::Settings;
+
+    fn at(ms: i64) -> Time {
+        Time(0) + TimeDelta::ms(ms)
+    }
+
+    /// Whether the standby is ever asked for media within `ms` of the edge being asked. Before each
+    /// millisecond `arrive` delivers what it likes, and the standby answers.
+    fn hedges_within(ms: i64, arrive: impl Fn(&mut Pool, Time)) -> bool {
+        let mut playout = Playout::new(Settings::default());
+        playout.begin(sample::take());
+        let mut pool = Pool::new(Link::new(at(0), false), true);
+        for (index, role) in (0..).zip([Role::Edge, Role::Standby]) {
+            let mut candidate = Candidate::new(at(0), ConnId(index.into()), None, role);
+            candidate.reporter.on_opened(at(0));
+            candidate.on_welcome(at(0), RelayId(index));
+            pool.add(candidate, &mut Wire(0));
+        }
+        (0..ms).map(at).any(|now| {
+            arrive(&mut pool, now);
+            answer(&mut pool.candidates[1], now);
+            pool.update(now, &playout, &mut Wire(0));
+            pool.candidates[1].reporter.is_asking()
+        })
+    }
+
+    fn answer(candidate: &mut Candidate, now: Time) {
+        let live = RelayHeartbeat { answers: now, live: true, ..RelayHeartbeat::default() };
+        candidate.on_heartbeat(now, live);
+    }
+
+    #[test]
+    fn a_new_edge_is_not_silent_while_the_link_is_still_bringing_media() {
+        let hedges = |from: Option<usize>| {
+            hedges_within(400, |pool, now| {
+                if let Some(index) = from {
+                    pool.on_media(now, index, &Media::empty(0));
+                }
+            })
+        };
+        assert_eq!([None, Some(0), Some(1)].map(hedges), [true, false, false]);
+    }
+
+    #[test]
+    fn an_edge_whose_base_has_stalled_gets_no_rival_while_it_keeps_the_link_busy() {
+        let unit = sample::unit(Track::BASE, 0);
+        let hedges = |bytes| {
+            hedges_within(1500, |pool, now| {
+                answer(&mut pool.candidates[0], now);
+                if let Some(bytes) = bytes {
+                    let fragments = [Fragment::of(&unit, 0, bytes)].into_iter().collect();
+                    pool.on_media(now, 0, &Media::new(0, fragments));
+                }
+            })
+        };
+        assert_eq!([None, Some(1000)].map(hedges), [true, false]);
+    }
+}

@@ -1,7 +1,9 @@
 //! Cameras and viewers whose own links go out, and come back.
 
 use panorelay_client::camera;
+use panorelay_proto::member::RelayId;
 use panorelay_proto::unit::TakeId;
+use panorelay_proto::units::TimeDelta;
 
 use crate::calls::{ingest, running};
 use crate::world::{Node, Watched, World, take};
@@ -51,6 +53,12 @@ fn cut_far_link(world: &mut World, ms: i64) {
 
 fn far_viewer(world: &World) -> &Watched {
     world.viewers().last().unwrap()
+}
+
+/// The relays that are any viewer's edge or standby.
+fn relays_in_use(world: &World) -> Vec<RelayId> {
+    let used = world.hall().into_iter().filter(|(_, call)| call.viewers + call.standbys > 0);
+    used.map(|(relay, _)| relay).collect()
 }
 
 /// Runs until the far viewer shows a new picture, and returns how many milliseconds that took.
@@ -110,14 +118,49 @@ fn a_viewer_that_is_cut_off_as_it_is_admitted_needs_only_a_handshake_and_a_reque
     assert!(waited_ms < 800, "{waited_ms} ms");
 }
 
+/// On so thin a link dials are 290 ms apart, and three in a row may go to the dead.
+#[test]
+fn a_viewer_that_finds_both_its_relays_dead_after_an_outage_dials_its_way_to_a_third() {
+    let mut world = running(4, 1000.0, 0);
+    add_far_viewer(&mut world);
+    world.run(3000);
+    let used = relays_in_use(&world);
+    assert_eq!(used.len(), 2);
+    for &relay in &used {
+        cut_far_link(&mut world, 300);
+        world.kill(relay);
+        cut_far_link(&mut world, 3000);
+    }
+    let waited_ms = until_picture(&mut world);
+    assert!(waited_ms < 4 * 290 + 2 * 150, "{waited_ms} ms");
+    world.run(1000);
+    assert!(!used.contains(&far_viewer(&world).edge.unwrap()));
+}
+
+#[test]
+fn a_far_camera_that_finds_its_ingest_dead_after_an_outage_freezes_nobody() {
+    let mut world = running(3, 1000.0, 4);
+    world.wires.far.node = world.nodes.iter().position(is_camera);
+    world.run(3000);
+    let dead = ingest(&world);
+    assert!(world.viewers().any(|it| it.edge == Some(dead)));
+    cut_far_link(&mut world, 1900);
+    world.kill(dead);
+    cut_far_link(&mut world, 100);
+    let back = world.now();
+    assert!(world.viewers().all(|it| back - it.last_picture.unwrap().0 > TimeDelta::ms(1000)));
+    world.run(500);
+    assert!(world.viewers().all(|it| it.last_picture.unwrap().0 > back));
+    assert_ne!(ingest(&world), dead);
+}
+
 #[test]
 fn viewers_whose_relays_both_die_while_the_camera_is_away_see_it_as_soon_as_it_is_back() {
     let mut world = running(4, 1000.0, 4);
     let index = world.nodes.iter().position(is_camera).unwrap();
     world.nodes[index] = Node::Dead;
     world.run(1000);
-    let used = world.hall().into_iter().filter(|(_, call)| call.viewers + call.standbys > 0);
-    let used: Vec<_> = used.map(|(relay, _)| relay).collect();
+    let used = relays_in_use(&world);
     assert_eq!(used.len(), 2);
     for &relay in &used {
         world.kill(relay);
