@@ -1,5 +1,7 @@
 # Failover: what a viewer must survive
 
+**Superseded in the viewer** by [a pool of candidates](viewer-failover.md).
+
 Three rounds of work on the viewer's change of relay. The causes that they found are the cases that any design must handle.
 
 ## When to doubt a relay
