@@ -206,7 +206,7 @@ impl Signaling {
         if self.ask_at.is_none() {
             let standby = pool.standby();
             self.avoid(now, standby.and_then(|it| it.relay));
-            // A standby that never answered is this viewer's trouble alone, and starts no thundering herd.
+            // A standby that never answered has failed for this viewer only, so there is no herd.
             let is_shared = standby.is_some_and(|it| it.welcomed_at.is_some());
             let jitter = if is_shared { params().standby_jitter } else { TimeDelta::ZERO };
             self.ask_at = Some(now + jitter * self.random.f64());

@@ -7,7 +7,7 @@ panorelay_proto::params! {
     "session" {
         /// A viewer that has not reported for this long is no longer fed, nor counted as load.
         report_timeout: TimeDelta = TimeDelta::ms(1000),
-        /// A viewer's connection is closed after this long without a report.
+        /// A viewer's or a camera's connection is closed after this long without a report or media.
         idle_timeout: TimeDelta = TimeDelta::ms(30_000),
         /// A viewer that has been sent nothing for this long has its next report answered by a
         /// heartbeat.

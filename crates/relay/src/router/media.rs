@@ -16,11 +16,12 @@ use crate::shard_message::ShardMessage;
 /// New units are passed on in batches this far apart: waking a shard costs more than a unit does.
 const BATCH: TimeDelta = TimeDelta::ms(2);
 /// Viewers are admitted by the base's declared rate, and are sent the base whatever it costs. So a
-/// camera may not keep up more than this many times that rate, and a token bucket for sound.
+/// camera may not keep up more than this many times that rate.
 const BASE_EXCESS: f64 = 4.0;
-const SOUND_TOKEN_BUCKET: Rate = Rate::mbps(0.5);
-/// Once a unit with this much of the base's rate has come, the homes are told. One that is short of
-/// egress may still have its own copy queued.
+/// What a camera may send of sound, beyond its limit for the base.
+const MAX_SOUND_RATE: Rate = Rate::mbps(0.5);
+/// A unit of the base that is worth this much time at the base's bitrate is large. The homes are
+/// told when one has come, since a home that is short of egress may still have its copy queued.
 const LARGE_SPAN: TimeDelta = TimeDelta::ms(200);
 /// The most units kept for a recorder that does not collect them.
 const MAX_RECORDED: usize = 1 << 14;
@@ -62,7 +63,7 @@ impl CallRouter {
         let is_news = newest.is_none_or(|newest| header.frame + cache.reach() >= newest);
         if from_camera && is_news && header.track.is_essential() && cache.get(header.id()).is_none()
         {
-            let allowed = cache.take().base_rate * BASE_EXCESS + SOUND_TOKEN_BUCKET;
+            let allowed = cache.take().base_rate * BASE_EXCESS + MAX_SOUND_RATE;
             if !self.essentials.allows(cx.now, allowed.time_for(header.size as usize)) {
                 return Err(misbehaved("the base is far above its declared rate"));
             }

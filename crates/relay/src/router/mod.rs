@@ -112,7 +112,9 @@ impl CallRouter {
     pub fn add_camera(&mut self, conn: ConnId, credentials: Credentials, cx: &mut Context<'_>) {
         if self.sources.len() >= MAX_SOURCES {
             let stalest = self.sources.iter().min_by_key(|(_, it)| (it.take.is_some(), it.heard));
-            stalest.into_iter().for_each(|(&stalest, _)| cx.close(stalest));
+            if let Some((&stalest, _)) = stalest {
+                cx.close(stalest);
+            }
         }
         let mut source = Source::new(credentials, cx);
         source.send_partitioned(conn, self.is_partitioned(cx), cx);

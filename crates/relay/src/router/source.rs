@@ -13,13 +13,12 @@ use panorelay_proto::wire::Message;
 
 use crate::context::{Context, ShardState};
 use crate::limits::RateLimit;
+use crate::params::session::params;
 use crate::session::Credentials;
 use crate::watched::Watched;
 
 /// How many endpoints a camera is offered. It needs two that are alive.
 const CANDIDATES: usize = 8;
-/// A camera that has sent nothing for this long is gone.
-const GONE_AFTER: TimeDelta = TimeDelta::ms(30_000);
 /// More than 20 messages a second, for 2 seconds, end the connection.
 const MESSAGE_COST: TimeDelta = TimeDelta::ms(50);
 const MESSAGE_BURST: TimeDelta = TimeDelta::ms(2000);
@@ -64,7 +63,7 @@ impl Source {
     }
 
     pub fn tick(&mut self, call: &CallName, conn: ConnId, cx: &mut Context<'_>) {
-        if cx.now - self.heard > GONE_AFTER {
+        if cx.now - self.heard > params().idle_timeout {
             return cx.close(conn);
         }
         self.credentials.renew(call, conn, cx);
