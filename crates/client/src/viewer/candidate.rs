@@ -51,6 +51,8 @@ pub(super) struct Candidate {
     last_base_at: Time,
     /// When it last showed that more of the base is on its way, unless that has come.
     receiving_at: Option<Time>,
+    /// When it last sent any part of the base, however old.
+    base_fragment_at: Time,
 }
 
 impl Candidate {
@@ -78,6 +80,7 @@ impl Candidate {
             newest: None,
             last_base_at: now,
             receiving_at: None,
+            base_fragment_at: now,
         }
     }
 
@@ -129,6 +132,7 @@ impl Candidate {
         if track != Track::BASE {
             return;
         }
+        self.base_fragment_at = now;
         self.heartbeat.live |= is_current && !self.heartbeat.no_camera;
         if Some((take, frame)) <= self.newest {
             return;
@@ -215,6 +219,7 @@ impl Candidate {
     fn has_stalled(&self, now: Time, timeouts: &Timeouts) -> bool {
         let decoded_at = timeouts.decoded_at.map_or(Time::NEVER, |at| at.max(self.started_at));
         let since = self.last_base_at.min(decoded_at).max(timeouts.blameless_until);
+        let since = if timeouts.is_busy { since.max(self.base_fragment_at) } else { since };
         let grace = if self.is_receiving(now) { params().stall_timeout } else { TimeDelta::ZERO };
         self.has_started() && now - since > timeouts.stall + grace
     }

@@ -26,6 +26,8 @@ pub(super) struct Timeouts {
     pub decoded_at: Option<Time>,
     /// No relay is to blame for a stall before this time.
     pub blameless_until: Time,
+    /// Whether one relay keeps the link busy, so that any part of the base counts as progress.
+    pub is_busy: bool,
 }
 
 pub(super) struct Link {
@@ -94,7 +96,8 @@ impl Link {
             },
             stall: params.stall_timeout + take.map_or(TimeDelta::ZERO, Take::frame_interval),
             decoded_at: playout.last_base_at(),
-            blameless_until: if is_busy && !is_shared { now } else { self.upstream_late_at },
+            blameless_until: self.upstream_late_at,
+            is_busy: is_busy && !is_shared,
         }
     }
 }

@@ -24,8 +24,8 @@ panorelay_proto::params! {
         /// How long a relay must have been better before it is preferred to the edge. When a link
         /// or a camera comes back, all relays answer at about the same time.
         reorder_window: TimeDelta = TimeDelta::ms(10),
-        /// The link is busy while media comes at this multiple of the base's bitrate. A stall is
-        /// then the link's fault, and a second relay would only add to it.
+        /// The link is busy while media comes at this multiple of the base's bitrate. While parts
+        /// of the base still come, a stall is then the link's fault, and a second relay would add to it.
         busy_rate: f64 = 1.3,
         /// The share of the link that handshakes may take while it seems to be out.
         dial_share: f64 = 0.25,

@@ -308,17 +308,18 @@ mod tests {
     }
 
     #[test]
-    fn an_edge_whose_base_has_stalled_gets_no_rival_while_it_keeps_the_link_busy() {
-        let unit = sample::unit(Track::BASE, 0);
-        let hedges = |bytes| {
-            hedges_within(1500, |pool, now| {
+    fn a_busy_link_excuses_a_stall_only_while_it_carries_parts_of_the_base() {
+        let hedges = |track: Option<Track>| {
+            let unit = track.map(|track| sample::unit(track, 0));
+            hedges_within(if track == Some(Track::BASE) { 1500 } else { 400 }, |pool, now| {
                 answer(&mut pool.candidates[0], now);
-                if let Some(bytes) = bytes {
-                    let fragments = [Fragment::of(&unit, 0, bytes)].into_iter().collect();
-                    pool.on_media(now, 0, &Media::new(0, fragments));
+                if let Some(unit) = &unit {
+                    let fragment = Fragment::of(unit, 0, 1000);
+                    pool.on_media(now, 0, &Media::new(0, [fragment].into_iter().collect()));
+                    pool.candidates[0].on_fragment(now, &fragment);
                 }
             })
         };
-        assert_eq!([None, Some(1000)].map(hedges), [true, false]);
+        assert_eq!([None, Some(Track(50)), Some(Track::BASE)].map(hedges), [true, true, false]);
     }
 }
