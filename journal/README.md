@@ -23,13 +23,9 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | Entry | Decided |
 |---|---|
 | [Placement](placement.md) | The camera chooses its homes, so relays never have to agree |
-<<<<<<< HEAD
-| [Failover](failover.md) | When to doubt a relay, on falling links and after an outage |
-| [One urgency](one-urgency.md) | The base's loss recovery follows how near the viewer is to running out |
-=======
 | [The viewer's failover](viewer-failover.md) | A pool of candidates and one pure selection, as in ICE |
 | *[Failover, the first rounds](failover.md)* | When to doubt a relay, on falling links and after an outage |
->>>>>>> 46ed501 (Journal: the viewer's failover as a pool of candidates)
+| [One urgency](one-urgency.md) | The base's loss recovery follows how near the viewer is to running out |
 | [Sharp again within a second](sharp-again.md) | Live units before old chains; how a home finds that it is cut off |
 | [Change of ingest](change-of-ingest.md) | The second home takes over within 50 ms, and the missed frames are replayed |
 | *[Large keyframes of the base](base-keyframes.md)* | Halve them, and bound the frames that sharpen them |

@@ -17,7 +17,8 @@ Later entries on failover and replication supersede them where they differ.
 - *500 ms after the viewer's or the camera's own link comes back*, from far away. Both heal by themselves, and nearly always in time. But if both its relays have
   failed meanwhile, or 30 s have ended its connections, a viewer needs a handshake, a request and a keyframe. And its link may come back far thinner. Of outages 100 to 150 ms away, most
   of them ending near a relay's failure, one in 5,000 took longer than 500 ms, and about 700 at most ([Coming back to a cluster that has changed](failover.md#coming-back-to-a-cluster-that-has-changed)).
-  The trials' outages of half a minute have round trips of only up to 75 ms. After ten minutes a viewer dials only every 2 s.
+  The trials' outages of half a minute have round trips of only up to 75 ms. Dials get a quarter of the link, so with a base of 0.1 Mbit/s
+  on a thin link, and both relays dead, a scripted test takes 1.2 s.
 - *500 ms after a browser's link comes back from 6 s or more, or to find both its relays dead.* Chromium has closed its
   connections by 6 s, and punishes a page that dials in vain, so the page asks by HTTP first. On a round trip of 40 ms that took 0.3 to 1.2 s
   after outages of up to 105 s, with four relays. In a model of Chromium's worst case, with a single relay, it takes up to 6 s
@@ -27,17 +28,19 @@ Later entries on failover and replication supersede them where they differ.
   On an older seed it is 443 ms, for a viewer that has only just joined ([When a link falls as its viewer changes relay](failover.md#when-a-link-falls-as-its-viewer-changes-relay)).
 - *A camera that restarts.* Viewers follow its new take as soon as it has connected.
 - *Sharp tiles within a second of a failure, for every viewer.* On `audit.toml` in the simulator they are back in about half a second for the median viewer of a dead relay,
-  and in 1.4 s at the 99th percentile. A turn made just as the ingest dies is late ([the figures](earlier-versions.md#turns), [sharp-again.md](sharp-again.md)).
+  and in 1.4 s at the 99th percentile. Of turns made just as the ingest dies, 9 to 26% are late ([viewer-failover.md](viewer-failover.md#what-is-left)).
   The tests are `crates/lab/tests/sharp_again.rs` and `tiles_are_back_within_a_second_when_a_home_is_cut_off_from_the_other_relays`.
 
-**Random trials that fail.** On commit d27cc9a, all 2,000 from `panorelay chaos --from 74000000` pass. Of 900 other new ones, which include the harder families, two failed. Two others are known.
+**Random trials that fail.** On commit d27cc9a, all 2,000 from `panorelay chaos --from 74000000` pass. Of 900 other new ones, which include the harder families, two failed.
+On 89d19a9, two of 2,040 new ones fail ([viewer-failover.md](viewer-failover.md#trials)). These are the known ones.
 
 | `panorelay chaos --replay` | What happens |
 |---|---|
 | 7061000086 | Two viewers share a policed link, and one keeps its bucket empty. The other freezes, for about 600 ms ([congestion-control.md](congestion-control.md#radios-offices-and-a-shared-policer)). **This breaks the promise** |
 | 6061000063 | Jitter triples the estimate of a thin link on a full relay, and a keyframe overflows its buffer: 520 ms on some builds. **This breaks the promise** |
 | 9723 | It passes, but not under every harmless variation of the constants: a late keyframe overflows the 60 ms buffer of a thin link 127 ms away. **That breaks the promise too** |
-| 7000040035 | A viewer 140 ms away, on a shared link, is cut off as it is admitted. Its picture returns 1.1 s after its link |
+| 5000820020 | A viewer 108 ms away, on 1.2 Mbit/s, is cut off as it joins. Its first picture comes 0.7 s after its link: a handshake, a request, and a fixed camera's chain |
+| 5000820025 | After 32 s out, a camera reaches its only relay on five connections at once. The relay keeps four, and seems to close the one that the camera takes. Pictures return after 0.8 s |
 
 [Finding rare freezes by their near misses](random-trials.md#finding-rare-freezes-by-their-near-misses) and [Coming back to a cluster that has changed](failover.md#coming-back-to-a-cluster-that-has-changed) have the causes that were removed.
 

@@ -19,7 +19,14 @@ We had hoped to save 850 lines. The rules were not the bulk: reports, signalling
 
 The pool passes the old fault tests of whole clusters unchanged. The old unit tests reached into its fields, and were rewritten.
 
-SWEEP
+| `panorelay chaos --gaps`, 2,040 new seeds | Old (3834615) | Pool (89d19a9) |
+|---|---|---|
+| Trials that fail | 2: 82000380, 5000820020 | 2: 5000820020, 5000820025 |
+| Gaps over 300 ms | 11, in 10 trials | 15, in 12 trials |
+
+The seeds are 600 from 81000000, 500 from 82000000, 200 each from 7000810000 and 8000810000, 150 each from 7000820000 and 8000820000, 100 from 5000810000,
+60 from 5000820000, 30 each from 4000820000 and 9000820000, and 20 from 6000820000. Both of the pool's failures follow an outage of a client's own link
+([limits-of-the-promises.md](limits-of-the-promises.md#1-whole-sphere)).
 
 Gaps are so rare that these seeds can show only that neither is much worse. The two commits differ in egress and loss recovery too.
 
@@ -31,8 +38,11 @@ Three old trials failed with the pool at first. Each had a cause that the old de
 | Trial | Cause | Remedy |
 |---|---|---|
 | 5000010209 | The packet that declared the take was lost, so the viewer dropped 130 ms of media, a keyframe among it | Playout keeps units that overtake their take |
-| 7000000020 | On a thin, policed link the base stalled behind its own chain. The standby was asked too, and both overflowed the link, again and again | No second relay is asked while the first keeps the link busy |
+| 7000000020 | On a thin, policed link the base stalled behind its own chain. The standby was asked too, and both overflowed the link, again and again | No second relay is asked while the first keeps the link busy and sends parts of the base |
 | 20000088 | After an outage of the uplink the second home answered first, and the camera took that for the death of the ingest | The outage counts as jitter, so neither home is a witness for a while |
+
+The second remedy was at first only "busy", which was wrong. An edge that had been cut off from the other relays went on sending newcomers the chains of tiles,
+and four of them froze (trial 5064000120). Their longest gap is now 318 ms. That change came after the sweep above.
 
 A pinned seed stops testing its case once timing shifts. So the cases are also scripted, in `crates/lab/tests/failover.rs` and
 `crates/relay/tests/cluster/outages.rs`, and each asserts that it arose. That assertion caught one test at once: all its viewers had been refused.
@@ -60,4 +70,19 @@ Not built: having the standby warn the viewer. It learns of a home's death after
 
 ## What is left
 
-FIGURES
+`panorelay sim scenarios/failover.toml` with recorded heads, on 89d19a9. No promise is broken, and every guard holds.
+
+| | Turns in time | Storm turns | Worst stall after a fault, ms |
+|---|---|---|---|
+| Goal | 98% | 85% | 400 |
+| Seed 301 | 96.9% | 74% | 71 |
+| Seed 302 | 96.9% | 79% | 31 |
+| Seed 303 | 97.8% | 91% | 41 |
+| Seed 301 without loss, `delay = "auto"` | 97.1% | 77% | 56 |
+| The same, `"shortest"` | 97.1% | 74% | 85 |
+
+So both goals for turns are missed. About a third of the late turns are near a fault. The rest alone are 1.6 to 2.1% of all turns, and the largest
+part of them follows a fall of the link. No failover, however quick, would reach 98% on the worst seed.
+
+Storm turns are late in two ways. A viewer whose edge died loses 120 ms. And where the storm's target has large keyframes, chains fill the link with or without
+a fault: on an earlier commit seed 301 had 73%, though only 26 of its 250 viewers changed their edge.
