@@ -90,7 +90,8 @@ impl<'a> Booker<'a> {
     /// Books what fits of requests that are in the order of their worth.
     pub fn book_all(&mut self, requests: &[TileRequest]) {
         // The focus is sharp only once all of it is, so its tiles are entered at one frame.
-        let focus = requests.partition_point(|it| it.deadline_offset <= params().patience);
+        let focus =
+            requests.partition_point(|it| it.deadline_offset <= params().offset_per_halving);
         let mut entries: SmallVec<[Entry; 16]> = SmallVec::new();
         for request in &requests[..focus] {
             if let Some(entry) = self.book_warm(request)
@@ -129,7 +130,7 @@ impl<'a> Booker<'a> {
             if frames != 0 && cost >= own_cost {
                 continue;
             }
-            booking.deadline_offset += params().patience * 2.0;
+            booking.deadline_offset += params().offset_per_halving * 2.0;
             if frames != 0 {
                 lower_entries.push(Entry { booking: lower, needed: *needed });
             }
@@ -199,7 +200,7 @@ impl<'a> Booker<'a> {
         let soon = higher_next.min(window.newest + window.frames_in(FALL_WAIT));
         if frames == lacking && !is_begun && !(window.newest + 1..=soon).contains(&own_next) {
             self.prepare(Booking {
-                deadline_offset: own.deadline_offset + params().patience,
+                deadline_offset: own.deadline_offset + params().offset_per_halving,
                 ..own
             });
         }
@@ -221,7 +222,7 @@ impl<'a> Booker<'a> {
     /// Puts off an entry until a keyframe that is near, by longer the less it is worth. None if that
     /// keyframe has yet to be captured.
     fn at_keyframe(&self, Entry { booking, needed }: Entry) -> Option<Entry> {
-        let halvings = booking.deadline_offset / params().patience;
+        let halvings = booking.deadline_offset / params().offset_per_halving;
         let latest = needed + self.window.frames_in(params().keyframe_wait * halvings);
         let [last, next] = self.cache.keyframes(booking.track);
         if next > self.window.newest && next <= latest {
@@ -304,7 +305,7 @@ impl<'a> Booker<'a> {
         };
         let deadline_offset =
             booking.deadline_offset + self.window.slack_of(newest) - self.window.slack_of(frame);
-        if frames != 0 || self.history.debts(track).next().is_some() {
+        if frames != 0 || self.history.pending(track).next().is_some() {
             self.bookings.push(Booking { track, frames, deadline_offset });
         }
     }
@@ -339,7 +340,7 @@ impl<'a> Booker<'a> {
     /// Sets aside the time for a track's retransmissions, and says whether it has any.
     fn occupy_with_retransmissions(&mut self, booking: Booking) -> bool {
         let mut has_any = false;
-        for run in self.history.debts(booking.track) {
+        for run in self.history.pending(booking.track) {
             self.timeline.occupy(run.unit.frame, booking.deadline_offset, run.len as f32);
             has_any = true;
         }
@@ -362,7 +363,7 @@ impl<'a> Booker<'a> {
         let booked = self.coverage(tile).booked[level.index()].unwrap_or(0);
         let sent = self.history.window(track, frame.saturating_sub(2)) & 0b11;
         // One frame alone may be a keyframe of which little has gone.
-        let is_whole = || self.history.debts(track).next().is_none();
+        let is_whole = || self.history.pending(track).next().is_none();
         sent == 0b11
             || (sent == 0b10 && is_whole())
             || booked & self.window.bit(frame.saturating_sub(1)) != 0
@@ -383,7 +384,7 @@ impl<'a> Booker<'a> {
     }
 
     fn retransmit_bytes(&self, track: Track) -> f32 {
-        self.history.debts(track).map(|run| run.len as f32).sum()
+        self.history.pending(track).map(|run| run.len as f32).sum()
     }
 
     /// The time that the viewer takes to decode a chain, as the bytes that the link carries in it.

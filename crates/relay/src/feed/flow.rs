@@ -75,7 +75,7 @@ impl Flow {
 
     /// Whether what is queued of the base would miss its frame at this `rate`.
     pub fn is_base_late(&self, window: &PlayoutWindow, rate: Rate) -> bool {
-        let queued = || self.history.debts(Track::BASE);
+        let queued = || self.history.pending(Track::BASE);
         let Some(frame) = queued().map(|run| run.unit.frame).min() else { return false };
         let bytes: u32 = queued().map(|run| run.len).sum();
         frame < window.first || rate.time_for(bytes as usize) > window.slack_of(frame)
@@ -92,7 +92,7 @@ impl Flow {
         self.history.prefetch();
     }
 
-    /// The same for the tiles that it wanted last time. Other viewers' bursts pass so many bytes
+    /// Prefetches the tiles that were wanted last time. Other viewers' bursts pass so many bytes
     /// through the CPU's cache that this helps only just before its own.
     pub fn prefetch_tiles(&self, cache: &Cache) {
         self.plan.tiles().for_each(|tile| self.history.prefetch_tile(tile));

@@ -10,27 +10,27 @@ use panorelay_proto::wire::Partial;
 use crate::frames::RecentFrames;
 
 /// The most unsent or lost runs remembered. Beyond it, the oldest one's track starts over.
-const MAX_DEBTS: usize = 512;
+const MAX_PENDING_RUNS: usize = 512;
 
-/// A unit counts as sent from its first byte on. The rest of it, and what was lost, is a debt.
+/// A unit counts as sent from its first byte on. The rest of it, and what was lost, is *pending*.
 #[derive(Debug)]
 pub(super) struct SendHistory {
     sent: Vec<RecentFrames>,
-    debts: Vec<Run<UnitId>>,
+    pending: Vec<Run<UnitId>>,
 }
 
 impl SendHistory {
     pub fn new(tracks: usize) -> Self {
-        Self { sent: vec![RecentFrames::default(); tracks], debts: Vec::new() }
+        Self { sent: vec![RecentFrames::default(); tracks], pending: Vec::new() }
     }
 
     /// Asks the processor for what every burst looks at.
     pub fn prefetch(&self) {
         prefetch(&self.sent[..=Track::SOUND.index()]);
-        prefetch(&self.debts[..]);
+        prefetch(&self.pending[..]);
     }
 
-    /// The same for what [`Self::covered`] looks at.
+    /// Prefetches what [`Self::covered`] looks at.
     pub fn prefetch_tile(&self, tile: Tile) {
         let [low, top] = [Level::Low, Level::Top].map(|level| Track::of(tile, level).index());
         prefetch(&self.sent[low..=top]);
@@ -52,9 +52,9 @@ impl SendHistory {
 
     /// The bytes still to be sent before a unit can be decoded.
     pub fn lacking_bytes(&self, id: UnitId, cache: &Cache) -> usize {
-        let debts = self.debts(id.track).filter(|run| run.unit.frame <= id.frame);
+        let pending = self.pending(id.track).filter(|run| run.unit.frame <= id.frame);
         let unsent = self.unsent(id, cache).map(|step| step.size);
-        unsent.chain(debts.map(|run| run.len)).map(|len| len as usize).sum()
+        unsent.chain(pending.map(|run| run.len)).map(|len| len as usize).sum()
     }
 
     pub fn mark(&mut self, id: UnitId) {
@@ -66,7 +66,7 @@ impl SendHistory {
         self.sent[track.index()].window(first)
     }
 
-    /// The same for each level of a tile: at that level, or a higher one that has no debt to spoil it.
+    /// Like [`Self::window`] for each level of a tile, counting a higher level that has nothing pending.
     pub fn covered(&self, tile: Tile, first: Frame) -> [u64; 3] {
         let (mut covered, mut higher) = ([0; 3], 0);
         for level in Level::ALL.into_iter().rev() {
@@ -74,8 +74,8 @@ impl SendHistory {
             let sent = self.window(track, first);
             covered[level.index()] = sent | higher;
             if sent != 0 && level > Level::Low {
-                let debt = self.debts(track).map(|run| run.unit.frame).min();
-                let sound = debt.map_or(64, |frame| frame.saturating_sub(first));
+                let queued = self.pending(track).map(|run| run.unit.frame).min();
+                let sound = queued.map_or(64, |frame| frame.saturating_sub(first));
                 higher |= sent & !u64::MAX.unbounded_shl(sound);
             }
         }
@@ -95,62 +95,62 @@ impl SendHistory {
         }
     }
 
-    /// Cancels the debts in the chain of a frame that has been shown. Another relay has paid them.
+    /// Drops what is pending of the chain of a frame that has been shown: another relay sent it.
     pub fn credit_shown(&mut self, frame: Frame, cache: &Cache) {
         let chain = || cache.steps(UnitId { track: Track::BASE, frame });
-        self.debts.retain(|debt| {
-            debt.unit.track != Track::BASE || chain().all(|step| step.id != debt.unit)
+        self.pending.retain(|queued| {
+            queued.unit.track != Track::BASE || chain().all(|step| step.id != queued.unit)
         });
     }
 
-    /// Notes a unit of the base that another relay began: only its gaps are owed.
+    /// Notes a unit of the base that another relay began: only its gaps are pending.
     pub fn credit_part(&mut self, Partial { frame, gaps }: &Partial, cache: &Cache) {
         let unit = UnitId { track: Track::BASE, frame: *frame };
         let Some(size) = cache.get(unit).map(|unit| unit.header.size) else { return };
         self.mark(unit);
         for gap in gaps.iter().filter(|gap| !gap.is_empty() && gap.end <= size) {
-            self.owe(Run { unit, offset: gap.start, len: gap.end - gap.start });
+            self.enqueue(Run { unit, offset: gap.start, len: gap.end - gap.start });
         }
     }
 
-    pub fn owe(&mut self, run: Run<UnitId>) {
+    pub fn enqueue(&mut self, run: Run<UnitId>) {
         let adjoins =
             |it: &&mut Run<UnitId>| it.unit == run.unit && it.offset + it.len == run.offset;
-        if let Some(last) = self.debts.last_mut().filter(adjoins) {
+        if let Some(last) = self.pending.last_mut().filter(adjoins) {
             last.len += run.len;
             return;
         }
-        self.debts.push(run);
-        if self.debts.len() > MAX_DEBTS {
-            let track = self.debts[0].unit.track;
-            self.debts.retain(|run| run.unit.track != track);
+        self.pending.push(run);
+        if self.pending.len() > MAX_PENDING_RUNS {
+            let track = self.pending[0].unit.track;
+            self.pending.retain(|run| run.unit.track != track);
             self.sent[track.index()] = RecentFrames::default();
         }
     }
 
-    /// Takes a run out of the debts.
-    pub fn cancel(&mut self, paid: Run<UnitId>) {
+    /// Takes a run out of what is pending.
+    pub fn cancel(&mut self, done: Run<UnitId>) {
         let end = |run: &Run<UnitId>| run.offset + run.len;
-        let overlaps = |debt: &Run<UnitId>| {
-            debt.unit == paid.unit && debt.offset.max(paid.offset) < end(debt).min(end(&paid))
+        let overlaps = |queued: &Run<UnitId>| {
+            queued.unit == done.unit && queued.offset.max(done.offset) < end(queued).min(end(&done))
         };
-        while let Some(index) = self.debts.iter().position(overlaps) {
-            let debt = self.debts[index];
-            let before = Run { len: paid.offset.saturating_sub(debt.offset), ..debt };
+        while let Some(index) = self.pending.iter().position(overlaps) {
+            let queued = self.pending[index];
+            let before = Run { len: done.offset.saturating_sub(queued.offset), ..queued };
             let after =
-                Run { offset: end(&paid), len: end(&debt).saturating_sub(end(&paid)), ..debt };
-            self.debts
+                Run { offset: end(&done), len: end(&queued).saturating_sub(end(&done)), ..queued };
+            self.pending
                 .splice(index..=index, [before, after].into_iter().filter(|rest| rest.len > 0));
         }
     }
 
-    pub fn debts(&self, track: Track) -> impl Iterator<Item = &Run<UnitId>> {
-        self.debts.iter().filter(move |run| run.unit.track == track)
+    pub fn pending(&self, track: Track) -> impl Iterator<Item = &Run<UnitId>> {
+        self.pending.iter().filter(move |run| run.unit.track == track)
     }
 
-    /// Whether any of a run is owed.
-    pub fn owes(&self, Run { unit, offset, len }: Run<UnitId>) -> bool {
-        self.debts
+    /// Whether any of a run is pending.
+    pub fn is_pending(&self, Run { unit, offset, len }: Run<UnitId>) -> bool {
+        self.pending
             .iter()
             .any(|it| it.unit == unit && it.offset < offset + len && offset < it.offset + it.len)
     }
@@ -162,23 +162,23 @@ impl SendHistory {
 
     /// The bytes that have yet to go before one more frame of the base can be shown.
     pub fn base_lacking(&self, cache: &Cache) -> usize {
-        let owed: u32 = self.debts(Track::BASE).map(|run| run.len).sum();
+        let bytes: u32 = self.pending(Track::BASE).map(|run| run.len).sum();
         let newest = UnitId { track: Track::BASE, frame: cache.newest().unwrap_or_default() };
         let next = || self.unsent(newest, cache).last().map_or(0, |step| step.size);
-        (if owed > 0 { owed } else { next() }) as usize
+        (if bytes > 0 { bytes } else { next() }) as usize
     }
 
-    /// Removes a track's oldest debt, to pay it.
-    pub fn take_debt(&mut self, track: Track) -> Option<Run<UnitId>> {
-        let of_track = self.debts.iter().enumerate().filter(|(_, run)| run.unit.track == track);
+    /// Removes a track's oldest pending run, to send it.
+    pub fn dequeue(&mut self, track: Track) -> Option<Run<UnitId>> {
+        let of_track = self.pending.iter().enumerate().filter(|(_, run)| run.unit.track == track);
         let (index, _) = of_track.min_by_key(|(_, run)| run.unit.frame)?;
-        Some(self.debts.remove(index))
+        Some(self.pending.remove(index))
     }
 
-    /// Cancels the debts that no frame from `first` on can need.
-    pub fn write_off(&mut self, first: Frame, cache: &Cache) {
+    /// Drops the pending runs that no frame from `first` on can need.
+    pub fn expire(&mut self, first: Frame, cache: &Cache) {
         let sent = &mut self.sent;
-        self.debts.retain(|&Run { unit: id, .. }| {
+        self.pending.retain(|&Run { unit: id, .. }| {
             let keep = is_needed(id, first, cache);
             if !keep {
                 sent[id.track.index()].remove(id.frame);

@@ -48,7 +48,7 @@ const LONGEST_LEAD: TimeDelta = TimeDelta::ms(500);
 const FIRST_RTT: TimeDelta = TimeDelta::ms(80);
 /// In a queue for the egress, a second of the base that is lacking counts against this much waiting.
 const LACK_WEIGHT: f64 = 0.3;
-/// But nobody gives way to later comers for longer than this.
+/// The longest that a feed in the queue for the egress gives way to later comers.
 const LONGEST_YIELD: TimeDelta = TimeDelta::ms(150);
 /// What was lost of the base holds up all that followed it, and goes this much sooner.
 const REPAIR_HEAD_START: TimeDelta = TimeDelta::ms(400);
@@ -56,7 +56,7 @@ const REPAIR_HEAD_START: TimeDelta = TimeDelta::ms(400);
 const LONGEST_HEAD_START: TimeDelta = TimeDelta::ms(250);
 /// A feed that has had to wait sends this much of the base at a time, and then waits its turn again.
 const TURN_SPAN: TimeDelta = TimeDelta::ms(130);
-/// But at least two packets, however thin the base.
+/// The least that a feed sends in one turn: two packets, however thin the base.
 const LEAST_TURN_BYTES: usize = 2700;
 /// Without a report for this long, tiles stop. They would only hide from the viewer that its relay
 /// cannot hear it, or pile up in a link that is out.
@@ -168,11 +168,11 @@ impl Feed {
                 flow.prefetch_tiles(cache);
                 self.replan(now, &mut flow, cache, cap);
             }
-            let (burst, starved) = self.schedule(now, &mut flow, cache, cap, newest);
-            flow.settled = (!starved).then_some(Settled { at: now, newest });
+            let (burst, is_out_of_room) = self.schedule(now, &mut flow, cache, cap, newest);
+            flow.settled = (!is_out_of_room).then_some(Settled { at: now, newest });
             sent = self.send(now, &mut flow, &burst, conn, net);
-            if starved && sent >= link_room {
-                let refill_at = if flow.history.debts(Track::BASE).next().is_some() {
+            if is_out_of_room && sent >= link_room {
+                let refill_at = if flow.history.pending(Track::BASE).next().is_some() {
                     self.sender.essential_refill_at(now)
                 } else {
                     self.sender.refill_at(now)
@@ -193,7 +193,7 @@ impl Feed {
     fn queue_losses(&mut self, now: Time, flow: &mut Flow, cache: &Cache, newest: Frame) {
         let mut presumed = self.sender.presume_lost(now, |id| id.track == Track::BASE).into_iter();
         while let Some(run) = presumed.next().or_else(|| self.sender.pop_lost()) {
-            flow.history.owe(run);
+            flow.history.enqueue(run);
             flow.settled = None;
             if run.unit.track != Track::BASE {
                 continue;
@@ -252,7 +252,7 @@ impl Feed {
         self.flow.as_deref().into_iter().for_each(prefetch);
     }
 
-    /// The same for a burst, unless none is likely, and says whether one is.
+    /// Prefetches what a burst needs, unless none is likely, and says whether one is.
     pub fn prefetch_for_burst(&self, now: Time, cache: &Cache) -> bool {
         let flow = self.flow.as_deref().filter(|flow| !self.rests(now, flow, cache));
         flow.inspect(|flow| flow.prefetch()).is_some()
@@ -375,7 +375,7 @@ impl Feed {
         {
             flow.history.credit_shown(shown, cache);
         }
-        flow.history.write_off(window.first, cache);
+        flow.history.expire(window.first, cache);
         let id = UnitId { track: Track::BASE, frame: window.newest };
         if due.is_none() && !flow.history.has(id) {
             // One byte of the newest frame sets the viewer's clock, before a chain that starts
@@ -396,8 +396,8 @@ impl Feed {
         } else {
             usize::MAX
         };
-        let starved = scheduler.fill(&flow.plan.requests, room, essential_room.min(most));
-        (burst, starved)
+        let is_out_of_room = scheduler.fill(&flow.plan.requests, room, essential_room.min(most));
+        (burst, is_out_of_room)
     }
 
     /// Whether the viewer's reports have stopped, or say that its picture has.

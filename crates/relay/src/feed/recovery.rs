@@ -151,7 +151,7 @@ impl Recovery {
     pub fn queue_copies(&mut self, now: Time, room: usize, history: &mut SendHistory) {
         self.cancel_arrived(history);
         // A copy that left in one burst with the retransmission would share its fate.
-        let waiting = history.debts(Track::BASE).map(|run| run.unit.frame).min();
+        let waiting = history.pending(Track::BASE).map(|run| run.unit.frame).min();
         let is_due = |&(at, run): &(Time, Run<UnitId>)| {
             at <= now && waiting.is_none_or(|frame| run.unit.frame < frame)
         };
@@ -160,9 +160,9 @@ impl Recovery {
             && let Some(index) = self.copies.iter().rposition(is_due)
         {
             let (_, run) = self.copies.remove(index);
-            history.owe(run);
+            history.enqueue(run);
             self.cancel_arrived(history);
-            queued += if history.owes(run) { run.len as usize } else { 0 };
+            queued += if history.is_pending(run) { run.len as usize } else { 0 };
         }
     }
 
@@ -199,7 +199,7 @@ mod tests {
         recovery.on_burst(Time(0), &burst, &sender);
         let mut history = SendHistory::new(1);
         recovery.queue_copies(Time(0), usize::MAX, &mut history);
-        let mut repeated: Vec<_> = history.debts(Track::BASE).map(|run| run.unit.frame).collect();
+        let mut repeated: Vec<_> = history.pending(Track::BASE).map(|run| run.unit.frame).collect();
         repeated.dedup();
         repeated
     }
@@ -215,11 +215,11 @@ mod tests {
     fn a_second_copy_waits_for_its_retransmission_but_not_for_the_rest_of_a_large_unit() {
         let (mut recovery, mut history) = (Recovery::default(), SendHistory::new(1));
         recovery.on_loss(Time(0), run(4, 0, 900), 4, Urgency::Tight);
-        history.owe(run(8, 0, 900));
-        history.owe(run(4, 0, 900));
+        history.enqueue(run(8, 0, 900));
+        history.enqueue(run(4, 0, 900));
         let mut send = || {
             recovery.queue_copies(LATER, 2500, &mut history);
-            history.take_debt(Track::BASE).map(|run| run.unit.frame)
+            history.dequeue(Track::BASE).map(|run| run.unit.frame)
         };
         assert_eq!([send(), send(), send(), send()], [Some(4), Some(4), Some(8), None]);
         assert!(!recovery.pauses_tiles());
@@ -232,9 +232,9 @@ mod tests {
             recovery.on_loss(Time(0), run(4, offset * 1000, 900), 4, Urgency::Tight);
         }
         recovery.queue_copies(Time(0), usize::MAX, &mut history);
-        assert_eq!(history.debts(Track::BASE).count(), 0);
+        assert_eq!(history.pending(Track::BASE).count(), 0);
         recovery.queue_copies(Time(0) + params().copy_gap, usize::MAX, &mut history);
-        assert_eq!(history.debts(Track::BASE).count(), MAX_RUNS);
+        assert_eq!(history.pending(Track::BASE).count(), MAX_RUNS);
     }
 
     #[test]
@@ -268,8 +268,8 @@ mod tests {
         recovery.on_arrived(run(32, 0, 1400));
         recovery.on_arrived(run(32, 2800, 1400));
         recovery.on_loss(Time(0), run(32, 100, 500), 32, Urgency::Tight);
-        history.owe(run(32, 1000, 4000));
+        history.enqueue(run(32, 1000, 4000));
         recovery.queue_copies(LATER, 2500, &mut history);
-        assert!(history.debts(Track::BASE).eq(&[run(32, 1400, 1400), run(32, 4200, 800)]));
+        assert!(history.pending(Track::BASE).eq(&[run(32, 1400, 1400), run(32, 4200, 800)]));
     }
 }

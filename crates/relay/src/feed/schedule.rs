@@ -32,7 +32,7 @@ struct SendCandidate {
     track: Track,
     /// The frames that it still needs, as in [`PlayoutWindow::bits_from`].
     frames: u64,
-    indebted: bool,
+    has_pending: bool,
     deadline_offset: TimeDelta,
     /// Lower goes first.
     rank: TimeDelta,
@@ -68,13 +68,13 @@ impl<'c> Scheduler<'_, 'c> {
         if room > 0 {
             self.add_tiles(requests, &mut candidates);
         }
-        let (mut used, mut starved) = (0, room == 0);
+        let (mut used, mut is_out_of_room) = (0, room == 0);
         while let Some(index) = (0..candidates.len()).min_by_key(|&index| candidates[index].rank) {
             let candidate = &mut candidates[index];
             let limit =
                 if candidate.track.is_essential() { room.max(essential_room) } else { room };
             if used >= limit {
-                starved = true;
+                is_out_of_room = true;
                 let is_essential = candidate.track.is_essential();
                 candidates.retain(|it| it.track.is_essential() && !is_essential);
                 continue;
@@ -84,7 +84,7 @@ impl<'c> Scheduler<'_, 'c> {
                 candidates.remove(index);
             }
         }
-        starved
+        is_out_of_room
     }
 
     fn add_tiles(&self, requests: &[TileRequest], candidates: &mut SendCandidates) {
@@ -116,7 +116,7 @@ impl<'c> Scheduler<'_, 'c> {
         let mut candidate = SendCandidate {
             track,
             frames,
-            indebted: false,
+            has_pending: false,
             deadline_offset,
             rank: TimeDelta::ZERO,
         };
@@ -127,9 +127,9 @@ impl<'c> Scheduler<'_, 'c> {
     fn rank(&self, candidate: &mut SendCandidate) -> bool {
         let next =
             (candidate.frames != 0).then(|| self.window.first + candidate.frames.trailing_zeros());
-        let debt = self.history.debts(candidate.track).map(|run| run.unit.frame).min();
-        candidate.indebted = debt.is_some_and(|debt| next.is_none_or(|next| debt <= next));
-        let Some(frame) = (if candidate.indebted { debt } else { next }) else { return false };
+        let queued = self.history.pending(candidate.track).map(|run| run.unit.frame).min();
+        candidate.has_pending = queued.is_some_and(|queued| next.is_none_or(|next| queued <= next));
+        let Some(frame) = (if candidate.has_pending { queued } else { next }) else { return false };
         candidate.rank = self.window.slack_of(frame) + candidate.deadline_offset;
         true
     }
@@ -137,14 +137,14 @@ impl<'c> Scheduler<'_, 'c> {
     /// Sends the next run that a candidate needs, and returns its length.
     fn serve(&mut self, candidate: &mut SendCandidate, room: usize) -> usize {
         if let Some(unit) = self.stepping_stone(candidate) {
-            // Whole, whatever the room: it is too late for the rest of it to be owed.
+            // Whole, whatever the room: it is too late for the rest of it to be queued.
             let run = Run { unit: unit.header.id(), offset: 0, len: unit.header.size };
             self.history.mark(run.unit);
             self.burst.push(run, unit);
             return run.len as usize;
         }
-        let run = if candidate.indebted {
-            self.history.take_debt(candidate.track)
+        let run = if candidate.has_pending {
+            self.history.dequeue(candidate.track)
         } else {
             self.advance(candidate)
         };
@@ -157,7 +157,7 @@ impl<'c> Scheduler<'_, 'c> {
             && run.len <= room.saturating_add(LAST_PACKET_BYTES);
         let len = if ends_base { run.len } else { run.len.min(room) };
         if len < run.len {
-            self.history.owe(Run { offset: run.offset + len, len: run.len - len, ..run });
+            self.history.enqueue(Run { offset: run.offset + len, len: run.len - len, ..run });
         }
         self.burst.push(Run { len, ..run }, unit);
         len as usize
@@ -167,7 +167,7 @@ impl<'c> Scheduler<'_, 'c> {
     /// large that the viewer would otherwise have nothing to show meanwhile.
     fn stepping_stone(&self, candidate: &SendCandidate) -> Option<&'c Arc<Unit>> {
         let PlayoutWindow { wanted, first, .. } = self.window;
-        if candidate.track != Track::BASE || candidate.indebted || wanted >= first {
+        if candidate.track != Track::BASE || candidate.has_pending || wanted >= first {
             return None;
         }
         let oldest =

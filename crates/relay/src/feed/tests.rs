@@ -316,20 +316,20 @@ fn a_loss_is_not_written_off_because_the_relay_itself_lacks_a_later_frame() {
         cache.insert(Arc::new(sample::unit(Track::BASE, frame)));
     }
     let lost = |frame| Run { unit: UnitId { track: Track::BASE, frame }, offset: 0, len: 100 };
-    [12, 13].into_iter().for_each(|frame| history.owe(lost(frame)));
-    history.write_off(23, &cache);
-    assert_eq!(history.debts(Track::BASE).count(), 2);
+    [12, 13].into_iter().for_each(|frame| history.enqueue(lost(frame)));
+    history.expire(23, &cache);
+    assert_eq!(history.pending(Track::BASE).count(), 2);
 
     cache.insert(Arc::new(sample::unit(Track::BASE, 22)));
-    history.write_off(23, &cache);
-    assert!(history.debts(Track::BASE).eq(&[lost(12)]));
+    history.expire(23, &cache);
+    assert!(history.pending(Track::BASE).eq(&[lost(12)]));
 }
 
 #[test]
 fn nothing_is_owed_of_a_chain_that_the_viewer_has_shown() {
     let mut history = SendHistory::new(1);
     let lost = |frame| Run { unit: UnitId { track: Track::BASE, frame }, offset: 0, len: 100 };
-    [32, 36, 40].into_iter().for_each(|frame| history.owe(lost(frame)));
+    [32, 36, 40].into_iter().for_each(|frame| history.enqueue(lost(frame)));
     history.credit_shown(38, &sample::cache(NEWEST));
-    assert!(history.debts(Track::BASE).eq(&[lost(40)]));
+    assert!(history.pending(Track::BASE).eq(&[lost(40)]));
 }

@@ -48,7 +48,7 @@ enum Need {
     /// Up to the focus's level, for a tile that will more likely than not be looked at. These rise
     /// together, because the focus looks as sharp as its softest part.
     Focus,
-    /// The same for a tile that may be looked at, and the lowest level for one in the viewport.
+    /// Up to the focus's level for a tile that may be looked at, and the lowest level for one in the viewport.
     Cover,
     /// Anything else.
     Spare,

@@ -30,14 +30,14 @@ panorelay_proto::params! {
         ready_share: f32 = 0.25,
         /// How much of the link may go to one level for the whole focus, wherever the view turns.
         focus_fill: f32 = 0.85,
-        /// The same where the camera measures errors. Tiles then rise above that level by their worth.
+        /// `focus_fill` where the camera measures errors. Tiles then rise above that level by their worth.
         measured_focus_fill: f32 = 0.4,
         /// How much of a link may be filled with higher levels. The rest is left for turns.
         spare_fill: f32 = 0.7,
-        /// The same share of a steady link where the camera measures errors. Tiles out of view then hold the
+        /// `spare_fill` for a steady link where the camera measures errors. Tiles out of view then hold the
         /// room for turns: they are the first to give way.
         measured_fill: f32 = 0.9,
-        /// The same share of a link that has lately fallen.
+        /// `spare_fill` for a link that has lately fallen.
         unsteady_fill: f32 = 0.6,
         /// How much of its share of a short relay a viewer counts on for levels above the lowest.
         /// A share, unlike a link, never has room for the peaks that keyframes make.
@@ -50,7 +50,7 @@ panorelay_proto::params! {
         /// What it is worth that a tile in the viewport does not show the base. A tile that is as likely as
         /// not to be looked at is worth 0.5, and must go first.
         cover_worth: f32 = 0.25,
-        /// The same where the camera measures errors: real footage has a far smaller base.
+        /// `cover_worth` where the camera measures errors: real footage has a far smaller base.
         measured_cover_worth: f32 = 0.45,
         /// What the view a second or two from now counts for, where the camera measures errors.
         later_weight: f32 = 0.7,
@@ -72,7 +72,7 @@ panorelay_proto::params! {
         /// How long a bandwidth must last before it is spent on anything else.
         trust_after: TimeDelta = TimeDelta::ms(1500),
         /// How much later a unit counts as due, for each halving of its worth.
-        patience: TimeDelta = TimeDelta::ms(60),
+        offset_per_halving: TimeDelta = TimeDelta::ms(60),
         /// How long an entry waits for a keyframe instead of sending a chain, for each halving of its worth.
         keyframe_wait: TimeDelta = TimeDelta::ms(100),
         /// How much earlier the base and the sound count as due.

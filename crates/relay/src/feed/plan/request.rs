@@ -47,7 +47,8 @@ pub struct TileRequest {
 impl TileRequest {
     /// A request for every frame. Its `worth` is 1 for a tile that is surely looked at.
     pub fn new(tile: Tile, level: Level, purpose: Purpose, worth: f32) -> Self {
-        let deadline_offset = params().patience * f64::from(-worth.clamp(1e-6, 1.0).log2());
+        let deadline_offset =
+            params().offset_per_halving * f64::from(-worth.clamp(1e-6, 1.0).log2());
         Self {
             tile,
             level,
