@@ -43,7 +43,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | Entry | Decided |
 |---|---|
 | [Who counts, and who copies](recording-two-copies.md) | The camera counts two replicas at one moment; nobody coordinates repair |
-| [Replication against live video](replication-priorities.md) | A third replica of everything, and the camera's help after a loss |
+| *[Replication against live video](replication-priorities.md)* | A third replica of everything, and the camera's help after a loss |
 | [One bucket, one queue](one-bucket-one-queue.md) | A relay's threads share one token bucket with strict priority; saved frames go before new ones |
 | [The archive](archive.md) | Relays are a write-ahead log in front of object storage |
 | [Recording what the uplink carries](recording-fit.md) | The level may change, and the frames after a change carry their chains |

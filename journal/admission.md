@@ -1,6 +1,6 @@
 # Admission, and sharing a short egress
 
-What a viewer reserves has since risen from the base to [the floor](crates-and-params.md#the-floor).
+What a viewer reserves has since risen from the base to [the floor](crates-and-params.md#the-floor), and the shards' pacers now share [one token bucket](one-bucket-one-queue.md).
 
 **Problem.** Refuse newcomers early enough that any relay can die and every base still flows, but never below 60% of
 the egress of all relays but one. Share what is left fairly, across shards that have no memory in common.

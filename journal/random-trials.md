@@ -1,7 +1,8 @@
 # Random trials: from one failure in ten to a few in 10,000
 
 Four rounds of sweeping seeds and mending what they showed. Most remedies were a mechanism of their own, and that is how failover,
-loss recovery and egress grew too large to own. [The promises at their limits](limits-of-the-promises.md) has the trials that still fail.
+loss recovery and egress grew too large to own. **Those mechanisms are superseded** by [a pool of candidates](viewer-failover.md),
+[one urgency](one-urgency.md) and [one bucket](one-bucket-one-queue.md); the method stands. [The promises at their limits](limits-of-the-promises.md) has the trials that still fail.
 
 ## The first thousand seeds
 

@@ -1,5 +1,7 @@
 # Sharp again within a second
 
+**Partly superseded:** [a change of ingest](change-of-ingest.md) is now noticed sooner, and the missed frames are replayed.
+
 ## The first attempt
 
 The report counts any blur that begins in the second after a fault, whatever its cause. So each scenario was also run with
