@@ -44,7 +44,19 @@ Those have a penalty of their own, of 1 to 5 s, and the dialer gave attempts up 
 All 30 on the right came back on WebTransport. Cuts of 2 to 4.5 s, which the old connections survive, are alike in both: 52 to 546 ms
 before and 52 to 310 after, in 30 runs each, the slow ones all near 3 s.
 
-Those runs were made before the native viewer's scouts were ported; `docs/guide/browser.md` has the ones after, which are alike.
+Those runs were made before the native viewer's scouts were ported. The ones after are alike: three for each cell, on a busy 32-core
+AMD EPYC. With a `+` the viewer's relay is killed during the cut, and with two its standby too.
+
+| Cut, s | Longest gap once the link is back, ms | Longest gap at the kill after that, ms |
+|---|---|---|
+| 1 | 105, 134, 138 | 67, 84, 118 |
+| 3 | 53, 61, 539 | 71, 133, 172 |
+| 3+ | 77, 85, 897 | 66, 103, 246 |
+| 3++ | 390, 762, 793 | 83, 165, 182 |
+| 10 | 345, 461, 714 | 58, 116, 128 |
+| 20+ | 361, 418, 552 | 52, 73, 74 |
+| 40+ | 573, 805, 916 | 52, 55, 63 |
+| 105 | 591, 809, 1,177 | 52, 54, 64 |
 
 **The price** is the request's two round trips, three with TLS, and WebTransport's one more than a plain WebSocket's. From far away that
 is half a second, every time, in exchange for keeping datagrams and losing the waits of many seconds. Long outages still have a tail.

@@ -22,19 +22,47 @@ would be driven to the base. Pixels over busy time say where to go in one step, 
 
 - *Cut after a second above 95%.* On one shared core, a phone's window then stayed at the top level, which fitted a resting view. With drags it fell to 22
   frames/s when forced there, and gaps reached 300 ms: a turn about doubles the work for half a second.
-- *Cut when the smoothed load passes 85%, to 70%.* Turn after turn now counts, and one turn does not. **Chosen.**
+- *Cut when the smoothed load passes 70%, to half of the last sample's throughput, and report a limit before that.* One bad half second cut a
+  limit of 218 Mpx/s to 45, and the early limit kept a phone from the top level that it could decode.
+- *Cut when the smoothed load passes 80%, by the smoothed throughput.* Levels that were smooth had loads up to 0.7 on average, and those that were
+  not had over 1. A rise that fails is not tried again for 10 s. **Chosen.**
 
-The thresholds come from that reasoning, and not from a search: the machine was too busy for one. `make measure-devices` is the experiment. One run of it
-on a core of a 32-core AMD EPYC that other work shared, with 9 drags by itself and 3 for each forced level:
+## Turns on a slow device
 
-| Window | Level | Frames/s | Longest gap, ms | Drags at that level in 150 ms |
-|---|---|---|---|---|
-| Phone | By itself: a third middle, the rest low | 27.3 | 146 | 7 of 9 |
-| | Forced low / middle and top mixed / top | 30.0 / 26.7 / 22.5 | 86 / 170 / 216 | 3, 2 and 0 of 3 |
-| Laptop | By itself: a third middle, the rest low | 28.2 | 183 | 7 of 9 |
-| | Forced low / mostly middle | 30.2 / 26.9 | 86 / 172 | 2 of 2, 1 of 3 |
+All runs are `make measure-devices`' drags at 8K, on cores of a 32-core AMD EPYC with a load average of 35 to 235, so they scatter.
 
-On half of such a core even the low level, forced, gave 12 frames/s, so that run says nothing.
+**What the time went to.** A log of every chain showed that a drag began up to seven at once, four of them for tiles that it never
+reached: the view was extrapolated 100 ms, at 400 degrees a second. Tiles out of view went on being decoded too, and all shared the core
+equally, so a chain of six frames took 294 ms. A quarter of a core goes to the page and the network at any level.
+
+| The player, with the level forced | Drags at the top level in 150 ms: phone, one core | At the low level: laptop, half a core |
+|---|---|---|
+| Before | 12 of 24 | 21 of 24 |
+| At most 20 degrees ahead, the focus first, and nothing out of view during a chain | 20 and 16 of 24 | 26 of 26, 24 of 27 |
+| And the next chain begins as one ends, not with the next picture | 21 of 24 | |
+| And low tiles take turns too. **Chosen** | | 23 of 25, beside 21 of 25 without |
+| A picture waits 50 ms for a new tile, not 17; and then also one picture at a time | 17 and 14 of 24 | |
+
+I took a spare decoder that is still on a tile's track for cheap. It may be a whole chain behind: counting it as one took the median from
+100, 136 and 165 ms to 0, 26 and 51.
+
+**What the relay does with the limit.**
+
+| Option | One core, phone | Half a core, phone and laptop |
+|---|---|---|
+| A pixel budget in the knapsack; tiles enter at the low level and rise one every 250 ms (96fbd78) | The top level in 2 of 14 drags, median 1.7 s | Laptop 10 of 15 |
+| The budget alone | 5 of 24 | 18 of 24, 19 of 32 |
+| **One highest level for every tile** | 20 of 20; in other runs it falls to the middle | 19 of 20, 19 of 19 |
+
+The first row had the old player, and the second lacks the last two changes to it. A budget is spent anew as the view moves, so levels
+changed in every turn, and tiles out of view cost it nothing, so they came at the top level. The price of one level is that a device
+which could decode the top level for its focus alone does not get it.
+
+**A fast link was never trusted.** Its estimate swings between 200 and 600 Mbit/s, each dip counted as a fall, and after a fall no tile rises
+to the top level for 1.5 s. A bandwidth above the whole sphere's is now no fall. What remains: a busy core delays the network's thread, the relay takes
+that for a queue, and the estimate dips to 1 to 40 Mbit/s for a moment. That causes most of the flicker on one core.
+
+## Other devices
 
 **Detail** is the window's pixels over its field of view. In the test a window of 320x180 takes an eighth of what 1440x900 does. Without a GPU the
 canvas has fewer pixels than the window; that is ignored, since a higher level also has less noise.

@@ -20,10 +20,22 @@ None of the losing options was built, so this entry has no measured comparison.
 
 **What was checked.** `crates/relay/tests/cluster/room.rs` kills each of three relays under two speakers: nobody's voice is gone for
 400 ms, and no list ever lacks or repeats a name. `web/test/browser/room.test.ts` hears a tone from one Chromium window in another
-across two deaths. Mouth to ear has not been measured. It is 20 ms of packet and 60 ms of buffer, plus propagation and the
-browser's own capture and output.
+across two deaths. `make measure-voice`, on a busy 32-core AMD EPYC, gave 190 ms from mouth to ear (most 205), and 195 with 5% loss on every hop, which
+left no silence in 20 s. A relay's death cost the speaker 30 ms and the listener nothing. The guide's page took 155 kbit/s up and 174 down while it talked and
+heard three, and 222 down when it heard four. Of those 190 ms, 20 are the packet and 60 the buffer; 50 was no quicker and concealed less.
+
+In `sim`, 97.9, 98.3 and 99.2% of `look-here`'s storm turns were sharp in time on seeds 81 to 83, where the aim is 99%. Most late turns in that
+scenario are on links that have just fallen. `tour-voices`, cut to 2,500 viewers, broke no promise, and no voice was gone for over 320 ms.
 
 **A trap, seen before it was built.** That a home could skip forwarding what came from the other home. It then drops the edge's own copy as a duplicate,
 and sends nothing down: one home's death would cut voices until the other noticed.
 
-**Left.** Voices are not recorded. Their egress is not reserved at admission: four voices are 240 kbit/s for each viewer.
+**Recording voices.** Homes pass them to the camera, which appends them to its next unit of sound. They are then saved, replicated and archived
+with that frame, and the recorder needs no second kind of track. The price is that nothing is recorded while the camera is cut off.
+
+**A snapshot** takes its chains from the edge's cache at once. An edge that has just taken over has only the base, and such pictures were saved as if they were
+sharp. One without tiles is now asked for again.
+
+**Keeping someone out.** A shared link names nobody, so a removal cannot follow its bearer into another window. Hence the lock, and a link that can be replaced.
+
+**Left.** Voices' egress is not reserved at admission: four are 240 kbit/s for each viewer.
