@@ -162,7 +162,9 @@ impl Accounts {
     /// Lowers the level cap at once if it must, and raises it once that has long been possible.
     fn move_max_level(&mut self, now: Time, usable: Rate) {
         let with_slack = self.highest_max_level(usable * params().raise_share);
-        if with_slack <= self.max_level {
+        // Cameras pause their tiles for a late rescue, so any cap seems to fit. But raising it would
+        // send the paused tracks' chains ahead of the rescue.
+        if with_slack <= self.max_level || self.need.pressing > usable {
             self.max_level = self.max_level.min(self.highest_max_level(usable));
             self.held_at = now;
         } else if now - self.held_at > params().raise_after {
@@ -253,6 +255,21 @@ mod tests {
         };
         assert_eq!(settle(Rate::mbps(90.0)), (MaxLevel::Recording, 159.0));
         assert_eq!(settle(Rate::mbps(120.0)), (MaxLevel::Base, 159.0));
+    }
+
+    #[test]
+    fn the_recorded_tracks_stay_stopped_until_a_late_rescue_is_over() {
+        let (limit, later) = (Rate::mbps(100.0), Time(0) + params().raise_after * 2.0);
+        let mut accounts = accounts(vec![usage(1, 15.0, 1.0)]);
+        accounts.shards[0].trunks = [1.0, 61.0, 70.0, 93.0, 93.0].map(Rate::mbps);
+        accounts.need = Need { urgent: limit, pressing: limit, ..Need::default() };
+        assert_eq!(accounts.settle(Time(0), limit).max_level, MaxLevel::Base);
+        // The camera has paused its tiles.
+        accounts.shards[0].trunks.fill(Rate::mbps(1.0));
+        assert_eq!(accounts.settle(later, limit).max_level, MaxLevel::Base);
+        accounts.need = Need::default();
+        let summary = accounts.settle(later + params().raise_after * 2.0, limit);
+        assert_eq!(summary.max_level, MaxLevel::Top);
     }
 
     #[test]
