@@ -93,7 +93,8 @@ pub struct Args {
     /// Serve the page from this folder, in place of the built-in one
     #[arg(long, value_name = "DIR")]
     web: Option<PathBuf>,
-    /// How long to wait for cameras and viewers to leave after SIGTERM
+    /// How long to wait after SIGTERM for cameras and viewers to leave, and then again for
+    /// recordings to be replicated
     #[arg(long, value_name = "SECONDS", default_value = "20", value_parser = options::seconds)]
     drain_s: TimeDelta,
     /// What is kept for every viewer before newcomers are refused, with any one relay lost: low (the
@@ -228,7 +229,12 @@ pub fn run(args: Args) -> Outcome {
         ensure!(!relay.has_failed(), "a shard has failed");
         thread::sleep(ASK_EVERY);
     }
-    let is_drained = drain(&relay, args.drain_s);
+    tracing::info!("draining; a second signal ends the relay at once");
+    relay.control().drain();
+    let is_drained = wait_until(|| relay.is_drained(), args.drain_s);
+    if !wait_until(|| relay.is_replicated(), args.drain_s) {
+        tracing::warn!("stopping while recorded frames are short of replicas");
+    }
     leave();
     drop(relay);
     if is_drained {
@@ -239,12 +245,10 @@ pub fn run(args: Args) -> Outcome {
     Ok(ExitCode::SUCCESS)
 }
 
-/// Sends cameras and viewers to other relays. Returns whether all left within `timeout`.
-fn drain(relay: &Relay, timeout: TimeDelta) -> bool {
-    tracing::info!("draining; a second signal ends the relay at once");
-    relay.control().drain();
+/// Returns whether `is_done` came true within `timeout`.
+fn wait_until(is_done: impl Fn() -> bool, timeout: TimeDelta) -> bool {
     let deadline = clock::now() + timeout;
-    while !relay.is_drained() {
+    while !is_done() {
         if clock::now() > deadline {
             return false;
         }

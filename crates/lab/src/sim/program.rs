@@ -100,7 +100,7 @@ impl Program {
     pub fn is_drained(&self) -> bool {
         match &self.role {
             Role::Shard(shard) => shard.is_drained(),
-            Role::Recorder(_) => true,
+            Role::Recorder(it) => it.recorder.is_drained(),
         }
     }
 

@@ -164,7 +164,12 @@ impl Relay {
         self.threads.iter().any(Running::has_failed) || self.recorder.has_failed()
     }
 
-    /// Whether nobody depends on it any longer.
+    /// Whether the recorded frames that it holds have all the replicas that they can get.
+    pub fn is_replicated(&self) -> bool {
+        self.recorder.ask(|_, recorder, _| recorder.is_drained()).unwrap_or(true)
+    }
+
+    /// Whether no camera or viewer depends on it any longer.
     pub fn is_drained(&self) -> bool {
         self.threads.iter().all(|shard| shard.ask(|_, shard, _| shard.is_drained()).unwrap_or(true))
     }

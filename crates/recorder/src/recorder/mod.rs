@@ -135,6 +135,12 @@ impl Recorder {
         self.claim.need
     }
 
+    /// Whether every frame that it holds has all the replicas that it can get. Peers count a
+    /// draining relay's replicas until it exits, so it should not exit before.
+    pub fn is_drained(&self) -> bool {
+        !self.store.takes.values().any(|take| take.is_needed)
+    }
+
     /// Sets the most that replication and reads may send on average.
     pub fn set_egress(&mut self, rate: Rate) {
         self.outbox.set_rate(rate);

@@ -56,6 +56,7 @@ impl Planner<'_> {
         }
         let Some(ReplicaCounts { single, shared }) = self.replica_counts(take) else { return };
         let at_risk = take.on_replica_counts(self.now, single);
+        take.is_needed = self.target(&at_risk, None).is_some();
         let before = queue.jobs.len();
         let began_at = *take.rescue.began_at.get_or_insert(self.now);
         let rescue = self.job(take, Class::Rescue, at_risk, None);
@@ -64,6 +65,7 @@ impl Planner<'_> {
         if self.redundancy == Redundancy::Three {
             for (other, frames) in shared {
                 *queue.shared_bytes.entry(other).or_default() += frames.len() * take.frame_bytes;
+                take.is_needed |= self.target(&frames, Some(other)).is_some();
                 queue.jobs.extend(self.third_replica_job(take, other, frames));
             }
         }
@@ -155,12 +157,15 @@ impl Planner<'_> {
         frames: FrameSet,
         has: Option<RelayId>,
     ) -> Option<ReplicationJob> {
+        let to = self.target(&frames, has)?;
+        status_at(take, to, self.peers)?;
+        Some(ReplicationJob::new(take, class, to, frames))
+    }
+
+    fn target(&self, frames: &FrameSet, has: Option<RelayId>) -> Option<RelayId> {
         if frames.is_empty() {
             return None;
         }
-        let &to =
-            self.relays.iter().find(|&&it| Some(it) != has && self.peers.accepts_replicas(it))?;
-        status_at(take, to, self.peers)?;
-        Some(ReplicationJob::new(take, class, to, frames))
+        self.relays.iter().copied().find(|&it| Some(it) != has && self.peers.accepts_replicas(it))
     }
 }

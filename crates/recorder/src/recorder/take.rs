@@ -89,6 +89,9 @@ pub(super) struct TakeState {
     pub rescue: Rescue,
     /// Whether it has frames that are short of copies, and a peer to send them to.
     pub is_replicating: bool,
+    /// Whether it holds frames that are short of replicas, and some peer could take them. Unlike
+    /// `is_replicating`, this stays set while a peer has yet to answer.
+    pub is_needed: bool,
     /// The turn at which a frame of it was last ordered.
     pub served_turn: usize,
 }
@@ -116,6 +119,7 @@ impl TakeState {
             lacking_copy: 0,
             rescue: Rescue::default(),
             is_replicating: false,
+            is_needed: false,
             served_turn: 0,
         }
     }

@@ -1,7 +1,7 @@
 //! One holder is lost after another, with too little time or egress between them.
 
 use panorelay_proto::recording::FrameSet;
-use panorelay_proto::units::Rate;
+use panorelay_proto::units::{Rate, TimeDelta};
 
 use crate::site::{FPS, Site};
 
@@ -267,4 +267,30 @@ fn saved_frames_that_only_the_camera_has_go_before_new_ones_that_cannot_be_saved
     site.run(5.0);
     assert_eq!(saved.without(&site.on_disk(1)), FrameSet::default());
     assert!(!site.is_rescue_late());
+}
+
+/// A variation of trial 5000010209: a draining relay has one of the two replicas that a wipe left.
+#[test]
+fn a_relay_is_not_drained_until_its_frames_would_outlive_the_next_failure() {
+    // The ingest leaves the newest frames for the other holder to copy, and must wait for those too.
+    let is_drained = |site: &Site| site.relays[0].recorder.as_ref().unwrap().is_drained();
+    let mut site = Site::new(3);
+    site.run(30.0);
+    site.finish();
+    assert!(is_drained(&site));
+    site.wipe(1);
+    site.run(3.0);
+    assert!(is_drained(&site), "it waits with no relay to copy to");
+    site.start(1);
+    site.grant(THIN);
+    site.run(3.0);
+    assert!(!is_drained(&site));
+    let deadline = site.now + TimeDelta::secs(30.0);
+    while !is_drained(&site) {
+        assert!(site.now < deadline, "it never drains");
+        site.run(0.01);
+    }
+    site.kill(0);
+    site.wipe(2);
+    assert_eq!(site.on_disk(1), site.saved());
 }
