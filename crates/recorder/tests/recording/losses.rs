@@ -294,3 +294,34 @@ fn a_relay_is_not_drained_until_its_frames_would_outlive_the_next_failure() {
     site.wipe(2);
     assert_eq!(site.on_disk(1), site.saved());
 }
+
+/// The situation of trial 5088000085: frames are saved after a gap, and their chains begin in
+/// frames that are not.
+#[test]
+fn the_camera_rescues_the_unsaved_frames_that_saved_ones_need() {
+    let mut site = Site::new(2);
+    site.run(2.0);
+    site.grant(Rate::mbps(0.001));
+    site.trunk = false;
+    site.run(30.0);
+    site.trunk = true;
+    site.run(3.0);
+    let after_gap = site.saved().runs().last().unwrap().start;
+    assert!(after_gap as usize > 30 * FPS, "there is no gap: {:?}", site.saved());
+
+    site.wipe(1);
+    site.start(1);
+    site.kill(0);
+    site.set_homes(&[1]);
+    site.uplink = false;
+    site.run(3.0);
+    site.uplink = true;
+    let deadline = site.now + TimeDelta::secs(10.0);
+    while !site.saved().without(&site.on_disk(1)).is_empty() || site.is_rescue_late() {
+        assert!(site.now < deadline, "the rescue never ends");
+        site.run(0.01);
+    }
+    site.run(0.1);
+    let held = site.on_disk(1);
+    assert!(held.contains(after_gap - 1), "frame {after_gap} lacks its parent: {held:?}");
+}

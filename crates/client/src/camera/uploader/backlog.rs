@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use panorelay_proto::recording::{FrameSet, ReplicaStatus};
+use panorelay_proto::recording::{FrameSet, ReplicaStatus, Wanted};
 use panorelay_proto::unit::{Frame, Unit};
 use panorelay_proto::units::{Time, TimeDelta};
 
@@ -25,8 +25,7 @@ impl Uploader {
         let Some(status) = self.replicas.get(home).and_then(Replica::accepting) else {
             return Vec::new();
         };
-        let wanted = [&status.wanted.lost, &status.wanted.single];
-        let [lost, single] = wanted.map(|frames| self.spool.among(frames));
+        let Wanted { lost, single } = self.wanted(status);
         let other = self.replicas.get(home ^ 1).and_then(|other| other.status.as_ref());
         let (overdue, elsewhere) = (self.overdue(status), other.map(ReplicaStatus::has));
         let copied = overdue.common(&elsewhere.unwrap_or_default());
@@ -64,9 +63,9 @@ impl Uploader {
     pub fn rescue_bytes(&self) -> usize {
         let mut wanted = FrameSet::default();
         for status in self.replicas.iter().filter_map(Replica::accepting) {
-            wanted.add(&status.wanted.all());
+            wanted.add(&self.wanted(status).all());
         }
-        self.spool.among(&wanted).len() * self.manifest.frame_bytes()
+        wanted.len() * self.manifest.frame_bytes()
     }
 
     /// Whether a rescue needs the whole uplink, so that new frames must wait here. A home says so.
@@ -74,11 +73,26 @@ impl Uploader {
     /// no other relay has.
     pub fn is_rescue_late(&self) -> bool {
         let has_lost_frames = |status: &ReplicaStatus| {
-            self.replicas.len() == 1 && !self.spool.among(&status.wanted.lost).is_empty()
+            self.replicas.len() == 1 && !self.wanted(status).lost.is_empty()
         };
         let mut statuses = self.replicas.iter().filter_map(Replica::accepting);
         let is_late = statuses.any(|status| status.late || has_lost_frames(status));
         is_late && self.rescue_bytes() > 0
+    }
+
+    /// What it keeps of the saved frames that a home wants, and the unsaved frames in the chains of
+    /// saved ones that the home lacks. A home cannot ask for those, since it knows no chains.
+    fn wanted(&self, status: &ReplicaStatus) -> Wanted {
+        let [mut lost, mut single] =
+            [&status.wanted.lost, &status.wanted.single].map(|frames| self.spool.among(frames));
+        let mut ancestors = self.spool.unsaved_ancestors().without(&status.has());
+        for held in self.replicas.iter().filter_map(|it| it.status.as_ref().map(ReplicaStatus::has))
+        {
+            single.add(&ancestors.common(&held));
+            ancestors = ancestors.without(&held);
+        }
+        lost.add(&ancestors);
+        Wanted { lost, single }
     }
 
     /// The frames that saving needs and a home lacks, unless they must wait.

@@ -48,13 +48,15 @@ pub(super) struct Spool {
     /// Every whole frame so far, and those of them that are neither saved nor given up.
     captured: FrameSet,
     unsaved: FrameSet,
+    /// Frames that were unsaved when a frame whose chains they hold was saved.
+    ancestors: FrameSet,
 }
 
 impl Spool {
     pub fn new(take: &Take, mode: RecordMode) -> Self {
-        let (undecided, kept, captured, unsaved) = Default::default();
+        let (undecided, kept, captured, unsaved, ancestors) = Default::default();
         let intake = Intake::new(take, Levels::new(mode));
-        Self { intake, undecided, kept, bytes: 0, floor: 0, captured, unsaved }
+        Self { intake, undecided, kept, bytes: 0, floor: 0, captured, unsaved, ancestors }
     }
 
     /// The levels of the frames that it keeps.
@@ -97,6 +99,12 @@ impl Spool {
     /// The subset of `frames` that the spool holds.
     pub fn among(&self, frames: &FrameSet) -> FrameSet {
         frames.common(&self.captured).since(self.oldest_from(0))
+    }
+
+    /// The unsaved frames without which saved ones cannot be decoded. They follow a gap in saving,
+    /// into which their own chains lead.
+    pub fn unsaved_ancestors(&self) -> FrameSet {
+        self.ancestors.common(&self.unsaved)
     }
 
     pub fn oldest_unsaved(&self) -> Option<Frame> {
@@ -156,8 +164,12 @@ impl Spool {
         let has_chains = |&frame: &Frame| {
             lacking.next_from(self.kept[&frame].needs_from).is_none_or(|lacks| lacks > frame)
         };
-        let saved = self.unsaved.common(synced_twice).iter().filter(has_chains).collect();
+        let saved: FrameSet = self.unsaved.common(synced_twice).iter().filter(has_chains).collect();
         self.unsaved = self.unsaved.without(&saved);
+        for frame in saved.iter() {
+            self.ancestors.add(&(self.kept[&frame].needs_from..frame).into());
+        }
+        self.ancestors = self.unsaved_ancestors();
         // Frames to come need no more than the newest does.
         let waiting = self.kept.range(self.oldest_unsaved().unwrap_or(self.end().max(1) - 1)..);
         self.floor = waiting.map(|(_, kept)| kept.needs_from).min().unwrap_or(0).max(self.floor);
