@@ -194,6 +194,6 @@ but gaps of about 600 ms remain. With 40 such pairs on 3.4 to 5 Mbit/s, 100 ms a
 Not tried: spacing the base's packets, so that they do not all follow the neighbour's burst.
 
 **Why two of these were taken back.** Both are in commit 5a8e809, which 69dc026 reverts. Without them the same three seeds have a least share of 0.65, and
-three viewers on a link have 92.6 to 94.2% of turns in time and fail the `sharp` guard on two. With them, trial 9723 froze a viewer, and 5000010209 lost 64 saved frames.
+three viewers on a link have 92.6 to 94.2% of turns in time and fail the `sharp` guard on two. With them, trial 9723 froze a viewer, and 5000010209 lost 64 saved frames ([since mended](one-bucket-one-queue.md#two-more-from-harmless-variations-and-new-seeds)).
 That may be chance. Over six harmless variations (`--set cc.max_burst=22.1ms`, and so on) the second failed once with it and never without, but 9723 failed once with it and *twice without*. That viewer has
 0.75 Mbit/s, a buffer of 60 ms and an RTT of 127 ms, and a late keyframe overflows the buffer. Seed 2029 of `thin.toml` also came and went with the constants. These want mending before the commit returns.

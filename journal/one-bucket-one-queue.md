@@ -69,6 +69,20 @@ Its last holder died 4 s after the only other relay had come back empty, on egre
 sending new ones, which one relay cannot save, and the call ended before the old ones had crossed in what was left of the uplink. Only a relay with a rescue of its own could ask for the whole uplink, and this one
 had nobody to send to. Now a camera with one home gives it by itself, and the frames are back in 14 s.
 
+## Two more, from harmless variations and new seeds
+
+**5000010209 lost 64 and 72 saved frames** in 2 of 60 variations (`--set cc.max_burst=21.5ms`, in steps of 0.02) with 69dc026 reverted, and in none of 60 without. Congestion control only decided
+*when a draining relay exited*. It had one of the two replicas that a wipe had left, so there was no rescue, only the slower making of third replicas. Its clients were gone 19 s after the drain began, and it exited in
+the middle of that, 3.7 s before the other holder was wiped. A drain had never asked the recorder. Now it waits until its frames have all the replicas that they can get.
+Not counting a draining relay's replicas would start the rescue sooner, but a static member list does not say who is draining. That is not built.
+
+Tracing the variations that passed showed that 23 of 60 ended their rescue under 1.5 s before that wipe, the closest by 0.4 s. The camera pauses its tiles for a late rescue, so the relay's level cap seemed to fit and rose,
+and the paused tracks' chains took half the egress for over a second. Now the cap stays down, none of the 60 loses a frame, and the closest has 1.3 s. Much more is not to be had: 390 Mbit must cross,
+and from the wiped relay's return the egress and the camera could carry about 470.
+
+**5088000085 lost 2 saved frames,** in 8 of 20 variations. They were saved after a gap, so their chains began in frames that two relays held and that were not saved. Both holders were wiped in turn. The camera sent the
+saved frames again, but a home cannot ask for chains that it does not know. Now the camera adds them by itself, and none of the 20 loses a frame.
+
 ## Where saving is still late
 
 **`audit-returns.toml` saves 74% of its frames within 1 s,** where the guard asks for 99%. Its relays fail 1 to 4 s after another has come back empty. The last failure leaves
@@ -79,7 +93,6 @@ had nobody to send to. Now a camera with one home gives it by itself, and the fr
 | **A rescue that would be late** | 77% | Passes |
 | New frames (`--set recorder.rescue_deadline=60000ms`, and both `saving_turn`s at 1) | 100% | Loses 229 saved frames |
 
-Even as it is, that trial has little slack: a change of congestion control once made it lose 64 frames.
 A frame that waits is safe in the camera, and nobody has been told that it is saved. So the guard stays missed.
 
 **`audit-fit.toml` was at 96%.** We suspected the delay in telling recorders a frame's level, but a third of it gave 96.8%. The cause was a partial level that filled the uplink: its watched
