@@ -28,7 +28,7 @@ if (story === "check" || story === "doctor") {
 /** The promises ask for 10 s between failures. */
 const APART_MS = 11_000;
 const DOWN_MS = 3000;
-const SLOTS = 7;
+const SLOTS = FAULTS.length;
 /** A pushed picture has 18 bands, each one bit of the camera's frame number. The lowest six are in view. */
 const BANDS = 18;
 const LOAD = `name = "load"
@@ -159,6 +159,7 @@ async function failingIngests(): Promise<Story> {
       replace("drain the ingest", "SIGTERM", "frames"),
       (pages) => failRelay("wipe", pages),
       (pages) => failRelay("isolate", pages),
+      (pages) => failRelay("apart", pages),
     ],
     async end() {
       ingest.child.kill("SIGTERM");

@@ -10,8 +10,17 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 
 const BINARY = String(process.env.PANORELAY);
-/** A `deaf` relay can only send, and a `dumb` one only receive. */
-export const FAULTS = ["kill", "pause", "isolate", "deaf", "dumb", "wipe", "drain"] as const;
+/** A `deaf` relay can only send, and a `dumb` one only receive. Only clients reach one that is `apart`. */
+export const FAULTS = [
+  "kill",
+  "pause",
+  "isolate",
+  "deaf",
+  "dumb",
+  "apart",
+  "wipe",
+  "drain",
+] as const;
 export type FaultKind = (typeof FAULTS)[number];
 
 const nft = (rules: string) => execFileSync("nft", [rules]);
@@ -108,6 +117,10 @@ export class Servers {
     this.down.add(id);
     if (kind === "deaf" || kind === "dumb") {
       cut(this.ports(id), [kind === "deaf" ? "dport" : "sport"]);
+    } else if (kind === "apart") {
+      const [own, all] = [this.ports(id), this.ids.flatMap((it) => this.ports(it))];
+      nft(`add rule ip lab in udp sport { ${own} } udp dport { ${all} } drop`);
+      nft(`add rule ip lab in udp dport { ${own} } udp sport { ${all} } drop`);
     } else if (kind === "pause") relay.kill("SIGSTOP");
     else if (kind === "drain") relay.kill("SIGTERM");
     else cut(this.ports(id));
