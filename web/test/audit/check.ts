@@ -5,8 +5,9 @@ export const HOP_MS = 60;
 const LONGEST_GAP_MS = 500;
 /** A pointer shows for this long. */
 const POINTER_MS = 3000;
-/** The guide says "about a second" from a camera's return to its picture. */
-const RETURN_MS = 2000;
+/** From a camera's return to its picture. The guide says about 1 s, or 2.5 by SRT: this is 1 s more. */
+const returnMs = ({ bySrt }: Fault) => (bySrt ? 3500 : 2000);
+const pictureDue = (fault: Fault) => (fault.cameraBack ?? 0) + returnMs(fault);
 
 export interface Screen {
   at: number;
@@ -36,6 +37,7 @@ export interface Fault {
   what: string;
   /** For a fault of the camera or its ingest: when the camera had connected again. */
   cameraBack?: number;
+  bySrt?: boolean;
   /** Whether the same take must go on, or no frame of the old one may be lost. */
   keeps?: "take" | "frames";
 }
@@ -80,7 +82,7 @@ const voiceGaps = (history: History, seen: Seen) =>
     .map(([from, until]): Gap => [from + HOP_MS, until]);
 
 const isWithoutCamera = ({ faults }: History, [from, until]: Gap) =>
-  faults.some((it) => from > it.at - LONGEST_GAP_MS && until < (it.cameraBack ?? 0) + RETURN_MS);
+  faults.some((it) => from > it.at - LONGEST_GAP_MS && until < pictureDue(it));
 
 const longer = (limitMs: number, gaps: Gap[]) =>
   gaps.filter(([from, until]) => until - from > limitMs);
@@ -119,18 +121,18 @@ const OF_A_WINDOW: Record<string, (history: History, seen: Seen) => (number | Ga
       .map(([at]) => at),
   untold: ({ faults }, { statuses }) =>
     faults
-      .filter(({ at, cameraBack = 0 }) => {
-        const meanwhile = statuses.filter(([when]) => when > at && when < cameraBack + RETURN_MS);
-        return cameraBack && !meanwhile.some(([, status]) => status === "reconnecting");
+      .filter((it) => {
+        const meanwhile = statuses.filter(([when]) => when > it.at && when < pictureDue(it));
+        return it.cameraBack && !meanwhile.some(([, status]) => status === "reconnecting");
       })
       .map((it) => it.at),
   new_take: ({ faults }, { screens }) =>
     faults
-      .filter(({ at, keeps, cameraBack = 0 }) => {
-        const [before, after] = [at, cameraBack + RETURN_MS].map((when) =>
+      .filter((fault) => {
+        const [before, after] = [fault.at, pictureDue(fault)].map((when) =>
           screens.findLast((it) => it.at < when),
         );
-        return keeps === "take" && before?.take !== after?.take;
+        return fault.keeps === "take" && before?.take !== after?.take;
       })
       .map((it) => it.at),
   drain_lost: ({ faults, fetched }, { screens }) => {

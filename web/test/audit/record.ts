@@ -4,7 +4,7 @@
  *     make audit-browsers STORY=relays|ingests SEED=N   leaves out/audit-STORY/history.json, and the logs
  *     npm --prefix web run audit -- check|doctor FILE   checks a history again, or shows that each check can fail
  *
- * journal/outside-check.md has the results.
+ * `ONLY=apart` makes every fault of STORY=relays one kind. journal/outside-check.md has the results.
  */
 
 import { createHash } from "node:crypto";
@@ -79,7 +79,9 @@ async function failingRelays(): Promise<Story> {
   const camera = servers.spawn("camera", `publish --call hall --record ${picture}`);
   return {
     probe: startProbe,
-    steps: FAULTS.map((kind) => (pages) => failRelay(kind, pages)),
+    steps: FAULTS.map(
+      (kind) => (pages) => failRelay((process.env.ONLY as FaultKind) ?? kind, pages),
+    ),
     async end() {
       camera.kill("SIGINT");
       await once(camera, "exit");
@@ -129,7 +131,13 @@ async function failingIngests(): Promise<Story> {
     const [before, known] = [camera.by, connections()];
     camera = push();
     while (connections() === known) await sleep(10);
-    faults.push({ at, what: `${what} (${before}, ${camera.by})`, keeps, cameraBack: Date.now() });
+    faults.push({
+      at,
+      what: `${what} (${before}, ${camera.by})`,
+      keeps,
+      cameraBack: Date.now(),
+      bySrt: camera.by === "mpegts",
+    });
   };
   const replace = (what: string, signal: NodeJS.Signals, keeps?: "frames") => async () => {
     const [old, oldCamera] = [ingest, camera];
@@ -204,7 +212,9 @@ async function readExport(): Promise<History["exported"]> {
   return { voices, ms: sound.length / 48, powers, stamps };
 }
 
-const browser = await launch(undefined, ["--autoplay-policy=no-user-gesture-required"]);
+// Two browsers, since windows that draw in software hold up all others that share their GPU process.
+const start = () => launch(undefined, ["--autoplay-policy=no-user-gesture-required"]);
+const [browser, readers] = await Promise.all([start(), start()]);
 try {
   await Promise.all(servers.ids.map((id) => servers.startRelay(id)));
   await sleep(2000);
@@ -224,7 +234,11 @@ try {
     Rex: link("video=off", rexToken),
   };
   const names = Object.keys(links);
-  const pages = await Promise.all(Object.entries(links).map((it) => join(browser, ...it)));
+  const pages = await Promise.all(
+    Object.entries(links).map(([name, link]) =>
+      join(READERS.includes(name) ? readers : browser, name, link),
+    ),
+  );
   const [guide, ann] = pages as [Page, Page];
   await guide.waitForFunction(() => viewer.room.view?.participants.length === 6);
   await guide.evaluate(() => {
@@ -269,7 +283,7 @@ try {
   await knocking;
   const windows = await Promise.all(pages.map((page) => page.evaluate(() => seen)));
   await end();
-  await browser.close();
+  await Promise.all([browser.close(), readers.close()]);
   const [loadExit] = await load;
   await servers.run("recording fetch hall");
   const history: History = {
@@ -281,5 +295,5 @@ try {
   process.exitCode = audit(history) ? 0 : 1;
 } finally {
   servers.stop();
-  await browser.close();
+  await Promise.all([browser.close(), readers.close()]);
 }
