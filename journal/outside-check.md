@@ -9,6 +9,7 @@ scripts/audit.py out/audit --doctor     # spoils the history in 13 ways (15 if i
 scripts/audit_commands.py target/release/panorelay
 scripts/audit_calls.py target/release/panorelay
 scripts/audit_archive.py target/release/panorelay
+make audit-browsers STORY=relays SEED=N    # or STORY=ingests: voices, the room and pixels, in Chromium
 ```
 
 `audit.toml` wipes, pauses, isolates, drains and kills ingests, recorders and edges, six times in 72 s. It has recording,
@@ -498,3 +499,92 @@ The existing scenarios, the trials' seeds and draws, and the limits on violation
 | `nothing_behind_a_resting_head_outshines_the_focus` went with the old playout | That playout hid tiles, and the guard is now stricter. But no test asserted the guard; `uplink.rs` does now |
 | The browser client's stories moved to `browsers.rs` | Three were lost and have been put back; two of them wait 4 and 8 s, for 2 and 5. A long outage must heal in 6 s, not 10 |
 | The real encoder no longer cuts the base's keyframes, but the synthetic source does | **Most freeze tests have smaller keyframes, for their base, than ship:** about 0.4 s' worth, against up to 1 s. Hence `--whole-keyframes` above |
+
+## The eleventh round
+
+**Commit c38eaf7**, after the viewer's failover, the base's loss recovery and the recorder were rewritten. Until now nobody had checked
+voices, the room, a failing ingest or a real browser from outside. `web/test/audit` does, through the embedding API and the commands alone.
+
+| What the guides promise | Check |
+|---|---|
+| In a browser: no gap over 500 ms, no black region, one frame on the screen, never an older one | `freeze`, `black`, `mixed`, `order` |
+| Voice is back within 500 ms; nobody hears themselves or someone muted; pointers go on | `silence`, `overheard`, `pointer` |
+| Nobody is listed twice or lost; a removal and a lock hold on every relay | `list`, `let_in` |
+| Voices are in the recording, without what was said while the camera was away | `recorded_silence`, `recorded_twice` |
+| When a camera or its ingest fails, viewers are told, the call does not end, and the picture returns in about 1 s (2.5 by SRT) | `untold`, `status`, `freeze` |
+| A camera that returns goes on in its take; a drain loses no frame; saved is saved, and exports in order | `new_take`, `drain_lost`, `saved_lost`, `export` |
+
+Five windows use both transports: a guide without video, a speaker 120 ms away, a muted listener, and two whose pixels are read. Each voice is a tone that changes
+pitch every 60 ms, which concealment cannot imitate. A removed viewer and a locked-out one keep trying to join, and `bench` plays three other calls.
+Every 11 s one of four relays is killed, paused, wiped, drained, or cut off: wholly, in one direction, or from the other relays alone. In the second story the
+camera is killed or falls silent, and its ingest is killed, drained, or paused and woken beside its successor. All 18 doctored histories were caught.
+
+### Real processes
+
+On 10 cores each of a 32-core EPYC that was overloaded with other work, at a high priority. New seeds, each run once; none was void.
+Every frame made was saved and read back.
+
+| Run, seed | Admitted, never | Frames saved | Longest pause in saving | Longest gap | Breaches |
+|---|---|---|---|---|---|
+| `audit`, 40518801 | 349, 0 | 3,840 | 0.7 s | 241 ms | **`sacrifice` in one cohort** |
+| `audit-fit`, 40518802 | 80, 0 | 9,900 | 1.3 s | 79 ms | none |
+| `audit-links`, 40518851 | 156, 0 | | | 265 ms | none |
+| The same with `voices` 4 and 2, 62277152 | 156, 0 | | | 233 ms | **a gap of 540 ms in a voice** |
+| `audit-returns`, 40518852 | 753, 408 | 3,600 | **6.4 s** | 145 ms | none |
+| `failover`, 62277101 | 454, 0 | 14,249 | 0.6 s | 140 ms | none |
+| `audit-wipes`, 62277102 | 184, 0 | 35,998 | 2.1 s | 190 ms | none |
+| `audit-still --whole-keyframes`, 62277103 | 40, 0 | | | 233 ms | none |
+| `audit-full-8k`, 62277151 | 593, 606 | 2,340 | 0.9 s | 106 ms | none |
+| `audit-uneven`, 62277153 | 963, 0 | 3,200 | 1.6 s | 240 ms | none |
+
+`audit_commands.py` passed 37 of 37, `audit_archive.py` 10 of 10 and `audit_calls.py` 5 of 5.
+
+**Separate machines,** seed 83907214, at a tenth of the usual bitrates: 4 relays, 199 viewers, shared links, voices, eight recorded calls (three `"fit"`, on swinging uplinks) and an S3 archive.
+One relay was cut off, two lost power (the first while etcd and the archive were cut off too), one could only send, and one was cut off from the other relays alone.
+No violation; all 24,480 frames read back. The longest gap at a fault was 165 ms, and away from one 484. **One gap in a voice was 510 ms.** Then every machine lost power at once
+under three cameras. Their takes read back unbroken: of one that was last told of 302 saved frames, 332.
+
+### Browsers
+
+Chromium draws in software here, and the whole story saturates 8 cores. Most runs were therefore short of CPU. All are listed.
+
+| Runs | Void | Longest gap at a relay's fault | Longest silence | Breaches |
+|---|---|---|---|---|
+| Without the two windows whose pixels are read, and with less load, on 8 cores: four of `relays` (two with `ONLY=pause`), one of `ingests` | 2 of 5 | 235 ms | 262 ms | **`let_in` and `list`, once** |
+| Whole, on 8 cores: seven of `relays` (one without reading pixels), four of `ingests` | 8 of 11 | 347 ms | **6.6 s** | **`silence` in all;** `black` once; `freeze` at a camera's return in three; voices missing or doubled in one MP4 |
+| Whole, on the overloaded machine, where pages stood still for up to 3 s: one of each | | 1.8 s | over 17 s | `freeze`, `silence`, `pointer`, `list`, and voices missing or doubled in the MP4 |
+
+No run had `mixed`, `order`, `overheard`, `status`, `untold`, `new_take`, `drain_lost`, `saved_lost` or `export`.
+
+### What broke
+
+1. **A removed viewer got back in,** for under a second. It joined 0.4 s after the first home was paused, was live and on everyone's list, and was then put out again:
+   once in about 800 tries, a third of them by the removed viewer. The relay had probably not yet heard the room's state. *Open.*
+2. **A page that is short of CPU loses voices for seconds,** with or without a fault, although every packet arrives. A packet's time is fixed before it is decoded. In those silences
+   the decoder's output reached the page's thread a median of 75 to 850 ms after that time, when its fade was mostly over. 25fae65 does the same. *Open.*
+3. **Two gaps in a voice were just over 500 ms** at native viewers. A history keeps only the longest, so we do not know whether they were at a fault. In `sim` three seeds had at most 281 ms. *Open.*
+4. **The order of sacrifice is still missed for `audit`'s phones:** 1.47% of still frames were outshone, and the judge's guard gave 97.7%. *Open.*
+5. **Saving still pauses for over 6 s** in `audit-returns`. *Open.*
+6. **Unexplained.** One of about a dozen sampled points was black in one screen, 200 ms after a fault, with every stamp right; the scene is nearly black at some of them.
+   On the overloaded machine false alarms sent viewers to a relay that was cut off from the others, and the guide's list lacked three people for 0.9 s. Eight such faults on another machine did not repeat it.
+7. *Fixed during the round,* having been found on 25fae65: what was said while a camera was away was mixed over the seconds before it in the MP4; and a viewer
+   120 ms away was told that it was `lost`, and not that the camera was reconnecting, in 11 of 15 drops.
+8. **By SRT the picture returns 2 to 3 s after the camera,** where the guide said about one. The guide was changed, and this check's limit with it, from 2 s to 3.5. The system was not.
+
+Not covered: Firefox, a phone or a GPU under faults; the room of a tour; `panorelay serve`; RTMPS; two failures at once in a browser; and commits after c38eaf7.
+
+### Changes to tests and instruments since 5601e15
+
+The judge's limits, the link model, the existing scenarios, and the trials' seeds and draws are unchanged.
+
+| Change | Verdict |
+|---|---|
+| The viewer's unit tests of doubt, silence and stranding went with their mechanism | As strict now. A lower bound on stranding and two stories were lost, and have been put back. New scripted tests of outages and failovers are stricter |
+| A new test, of a viewer that finds both its relays dead after its own outage, allows 1,460 ms. It had first failed at 500 | Fair: no promise gives 500 ms after a viewer's own outage, or after two failures. But the limit records what the viewer does, and is no target met |
+| The tests of egress budgets and copying became those of one token bucket | As strict. The limit was held only to 5% for a time, and is now held exactly |
+| Parity: "exactly what it cannot restore is retransmitted" | **Looser,** in cost alone. Needless retransmissions passed for a time, and are now bounded at 55% of damaged frames, where the test asked for none. All that is missing must still come |
+| No parity without loss | **Looser,** in cost alone: the first 100 frames may have some |
+| At most 256 copies of the base wait, not 8 | A change of design, and the test follows the constant, as it did. Nothing now limits copies in an overflow to a few; scripted tests of overflows hold the freezes |
+| A new ingest sends every missed frame before the older part of a chain | As strict: the same exact comparison, of a new order that was the purpose of the change |
+| The other tests of loss recovery, of overtaken packets and of a rescue | Replaced by ones as strict, or stricter |
+| A flood of pointers passes under 50, not 300; `serve` has a far viewer; more trials are fixed tests | Stricter |
