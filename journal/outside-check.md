@@ -546,13 +546,13 @@ under three cameras. Their takes read back unbroken: of one that was last told o
 
 ### Browsers
 
-Chromium draws in software here, and the whole story saturates 8 cores. Most runs were therefore short of CPU. All are listed.
+Chromium draws in software here, and the whole story saturates 8 cores. Most runs were therefore short of CPU. All are listed. After the first four, the windows whose pixels are read were given a browser of their own.
 
 | Runs | Void | Longest gap at a relay's fault | Longest silence | Breaches |
 |---|---|---|---|---|
 | Without the two windows whose pixels are read, and with less load, on 8 cores: four of `relays` (two with `ONLY=pause`), one of `ingests` | 2 of 5 | 235 ms | 262 ms | **`let_in` and `list`, once** |
 | Whole, on 8 cores: seven of `relays` (one without reading pixels), four of `ingests` | 8 of 11 | 347 ms | **6.6 s** | **`silence` in all;** `black` once; `freeze` at a camera's return in three; voices missing or doubled in one MP4 |
-| Whole, on the overloaded machine, where pages stood still for up to 3 s: one of each | | 1.8 s | over 17 s | `freeze`, `silence`, `pointer`, `list`, and voices missing or doubled in the MP4 |
+| Whole, on the overloaded machine, where pages stood still for up to 3 s: one of each | | 1.9 s | 31 s | `freeze`, `silence`, `pointer`, `list`, and voices missing or doubled in the MP4 |
 
 No run had `mixed`, `order`, `overheard`, `status`, `untold`, `new_take`, `drain_lost`, `saved_lost` or `export`.
 
