@@ -11,6 +11,9 @@ use crate::params::params;
 const FEEDBACK_WAIT: TimeDelta = TimeDelta::ms(12);
 /// No burst is sent until this share of the burst length is free.
 const MIN_FREE_SHARE: f64 = 0.25;
+/// The longest burst through a policer. Flows that share one get its tokens by turns, and longer
+/// bursts, which feedback prompts, can keep falling just after another flow's.
+const POLICED_LENGTH: TimeDelta = TimeDelta::ms(8);
 /// The halves are compared after this many packets in second halves.
 const SAMPLE_PACKETS: u32 = 40;
 
@@ -41,8 +44,9 @@ impl BurstSizer {
     }
 
     /// How much of our own data may wait at the bottleneck, as time at the sending rate.
-    pub fn length(&self) -> TimeDelta {
-        self.length * ((self.gap + FEEDBACK_WAIT) / params().max_burst).max(1.0)
+    pub fn length(&self, is_policed: bool) -> TimeDelta {
+        let length = self.length * ((self.gap + FEEDBACK_WAIT) / params().max_burst).max(1.0);
+        if is_policed { length.min(self.gap + POLICED_LENGTH) } else { length }
     }
 
     pub fn is_shortest(&self) -> bool {

@@ -11,6 +11,9 @@ use crate::params::params;
 
 /// A dropped tail adds 1 to the evidence for a policer, and a delivered tail takes this off.
 const DELIVERED_TAIL_WEIGHT: f64 = 0.3;
+/// What it takes off while a limit holds. On a shared policer the larger flow loses the smaller part
+/// of its packets, and must still measure again.
+const POLICED_TAIL_WEIGHT: f64 = 0.05;
 /// The evidence that random loss of a few percent does not reach.
 const ENOUGH_EVIDENCE: f64 = 4.0;
 /// The shortest time over which a policer's rate is measured.
@@ -60,7 +63,9 @@ impl PolicerDetector {
         let Some(episode) = &mut self.episode else { return };
         episode.delivered_bytes += usize::from(packet.bytes);
         if packet.is_tail {
-            episode.evidence -= DELIVERED_TAIL_WEIGHT;
+            let is_policed = self.limit.is_some_and(|it| packet.sent - it.measured_at < it.hold);
+            episode.evidence -=
+                if is_policed { POLICED_TAIL_WEIGHT } else { DELIVERED_TAIL_WEIGHT };
             if episode.evidence <= 0.0 {
                 self.episode = None;
             }

@@ -132,3 +132,27 @@ fn a_catalog_that_keeps_changing_does_not_hold_up_the_base_on_a_thin_uplink() {
     assert!(sent > Rate::mbps(2.0), "the uplink was not full: {sent:?}");
     assert!(report.long_gaps == 0 && report.eye.bare < 0.5, "{}", report.summary());
 }
+
+/// As in trials 7061000086 and 7088000845: the viewer that is ahead keeps the policer's bucket empty,
+/// and the other needs a keyframe that takes half a second at its lowest rate.
+#[test]
+fn neither_of_two_viewers_behind_one_policer_starves_the_other() {
+    let (mut long_gaps, mut overflowed) = (0, 0);
+    for seed in 1..=4 {
+        let Outcome { viewers, report, .. } = run(&populate(&format!(
+            "seed = {seed}
+            duration_s = 15
+            [[calls]]
+            viewers = 24
+            join_over_s = 5
+            camera = {{ top_mbps = 60, grid = [4, 3], fps = 15, motion = 'still' }}
+            [[calls.audience]]
+            head = {{ model = 'still' }}
+            link = {{ shared = 2, policed = true, mbps = [7, 9], rtt_ms = 40, loss = 0.002 }}",
+        )));
+        long_gaps += report.long_gaps;
+        overflowed += viewers.iter().filter(|viewer| viewer.overflowed > 0).count();
+    }
+    assert!(overflowed >= 80, "the policers dropped too little: {overflowed}");
+    assert!(long_gaps <= 5, "{long_gaps} long gaps");
+}

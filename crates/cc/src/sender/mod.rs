@@ -292,7 +292,7 @@ impl<T: Clone> Sender<T> {
     }
 
     fn burst_length(&self) -> TimeDelta {
-        let length = self.bursts.length() + self.trains.batch_interval();
+        let length = self.bursts.length(self.is_limited()) + self.trains.batch_interval();
         // Half of a small queue, so that a receiver which reads two bursts at once loses none.
         let max_bytes = self.receive_queue.capacity_bytes().map_or(MAX_BURST_BYTES, |it| it / 2);
         length.min(self.rate().time_for(max_bytes))
