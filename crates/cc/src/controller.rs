@@ -40,6 +40,8 @@ const CALM_INTERVALS: u32 = 5;
 const ACCELERATION: f64 = 0.01;
 /// A drain lasts for this many intervals, so that its effect is seen before it ends.
 const DRAIN_INTERVALS: u32 = 2;
+/// The weight of one interval in the mean share that is used.
+const USED_WEIGHT: f64 = 0.2;
 /// While competing, the queue may grow by this much before the congestion window closes.
 const COMPETE_HEADROOM: TimeDelta = TimeDelta::ms(100);
 
@@ -99,6 +101,8 @@ struct Congestion {
 #[derive(Debug)]
 pub(crate) struct Controller {
     share: f64,
+    /// The mean share of the capacity that our packets took, while there was no congestion.
+    used_share: f64,
     interval: Option<Interval>,
     last_arrival: Time,
     /// The standing queue in the last interval.
@@ -135,6 +139,7 @@ impl Controller {
     pub fn new(rate: Rate) -> Self {
         Self {
             share: 1.0,
+            used_share: 0.0,
             interval: None,
             last_arrival: Time(i64::MIN / 2),
             queue: TimeDelta::ZERO,
@@ -205,6 +210,10 @@ impl Controller {
         let is_over = |it: &mut Interval| packet.sent - it.began >= params().control_interval;
         if let Some(interval) = self.interval.take_if(is_over) {
             self.observe(&interval);
+            if self.congestion.is_none() {
+                let used = interval.served / (packet.sent - interval.began);
+                self.used_share += (used - self.used_share) * USED_WEIGHT;
+            }
             if self.is_rerouted() {
                 *self = Self { calm_intervals: CALM_INTERVALS, ..Self::new(Rate::UNLIMITED) };
                 return true;
@@ -357,7 +366,9 @@ impl Controller {
             let is_lasting = now - congestion.began > params().compete_after + path.rtt * 4.0;
             if is_lasting && self.suspects_loss_based_flow(now) && !self.is_draining() {
                 self.is_competing = true;
-                let share = if congestion.was_calm { congestion.share_before } else { self.share };
+                // It takes back only what it was using. On a link with room, every sender's share is 1.
+                let before = congestion.share_before.min(self.used_share.max(self.share));
+                let share = if congestion.was_calm { before } else { self.share };
                 self.share = share.min(params().compete_share);
                 return;
             }
@@ -402,5 +413,38 @@ impl Controller {
         };
         let multiplicative = self.share * growth * span.as_secs();
         self.share = (self.share + additive + multiplicative).min(params().compete_share);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The share that a sender begins to compete with, having `used` so much of a link with no queue.
+    fn first_competing_share(used: f64) -> f64 {
+        let (capacity, base_delay) = (Rate::mbps(25.0), TimeDelta::ms(20));
+        let path =
+            Path { capacity, base_delay, rtt: base_delay * 2.0, batch_interval: TimeDelta::ZERO };
+        let (mut controller, service) = (Controller::new(capacity), capacity.time_for(1250));
+        let (mut sent, queued_from) = (Time(0), Time(3_000_000));
+        while !controller.is_competing() {
+            assert!(sent < Time(10_000_000), "it never competed");
+            // A queue that did not vary would be taken for a longer route.
+            let queue = TimeDelta::ms(100) + (sent - queued_from) * 0.05;
+            let queue = if sent < queued_from { TimeDelta::ZERO } else { queue };
+            let arrived = sent + base_delay + service + queue;
+            controller.on_delivered(Delivery { sent, arrived, bytes: 1250 }, path);
+            sent += service * used.recip();
+        }
+        controller.share()
+    }
+
+    /// Eight viewers whose link falls may take one another for downloads, and cannot all have half.
+    #[test]
+    fn a_sender_that_begins_to_compete_takes_back_only_what_it_was_using() {
+        let (light, heavy) = (first_competing_share(0.1), first_competing_share(0.7));
+        // It keeps what backing off has left it, if that is more.
+        assert!((0.09..0.25).contains(&light), "{light}");
+        assert_eq!(heavy, params().compete_share);
     }
 }
