@@ -181,7 +181,7 @@ did not keep our own kind from filling a buffer; the first cost us up to half of
 overflowed a buffer of 60 ms (trial 6061000063). Asking four full packets of any rise brought estimates of over three times the link from 0.11% to 0.014% in that trial.
 It is not in use either, so that cause remains.
 
-**Two viewers behind one policer: not solved.** Each takes what it gets through for the policer's rate. So the one that is ahead keeps the bucket empty and loses a
+**Two viewers behind one policer** ([mended later](#freezes-on-shared-links)). Each takes what it gets through for the policer's rate. So the one that is ahead keeps the bucket empty and loses a
 few packets, while the other falls to its minimum rate and loses most. In trial 7061000086 its capacity estimate even fell below the base's rate, for a gap of 1.5 s. That is mended,
 but gaps of about 600 ms remain. With 40 such pairs on 3.4 to 5 Mbit/s, 100 ms away, a run of 12 s has one in every second to sixth seed.
 
@@ -191,9 +191,53 @@ but gaps of about 600 ms remain. With 40 such pairs on 3.4 to 5 Mbit/s, 100 ms a
 | AIMD on the limit at the first dropped tails | Stalls of 260 to 400 ms a minute instead of about 500; a lone flow fails its test, and freezes remain |
 | Let a late base go at twice the minimum rate | No change in stalls |
 
-Not tried: spacing the base's packets, so that they do not all follow the neighbour's burst.
-
 **Why two of these were taken back.** Both are in commit 5a8e809, which 69dc026 reverts. Without them the same three seeds have a least share of 0.65, and
 three viewers on a link have 92.6 to 94.2% of turns in time and fail the `sharp` guard on two. With them, trial 9723 froze a viewer, and 5000010209 lost 64 saved frames ([since mended](one-bucket-one-queue.md#two-more-from-harmless-variations-and-new-seeds)).
-That may be chance. Over six harmless variations (`--set cc.max_burst=22.1ms`, and so on) the second failed once with it and never without, but 9723 failed once with it and *twice without*. That viewer has
-0.75 Mbit/s, a buffer of 60 ms and an RTT of 127 ms, and a late keyframe overflows the buffer. Seed 2029 of `thin.toml` also came and went with the constants. These want mending before the commit returns.
+That may be chance. Over six harmless variations (`--set cc.max_burst=22.1ms`, and so on) the second failed once with it and never without, but 9723 failed once with it and *twice without*. We blamed
+that viewer's buffer of 60 ms, but it is its relay's network card that drops the keyframe. Seed 2029 of `thin.toml` also came and went with the constants. These want mending before the commit returns.
+
+## Freezes on shared links
+
+Three trials froze a viewer on a shared link. We read each burst by burst, and wrote scenarios that provoke the same. All figures are from `panorelay sim`, with the variants switched in one scratch build.
+
+### Behind a policer
+
+| Trial | What the bursts showed | Remedy |
+|---|---|---|
+| 7061000086 | Reports prompt bursts, and both viewers report 60 times a second. So one's bursts kept leaving 1 ms after the other's, into an empty bucket, and it lost nearly all | Under a policer's limit a burst is at most 8 ms long, so the pacer times them |
+| 7088000845 | One viewer sent at 7 Mbit/s and lost a few packets, too few to measure the policer again. The other was down to 2 Mbit/s, lost a quarter, and needed a keyframe of 127 kB | While a limit holds, dropping one tail in 20 is enough to measure again. It was one in four |
+
+Each cell has the freezes and the gaps over 300 ms, on seeds 1 to 16. *Far* is 40 pairs on 3.4 to 5 Mbit/s, 100 ms away, for 12 s. *Still* is the scenario of
+`neither_of_two_viewers_behind_one_policer_starves_the_other`, on 6.3 to 8.4 Mbit/s.
+
+| | Far | Still |
+|---|---|---|
+| Before | 6, 18 | 24, 76 |
+| Bursts of 8 ms | 0, 5 | 10, 58 |
+| Bursts of 3 ms, which double a lone viewer's stall | 0, 0 | 14, 73 |
+| Bursts of one packet | 8, 29 | 206, 471 |
+| Measuring again sooner | 4, 9 | 14, 50 |
+| A limit a tenth under the measured rate, which costs a lone viewer 5% of its bytes | 0, 7 | 7, 38 |
+| **8 ms, and measuring again sooner** | 0, 0 | 0, 15 |
+
+On 16 new seeds the last went from 2, 12 to 0, 0 and from 23, 73 to 1, 18. It has a price. In the first 12 s behind a policer, turns in time fell from 60.5% to 57.4% for pairs and
+from 67.5% to 65.2% for a lone viewer, whose stall rose from 78 to 120 ms a minute. Shares stay unequal: the least is a quarter to a half of the mean.
+Letting a late base exceed the limit by half removed most remaining gaps of *still*, for more loss. We left it, as twice the limit once froze trial 7000000020.
+
+### An office whose link falls
+
+Twelve links of eight viewers swing between 3.4 and 25 Mbit/s every 1 to 3 s, 115 ms away, and the busiest relay is killed. After a fall the queue lasts, so a sender takes its neighbours for
+downloads. It then *competed* with the share that it had before, which is 1 on a link with room: from 0.05 to 0.48 in one step, and eight did so.
+It now takes back only the share that it was using.
+
+| 80 seeds of 10 s | Freezes | Gaps over 300 ms |
+|---|---|---|
+| Before | 349 | 2,355 |
+| **Only the share that was used** | 214 | 1,859 |
+| The same, with the mean of that share starting at 1 and not at 0 | 326 | 2,294 |
+| And tiles pause at any loss of the base that is 100 ms late, even of a frame that is given up | 176 | 1,657 |
+
+The last mends trial 7088000155, but took `mobile` from 95.6% to 95.2% on two seeds, and was not kept. The second costs a sender that starts behind a download: on 20 Mbit/s it gets 18 to 23%, where it got 25 to 27.
+
+**Most of these freezes remain.** In those that we read, all eight go on sending tiles until news of the loss has crossed a full buffer and an RTT, and the base's repair meets the same buffer.
+A feed that starts late also keeps the slow-start limit of the rate that the viewer named, after its capacity has been cut. Lowering that limit made no difference to the freezes once the above was in.

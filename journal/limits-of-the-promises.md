@@ -26,19 +26,25 @@ Later entries on failover and replication supersede them where they differ.
 - *500 ms when a far link falls to three times the base under a keyframe, and the edge dies or the repair is lost as well.*
   `scenarios/moves.toml` is made to provoke that. On 30 new simulated seeds each with drains, kills and pauses, the longest gap was 311 ms.
   On an older seed it is 443 ms, for a viewer that has only just joined ([When a link falls as its viewer changes relay](failover.md#when-a-link-falls-as-its-viewer-changes-relay)).
+- *500 ms for many viewers behind one link that falls.* With eight on a link that swings between 3.4 and 25 Mbit/s every 1 to 3 s, 115 ms away, and one kill,
+  about one viewer in 35 freezes in 10 s. The link carries three times their bases, so **this breaks the promise** ([congestion-control.md](congestion-control.md#freezes-on-shared-links)).
 - *A camera that restarts.* Viewers follow its new take as soon as it has connected.
 - *Sharp tiles within a second of a failure, for every viewer.* On `audit.toml` in the simulator they are back in about half a second for the median viewer of a dead relay,
   and in 1.4 s at the 99th percentile. Of turns made just as the ingest dies, 9 to 26% are late ([viewer-failover.md](viewer-failover.md#what-is-left)).
   The tests are `crates/lab/tests/sharp_again.rs` and `tiles_are_back_within_a_second_when_a_home_is_cut_off_from_the_other_relays`.
 
 **Random trials that fail.** On commit d27cc9a, all 2,000 from `panorelay chaos --from 74000000` pass. Of 900 other new ones, which include the harder families, two failed.
-On 89d19a9, two of 2,040 new ones fail ([viewer-failover.md](viewer-failover.md#trials)). These are the known ones.
+On 89d19a9, two of 2,040 new ones fail ([viewer-failover.md](viewer-failover.md#trials)). Of 20,000 later ones, six froze a viewer, and 7088000845 of those has been mended since. These are the known freezes.
 
 | `panorelay chaos --replay` | What happens |
 |---|---|
-| 7061000086 | Two viewers share a policed link, and one keeps its bucket empty. The other freezes, for about 600 ms ([congestion-control.md](congestion-control.md#radios-offices-and-a-shared-policer)). **This breaks the promise** |
-| 6061000063 | Jitter triples the estimate of a thin link on a full relay, and a keyframe overflows its buffer: 520 ms on some builds. **This breaks the promise** |
-| 9723 | It passes, but not under every harmless variation of the constants: a late keyframe overflows the 60 ms buffer of a thin link 127 ms away. **That breaks the promise too** |
+| 7088000155 | Eight viewers share a link of about 3 Mbit/s, some 115 ms away, and change relay together. Each new feed soon sends at nearly the whole capacity, and hears of its losses 370 ms later: a gap of 544 ms ([congestion-control.md](congestion-control.md#freezes-on-shared-links)). **This breaks the promise** |
+| 88003334 | An edge is paused for 256 ms, and wakes just as its viewer turns to the standby. Both then send the same keyframes down a link of 0.49 Mbit/s, 118 ms away: 566 ms. **This breaks the promise** |
+| 9723 | It passes, but not under every harmless variation of the constants (`--set cc.max_burst=22.1ms`). After a partition heals, the network card of a full relay of 10 Mbit/s drops packets for 0.7 s, among them over half of the viewer's keyframe and then some repairs. The viewer's own buffer is not the cause |
+| 6061000063 | It passes, with gaps of about 450 ms. On some earlier builds jitter tripled the estimate of a thin link on a full relay, and a keyframe overflowed its buffer: 520 ms. That cause remains, and **would break the promise** |
+| 4088000299 | Two of four relays can send to no other relay, and they are the viewer's edge and standby. When the camera leaves the first, the viewer needs a third: 690 ms |
+| 5088000236 | A viewer is back from 11 s out. Its standby is dead and its edge can send to no other relay, so it needs a third: 618 ms |
+| 88014476 | A camera is back from 0.9 s out, on the only relay left, which has 2 Mbit/s of egress. Viewers get the keyframe by turns, and one, 127 ms away, loses a packet of it: 1.0 s in all |
 | 5000820020 | A viewer 108 ms away, on 1.2 Mbit/s, is cut off as it joins. Its first picture comes 0.7 s after its link: a handshake, a request, and a fixed camera's chain |
 | 5000820025 | After 32 s out, a camera reaches its only relay on five connections at once. The relay keeps four, and seems to close the one that the camera takes. Pictures return after 0.8 s |
 
