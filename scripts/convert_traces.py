@@ -13,8 +13,8 @@ import collections
 import math
 from pathlib import Path
 
-# The videos whose viewers the published figures use, 30 for each.
-VIDEOS = [1, 6, 7, 9, 11]
+# The videos whose viewers docs/figures.md uses, 30 for each. Tuning, and the journal, used 1, 6, 7, 9 and 11.
+VIDEOS = [2, 3, 4, 5, 8]
 LINKS = ["ATT-LTE-driving-2016", "ATT-LTE-driving", "TMobile-LTE-driving", "TMobile-LTE-short", "Verizon-LTE-short"]
 BIN_MS = 100
 PACKET_BITS = 1500 * 8
@@ -46,8 +46,9 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     for name in ["heads", "links", "out"]:
         parser.add_argument(name, type=Path)
+    parser.add_argument("--videos", type=int, nargs="+", default=VIDEOS)
     args = parser.parse_args()
-    for video in VIDEOS:
+    for video in args.videos:
         sources = list(args.heads.glob(f"Traces/*/*_{video}.csv"))
         if not sources:
             parser.error(f"{args.heads} has no traces of video {video}")

@@ -72,7 +72,7 @@ PAGE = """\
 
 {setting}
 Real relay processes ran on loopback, up to three scenarios at a time, with a synthetic camera at 8K's bitrates.
-Each cell is the worst of seeds {seeds}. The seeds are new, but most head traces were used in tuning.
+Each cell is the worst of seeds {seeds}. No tuning used the heads that `scripts/convert_traces.py` gives by default; its LTE links were used.
 {broken} {void}{missing}
 
 ## Turns that are sharp within 150 ms
