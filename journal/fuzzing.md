@@ -48,6 +48,17 @@ and one process each, on the same kind of machine, with no finding:
 At commit ec05d95, after recorders had begun to ask cameras for frames, `message` (60 million runs), `hostile_clients` (45,000) and `hostile_relays` (51,000)
 had ten minutes more each, with no finding.
 
+At commit c653eb6, with the catalog, parity, the room, RTMP and stream keys added, all twelve targets had ten minutes each on a busy 32-core EPYC, with no finding:
+
+| Target | Runs | Edges | Target | Runs | Edges |
+|---|---|---|---|---|---|
+| `datagram` | 138 million | 1,148 | `connection` | 314,000 | 9,835 |
+| `message` | 41 million | 2,573 | `recording` | 3.3 million | 3,534 |
+| `credentials` | 9.1 million | 2,336 | `hostile_clients` | 23,000 | 16,485 |
+| `member` | 32 million | 1,787 | `hostile_relays` | 22,000 | 17,414 |
+| `quic_frames` | 210 million | 194 | `scenario` | 2.5 million | 3,085 |
+| `rtmp` | 9.5 million | 648 | `stream_key` | 41 million | 290 |
+
 `recording` writes real files: on a busy disk it managed 174,000 runs, so its figure is with `TMPDIR=/dev/shm`.
 The targets had a workspace and a lock file of their own, and nothing compiled them. Now they are in the main
 workspace, so `make lint` does, with the stable compiler.
