@@ -267,3 +267,24 @@ The old check is back, and the trial fails.
 
 The ways of holding back tiles (`Flow::is_hurt`, `Feed::is_out_of_step`), the two ways of finding a relay alone, and the second home's reservations are as they were.
 Each guards against something rare, and showing that one can go takes many thousands of trials.
+
+## Three simpler designs, on 20,000 new trials
+
+[The pool of candidates](viewer-failover.md), [one urgency](one-urgency.md) and [one bucket with one queue](one-bucket-one-queue.md) were to stay only if
+no worse than what they replaced. Each one's own comparison, of about 2,000 trials, had too few gaps to decide. So commit 3834615, which has none of them,
+met c38eaf7, which has all three, on `panorelay chaos --gaps --from FIRST --seeds N`:
+
+| Family | First seed | Trials | Failures before | After | Gaps over 300 ms before | After |
+|---|---|---|---|---|---|---|
+| Plain | 88000000 | 15,000 | 3 | 2 | 58 | 58 |
+| Losses of replicas | 4088000000 | 800 | 1 | 1 | 3 | 6 |
+| Regions, tours and long outages | 5088000000 | 800 | 0 | 2 | 8 | 7 |
+| Full clusters | 6088000000 | 200 | 1 | 0 | 6 | 2 |
+| Rough links and thin uplinks | 7088000000 | 1,600 | 7 | 2 | 53 | 30 |
+| No loss, and short delays | 8088000000 | 1,400 | 0 | 0 | 7 | 5 |
+| An archive | 9088000000 | 200 | 0 | 0 | 0 | 0 |
+| **All** | | 20,000 | **12** | **7** | **135** | **108** |
+
+They stay. This compares them together, and with the changes to the planner and to congestion control of the same commits, so it does not say
+what each is worth alone. One of the new failures, 5088000085, lost two saved frames, and has been mended.
+[The promises at their limits](limits-of-the-promises.md) has the others.
