@@ -42,8 +42,8 @@ export class VoiceClock {
 interface Voice {
   readonly decoder: AudioDecoder;
   readonly clock: VoiceClock;
-  /** When to play each packet that is in the decoder. */
-  readonly times: (number | undefined)[];
+  /** The index of each packet that is in the decoder. */
+  readonly indices: number[];
   heardS: number;
   /** Its latest packet, which goes on as a concealment until the next starts. */
   latest?: { source: AudioBufferSourceNode; endS: number };
@@ -77,7 +77,7 @@ export class Voices {
     }
     const voice = this.voices.get(from) ?? this.open(from);
     voice.heardS = currentTime;
-    voice.times.push(voice.clock.schedule(index, currentTime));
+    voice.indices.push(index);
     const timestamp = Math.round(index * PACKET_S * 1e6);
     voice.decoder.decode(new EncodedAudioChunk({ type: "key", timestamp, data }));
   }
@@ -87,7 +87,7 @@ export class Voices {
     const output = (data: AudioData) => this.start(voice, data);
     const decoder = new AudioDecoder({ output, error: () => {} });
     decoder.configure({ codec: "opus", sampleRate: RATE_HZ, numberOfChannels: 1 });
-    const voice: Voice = { decoder, clock: new VoiceClock(), times: [], heardS: 0 };
+    const voice: Voice = { decoder, clock: new VoiceClock(), indices: [], heardS: 0 };
     this.voices.set(from, voice);
     return voice;
   }
@@ -96,7 +96,10 @@ export class Voices {
     const buffer = new AudioBuffer({ length: data.numberOfFrames, sampleRate: RATE_HZ });
     data.copyTo(buffer.getChannelData(0), { planeIndex: 0, format: "f32-planar" });
     data.close();
-    const dueS = voice.times.shift();
+    const index = voice.indices.shift();
+    if (index === undefined) return;
+    // Only now, because a busy device can hold a packet in the decoder for longer than the jitter buffer lasts.
+    const dueS = voice.clock.schedule(index, this.context.currentTime);
     // A longer packet than 20 ms would let one speaker drown the others.
     if (dueS === undefined || buffer.length !== RATE_HZ * PACKET_S) return;
     // On a whole sample, so that one packet joins the next exactly.
