@@ -75,8 +75,8 @@ pub(super) enum AssignResponse {
         /// None, for a newcomer, means that the cluster is full.
         endpoints: Vec<Endpoint>,
         take: Option<Box<Take>>,
-        /// Whether a guide has locked the call.
-        locked: bool,
+        /// The guides' rulings and their lock, which a shard without viewers of the call has not heard.
+        decisions: Box<RoomState>,
     },
     /// No home has answered.
     Nobody,

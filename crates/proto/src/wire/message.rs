@@ -250,8 +250,8 @@ pub enum Message {
         request_id: u64,
         /// The edge, unless the viewer has one, then the standby.
         endpoints: Vec<Endpoint>,
-        /// Whether a guide has locked the call. The asker knows whether that keeps its viewer out.
-        locked: bool,
+        /// The guides' rulings and their lock. The asker knows whether those keep its viewer out.
+        decisions: Box<RoomState>,
     },
 
     /// To or from a recorder. A shard only says where its relay's recorder is.

@@ -5,6 +5,7 @@ use panorelay_proto::catalog::Catalog;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::placement;
+use panorelay_proto::room::RoomState;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Constraints, Message};
 
@@ -52,11 +53,11 @@ impl CallRouter {
         &mut self,
         request_id: u64,
         endpoints: Vec<Endpoint>,
-        locked: bool,
+        decisions: Box<RoomState>,
         cx: &mut Context<'_>,
     ) {
         if let Some(request) = self.admissions.waiting.remove(&request_id) {
-            self.answer(&request, Some(endpoints), locked, cx);
+            self.answer(&request, Some(endpoints), decisions, cx);
         }
     }
 
@@ -94,10 +95,11 @@ impl CallRouter {
                 let constraints = &request.applicant.constraints;
                 let edge = edge_without_standby(constraints, &endpoints);
                 endpoints.extend(edge.and_then(|edge| self.guess(edge, constraints, cx)));
-                return self.answer(&request, Some(endpoints), self.room.everyone.is_locked(), cx);
+                let decisions = Box::new(self.room.everyone.decisions());
+                return self.answer(&request, Some(endpoints), decisions, cx);
             }
         } else if cx.now - request.since >= params().answer_timeout {
-            return self.answer(&request, None, false, cx);
+            return self.answer(&request, None, Box::default(), cx);
         } else if request.is_local() {
             self.pass_on(number, &mut request, cx);
         }
@@ -112,7 +114,7 @@ impl CallRouter {
         // Neither home sees the other's assignments until they are taken, so the second gives few.
         let hears_ingest = || ingest.is_some_and(|it| self.links.is_alive(cx.now, it));
         let defers = request.is_local() && age < params().home_timeout && hears_ingest();
-        // A new second home has yet to hear whether the call is locked.
+        // A new second home has yet to hear whom the guides keep out.
         let is_informed =
             self.home_since.is_some_and(|at| cx.now - at > room_params().refresh_interval * 2.0);
         // A home without the camera may have been replaced while it was cut off. One that is
@@ -224,21 +226,21 @@ impl CallRouter {
         &self,
         request: &Request,
         endpoints: Option<Vec<Endpoint>>,
-        locked: bool,
+        decisions: Box<RoomState>,
         cx: &mut Context<'_>,
     ) {
         match (request.from, endpoints) {
             (Asker::Shard(shard, conn), endpoints) => {
                 let take = self.homes.as_ref().map(|homes| Box::new(homes.take.clone()));
                 let answer = endpoints.map_or(AssignResponse::Nobody, |endpoints| {
-                    AssignResponse::Assigned { endpoints, take, locked }
+                    AssignResponse::Assigned { endpoints, take, decisions }
                 });
                 cx.shard.post(shard, ShardMessage::AssignResponse(conn, answer));
             }
             (Asker::Relay(conn, request_id), Some(endpoints))
                 if self.links.open.contains_key(&conn) =>
             {
-                cx.net.send(conn, Message::Assigned { request_id, endpoints, locked });
+                cx.net.send(conn, Message::Assigned { request_id, endpoints, decisions });
             }
             (Asker::Relay(..), _) => {}
         }

@@ -147,14 +147,34 @@ fn only_a_guide_rules_and_whoever_is_put_out_stays_out_though_every_home_changes
     world.run(3000);
     let again = join(&mut world, "speaker", "ann");
     world.run(3000);
-    for node in [ann, again] {
-        let last = watched(&world, node).notes.last();
-        assert!(
-            matches!(last, Some(Output::Dropped(it)) if it.reason == Reason::Removed),
-            "{last:?}"
-        );
-    }
+    let last = watched(&world, ann).notes.last();
+    assert!(matches!(last, Some(Output::Dropped(it)) if it.reason == Reason::Removed), "{last:?}");
+    let Watched { notes, last_picture, .. } = watched(&world, again);
+    assert!(
+        matches!(&notes[..], [Output::Refused(it)] if it.reason == Reason::Removed),
+        "{notes:?}"
+    );
+    assert!(last_picture.is_none());
     assert_eq!(names(room(&world, guide)), ["gus", "lea"]);
+}
+
+#[test]
+fn whoever_is_put_out_is_not_admitted_by_a_relay_that_has_not_heard_of_it() {
+    let mut world = running(8, 1000.0, 0);
+    let [guide, ann] =
+        [("guide", "gus"), ("speaker", "ann")].map(|it| join(&mut world, it.0, it.1));
+    world.run(2500);
+    let ann_id = room(&world, ann).you;
+    act(&mut world, guide, |viewer, _, net| viewer.rule(ann_id, Ruling::Removed, net));
+    world.run(3000);
+    // Each attempt enters by the next relay, and most relays have no viewer of the call.
+    for _ in 0..8 {
+        let again = join(&mut world, "speaker", "ann");
+        world.run(1500);
+        let Watched { notes, last_picture, .. } = watched(&world, again);
+        let is_admitted = notes.iter().any(|note| matches!(note, Output::Admitted { .. }));
+        assert!(!notes.is_empty() && !is_admitted && last_picture.is_none(), "{notes:?}");
+    }
 }
 
 #[test]
