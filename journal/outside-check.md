@@ -559,9 +559,9 @@ No run had `mixed`, `order`, `overheard`, `status`, `untold`, `new_take`, `drain
 ### What broke
 
 1. **A removed viewer got back in,** for under a second. It joined 0.4 s after the first home was paused, was live and on everyone's list, and was then put out again:
-   once in about 800 tries, a third of them by the removed viewer. The relay had probably not yet heard the room's state. *Open.*
+   once in about 800 tries, a third of them by the removed viewer. The relay had not yet heard the room's state. *Mended in 4d4f042:* a home's answer now carries the guides' rulings.
 2. **A page that is short of CPU loses voices for seconds,** with or without a fault, although every packet arrives. A packet's time is fixed before it is decoded. In those silences
-   the decoder's output reached the page's thread a median of 75 to 850 ms after that time, when its fade was mostly over. 25fae65 does the same. *Open.*
+   the decoder's output reached the page's thread a median of 75 to 850 ms after that time, when its fade was mostly over. 25fae65 does the same. *Changed since:* the time is fixed after decoding.
 3. **Two gaps in a voice were just over 500 ms** at native viewers. A history keeps only the longest, so we do not know whether they were at a fault. In `sim` three seeds had at most 281 ms. *Open.*
 4. **The order of sacrifice is still missed for `audit`'s phones:** 1.47% of still frames were outshone, and the judge's guard gave 97.7%. *Open.*
 5. **Saving still pauses for over 6 s** in `audit-returns`. *Open.*

@@ -105,7 +105,7 @@ Viewport PSNR of H.264 tiles of the built-in scene at 8K, and their gain over on
 
 ## Relay CPU
 
-`capacity`, alone on the machine.
+`capacity`, alone on the machine. Machines differ by more than these versions do: [Cost](dev/cost.md) compares them in alternating runs.
 
 {cost}
 """
