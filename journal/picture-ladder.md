@@ -90,3 +90,8 @@ Each track has a queue, and a frame goes out when its last track is done while u
 (`encode/worker.rs`). Before, every frame waited for its slowest tile. Frames still leave whole: viewers time their playout by the
 base, so sending it early would only make tiles look late. Smaller tracks also took 8K from 20 hyperthreads to about 16, of
 which a third is scaling (32-core AMD EPYC, busy with other work).
+
+**8K at 30 frames/s is still not reached from end to end.** On a quiet 32-core EPYC, `panorelay publish --keep-size` sent 28 frames/s of the built-in
+hall at `--width 7680`, with 26 hyperthreads busy, as drawing the hall competes with the encoders. From an H.264 file of the same hall, at 105 Mbit/s,
+encoding took only 48% of each frame's time, but 23 frames/s were sent, with 13 hyperthreads busy. So the limit there is now the input: ffmpeg's decoding or
+its pipe, which we have not told apart.
