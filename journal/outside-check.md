@@ -588,3 +588,22 @@ The judge's limits, the link model, the existing scenarios, and the trials' seed
 | A new ingest sends every missed frame before the older part of a chain | As strict: the same exact comparison, of a new order that was the purpose of the change |
 | The other tests of loss recovery, of overtaken packets and of a rescue | Replaced by ones as strict, or stricter |
 | A flood of pointers passes under 50, not 300; `serve` has a far viewer; more trials are fixed tests | Stricter |
+
+### After the last fixes
+
+On 1ad91f6, one run each, on new seeds. None was void, and none broke a promise.
+
+| Run | Seed | Longest gap or silence, ms | Frames saved and read back | Guards that fail |
+|---|---|---|---|---|
+| `audit` | 2870293 | 241 | 3,841 | `sharp`, `fair`, `quality`, `stall`, `sacrifice`, `join` |
+| `audit-fit` | 2870294 | 78 | 9,900 | `sharp` |
+| `audit-links` | 2870343 | 144 | | |
+| `audit-returns` | 2870344 | 183 | 3,600 | `saving`: a pause of 6.5 s |
+| Browsers, as relays fail | 2870292 | 250 | | |
+| Browsers, as ingests fail | 2870292 | 159 | | |
+
+`audit_commands.py` passed its 37 cases, and `audit_archive.py` its 10. The separate machines were not run again.
+
+No voice was lost and the removed viewer never got in, but these runs are weak evidence for either fix: pages were seldom stalled, and there were only 118 attempts.
+The test that 4d4f042 changed was reviewed, and is stricter than before. **Still open,** from reading: a removed viewer that presents a ticket, which
+lasts ten minutes, is not checked by a home. A shard with no viewer of the call admits it until the room's state arrives.
