@@ -41,6 +41,7 @@ On 89d19a9, two of 2,040 new ones fail ([viewer-failover.md](viewer-failover.md#
 | 7088000155 | Eight viewers share a link of about 3 Mbit/s, some 115 ms away, and change relay together. Each new feed soon sends at nearly the whole capacity, and hears of its losses 370 ms later: a gap of 544 ms ([congestion-control.md](congestion-control.md#freezes-on-shared-links)). **This breaks the promise** |
 | 88003334 | An edge is paused for 256 ms, and wakes just as its viewer turns to the standby. Both then send the same keyframes down a link of 0.49 Mbit/s, 118 ms away: 566 ms. **This breaks the promise** |
 | 9723 | It passes, but not under every harmless variation of the constants (`--set cc.max_burst=22.1ms`). After a partition heals, the network card of a full relay of 10 Mbit/s drops packets for 0.7 s, among them over half of the viewer's keyframe and then some repairs. The viewer's own buffer is not the cause |
+| `sim scenarios/thin.toml --seed 83`, a pinned test | It passes, but with no slack. On commit 4d4f042, where a home's answer to `Assign` was a few dozen bytes longer and nothing else differed, a viewer froze for 587 ms as a relay was killed. The answer is short again, and the cause has not been found. **It would break the promise** |
 | 6061000063 | It passes, with gaps of about 450 ms. On some earlier builds jitter tripled the estimate of a thin link on a full relay, and a keyframe overflowed its buffer: 520 ms. That cause remains, and **would break the promise** |
 | 4088000299 | Two of four relays can send to no other relay, and they are the viewer's edge and standby. When the camera leaves the first, the viewer needs a third: 690 ms |
 | 5088000236 | A viewer is back from 11 s out. Its standby is dead and its edge can send to no other relay, so it needs a third: 618 ms |

@@ -559,7 +559,7 @@ No run had `mixed`, `order`, `overheard`, `status`, `untold`, `new_take`, `drain
 ### What broke
 
 1. **A removed viewer got back in,** for under a second. It joined 0.4 s after the first home was paused, was live and on everyone's list, and was then put out again:
-   once in about 800 tries, a third of them by the removed viewer. The relay had not yet heard the room's state. *Mended in 4d4f042:* a home's answer now carries the guides' rulings.
+   once in about 800 tries, a third of them by the removed viewer. The relay had not yet heard the room's state. *Mended in 4d4f042:* a home's answer now names those who were removed.
 2. **A page that is short of CPU loses voices for seconds,** with or without a fault, although every packet arrives. A packet's time is fixed before it is decoded. In those silences
    the decoder's output reached the page's thread a median of 75 to 850 ms after that time, when its fade was mostly over. 25fae65 does the same. *Changed since:* the time is fixed after decoding.
 3. **Two gaps in a voice were just over 500 ms** at native viewers. A history keeps only the longest, so we do not know whether they were at a fault. In `sim` three seeds had at most 281 ms. *Open.*

@@ -143,6 +143,12 @@ impl RoomState {
         self.lock_changes = self.lock_changes.saturating_add((locked != self.is_locked()).into());
     }
 
+    /// Those whom a guide has put out of the call.
+    pub fn removed(&self) -> Vec<ParticipantId> {
+        let ruled = self.rulings.iter().map(|it| it.participant);
+        ruled.filter(|&id| self.ruling(id) == Some(Ruling::Removed)).collect()
+    }
+
     /// A state with only what guides have decided: the rulings and the lock.
     pub fn decisions(&self) -> Self {
         Self { rulings: self.rulings.clone(), lock_changes: self.lock_changes, ..Self::default() }

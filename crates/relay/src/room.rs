@@ -103,10 +103,9 @@ struct Told {
     list: u32,
 }
 
-/// The refusal of a viewer, if this account of the room says that a guide has put it out.
-pub(super) fn removal(room: &RoomState, id: ParticipantId) -> Option<Refusal> {
-    let is_removed = room.ruling(id) == Some(Ruling::Removed);
-    is_removed.then(|| Refusal::new(Reason::Removed, "the guide has put you out of the call"))
+/// The refusal of a viewer that a guide has put out.
+pub(super) fn removal() -> Refusal {
+    Refusal::new(Reason::Removed, "the guide has put you out of the call")
 }
 
 #[derive(Default)]
@@ -210,7 +209,8 @@ impl Room {
 
     /// The refusal of a viewer that a guide has put out.
     pub fn refusal(&self, id: ParticipantId) -> Option<Refusal> {
-        removal(&self.known, id)
+        let is_removed = self.known.ruling(id) == Some(Ruling::Removed);
+        is_removed.then(removal)
     }
 
     /// Describes the viewers on these connections to the router, and tells them of the room.

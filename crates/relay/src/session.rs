@@ -321,14 +321,14 @@ impl ViewerSession {
 
     pub fn on_answer(&mut self, conn: ConnId, answer: AssignResponse, cx: &mut Context<'_>) {
         self.assign_pending = false;
-        if let AssignResponse::Assigned { decisions, .. } = &answer
-            && let Some(refusal) = super::room::removal(decisions, self.credentials.viewer.into())
-        {
-            return cx.refuse(conn, refusal);
-        }
         match answer {
-            AssignResponse::Assigned { decisions, .. }
-                if decisions.is_locked() && !self.admitted && !self.credentials.passes_lock(cx) =>
+            AssignResponse::Assigned { removed, .. }
+                if removed.contains(&self.credentials.viewer.into()) =>
+            {
+                cx.refuse(conn, super::room::removal());
+            }
+            AssignResponse::Assigned { locked: true, .. }
+                if !self.admitted && !self.credentials.passes_lock(cx) =>
             {
                 refuse_for_now(conn, Refusal::new(Reason::Locked, "the call is locked"), cx);
             }

@@ -6,7 +6,7 @@ use panorelay_proto::call::{CallName, Homes};
 use panorelay_proto::catalog::Catalog;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::Endpoint;
-use panorelay_proto::room::RoomState;
+use panorelay_proto::room::{ParticipantId, RoomState};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::Unit;
 use panorelay_proto::wire::{Constraints, Migration, Signal};
@@ -75,8 +75,10 @@ pub(super) enum AssignResponse {
         /// None, for a newcomer, means that the cluster is full.
         endpoints: Vec<Endpoint>,
         take: Option<Box<Take>>,
-        /// The guides' rulings and their lock, which a shard without viewers of the call has not heard.
-        decisions: Box<RoomState>,
+        /// Whether a guide has locked the call.
+        locked: bool,
+        /// Those whom a guide has put out. A shard without viewers of the call has not heard of them.
+        removed: Vec<ParticipantId>,
     },
     /// No home has answered.
     Nobody,

@@ -250,8 +250,11 @@ pub enum Message {
         request_id: u64,
         /// The edge, unless the viewer has one, then the standby.
         endpoints: Vec<Endpoint>,
-        /// The guides' rulings and their lock. The asker knows whether those keep its viewer out.
-        decisions: Box<RoomState>,
+        /// Whether a guide has locked the call. The asker knows whether that keeps its viewer out.
+        locked: bool,
+        /// Those whom a guide has put out of the call.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        removed: Vec<ParticipantId>,
     },
 
     /// To or from a recorder. A shard only says where its relay's recorder is.

@@ -5,7 +5,7 @@ use panorelay_proto::catalog::Catalog;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::placement;
-use panorelay_proto::room::RoomState;
+use panorelay_proto::room::ParticipantId;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Constraints, Message};
 
@@ -53,11 +53,12 @@ impl CallRouter {
         &mut self,
         request_id: u64,
         endpoints: Vec<Endpoint>,
-        decisions: Box<RoomState>,
+        locked: bool,
+        removed: Vec<ParticipantId>,
         cx: &mut Context<'_>,
     ) {
         if let Some(request) = self.admissions.waiting.remove(&request_id) {
-            self.answer(&request, Some(endpoints), decisions, cx);
+            self.answer(&request, Some(endpoints), locked, removed, cx);
         }
     }
 
@@ -95,11 +96,17 @@ impl CallRouter {
                 let constraints = &request.applicant.constraints;
                 let edge = edge_without_standby(constraints, &endpoints);
                 endpoints.extend(edge.and_then(|edge| self.guess(edge, constraints, cx)));
-                let decisions = Box::new(self.room.everyone.decisions());
-                return self.answer(&request, Some(endpoints), decisions, cx);
+                let room = &self.room.everyone;
+                return self.answer(
+                    &request,
+                    Some(endpoints),
+                    room.is_locked(),
+                    room.removed(),
+                    cx,
+                );
             }
         } else if cx.now - request.since >= params().answer_timeout {
-            return self.answer(&request, None, Box::default(), cx);
+            return self.answer(&request, None, false, Vec::new(), cx);
         } else if request.is_local() {
             self.pass_on(number, &mut request, cx);
         }
@@ -226,21 +233,22 @@ impl CallRouter {
         &self,
         request: &Request,
         endpoints: Option<Vec<Endpoint>>,
-        decisions: Box<RoomState>,
+        locked: bool,
+        removed: Vec<ParticipantId>,
         cx: &mut Context<'_>,
     ) {
         match (request.from, endpoints) {
             (Asker::Shard(shard, conn), endpoints) => {
                 let take = self.homes.as_ref().map(|homes| Box::new(homes.take.clone()));
                 let answer = endpoints.map_or(AssignResponse::Nobody, |endpoints| {
-                    AssignResponse::Assigned { endpoints, take, decisions }
+                    AssignResponse::Assigned { endpoints, take, locked, removed }
                 });
                 cx.shard.post(shard, ShardMessage::AssignResponse(conn, answer));
             }
             (Asker::Relay(conn, request_id), Some(endpoints))
                 if self.links.open.contains_key(&conn) =>
             {
-                cx.net.send(conn, Message::Assigned { request_id, endpoints, decisions });
+                cx.net.send(conn, Message::Assigned { request_id, endpoints, locked, removed });
             }
             (Asker::Relay(..), _) => {}
         }

@@ -311,8 +311,8 @@ impl CallRouter {
             Message::Assign { request_id, newcomer, constraints } => {
                 self.on_assign((conn, request_id), newcomer, constraints, cx)
             }
-            Message::Assigned { request_id, endpoints, decisions } if decisions.is_valid() => {
-                self.on_assigned(request_id, endpoints, decisions, cx)
+            Message::Assigned { request_id, endpoints, locked, removed } => {
+                self.on_assigned(request_id, endpoints, locked, removed, cx)
             }
             Message::Migrate(migration) => self.on_migration(migration, cx),
             Message::InterRegionDelay { ms } if link.dialled => link.inter_region_delay_ms = ms,
