@@ -183,7 +183,14 @@ impl World {
         });
         let entries: Vec<_> = members.iter().map(|member| member.endpoint(0).address).collect();
         let (call, token) = ("hall".parse().unwrap(), String::new());
-        let camera = camera::Config { entries, call, token, take: take(), record: RecordMode::Fit };
+        let camera = camera::Config {
+            entries,
+            call,
+            token,
+            take: take(),
+            secret: Default::default(),
+            record: RecordMode::Fit,
+        };
         let camera::Config { entries, call, token, .. } = camera.clone();
         let viewer = Viewer::new(now, viewer::Config::new(entries, call, token, 1));
         let camera = Camera::new(now, camera);
@@ -237,7 +244,9 @@ impl World {
             }
         }
         for (Relay { shard, recorder, disk }, port) in self.relays.iter_mut().zip(SHARDS) {
-            shard.recorded().for_each(|(call, unit)| recorder.record(now, call, unit));
+            shard
+                .recorded()
+                .for_each(|(call, camera, unit)| recorder.record(now, call, camera, unit));
             let events: Vec<_> = recorder.disk_requests().filter_map(|it| disk.serve(it)).collect();
             events.into_iter().for_each(|it| recorder.on_disk(now, it, self.wires.of(port + 1)));
         }

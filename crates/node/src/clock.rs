@@ -1,7 +1,7 @@
 //! This process's monotonic clock, in the core's units.
 
 use std::sync::LazyLock;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use panorelay_proto::units::{Time, TimeDelta};
 
@@ -10,6 +10,11 @@ static START: LazyLock<Instant> = LazyLock::new(Instant::now);
 /// The time since this process first asked.
 pub fn now() -> Time {
     Time(START.elapsed().as_micros() as i64)
+}
+
+/// Milliseconds since 1970, by this machine's calendar, which may be wrong and may jump.
+pub fn calendar_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
 /// A span as the standard library's `Duration`; zero if it is negative.

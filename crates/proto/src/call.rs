@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cause::SwitchCause;
 use crate::member::RelayId;
-use crate::recording::RecordMode;
+use crate::recording::{CameraId, RecordMode};
 use crate::take::Take;
 use crate::unit::TakeId;
 
@@ -80,12 +80,25 @@ pub struct Homes {
     /// The relay that this version replaces or demotes, and why. None if no home has failed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replaces: Option<(RelayId, SwitchCause)>,
+    /// Whose take it is. The relay that the camera tells writes this; one that is too old leaves it out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub camera: Option<CameraId>,
 }
 
 impl Homes {
     /// A key that orders the versions of this record: the greatest is the current one.
     pub fn stamp(&self) -> (TakeId, u32) {
         (self.take.id, self.epoch)
+    }
+
+    /// Whether `other` is of another camera that uses the same take's number.
+    pub fn is_rival_of(&self, other: &Self) -> bool {
+        self.take.id == other.take.id && other.camera.is_some_and(|it| !self.may_be_of(it))
+    }
+
+    /// Whether the take is not known to be another camera's.
+    pub fn may_be_of(&self, camera: CameraId) -> bool {
+        self.camera.is_none_or(|owner| owner == camera)
     }
 
     /// The homes, the ingest first.

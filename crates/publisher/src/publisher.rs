@@ -9,8 +9,10 @@ use panorelay_client::camera;
 use panorelay_client::camera::{Camera, Output};
 use panorelay_media::{LiveEncoder, Step, VoiceQueue};
 use panorelay_node::clock;
+use panorelay_node::keys::Keys;
 use panorelay_node::runner::{Runner, Running};
 use panorelay_proto::catalog::Catalog;
+use panorelay_proto::recording::TakeSecret;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Level, Track, Unit};
 use panorelay_proto::units::{Time, TimeDelta};
@@ -264,8 +266,15 @@ fn dial(args: &Config, take: Take) -> anyhow::Result<(Running<Camera>, Receiver<
         (take.fps * 100.0).round() / 100.0
     ));
     let (entries, token) = (args.entries.clone(), args.token.clone());
-    let config =
-        camera::Config { entries, call: args.call.clone(), token, take, record: args.record };
+    let secret = TakeSecret::new(Keys::generate().as_bytes());
+    let config = camera::Config {
+        entries,
+        call: args.call.clone(),
+        token,
+        take,
+        secret,
+        record: args.record,
+    };
     let runner = Runner::client(args.entries[0], trust, Camera::new(clock::now(), config))?;
     let (sender, outputs) = mpsc::sync_channel(MAX_OUTPUTS);
     let camera = runner.spawn("camera", move |_, camera, _| {

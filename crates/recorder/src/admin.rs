@@ -130,7 +130,12 @@ impl AdminClient {
             {
                 connection.found.push(Found { manifest, held, has_tail });
             }
-            (RecorderMessage::Listed { relay, members, in_touch, archive }, _, None) => {
+            (
+                RecorderMessage::Listed { relay, members, in_touch, archive, calendar_ms },
+                _,
+                None,
+            ) => {
+                self.listing.calendars_ms.extend(calendar_ms.map(|it| (relay, it)));
                 connection.relay = Some(relay);
                 let wanted = self.request.take;
                 connection.found.retain(|it| wanted.is_none_or(|id| id == it.manifest.take.id));
@@ -217,7 +222,9 @@ impl AdminClient {
                         return;
                     }
                     let present = std::mem::take(&mut reading.present);
-                    let account = self.listing.account(&reading.copies, present, &reading.twice);
+                    let mut account =
+                        self.listing.account(&reading.copies, present, &reading.twice);
+                    account.differing = std::mem::take(&mut reading.differing);
                     self.findings.push_back(Ok(Finding::Read(account)));
                 }
                 Stage::Deleting(key, erased) if self.listing.answered.is_subset(erased) => {

@@ -6,6 +6,7 @@
 //! `docs/dev/recorder.md` has the design.
 
 mod admin;
+mod age;
 mod archive;
 mod arrival;
 mod disk;
@@ -14,8 +15,10 @@ pub mod params;
 mod reading;
 mod recorder;
 mod request;
+mod rivals;
 
 pub use admin::{AdminClient, AdminError};
+pub use age::Age;
 pub use archive::{ArchiveEvent, ArchiveMode, ArchiveRequest, MemoryArchive, Upload};
 pub use disk::{DiskEvent, DiskRequest, MemoryDisk};
 pub use listing::{Account, Copies, Listing};

@@ -19,6 +19,8 @@ pub struct Listing {
     pub is_in_touch: bool,
     /// Whether the archive was listed.
     pub archive: ArchiveAnswer,
+    /// What each relay's calendar said, in milliseconds since 1970.
+    pub calendars_ms: BTreeMap<RelayId, u64>,
 }
 
 /// One take, as one relay has it.
@@ -39,12 +41,21 @@ pub struct Copies {
     pub held: BTreeMap<RelayId, FrameSet>,
     /// The relays that are sure to have the end of what was saved to them.
     with_tail: BTreeSet<RelayId>,
+    /// What cameras that came later have recorded under the same number.
+    pub rivals: Vec<Copies>,
 }
 
 impl Copies {
     /// A take of which no relay has said anything yet.
     pub(super) fn new(manifest: Manifest) -> Self {
-        Self { manifest, held: BTreeMap::new(), with_tail: BTreeSet::new() }
+        Self { manifest, held: BTreeMap::new(), with_tail: BTreeSet::new(), rivals: Vec::new() }
+    }
+
+    /// Adds other relays' answers about the same camera's take.
+    pub(super) fn absorb(&mut self, other: Self) {
+        self.manifest.merge(&other.manifest);
+        self.held.extend(other.held);
+        self.with_tail.extend(other.with_tail);
     }
 
     /// The frames with at least one copy, and those with at least two. The archive counts as two.
@@ -78,12 +89,20 @@ pub struct Account {
     pub tail_unknown: bool,
     /// Holders that are not answering.
     pub silent: Vec<RelayId>,
+    /// Frames of which two copies with good checksums were read, and differ.
+    pub differing: FrameSet,
+    /// Relays with frames that a later camera recorded under the same number, which are left out.
+    pub rivals: Vec<RelayId>,
 }
 
 impl Account {
     /// Whether every frame that was saved is known to be present.
     pub fn is_whole(&self) -> bool {
-        self.unreachable.is_empty() && self.lost.is_empty() && !self.tail_unknown
+        self.unreachable.is_empty()
+            && self.lost.is_empty()
+            && !self.tail_unknown
+            && self.differing.is_empty()
+            && !self.manifest.is_outranked()
     }
 }
 
@@ -120,11 +139,13 @@ impl Listing {
     pub(super) fn add(&mut self, relay: RelayId, Found { manifest, held, has_tail }: Found) {
         let new = || Copies::new(manifest.clone());
         let copies = self.takes.entry(manifest.key()).or_insert_with(new);
-        copies.manifest.merge(&manifest);
-        copies.with_tail.extend(has_tail.then_some(relay));
-        if !held.is_empty() {
-            copies.held.insert(relay, held);
-        }
+        copies.add_by_owner(&manifest, |copies| {
+            copies.manifest.merge(&manifest);
+            copies.with_tail.extend(has_tail.then_some(relay));
+            if !held.is_empty() {
+                copies.held.insert(relay, held);
+            }
+        });
     }
 
     pub(super) fn account(&self, copies: &Copies, present: FrameSet, twice: &FrameSet) -> Account {
@@ -147,12 +168,14 @@ impl Listing {
             unreachable,
             lost,
             silent,
+            differing: FrameSet::default(),
+            rivals: copies.rivals.iter().flat_map(|rival| rival.held.keys().copied()).collect(),
         }
     }
 
     /// Either relay of the last pair was given all that was saved after the manifest's latest news.
     /// One that has restarted since may have lost it, but then the other has not.
-    fn knows_tail(&self, Copies { manifest, held, with_tail }: &Copies) -> bool {
+    fn knows_tail(&self, Copies { manifest, held, with_tail, .. }: &Copies) -> bool {
         let pair = &manifest.pair.relays;
         let has_answered = |relay| self.answered.contains(relay);
         let was_wiped = |relay| manifest.holders.contains(relay) && !held.contains_key(relay);

@@ -52,10 +52,13 @@ pub(super) struct Reading {
     pub present: FrameSet,
     /// The frames of which two equal replicas were seen.
     pub twice: FrameSet,
+    /// The frames of which two replicas were seen that differ.
+    pub differing: FrameSet,
 }
 
 impl Reading {
-    pub fn new(copies: Copies, every_copy: bool, gateways: Vec<RelayId>) -> Self {
+    pub fn new(copies: Copies, every_copy: bool, mut gateways: Vec<RelayId>) -> Self {
+        gateways.retain(|_| !copies.has_rival_in_archive());
         let (mut to_read, twice) = copies.once_and_twice();
         let overtaken = to_read.end()..to_read.end().saturating_add(OVERTAKEN_FRAMES);
         to_read.add(&copies.manifest.saved.common(&overtaken.into()));
@@ -70,6 +73,7 @@ impl Reading {
             decodable: BTreeMap::new(),
             present: FrameSet::default(),
             twice: if every_copy { FrameSet::default() } else { twice },
+            differing: FrameSet::default(),
         }
     }
 
@@ -124,10 +128,15 @@ impl Reading {
             if let Some(copy) = answer {
                 let first = wanted.found.get_or_insert_with(|| copy.clone());
                 wanted.copies += usize::from(*first == copy);
+                if *first != copy {
+                    self.differing.insert(frame);
+                }
                 if source.archived {
                     // The archive is as good as two holders, who may have dropped theirs.
                     wanted.copies += 1;
-                    wanted.untried.clear();
+                    let held =
+                        |relay| self.copies.held.get(&relay).is_some_and(|it| it.contains(frame));
+                    wanted.untried.retain(|it| self.every_copy && !it.archived && held(it.relay));
                 }
             }
         }
@@ -168,6 +177,7 @@ impl Reading {
         let mut holders: Vec<_> = claims.map(|(&relay, _)| relay).collect();
         if holders.is_empty() {
             holders.extend(&self.copies.manifest.holders);
+            holders.retain(|&relay| !self.copies.has_rival_on(relay));
         }
         let turn = frame as usize % holders.len().max(1);
         holders.rotate_left(turn);

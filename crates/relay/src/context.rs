@@ -7,6 +7,7 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::placement::router_shard;
+use panorelay_proto::recording::CameraId;
 use panorelay_proto::unit::Unit;
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Message, Refusal};
@@ -41,7 +42,7 @@ pub(super) struct ShardState {
     /// from these two lists.
     pub dialled: Vec<(ConnId, CallName)>,
     pub closed: Vec<ConnId>,
-    pub recorded: Vec<(CallName, Arc<Unit>)>,
+    pub recorded: Vec<(CallName, Option<CameraId>, Arc<Unit>)>,
     pub turns_ms: Vec<u16>,
 }
 

@@ -3,6 +3,7 @@
 use panorelay_proto::access::{Right, Ticket, ViewerId};
 use panorelay_proto::call::CallName;
 use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::CameraId;
 use panorelay_proto::wire::{Hello, Message, Reason, Refusal, VERSION, misbehaved};
 
 use super::context::Context;
@@ -20,6 +21,7 @@ pub(super) enum Identity {
     Camera {
         credentials: Credentials,
         insist: bool,
+        camera: CameraId,
     },
     Relay(RelayId),
 }
@@ -41,7 +43,8 @@ pub(super) fn identify(
     let identity = match (&first, admitted) {
         (&Message::Link { relay, .. }, _) => Identity::Relay(relay),
         (&Message::Publish { insist, .. }, _) => {
-            Identity::Camera { credentials: credentials(ViewerId::CAMERA), insist }
+            let camera = CameraId::of(hello.secret, &hello.token);
+            Identity::Camera { credentials: credentials(ViewerId::CAMERA), insist, camera }
         }
         (_, Some(viewer)) => Identity::Viewer(credentials(viewer)),
         (_, None) => {

@@ -37,6 +37,7 @@ use std::sync::Arc;
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::Member;
+use panorelay_proto::recording::CameraId;
 use panorelay_proto::recording::RecorderMessage;
 use panorelay_proto::unit::Unit;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
@@ -153,7 +154,9 @@ impl Shard {
 
     /// Takes the units of recorded tracks that have reached the shard as a home, for the recorder.
     /// They may be old, or duplicates.
-    pub fn recorded(&mut self) -> impl Iterator<Item = (CallName, Arc<Unit>)> + '_ {
+    pub fn recorded(
+        &mut self,
+    ) -> impl Iterator<Item = (CallName, Option<CameraId>, Arc<Unit>)> + '_ {
         self.state.recorded.drain(..)
     }
 
@@ -216,13 +219,15 @@ impl Shard {
         match identity {
             Identity::Newcomer(credentials) => self.viewers.receive(conn, call, credentials, cx),
             Identity::Viewer(credentials) => self.viewers.admit(conn, call, credentials, cx),
-            Identity::Camera { credentials, insist } => {
+            Identity::Camera { credentials, insist, camera } => {
                 cx.net.send(conn, router::candidates(&call, cx.shard));
                 // A call that is here already needs no more room, and its viewers are waiting.
                 let is_known = self.calls.routers.get(&call).is_some_and(|it| it.homes.is_some());
                 let is_welcome = has_room || insist || is_known;
                 if cx.shard.routers(&call) && !cx.shard.is_draining() && is_welcome {
-                    self.calls.with(now, &call, |router| router.add_camera(conn, credentials, cx));
+                    self.calls.with(now, &call, |router| {
+                        router.add_camera(conn, credentials, camera, cx)
+                    });
                     self.calls.calls.insert(conn, call);
                 } else {
                     cx.net.send(conn, Message::Leave);

@@ -33,6 +33,10 @@ use crate::site::{OWNER_RIGHTS, Site};
 const DAY_S: u64 = 86_400;
 const MAX_TITLE_CHARS: usize = 100;
 const MAX_VALID_DAYS: u64 = 3650;
+/// Relays stamp a take each second while its camera is there. An early MP4 can be made again.
+const QUIET_TO_EXPORT: Duration = Duration::from_secs(5);
+/// A camera may come back to its take for as long as relays keep that open for it.
+const QUIET_TO_DELETE: Duration = Duration::from_secs(120);
 
 type Shared = State<Arc<Site>>;
 type Answer<T = Json<Value>> = Result<T, Failure>;
@@ -241,21 +245,22 @@ async fn export_recording(
     site: Shared,
     Path((name, id)): Path<(CallName, u64)>,
 ) -> Answer<Json<Export>> {
-    Ok(Json(site.exports.start(&find_ended(&site, &name, id)?, &site.origin())?))
+    Ok(Json(site.exports.start(&find_ended(&site, &name, id, QUIET_TO_EXPORT)?, &site.origin())?))
 }
 
 async fn delete_recording(
     site: Shared,
     Path((name, id)): Path<(CallName, u64)>,
 ) -> Answer<StatusCode> {
-    let recording = find_ended(&site, &name, id)?;
+    let recording = find_ended(&site, &name, id, QUIET_TO_DELETE)?;
     block_in_place(|| site.recordings.delete(&recording))?;
     site.exports.remove(&recording);
     Ok(StatusCode::NO_CONTENT)
 }
 
-/// A recording that no camera is adding to.
-fn find_ended(site: &Site, name: &CallName, id: u64) -> Answer<Recording> {
+/// A recording that no camera is adding to, whether through this server's ingest or not. A take
+/// that has not ended must have been `quiet` for so long.
+fn find_ended(site: &Site, name: &CallName, id: u64, quiet: Duration) -> Answer<Recording> {
     let all = block_in_place(|| site.recordings.list())?;
     let recording = all.into_iter().find(|it| (&it.call, it.id) == (name, id));
     let recording =
@@ -267,6 +272,10 @@ fn find_ended(site: &Site, name: &CallName, id: u64) -> Answer<Recording> {
             StatusCode::CONFLICT,
             "it is still being recorded: end the call first".into(),
         ));
+    }
+    if recording.is_being_made(quiet) {
+        let why = "it is still being recorded, or its camera has only just gone and may come back";
+        return Err(Failure(StatusCode::CONFLICT, why.into()));
     }
     Ok(recording)
 }

@@ -42,6 +42,7 @@ pub enum Export {
 struct Job {
     /// The recording may have grown since.
     takes: Vec<TakeId>,
+    settled: u64,
     state: Arc<Mutex<Export>>,
     /// Its name is the secret part of the URL.
     folder: PathBuf,
@@ -85,7 +86,10 @@ impl Exports {
 
     pub fn state(&self, recording: &Recording) -> Option<Export> {
         let jobs = self.jobs.lock();
-        let job = jobs.get(&key(recording)).filter(|job| job.takes == recording.takes)?;
+        let job = jobs.get(&key(recording))?;
+        if (&job.takes, job.settled) != (&recording.takes, recording.settled) {
+            return None;
+        }
         Some(job.state.lock().clone())
     }
 
@@ -94,7 +98,7 @@ impl Exports {
         if let Some(export @ (Export::Working | Export::Ready { .. })) = self.state(recording) {
             return Ok(export);
         }
-        let began = std::time::UNIX_EPOCH + Duration::from_millis(recording.id);
+        let began = std::time::UNIX_EPOCH + Duration::from_millis(recording.began_ms);
         let began = humantime::format_rfc3339_seconds(began).to_string().replace(':', "");
         let (secret, name) = (Keys::generate(), format!("{}-{began}.mp4", recording.call));
         let (folder, url) =
@@ -112,9 +116,10 @@ impl Exports {
             };
         });
         let (takes, task) = (recording.takes.clone(), task.abort_handle());
-        self.jobs
-            .lock()
-            .insert(key(recording), Job { takes, state, folder, task, began: Instant::now() });
+        self.jobs.lock().insert(
+            key(recording),
+            Job { takes, settled: recording.settled, state, folder, task, began: Instant::now() },
+        );
         Ok(Export::Working)
     }
 

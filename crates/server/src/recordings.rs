@@ -2,13 +2,14 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
+use panorelay_node::clock;
 use panorelay_node::recording::{Findings, operate};
 use panorelay_node::tls::Trust;
 use panorelay_proto::call::CallName;
 use panorelay_proto::unit::TakeId;
-use panorelay_recorder::{Account, Finding, Request, Task};
+use panorelay_recorder::{Age, Copies, Finding, Listing, Request, Task};
 use serde::Serialize;
 
 /// Takes of one call that are no further apart than this are one recording.
@@ -19,18 +20,31 @@ const MAX_PAUSE_MS: u64 = 5 * 60_000;
 pub struct Recording {
     /// The call.
     pub call: CallName,
-    /// The first take's number, which is when it began, in milliseconds since 1970.
+    /// The first take's number, which is its camera's date in milliseconds since 1970.
     pub id: u64,
     /// All its takes, oldest first.
     pub takes: Vec<TakeId>,
-    /// About when its last frame was captured, in milliseconds since 1970.
+    /// When it began by the relays' calendars, in milliseconds since 1970.
+    pub began_ms: u64,
+    /// About when its last frame was captured, likewise.
     pub end_ms: u64,
     /// How long it plays for.
     pub seconds: f64,
-    /// Whether its camera has finished.
+    /// Whether every take has ended.
     pub ended: bool,
     /// Whether every frame that was saved is within reach.
     pub whole: bool,
+    /// How many frames its takes have settled. It grows whenever the recording does.
+    #[serde(skip)]
+    pub settled: u64,
+    /// For how long all its cameras have surely been gone, and those that have not ended their takes.
+    #[serde(skip)]
+    quiet: Duration,
+    #[serde(skip)]
+    open_quiet: Option<Duration>,
+    /// Whether no take is still being made.
+    #[serde(skip)]
+    is_over: bool,
 }
 
 /// The recordings of a cluster. Every method blocks until the relays have answered.
@@ -50,12 +64,9 @@ impl Recordings {
         let mut recordings = Vec::new();
         for finding in self.start(None, None, Task::List)? {
             if let Finding::Listed(listing) = finding? {
-                for copies in listing.kept() {
-                    add_take(&mut recordings, &listing.expected(copies));
-                }
+                recordings = group(&listing, clock::calendar_ms());
             }
         }
-        recordings.sort_by_key(|recording| std::cmp::Reverse(recording.id));
         Ok(recordings)
     }
 
@@ -71,10 +82,8 @@ impl Recordings {
 
     /// Erases those that ended longer than `keep` ago, and returns them.
     pub fn expire(&self, keep: Duration) -> io::Result<Vec<Recording>> {
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let mut expired = self.list()?;
-        expired
-            .retain(|it| it.ended && Duration::from_millis(it.end_ms).saturating_add(keep) < now);
+        expired.retain(|recording| recording.is_expired(keep));
         expired.iter().try_for_each(|recording| self.delete(recording))?;
         Ok(expired)
     }
@@ -90,26 +99,64 @@ impl Recordings {
     }
 }
 
-/// Adds a take to the last recording or starts another. Takes must come by call, and then by age.
-fn add_take(recordings: &mut Vec<Recording>, account: &Account) {
-    let (manifest, take) = (&account.manifest, &account.manifest.take);
-    let captured_ms = (f64::from(manifest.settled) / take.fps * 1000.0) as u64;
-    let next = Recording {
-        call: manifest.call.clone(),
-        id: take.id.0,
-        takes: vec![take.id],
-        end_ms: take.id.0 + captured_ms,
-        seconds: account.present.len() as f64 / take.fps,
-        ended: manifest.is_closed(),
-        whole: account.is_whole(),
-    };
-    match recordings.last_mut() {
-        Some(last) if last.call == next.call && next.id <= last.end_ms + MAX_PAUSE_MS => {
-            last.takes.push(take.id);
-            last.seconds += next.seconds;
-            last.whole &= next.whole;
-            (last.end_ms, last.ended) = (next.end_ms, next.ended);
+/// Groups a listing's takes into recordings, newest first. `own_ms` is this machine's calendar.
+fn group(listing: &Listing, own_ms: u64) -> Vec<Recording> {
+    let mut takes: Vec<_> = listing.kept().map(|it| Recording::of(listing, it, own_ms)).collect();
+    takes.sort_by_key(|take| (take.call.clone(), take.began_ms));
+    let mut recordings = Vec::<Recording>::new();
+    for next in takes {
+        let follows = |last: &&mut Recording| {
+            last.call == next.call && next.began_ms <= last.end_ms.saturating_add(MAX_PAUSE_MS)
+        };
+        match recordings.last_mut().filter(follows) {
+            Some(last) => last.add(next),
+            None => recordings.push(next),
         }
-        _ => recordings.push(next),
+    }
+    recordings.sort_by_key(|recording| std::cmp::Reverse(recording.began_ms));
+    recordings
+}
+
+impl Recording {
+    /// Whether a camera that has not ended its take was heard within this time.
+    pub fn is_being_made(&self, within: Duration) -> bool {
+        self.open_quiet.is_some_and(|quiet| quiet < within)
+    }
+
+    fn is_expired(&self, keep: Duration) -> bool {
+        self.is_over && self.quiet > keep
+    }
+
+    fn of(listing: &Listing, copies: &Copies, own_ms: u64) -> Self {
+        let (account, manifest) = (listing.expected(copies), &copies.manifest);
+        let Age { began_ms, end_ms, quiet, is_over } = listing.age(copies, own_ms);
+        Self {
+            call: manifest.call.clone(),
+            id: manifest.take.id.0,
+            takes: vec![manifest.take.id],
+            began_ms,
+            end_ms,
+            seconds: account.present.len() as f64 / manifest.take.fps,
+            ended: manifest.is_closed(),
+            whole: account.is_whole(),
+            settled: manifest.settled.into(),
+            quiet,
+            open_quiet: (!manifest.is_closed()).then_some(quiet),
+            is_over,
+        }
+    }
+
+    fn add(&mut self, next: Self) {
+        self.id = self.id.min(next.id);
+        self.takes.extend(next.takes);
+        self.takes.sort_unstable();
+        self.end_ms = self.end_ms.max(next.end_ms);
+        self.seconds += next.seconds;
+        self.ended &= next.ended;
+        self.whole &= next.whole;
+        self.settled += next.settled;
+        self.quiet = self.quiet.min(next.quiet);
+        self.open_quiet = self.open_quiet.into_iter().chain(next.open_quiet).min();
+        self.is_over &= next.is_over;
     }
 }

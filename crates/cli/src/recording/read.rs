@@ -105,6 +105,12 @@ pub fn gaps(account: &Account) -> Vec<String> {
     if !lost.is_empty() {
         gaps.push(format!("saved frames {lost} are lost: no relay has them and their chains"));
     }
+    if !account.differing.is_empty() {
+        gaps.push(format!("the copies of frames {} differ", account.differing));
+    }
+    if manifest.is_outranked() {
+        gaps.push("this is a later camera's: the first take of this number is out of reach".into());
+    }
     if account.tail_unknown {
         let (from, pair) = (manifest.settled, relays(&manifest.pair.relays));
         gaps.push(format!(
@@ -115,12 +121,18 @@ pub fn gaps(account: &Account) -> Vec<String> {
 }
 
 /// Warnings about a take that do not mean that a saved frame is missing.
-pub fn remarks(Account { never_saved, single, silent, .. }: &Account) -> Vec<String> {
+pub fn remarks(Account { never_saved, single, silent, rivals, .. }: &Account) -> Vec<String> {
     let never = (!never_saved.is_empty()).then(|| format!("frames {never_saved} were never saved"));
     let single = (!single.is_empty()).then(|| format!("frames {single} lack a second copy"));
     let silent =
         single.as_ref().and(silent.first()).map(|_| format!("no answer from {}", relays(silent)));
-    never.into_iter().chain(single).chain(silent).collect()
+    let rivals = (!rivals.is_empty()).then(|| {
+        format!(
+            "a later camera used the same number: its frames on {} are left out",
+            relays(rivals)
+        )
+    });
+    never.into_iter().chain(single).chain(silent).chain(rivals).collect()
 }
 
 /// The levels that a take was saved at, as `top` or `low 12%, middle 88%`.

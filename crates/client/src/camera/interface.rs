@@ -6,7 +6,7 @@ use std::ops::Range;
 use panorelay_proto::call::CallName;
 use panorelay_proto::catalog::UplinkSummary;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::RecordMode;
+use panorelay_proto::recording::{RecordMode, TakeSecret};
 use panorelay_proto::room::Voice;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Level};
@@ -24,6 +24,8 @@ pub struct Config {
     pub token: String,
     /// What it will send. The take's number must exceed that of the call's earlier takes.
     pub take: Take,
+    /// What proves the take to be this camera's. Nobody else may know it, or be able to guess it.
+    pub secret: TakeSecret,
     /// Whether the take is to be recorded, and at which level.
     pub record: RecordMode,
 }

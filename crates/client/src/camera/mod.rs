@@ -71,7 +71,8 @@ impl Camera {
     /// A camera that dials when first woken.
     pub fn new(now: Time, config: Config) -> Self {
         let Config { call, token, take, .. } = config.clone();
-        let uploader = || Uploader::new(now, call, token, take, config.record);
+        let uploader =
+            || Uploader::new(now, call, token, take, config.record).with_secret(config.secret);
         Self {
             record: config.record,
             recording: config.record.is_on().then(|| Recording::new(uploader(), config.record)),
@@ -281,7 +282,8 @@ impl Camera {
         self.epoch += 1;
         let (take, epoch, record) = (self.cache.take().clone(), self.epoch, self.record);
         let replaces = self.failed.take();
-        let homes = Box::new(Homes { take, epoch, ingest, second, record, ended, replaces });
+        let homes =
+            Box::new(Homes { take, epoch, ingest, second, record, ended, replaces, camera: None });
         self.homes.iter().for_each(|home| net.send(home.conn, Message::Homes(homes.clone())));
         if !ended {
             self.outputs.push(Output::Homes { ingest, second });

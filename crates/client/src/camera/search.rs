@@ -58,7 +58,7 @@ impl Search {
         dialer.dial_urgently(now, Rate::UNLIMITED);
         Self {
             ticket: None,
-            hello: Hello::new(&config.call, &config.token),
+            hello: Hello { secret: Some(config.secret), ..Hello::new(&config.call, &config.token) },
             dialer,
             candidates: Vec::new(),
             attempts: Vec::new(),

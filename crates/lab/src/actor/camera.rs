@@ -57,6 +57,7 @@ impl CameraActor {
     ) -> Config {
         let rng = &mut stream(population.scenario.seed, "camera", call as u64);
         Config {
+            secret: Default::default(),
             entries: entries(members, rng),
             call: call_name(call),
             token: String::new(),

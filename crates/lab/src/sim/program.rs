@@ -5,6 +5,7 @@ use std::sync::Arc;
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::Member;
+use panorelay_proto::recording::CameraId;
 use panorelay_proto::unit::Unit;
 use panorelay_proto::units::{Rate, Time};
 use panorelay_recorder::ArchiveEvent;
@@ -22,7 +23,7 @@ pub enum Input {
     /// The relay is to hand over its work.
     Drain,
     /// From a shard, for the recorder.
-    Record(CallName, Arc<Unit>),
+    Record(CallName, Option<CameraId>, Arc<Unit>),
     /// From the archive, for the recorder.
     Archive(ArchiveEvent),
 }
@@ -59,8 +60,8 @@ impl Program {
             (Role::Shard(shard), Input::Members(members)) => shard.set_members(now, members),
             (Role::Shard(shard), Input::Drain) => shard.drain(now, net),
             (Role::Recorder(it), Input::Members(members)) => it.recorder.set_members(members),
-            (Role::Recorder(it), Input::Record(call, unit)) => {
-                it.recorder.record(now, call, unit);
+            (Role::Recorder(it), Input::Record(call, camera, unit)) => {
+                it.recorder.record(now, call, camera, unit);
                 it.queue_requests(now);
             }
             (Role::Recorder(it), Input::Archive(event)) => {
@@ -77,7 +78,7 @@ impl Program {
             outputs.extend(
                 shard.outbox().map(|(port, envelope)| (port, Input::ShardEnvelope(envelope))),
             );
-            let record = |(call, unit)| (recorder_port, Input::Record(call, unit));
+            let record = |(call, camera, unit)| (recorder_port, Input::Record(call, camera, unit));
             outputs.extend(shard.recorded().map(record));
         }
     }

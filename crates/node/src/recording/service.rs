@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use crossbeam_channel::Sender;
 use panorelay_proto::call::CallName;
+use panorelay_proto::recording::CameraId;
 use panorelay_proto::unit::Unit;
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_recorder::{ArchiveEvent, DiskEvent, Recorder};
@@ -13,6 +14,7 @@ use panorelay_relay::{EgressBucket, Shard};
 use super::archive::{Archive, ArchiveService};
 use super::disk::Disk;
 use super::store::Store;
+use crate::clock;
 use crate::runner::{Runner, Running};
 use crate::socket::Socket;
 use crate::transport::{Config, Host};
@@ -28,7 +30,7 @@ const COMPLAIN_EVERY: TimeDelta = TimeDelta::ms(60_000);
 /// has a turn, which is often while a camera is saving.
 #[derive(Clone)]
 pub(crate) struct Tap {
-    units: Sender<(CallName, Arc<Unit>)>,
+    units: Sender<(CallName, Option<CameraId>, Arc<Unit>)>,
 }
 
 impl Tap {
@@ -68,6 +70,7 @@ pub(crate) fn start(
     })?;
     let (mut quiet_until, mut archive_quiet_until) = (Time(0), Time(0));
     let running = runner.spawn("recorder", move |now, recorder, net| {
+        recorder.set_calendar(now, clock::calendar_ms());
         for event in answers.try_iter() {
             log(now, &event, &mut quiet_until);
             recorder.on_disk(now, event, net);
@@ -76,8 +79,8 @@ pub(crate) fn start(
             log_archive(now, &event, &mut archive_quiet_until);
             recorder.on_archive(now, event, net);
         }
-        for (call, unit) in tapped.try_iter().take(tapped.len()) {
-            recorder.record(now, call, unit);
+        for (call, camera, unit) in tapped.try_iter().take(tapped.len()) {
+            recorder.record(now, call, camera, unit);
         }
         egress.sync_recorder(now, own.stats().sent_bytes(), recorder);
         recorder.disk_requests().for_each(|request| disk.ask(request));

@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::FrameSet;
+use super::{FrameSet, Owner, Seniority};
 use crate::call::CallName;
 use crate::member::RelayId;
 use crate::take::Take;
@@ -92,6 +92,16 @@ pub struct Manifest {
     pub call: CallName,
     /// What the camera declared.
     pub take: Take,
+    /// Who may add to it. Only relays are believed about this.
+    #[serde(default)]
+    pub owner: Owner,
+    /// The most senior rival that a holder of this copy has heard of.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rival: Option<Seniority>,
+    /// When a relay last heard from the camera, in milliseconds since 1970 by the relay's calendar.
+    /// The latest stands, so that a clock that is behind makes no take look old.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub heard_ms: Option<u64>,
     /// The frames that the camera has counted as saved.
     pub saved: FrameSet,
     /// How many saved frames have only the base, then how many have tiles at each level, lowest
@@ -119,6 +129,9 @@ impl Manifest {
         Self {
             call,
             take,
+            owner: Owner::Nobody,
+            rival: None,
+            heard_ms: None,
             saved: FrameSet::default(),
             saved_by_level: [0; 4],
             settled: 0,
@@ -137,7 +150,10 @@ impl Manifest {
 
     /// Whether it is within every limit. Checked wherever one arrives from the network or a disk.
     pub fn is_valid(&self) -> bool {
-        self.take.is_valid() && self.pair.relays.len() <= 2 && self.holders.len() <= MAX_HOLDERS
+        self.take.is_valid()
+            && self.owner.is_valid()
+            && self.pair.relays.len() <= 2
+            && self.holders.len() <= MAX_HOLDERS
     }
 
     /// Whether `saved` is final. A camera that comes back after its take was ended for it opens
@@ -152,8 +168,36 @@ impl Manifest {
         self.ended = Some(self.settled);
     }
 
-    /// Merges another copy of the manifest into this one.
+    /// Whether another camera recorded `other` under the same number. A tombstone is for the number,
+    /// and so is nobody's rival.
+    pub fn is_rival_of(&self, other: &Self) -> bool {
+        !self.deleted && !other.deleted && self.owner.is_rival_of(&other.owner)
+    }
+
+    /// Whether another camera is known to have had the number first.
+    pub fn is_outranked(&self) -> bool {
+        !self.deleted && self.rival.is_some_and(|rival| rival < self.owner.seniority())
+    }
+
+    /// Notes that another camera has a take of the same number.
+    pub fn note_rival(&mut self, rival: Seniority) {
+        self.rival = Some(self.rival.map_or(rival, |known| known.min(rival)));
+    }
+
+    /// Merges another copy of the manifest into this one. Of two with different owners, the senior
+    /// one stands as it is.
     pub fn merge(&mut self, other: &Self) {
+        if self.owner.is_rival_of(&other.owner) {
+            let deleted = self.deleted || other.deleted;
+            if other.owner.seniority() < self.owner.seniority() {
+                self.clone_from(other);
+            }
+            self.deleted = deleted;
+            return;
+        }
+        self.owner.merge(&other.owner);
+        other.rival.into_iter().for_each(|rival| self.note_rival(rival));
+        self.heard_ms = self.heard_ms.max(other.heard_ms);
         let mut saved = self.saved.clone();
         saved.add(&other.saved);
         if saved.run_count() <= FrameSet::MAX_RUNS {
@@ -175,7 +219,11 @@ impl Manifest {
     /// The manifest to store in the archive beside `frames`.
     pub fn as_archived(self, frames: FrameSet) -> Self {
         let ended = self.ended.filter(|_| self.is_closed());
-        Self { archived: Archived { frames, ended, erased: self.deleted }, ..self }
+        Self {
+            archived: Archived { frames, ended, erased: self.deleted },
+            owner: self.owner.clone().or_nobody(),
+            ..self
+        }
     }
 
     /// Counts a frame as saved, with its tiles at `level`.
@@ -213,5 +261,6 @@ impl Manifest {
     pub fn is_urgent_after(&self, old: &Self) -> bool {
         (self.ended, &self.pair, &self.holders, &self.archived, self.deleted)
             != (old.ended, &old.pair, &old.holders, &old.archived, old.deleted)
+            || (&self.owner, self.rival) != (&old.owner, old.rival)
     }
 }

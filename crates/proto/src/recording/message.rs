@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
-use super::{FrameSet, Key, Levels, Manifest, Unfinished};
+use super::{FrameSet, Key, Levels, Manifest, TakeSecret, Unfinished};
 use crate::access::{Right, Ticket};
 use crate::call::CallName;
 use crate::member::{Member, RelayId};
@@ -119,6 +119,9 @@ pub enum RecorderMessage {
         /// Whether the takes that were found include the archive's.
         #[serde(default)]
         archive: ArchiveAnswer,
+        /// The relay's calendar, in milliseconds since 1970.
+        #[serde(default)]
+        calendar_ms: Option<u64>,
     },
 }
 
@@ -151,12 +154,15 @@ pub struct RecorderHello {
     /// A camera's ticket, which stands in for a token that has expired in mid-call.
     #[serde(default)]
     pub ticket: Option<Ticket>,
+    /// A camera's proof that its take is its own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub secret: Option<TakeSecret>,
 }
 
 impl RecorderHello {
     /// A first message in this version of the protocol.
     pub fn new(token: String, right: Right, call: Option<CallName>) -> Self {
-        Self { version: VERSION, token, right, call, ticket: None }
+        Self { version: VERSION, token, right, call, ticket: None, secret: None }
     }
 }
 

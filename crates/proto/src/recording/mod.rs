@@ -5,6 +5,7 @@ mod intake;
 mod levels;
 mod manifest;
 mod message;
+mod owner;
 mod set;
 
 pub use frame::{RecordedFrame, recorded_tracks};
@@ -12,6 +13,7 @@ pub use intake::{Intake, Unfinished};
 pub use levels::{LevelRun, Levels, RecordMode};
 pub use manifest::{Archived, Key, Manifest, Pair};
 pub use message::{ArchiveAnswer, RecorderHello, RecorderMessage, ReplicaStatus, Wanted};
+pub use owner::{CameraId, Claim, Owner, Seniority, TakeSecret};
 pub use set::FrameSet;
 
 /// The most that a camera keeps of its recording, saved or not: about 70 s at 60 Mbit/s.

@@ -9,7 +9,7 @@ use crate::call::{CallName, Homes};
 use crate::catalog::{CatalogUpdate, UplinkSummary};
 use crate::load::Load;
 use crate::member::{Endpoint, RelayId};
-use crate::recording::RecorderMessage;
+use crate::recording::{RecorderMessage, TakeSecret};
 use crate::room::{ParticipantId, Presence, RoomState, RoomUpdate, Ruling};
 use crate::take::Take;
 use crate::unit::{Frame, TakeId, Track};
@@ -275,12 +275,16 @@ pub struct Hello {
     /// What gives the right. Empty will do for a cluster without keys.
     #[serde(default)]
     pub token: String,
+    /// A camera's proof that its take is its own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(target_family = "wasm", serde(skip))]
+    pub secret: Option<TakeSecret>,
 }
 
 impl Hello {
     /// A hello in this version.
     pub fn new(call: &CallName, token: &str) -> Self {
-        Self { version: VERSION, call: call.to_string(), token: token.to_owned() }
+        Self { version: VERSION, call: call.to_string(), token: token.to_owned(), secret: None }
     }
 }
 

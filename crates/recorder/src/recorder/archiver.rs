@@ -73,6 +73,9 @@ impl Archiver {
     /// Begins a take's next upload, if it is this relay's turn. Returns whether any is left to do.
     fn upload(&mut self, now: Time, me: RelayId, take: &TakeState) -> bool {
         let (manifest, key) = (&take.manifest, take.manifest.key());
+        if manifest.is_outranked() {
+            return false;
+        }
         let archived = self.archived(manifest);
         let lacking = take.held.without(&archived.frames);
         let lacks_end = !manifest.deleted

@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use panorelay_proto::access::{Authority, Right};
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event, Net};
-use panorelay_proto::recording::{Archived, Key, Levels, Manifest, RecorderHello, RecorderMessage};
+use panorelay_proto::recording::{
+    Archived, CameraId, Key, Levels, Manifest, RecorderHello, RecorderMessage,
+};
 use panorelay_proto::unit::Frame;
 use panorelay_proto::units::Time;
 use panorelay_proto::wire::{Message, Piece, Reason, Refusal, VERSION, misbehaved};
@@ -137,6 +139,10 @@ impl Server<'_> {
             if std::mem::replace(&mut follower.version, take.version) != take.version {
                 RecorderMessage::Manifest { manifest: take.manifest.clone() }.send(conn, net);
             }
+            if follower.is_rival {
+                follower.has_news = false;
+                continue;
+            }
             let status = take.status(self.store.me, conn, follower.confirmed, self.is_late);
             follower.has_news = follower.status.as_ref() != Some(&status);
             if follower.has_news && now >= follower.next_at {
@@ -239,7 +245,12 @@ impl Server<'_> {
     fn follow(&mut self, now: Time, conn: ConnId, manifest: &Manifest) -> Result<(), Refusal> {
         valid(manifest)?;
         self.inbound(conn).follows.insert(manifest.key());
-        self.store.learn(now, manifest).followers.entry(conn).or_default();
+        let take = self.store.learn(now, manifest);
+        let is_rival = take.manifest.is_rival_of(manifest);
+        let follower = take.followers.entry(conn).or_default();
+        if std::mem::replace(&mut follower.is_rival, is_rival) != is_rival {
+            (follower.version, follower.status) = (0, None);
+        }
         Ok(())
     }
 
@@ -260,9 +271,9 @@ impl Server<'_> {
         if self.store.takes.len() >= MAX_TAKES && !self.store.takes.contains_key(&key) {
             return Err(Refusal::new(Reason::Full, "the relay knows of too many takes"));
         }
-        // Relays say for themselves whether they are holders, and what the archive has.
-        let (holders, archived) = Default::default();
-        self.follow(now, conn, &Manifest { holders, archived, ..manifest })?;
+        let RecorderHello { secret, token, .. } = self.hello(conn)?;
+        let manifest = self.store.vouch(now, CameraId::of(*secret, token), manifest)?;
+        self.follow(now, conn, &manifest)?;
         self.store.takes.get_mut(&key).expect("it is followed").attach_camera(now, conn, from);
         if !levels.is_valid() {
             return Err(misbehaved("those levels are not valid"));
@@ -303,7 +314,8 @@ impl Server<'_> {
         let (key, arrival) = arrival.ok_or(misbehaved("a piece outside any frame"))?;
         if let Some(whole) = arrival.add(piece).map_err(misbehaved)? {
             let (key, frame) = (key.clone(), whole.frame);
-            if !self.store.write(now, &key, whole) {
+            let follower = self.store.takes.get(&key).and_then(|take| take.followers.get(&conn));
+            if follower.is_none_or(|it| it.is_rival) || !self.store.write(now, &key, whole) {
                 RecorderMessage::Missing { key, frame }.send(conn, net);
             }
         }

@@ -9,6 +9,7 @@ use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::recording::{
     ArchiveAnswer, FrameSet, Key, Manifest, RecorderHello, RecorderMessage,
 };
+use panorelay_proto::units::Time;
 use panorelay_proto::wire::{Refusal, misbehaved};
 
 use super::access;
@@ -120,6 +121,7 @@ impl Listings {
 
 /// What a listing is answered from.
 pub(super) struct Source<'a> {
+    pub now: Time,
     pub store: &'a Store,
     pub peers: &'a Peers,
     pub authority: &'a dyn Authority,
@@ -153,7 +155,9 @@ impl Source<'_> {
             } else {
                 let members = if is_entry { self.peers.members.to_vec() } else { Vec::new() };
                 let (relay, in_touch, archive) = (self.store.me, self.peers.in_touch, *archive);
-                RecorderMessage::Listed { relay, members, in_touch, archive }.send(conn, net);
+                let calendar_ms = Some(self.store.calendar_ms(self.now));
+                RecorderMessage::Listed { relay, members, in_touch, archive, calendar_ms }
+                    .send(conn, net);
                 return true;
             };
             checked.take_if(|(call, _)| *call != manifest.call);

@@ -12,6 +12,7 @@ mod commit;
 mod inbound;
 mod listings;
 mod outbox;
+mod ownership;
 mod peers;
 mod queue;
 mod repair;
@@ -27,7 +28,7 @@ use panorelay_proto::access::Authority;
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::Member;
-use panorelay_proto::recording::{Key, RecorderMessage};
+use panorelay_proto::recording::{CameraId, Key, RecorderMessage};
 use panorelay_proto::unit::{Frame, Unit};
 use panorelay_proto::units::{Rate, Time};
 use serde::{Deserialize, Serialize};
@@ -120,6 +121,11 @@ impl Recorder {
         }
     }
 
+    /// Tells it the date, in milliseconds since 1970. Until then it takes `now` for that.
+    pub fn set_calendar(&mut self, now: Time, calendar_ms: u64) {
+        self.store.calendar_offset_ms = (calendar_ms as i64).saturating_sub(now.0 / 1000);
+    }
+
     /// Sets how many replicas it makes.
     pub fn set_redundancy(&mut self, redundancy: Redundancy) {
         self.redundancy = redundancy;
@@ -151,10 +157,13 @@ impl Recorder {
         self.outbox.gates = gates;
     }
 
-    /// Takes in a unit that has reached this relay as a home of a recorded call.
-    pub fn record(&mut self, now: Time, call: CallName, unit: Arc<Unit>) {
+    /// Takes in a unit that has reached this relay as a home of a recorded call, from this camera if
+    /// that is known.
+    pub fn record(&mut self, now: Time, call: CallName, camera: Option<CameraId>, unit: Arc<Unit>) {
         let key = Key { call, take: unit.header.take };
         if let Some(take) = self.store.takes.get_mut(&key)
+            && camera
+                .is_none_or(|it| take.manifest.owner.claim().is_some_and(|own| own.camera == it))
             && let Some(frame) = take.insert_unit(unit)
         {
             self.store.write(now, &key, frame);
@@ -283,7 +292,8 @@ impl Recorder {
         self.claim.update(now, &queue, &mut self.outbox);
         queue.run(now, self.claim.is_late, &mut self.store, &mut self.peers, &mut self.outbox);
         self.archiver.tick(now, &mut self.store);
-        let source = Source { store: &self.store, peers: &self.peers, authority: &*self.authority };
+        let source =
+            Source { now, store: &self.store, peers: &self.peers, authority: &*self.authority };
         self.listings.tick(&source, &mut self.archiver, net);
         self.store.end_tick();
     }

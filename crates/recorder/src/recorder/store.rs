@@ -8,6 +8,7 @@ use panorelay_proto::unit::Frame;
 use panorelay_proto::units::Time;
 
 use super::commit::GroupCommit;
+use super::ownership::stamped;
 use super::take::TakeState;
 use crate::DiskRequest;
 use crate::params::params;
@@ -24,6 +25,8 @@ pub(super) struct Store {
     /// The work that the disk has yet to be given.
     pub requests: Vec<DiskRequest>,
     pub damaged_frames: u64,
+    /// How far the calendar is ahead of the monotonic clock.
+    pub calendar_offset_ms: i64,
 }
 
 impl Store {
@@ -36,6 +39,7 @@ impl Store {
             commit: GroupCommit::default(),
             requests: Vec::new(),
             damaged_frames: 0,
+            calendar_offset_ms: 0,
         }
     }
 
@@ -43,19 +47,10 @@ impl Store {
     pub fn load(&mut self, now: Time, takes: Vec<(Manifest, FrameSet)>) {
         for (manifest, held) in takes {
             self.stale.insert(manifest.key());
-            self.takes.insert(manifest.key(), TakeState::found(now, manifest, held));
+            let mut take = TakeState::found(now, manifest, held);
+            take.manifest = stamped(take.manifest, self.calendar_ms(now));
+            self.takes.insert(take.manifest.key(), take);
         }
-    }
-
-    /// Merges a valid manifest from anywhere, learning of the take if it is new.
-    pub fn learn(&mut self, now: Time, manifest: &Manifest) -> &mut TakeState {
-        self.active.insert(manifest.key());
-        let take = self
-            .takes
-            .entry(manifest.key())
-            .or_insert_with(|| TakeState::new(now, manifest.clone()));
-        take.merge(now, manifest);
-        take
     }
 
     /// Sends a frame to the disk, unless it is there already. False if it is not wanted.

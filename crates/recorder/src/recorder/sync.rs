@@ -29,7 +29,13 @@ pub(super) fn on_peer_event(
     match message {
         RecorderMessage::Alive { refusal } => peers.set_refusing(now, relay, refusal.is_some()),
         RecorderMessage::Manifest { manifest } if manifest.is_valid() => {
-            store.learn(now, &manifest);
+            let take = store.learn(now, &manifest);
+            if take.manifest.is_rival_of(&manifest) {
+                take.rivals.insert(relay);
+                take.syncs.entry(relay).and_modify(|sync| sync.answer = None);
+            } else {
+                take.rivals.remove(&relay);
+            }
         }
         RecorderMessage::Missing { key, frame } => {
             peers.acknowledge(now, conn, &key, |in_flight| in_flight == frame)
@@ -51,6 +57,7 @@ fn on_status(now: Time, conn: ConnId, status: ReplicaStatus, store: &mut Store, 
     let done = |frame| status.erased || status.held.contains(frame) || is_archived(frame);
     peers.acknowledge(now, conn, &status.key, done);
     if let Some(take) = store.takes.get_mut(&status.key)
+        && !take.rivals.contains(&status.relay)
         && let Some(sync) = take.syncs.get_mut(&status.relay)
     {
         store.active.insert(status.key.clone());
@@ -80,7 +87,8 @@ pub(super) fn send_manifest(
     peers: &mut Peers,
     net: &mut dyn Net,
 ) {
-    for &relay in relays {
+    // A relay with a rival's copy may give way, or lose its disk, and then answers otherwise.
+    for &relay in relays.iter().chain(&take.rivals) {
         let latest = peers.entry(now, relay).conn;
         let is_current =
             |sync: &ManifestSync| Some(sync.conn) == latest && sync.version == take.version;
@@ -114,9 +122,10 @@ pub(super) fn relays_of(take: &mut TakeState, me: RelayId, peers: &Peers) -> Vec
     if manifest.deleted && !keepers.any(|&relay| relay == me) {
         return Vec::new();
     }
+    let is_other = |relay: &RelayId| *relay != me && !take.rivals.contains(relay);
     let mut witnesses = Vec::new();
     let mut wanted = params().witnesses;
-    for &relay in take.candidates.iter().filter(|&relay| *relay != me && !pair.contains(relay)) {
+    for &relay in take.candidates.iter().filter(|&relay| is_other(relay) && !pair.contains(relay)) {
         if wanted > 0 {
             witnesses.push(relay);
             wanted -= usize::from(peers.get(relay).is_none_or(|peer| peer.is_willing()));
@@ -124,7 +133,7 @@ pub(super) fn relays_of(take: &mut TakeState, me: RelayId, peers: &Peers) -> Vec
     }
     let mut relays = Vec::new();
     for &relay in pair.iter().chain(&manifest.holders).chain(&witnesses) {
-        if relay != me && !relays.contains(&relay) {
+        if is_other(&relay) && !relays.contains(&relay) {
             relays.push(relay);
         }
     }

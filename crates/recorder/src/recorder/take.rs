@@ -1,6 +1,6 @@
 //! One take, as one recorder keeps it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use panorelay_proto::machine::ConnId;
@@ -51,6 +51,9 @@ pub(super) struct Follower {
     pub has_news: bool,
     /// When it may next be sent a status.
     pub next_at: Time,
+    /// Whether its take is another camera's of the same number. It is then sent only manifests,
+    /// and its frames are not taken.
+    pub is_rival: bool,
 }
 
 #[derive(Debug)]
@@ -82,6 +85,10 @@ pub(super) struct TakeState {
     pub wanted: Wanted,
     pub followers: BTreeMap<ConnId, Follower>,
     pub syncs: BTreeMap<RelayId, ManifestSync>,
+    /// The peers that keep another camera's take of the same number, and so no replica of this one.
+    pub rivals: BTreeSet<RelayId>,
+    /// Whether a relay that is too old to know of owners has spoken of it.
+    pub is_on_old_relay: bool,
     /// The relays that rank first for the call. Empty until needed.
     pub candidates: Vec<RelayId>,
     /// How many frames no peer is known to hold.
@@ -115,6 +122,8 @@ impl TakeState {
             wanted: Wanted::default(),
             followers: BTreeMap::new(),
             syncs: BTreeMap::new(),
+            rivals: BTreeSet::new(),
+            is_on_old_relay: false,
             candidates: Vec::new(),
             lacking_copy: 0,
             rescue: Rescue::default(),
@@ -139,6 +148,13 @@ impl TakeState {
         if self.manifest.deleted {
             (self.held, self.coming, self.session) = Default::default();
         }
+    }
+
+    /// Forgets a take of which it has no frame, for that of a camera which had the number first.
+    pub fn give_way(&mut self, now: Time, senior: Manifest) {
+        let (version, mut followers) = (self.version + 1, std::mem::take(&mut self.followers));
+        followers.values_mut().for_each(|follower| follower.is_rival = true);
+        *self = Self { version, followers, ..Self::new(now, senior) };
     }
 
     /// Serves the take's camera, in place of any earlier connection of it.

@@ -403,7 +403,7 @@ impl Site {
         }
         for (home, unit) in sent.into_iter().filter(|_| self.uplink) {
             if let Some(recorder) = &mut self.relays[home].recorder {
-                recorder.record(self.now, self.key.call.clone(), unit);
+                recorder.record(self.now, self.key.call.clone(), None, unit);
             }
         }
         uploader.wake(self.now, self.wires.of(CAMERA));

@@ -52,6 +52,7 @@ impl Home {
             record: Default::default(),
             ended: false,
             replaces: None,
+            camera: None,
         };
         let members: Vec<_> = self.loads.iter().map(|load| load.member.clone()).collect();
         let (call, threshold) = (&"hall".parse().unwrap(), threshold(&members, Rate::ZERO));

@@ -33,6 +33,8 @@ pub(super) struct Link {
     pub heard: Option<Time>,
     /// The newest [`Homes`] that the far end is known to have.
     pub knows: Option<(TakeId, u32)>,
+    /// A take whose number, at the far end, is another camera's. None of it crosses the link.
+    pub rival: Option<TakeId>,
     pub catalog_sent: CatalogSender,
     /// Whether the far end is the second home of a recorded take.
     pub records: bool,
@@ -66,6 +68,7 @@ impl Link {
             since: now,
             heard: (!dialled).then_some(now),
             knows: None,
+            rival: None,
             catalog_sent: Default::default(),
             records: false,
             load_sent: None,
@@ -107,7 +110,8 @@ impl Link {
     /// What it would be sent under a level cap.
     pub fn selection(&self, homes: &Homes, max_level: MaxLevel) -> Selection {
         let Pull { take, want } = self.pull;
-        let want = if self.dialled || take != homes.take.id { Want::Nothing } else { want };
+        let is_other_take = take != homes.take.id || self.rival == Some(take);
+        let want = if self.dialled || is_other_take { Want::Nothing } else { want };
         let is_recorder = homes.second == Some(self.relay);
         max_level.select(want, if is_recorder { homes.record } else { RecordMode::Off })
     }

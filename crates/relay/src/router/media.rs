@@ -38,8 +38,11 @@ impl CallRouter {
         if media.fragments.iter().any(|fragment| Some(fragment.header.take) != take) {
             return Ok(());
         }
+        let is_owner = |camera| self.homes.as_ref().is_none_or(|homes| homes.may_be_of(camera));
         let (receiver, from_camera) =
             match (self.sources.get_mut(&conn), self.links.open.get_mut(&conn)) {
+                (Some(source), _) if !is_owner(source.camera) => return Ok(()),
+                (_, Some(link)) if link.rival.is_some() && link.rival == take => return Ok(()),
                 (Some(source), _) => (&mut source.receiver, true),
                 (_, Some(link)) if link.dialled => (&mut link.receiver, false),
                 _ => return Err(misbehaved("media that was not pulled")),
@@ -74,7 +77,7 @@ impl CallRouter {
         }
         let records = homes.record.may_record(header.track) && homes.include(cx.shard.id());
         if records && cx.shard.recorded.len() < MAX_RECORDED {
-            cx.shard.recorded.push((self.call.clone(), unit.clone()));
+            cx.shard.recorded.push((self.call.clone(), homes.camera, unit.clone()));
         }
         if is_new {
             cx.shard.counters.bytes_in += u64::from(header.size);

@@ -23,6 +23,7 @@ use panorelay_proto::cache::Cache;
 use panorelay_proto::call::{CallName, Homes};
 use panorelay_proto::machine::{ConnId, Event};
 use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::CameraId;
 use panorelay_proto::room::RoomState;
 use panorelay_proto::unit::Unit;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
@@ -109,14 +110,20 @@ impl CallRouter {
         }
     }
 
-    pub fn add_camera(&mut self, conn: ConnId, credentials: Credentials, cx: &mut Context<'_>) {
+    pub fn add_camera(
+        &mut self,
+        conn: ConnId,
+        credentials: Credentials,
+        camera: CameraId,
+        cx: &mut Context<'_>,
+    ) {
         if self.sources.len() >= MAX_SOURCES {
             let stalest = self.sources.iter().min_by_key(|(_, it)| (it.take.is_some(), it.heard));
             if let Some((&stalest, _)) = stalest {
                 cx.close(stalest);
             }
         }
-        let mut source = Source::new(credentials, cx);
+        let mut source = Source::new(credentials, camera, cx);
         source.send_partitioned(conn, self.is_partitioned(cx), cx);
         cx.net.send(conn, Message::Welcome { relay: cx.shard.id() });
         self.sources.insert(conn, source);
@@ -259,16 +266,19 @@ impl CallRouter {
             return Err(misbehaved("too many messages"));
         }
         let homes = match message {
-            Message::Homes(homes) => homes,
+            Message::Homes(homes) => Homes { camera: Some(source.camera), ..*homes },
             Message::Catalog(catalog) if source.take == Some(catalog.take) => {
                 return self.on_catalog(*catalog, cx);
             }
             _ => return Err(misbehaved("a camera may not send that")),
         };
+        if self.homes.as_ref().is_some_and(|known| known.is_rival_of(&homes)) {
+            return Err(Refusal::new(Reason::Denied, "another camera began a take of this number"));
+        }
         if *source.take.get_or_insert(homes.take.id) != homes.take.id {
             return Err(misbehaved("a new take needs a new connection"));
         }
-        self.learn(*homes, cx)?;
+        self.learn(homes, cx)?;
         self.refuse_old_cameras(cx);
         Ok(())
     }
@@ -294,6 +304,11 @@ impl CallRouter {
             }
             Message::Ping => cx.net.send(conn, Message::Pong),
             Message::Pong => self.set_reachable(PartitionDetector::Answered, cx),
+            Message::Homes(homes)
+                if self.homes.as_ref().is_some_and(|it| it.is_rival_of(&homes)) =>
+            {
+                link.rival = Some(homes.take.id);
+            }
             Message::Homes(homes) => {
                 link.knows = link.knows.max(Some(homes.stamp()));
                 self.learn(*homes, cx)?;
@@ -337,7 +352,10 @@ impl CallRouter {
         self.flush(cx);
         match &self.cache {
             // A take's facts never change, whatever a camera says later.
-            Some(cache) if cache.take().id == homes.take.id => homes.take = cache.take().clone(),
+            Some(cache) if cache.take().id == homes.take.id => {
+                homes.take = cache.take().clone();
+                homes.camera = homes.camera.or(self.homes.as_ref().and_then(|known| known.camera));
+            }
             _ => {
                 (self.cache, self.advanced) = (Some(Cache::new(homes.take.clone())), cx.now);
                 let filters = self.links.open.values_mut().filter_map(|it| it.filter.as_mut());

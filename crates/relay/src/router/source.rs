@@ -7,6 +7,7 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::Member;
 use panorelay_proto::placement;
+use panorelay_proto::recording::CameraId;
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::Message;
@@ -25,6 +26,7 @@ const MESSAGE_BURST: TimeDelta = TimeDelta::ms(2000);
 
 pub(super) struct Source {
     pub receiver: TrunkReceiver,
+    pub camera: CameraId,
     /// The take that it has declared.
     pub take: Option<TakeId>,
     pub heard: Time,
@@ -39,9 +41,10 @@ pub(super) struct Source {
 }
 
 impl Source {
-    pub fn new(credentials: Credentials, cx: &Context<'_>) -> Self {
+    pub fn new(credentials: Credentials, camera: CameraId, cx: &Context<'_>) -> Self {
         Self {
             receiver: TrunkReceiver::default(),
+            camera,
             take: None,
             heard: cx.now,
             watched: Watched::default(),

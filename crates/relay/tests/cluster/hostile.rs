@@ -40,7 +40,7 @@ fn address(world: &World, call: &str) -> SocketAddr {
 }
 
 fn hello(call: &str) -> Hello {
-    Hello { version: VERSION, call: call.into(), token: TOKEN.into() }
+    Hello { version: VERSION, call: call.into(), token: TOKEN.into(), secret: None }
 }
 
 fn heard(world: &World, puppet: usize) -> (&[Message], usize) {
@@ -88,6 +88,7 @@ fn publish(world: &mut World, take: Take) -> (usize, ConnId) {
         record: Default::default(),
         ended: false,
         replaces: None,
+        camera: None,
     };
     world.wires.send(conn, Message::Homes(Box::new(homes)));
     world.run(50);

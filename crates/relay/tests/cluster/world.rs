@@ -311,8 +311,14 @@ impl World {
 
     pub fn add_camera(&mut self, entry: usize, take: Take) -> usize {
         let (entries, call, token) = (self.entries(entry), "hall".parse().unwrap(), TOKEN.into());
-        let config =
-            camera::Config { entries, call, token, take: take.clone(), record: RecordMode::Off };
+        let config = camera::Config {
+            entries,
+            call,
+            token,
+            take: take.clone(),
+            secret: Default::default(),
+            record: RecordMode::Off,
+        };
         self.add(Node::Camera(Box::new(Camera::new(self.now(), config)), take, 0, Vec::new()))
     }
 

@@ -13,7 +13,7 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::recording::{
-    LevelRun, Manifest, Pair, RecordMode, RecorderHello, RecorderMessage,
+    LevelRun, Manifest, Pair, RecordMode, RecorderHello, RecorderMessage, TakeSecret,
 };
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Level, Unit};
@@ -75,6 +75,12 @@ impl Uploader {
             reported_refusals: Vec::new(),
             outputs: Vec::new(),
         }
+    }
+
+    /// Has it prove with this secret that the take is its own.
+    pub fn with_secret(mut self, secret: TakeSecret) -> Self {
+        self.hello.secret = Some(secret);
+        self
     }
 
     /// The camera's latest ticket.

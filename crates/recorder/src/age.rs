@@ -1,0 +1,51 @@
+//! How old a take is, by the relays' calendars. A camera's date may be anything.
+
+use std::time::Duration;
+
+use crate::params::params;
+use crate::{Copies, Listing};
+
+/// A stamp that is further in the future than this says nothing of when its take ended.
+const MAX_SKEW_MS: u64 = 5 * 60_000;
+
+/// When a take was made. Times are in milliseconds since 1970.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Age {
+    /// When it began.
+    pub began_ms: u64,
+    /// About when its last frame was captured.
+    pub end_ms: u64,
+    /// For how long its camera has surely been gone, even if one relay's clock is wrong.
+    pub quiet: Duration,
+    /// Whether it has ended, or its camera has long been gone by the word of its last homes.
+    pub is_over: bool,
+}
+
+impl Listing {
+    /// A date that has surely come, unless two relays' clocks are ahead.
+    fn calendar_ms(&self) -> Option<u64> {
+        let mut calendars: Vec<_> = self.calendars_ms.values().copied().collect();
+        calendars.sort_unstable();
+        calendars.get(calendars.len().saturating_sub(2)).copied()
+    }
+
+    /// A take's age. `own_ms` is the caller's calendar, which can only make the take younger.
+    pub fn age(&self, Copies { manifest, .. }: &Copies, own_ms: u64) -> Age {
+        let now_ms = self.calendar_ms().unwrap_or(0).min(own_ms);
+        let captured_ms = (f64::from(manifest.settled) / manifest.take.fps * 1000.0) as u64;
+        let began_ms = manifest.owner.began_ms().unwrap_or(manifest.take.id.0);
+        let counted_ms = began_ms.saturating_add(captured_ms);
+        let heard_ms = manifest.heard_ms.unwrap_or(u64::MAX);
+        // A take without an owner was stamped when a relay was upgraded, and perhaps by that one alone.
+        let (end_ms, gone_ms) = match manifest.owner.claim() {
+            Some(_) if heard_ms <= own_ms.saturating_add(MAX_SKEW_MS) => (heard_ms, heard_ms),
+            Some(_) => (counted_ms, heard_ms),
+            None => (counted_ms, heard_ms.max(counted_ms)),
+        };
+        let quiet = Duration::from_millis(now_ms.saturating_sub(gone_ms));
+        let is_abandoned = quiet.as_secs_f64() > params().abandon_timeout.as_secs()
+            && manifest.pair.relays.iter().all(|relay| self.answered.contains(relay));
+        let is_over = (manifest.is_closed() || is_abandoned) && !manifest.is_outranked();
+        Age { began_ms, end_ms, quiet, is_over }
+    }
+}

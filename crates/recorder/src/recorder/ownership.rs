@@ -1,0 +1,85 @@
+//! Keeping each take to the camera that began it, and stamping it by this relay's calendar.
+
+use panorelay_proto::recording::{CameraId, Manifest, Owner};
+use panorelay_proto::units::Time;
+use panorelay_proto::wire::{Reason, Refusal};
+
+use super::store::Store;
+use super::take::TakeState;
+
+/// A camera that has no news renews its take's stamp this often.
+const STAMP_EVERY_MS: u64 = 1000;
+
+impl Store {
+    /// Milliseconds since 1970, by this relay's calendar.
+    pub fn calendar_ms(&self, now: Time) -> u64 {
+        self.calendar_offset_ms.saturating_add(now.0 / 1000).max(0) as u64
+    }
+
+    /// Merges a valid manifest from anywhere, learning of the take if it is new. A rival's takes
+    /// the place of this relay's only if it is senior and no frame would go with that.
+    pub fn learn(&mut self, now: Time, manifest: &Manifest) -> &mut TakeState {
+        let (key, me, calendar_ms) = (manifest.key(), self.me, self.calendar_ms(now));
+        self.active.insert(key.clone());
+        let first = || {
+            let mut first = stamped(manifest.clone(), calendar_ms);
+            first.owner.add_sighting(calendar_ms, me);
+            first
+        };
+        let take = self.takes.entry(key).or_insert_with(|| TakeState::new(now, first()));
+        if manifest.owner == Owner::Unsaid {
+            take.is_on_old_relay = true;
+            if has_news(manifest, &take.manifest) {
+                take.manifest.heard_ms = take.manifest.heard_ms.max(Some(calendar_ms));
+            }
+        }
+        let seniority = manifest.owner.seniority();
+        if !take.manifest.is_rival_of(manifest) {
+            take.merge(now, manifest);
+        } else if seniority >= take.manifest.owner.seniority() {
+            // The rival's relays give way.
+        } else if take.held.is_empty()
+            && take.coming.is_empty()
+            && !take.manifest.holders.contains(&me)
+        {
+            take.give_way(now, first());
+        } else {
+            take.manifest.note_rival(seniority);
+        }
+        take
+    }
+
+    /// Makes a camera's manifest fit to be merged, unless its take is another camera's. Relays say
+    /// for themselves who the owner and the holders are, what the archive has, and what time it is.
+    pub fn vouch(&self, now: Time, camera: CameraId, said: Manifest) -> Result<Manifest, Refusal> {
+        let Manifest { call, take, saved, saved_by_level, settled, ended, pair, .. } = said;
+        let blank = Manifest { owner: Owner::camera(camera), ..Manifest::new(call, take) };
+        let mut manifest = Manifest { saved, saved_by_level, settled, ended, pair, ..blank };
+        let calendar_ms = self.calendar_ms(now);
+        let Some(take) = self.takes.get(&manifest.key()) else { return Ok(manifest) };
+        let known = &take.manifest;
+        // While relays are upgraded one by one, a take that runs may have come without its owner.
+        if known.owner == Owner::Nobody && take.is_on_old_relay && !known.is_closed() {
+            manifest.owner.merge(&Owner::Unsaid);
+            manifest.owner.add_sighting(calendar_ms, self.me);
+        }
+        if known.is_rival_of(&manifest) || known.is_outranked() {
+            return Err(Refusal::new(Reason::Denied, "another camera began a take of this number"));
+        }
+        let is_stale = known.heard_ms < Some(calendar_ms.saturating_sub(STAMP_EVERY_MS));
+        let is_due = has_news(&manifest, known) || is_stale && !manifest.is_closed();
+        manifest.heard_ms = is_due.then_some(calendar_ms);
+        Ok(manifest)
+    }
+}
+
+fn has_news(manifest: &Manifest, known: &Manifest) -> bool {
+    manifest.settled > known.settled || manifest.ended > known.ended
+}
+
+/// A manifest as a relay keeps it. A take from before there were stamps counts its age from now,
+/// since only its camera's calendar says that it is any older.
+pub(super) fn stamped(manifest: Manifest, calendar_ms: u64) -> Manifest {
+    let heard_ms = manifest.heard_ms.or((!manifest.deleted).then_some(calendar_ms));
+    Manifest { heard_ms, owner: manifest.owner.clone().or_nobody(), ..manifest }
+}
