@@ -133,6 +133,7 @@ impl Args {
         let (ports, recorder_port) = self.ports(listed.as_ref())?;
         let member = Member::new(RelayId(self.id), host, ports, self.egress_mbps);
         let listed_http = listed.and_then(|member| member.web).filter(|_| self.http_port == 0);
+        let store = self.recordings.as_deref().map(|folder| self.store(folder)).transpose()?;
         Ok(Settings {
             member: Member {
                 zone: self.zone.clone(),
@@ -143,7 +144,7 @@ impl Args {
             },
             listen: self.listen,
             http_port: listed_http.map_or(self.http_port, |web| web.http_port),
-            identity: self.secrets.identity()?,
+            identity: self.secrets.identity(self.recordings.as_deref())?,
             name: self.secrets.name.clone(),
             trust: self.secrets.roots.trust()?,
             keys: self.secrets.keys(self.listen)?,
@@ -152,7 +153,7 @@ impl Args {
             page: self.page()?,
             sync_log: self.sync_log.clone(),
             redundancy: self.copies,
-            store: self.recordings.as_deref().map(|folder| self.store(folder)).transpose()?,
+            store,
             archive: self.archive.as_deref().map(|location| self.archive(location)).transpose()?,
         })
     }

@@ -1,7 +1,7 @@
 //! A relay's keys and certificate: read when it starts, and again whenever their files change.
 
 use std::net::IpAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,7 +26,7 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     keys: Option<PathBuf>,
     /// Its certificate chain, as PEM. With --server-name, a renewal takes effect at once
-    /// [default: a self-signed one, new at each start]
+    /// [default: a self-signed one, kept in the folder of --recordings or else new at each start]
     #[arg(long, value_name = "FILE")]
     certificate: Option<PathBuf>,
     /// The certificate's private key, as PEM [default: in the certificate's file]
@@ -50,9 +50,18 @@ impl Args {
         }
     }
 
-    pub fn identity(&self) -> anyhow::Result<Identity> {
-        let Some(chain) = &self.certificate else { return Ok(Identity::self_signed()) };
-        Identity::load(chain, self.certificate_key.as_ref().unwrap_or(chain)).map_err(bad_input)
+    /// The certificate that was given, or else a self-signed one, which is kept in `folder`.
+    pub fn identity(&self, folder: Option<&Path>) -> anyhow::Result<Identity> {
+        if let Some(chain) = &self.certificate {
+            let key = self.certificate_key.as_ref().unwrap_or(chain);
+            return Identity::load(chain, key).map_err(bad_input);
+        }
+        let Some(folder) = folder else { return Ok(Identity::self_signed()) };
+        // A full disk must not keep a relay from serving calls.
+        Ok(Identity::kept(&folder.join("self-signed.pem")).unwrap_or_else(|error| {
+            tracing::error!(%error, "cannot keep the certificate, so a restart will change it");
+            Identity::self_signed()
+        }))
     }
 
     /// Reloads the files on a thread of its own. While one is invalid, its last good contents stay
@@ -87,7 +96,7 @@ impl Args {
     }
 
     fn reload_identity(&self, identity: &Identity) -> anyhow::Result<()> {
-        let latest = self.certificate.as_ref().map(|_| self.identity()).transpose()?;
+        let latest = self.certificate.as_ref().map(|_| self.identity(None)).transpose()?;
         if let Some(latest) = latest.filter(|it| it.fingerprint() != identity.fingerprint()) {
             let signed = self.roots.server_name.is_some();
             ensure!(signed, "clients pin the certificate, so only a restart replaces it");

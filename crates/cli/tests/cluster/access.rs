@@ -184,3 +184,18 @@ fn a_renewed_certificate_is_shown_without_a_restart() {
     let pinning = format!("--relay {} --pin {renewed}", member.endpoint(0).address);
     Process::start(&format!("watch --call hall --json {pinning}")).sees("QUIC does too", sharp);
 }
+
+#[test]
+fn a_relay_that_signs_its_own_certificate_has_the_same_after_a_restart() {
+    let folder = TempDir::new().unwrap();
+    let recordings = folder.path().join("recordings");
+    let start = || {
+        let (_relay, member) = Process::relay(&format!("--recordings {}", recordings.display()));
+        member.web.unwrap().certificate_hash.unwrap()
+    };
+    let first = start();
+    assert_eq!(start(), first);
+    std::fs::write(recordings.join("self-signed.pem"), "damaged").unwrap();
+    let second = start();
+    assert!(second != first && start() == second);
+}

@@ -1,5 +1,8 @@
 //! A relay's certificate, which can be replaced while it runs.
 
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::{Arc, PoisonError, RwLock};
 
@@ -23,6 +26,23 @@ impl Identity {
     pub fn self_signed() -> Self {
         let (certificate, key) = generate();
         Self::new(vec![certificate.into()], key.into()).expect("a new key matches its certificate")
+    }
+
+    /// The self-signed certificate that is kept in this file, so that pins outlast a restart. A
+    /// file that is missing or damaged gets a new one.
+    pub fn kept(path: &Path) -> io::Result<Self> {
+        match Self::load(path, path) {
+            Ok(identity) => return Ok(identity),
+            Err(error) if path.exists() => tracing::warn!(%error, "making a new certificate"),
+            Err(_) => {}
+        }
+        let draft = path.with_extension("draft");
+        let mut file =
+            File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+        file.write_all(self_signed_pem().as_bytes())?;
+        file.sync_all()?;
+        fs::rename(&draft, path)?;
+        Self::load(path, path).map_err(io::Error::other)
     }
 
     /// Reads a chain and its key from PEM files, which may be one file.

@@ -102,7 +102,7 @@ impl PacketPath {
 
     /// The configuration for a host that only dials.
     pub fn client(self, trust: Trust) -> Config {
-        let mut tls = trust.client_config();
+        let mut tls = trust.clone().client_config();
         tls.alpn_protocols = vec![NATIVE_PROTOCOL.into()];
         tls.resumption = rustls::client::Resumption::disabled();
         if self == Self::Fast {
@@ -116,6 +116,7 @@ impl PacketPath {
         client.transport_config(Arc::new(self.for_media(Peer::Client)));
         Config {
             client,
+            learning: Some(trust),
             server: None,
             server_for_relays: None,
             max_packet_bytes: MAX_PACKET_BYTES,
@@ -142,7 +143,8 @@ impl PacketPath {
             server.transport_config(Arc::new(accepting(self.for_media(peer), two_way, one_way)));
             Some(Arc::new(server.clone()))
         };
-        let mut config = self.client(trust);
+        // A relay believes its member list alone, since anyone may connect to it.
+        let mut config = Config { learning: None, ..self.client(trust) };
         (config.server, config.server_for_relays) = (accepts(Peer::Client), accepts(Peer::Relay));
         config.client.transport_config(Arc::new(self.for_media(Peer::Relay)));
         config.max_packet_bytes = Peer::Relay.max_packet_bytes();
@@ -172,6 +174,8 @@ impl PacketPath {
 #[derive(Clone)]
 pub struct Config {
     pub(super) client: ClientConfig,
+    /// Whom a host that only dials believes. All its messages come from relays that this believed.
+    pub(super) learning: Option<Trust>,
     pub(super) server: Option<Arc<ServerConfig>>,
     pub(super) server_for_relays: Option<Arc<ServerConfig>>,
     /// The largest packet that peers are told they may send.

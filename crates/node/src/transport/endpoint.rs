@@ -24,6 +24,7 @@ use super::path::Path;
 use super::stream::{Stream, StreamLimits};
 use super::tunnel::Tunnel;
 use crate::clock;
+use crate::tls::Trust;
 
 /// A [`ConnId`] is a serial number, then so many bits of slot.
 const SLOT_BITS: u32 = u16::BITS;
@@ -42,6 +43,7 @@ pub(super) struct Endpoint {
     /// Connections that ended in the middle of a call from the machine, which hears after it.
     pub failed: Vec<ConnId>,
     client: ClientConfig,
+    pub learning: Option<Box<Trust>>,
     /// The addresses of other relays, and how connections from those are accepted.
     pub relays: FxHashSet<SocketAddr>,
     server_for_relays: Option<Arc<ServerConfig>>,
@@ -82,6 +84,7 @@ impl Endpoint {
             tunnels: FxHashMap::default(),
             failed: Vec::new(),
             client: config.client.clone(),
+            learning: config.learning.clone().map(Box::new),
             relays: FxHashSet::default(),
             server_for_relays: config.server_for_relays.clone(),
             limiter: config.server.is_some().then(HandshakeLimiter::new),

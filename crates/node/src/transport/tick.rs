@@ -248,6 +248,9 @@ impl<'a> Tick<'a> {
             && let Some(event) = connection.poll(self.now)
         {
             let conn = connection.id;
+            if let (Event::Message(message), Some(trust)) = (&event, &self.endpoint.learning) {
+                trust.learn(message);
+            }
             machine.handle(self.now, conn, event, self);
         }
         while self.endpoint.packet_path == PacketPath::Quinn

@@ -1,10 +1,12 @@
 //! Whom a client believes.
 
 use panorelay_node::tls::{Identity, Trust, self_signed_pem};
+use panorelay_proto::member::{Endpoint, RelayId, Web};
 use panorelay_proto::units::TimeDelta;
+use panorelay_proto::wire::Message;
 
 use super::PATH;
-use crate::world::{ONE_WAY, World};
+use crate::world::{ONE_WAY, SERVER, World};
 
 /// An address that is set aside for documentation. No packet of these tests reaches a socket.
 const FAR: &str = "192.0.2.1:1";
@@ -42,6 +44,53 @@ fn a_pin_admits_its_certificate_and_no_other() {
     identity.replace(&other);
     assert!(!believes(trust, &identity, FAR));
     assert!(believes(pinning(&other), &identity, FAR));
+}
+
+/// Candidates that name one relay, with this certificate.
+fn naming(identity: &Identity) -> Message {
+    let certificate_hash = Some(identity.fingerprint().to_string());
+    let web = Some(Web { certificate_hash, ..Web::default() });
+    let address = FAR.parse().unwrap();
+    Message::Candidates { endpoints: vec![Endpoint { relay: RelayId(1), address, recorder_port: 0, web }] }
+}
+
+/// Has the client dial a relay that is `speaker`, and that names `named` if it gets the chance.
+fn hear(trust: &Trust, speaker: &Identity, named: &Identity) {
+    let mut world = World::new(PATH, speaker.clone(), NEAR);
+    world.dial(trust.clone());
+    world.run(TimeDelta::ms(500));
+    for conn in world.probe(SERVER).opened.clone() {
+        world.act(SERVER, |net| net.send(conn, naming(named)));
+    }
+    world.run(TimeDelta::ms(500));
+}
+
+#[test]
+fn a_pinned_relay_vouches_for_one_that_was_wiped_and_a_stranger_for_nobody() {
+    let [pinned, wiped, stranger] = [(); 3].map(|()| Identity::self_signed());
+    let trust = pinning(&pinned);
+    hear(&trust, &stranger, &wiped);
+    assert!(!believes(trust.clone(), &wiped, FAR));
+    hear(&trust, &pinned, &wiped);
+    assert!(believes(trust.clone(), &wiped, FAR));
+    assert!(believes(trust.clone(), &pinned, FAR));
+    assert!(!believes(trust, &stranger, FAR));
+
+    let unpinned = Trust::loopback();
+    hear(&unpinned, &stranger, &stranger);
+    assert!(!believes(unpinned, &stranger, FAR));
+}
+
+#[test]
+fn a_relay_believes_no_certificate_that_a_client_names() {
+    let [own, stranger] = [(); 2].map(|()| Identity::self_signed());
+    let trust = pinning(&own);
+    let mut world = World::trusting(PATH, own, NEAR, trust.clone());
+    let (client, conn) = world.dial(Trust::loopback());
+    world.act(client, |net| net.send(conn, naming(&stranger)));
+    world.run(TimeDelta::ms(500));
+    assert_eq!(world.probe(SERVER).messages.len(), 1);
+    assert!(!believes(trust, &stranger, FAR));
 }
 
 #[test]

@@ -66,6 +66,11 @@ pub struct World {
 
 impl World {
     pub fn new(path: PacketPath, identity: Identity, address: &str) -> Self {
+        Self::trusting(path, identity, address, Trust::loopback())
+    }
+
+    /// A world whose server has this trust in other relays.
+    pub fn trusting(path: PacketPath, identity: Identity, address: &str, trust: Trust) -> Self {
         let (peers, flying) = Default::default();
         let mut world = Self {
             now: Time(0),
@@ -76,7 +81,7 @@ impl World {
             path,
             flying,
         };
-        world.add(&path.server(identity, Trust::loopback()), address);
+        world.add(&path.server(identity, trust), address);
         world
     }
 
