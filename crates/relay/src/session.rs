@@ -67,6 +67,8 @@ pub(super) struct ViewerSession {
     pub credentials: Credentials,
     /// Whether the viewer came with a ticket. Only then is it among the call's subscribers.
     pub admitted: bool,
+    /// Whether it came without one, and has been sent its assignment.
+    pub is_assigned: bool,
     /// What sends the viewer media. None until it first asks for any, which most standbys never do.
     pub feed: Option<Box<Feed>>,
     /// The viewer's edge, if this relay is its standby.
@@ -105,6 +107,7 @@ impl ViewerSession {
             call,
             credentials,
             admitted,
+            is_assigned: false,
             feed: None,
             beside: None,
             alarm: Alarm::OFF,
@@ -344,7 +347,7 @@ impl ViewerSession {
                 if !self.admitted {
                     // `assign_pending` stays set, so that one connection cannot be admitted twice.
                     cx.shard.counters.admitted += 1;
-                    self.assign_pending = true;
+                    (self.assign_pending, self.is_assigned) = (true, true);
                 }
             }
             AssignResponse::Nobody if cx.shard.is_draining() => cx.net.send(conn, Message::Leave),

@@ -131,7 +131,9 @@ impl Subscribers {
             (Notice::Live, None) => {}
             (Notice::Live, Some(cache)) => cx.net.send(conn, Message::Take(cache.take().clone())),
             (Notice::Waiting, _) => cx.net.send(conn, Message::Waiting),
-            (Notice::Ended, _) => cx.net.send(conn, Message::Ended),
+            (Notice::Ended, cache) => {
+                cx.net.send(conn, Message::Ended { take: cache.as_ref().map(|it| it.take().id) })
+            }
         }
     }
 

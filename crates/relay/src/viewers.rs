@@ -145,6 +145,8 @@ impl Viewers {
                     cx.refuse(conn, refusal);
                 }
             }
+            // A viewer whose ticket has lapsed cannot know that until it is answered.
+            (Event::Datagram(Datagram::Report(_)), None) if !session.is_assigned => {}
             (Event::Closed, _) => self.forget(conn),
             _ => cx.refuse(conn, misbehaved("a viewer may not send that")),
         }
@@ -153,6 +155,10 @@ impl Viewers {
 
     pub fn on_answer(&mut self, conn: ConnId, answer: AssignResponse, cx: &mut Context<'_>) {
         if let Some(session) = self.sessions.get_mut(&conn) {
+            if matches!(answer, AssignResponse::Nobody) && !session.admitted {
+                // Nothing has been reserved, and a viewer that waits for a camera soon asks again.
+                self.last_join.remove(&(session.call.clone(), session.credentials.viewer));
+            }
             session.on_answer(conn, answer, cx);
         }
     }

@@ -193,12 +193,14 @@ impl Session {
 
     /// Tells the page which relays are in use, and asks the edge how fast the link is.
     fn publish_link(&mut self) {
-        let Some(viewer) = &self.viewer else { return };
+        let Some(viewer) = &mut self.viewer else { return };
         let paths = viewer.relays();
         if let [Some((edge, _)), _] = paths
             && self.now >= self.gauge_at
-            && self.gauging.replace(edge) != Some(edge)
+            && self.gauging != Some(edge)
+            && viewer.may_send(self.now, edge)
         {
+            self.gauging = Some(edge);
             self.outbox.send(edge, Message::Gauge);
         }
         let [relay, standby] = paths.map(|path| {
@@ -242,8 +244,10 @@ impl Session {
         }
         if let Some(snapshot) = &mut self.snapshot
             && let [Some((edge, _)), _] = viewer.relays()
+            && !snapshot.is_asked_of(edge)
+            && viewer.may_send(self.now, edge)
         {
-            snapshot.follow(edge, &mut self.outbox);
+            snapshot.ask(edge, &mut self.outbox);
         }
         if !self.wants_video && viewer.is_connected() {
             self.tracker.on_connected(self.now);

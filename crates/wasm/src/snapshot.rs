@@ -28,12 +28,15 @@ impl SnapshotReceiver {
         self.lacking == Some(0)
     }
 
-    /// Asks the viewer's edge, unless that is the relay that it has asked.
-    pub fn follow(&mut self, edge: ConnId, outbox: &mut Outbox) {
-        if self.conn.replace(edge) != Some(edge) {
-            self.lacking = None;
-            outbox.send(edge, Message::Snapshot(self.request.clone()));
-        }
+    /// Whether it has last been asked for on this connection.
+    pub fn is_asked_of(&self, edge: ConnId) -> bool {
+        self.conn == Some(edge)
+    }
+
+    /// Asks the viewer's edge, in place of any relay that it has asked.
+    pub fn ask(&mut self, edge: ConnId, outbox: &mut Outbox) {
+        (self.conn, self.lacking) = (Some(edge), None);
+        outbox.send(edge, Message::Snapshot(self.request.clone()));
     }
 
     pub fn on_message(&mut self, now: Time, conn: ConnId, message: &Message, outbox: &mut Outbox) {

@@ -72,8 +72,7 @@ impl StatusTracker {
 
     /// Notes that a viewer without video hears its edge, which is all that makes it live.
     pub fn on_connected(&mut self, now: Time) {
-        if matches!(self.status, Status::Connecting | Status::Live | Status::Full | Status::Locked)
-        {
+        if !matches!(self.status, Status::Waiting | Status::Ended) {
             (self.status, self.lost_at) = (Status::Live, now + NEXT_PICTURE_TIMEOUT);
         }
     }

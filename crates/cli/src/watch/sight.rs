@@ -9,6 +9,7 @@ use panorelay_proto::member::RelayId;
 use panorelay_proto::sphere::{Gaze, Layout};
 use panorelay_proto::unit::{Frame, Level};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
+use panorelay_proto::wire::Reason;
 use serde::Serialize;
 
 /// The window over which the bitrate and the frame rate are averaged.
@@ -112,7 +113,13 @@ impl Sight {
                 summary.standby = summary.standby.filter(|&standby| standby != relay);
             }
             Output::Standby(relay) => summary.standby = Some(relay),
-            Output::Refused(refusal) if refusal.retry_ms.is_some() => summary.state = State::Full,
+            Output::Refused(refusal) | Output::Dropped(refusal) if refusal.retry_ms.is_some() => {
+                if matches!(refusal.reason, Reason::Full | Reason::Locked) {
+                    summary.state = State::Full;
+                } else {
+                    tracing::warn!("one relay refuses, and no other answers: {refusal}");
+                }
+            }
             Output::Refused(refusal) | Output::Dropped(refusal) => bail!("refused: {refusal}"),
             Output::Waiting => summary.state = State::Waiting,
             Output::Ended => summary.state = State::Ended,

@@ -28,7 +28,7 @@ use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::RecordMode;
 use panorelay_proto::unit::{Tracks, Unit};
 use panorelay_proto::units::Time;
-use panorelay_proto::wire::{Datagram, DuplicateFilter, Message, Reason, SwitchCause};
+use panorelay_proto::wire::{Datagram, DuplicateFilter, Message, Reason, Refusal, SwitchCause};
 
 use self::home::Home;
 pub use self::interface::{Config, Output};
@@ -354,6 +354,21 @@ impl Camera {
         }
     }
 
+    /// One relay that is being upgraded, lacks a key or has a wrong clock turns no camera away, and
+    /// no number of them ends a take that is running.
+    fn on_refused(&mut self, now: Time, conn: ConnId, refusal: Refusal, net: &mut dyn Net) {
+        let may_retry = refusal.retry_ms.is_some();
+        if may_retry || matches!(refusal.reason, Reason::Version | Reason::Denied) {
+            let stands = self.search.on_refused(now, conn, &refusal);
+            if !stands || may_retry || self.epoch > 0 {
+                net.close(conn);
+                return self.handle(now, conn, Event::Closed, net);
+            }
+        }
+        self.outputs.push(Output::Refused(refusal));
+        self.stop(net);
+    }
+
     fn stop(&mut self, net: &mut dyn Net) {
         self.homes.drain(..).for_each(|home| net.close(home.conn));
         self.search.stop(net);
@@ -372,16 +387,8 @@ impl Machine for Camera {
         let home = self.homes.iter().position(|home| home.conn == conn);
         match (event, home) {
             _ if self.done => {}
-            // One relay that is being upgraded or lacks a key does not end a take that is running.
-            (Event::Message(Message::Refused(refusal)), _)
-                if self.epoch > 0 && matches!(refusal.reason, Reason::Version | Reason::Denied) =>
-            {
-                net.close(conn);
-                self.handle(now, conn, Event::Closed, net);
-            }
             (Event::Message(Message::Refused(refusal)), _) => {
-                self.outputs.push(Output::Refused(refusal));
-                self.stop(net);
+                self.on_refused(now, conn, refusal, net)
             }
             (Event::Message(Message::Ticket { ticket }), _) => {
                 if let Some(uploader) = self.uploader() {
@@ -406,6 +413,11 @@ impl Machine for Camera {
     fn wake(&mut self, now: Time, net: &mut dyn Net) {
         if self.done {
             return;
+        }
+        let refusal = self.search.take_overdue_refusal(now);
+        if let Some(refusal) = refusal.filter(|it| it.retry_ms.is_none() && self.epoch == 0) {
+            self.outputs.push(Output::Refused(refusal));
+            return self.stop(net);
         }
         if now >= self.review_at {
             self.select_tracks(now);

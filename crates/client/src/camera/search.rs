@@ -6,7 +6,7 @@ use panorelay_proto::access::Ticket;
 use panorelay_proto::machine::{ConnId, Event, Net};
 use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::units::{Rate, Time};
-use panorelay_proto::wire::{Hello, Message};
+use panorelay_proto::wire::{Hello, Message, Refusal};
 
 use super::home::Home;
 use super::interface::Config;
@@ -86,7 +86,19 @@ impl Search {
                 .push(Attempt { is_open: true, ..Attempt::new(now, conn, endpoint.clone()) });
         }
         self.candidates = endpoints;
+        self.dialer.on_accepted();
         self.dialer.shut(net);
+    }
+
+    /// Notes a refusal on `conn`, and returns whether it stands. A candidate's does not, since
+    /// the relay that named it had no objection.
+    pub fn on_refused(&mut self, now: Time, conn: ConnId, refusal: &Refusal) -> bool {
+        self.dialer.peer(conn).is_some_and(|peer| self.dialer.on_refused(now, peer, refusal))
+    }
+
+    /// Takes the refusal on which no other relay has had its say in time.
+    pub fn take_overdue_refusal(&mut self, now: Time) -> Option<Refusal> {
+        self.dialer.take_overdue_refusal(now)
     }
 
     /// Whether there are more candidates than homes.

@@ -2,15 +2,21 @@
 
 pub mod params;
 mod probe;
+mod redial;
+mod refusals;
 
 use std::net::SocketAddr;
 
 use panorelay_proto::machine::{ConnId, Net};
-use panorelay_proto::member::Endpoint;
+use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
+use panorelay_proto::wire::Refusal;
 
 use self::params::params;
 use self::probe::Prober;
+use self::redial::Redials;
+use self::refusals::Refusals;
+pub(crate) use self::refusals::{Peer, is_brief};
 
 /// What one dial costs each way, as QUIC retransmits its first flight.
 const DIAL_BYTES: usize = 3 * 1200;
@@ -36,12 +42,14 @@ pub(crate) struct Dialer {
     next_at: Time,
     /// In a browser, this chooses when and where to dial.
     prober: Option<Box<Prober>>,
+    redials: Redials,
+    refusals: Refusals,
 }
 
 #[derive(Debug)]
 struct Attempt {
     conn: ConnId,
-    address: SocketAddr,
+    peer: Peer,
     dialled: Time,
 }
 
@@ -58,6 +66,8 @@ impl Dialer {
             attempts: Vec::new(),
             next_at: now,
             prober: None,
+            redials: Redials::default(),
+            refusals: Refusals::default(),
         }
     }
 
@@ -67,17 +77,62 @@ impl Dialer {
     }
 
     /// Whether it runs in a browser.
-    fn is_probing(&self) -> bool {
+    pub fn is_probing(&self) -> bool {
         self.prober.is_some()
     }
 
-    /// Takes the answer to a probe.
-    pub fn on_probe_answer(&mut self, now: Time, probe: usize, endpoints: &[Endpoint]) {
+    /// Takes the answer to a probe. Returns whether [`Self::is_worth_dialling`] has a new answer.
+    pub fn on_probe_answer(&mut self, now: Time, probe: usize, endpoints: &[Endpoint]) -> bool {
+        if Redials::owns(probe) {
+            return self.redials.on_answer(now, probe, !endpoints.is_empty());
+        }
         if let Some(prober) = &mut self.prober
-            && let Some(at) = prober.on_answer(now, probe, endpoints)
+            && let Some(at) = prober.on_answer(now, probe, endpoints, &self.refusals)
         {
             self.next_at = self.next_at.min(at);
         }
+        false
+    }
+
+    /// Dials a relay that the cluster has named. The connection is not one of its attempts.
+    pub fn dial_assigned(&mut self, now: Time, endpoint: &Endpoint, net: &mut dyn Net) -> ConnId {
+        self.learn(endpoint);
+        if let Some(prober) = &self.prober {
+            self.redials.on_dial(now, endpoint.relay, prober.can_probe(endpoint));
+        }
+        net.dial_endpoint(endpoint)
+    }
+
+    /// Whether to dial a relay now that no picture waits for. A browser finds out by probing it.
+    pub fn is_worth_dialling(&mut self, now: Time, endpoint: &Endpoint, net: &mut dyn Net) -> bool {
+        let Some(prober) = &self.prober else { return true };
+        self.redials.check(now, endpoint, prober.can_probe(endpoint), net)
+    }
+
+    /// Notes that a relay has welcomed the client.
+    pub fn on_welcome(&mut self, relay: RelayId) {
+        self.redials.on_welcome(relay);
+        self.on_accepted();
+    }
+
+    /// Notes that a relay has found the client's token or ticket good.
+    pub fn on_accepted(&mut self) {
+        self.refusals = Refusals::default();
+    }
+
+    /// Notes that a relay has refused the client, and leaves it alone for a while. Returns whether
+    /// the refusal stands: another relay agrees, or there is none.
+    pub fn on_refused(&mut self, now: Time, peer: Peer, refusal: &Refusal) -> bool {
+        let known = match &self.prober {
+            Some(prober) => prober.peers(),
+            None => self.entries.iter().chain(&self.learned).map(|&it| it.into()).collect(),
+        };
+        self.refusals.add(now, peer, refusal, &known)
+    }
+
+    /// Takes the refusal on which no other relay has had its say in time.
+    pub fn take_overdue_refusal(&mut self, now: Time) -> Option<Refusal> {
+        self.refusals.take_overdue(now)
     }
 
     /// Notes that one of its attempts has shaken hands.
@@ -138,7 +193,7 @@ impl Dialer {
     /// Lets go of an attempt that has shaken hands, and closes any others to the same address.
     pub fn take(&mut self, conn: ConnId, net: &mut dyn Net) {
         let address = self.address(conn);
-        let same = self.attempts.extract_if(.., |attempt| Some(attempt.address) == address);
+        let same = self.attempts.extract_if(.., |attempt| Some(attempt.peer.address) == address);
         same.filter(|attempt| attempt.conn != conn).for_each(|attempt| net.close(attempt.conn));
     }
 
@@ -147,9 +202,14 @@ impl Dialer {
         self.address(conn).is_some()
     }
 
-    /// Where an attempt was dialled to.
+    /// The address that an attempt was dialled to.
     pub fn address(&self, conn: ConnId) -> Option<SocketAddr> {
-        Some(self.attempts.iter().find(|attempt| attempt.conn == conn)?.address)
+        Some(self.peer(conn)?.address)
+    }
+
+    /// Where an attempt was dialled to.
+    pub fn peer(&self, conn: ConnId) -> Option<Peer> {
+        Some(self.attempts.iter().find(|attempt| attempt.conn == conn)?.peer)
     }
 
     /// An attempt has shaken hands, and is given time to answer.
@@ -184,12 +244,12 @@ impl Dialer {
             return;
         }
         if let Some(prober) = &mut self.prober {
-            let step = prober.step(now, self.urgent_interval.is_some(), net);
+            let step = prober.step(now, self.urgent_interval.is_some(), &self.refusals, net);
             self.next_at = now + step.wait;
             if let Some(endpoint) = step.dial {
                 self.make_room(net);
                 let conn = net.dial_endpoint(&endpoint);
-                self.attempts.push(Attempt { conn, address: endpoint.address, dialled: now });
+                self.attempts.push(Attempt { conn, peer: (&endpoint).into(), dialled: now });
             }
         } else {
             self.dial_next(now, net);
@@ -201,11 +261,17 @@ impl Dialer {
         self.next_at = now + self.wait();
         // What was learned is mostly where the client is no longer being answered, so it is tried less.
         let given = self.entries.len() * (self.entries.len() + 1);
-        let mut addresses = self.entries.iter().cycle().take(given).chain(&self.learned);
+        let addresses = self.entries.iter().cycle().take(given).chain(&self.learned);
         let count = given + self.learned.len();
-        if let Some(&address) = addresses.nth(self.dials % count.max(1)) {
-            self.attempts.push(Attempt { conn: net.dial(address), address, dialled: now });
-            (self.turn, self.dials) = (self.turn + 1, self.dials + 1);
+        let mut turns = addresses.cycle().skip(self.dials % count.max(1)).take(count).enumerate();
+        let next = turns.find(|&(_, &address)| !self.refusals.shuns(now, address.into()));
+        if let Some((skipped, &address)) = next {
+            self.attempts.push(Attempt {
+                conn: net.dial(address),
+                peer: address.into(),
+                dialled: now,
+            });
+            (self.turn, self.dials) = (self.turn + 1, self.dials + skipped + 1);
         }
     }
 

@@ -22,6 +22,11 @@ panorelay_proto::params! {
         handshake_timeout: TimeDelta = TimeDelta::ms(1000),
         /// The longest that a relay is believed which says that the call has no camera.
         max_waiting: TimeDelta = TimeDelta::ms(15_000),
+        /// A relay that has refused the client is left alone for this long. If no other has had its
+        /// say by then, the user is told of the refusal.
+        second_opinion_timeout: TimeDelta = TimeDelta::ms(5000),
+        /// A refusal that lasts less than this concerns its own relay, and another is tried at once.
+        brief_refusal: TimeDelta = TimeDelta::ms(2500),
         /// The first interval between a browser's dials to relays that it cannot probe. It then
         /// triples, up to `max_blind_interval`.
         blind_interval: TimeDelta = TimeDelta::ms(400),

@@ -10,6 +10,7 @@ use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::units::{Time, TimeDelta};
 
 use super::params::params;
+use super::refusals::{Peer, Refusals};
 
 /// How often each host is probed, while hosts have on average no probe unanswered, one, and more.
 ///
@@ -81,6 +82,11 @@ impl Prober {
         self.endpoints.push(endpoint.clone());
     }
 
+    /// The relays that it knows of.
+    pub fn peers(&self) -> Vec<Peer> {
+        self.endpoints.iter().map(Peer::from).collect()
+    }
+
     /// Ends the search. Probes that are answered later only teach endpoints.
     pub fn stop(&mut self) {
         self.is_searching = false;
@@ -95,7 +101,13 @@ impl Prober {
 
     /// Takes the answer to a probe: endpoints, the answering relay's first, or none if it failed.
     /// During a search, returns when [`Self::step`] is next needed.
-    pub fn on_answer(&mut self, now: Time, probe: usize, endpoints: &[Endpoint]) -> Option<Time> {
+    pub fn on_answer(
+        &mut self,
+        now: Time,
+        probe: usize,
+        endpoints: &[Endpoint],
+        refusals: &Refusals,
+    ) -> Option<Time> {
         self.unanswered = self.unanswered.saturating_sub(1);
         for endpoint in endpoints {
             self.learn(endpoint);
@@ -106,7 +118,7 @@ impl Prober {
         if !self.is_searching {
             return None;
         }
-        let Some(endpoint) = endpoints.first() else {
+        let Some(endpoint) = endpoints.first().filter(|&it| !refusals.shuns(now, it.into())) else {
             self.probe_at = self.probe_at.min(now + self.interval());
             return Some(self.probe_at);
         };
@@ -117,7 +129,13 @@ impl Prober {
     }
 
     /// Names a relay to dial, or else probes the next host. It begins a search if none is under way.
-    pub fn step(&mut self, now: Time, is_hurried: bool, net: &mut dyn Net) -> Step {
+    pub fn step(
+        &mut self,
+        now: Time,
+        is_hurried: bool,
+        refusals: &Refusals,
+        net: &mut dyn Net,
+    ) -> Step {
         if let Some(endpoint) = self.found.take() {
             self.stop();
             return Step { dial: Some(endpoint), wait: params().handshake_timeout };
@@ -130,7 +148,7 @@ impl Prober {
         if now >= self.probe_at {
             self.probe(now, net);
         }
-        let dial = self.blind_dial(now);
+        let dial = self.blind_dial(now, refusals);
         let has_hidden = self.endpoints.iter().any(|it| !self.can_probe(it));
         let next_at = if has_hidden { self.probe_at.min(self.blind_at) } else { self.probe_at };
         Step { dial, wait: next_at - now }
@@ -147,20 +165,23 @@ impl Prober {
     }
 
     /// The next relay that cannot be probed, if it is time to dial one.
-    fn blind_dial(&mut self, now: Time) -> Option<Endpoint> {
+    fn blind_dial(&mut self, now: Time, refusals: &Refusals) -> Option<Endpoint> {
         let hidden: Vec<_> = self.endpoints.iter().filter(|it| !self.can_probe(it)).collect();
         if hidden.is_empty() || now < self.blind_at {
             return None;
         }
-        let endpoint = hidden[self.blind_dials % hidden.len()].clone();
-        self.blind_dials += 1;
+        let mut turns =
+            hidden.iter().cycle().skip(self.blind_dials % hidden.len()).take(hidden.len());
+        let skipped = turns.position(|&it| !refusals.shuns(now, it.into()));
+        let endpoint = skipped.map(|it| hidden[(self.blind_dials + it) % hidden.len()].clone());
+        self.blind_dials += 1 + skipped.unwrap_or(0);
         self.blind_at = now + self.blind_interval;
         self.blind_interval = (self.blind_interval * 3.0).min(params().max_blind_interval);
-        Some(endpoint)
+        endpoint
     }
 
     /// Only WebTransport can pin the key of a relay whose certificate bears no name of its own.
-    fn can_probe(&self, endpoint: &Endpoint) -> bool {
+    pub fn can_probe(&self, endpoint: &Endpoint) -> bool {
         endpoint.web.as_ref().is_some_and(|web| web.name.is_some() || !self.secure)
     }
 

@@ -20,7 +20,7 @@ pub enum Output {
     Standby(RelayId),
     /// It was not admitted. If the refusal has a time to retry, it tries again then.
     Refused(Refusal),
-    /// It had been admitted, and a relay has now refused it.
+    /// It had been admitted, and is now refused. If the refusal has a time to retry, it tries again.
     Dropped(Refusal),
     /// The call has no camera at the moment.
     Waiting,

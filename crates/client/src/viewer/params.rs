@@ -37,6 +37,11 @@ panorelay_proto::params! {
         /// A new standby is asked for at a random moment within this time, so that a failure starts
         /// no thundering herd.
         standby_jitter: TimeDelta = TimeDelta::ms(400),
+        /// The longest wait between two requests for a standby, while those that are named fail at
+        /// once. It starts at `initial_backoff`, and doubles.
+        max_ask_backoff: TimeDelta = TimeDelta::ms(1000),
+        /// A take with a lower number is followed once all relays have sent it for this long.
+        earlier_take_delay: TimeDelta = TimeDelta::ms(3000),
         /// A relay that has failed is avoided for this long, which is longer than a home takes to
         /// notice.
         avoid_time: TimeDelta = TimeDelta::ms(2500),

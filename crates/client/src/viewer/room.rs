@@ -2,6 +2,8 @@
 //!
 //! What it sends goes to both its relays, so neither a lost packet nor a dead relay interrupts it.
 
+use std::collections::VecDeque;
+
 use bytes::Bytes;
 use panorelay_proto::machine::Net;
 use panorelay_proto::room::{Participant, ParticipantId, Presence, RoomUpdate, RoomView, Voice};
@@ -9,12 +11,15 @@ use panorelay_proto::sphere::Gaze;
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, DuplicateFilter, Message, Signal, SignalBody};
 
+use super::candidate::Candidate;
 use super::pool::Pool;
-use super::select::Role;
+use super::select::{Role, State};
 
 /// How many times "look here" is sent, and how far apart, so that one burst of loss spares a copy.
 const LOOK_HERE_COPIES: u8 = 4;
 const LOOK_HERE_INTERVAL: TimeDelta = TimeDelta::ms(50);
+/// The most decisions that wait to be sent: several for everyone whom a guide is shown.
+const MAX_DECISIONS: usize = 4096;
 
 /// What another participant has done.
 #[derive(Clone, Debug, PartialEq)]
@@ -41,6 +46,9 @@ pub(super) struct Room {
     last_voice: Option<(u32, Bytes)>,
     /// The "look here" being repeated, how many copies are left, and when the next is due.
     looking: Option<(SignalBody, u8, Time)>,
+    /// A guide's decisions that have yet to be sent, the oldest first.
+    decisions: VecDeque<Message>,
+    updated_at: Time,
     voices: DuplicateFilter,
     requests: DuplicateFilter,
 }
@@ -68,10 +76,32 @@ impl Room {
         self.repeat_look_here(now, pool, net);
     }
 
-    /// Sends a guide's decision to every relay that knows the viewer's presence.
-    pub fn send_decision(decision: impl Fn() -> Message, pool: &Pool, net: &mut dyn Net) {
-        for candidate in pool.candidates.iter().filter(|it| it.presence.is_some()) {
-            net.send(candidate.conn, decision());
+    /// Sends a guide's decision, as soon as a relay answers and the protocol's limit allows.
+    pub fn decide(&mut self, decision: Message, pool: &mut Pool, net: &mut dyn Net) {
+        let subject = |message: &Message| match *message {
+            Message::Rule { participant, .. } => Some(participant),
+            _ => None,
+        };
+        let latest = self.decisions.iter().rev().find(|it| subject(it) == subject(&decision));
+        if latest != Some(&decision) && self.decisions.len() < MAX_DECISIONS {
+            self.decisions.push_back(decision);
+        }
+        self.send_decisions(pool, net);
+    }
+
+    /// Each decision goes to every relay that knows the viewer's presence, and has not failed.
+    fn send_decisions(&mut self, pool: &mut Pool, net: &mut dyn Net) {
+        let now = self.updated_at;
+        let listens = |it: &Candidate| it.presence.is_some() && it.state != State::Failed;
+        while !self.decisions.is_empty()
+            && pool.candidates.iter().any(|it| listens(it) && it.state.is_answering())
+            && pool.candidates.iter().all(|it| !listens(it) || it.allowance.has_spare(now))
+            && let Some(decision) = self.decisions.pop_front()
+        {
+            for candidate in pool.candidates.iter_mut().filter(|it| listens(it)) {
+                candidate.allowance.take(now);
+                net.send(candidate.conn, decision.clone());
+            }
         }
     }
 
@@ -107,17 +137,23 @@ impl Room {
         }
     }
 
-    /// Tells each relay the viewer's presence, if it lacks the latest.
+    /// Tells each relay the viewer's presence, if it lacks the latest, and the decisions that wait.
     pub fn update(&mut self, now: Time, pool: &mut Pool, net: &mut dyn Net) {
+        self.updated_at = now;
         self.repeat_look_here(now, pool, net);
         let Some(presence) = &mut self.presence else { return };
         for candidate in pool.candidates.iter_mut().filter(|it| it.welcomed_at.is_some()) {
             presence.listening = !pool.wants_video && candidate.role == Role::Edge;
-            if candidate.presence.as_deref() != Some(presence) {
+            if candidate.presence.as_deref() != Some(presence)
+                && (candidate.presence.is_none() || candidate.state != State::Failed)
+                && candidate.allowance.has_spare(now)
+            {
+                candidate.allowance.take(now);
                 candidate.presence = Some(Box::new(presence.clone()));
                 net.send(candidate.conn, Message::Presence(presence.clone()));
             }
         }
+        self.send_decisions(pool, net);
     }
 
     fn repeat_look_here(&mut self, now: Time, pool: &Pool, net: &mut dyn Net) {

@@ -26,6 +26,9 @@ pub(super) struct Signaling {
     has_had_standby: bool,
     /// When to ask for a new standby, while it needs one.
     ask_at: Option<Time>,
+    /// When it last asked, and the least wait until it asks again.
+    asked_at: Time,
+    ask_backoff: TimeDelta,
     /// The earliest that it may dial again, and how long it will wait after that.
     dial_at: Time,
     backoff: TimeDelta,
@@ -45,6 +48,8 @@ impl Signaling {
             wants_standby: config.standby,
             has_had_standby: false,
             ask_at: None,
+            asked_at: now,
+            ask_backoff: TimeDelta::ZERO,
             dial_at: now,
             backoff: params().initial_backoff,
             avoided: VecDeque::new(),
@@ -56,6 +61,20 @@ impl Signaling {
         self.backoff = params().initial_backoff;
     }
 
+    /// Takes the answer to a probe.
+    pub fn on_probe_answer(&mut self, now: Time, probe: usize, endpoints: &[Endpoint]) {
+        if self.dialer.on_probe_answer(now, probe, endpoints) {
+            self.ask_at = self.ask_at.map(|at| at.min(now));
+        }
+    }
+
+    /// Dials nobody until `at`, and then starts again.
+    pub fn pause(&mut self, at: Time, net: &mut dyn Net) {
+        self.dialer.shut(net);
+        self.dialer.dial(at);
+        self.dial_at = self.dial_at.max(at);
+    }
+
     /// Sends the first message to a relay that the dialer has reached. A newcomer asks it for admission. For an
     /// admitted viewer it becomes a candidate.
     pub fn on_opened(&mut self, now: Time, conn: ConnId, pool: &mut Pool, net: &mut dyn Net) {
@@ -64,12 +83,14 @@ impl Signaling {
         if self.ticket.is_none() {
             return self.dialer.opened(now, conn, net);
         }
+        let peer = self.dialer.peer(conn);
         self.dialer.take(conn, net);
         if now >= self.dial_at {
             self.dial_at = now + self.backoff;
             self.backoff = (self.backoff * 2.0).min(params().max_backoff);
         }
         let mut found = Candidate::new(now, conn, None, Role::Found);
+        found.peer = peer;
         found.reporter.on_opened(now);
         pool.add(found, net);
     }
@@ -82,6 +103,8 @@ impl Signaling {
         pool: &mut Pool,
         net: &mut dyn Net,
     ) {
+        self.dial_at = self.dial_at.min(now + self.backoff);
+        self.dialer.on_accepted();
         self.dialer.shut(net);
         pool.close_where(|_| true, net);
         let count = 1 + usize::from(self.wants_standby);
@@ -108,6 +131,9 @@ impl Signaling {
         if let Some(endpoint) = endpoints.iter().find(is_new)
             && self.needs_standby(pool)
         {
+            if !self.dialer.is_worth_dialling(now, endpoint, net) {
+                return self.avoid(now, Some(endpoint.relay));
+            }
             pool.close_where(|it| it.role == Role::Standby, net);
             self.dial(now, endpoint, Role::Standby, pool, net);
         }
@@ -142,7 +168,7 @@ impl Signaling {
     }
 
     /// Seeks what the pool lacks.
-    pub fn update(&mut self, now: Time, pool: &Pool, take: Option<&Take>, net: &mut dyn Net) {
+    pub fn update(&mut self, now: Time, pool: &mut Pool, take: Option<&Take>, net: &mut dyn Net) {
         let is_sound = |it: &Candidate| it.welcomed_at.is_some() && it.state.is_viable();
         self.has_had_standby |= pool.standby().is_some();
         if pool.edge().is_some_and(is_sound) && pool.standby().is_some_and(is_sound) {
@@ -201,8 +227,8 @@ impl Signaling {
             || (standby.heartbeat.no_camera && edge.has_base_since(standby))
     }
 
-    fn ask_for_standby(&mut self, now: Time, pool: &Pool, net: &mut dyn Net) {
-        let Some(edge) = pool.edge() else { return };
+    fn ask_for_standby(&mut self, now: Time, pool: &mut Pool, net: &mut dyn Net) {
+        let Some(&Candidate { conn, relay: edge, .. }) = pool.edge() else { return };
         if self.ask_at.is_none() {
             let standby = pool.standby();
             self.avoid(now, standby.and_then(|it| it.relay));
@@ -211,11 +237,19 @@ impl Signaling {
             let jitter = if is_shared { params().standby_jitter } else { TimeDelta::ZERO };
             self.ask_at = Some(now + jitter * self.random.f64());
         }
-        if self.ask_at.is_some_and(|at| at <= now) {
+        let waited = now - self.asked_at;
+        if self.ask_at.is_some_and(|at| at <= now)
+            && waited >= self.ask_backoff
+            && pool.may_send(now, conn)
+        {
+            let is_repeat = waited < params().avoid_time;
+            let doubled = if is_repeat { self.ask_backoff * 2.0 } else { TimeDelta::ZERO };
+            self.ask_backoff = doubled.max(params().initial_backoff).min(params().max_ask_backoff);
+            self.asked_at = now;
             self.ask_at = Some(now + params().failure_timeout * (1.0 + self.random.f64()));
             let recent = self.avoided.iter().filter(|&&(_, at)| now - at < params().avoid_time);
             let avoid = recent.map(|&(relay, _)| relay).collect();
-            net.send(edge.conn, Message::Move(Constraints { edge: edge.relay, avoid }));
+            net.send(conn, Message::Move(Constraints { edge, avoid }));
         }
     }
 
@@ -227,10 +261,11 @@ impl Signaling {
         pool: &mut Pool,
         net: &mut dyn Net,
     ) {
-        self.dialer.learn(endpoint);
-        let conn = net.dial_endpoint(endpoint);
+        let conn = self.dialer.dial_assigned(now, endpoint, net);
         net.send(conn, self.join());
-        pool.add(Candidate::new(now, conn, Some(endpoint.relay), role), net);
+        let mut candidate = Candidate::new(now, conn, Some(endpoint.relay), role);
+        candidate.peer = Some(endpoint.into());
+        pool.add(candidate, net);
     }
 
     fn join(&self) -> Message {

@@ -32,7 +32,7 @@ fn messages_sent_before_opening_arrive_in_order_through_loss() {
     let mut world = World::new(PATH, Identity::self_signed(), "127.0.0.1:1");
     lose_share(&mut world, 0.1);
     let (client, up) = world.dial(Trust::loopback());
-    let messages = [Message::Waiting, message_of(900_000), Message::Ended];
+    let messages = [Message::Waiting, message_of(900_000), Message::Ended { take: None }];
     world.act(client, |net| messages.iter().for_each(|message| net.send(up, message.clone())));
     world.run(SECOND * 8.0);
     assert_eq!(world.probe(client).opened, [up]);

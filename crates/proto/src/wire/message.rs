@@ -105,7 +105,11 @@ pub enum Message {
     /// To a viewer: the call has no camera at the moment. It should stay connected.
     Waiting,
     /// To a viewer: the camera has finished. If it stays connected, it gets any later take.
-    Ended,
+    Ended {
+        /// The take that is over. Another relay may have declared a later one already.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        take: Option<TakeId>,
+    },
     /// From the ingest to a busy relay, and from there to one viewer: asks the viewer to replace
     /// that relay by another, once the other answers. The viewer may decline.
     #[cfg_attr(target_family = "wasm", serde(skip_serializing))]

@@ -36,8 +36,9 @@ panorelay_proto::params! {
         bytes_burst: TimeDelta = TimeDelta::ms(1000),
         /// The least mean interval between a viewer's messages. An excess ends the connection.
         message_interval: TimeDelta = TimeDelta::ms(100),
-        /// The size of the token bucket for a viewer's messages.
-        message_burst: TimeDelta = TimeDelta::ms(3000),
+        /// The size of the token bucket for a viewer's messages. A viewer's own bursts are under half
+        /// of it, since a link that stalls delivers the messages of seconds at once.
+        message_burst: TimeDelta = TimeDelta::ms(6000),
         /// The least mean interval at which a shard finds new standbys for its viewers; twice that
         /// while it is short of CPU. After a failure, all their handshakes at once would hold up
         /// its media.

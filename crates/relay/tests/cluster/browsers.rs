@@ -7,6 +7,7 @@ use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, RelayHeartbeat};
 
 use crate::calls::ingest;
+use crate::refusals::lose_key;
 use crate::world::{FAR_DELAY, Node, TOKEN, Watched, World, take};
 
 /// Chromium closes a connection that has been unanswered for about this long.
@@ -39,7 +40,11 @@ struct Browser {
 impl Browser {
     /// If the page is `secure`, it can probe only its origin, since relays have no names.
     fn new(secure: bool) -> Self {
-        let mut world = World::with(4, 1000.0, |member| member.web = Some(Web::default()));
+        Self::among(4, secure)
+    }
+
+    fn among(relays: u32, secure: bool) -> Self {
+        let mut world = World::with(relays, 1000.0, |member| member.web = Some(Web::default()));
         let mut config = viewer::Config::new(Vec::new(), "hall".parse().unwrap(), TOKEN.into(), 1);
         config.discovery = Discovery::Probe { secure };
         let node = world.nodes.len();
@@ -135,6 +140,9 @@ impl Browser {
     fn answer(&self, now: Time, request: &mut Request) -> Option<Vec<Endpoint>> {
         let (relay, with_credentials) = request.host;
         let is_alive = |it: &Node| matches!(it, Node::Shard(id, _) if *id == relay);
+        if self.world.wires.resets && !self.world.nodes.iter().any(is_alive) {
+            return Some(Vec::new());
+        }
         if SYNS_MS.map(TimeDelta::ms).contains(&(now - request.sent))
             && !self.world.wires.far.is_cut
             && self.world.nodes.iter().any(is_alive)
@@ -282,4 +290,52 @@ fn a_relay_that_is_found_in_an_outage_replaces_no_old_one_unless_it_has_the_base
     browser.world.add_camera(0, take(2));
     browser.run(8000);
     assert!(browser.is_live() && !dead.contains(&browser.relays()[0]));
+}
+
+#[test]
+fn a_dead_standby_costs_few_handshakes_and_is_the_standby_again_soon_after_it_is_back() {
+    for (resets, down_s, heal_ms) in [(true, 30, 4000), (false, 30, 7000), (false, 200, 7000)] {
+        let mut browser = Browser::among(2, false);
+        browser.world.wires.resets = resets;
+        browser.world.add_camera(0, take(1));
+        browser.run(4000);
+        let [edge, standby] = browser.relays();
+        browser.world.kill(standby);
+        browser.run(down_s * 1000);
+        assert!(browser.failed_handshakes() <= 2, "{}", browser.failed_handshakes());
+
+        browser.world.start(standby, &browser.world.members.clone().into());
+        browser.run(heal_ms);
+        assert_eq!(browser.relays(), [edge, standby]);
+        browser.run(2000);
+        browser.world.kill(edge);
+        browser.run(2000);
+        browser.world.assert_all_well(499);
+    }
+}
+
+#[test]
+fn a_browser_gets_in_although_the_relay_that_served_its_page_lacks_the_key() {
+    for secure in [false, true] {
+        let mut browser = Browser::new(secure);
+        lose_key(&mut browser.world, RelayId(0));
+        browser.world.add_camera(1, take(1));
+        assert!(browser.until_live() <= 5000);
+        let notes = &browser.world.viewers().next().unwrap().notes;
+        assert!(!notes.iter().any(|it| matches!(it, Output::Refused(_))), "{notes:?}");
+    }
+}
+
+#[test]
+fn a_browser_that_one_relay_refuses_says_so_and_gets_in_when_the_other_is_back() {
+    let mut browser = Browser::among(2, false);
+    browser.world.wires.resets = true;
+    lose_key(&mut browser.world, RelayId(0));
+    browser.world.kill(RelayId(1));
+    browser.run(8000);
+    let notes = &browser.world.viewers().next().unwrap().notes;
+    assert!(matches!(&notes[..], [Output::Refused(it)] if it.retry_ms.is_some()), "{notes:?}");
+    browser.world.start(RelayId(1), &browser.world.members.clone().into());
+    browser.world.add_camera(1, take(1));
+    assert!(browser.until_live() <= 8000);
 }

@@ -7,5 +7,7 @@ mod browsers;
 mod calls;
 mod hostile;
 mod outages;
+mod refusals;
 mod room;
+mod status;
 mod world;

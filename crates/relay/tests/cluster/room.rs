@@ -14,7 +14,7 @@ use crate::calls::running;
 use crate::world::{Node, Watched, World};
 
 /// Adds a participant whose token has this role. A guide takes no video.
-fn join(world: &mut World, role: &str, name: &str) -> usize {
+pub fn join(world: &mut World, role: &str, name: &str) -> usize {
     let (token, guide) = (format!("good {role} for {name}"), role == "guide");
     let entry = world.nodes.len();
     let node = world.add_viewer_with(entry, |config| Config { token, video: !guide, ..config });
@@ -23,18 +23,18 @@ fn join(world: &mut World, role: &str, name: &str) -> usize {
     node
 }
 
-fn act(world: &mut World, node: usize, action: impl FnOnce(&mut Viewer, Time, &mut dyn Net)) {
+pub fn act(world: &mut World, node: usize, action: impl FnOnce(&mut Viewer, Time, &mut dyn Net)) {
     let now = world.now();
     let Node::Viewer(viewer, _) = &mut world.nodes[node] else { panic!("not a viewer") };
     action(viewer, now, &mut world.wires);
 }
 
-fn watched(world: &World, node: usize) -> &Watched {
+pub fn watched(world: &World, node: usize) -> &Watched {
     let Node::Viewer(_, watched) = &world.nodes[node] else { panic!("not a viewer") };
     watched
 }
 
-fn room(world: &World, node: usize) -> &RoomView {
+pub fn room(world: &World, node: usize) -> &RoomView {
     watched(world, node).rooms.last().expect("it has been told of the room")
 }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use panorelay_client::camera::Camera;
 use panorelay_client::viewer::{Output, RoomEvent, Viewer};
@@ -36,6 +36,7 @@ pub const TOKEN: &str = "good";
 #[derive(Default)]
 pub struct Keys {
     pub expired: AtomicBool,
+    pub calendar_s: AtomicU64,
 }
 
 impl Authority for Keys {
@@ -63,7 +64,7 @@ impl Authority for Keys {
         vec![[7; 32]]
     }
     fn calendar_s(&self) -> u64 {
-        0
+        self.calendar_s.load(Ordering::Relaxed)
     }
 }
 
@@ -101,6 +102,8 @@ pub enum Node {
 pub struct Watched {
     /// All but units, pictures and takes.
     pub notes: Vec<Output>,
+    /// Each take that it has announced, and how many notes came before.
+    pub takes: Vec<(TakeId, usize)>,
     pub edge: Option<RelayId>,
     pub longest_gap: TimeDelta,
     pub last_picture: Option<(Time, TakeId)>,
@@ -136,6 +139,8 @@ pub struct Wires {
     now: Time,
     pub sender: usize,
     pub far: Far,
+    /// Whether a dial to a dead relay fails at once, as one by TCP does.
+    pub resets: bool,
     listeners: BTreeMap<SocketAddr, usize>,
     owners: Vec<Option<usize>>,
     packets: VecDeque<(Time, ConnId, Packet)>,
@@ -167,6 +172,10 @@ impl Net for Wires {
     fn dial(&mut self, address: SocketAddr) -> ConnId {
         let near = ConnId(self.owners.len() as u64);
         self.owners.extend([Some(self.sender), self.listeners.get(&address).copied()]);
+        if self.resets && !self.listeners.contains_key(&address) {
+            self.packets.push_front((self.now, near, Packet::Closed));
+            return near;
+        }
         self.post(near, Packet::Opened);
         self.post(ConnId(near.0 + 1), Packet::Opened);
         near
@@ -489,7 +498,8 @@ impl Watched {
             Output::Uplink(summary) => self.uplink = Some(summary),
             Output::Room(RoomEvent::Changed(view)) => self.rooms.push(view),
             Output::Room(event) => self.signals.push((now, event)),
-            Output::Unit(_) | Output::Take(_) => {}
+            Output::Take(take) => self.takes.push((take.id, self.notes.len())),
+            Output::Unit(_) => {}
             Output::Admitted(relay) | Output::Moved(relay) => {
                 self.edge = Some(relay);
                 self.notes.push(output);

@@ -1,0 +1,93 @@
+//! What a viewer makes of a refusal.
+//!
+//! It gives up only when a guide has put it out, or when its token, call or version is not good and
+//! the dialer finds that the refusal stands. Any other refusal costs it one connection.
+
+use panorelay_proto::machine::{ConnId, Net};
+use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_proto::wire::{Reason, Refusal};
+
+use super::Viewer;
+use super::candidate::Candidate;
+use super::output::Output;
+use crate::dialer::{self, is_brief};
+
+impl Viewer {
+    /// Takes a refusal of its request to be admitted.
+    pub(super) fn on_attempt_refused(
+        &mut self,
+        now: Time,
+        conn: ConnId,
+        refusal: Refusal,
+        net: &mut dyn Net,
+    ) {
+        let dialer = &mut self.signaling.dialer;
+        let Some(peer) = dialer.peer(conn) else { return };
+        dialer.give_up(now, conn, net);
+        // That the call is full or locked is the word of its home, whichever relay passes it on.
+        if refusal.retry_ms.is_some() && !is_brief(&refusal) {
+            dialer.on_accepted();
+        } else if refusal.reason != Reason::Removed && !dialer.on_refused(now, peer, &refusal) {
+            return;
+        }
+        self.obey(now, refusal, net);
+    }
+
+    pub(super) fn on_candidate_refused(
+        &mut self,
+        now: Time,
+        index: usize,
+        refusal: Refusal,
+        net: &mut dyn Net,
+    ) {
+        let Candidate { peer, welcomed_at, .. } = self.pool.candidates[index];
+        self.lose(now, index, net);
+        // A relay that has served the viewer until now may be the only one, and is dialled again.
+        let is_worth_redialling = welcomed_at.is_some() && refusal.reason == Reason::Misbehaved;
+        let peer = peer.filter(|_| !is_worth_redialling && !self.is_served());
+        if refusal.reason == Reason::Removed
+            || peer.is_some_and(|peer| self.signaling.dialer.on_refused(now, peer, &refusal))
+        {
+            self.obey(now, refusal, net);
+        }
+    }
+
+    /// Tells the program of a refusal on which no other relay has had its say, so that a page can
+    /// get a fresh token. The viewer goes on trying, unless it is a command that never got in.
+    pub(super) fn review_refusals(&mut self, now: Time, net: &mut dyn Net) {
+        let refusal = self.signaling.dialer.take_overdue_refusal(now);
+        let Some(refusal) = refusal.filter(|_| !self.is_served()) else { return };
+        let has_started = self.signaling.ticket.is_some() || self.takes.has_notice();
+        if refusal.retry_ms.is_none() && !has_started && !self.signaling.dialer.is_probing() {
+            return self.obey(now, refusal, net);
+        }
+        let rest = dialer::params::params().second_opinion_timeout;
+        let retry_ms = refusal.retry_ms.or(Some(rest.as_ms() as u32));
+        self.report(Refusal { retry_ms, ..refusal });
+    }
+
+    /// Whether a relay that has welcomed the viewer still answers.
+    fn is_served(&self) -> bool {
+        self.pool.candidates.iter().any(|it| it.welcomed_at.is_some() && it.state.is_answering())
+    }
+
+    /// Leaves, or waits for as long as it is told. It keeps its ticket, which may yet be good.
+    fn obey(&mut self, now: Time, refusal: Refusal, net: &mut dyn Net) {
+        let retry_ms = refusal.retry_ms;
+        self.report(refusal);
+        match retry_ms {
+            Some(retry_ms) => self.signaling.pause(now + TimeDelta::ms(retry_ms.into()), net),
+            None => self.leave(net),
+        }
+    }
+
+    fn report(&mut self, refusal: Refusal) {
+        self.takes.on_refused();
+        let was_admitted = self.signaling.ticket.is_some();
+        self.outputs.push(if was_admitted {
+            Output::Dropped(refusal)
+        } else {
+            Output::Refused(refusal)
+        });
+    }
+}

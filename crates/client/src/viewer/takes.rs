@@ -1,0 +1,154 @@
+//! Which take a viewer follows, and what it tells the program about the camera.
+//!
+//! Each relay's word comes on its own connection, so one may be older than another's. What the
+//! program is told follows from the latest word of all that still answer.
+
+use panorelay_proto::take::Take;
+use panorelay_proto::unit::TakeId;
+use panorelay_proto::units::Time;
+
+use super::Viewer;
+use super::candidate::{Candidate, Word};
+use super::output::Output;
+use super::params::params;
+use super::select::State;
+
+#[derive(Default)]
+pub(super) struct Takes {
+    /// What it last said about the camera's absence, so that it does not repeat itself.
+    notice: Option<Output>,
+    /// Whether all relays that answer were without a camera, when that was last looked at.
+    was_absent: bool,
+    /// Whether a relay has said that the take being followed is over.
+    is_over: bool,
+    /// The take that it left for one with a lower number. A relay may still remember that.
+    abandoned: Option<TakeId>,
+    /// A take that it would not begin on one relay's word, and since when all have sent it.
+    offered: Option<(TakeId, Time)>,
+}
+
+impl Takes {
+    /// Whether the program has last been told that there is no camera.
+    pub fn has_notice(&self) -> bool {
+        self.notice.is_some()
+    }
+
+    pub fn on_picture(&mut self) {
+        self.notice.take_if(|notice| *notice == Output::Waiting);
+        self.offered = None;
+    }
+
+    /// Notes that the program has been told of a refusal, which replaces any notice.
+    pub fn on_refused(&mut self) {
+        (self.notice, self.was_absent) = (None, false);
+    }
+}
+
+impl Viewer {
+    /// Takes what the candidate at `index` says about the camera.
+    pub(super) fn on_word(&mut self, now: Time, index: usize, word: Word) {
+        let candidate = &mut self.pool.candidates[index];
+        candidate.on_camera(now, matches!(word, Word::Take(_)));
+        let word = match (word, &candidate.word) {
+            (Word::Ended(None), Some(Word::Take(take))) => Word::Ended(Some(take.id)),
+            (Word::Ended(None), Some(earlier @ Word::Ended(_))) => earlier.clone(),
+            (word, _) => word,
+        };
+        candidate.word = Some(word.clone());
+        match word {
+            Word::Take(take) => self.begin(now, *take),
+            Word::Ended(Some(ended)) => {
+                self.takes.is_over |= self.playout.take().is_some_and(|take| take.id == ended);
+            }
+            Word::Ended(None) | Word::Waiting => {}
+        }
+        self.takes.was_absent = false;
+        self.review_camera();
+    }
+
+    /// Follows a take, if it is later than the present one.
+    pub(super) fn begin(&mut self, now: Time, take: Take) {
+        let is_later = self.playout.take().is_none_or(|current| current.id < take.id);
+        if take.is_valid() && is_later && Some(take.id) != self.takes.abandoned {
+            self.switch_take(now, take);
+        }
+    }
+
+    /// Follows a take whatever its number, once all relays that answer have sent it for a while.
+    /// After they have all restarted, they accept a camera whose calendar is behind.
+    pub(super) fn review_take(&mut self, now: Time) {
+        let Some(current) = self.playout.take().map(|take| take.id) else { return };
+        let Some(take) = self.common_take().filter(|it| it.id != current && it.is_valid()) else {
+            self.takes.offered = None;
+            return;
+        };
+        let take = take.clone();
+        let offered = self.takes.offered.filter(|&(id, _)| id == take.id);
+        let (_, since) = *self.takes.offered.insert(offered.unwrap_or((take.id, now)));
+        if now - since >= params().earlier_take_delay {
+            self.takes.abandoned = Some(current).filter(|&left| left > take.id);
+            self.pool.candidates.iter_mut().for_each(|it| it.start_afresh(now));
+            self.playout.forget_take();
+            self.switch_take(now, take);
+        }
+    }
+
+    /// Tells the program if the camera has gone. One that shows pictures sees by them that it is back.
+    pub(super) fn review_camera(&mut self) {
+        let current = self.playout.take().map(|take| take.id);
+        if self.witnesses().next().is_none() {
+            self.takes.was_absent = false;
+            return;
+        }
+        if self.takes.is_over {
+            return self.notify(Output::Ended);
+        }
+        let words = || self.witnesses().map(|it| it.word.as_ref());
+        let is_absent = words().all(|word| matches!(word, Some(Word::Waiting | Word::Ended(_))));
+        let has_ended = words()
+            .any(|word| matches!(word, Some(&Word::Ended(it)) if it.is_none() || it >= current));
+        let is_back =
+            words().any(|word| matches!(word, Some(Word::Take(it)) if Some(it.id) == current));
+        let was_absent = std::mem::replace(&mut self.takes.was_absent, is_absent);
+        if is_absent && !was_absent {
+            self.notify(if has_ended { Output::Ended } else { Output::Waiting });
+        } else if is_back
+            && self
+                .takes
+                .notice
+                .take_if(|it| !self.pool.wants_video || *it == Output::Ended)
+                .is_some()
+        {
+            self.outputs.extend(self.playout.take().cloned().map(Output::Take));
+        }
+    }
+
+    pub(super) fn notify(&mut self, notice: Output) {
+        if self.takes.notice != Some(Output::Ended) && self.takes.notice.as_ref() != Some(&notice) {
+            self.takes.notice = Some(notice.clone());
+            self.outputs.push(notice);
+        }
+    }
+
+    fn switch_take(&mut self, now: Time, take: Take) {
+        self.takes = Takes { abandoned: self.takes.abandoned, ..Takes::default() };
+        self.outputs.push(Output::Take(take.clone()));
+        self.playout.begin(take);
+        self.outputs.extend(self.playout.catch_up(now).into_iter().map(Output::Unit));
+    }
+
+    /// The candidates whose word counts: those that have spoken, and still answer.
+    fn witnesses(&self) -> impl Iterator<Item = &Candidate> {
+        let has_spoken = |it: &Candidate| it.welcomed_at.is_some() || it.word.is_some();
+        self.pool.candidates.iter().filter(move |it| has_spoken(it) && it.state != State::Failed)
+    }
+
+    /// The take that all witnesses have, if one that is in touch with the cluster is getting it.
+    fn common_take(&self) -> Option<&Take> {
+        let sound = self.witnesses().find(|it| it.heartbeat.live && !it.heartbeat.partitioned)?;
+        let Some(Word::Take(take)) = &sound.word else { return None };
+        let has_it =
+            |it: &Candidate| matches!(&it.word, Some(Word::Take(own)) if own.id == take.id);
+        self.witnesses().all(has_it).then_some(take)
+    }
+}

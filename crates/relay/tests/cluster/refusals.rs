@@ -1,0 +1,167 @@
+//! Dials that fail at once, relays that refuse, tickets that lapse, and the limit on messages.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use panorelay_client::camera;
+use panorelay_client::viewer::Output;
+use panorelay_proto::access::Ticket;
+use panorelay_proto::machine::{Event, Machine};
+use panorelay_proto::member::RelayId;
+use panorelay_proto::room::{Presence, Role, Ruling};
+use panorelay_proto::wire::{Message, Reason, Refusal, misbehaved};
+
+use crate::calls::running;
+use crate::room::{act, join, room, watched};
+use crate::world::{Keys, Node, World, take};
+
+/// Restarts a relay so that it takes no token or ticket, and the others do not hear it.
+pub fn lose_key(world: &mut World, relay: RelayId) {
+    let wrong = Keys::default();
+    wrong.expired.store(true, Ordering::Relaxed);
+    wrong.calendar_s.store(10 * Ticket::LIFE_S, Ordering::Relaxed);
+    let right = std::mem::replace(&mut world.keys, Arc::new(wrong));
+    world.kill(relay);
+    world.start(relay, &world.members.clone().into());
+    world.keys = right;
+    world.is_cut = Box::new(move |from, to| from == relay || to == relay);
+}
+
+pub fn relays(world: &World, node: usize) -> [Option<RelayId>; 2] {
+    let Node::Viewer(viewer, _) = &world.nodes[node] else { panic!("not a viewer") };
+    viewer.relays().map(|path| path.map(|it| it.1))
+}
+
+fn refusals(world: &World) -> Vec<&Refusal> {
+    let notes = world.viewers().flat_map(|viewer| &viewer.notes);
+    let refusals = notes.filter_map(|note| match note {
+        Output::Refused(refusal) | Output::Dropped(refusal) => Some(refusal),
+        _ => None,
+    });
+    refusals.collect()
+}
+
+/// A call of one viewer, and that viewer's node.
+fn watching(relays: u32) -> (World, usize) {
+    let mut world = running(relays, 1000.0, 0);
+    let node = world.add_viewer(0);
+    world.run(2000);
+    (world, node)
+}
+
+#[test]
+fn a_viewer_whose_standby_fails_at_once_backs_off_and_has_it_again_when_it_is_back() {
+    let (mut world, node) = watching(2);
+    world.wires.resets = true;
+    let paths = relays(&world, node);
+    let standby = paths[1].unwrap();
+    world.kill(standby);
+    world
+        .nodes
+        .iter_mut()
+        .filter(|it| matches!(it, Node::Camera(..)))
+        .for_each(|it| *it = Node::Dead);
+    world.run(5000);
+    let dialled = world.dialled();
+    world.run(10_000);
+    assert!(world.dialled() - dialled < 60, "{} dials", world.dialled() - dialled);
+    assert_eq!(refusals(&world), [] as [&Refusal; 0]);
+    world.start(standby, &world.members.clone().into());
+    world.add_camera(0, take(2));
+    world.run(4000);
+    assert!(relays(&world, node).iter().all(|it| paths.contains(it)));
+}
+
+#[test]
+fn a_relay_that_lacks_the_key_turns_away_neither_the_camera_nor_any_viewer() {
+    let mut world = World::new(3, 1000.0);
+    lose_key(&mut world, RelayId(0));
+    world.add_camera(0, take(1));
+    world.run(1000);
+    (0..6).for_each(|entry| _ = world.add_viewer(entry));
+    world.run(10_000);
+    assert_eq!(refusals(&world), [] as [&Refusal; 0]);
+    world.assert_all_well(120);
+}
+
+#[test]
+fn the_viewers_of_one_relay_go_on_when_the_only_other_loses_its_key() {
+    let (mut world, node) = watching(2);
+    let standby = relays(&world, node)[1].unwrap();
+    lose_key(&mut world, standby);
+    world.run(20_000);
+    assert_eq!(refusals(&world), [] as [&Refusal; 0]);
+    world.assert_all_well(499);
+}
+
+#[test]
+fn a_bad_token_is_refused_for_good_even_if_only_one_relay_is_left_to_say_so() {
+    for dead in [0, 1] {
+        let mut world = World::new(2, 1000.0);
+        (0..dead).for_each(|relay| world.kill(RelayId(relay)));
+        world.keys.expired.store(true, Ordering::Relaxed);
+        let (camera, _) = (world.add_camera(0, take(1)), world.add_viewer(0));
+        world.run(if dead == 0 { 500 } else { 6000 });
+        let said: Vec<_> = refusals(&world).iter().map(|it| (it.reason, it.retry_ms)).collect();
+        assert_eq!(said, [(Reason::Denied, None)]);
+        let Node::Camera(camera, _, _, outputs) = &world.nodes[camera] else { unreachable!() };
+        assert!(camera.is_done() && matches!(outputs[..], [.., camera::Output::Refused(_)]));
+    }
+}
+
+#[test]
+fn a_viewer_that_all_its_relays_take_for_a_flood_comes_back() {
+    let (mut world, node) = watching(2);
+    world.wires.sender = node;
+    act(&mut world, node, |viewer, now, net| {
+        for (conn, _) in viewer.relays().into_iter().flatten() {
+            viewer.handle(now, conn, Event::Message(Message::Refused(misbehaved("no"))), net);
+        }
+    });
+    world.run(2000);
+    assert_eq!(refusals(&world), [] as [&Refusal; 0]);
+    world.assert_all_well(499);
+}
+
+#[test]
+fn a_viewer_whose_ticket_has_lapsed_in_its_sleep_is_admitted_again() {
+    for entry in 0..4 {
+        let mut world = running(4, 1000.0, 0);
+        let node = world.add_viewer(entry);
+        world.run(2000);
+        let asleep = std::mem::replace(&mut world.nodes[node], Node::Dead);
+        world.run(31_000);
+        world.keys.calendar_s.store(Ticket::LIFE_S + 60, Ordering::Relaxed);
+        world.nodes[node] = asleep;
+        world.take_events();
+        world.run(2000);
+        let (at, _) = watched(&world, node).last_picture.unwrap();
+        assert!((world.now() - at).as_ms() < 100.0, "{:?}", watched(&world, node).notes);
+        assert_eq!(refusals(&world), [] as [&Refusal; 0]);
+    }
+}
+
+#[test]
+fn a_guide_who_mutes_everyone_many_times_over_stays_and_is_obeyed() {
+    let mut world = running(3, 1000.0, 0);
+    let guide = join(&mut world, "guide", "gus");
+    let speakers: Vec<_> =
+        (0..30).map(|nth| join(&mut world, "speaker", &format!("{nth}"))).collect();
+    world.run(4000);
+    let ids: Vec<_> = speakers.iter().map(|&node| room(&world, node).you).collect();
+    let (paths, dialled) = (relays(&world, guide), world.dialled());
+    for ruling in [Ruling::Muted, Ruling::Allowed, Ruling::Muted] {
+        for &id in &ids {
+            act(&mut world, guide, |viewer, _, net| viewer.rule(id, ruling, net));
+        }
+    }
+    for nth in 0..200 {
+        let presence = Presence { name: format!("gus {nth}"), guide: true, ..Presence::default() };
+        act(&mut world, guide, |viewer, _, _| viewer.set_presence(presence));
+        world.run(20);
+    }
+    world.run(12_000);
+    assert!(speakers.iter().all(|&node| room(&world, node).role == Role::Listener));
+    assert!(room(&world, guide).participants.iter().any(|it| it.name == "gus 199"));
+    assert_eq!((relays(&world, guide), world.dialled()), (paths, dialled));
+}

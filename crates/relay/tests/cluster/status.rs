@@ -1,0 +1,120 @@
+//! What viewers are told of the camera, when relays lag, die or start afresh.
+
+use panorelay_client::viewer::{Config, Output};
+use panorelay_proto::machine::{Event, Machine};
+use panorelay_proto::member::RelayId;
+use panorelay_proto::unit::TakeId;
+use panorelay_proto::wire::Message;
+
+use crate::calls::running;
+use crate::refusals::relays;
+use crate::room::{act, join, watched};
+use crate::world::{Node, World, take};
+
+fn kill_camera(world: &mut World) {
+    world
+        .nodes
+        .iter_mut()
+        .filter(|it| matches!(it, Node::Camera(..)))
+        .for_each(|it| *it = Node::Dead);
+}
+
+/// Hands a viewer messages as if from its edge (0) or its standby (1).
+fn tell(world: &mut World, node: usize, path: usize, messages: impl IntoIterator<Item = Message>) {
+    world.wires.sender = node;
+    act(world, node, |viewer, now, net| {
+        let (conn, _) = viewer.relays()[path].unwrap();
+        messages.into_iter().for_each(|it| viewer.handle(now, conn, Event::Message(it), net));
+    });
+}
+
+/// What a viewer has been told of the camera since it last announced a take.
+fn notice(world: &World, node: usize) -> Option<&Output> {
+    let viewer = watched(world, node);
+    let notes = &viewer.notes[viewer.takes.last().map_or(0, |it| it.1)..];
+    notes.iter().rfind(|note| matches!(note, Output::Waiting | Output::Ended))
+}
+
+#[test]
+fn a_late_word_that_the_last_take_has_ended_does_not_end_the_next() {
+    // A relay of an earlier release names no take.
+    for ended in [Some(TakeId(1)), None] {
+        let mut world = running(3, 1000.0, 0);
+        let node = world.add_viewer(0);
+        world.run(2000);
+        for path in [0, 1] {
+            tell(&mut world, node, path, [Message::Ended { take: ended }, Message::Take(take(2))]);
+        }
+        world.add_camera(0, take(2));
+        world.run(2000);
+        assert_eq!(watched(&world, node).last_picture.unwrap().1, TakeId(2));
+        assert_eq!(notice(&world, node), None);
+        assert_eq!(watched(&world, node).takes.len(), 2);
+    }
+}
+
+#[test]
+fn a_guide_is_told_that_the_camera_is_dead_although_one_of_two_relays_is_too() {
+    for is_relay_first in [true, false] {
+        let mut world = running(2, 1000.0, 0);
+        let guide = join(&mut world, "guide", "gus");
+        world.run(2000);
+        let standby = relays(&world, guide)[1].unwrap();
+        world.kill(standby);
+        world.run(if is_relay_first { 5000 } else { 0 });
+        assert_eq!(notice(&world, guide), None);
+        kill_camera(&mut world);
+        world.run(4000);
+        assert_eq!(notice(&world, guide), Some(&Output::Waiting));
+        world.add_camera(0, take(2));
+        world.run(3000);
+        assert_eq!(notice(&world, guide), None);
+    }
+}
+
+#[test]
+fn a_viewer_follows_a_camera_whose_calendar_is_behind_once_all_relays_have_restarted() {
+    let mut world = World::new(3, 1000.0);
+    world.add_camera(0, take(100));
+    let node = world.add_viewer(0);
+    world.run(3000);
+    kill_camera(&mut world);
+    for relay in (0..3).map(RelayId) {
+        world.kill(relay);
+        world.start(relay, &world.members.clone().into());
+    }
+    world.add_camera(0, take(50));
+    world.run(40_000);
+    let viewer = watched(&world, node);
+    let (at, shown) = viewer.last_picture.unwrap();
+    assert!(shown == TakeId(50) && (world.now() - at).as_ms() < 100.0, "{:?}", viewer.notes);
+    assert!(viewer.is_sharp);
+
+    tell(&mut world, node, 1, [Message::Take(take(100))]);
+    world.run(10_000);
+    let takes: Vec<_> = watched(&world, node).takes.iter().map(|it| it.0.0).collect();
+    assert_eq!(takes, [100, 50], "one relay that remembers the old take brings it back");
+}
+
+#[test]
+fn a_viewer_goes_back_to_no_earlier_take_that_has_no_camera() {
+    let mut world = running(3, 1000.0, 0);
+    let node = world.add_viewer(0);
+    world.run(2000);
+    tell(&mut world, node, 0, [Message::Take(take(2))]);
+    kill_camera(&mut world);
+    tell(&mut world, node, 0, [Message::Take(take(1))]);
+    world.run(10_000);
+    assert_eq!(watched(&world, node).takes.last().unwrap().0, TakeId(2));
+}
+
+#[test]
+fn a_named_viewer_who_waits_for_the_camera_is_not_told_that_the_call_is_full() {
+    for relays in [1, 2] {
+        let mut world = World::new(relays, 1000.0);
+        let token = "good for ann".into();
+        let node = world.add_viewer_with(0, |config| Config { token, ..config });
+        world.run(30_000);
+        assert_eq!(watched(&world, node).notes, [Output::Waiting]);
+    }
+}
