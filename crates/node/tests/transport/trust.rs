@@ -57,7 +57,8 @@ fn naming(identity: &Identity) -> Message {
 /// Has the client dial a relay that is `speaker`, and that names `named` if it gets the chance.
 fn hear(trust: &Trust, speaker: &Identity, named: &Identity) {
     let mut world = World::new(PATH, speaker.clone(), NEAR);
-    world.dial(trust.clone());
+    let (client, conn) = world.dial(trust.clone());
+    world.act(client, |net| net.send(conn, Message::Gauge));
     world.run(TimeDelta::ms(500));
     for conn in world.probe(SERVER).opened.clone() {
         world.act(SERVER, |net| net.send(conn, naming(named)));
