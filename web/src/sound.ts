@@ -1,6 +1,7 @@
 /** Plays a take's sound by the playout clock, which may run a little slow or fast. */
 
 import type { Take, Unit } from "./media";
+import { type Channels, OpusDecoder, type Packet } from "./opus";
 import { stretch } from "./stretch";
 
 const RATE_HZ = 48_000;
@@ -18,16 +19,12 @@ const RESTART_S = 0.01;
 const SMOOTHING = 0.1;
 /** The most units that wait for an earlier one. */
 const MAX_WAITING = 256;
+/** The most packets that wait for the decoder. They come ahead of time, by the playout delay. */
+const MAX_UNDECODED = 30;
 /** A frame that is due reaches the screen about this much later. */
 const DRAW_S = 0.03;
 /** The most that sound is sent ahead, to make up for a loudspeaker's latency. */
 const MAX_LEAD_S = 0.12;
-
-/** An Opus packet. Packet `number` starts that many times 20 ms after the take's frame 0. */
-export interface Packet {
-  readonly number: number;
-  readonly bytes: Uint8Array;
-}
 
 /** Set in the length of a voice that is there for the recording. Live, voices come another way. */
 const VOICE_FLAG = 0x8000;
@@ -50,9 +47,7 @@ export const canPlaySound = () => "AudioDecoder" in globalThis;
 /** A loudspeaker. Make it in a click or a tap, or the browser keeps it silent. */
 export class Speaker {
   private readonly context = new AudioContext({ sampleRate: RATE_HZ });
-  private decoder: AudioDecoder | undefined;
-  /** The numbers of the packets that are in the decoder. */
-  private numbers: number[] = [];
+  private decoder: OpusDecoder | undefined;
   /** When the take's frame 0 would have been shown, on the context's clock, and when heard. */
   private pictureOriginS = Number.NaN;
   private originS = Number.NaN;
@@ -84,7 +79,7 @@ export class Speaker {
   }
 
   close(): void {
-    if (this.decoder?.state === "configured") this.decoder.close();
+    this.decoder?.close();
     void this.context.close();
   }
 
@@ -102,29 +97,17 @@ export class Speaker {
   }
 
   private decode(unit: Uint8Array): void {
-    if (this.decoder?.state !== "configured") {
+    if (!this.decoder?.isOpen) {
       // An error closes a decoder. It costs what was queued, and the next unit opens another.
-      this.decoder = new AudioDecoder({ output: (data) => this.play(data), error: () => {} });
-      this.decoder.configure({ codec: "opus", sampleRate: RATE_HZ, numberOfChannels: CHANNELS });
-      this.numbers = [];
+      this.decoder = new OpusDecoder(CHANNELS, MAX_UNDECODED, (...it) => this.play(...it));
     }
-    for (const { number, bytes } of packetsOf(unit)) {
-      const timestamp = Math.round(number * PACKET_S * 1e6);
-      this.decoder.decode(new EncodedAudioChunk({ type: "key", timestamp, data: bytes }));
-      this.numbers.push(number);
-    }
+    for (const packet of packetsOf(unit)) this.decoder.push(packet);
   }
 
   /** Plays a packet straight after the last, stretched if that keeps it with the picture. */
-  private play(data: AudioData): void {
-    const packetS = (this.numbers.shift() ?? 0) * PACKET_S;
-    let channels = Array.from({ length: data.numberOfChannels }, (_, planeIndex) => {
-      const samples = new Float32Array(data.numberOfFrames);
-      data.copyTo(samples, { planeIndex, format: "f32-planar" });
-      return samples;
-    });
-    const { numberOfFrames } = data;
-    data.close();
+  private play(number: number, decoded: Channels): void {
+    const [packetS, numberOfFrames] = [number * PACKET_S, decoded[0]?.length ?? 0];
+    let channels = decoded;
 
     const { currentTime } = this.context;
     if (!(Math.abs(this.originS - this.pictureOriginS) < JUMP_S))

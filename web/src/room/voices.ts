@@ -4,6 +4,7 @@
  * appendix I. WebCodecs gives no access to the concealment of Opus itself.
  */
 
+import { type Channels, OpusDecoder } from "../opus";
 import { periodOf } from "../stretch";
 import { CONTEXT_OPTIONS, PACKET_S, RATE_HZ } from "./microphone";
 
@@ -13,6 +14,8 @@ const DELAY_S = 0.06;
 const MAX_DELAY_S = 0.16;
 /** A concealment fades to silence in this long. */
 const FADE_S = 0.1;
+/** The most packets of a voice that wait for the decoder. */
+const MAX_UNDECODED = MAX_DELAY_S / PACKET_S;
 /** A voice that has been silent for this long gives up its decoder. */
 const IDLE_S = 10;
 
@@ -40,10 +43,8 @@ export class VoiceClock {
 }
 
 interface Voice {
-  readonly decoder: AudioDecoder;
+  readonly decoder: OpusDecoder;
   readonly clock: VoiceClock;
-  /** The index of each packet that is in the decoder. */
-  readonly indices: number[];
   heardS: number;
   /** Its latest packet, which goes on as a concealment until the next starts. */
   latest?: { source: AudioBufferSourceNode; endS: number };
@@ -72,39 +73,32 @@ export class Voices {
     const { currentTime } = this.context;
     if (!this.isRunning) return;
     for (const [id, { decoder, heardS }] of this.voices) {
-      if (decoder.state === "configured" && currentTime - heardS > IDLE_S) decoder.close();
-      if (decoder.state === "closed") this.voices.delete(id);
+      if (currentTime - heardS > IDLE_S) decoder.close();
+      if (!decoder.isOpen) this.voices.delete(id);
     }
     const voice = this.voices.get(from) ?? this.open(from);
     voice.heardS = currentTime;
-    voice.indices.push(index);
-    const timestamp = Math.round(index * PACKET_S * 1e6);
-    voice.decoder.decode(new EncodedAudioChunk({ type: "key", timestamp, data }));
+    voice.decoder.push({ number: index, bytes: data });
   }
 
   private open(from: number): Voice {
     // An error closes a decoder, and the next packet opens another.
-    const output = (data: AudioData) => this.start(voice, data);
-    const decoder = new AudioDecoder({ output, error: () => {} });
-    decoder.configure({ codec: "opus", sampleRate: RATE_HZ, numberOfChannels: 1 });
-    const voice: Voice = { decoder, clock: new VoiceClock(), indices: [], heardS: 0 };
+    const decoder = new OpusDecoder(1, MAX_UNDECODED, (index, it) => this.start(voice, index, it));
+    const voice: Voice = { decoder, clock: new VoiceClock(), heardS: 0 };
     this.voices.set(from, voice);
     return voice;
   }
 
-  private start(voice: Voice, data: AudioData): void {
-    const buffer = new AudioBuffer({ length: data.numberOfFrames, sampleRate: RATE_HZ });
-    data.copyTo(buffer.getChannelData(0), { planeIndex: 0, format: "f32-planar" });
-    data.close();
-    const index = voice.indices.shift();
-    if (index === undefined) return;
+  private start(voice: Voice, index: number, [samples]: Channels): void {
     // Only now, because a busy device can hold a packet in the decoder for longer than the jitter buffer lasts.
     const dueS = voice.clock.schedule(index, this.context.currentTime);
     // A longer packet than 20 ms would let one speaker drown the others.
-    if (dueS === undefined || buffer.length !== RATE_HZ * PACKET_S) return;
+    if (dueS === undefined || samples?.length !== RATE_HZ * PACKET_S) return;
+    const buffer = new AudioBuffer({ length: samples.length, sampleRate: RATE_HZ });
+    buffer.copyToChannel(samples, 0);
     // On a whole sample, so that one packet joins the next exactly.
     const atS = Math.round(dueS * RATE_HZ) / RATE_HZ;
-    const loopStart = PACKET_S - periodOf(buffer.getChannelData(0)) / RATE_HZ;
+    const loopStart = PACKET_S - periodOf(samples) / RATE_HZ;
     const loop = { loop: true, loopStart, loopEnd: PACKET_S };
     const source = new AudioBufferSourceNode(this.context, { buffer, ...loop });
     const fade = new GainNode(this.context);

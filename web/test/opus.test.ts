@@ -1,0 +1,87 @@
+import { afterEach, expect, test, vi } from "vitest";
+import { Voices } from "../src/room/voices";
+
+afterEach(() => vi.unstubAllGlobals());
+
+/** The frames of an Opus packet of code 0, or of code 3 with lengths (RFC 6716, section 3.2). */
+function framesOf([toc = 0, ...rest]: Uint8Array): number[][] {
+  if (toc % 4 === 0) return [rest];
+  const next = () => rest.shift() ?? 0;
+  const lengths = Array.from({ length: next() - 0x80 - 1 }, () => {
+    const first = next();
+    return first < 252 ? first : first + 4 * next();
+  });
+  return [...lengths.map((length) => rest.splice(0, length)), rest];
+}
+
+/**
+ * Plays 500 packets on a page whose decoder finishes one chunk for each redraw. A packet's samples
+ * are its length. Returns how late each was played, in seconds, by its index.
+ */
+function lateness(redrawMs: number): Map<number, number> {
+  const [late, queue] = [new Map<number, number>(), [] as (() => void)[]];
+  const context = { currentTime: 0, state: "running" };
+  const param = { setValueAtTime: () => param, linearRampToValueAtTime: () => param };
+  const node = class {
+    gain = param;
+    connect = (to: unknown) => to;
+    stop() {}
+  };
+  const globals = {
+    addEventListener() {},
+    AudioContext: vi.fn(() => context),
+    GainNode: node,
+    EncodedAudioChunk: vi.fn((chunk) => chunk),
+    AudioBuffer: class {
+      samples: Float32Array;
+      length: number;
+      constructor({ length }: { length: number }) {
+        [this.samples, this.length] = [new Float32Array(length), length];
+      }
+      getChannelData = () => this.samples;
+      copyToChannel = (from: Float32Array) => this.samples.set(from);
+    },
+    AudioBufferSourceNode: class extends node {
+      start: (atS: number) => void;
+      constructor(_: unknown, { buffer }: { buffer: AudioBuffer }) {
+        super();
+        const index = (buffer.getChannelData(0)[959] ?? 0) - 1;
+        this.start = (atS) => late.set(index, atS - index * 0.02);
+      }
+    },
+    AudioDecoder: class {
+      state = "configured";
+      constructor(private readonly init: { output(data: unknown): void }) {}
+      get decodeQueueSize() {
+        return queue.length;
+      }
+      configure() {}
+      decode({ data }: { data: Uint8Array }) {
+        const samples = framesOf(data).flatMap(({ length }) => Array(960).fill(length));
+        const copyTo = (to: Float32Array) => to.set(samples);
+        const decoded = { numberOfFrames: samples.length, numberOfChannels: 1, copyTo, close() {} };
+        queue.push(() => this.init.output(decoded));
+      }
+    },
+  };
+  for (const [name, value] of Object.entries(globals)) vi.stubGlobal(name, value);
+  const voices = new Voices(new AbortController().signal);
+  for (let ms = 0, index = 0; index < 500; ms += redrawMs) {
+    context.currentTime = ms / 1000;
+    queue.shift()?.();
+    for (; index * 20 <= ms; index++) voices.play(1, index, new Uint8Array(index + 2).fill(0x48));
+  }
+  return late;
+}
+
+test("a voice is played whole and in time on a page that redraws less often than packets come", () => {
+  for (const redrawMs of [16, 33, 50]) {
+    const late = lateness(redrawMs);
+    expect(late.size).toBeGreaterThan(490);
+    expect(Math.max(...late.values())).toBeLessThan(0.25);
+  }
+});
+
+test("a voice does not fall behind on a page that is too slow to play all of it", () => {
+  expect(Math.max(...lateness(200).values())).toBeLessThan(1);
+});
