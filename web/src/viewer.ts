@@ -1,5 +1,6 @@
 /** Shows a call on a canvas. It has no buttons and no words: those are the element's. */
 
+import { cleanInvitation, cleanLimits, cleanText } from "./clean";
 import { release } from "./decode/image";
 import { imagesOf, type LivePicture } from "./decode/pipeline";
 import DecodeWorker from "./decode/worker?worker&inline";
@@ -104,7 +105,7 @@ export class Viewer {
     this.room = new Room(invitation, this.eye, send, this.life.signal);
     this.room.on("lookHere", ({ spot }) => this.headset?.lookAt(spot));
     this.decoded = new RenderQueue(invitation.delay === "shortest" ? 0 : MAX_HOLD_MS);
-    this.hasVideo = invitation.video ?? true;
+    this.hasVideo = Boolean(invitation.video ?? true);
     this.surface = Surface.open(canvas, this.life.signal);
     if (!isSecureContext) this.obstacle = "insecure";
     else if (!this.surface || !("VideoDecoder" in window && "WebAssembly" in window))
@@ -134,13 +135,13 @@ export class Viewer {
   get limits(): Limits {
     const pixelsPerDeg =
       this.headset?.pixelsPerDeg ?? this.surface?.pixelsPerDeg(this.eye.fov) ?? 0;
-    const limits = { ...this.learned, pixelsPerDeg, ...this.fixedLimits };
+    const limits = { ...this.learned, pixelsPerDeg, ...cleanLimits(this.fixedLimits) };
     return this.isHidden ? { ...limits, decoders: 1 } : limits;
   }
 
   /** A fresh token. It is used at once if the status is `denied`, and else when it would be. */
   set token(token: string) {
-    this.net?.postMessage({ type: "token", token });
+    this.net?.postMessage({ type: "token", token: cleanText("token", token) });
   }
 
   /** Off at first. Browsers let only a click or a tap turn it on. */
@@ -238,7 +239,7 @@ export class Viewer {
     ];
     this.net = spawn(new NetWorker());
     this.decoder = spawn(new DecodeWorker());
-    void this.join({ ...invitation, relay: relay.href }, port1);
+    void this.join(cleanInvitation(invitation, relay), port1);
     this.decoder.postMessage({ type: "listen", port: port2, relay: relay.href }, [port2]);
     bindControls(this.canvas, this.eye, signal);
     document.addEventListener("visibilitychange", () => this.retry(), { signal });
@@ -290,6 +291,7 @@ export class Viewer {
       case "status":
         this.netStatus = event.status;
         this.drawn = { frame: undefined, agoMs: 0 };
+        this.room.onStatus(event.status);
         this.tellChange();
         break;
       case "link":
@@ -351,8 +353,10 @@ export class Viewer {
     }
     const frame = this.headset ? this.headset.draw(this.grid) : surface.draw(eye, this.grid);
     if (frame !== undefined) this.emit("draw", { frame });
+    // Firefox goes on redrawing a hidden page now and then, for which no pictures are decoded.
+    const isAwaited = this.netStatus === "live" && !this.isHidden;
     if (frame !== undefined && frame !== this.drawn.frame) this.drawn = { frame, agoMs: 0 };
-    else if (this.netStatus === "live") this.drawn.agoMs += Math.min(spanMs, MAX_TICK_MS);
+    else if (isAwaited) this.drawn.agoMs += Math.min(spanMs, MAX_TICK_MS);
     const { status } = this;
     if (status === "broken" && !this.obstacle) this.suspend(status);
     else if (status !== this.toldStatus) this.tellChange();

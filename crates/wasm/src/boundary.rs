@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use panorelay_client::playout::Delay;
+use panorelay_proto::access::Ticket;
 use panorelay_proto::catalog::UplinkSummary;
 use panorelay_proto::machine::{ConnId, Host, Net};
 use panorelay_proto::member::{Endpoint, RelayId};
@@ -92,6 +93,18 @@ pub struct Invitation {
     pub video: bool,
     /// A random number.
     pub seed: u64,
+    /// What the page's last viewer had learned.
+    #[serde(default)]
+    pub memory: Memory,
+}
+
+/// What a viewer has learned, from which the page's next one starts.
+#[derive(Debug, Default, Deserialize, Serialize)]
+pub struct Memory {
+    /// Its proof of admission.
+    pub ticket: Option<Ticket>,
+    /// The relays that it knows.
+    pub endpoints: Vec<Endpoint>,
 }
 
 /// A sample of the head and the window.
@@ -191,6 +204,16 @@ pub enum Output<'a> {
     Status {
         /// To what.
         status: Status,
+    },
+    /// What the viewer has learned has changed.
+    Memory {
+        /// To what.
+        memory: &'a Memory,
+    },
+    /// The last input could not be read, and has had no effect.
+    BadInput {
+        /// What is wrong with it.
+        why: String,
     },
     /// The state of the network, a few times a second.
     Link {

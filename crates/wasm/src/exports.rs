@@ -39,11 +39,7 @@ extern "C" fn reserve(len: usize) -> *mut u8 {
 /// Takes the JSON of an [`Input`](crate::boundary::Input).
 #[unsafe(no_mangle)]
 extern "C" fn on_input(now: f64) -> usize {
-    call(|session, json| {
-        let input =
-            serde_json::from_slice(json).expect("the player and its module are built together");
-        session.on_input(Time(now as i64), input);
-    })
+    call(|session, json| session.on_json(Time(now as i64), json))
 }
 
 /// Takes the next bytes of a connection's reliable stream.

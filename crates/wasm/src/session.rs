@@ -11,7 +11,7 @@ use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, Limits, Message, Stop};
 use serde::Deserialize;
 
-use crate::boundary::{Input, Invitation, Look, Outbox, Output, Relay, RoomInput, Status};
+use crate::boundary::{Input, Invitation, Look, Memory, Outbox, Output, Relay, RoomInput, Status};
 use crate::snapshot::SnapshotReceiver;
 use crate::status::StatusTracker;
 
@@ -44,6 +44,8 @@ pub struct Session {
     /// The connection on which an estimate has been asked for, and has not come.
     gauging: Option<ConnId>,
     snapshot: Option<SnapshotReceiver>,
+    /// What the page was last given to keep.
+    memory: Memory,
 }
 
 /// The answer to `GET /entry`.
@@ -53,6 +55,14 @@ struct Entry {
 }
 
 impl Session {
+    /// Takes in the JSON of an [`Input`]. Its values come from the embedding page, and may be bad.
+    pub fn on_json(&mut self, now: Time, json: &[u8]) {
+        match serde_json::from_slice(json) {
+            Ok(input) => self.on_input(now, input),
+            Err(error) => self.outbox.push(&Output::BadInput { why: error.to_string() }, &[]),
+        }
+    }
+
     /// Takes in anything but the bytes that arrive.
     pub fn on_input(&mut self, now: Time, input: Input) {
         let now = self.advance(now);
@@ -131,7 +141,8 @@ impl Session {
         config.video = invitation.video;
         self.wants_video = invitation.video;
         config.delay = invitation.delay;
-        self.viewer = Some(Viewer::new(self.now, config));
+        let Memory { ticket, endpoints } = &invitation.memory;
+        self.viewer.insert(Viewer::new(self.now, config)).recall(ticket.clone(), endpoints);
         self.tracker = StatusTracker::new(self.now);
     }
 
@@ -194,6 +205,11 @@ impl Session {
     /// Tells the page which relays are in use, and asks the edge how fast the link is.
     fn publish_link(&mut self) {
         let Some(viewer) = &mut self.viewer else { return };
+        let (ticket, endpoints) = viewer.memory();
+        if (ticket, endpoints) != (self.memory.ticket.as_ref(), &self.memory.endpoints) {
+            self.memory = Memory { ticket: ticket.cloned(), endpoints: endpoints.to_vec() };
+            self.outbox.push(&Output::Memory { memory: &self.memory }, &[]);
+        }
         let paths = viewer.relays();
         if let [Some((edge, _)), _] = paths
             && self.now >= self.gauge_at
@@ -325,6 +341,17 @@ mod tests {
         let mut session = connected();
         session.on_stream(Time(0), ConnId(1), b"\0\0\0\x01{and more");
         assert_eq!(outputs(&mut session), closed);
+    }
+
+    #[test]
+    fn an_input_that_cannot_be_read_is_reported_and_has_no_effect() {
+        let mut session = connected();
+        for name in [r#""Ann \ud83d""#, "null"] {
+            let json = format!(r#"{{"room":{{"presence":{{"name":{name}}}}}}}"#);
+            session.on_json(Time(0), json.as_bytes());
+            assert!(matches!(&outputs(&mut session)[..], [output] if output["type"] == "badInput"));
+        }
+        assert_eq!(session.outbox.connections.len(), 1);
     }
 
     #[test]

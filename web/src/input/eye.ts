@@ -1,5 +1,6 @@
 /** Where the viewer looks, and how widely. */
 
+import { areFinite } from "../clean";
 import type { Stop } from "../messages";
 import { clamp, degrees, type Fov, type Gaze, gaze, radians, wrapDeg } from "../sphere";
 
@@ -37,6 +38,7 @@ export class Eye {
   }
 
   set gaze(to: Gaze) {
+    if (!areFinite("a gaze", to?.yawDeg, to?.pitchDeg)) return;
     this.move = undefined;
     this.latest = { gaze: to, atMs: performance.now() };
   }
@@ -72,18 +74,21 @@ export class Eye {
 
   /** `atMs` is when it happened, such as an event's `timeStamp`. */
   turn(yawDeg: number, pitchDeg: number, atMs = performance.now()): void {
+    if (!areFinite("a turn", yawDeg, pitchDeg, atMs)) return;
     this.move = undefined;
     this.latest = { gaze: gaze(this.gaze.yawDeg + yawDeg, this.gaze.pitchDeg + pitchDeg), atMs };
   }
 
   /** Turns smoothly to a gaze, the shorter way round, unless the user steers meanwhile. */
   moveTo(to: Gaze, spanMs: number): void {
+    if (!areFinite("a move", to?.yawDeg, to?.pitchDeg, spanMs)) return;
     this.spin = [0, 0];
-    this.move = { from: this.gaze, to, spanMs, doneMs: 0 };
+    this.move = { from: this.gaze, to, spanMs: Math.max(spanMs, 1), doneMs: 0 };
   }
 
   /** Magnifies the view; a factor under 1 widens it. */
   zoom(factor: number): void {
+    if (!areFinite("a zoom", factor)) return;
     this.spanDeg = clamp(this.spanDeg / factor, SPAN_DEG.least, SPAN_DEG.most);
   }
 

@@ -23,6 +23,13 @@ export interface Endpoint {
   };
 }
 
+/** What a viewer has learned, from which the page's next one starts. */
+export interface Memory {
+  /** It is good only with the token that got it. */
+  readonly ticket: string | null;
+  readonly endpoints: readonly Endpoint[];
+}
+
 /** What the browser tells the viewer, besides the bytes that arrive. */
 export type Input =
   | {
@@ -33,6 +40,7 @@ export type Input =
         delay: Delay;
         video: boolean;
         seed: number;
+        memory: Memory;
       };
     }
   | { opened: number }
@@ -52,6 +60,9 @@ export type Output = { readonly bytes: Uint8Array<ArrayBuffer> } & (
   /** Get `/entry` from a relay, or else from the host that the page named. */
   | { type: "probe"; probe: number; endpoint: Endpoint | null; withCredentials: boolean }
   | { type: "status"; status: NetStatus }
+  | { type: "memory"; memory: Memory }
+  /** The last input could not be read, and has had no effect. */
+  | { type: "badInput"; why: string }
   | ({ type: "link" } & Omit<Link, "transport">)
   | ({ type: "take" } & Take)
   | RoomOutput

@@ -1,5 +1,6 @@
 /** Runs the Rust viewer on the browser's clock and connections. */
 
+import { complain } from "../clean";
 import { sharedNowMs } from "../draw/queue";
 import { type Picture, SOUND, type Unit } from "../media";
 import {
@@ -10,7 +11,7 @@ import {
   NO_LINK,
 } from "../messages";
 import type { NetStatus } from "../status";
-import { Client, type Endpoint, type Input, type Micros, type Output } from "./client";
+import { Client, type Endpoint, type Input, type Memory, type Micros, type Output } from "./client";
 import { type Connection, Dialer } from "./dialer";
 import { Throttle } from "./throttle";
 
@@ -24,6 +25,9 @@ const RESTART_MS = 1000;
 const SUSPEND_MS = 15_000;
 
 const clock = (): Micros => Math.round(performance.now() * 1000);
+
+/** What an input is called, such as `look` or `rule`. */
+const nameOf = (input: Input) => Object.keys(Object(input).room ?? input)[0];
 
 /** Everything that the network's thread holds. */
 export class Driver {
@@ -40,6 +44,7 @@ export class Driver {
   /** The token in use, and the latest that the page has given. */
   private token = "";
   private nextToken: string;
+  private memory: Memory = { ticket: null, endpoints: [] };
   private suspendedTake: number | undefined;
   /** The latest, for a new viewer to start from. A hidden page sends no other. */
   private look: Input | undefined;
@@ -104,10 +109,11 @@ export class Driver {
   private join(): void {
     const { call, relay, delay = "auto", video = true } = this.invitation;
     const [secure, seed] = [relay.startsWith("https:"), Math.floor(Math.random() * 2 ** 32)];
-    this.token = this.nextToken;
+    const { memory } = this;
+    if (!memory.ticket) this.token = this.nextToken;
     this.client = new Client(this.module);
     this.step((now) => {
-      this.input(now, { join: { call, token: this.token, secure, delay, video, seed } });
+      this.input(now, { join: { call, token: this.token, secure, delay, video, seed, memory } });
       this.input(now, this.presence);
       if (this.look) this.input(now, this.look);
     });
@@ -126,7 +132,9 @@ export class Driver {
 
   /** A ticket is tied to the token that got it, so a viewer that is in keeps its old token. */
   private renewToken(): void {
-    if (this.status === "denied" && this.nextToken !== this.token) this.leave(0);
+    if (this.status !== "denied" || this.nextToken === this.token) return;
+    this.memory = { ...this.memory, ticket: null };
+    this.leave(0);
   }
 
   private setStatus(status: NetStatus): void {
@@ -144,7 +152,13 @@ export class Driver {
   }
 
   private input(now: Micros, input: Input): void {
-    this.call((client) => client.input(now, input));
+    this.call((client) => {
+      const outputs = client.input(now, input);
+      for (const it of outputs) {
+        if (it.type === "badInput") complain(`a bad ${nameOf(input)} is ignored: ${it.why}`);
+      }
+      return outputs;
+    });
   }
 
   private call(act: (client: Client) => Output[]): void {
@@ -185,6 +199,9 @@ export class Driver {
         break;
       case "status":
         this.setStatus(output.status);
+        break;
+      case "memory":
+        this.memory = output.memory;
         break;
       case "link": {
         const { type, bytes, ...link } = output;

@@ -1,7 +1,9 @@
 /** Taking part in a call: who is there, voice, pointing and "look here". */
 
+import { areFinite, cleanName } from "../clean";
 import type { Eye } from "../input/eye";
 import type { Gaze } from "../sphere";
+import type { NetStatus } from "../status";
 import { capture } from "./microphone";
 import type { Presence, RoomInput, RoomOutput, RoomView, Ruling } from "./types";
 import { Voices } from "./voices";
@@ -37,6 +39,8 @@ export class Room {
   private readonly heardMs = new Map<number, number>();
   private loudspeaker: Voices | undefined;
   private microphone: AbortController | undefined;
+  /** Whether the viewer has been turned away, so that nobody would hear it. */
+  private isOut = false;
   private pointedMs = Number.NEGATIVE_INFINITY;
   private pointTimer: number | undefined;
 
@@ -46,8 +50,8 @@ export class Room {
     private readonly send: (input: RoomInput) => void,
     private readonly life: AbortSignal,
   ) {
-    this.own = { name, guide, hand: false, microphone: false };
-    life.addEventListener("abort", () => this.microphone?.abort());
+    this.own = { name: cleanName(name), guide: Boolean(guide), hand: false, microphone: false };
+    life.addEventListener("abort", () => this.setMicrophone(false));
   }
 
   /** What this viewer says of itself. */
@@ -90,17 +94,18 @@ export class Room {
   }
 
   setName(name: string): void {
-    this.present({ name });
+    this.present({ name: cleanName(name) });
   }
 
   raiseHand(hand: boolean): void {
-    this.present({ hand });
+    this.present({ hand: Boolean(hand) });
   }
 
-  /** Turns the microphone on or off. It rejects if the user or the browser refuses. */
+  /** Turns the microphone on or off. It rejects if the user or the browser refuses, or out of a call. */
   async setMicrophone(on: boolean): Promise<void> {
+    if (on && (this.isOut || this.life.aborted)) throw new Error("the viewer is not in a call");
     this.microphone?.abort();
-    this.present({ microphone: on, hand: this.own.hand && !on });
+    this.present({ microphone: Boolean(on), hand: this.own.hand && !on });
     if (!on) return;
     this.microphone = new AbortController();
     const { signal } = this.microphone;
@@ -118,6 +123,7 @@ export class Room {
 
   /** Points at a spot for a few seconds. It may be called as often as the spot moves. */
   point(spot: Gaze): void {
+    if (!areFinite("a spot", spot?.yawDeg, spot?.pitchDeg)) return;
     const nowMs = performance.now();
     if (this.view) this.hear({ type: "pointer", from: this.view.you, spot });
     clearTimeout(this.pointTimer);
@@ -129,6 +135,7 @@ export class Room {
 
   /** As the guide, turns everyone to a spot. */
   lookHere(spot: Gaze): void {
+    if (!areFinite("a spot", spot?.yawDeg, spot?.pitchDeg)) return;
     if (this.view) this.hear({ type: "pointer", from: this.view.you, spot });
     this.send({ lookHere: spot });
   }
@@ -140,13 +147,19 @@ export class Room {
 
   /** As the guide, keeps out newcomers whose link could have been passed around, or lets them in. */
   lock(locked: boolean): void {
-    this.send({ lock: locked });
+    this.send({ lock: Boolean(locked) });
   }
 
   /** Listens until the viewer is closed. */
   on<Type extends keyof RoomEvents>(type: Type, listener: (detail: RoomEvents[Type]) => void) {
     const options = { signal: this.life };
     this.events.addEventListener(type, (e) => listener((e as CustomEvent).detail), options);
+  }
+
+  /** @internal Takes the viewer's status. */
+  onStatus(status: NetStatus): void {
+    this.isOut = status === "removed" || status === "denied" || status === "outdated";
+    if (this.isOut && this.own.microphone) void this.setMicrophone(false);
   }
 
   /** @internal Takes what the network's thread has heard. */

@@ -6,7 +6,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import type { Browser, Page } from "playwright-core";
 import { afterAll, afterEach, beforeAll, expect, onTestFinished, test } from "vitest";
-import { Cluster, launch, openPage, settled } from "./harness";
+import { Cluster, launch, openPage, PATIENCE_MS, settled } from "./harness";
 
 const TONE_HZ = 700;
 const folder = mkdtempSync(join(tmpdir(), "panorelay-"));
@@ -105,6 +105,93 @@ test("a voice is heard in the other window and not in its own, across the death 
     return Math.max(...samples);
   });
   expect(silence).toBe(0);
+});
+
+test("a microphone is closed when its owner is removed, and cannot be opened after leaving", async () => {
+  const { guide, other } = await startCall("Ann");
+  const spy = (page: Page) =>
+    page.evaluateHandle(async () => {
+      const { mediaDevices } = navigator;
+      const [tracks, ask] = [
+        [] as MediaStreamTrack[],
+        mediaDevices.getUserMedia.bind(mediaDevices),
+      ];
+      mediaDevices.getUserMedia = async (wish) => {
+        const stream = await ask(wish);
+        tracks.push(...stream.getTracks());
+        return stream;
+      };
+      const { room } = viewer;
+      await room.setMicrophone(true);
+      return async () => {
+        const answer = await room.setMicrophone(true).catch(() => "refused");
+        return [answer, room.presence.microphone, ...tracks.map((track) => track.readyState)];
+      };
+    });
+  const [guideTries, annTries] = [await spy(guide), await spy(other)];
+  const ann = await other.evaluate(() => viewer.room.view?.you ?? 0);
+  await guide.evaluate((id) => viewer.room.rule(id, "removed"), ann);
+  await other.waitForFunction(() => viewer.status === "removed");
+  await guide.evaluate(() => viewer.close());
+  for (const tries of [annTries, guideTries]) {
+    expect(await tries.evaluate((it) => it())).toEqual(["refused", false, "ended"]);
+  }
+});
+
+test("bad values from the page are named in the console, and the viewer goes on", async () => {
+  const { guide, other } = await startCall("Ann");
+  const errors: string[] = [];
+  other.on("console", (message) => message.type() === "error" && errors.push(message.text()));
+  await other.evaluate(() => {
+    const { room, eye } = viewer;
+    viewer.fixedLimits = { pixelRate: Number.POSITIVE_INFINITY, decoders: Number.NaN };
+    eye.gaze = { yawDeg: Number.NaN, pitchDeg: 0 };
+    room.rule(-1.5, "muted");
+    room.setName(null as never);
+    room.setName("Bea \u{1F44B}".slice(0, 5));
+  });
+  await guide.waitForFunction(() =>
+    viewer.room.view?.participants.some((it) => it.name.trim() === "Bea"),
+  );
+  await expect.poll(() => errors.length, { timeout: PATIENCE_MS }).toBeGreaterThanOrEqual(3);
+  await settled(other);
+  expect(errors.sort()).toEqual(
+    ["a bad rule", "a gaze", "the limit decoders"].map((it) => expect.stringContaining(it)),
+  );
+});
+
+test("a viewer that the page restarts finds the other relays, and is the same participant", async () => {
+  const { cluster, other } = await startCall("Ann");
+  const you = await other.evaluate(() => viewer.room.view?.you);
+  process.kill(cluster.relays[0]?.pid ?? Number.NaN, "SIGKILL");
+  await other.waitForFunction(() => viewer.link.relay?.id && viewer.link.standby?.id);
+  const loser = await other.evaluateHandle(() => {
+    const loser = viewer.canvas.getContext("webgl2")?.getExtension("WEBGL_lose_context");
+    loser?.loseContext();
+    return loser;
+  });
+  await other.waitForFunction(() => viewer.status === "broken" && !viewer.link.relay);
+  await loser.evaluate((it) => {
+    viewer.room.view = undefined;
+    it?.restoreContext();
+  });
+  await other.waitForFunction(() => viewer.status === "live" && viewer.room.view);
+  expect(await other.evaluate(() => viewer.room.view?.you)).toBe(you);
+});
+
+test("a hidden page that is still redrawn, as in Firefox, does not miss its pictures", async () => {
+  const { other } = await startCall("Ann");
+  const lateMs = await other.evaluate(async () => {
+    Object.defineProperty(document, "hidden", { value: true });
+    document.dispatchEvent(new Event("visibilitychange"));
+    const { drawn } = viewer as unknown as { drawn: { agoMs: number } };
+    const before = drawn.agoMs;
+    for (const end = performance.now() + 4000; performance.now() < end; ) {
+      await new Promise(requestAnimationFrame);
+    }
+    return (viewer as unknown as { drawn: { agoMs: number } }).drawn.agoMs - before;
+  });
+  expect(lateMs).toBeLessThanOrEqual(0);
 });
 
 test("a voice is in the exported recording, with its frames, across the death of the ingest", async () => {

@@ -124,7 +124,7 @@ impl Dialer {
     /// the refusal stands: another relay agrees, or there is none.
     pub fn on_refused(&mut self, now: Time, peer: Peer, refusal: &Refusal) -> bool {
         let known = match &self.prober {
-            Some(prober) => prober.peers(),
+            Some(prober) => prober.endpoints().iter().map(Peer::from).collect::<Vec<_>>(),
             None => self.entries.iter().chain(&self.learned).map(|&it| it.into()).collect(),
         };
         self.refusals.add(now, peer, refusal, &known)
@@ -151,6 +151,11 @@ impl Dialer {
         self.learned.retain(|&other| other != address);
         self.learned.insert(0, address);
         self.learned.truncate(MAX_LEARNED);
+    }
+
+    /// The endpoints that a browser has learned.
+    pub fn endpoints(&self) -> &[Endpoint] {
+        self.prober.as_ref().map_or(&[], |prober| prober.endpoints())
     }
 
     /// Lets go of an attempt that has been answered, and closes the others.

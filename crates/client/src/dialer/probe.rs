@@ -10,7 +10,7 @@ use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::units::{Time, TimeDelta};
 
 use super::params::params;
-use super::refusals::{Peer, Refusals};
+use super::refusals::Refusals;
 
 /// How often each host is probed, while hosts have on average no probe unanswered, one, and more.
 ///
@@ -83,8 +83,8 @@ impl Prober {
     }
 
     /// The relays that it knows of.
-    pub fn peers(&self) -> Vec<Peer> {
-        self.endpoints.iter().map(Peer::from).collect()
+    pub fn endpoints(&self) -> &[Endpoint] {
+        &self.endpoints
     }
 
     /// Ends the search. Probes that are answered later only teach endpoints.
